@@ -1,0 +1,72 @@
+# shellcheck shell=bash
+# Functions shared by the scripts in this directory.
+
+SEGLOG_HOME=$(cd "$(dirname "${BASH_SOURCE[0]}")/.." && pwd)
+REQUIRED_JAVA_VERSION=25
+
+is_supported_jdk() {
+  local version
+  [[ -x "$1/bin/java" && -r "$1/release" ]] || return 1
+  version=$(sed -n 's/^JAVA_VERSION="\([0-9]*\).*/\1/p' "$1/release")
+  ((${version:-0} >= REQUIRED_JAVA_VERSION))
+}
+
+# Exports JAVA_HOME, or exits with instructions.
+find_jdk() {
+  local candidate path_java
+  path_java=$(readlink -f "$(command -v java)" 2>/dev/null || true)
+  for candidate in "${JAVA_HOME:-}" "${path_java%/bin/java}" /usr/lib/jvm/* /opt/java/* \
+    "${HOME:-}"/.sdkman/candidates/java/* "${HOME:-}"/.jdks/* \
+    /Library/Java/JavaVirtualMachines/*/Contents/Home; do
+    if is_supported_jdk "$candidate"; then
+      export JAVA_HOME=$candidate
+      return
+    fi
+  done
+  echo "No JDK $REQUIRED_JAVA_VERSION found. Install one (https://adoptium.net) and set JAVA_HOME to it." >&2
+  exit 1
+}
+
+run_maven() {
+  if ! command -v mvn >/dev/null; then
+    echo "mvn is not on PATH. Install Maven 3.8 or later (https://maven.apache.org)." >&2
+    exit 1
+  fi
+  (cd "$SEGLOG_HOME" && mvn --batch-mode --no-transfer-progress --threads 1C "$@")
+}
+
+is_build_current() {
+  local stamp_file="$SEGLOG_HOME/$1/target/build.stamp"
+  [[ -e "$stamp_file" && -z $(find "$SEGLOG_HOME"/pom.xml "$SEGLOG_HOME"/*/pom.xml \
+    "$SEGLOG_HOME"/*/src/main -newer "$stamp_file" -print -quit) ]]
+}
+
+# Builds module $1 unless it is current or SEGLOG_SKIP_BUILD is set.
+build_module() {
+  local target_directory="$SEGLOG_HOME/$1/target"
+  if [[ -n "${SEGLOG_SKIP_BUILD:-}" ]] || is_build_current "$1"; then return; fi
+  mkdir -p "$target_directory"
+  (
+    # Both ends of a shell pipeline may get here at once.
+    if command -v flock >/dev/null; then flock 9; fi
+    is_build_current "$1" && exit
+    echo "Building seglog-$1..." >&2
+    touch "$target_directory/build.started"
+    run_maven --quiet --projects "$1" --also-make -Dlint.skip -Dmaven.test.skip package >&2 </dev/null || exit
+    mv "$target_directory/build.started" "$target_directory/build.stamp"
+  ) 9<"$SEGLOG_HOME/pom.xml"
+}
+
+# Usage: run_main MODULE [JVM_OPTION]... MAIN_CLASS [ARGUMENT]...
+run_main() {
+  local module=$1 class_path="$SEGLOG_HOME/lib/*"
+  shift
+  find_jdk
+  if [[ -e "$SEGLOG_HOME/pom.xml" ]]; then
+    build_module "$module"
+    class_path="$SEGLOG_HOME/$module/target/*:$SEGLOG_HOME/$module/target/lib/*"
+  fi
+  # shellcheck disable=SC2086 # SEGLOG_JAVA_OPTIONS holds several options.
+  exec "$JAVA_HOME/bin/java" --enable-native-access=ALL-UNNAMED --sun-misc-unsafe-memory-access=allow \
+    -Dio.netty.leakDetection.level=disabled "-Dseglog.home=$SEGLOG_HOME" -cp "$class_path" ${SEGLOG_JAVA_OPTIONS:-} "$@"
+}

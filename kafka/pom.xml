@@ -1,0 +1,35 @@
+<?xml version="1.0" encoding="UTF-8"?>
+<project xmlns="http://maven.apache.org/POM/4.0.0" xmlns:xsi="http://www.w3.org/2001/XMLSchema-instance"
+    xsi:schemaLocation="http://maven.apache.org/POM/4.0.0 https://maven.apache.org/xsd/maven-4.0.0.xsd">
+  <modelVersion>4.0.0</modelVersion>
+  <parent>
+    <groupId>io.seglog</groupId>
+    <artifactId>seglog-parent</artifactId>
+    <version>0.1.0</version>
+  </parent>
+  <artifactId>seglog-kafka</artifactId>
+  <description>Kafka protocol adapter.</description>
+
+  <dependencies>
+    <dependency>
+      <groupId>io.seglog</groupId>
+      <artifactId>seglog-replication</artifactId>
+      <version>${project.version}</version>
+    </dependency>
+    <dependency>
+      <groupId>io.seglog</groupId>
+      <artifactId>seglog-groups</artifactId>
+      <version>${project.version}</version>
+    </dependency>
+    <dependency>
+      <groupId>org.apache.kafka</groupId>
+      <artifactId>kafka-clients</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>io.seglog</groupId>
+      <artifactId>seglog-simulated-runtime</artifactId>
+      <version>${project.version}</version>
+      <scope>test</scope>
+    </dependency>
+  </dependencies>
+</project>

@@ -1,0 +1,34 @@
+package io.seglog.membership;
+
+import io.seglog.protocol.message.BrokerIdentity;
+import io.seglog.protocol.message.BrokerInfo;
+import io.seglog.protocol.message.BrokerLoad;
+import io.seglog.protocol.message.BrokerState;
+import io.seglog.protocol.message.Liveness;
+
+/**
+ * The local view of one broker. It may be stale, so it decides only when to try something.
+ *
+ * @param livenessSinceNanos local clock reading when {@code liveness} or the incarnation changed
+ */
+public record Member(
+    BrokerIdentity identity,
+    BrokerInfo info,
+    Liveness liveness,
+    long livenessSinceNanos,
+    BrokerState state,
+    BrokerLoad load) {
+
+  public int getBrokerId() {
+    return identity.getBrokerId();
+  }
+
+  public boolean isDead() {
+    return liveness == Liveness.DEAD;
+  }
+
+  /** Returns whether new segments should be placed on this broker. */
+  public boolean acceptsSegments() {
+    return liveness == Liveness.ALIVE && state == BrokerState.ACTIVE && !load.getRefusesSegments();
+  }
+}

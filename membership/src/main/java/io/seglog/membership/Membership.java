@@ -1,0 +1,39 @@
+package io.seglog.membership;
+
+import io.seglog.protocol.message.BrokerIdentity;
+import io.seglog.protocol.message.BrokerLoad;
+import io.seglog.protocol.message.BrokerState;
+import io.seglog.runtime.EventLoop;
+import java.util.List;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** The member table. Thread-safe; an update takes effect later, on the control loop. */
+public interface Membership {
+  Member getLocalMember();
+
+  /** Returns the newest known incarnation of a broker, dead or alive. */
+  @Nullable Member findMember(int brokerId);
+
+  /** Returns an immutable list in broker id order, including the local and the dead members. */
+  List<Member> listMembers();
+
+  /**
+   * Returns whether the storage id of {@code broker} is excluded for good, because an operator
+   * declared it lost or its broker returned with a new one. Once true, it stays true.
+   */
+  boolean isLost(BrokerIdentity broker);
+
+  /**
+   * Runs {@code listener} on {@code eventLoop} when a member joins, is declared lost, or changes
+   * its identity, liveness, state or {@code refuses_segments}. Other load changes are not reported.
+   */
+  void addListener(EventLoop eventLoop, Consumer<Member> listener);
+
+  /** Reports that a connection to a broker was refused or is silent, so that it is probed now. */
+  void reportUnreachable(int brokerId);
+
+  void setLocalState(BrokerState state);
+
+  void setLocalLoad(BrokerLoad load);
+}

@@ -1,0 +1,23 @@
+package io.seglog.membership;
+
+import io.seglog.protocol.message.ShardInfo;
+import io.seglog.runtime.EventLoop;
+import java.util.List;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** The gossiped and persisted hint about where each shard runs. Reads are thread-safe. */
+public interface ShardMap {
+  /** Returns all shards in id order, or an empty list until their intervals cover every hash. */
+  List<ShardInfo> listShards();
+
+  @Nullable ShardInfo findShard(int shardId);
+
+  @Nullable ShardInfo findShardByHash(int nameHash);
+
+  /** Stores and gossips {@code shard} if it is newer than the known value. Control loop only. */
+  void mergeShard(ShardInfo shard);
+
+  /** Runs {@code listener} on {@code eventLoop} with each newer value. */
+  void addListener(EventLoop eventLoop, Consumer<ShardInfo> listener);
+}

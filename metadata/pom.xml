@@ -1,0 +1,31 @@
+<?xml version="1.0" encoding="UTF-8"?>
+<project xmlns="http://maven.apache.org/POM/4.0.0" xmlns:xsi="http://www.w3.org/2001/XMLSchema-instance"
+    xsi:schemaLocation="http://maven.apache.org/POM/4.0.0 https://maven.apache.org/xsd/maven-4.0.0.xsd">
+  <modelVersion>4.0.0</modelVersion>
+  <parent>
+    <groupId>io.seglog</groupId>
+    <artifactId>seglog-parent</artifactId>
+    <version>0.1.0</version>
+  </parent>
+  <artifactId>seglog-metadata</artifactId>
+  <description>Metadata shards: state machine, Raft hosting, routing and planning.</description>
+
+  <dependencies>
+    <dependency>
+      <groupId>io.seglog</groupId>
+      <artifactId>seglog-raft</artifactId>
+      <version>${project.version}</version>
+    </dependency>
+    <dependency>
+      <groupId>io.seglog</groupId>
+      <artifactId>seglog-membership</artifactId>
+      <version>${project.version}</version>
+    </dependency>
+    <dependency>
+      <groupId>io.seglog</groupId>
+      <artifactId>seglog-simulated-runtime</artifactId>
+      <version>${project.version}</version>
+      <scope>test</scope>
+    </dependency>
+  </dependencies>
+</project>

@@ -1,0 +1,35 @@
+package io.seglog.metadata.hosting;
+
+import com.google.protobuf.ByteString;
+import java.util.List;
+
+/**
+ * The replicated state of one shard replica. An exception from any method stops this replica, and
+ * leaves the broker running.
+ *
+ * @param <R> the result of applying a command
+ */
+public interface ShardApplication<R> {
+  /** Creates an empty application whenever the broker starts to host a shard. */
+  interface Factory<R> {
+    ShardApplication<R> createApplication(ShardGroup<R> group);
+
+    /** Returns the highest command version that this release can apply. */
+    int getMaxCommandVersion();
+  }
+
+  /** Applies a committed command deterministically. */
+  R applyCommand(ByteString command);
+
+  /** Encodes the state deterministically, in chunks of about 1 MiB at most. */
+  List<ByteString> createSnapshot();
+
+  /** Replaces the state with the result of {@link #createSnapshot}. */
+  void restoreSnapshot(List<ByteString> chunks);
+
+  /** Called when {@link ShardGroup#isLeader} changes. */
+  void onLeadershipChange(boolean isLeader);
+
+  /** Called last, when the broker stops hosting the shard. */
+  void close();
+}

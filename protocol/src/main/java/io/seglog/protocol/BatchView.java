@@ -1,0 +1,127 @@
+package io.seglog.protocol;
+
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
+import java.util.zip.CRC32C;
+
+/**
+ * Reusable view of a Kafka record batch (magic 2), the unit of appends, storage and reads. Valid
+ * until the wrapped buffer is reused. It never moves the buffer's reader or writer index.
+ */
+public final class BatchView {
+  /** Bytes of the base offset and length fields, which the length field does not count. */
+  public static final int PREFIX_SIZE_BYTES = 12;
+
+  public static final int HEADER_SIZE_BYTES = 61;
+
+  /** Upper limit of a topic's {@code max.message.bytes}. */
+  public static final int MAX_SIZE_BYTES = 8 << 20;
+
+  public static final byte MAGIC = 2;
+  public static final long NO_PRODUCER_ID = -1;
+
+  static final int LENGTH_INDEX = 8;
+  static final int LEADER_EPOCH_INDEX = 12;
+  static final int MAGIC_INDEX = 16;
+  static final int CHECKSUM_INDEX = 17;
+  static final int ATTRIBUTES_INDEX = 21;
+  static final int LAST_OFFSET_DELTA_INDEX = 23;
+  static final int BASE_TIMESTAMP_INDEX = 27;
+  static final int MAX_TIMESTAMP_INDEX = 35;
+  static final int PRODUCER_ID_INDEX = 43;
+  static final int PRODUCER_EPOCH_INDEX = 51;
+  static final int BASE_SEQUENCE_INDEX = 53;
+  static final int RECORD_COUNT_INDEX = 57;
+
+  private final CRC32C checksum = new CRC32C();
+  private ByteBuf buffer = Unpooled.EMPTY_BUFFER;
+  private int startIndex;
+
+  public void wrapBuffer(ByteBuf buffer, int startIndex) {
+    this.buffer = buffer;
+    this.startIndex = startIndex;
+  }
+
+  public ByteBuf getBuffer() {
+    return buffer;
+  }
+
+  public int getStartIndex() {
+    return startIndex;
+  }
+
+  /** Returns the size of the whole batch, header included. */
+  public int getSizeBytes() {
+    return PREFIX_SIZE_BYTES + buffer.getInt(startIndex + LENGTH_INDEX);
+  }
+
+  public long getBaseOffset() {
+    return buffer.getLong(startIndex);
+  }
+
+  /** Returns the offset after the last record. */
+  public long getEndOffset() {
+    return getBaseOffset() + getRecordCount();
+  }
+
+  /** Sets the two fields that the leader assigns. The checksum does not cover them. */
+  public void assignOffset(long baseOffset, int leaderEpoch) {
+    buffer.setLong(startIndex, baseOffset).setInt(startIndex + LEADER_EPOCH_INDEX, leaderEpoch);
+  }
+
+  public int getLeaderEpoch() {
+    return buffer.getInt(startIndex + LEADER_EPOCH_INDEX);
+  }
+
+  public byte getMagic() {
+    return buffer.getByte(startIndex + MAGIC_INDEX);
+  }
+
+  public short getAttributes() {
+    return buffer.getShort(startIndex + ATTRIBUTES_INDEX);
+  }
+
+  public long getBaseTimestamp() {
+    return buffer.getLong(startIndex + BASE_TIMESTAMP_INDEX);
+  }
+
+  public long getMaxTimestamp() {
+    return buffer.getLong(startIndex + MAX_TIMESTAMP_INDEX);
+  }
+
+  public long getProducerId() {
+    return buffer.getLong(startIndex + PRODUCER_ID_INDEX);
+  }
+
+  public short getProducerEpoch() {
+    return buffer.getShort(startIndex + PRODUCER_EPOCH_INDEX);
+  }
+
+  public int getBaseSequence() {
+    return buffer.getInt(startIndex + BASE_SEQUENCE_INDEX);
+  }
+
+  public int getRecordCount() {
+    return buffer.getInt(startIndex + RECORD_COUNT_INDEX);
+  }
+
+  public boolean hasValidChecksum() {
+    return computeChecksum() == buffer.getInt(startIndex + CHECKSUM_INDEX);
+  }
+
+  public void updateChecksum() {
+    buffer.setInt(startIndex + CHECKSUM_INDEX, computeChecksum());
+  }
+
+  /** Appends the batch at the writer index of {@code destination}. */
+  public void copyBytesTo(ByteBuf destination) {
+    destination.writeBytes(buffer, startIndex, getSizeBytes());
+  }
+
+  private int computeChecksum() {
+    checksum.reset();
+    checksum.update(
+        buffer.internalNioBuffer(startIndex + ATTRIBUTES_INDEX, getSizeBytes() - ATTRIBUTES_INDEX));
+    return (int) checksum.getValue();
+  }
+}

@@ -1,0 +1,43 @@
+package io.seglog.protocol;
+
+import io.seglog.protocol.message.DescribeClusterRequest;
+import io.seglog.protocol.message.DescribeClusterResponse;
+import io.seglog.protocol.message.Empty;
+import io.seglog.protocol.message.FindOffsetRequest;
+import io.seglog.protocol.message.FindOffsetResponse;
+import io.seglog.protocol.message.InitializeClusterRequest;
+import io.seglog.protocol.message.Operation;
+import io.seglog.protocol.message.OperationResult;
+import io.seglog.protocol.message.ReadSegmentRequest;
+
+/** The methods that clients call. */
+public final class ClientMethods {
+  /** Served by the control loop of any broker, which forwards the operation to its shard. */
+  public static final RpcMethod<Operation, OperationResult> METADATA =
+      new RpcMethod<>(MessageType.METADATA, Operation.parser(), OperationResult.parser());
+
+  public static final RpcMethod<DescribeClusterRequest, DescribeClusterResponse> DESCRIBE_CLUSTER =
+      new RpcMethod<>(
+          MessageType.DESCRIBE_CLUSTER,
+          DescribeClusterRequest.parser(),
+          DescribeClusterResponse.parser());
+
+  public static final RpcMethod<InitializeClusterRequest, Empty> INITIALIZE_CLUSTER =
+      new RpcMethod<>(
+          MessageType.INITIALIZE_CLUSTER, InitializeClusterRequest.parser(), Empty.parser());
+
+  public static final RpcMethod<ReadSegmentRequest, Empty> READ_SEGMENT =
+      new RpcMethod<>(MessageType.READ_SEGMENT, ReadSegmentRequest.parser(), Empty.parser());
+
+  public static final RpcMethod<FindOffsetRequest, FindOffsetResponse> FIND_OFFSET =
+      new RpcMethod<>(
+          MessageType.FIND_OFFSET, FindOffsetRequest.parser(), FindOffsetResponse.parser());
+
+  /** The {@code FindOffsetRequest.timestamp} that finds the commit offset. */
+  public static final long LATEST_TIMESTAMP = -1;
+
+  /** The {@code FindOffsetRequest.timestamp} that finds the start offset. */
+  public static final long EARLIEST_TIMESTAMP = -2;
+
+  private ClientMethods() {}
+}

@@ -1,0 +1,67 @@
+package io.seglog.protocol;
+
+import org.jspecify.annotations.Nullable;
+
+/** Every type of native frame. Codes are permanent; only brokers may send codes from 100 up. */
+public enum MessageType {
+  // Connection setup.
+  HELLO(1),
+
+  // Metadata and administration.
+  METADATA(10),
+  DESCRIBE_CLUSTER(11),
+  INITIALIZE_CLUSTER(12),
+
+  // Appends and reads.
+  READ_SEGMENT(40),
+  FIND_OFFSET(41),
+
+  // Consumer groups: 70 to 99.
+
+  // Membership: 100 to 119.
+
+  // Raft hosting: 120 to 139.
+
+  // Shard requests: 140 to 159.
+
+  // Replication.
+  FENCE(160),
+  RECOVER(161),
+  RANGE_CHANGE(162),
+
+  // Replica maintenance.
+  DELETE_REPLICAS(190),
+
+  // Between group coordinators: 220 to 239.
+  ;
+
+  private static final int FIRST_BROKER_CODE = 100;
+  private static final @Nullable MessageType[] TYPES_BY_CODE = new MessageType[256];
+
+  static {
+    for (MessageType type : values()) {
+      if (TYPES_BY_CODE[type.code] != null) {
+        throw new AssertionError("code=" + type.code + " is assigned twice");
+      }
+      TYPES_BY_CODE[type.code] = type;
+    }
+  }
+
+  private final int code;
+
+  MessageType(int code) {
+    this.code = code;
+  }
+
+  public static @Nullable MessageType findByCode(int code) {
+    return code >= 0 && code < TYPES_BY_CODE.length ? TYPES_BY_CODE[code] : null;
+  }
+
+  public int getCode() {
+    return code;
+  }
+
+  public boolean isBrokerOnly() {
+    return code >= FIRST_BROKER_CODE;
+  }
+}

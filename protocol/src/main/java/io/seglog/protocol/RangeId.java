@@ -1,0 +1,49 @@
+package io.seglog.protocol;
+
+import io.netty.buffer.ByteBuf;
+import io.seglog.protocol.message.RangeKey;
+
+/** Identifies one range. The topic id is inlined to save a cache miss in each map lookup. */
+public record RangeId(long topicHigh, long topicLow, int index) implements Comparable<RangeId> {
+  public static final int SIZE_BYTES = 20;
+
+  public static RangeId fromKey(RangeKey key) {
+    return new RangeId(key.getTopicHigh(), key.getTopicLow(), key.getIndex());
+  }
+
+  public static RangeId readFrom(ByteBuf buffer) {
+    return new RangeId(buffer.readLong(), buffer.readLong(), buffer.readInt());
+  }
+
+  public RangeKey toKey() {
+    return RangeKey.newBuilder()
+        .setTopicHigh(topicHigh)
+        .setTopicLow(topicLow)
+        .setIndex(index)
+        .build();
+  }
+
+  public void writeTo(ByteBuf buffer) {
+    buffer.writeLong(topicHigh).writeLong(topicLow).writeInt(index);
+  }
+
+  public TopicId getTopicId() {
+    return new TopicId(topicHigh, topicLow);
+  }
+
+  /** Returns the data loop that owns this range. Stored data depends on this function. */
+  public int getLoopIndex(int dataLoopCount) {
+    return (int) (Hashes.mixBits(topicLow + index) >>> 33) % dataLoopCount;
+  }
+
+  @Override
+  public int compareTo(RangeId other) {
+    int order = getTopicId().compareTo(other.getTopicId());
+    return order != 0 ? order : Integer.compare(index, other.index);
+  }
+
+  @Override
+  public String toString() {
+    return getTopicId() + "/" + index;
+  }
+}

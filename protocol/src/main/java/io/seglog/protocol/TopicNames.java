@@ -1,0 +1,35 @@
+package io.seglog.protocol;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.seglog.protocol.message.ErrorCode;
+import io.seglog.protocol.message.Failure;
+import java.util.regex.Pattern;
+import java.util.zip.CRC32C;
+import org.jspecify.annotations.Nullable;
+
+/** Validates topic names by Kafka's rules, and hashes them onto metadata shards. */
+public final class TopicNames {
+  public static final int MAX_LENGTH = 249;
+  private static final Pattern LEGAL_NAME = Pattern.compile("[A-Za-z0-9._-]{1," + MAX_LENGTH + "}");
+
+  private TopicNames() {}
+
+  /** Returns why {@code name} is illegal, or null if it is legal. */
+  public static @Nullable Failure validateName(String name) {
+    if (LEGAL_NAME.matcher(name).matches() && !name.equals(".") && !name.equals("..")) {
+      return null;
+    }
+    return Failures.create(
+        ErrorCode.INVALID_TOPIC_NAME,
+        "topic name %s must have 1 to %d characters from [A-Za-z0-9._-] and must not be . or .."
+            .formatted(Failures.quoteText(name), MAX_LENGTH));
+  }
+
+  /** Returns a hash in [0, Integer.MAX_VALUE]. Stored data depends on this function. */
+  public static int hashName(String name) {
+    var checksum = new CRC32C();
+    checksum.update(name.getBytes(UTF_8));
+    return (int) (Hashes.mixBits(checksum.getValue()) >>> 33);
+  }
+}

@@ -1,0 +1,31 @@
+package io.seglog.replication;
+
+import io.seglog.protocol.RangeId;
+import io.seglog.protocol.SegmentId;
+import io.seglog.protocol.message.SegmentInfo;
+import java.util.function.Consumer;
+
+/** What reads and maintenance need from the leaders and followers of this data loop. */
+public interface ActiveReplicas {
+  /** Returns whether this incarnation still leads, follows or recovers the segment. */
+  boolean isActive(SegmentId segmentId);
+
+  /** Returns the commit offset that the segment's leader published to this replica, or -1. */
+  long getPublishedCommitOffset(SegmentId segmentId);
+
+  /**
+   * Fences the segment, and drops its in-memory state, after its shard has sealed or deleted it.
+   */
+  void releaseSegment(SegmentId segmentId);
+
+  /**
+   * Starts a recovery seal of a segment that its shard reports as active, unless one is running.
+   */
+  void recoverSegment(RangeId rangeId, SegmentInfo segment);
+
+  /**
+   * Runs {@code listener} when a local replica stops being active, unless it is marked as sealed
+   * and the shard is known to list it as complete. Maintenance then reconciles it with the shard.
+   */
+  void setUnresolvedReplicaListener(Consumer<SegmentId> listener);
+}

@@ -1,0 +1,33 @@
+package io.seglog.replication;
+
+import io.seglog.protocol.BatchView;
+import io.seglog.protocol.RangeId;
+import io.seglog.protocol.Result;
+import java.util.function.Consumer;
+
+/**
+ * The ranges that this data loop leads. A range is loaded from its shard on first use. If another
+ * broker leads it, the failure is {@code NOT_LEADER} with the best known route.
+ */
+public interface RangeLeaders {
+  /**
+   * Appends a batch whose structure and checksum the caller has validated. Batches of one range are
+   * processed in call order. The bytes may be modified, and are copied before this method returns.
+   *
+   * <p>{@code listener} is called exactly once with {@code tag}, possibly inline, and within a
+   * bounded time even if the shard or both followers are down.
+   */
+  void appendBatch(RangeId rangeId, BatchView batch, AppendListener listener, int tag);
+
+  /** Gets the range for reading, inline if it is loaded. Opens no segment. */
+  void loadRange(RangeId rangeId, Consumer<Result<LeaderRange>> callback);
+
+  /**
+   * Returns whether accepted appends fill their memory budget. A listener then pauses the
+   * connection that sent the last append, until {@link #awaitCapacity} calls back.
+   */
+  boolean isBacklogged();
+
+  /** Runs {@code callback} once, never inline, when {@link #isBacklogged} is false. */
+  void awaitCapacity(Runnable callback);
+}

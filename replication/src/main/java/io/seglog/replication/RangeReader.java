@@ -1,0 +1,30 @@
+package io.seglog.replication;
+
+import io.netty.buffer.ByteBuf;
+import io.seglog.protocol.Result;
+import io.seglog.protocol.message.FindOffsetResponse;
+import java.util.function.Consumer;
+
+/**
+ * Reads any committed offset of a range that this data loop leads. A read returns whole batches,
+ * starting with the one that contains {@code offset}, even if that one exceeds {@code maxBytes}.
+ * Callbacks may run inline.
+ */
+public interface RangeReader {
+  /**
+   * Appends committed batches from the tail cache to {@code destination}, and returns the offset
+   * after the last one. Returns {@code offset} if nothing is cached or committed there.
+   */
+  long readCachedBatches(LeaderRange range, long offset, int maxBytes, ByteBuf destination);
+
+  /**
+   * Reads from a local replica or, if it is absent or damaged, from another broker. The buffer is
+   * empty at the commit offset, and valid only during the callback unless it is retained. {@code
+   * OFFSET_OUT_OF_RANGE} is reported only after a follower or the shard has confirmed it.
+   */
+  void readBatches(
+      LeaderRange range, long offset, int maxBytes, Consumer<Result<ByteBuf>> callback);
+
+  /** Answers a {@code FindOffsetRequest}. */
+  void findOffset(LeaderRange range, long timestamp, Consumer<Result<FindOffsetResponse>> callback);
+}

@@ -1,0 +1,71 @@
+package io.seglog.runtime;
+
+import io.seglog.protocol.MalformedDataException;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.util.Arrays;
+import java.util.Optional;
+import java.util.zip.CRC32C;
+
+/**
+ * A small file that is replaced atomically and durably. Calls block.
+ *
+ * <pre>
+ * i32 magic "SGLF" | i32 version | payload | i32 CRC-32C of the preceding bytes
+ * </pre>
+ */
+public record AtomicFile(Disk disk, String path, int version) {
+  private static final int MAGIC = 0x53474c46;
+  private static final int HEADER_SIZE_BYTES = 8;
+
+  public void writePayload(byte[] payload) throws IOException {
+    ByteBuffer contents = ByteBuffer.allocate(HEADER_SIZE_BYTES + payload.length + Integer.BYTES);
+    contents.putInt(MAGIC).putInt(version).put(payload);
+    contents.putInt(computeChecksum(contents.array(), contents.position())).flip();
+    String temporaryPath = path + ".tmp";
+    try (DiskFile file = disk.openFile(temporaryPath, Disk.OpenOption.CREATE)) {
+      file.truncate(0);
+      file.write(contents, 0);
+      file.sync();
+    }
+    disk.renameFile(temporaryPath, path);
+    disk.syncDirectory(path.substring(0, Math.max(0, path.lastIndexOf('/'))));
+  }
+
+  /**
+   * Returns the payload, or nothing if the file is absent.
+   *
+   * @throws MalformedDataException if the file is damaged
+   * @throws IOException if it cannot be read or has another version
+   */
+  public Optional<byte[]> readPayload() throws IOException {
+    if (!disk.exists(path)) {
+      return Optional.empty();
+    }
+    byte[] bytes;
+    try (DiskFile file = disk.openFile(path)) {
+      bytes = new byte[Math.toIntExact(file.getSizeBytes())];
+      file.read(ByteBuffer.wrap(bytes), 0);
+    }
+    ByteBuffer contents = ByteBuffer.wrap(bytes);
+    int checksumIndex = bytes.length - Integer.BYTES;
+    if (checksumIndex < HEADER_SIZE_BYTES
+        || contents.getInt() != MAGIC
+        || contents.getInt(checksumIndex) != computeChecksum(bytes, checksumIndex)) {
+      throw new MalformedDataException("file " + path + " is damaged: its checksum does not match");
+    }
+    int storedVersion = contents.getInt();
+    if (storedVersion != version) {
+      throw new IOException(
+          "file %s has version=%d; this release reads version=%d"
+              .formatted(path, storedVersion, version));
+    }
+    return Optional.of(Arrays.copyOfRange(bytes, HEADER_SIZE_BYTES, checksumIndex));
+  }
+
+  private static int computeChecksum(byte[] bytes, int length) {
+    var checksum = new CRC32C();
+    checksum.update(bytes, 0, length);
+    return (int) checksum.getValue();
+  }
+}

@@ -1,0 +1,47 @@
+package io.seglog.runtime;
+
+import io.netty.buffer.ByteBuf;
+import java.util.function.Function;
+
+/**
+ * An ordered, reliable stream of frames. Each frame has a 4-byte big-endian length prefix, in both
+ * the native and the Kafka protocol. No method calls the handler inline.
+ */
+public interface Connection {
+  int LENGTH_PREFIX_BYTES = 4;
+
+  /** Unsent bytes above which {@link #isWritable} is false, until half of them are sent. */
+  int WRITE_LIMIT_BYTES = 1 << 20;
+
+  /** Returns a growable buffer whose writer index is after the space for the length prefix. */
+  ByteBuf allocateFrame(int initialCapacityBytes);
+
+  /**
+   * Takes ownership of a buffer from {@link #allocateFrame} and queues it, even if the connection
+   * is not writable. Frames queued in one loop iteration share a system call. A closed connection
+   * discards the frame.
+   */
+  void sendFrame(ByteBuf frame);
+
+  /** Returns the queued bytes that the operating system has not accepted. */
+  long getUnsentBytes();
+
+  boolean isWritable();
+
+  /** Stops or resumes delivery after the current frame, which applies backpressure to the peer. */
+  void setReadingPaused(boolean paused);
+
+  /** Sets the size above which a received frame closes the connection before it is buffered. */
+  void setMaxFrameBytes(int maxFrameBytes);
+
+  Address getRemoteAddress();
+
+  /**
+   * Moves the connection to {@code eventLoop}, where {@code acceptor} returns its new handler. The
+   * old handler gets no further call, and the caller must not use the connection again.
+   */
+  void transferTo(EventLoop eventLoop, Function<Connection, ConnectionHandler> acceptor);
+
+  /** Tries once to send the queued frames, then closes. The handler gets only its close event. */
+  void close();
+}

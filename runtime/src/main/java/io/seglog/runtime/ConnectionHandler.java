@@ -1,0 +1,23 @@
+package io.seglog.runtime;
+
+import io.netty.buffer.ByteBuf;
+import io.seglog.protocol.message.Failure;
+
+/** Receives the events of one connection. */
+public interface ConnectionHandler {
+  /**
+   * Handles a frame without its length prefix. The handler may modify {@code frame}, which is valid
+   * only during the call. A {@link RuntimeException} closes this connection; an {@link Error} is
+   * fatal to the process.
+   */
+  void onFrame(ByteBuf frame);
+
+  /** Called when {@link Connection#isWritable} becomes true again. */
+  default void onWritable() {}
+
+  /**
+   * Called once, last. The code is {@code OUTCOME_UNKNOWN} if the peer may have received frames,
+   * and otherwise {@code CONNECTION_REFUSED} or {@code UNREACHABLE}.
+   */
+  void onClose(Failure cause);
+}

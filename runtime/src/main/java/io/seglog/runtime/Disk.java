@@ -1,0 +1,47 @@
+package io.seglog.runtime;
+
+import java.io.IOException;
+import java.util.List;
+
+/**
+ * A broker's data directory. Paths are relative and separated by '/'; the root is "". Thread-safe.
+ * Every call blocks, so after startup it belongs on a {@linkplain Host#createWorker worker}.
+ * Creations, renames and deletions are durable only after {@link #syncDirectory} of the parent.
+ */
+public interface Disk {
+  /** Alignment of the position, length and buffer address of each direct read and write. */
+  int BLOCK_SIZE_BYTES = 4096;
+
+  /** Options of {@link #openFile}. */
+  enum OpenOption {
+    /** Creates the file if it is absent. */
+    CREATE,
+    /** Bypasses the page cache where the file system supports it ({@code O_DIRECT}). */
+    DIRECT,
+    /** Makes each write durable before it returns ({@code O_DSYNC}). */
+    SYNC_WRITES
+  }
+
+  /** Opens a file for reading and writing. */
+  DiskFile openFile(String path, OpenOption... options) throws IOException;
+
+  boolean exists(String path) throws IOException;
+
+  /** Returns the sorted names of the entries of {@code directory}. */
+  List<String> listDirectory(String directory) throws IOException;
+
+  /** Creates {@code directory} if it is absent. Its parent must exist. */
+  void createDirectory(String directory) throws IOException;
+
+  /** Atomically renames a file, replacing {@code targetPath}. Open handles stay valid. */
+  void renameFile(String sourcePath, String targetPath) throws IOException;
+
+  /** Deletes a file or an empty directory if it exists. Open handles stay valid. */
+  void deleteFile(String path) throws IOException;
+
+  void syncDirectory(String directory) throws IOException;
+
+  long getFreeBytes() throws IOException;
+
+  long getTotalBytes() throws IOException;
+}

@@ -1,0 +1,14 @@
+package io.seglog.runtime;
+
+import io.netty.buffer.ByteBufAllocator;
+import io.seglog.runtime.metrics.Metrics;
+import java.util.random.RandomGenerator;
+
+/** What code on one event loop uses to reach the outside. All loops of a process share metrics. */
+public record Environment(
+    EventLoop eventLoop,
+    Clock clock,
+    RandomGenerator random,
+    Network network,
+    ByteBufAllocator allocator,
+    Metrics metrics) {}

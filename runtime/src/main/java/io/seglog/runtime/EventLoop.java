@@ -1,0 +1,24 @@
+package io.seglog.runtime;
+
+import java.util.concurrent.Executor;
+
+/** One thread that runs tasks, timers and network events. An exception from a task is fatal. */
+public interface EventLoop extends Executor {
+  /**
+   * Runs {@code task} later, never inline, in submission order. Thread-safe. A task submitted by a
+   * network handler runs after the other ready network events, so it can batch their work.
+   */
+  @Override
+  void execute(Runnable task);
+
+  /** Runs {@code task} once after the delay. Call this and the cancellation on this loop. */
+  Cancellable schedule(long delayNanos, Runnable task);
+
+  /**
+   * Runs {@code task} with a fixed delay between runs. A pause of any length produces one run, so a
+   * timeout that is counted in runs excludes this process's own pauses and stretches under load.
+   */
+  default Cancellable scheduleRepeating(long delayNanos, Runnable task) {
+    return new RepeatingTimer(this, delayNanos, task);
+  }
+}

@@ -1,0 +1,19 @@
+package io.seglog.runtime;
+
+import java.util.concurrent.Executor;
+
+/** Creates the threads of one real or simulated process. Thread-safe. */
+public interface Host {
+  /** Starts an event loop. */
+  Environment createEnvironment(String threadName);
+
+  /**
+   * Creates one thread for blocking {@link Disk} calls, which runs tasks in submission order. A
+   * task returns its result with {@link EventLoop#execute}. It must end without waiting for another
+   * thread, because the simulator runs each task to completion. An exception from it is fatal.
+   */
+  Executor createWorker(String threadName);
+
+  /** Stops the process at once, as after an exception on one of its threads. */
+  void failProcess(Throwable cause);
+}

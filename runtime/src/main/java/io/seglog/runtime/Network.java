@@ -1,0 +1,22 @@
+package io.seglog.runtime;
+
+import io.netty.buffer.ByteBuf;
+import java.io.IOException;
+import java.util.function.BiConsumer;
+import java.util.function.Function;
+
+/** The sockets of one event loop. Handlers run on that loop, never inside these methods. */
+public interface Network {
+  int CONNECT_TIMEOUT_MILLIS = 3000;
+
+  /** Starts connecting. Frames sent meanwhile are queued; a failure is reported as a close. */
+  Connection connect(Address address, ConnectionHandler handler);
+
+  /** Accepts connections until cancelled. {@code acceptor} returns the handler of each. */
+  Cancellable listen(Address address, Function<Connection, ConnectionHandler> acceptor)
+      throws IOException;
+
+  /** Binds a UDP socket. {@code receiver} gets the sender and a buffer valid during the call. */
+  DatagramSocket bindDatagramSocket(Address address, BiConsumer<Address, ByteBuf> receiver)
+      throws IOException;
+}

@@ -1,0 +1,89 @@
+package io.seglog.runtime.config;
+
+import java.math.BigDecimal;
+import java.math.BigInteger;
+import java.util.Locale;
+import java.util.Map;
+import java.util.concurrent.TimeUnit;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+
+/** Parses numbers with units. Invalid text causes an {@link IllegalArgumentException}. */
+public final class Units {
+  private static final Pattern INTEGER = Pattern.compile("-?\\d{1,19}");
+  private static final Pattern QUANTITY =
+      Pattern.compile("(\\d{1,19}(?:\\.\\d{1,9})?)\\s*([a-z]*)");
+  private static final Map<String, Long> BYTES_BY_UNIT =
+      Map.of(
+          "",
+          1L,
+          "b",
+          1L,
+          "kib",
+          1L << 10,
+          "mib",
+          1L << 20,
+          "gib",
+          1L << 30,
+          "tib",
+          1L << 40,
+          "kb",
+          1_000L,
+          "mb",
+          1_000_000L,
+          "gb",
+          1_000_000_000L,
+          "tb",
+          1_000_000_000_000L);
+  private static final Map<String, Long> NANOS_BY_UNIT =
+      Map.of(
+          "us",
+          1_000L,
+          "ms",
+          1_000_000L,
+          "s",
+          TimeUnit.SECONDS.toNanos(1),
+          "m",
+          TimeUnit.MINUTES.toNanos(1),
+          "h",
+          TimeUnit.HOURS.toNanos(1),
+          "d",
+          TimeUnit.DAYS.toNanos(1));
+
+  private Units() {}
+
+  public static long parseInteger(String text, long minimum, long maximum) {
+    if (INTEGER.matcher(text).matches()) {
+      var value = new BigInteger(text);
+      if (value.bitLength() < Long.SIZE
+          && value.longValue() >= minimum
+          && value.longValue() <= maximum) {
+        return value.longValue();
+      }
+    }
+    throw new IllegalArgumentException(
+        "expected an integer in [%d, %d]".formatted(minimum, maximum));
+  }
+
+  public static long parseBytes(String text) {
+    return parseQuantity(text, BYTES_BY_UNIT, "a size such as 4096, 512KiB, 64MiB or 2GiB");
+  }
+
+  public static long parseNanos(String text) {
+    return parseQuantity(text, NANOS_BY_UNIT, "a duration such as 500ms, 10s, 5m, 1h or 7d");
+  }
+
+  private static long parseQuantity(
+      String text, Map<String, Long> factorsByUnit, String expectedForm) {
+    Matcher matcher = QUANTITY.matcher(text.strip().toLowerCase(Locale.ROOT));
+    Long factor = matcher.matches() ? factorsByUnit.get(matcher.group(2)) : null;
+    if (factor != null) {
+      BigInteger value =
+          new BigDecimal(matcher.group(1)).multiply(BigDecimal.valueOf(factor)).toBigInteger();
+      if (value.bitLength() < Long.SIZE) {
+        return value.longValue();
+      }
+    }
+    throw new IllegalArgumentException("expected " + expectedForm);
+  }
+}

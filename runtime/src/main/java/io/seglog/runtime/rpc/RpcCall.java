@@ -1,0 +1,72 @@
+package io.seglog.runtime.rpc;
+
+import com.google.protobuf.MessageLite;
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
+import io.seglog.protocol.Failures;
+import io.seglog.protocol.Frames;
+import io.seglog.protocol.Result;
+import io.seglog.protocol.message.ErrorCode;
+import io.seglog.protocol.message.Failure;
+
+/** A received request. The handler must answer it exactly once, now or later, on the same loop. */
+public final class RpcCall<Q extends MessageLite, R extends MessageLite> {
+  private final RpcChannel channel;
+  private final Frames.Header header;
+  private final Q request;
+  private final ByteBuf attachment;
+  private boolean answered;
+
+  RpcCall(RpcChannel channel, Frames.Header header, Q request, ByteBuf attachment) {
+    this.channel = channel;
+    this.header = header;
+    this.request = request;
+    this.attachment = attachment;
+  }
+
+  public RpcChannel getChannel() {
+    return channel;
+  }
+
+  public Q getRequest() {
+    return request;
+  }
+
+  /** Returns the bytes after the request, which are valid only until the handler returns. */
+  public ByteBuf getAttachment() {
+    return attachment;
+  }
+
+  public void sendResponse(R response) {
+    sendResponse(response, Unpooled.EMPTY_BUFFER);
+  }
+
+  /** Copies the readable bytes of {@code responseAttachment}; the caller keeps the buffer. */
+  public void sendResponse(R response, ByteBuf responseAttachment) {
+    sendAnswer(Frames.KIND_RESPONSE, response, responseAttachment);
+  }
+
+  public void sendFailure(Failure failure) {
+    sendAnswer(Frames.KIND_FAILURE, failure, Unpooled.EMPTY_BUFFER);
+  }
+
+  public void sendFailure(ErrorCode code, String message) {
+    sendFailure(Failures.create(code, message));
+  }
+
+  public void sendResult(Result<R> result) {
+    if (result.isSuccess()) {
+      sendResponse(result.getValue());
+    } else {
+      sendFailure(result.getFailure());
+    }
+  }
+
+  private void sendAnswer(int kind, MessageLite message, ByteBuf answerAttachment) {
+    if (answered) {
+      throw new IllegalStateException("call " + header + " is answered twice");
+    }
+    answered = true;
+    channel.sendAnswer(header, kind, message, answerAttachment);
+  }
+}

@@ -1,0 +1,333 @@
+package io.seglog.runtime.rpc;
+
+import com.google.protobuf.MessageLite;
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
+import io.seglog.protocol.Failures;
+import io.seglog.protocol.Frames;
+import io.seglog.protocol.MalformedDataException;
+import io.seglog.protocol.MessageType;
+import io.seglog.protocol.Result;
+import io.seglog.protocol.RpcMethod;
+import io.seglog.protocol.message.BrokerIdentity;
+import io.seglog.protocol.message.ErrorCode;
+import io.seglog.protocol.message.Failure;
+import io.seglog.protocol.message.Hello;
+import io.seglog.runtime.Address;
+import io.seglog.runtime.Connection;
+import io.seglog.runtime.ConnectionHandler;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.TimeUnit;
+import java.util.function.BiConsumer;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One connection of the native protocol. Either side may send calls and one-way messages, and calls
+ * are answered in any order. No method runs a callback or listener inline.
+ */
+public final class RpcChannel {
+  /** Reading pauses while the peer has this many requests unanswered. */
+  private static final int MAX_UNANSWERED_REQUEST_COUNT = 4096;
+
+  /**
+   * A timeout closes the channel if the peer has been silent for this long since a call, because
+   * TCP retransmission backoff can stall a connection long after a partition has healed.
+   */
+  private static final long SILENCE_LIMIT_NANOS = TimeUnit.SECONDS.toNanos(3);
+
+  private final RpcNode node;
+  private final @Nullable Hello peerHello;
+  private final ConnectionHandler connectionHandler = new EventHandler();
+  private final Connection connection;
+  private final PendingCalls pendingCalls = new PendingCalls();
+  private final List<Consumer<Failure>> closeListeners = new ArrayList<>(2);
+  private final List<Runnable> writableListeners = new ArrayList<>(0);
+  private final Map<Class<?>, Object> statesByType = new HashMap<>(4);
+  private @Nullable Failure closeCause;
+  private boolean closeReported;
+  private int unansweredRequestCount;
+  private int pauseCount;
+  private boolean answersBlocked;
+  private int idleSweepCount;
+  private boolean awaitingFrame;
+  private long awaitingFrameSinceNanos;
+
+  /** {@code peerHello} is null for a channel that this process opens. */
+  RpcChannel(
+      RpcNode node, @Nullable Hello peerHello, Function<ConnectionHandler, Connection> connector) {
+    this.node = node;
+    this.peerHello = peerHello;
+    connection = connector.apply(connectionHandler);
+  }
+
+  /** Sends a request. {@code callback} runs exactly once. */
+  public <Q extends MessageLite, R extends MessageLite> void call(
+      RpcMethod<Q, R> method, Q request, long timeoutNanos, Consumer<Result<R>> callback) {
+    call(
+        method,
+        request,
+        Unpooled.EMPTY_BUFFER,
+        timeoutNanos,
+        (result, _) -> callback.accept(result));
+  }
+
+  /**
+   * Sends a request with a copy of {@code attachment}. {@code callback} also gets the attachment of
+   * the response, which is valid only during the callback.
+   */
+  public <Q extends MessageLite, R extends MessageLite> void call(
+      RpcMethod<Q, R> method,
+      Q request,
+      ByteBuf attachment,
+      long timeoutNanos,
+      BiConsumer<Result<R>, ByteBuf> callback) {
+    var eventLoop = node.getEnvironment().eventLoop();
+    if (!isOpen()) {
+      Result<R> result =
+          Result.ofFailure(
+              ErrorCode.UNREACHABLE, "connection to " + getRemoteAddress() + " is closed");
+      eventLoop.execute(() -> callback.accept(result, Unpooled.EMPTY_BUFFER));
+      return;
+    }
+    if (!awaitingFrame) {
+      awaitingFrame = true;
+      awaitingFrameSinceNanos = node.getEnvironment().clock().getNanoTime();
+    }
+    int callId =
+        pendingCalls.addCall(
+            method,
+            callback,
+            id ->
+                eventLoop.schedule(
+                    timeoutNanos, () -> expireCall(id, method.type(), timeoutNanos)));
+    sendProtobufFrame(Frames.KIND_REQUEST, method.type().getCode(), callId, request, attachment);
+  }
+
+  /** Returns a growable one-way frame. Write its payload, then send or release it. */
+  public ByteBuf allocateMessage(MessageType type, int initialPayloadBytes) {
+    return allocateFrame(
+        Frames.KIND_ONE_WAY, type.getCode(), Frames.NO_CALL_ID, initialPayloadBytes);
+  }
+
+  /** Sends a frame from {@link #allocateMessage}, and takes ownership of it. */
+  public void sendMessage(ByteBuf frame) {
+    idleSweepCount = 0;
+    connection.sendFrame(frame);
+  }
+
+  /** Sends a one-way message that the receiver decodes with {@link Frames#readMessage}. */
+  public void sendMessage(MessageType type, MessageLite message) {
+    sendProtobufFrame(
+        Frames.KIND_ONE_WAY, type.getCode(), Frames.NO_CALL_ID, message, Unpooled.EMPTY_BUFFER);
+  }
+
+  /** Returns true from creation, also while connecting, until either side closes the channel. */
+  public boolean isOpen() {
+    return closeCause == null;
+  }
+
+  /** See {@link Connection#isWritable}. */
+  public boolean isWritable() {
+    return connection.isWritable();
+  }
+
+  public long getUnsentBytes() {
+    return connection.getUnsentBytes();
+  }
+
+  public Address getRemoteAddress() {
+    return connection.getRemoteAddress();
+  }
+
+  /** Returns the broker that opened this channel, or null if a client or this process opened it. */
+  public @Nullable BrokerIdentity getPeerBroker() {
+    return peerHello != null && peerHello.hasBroker() ? peerHello.getBroker() : null;
+  }
+
+  /**
+   * Returns this channel's instance of {@code type}, which {@code factory} creates on first use.
+   */
+  public <S> S getState(Class<S> type, Function<RpcChannel, S> factory) {
+    Object state = statesByType.get(type);
+    if (state == null) {
+      state = factory.apply(this);
+      statesByType.put(type, state);
+    }
+    return type.cast(state);
+  }
+
+  /** Stops delivering frames until each call is matched by one of {@link #resumeReading}. */
+  public void pauseReading() {
+    pauseCount++;
+    updateReading();
+  }
+
+  public void resumeReading() {
+    pauseCount--;
+    updateReading();
+  }
+
+  public void addWritableListener(Runnable listener) {
+    writableListeners.add(listener);
+  }
+
+  /**
+   * Runs {@code listener} once when the channel has closed, after its pending calls have failed.
+   */
+  public void addCloseListener(Consumer<Failure> listener) {
+    Failure cause = closeCause;
+    if (closeReported && cause != null) {
+      node.getEnvironment().eventLoop().execute(() -> listener.accept(cause));
+    } else {
+      closeListeners.add(listener);
+    }
+  }
+
+  public void close() {
+    closeWithCause(
+        Failures.create(
+            ErrorCode.OUTCOME_UNKNOWN,
+            "connection to " + getRemoteAddress() + " was closed locally"));
+  }
+
+  ConnectionHandler getConnectionHandler() {
+    return connectionHandler;
+  }
+
+  /** Returns how many consecutive earlier calls of this method found the channel unused. */
+  int countIdleSweeps() {
+    return pendingCalls.isEmpty() && unansweredRequestCount == 0 ? idleSweepCount++ : 0;
+  }
+
+  void sendAnswer(Frames.Header request, int kind, MessageLite message, ByteBuf attachment) {
+    sendProtobufFrame(kind, request.typeCode(), request.callId(), message, attachment);
+    unansweredRequestCount--;
+    // Only the accepting side stops reading when its peer does; both sides would deadlock.
+    answersBlocked = peerHello != null && !connection.isWritable();
+    updateReading();
+  }
+
+  private void updateReading() {
+    connection.setReadingPaused(
+        pauseCount > 0 || answersBlocked || unansweredRequestCount >= MAX_UNANSWERED_REQUEST_COUNT);
+  }
+
+  private ByteBuf allocateFrame(int kind, int typeCode, int callId, int payloadBytes) {
+    ByteBuf frame = connection.allocateFrame(Frames.HEADER_SIZE_BYTES + payloadBytes);
+    Frames.writeHeader(frame, kind, typeCode, callId);
+    return frame;
+  }
+
+  private void sendProtobufFrame(
+      int kind, int typeCode, int callId, MessageLite message, ByteBuf attachment) {
+    int attachmentBytes = attachment.readableBytes();
+    ByteBuf frame =
+        allocateFrame(
+            kind, typeCode, callId, Integer.BYTES + message.getSerializedSize() + attachmentBytes);
+    Frames.writeMessage(frame, message);
+    sendMessage(frame.writeBytes(attachment, attachment.readerIndex(), attachmentBytes));
+  }
+
+  private void expireCall(int callId, MessageType type, long timeoutNanos) {
+    if (awaitingFrame
+        && node.getEnvironment().clock().getNanoTime() - awaitingFrameSinceNanos
+            >= SILENCE_LIMIT_NANOS) {
+      close();
+    }
+    pendingCalls.failCall(
+        callId,
+        Failures.create(
+            ErrorCode.TIMEOUT,
+            "%s did not answer %s within %d ms"
+                .formatted(getRemoteAddress(), type, TimeUnit.NANOSECONDS.toMillis(timeoutNanos))));
+  }
+
+  private void closeWithCause(Failure cause) {
+    if (closeCause == null) {
+      closeCause = cause;
+      connection.close();
+    }
+  }
+
+  private final class EventHandler implements ConnectionHandler {
+    @Override
+    public void onFrame(ByteBuf frame) {
+      idleSweepCount = 0;
+      awaitingFrame = false;
+      Frames.Header header = Frames.readHeader(frame);
+      switch (header.kind()) {
+        case Frames.KIND_ONE_WAY -> handleMessage(header, frame);
+        case Frames.KIND_REQUEST -> handleRequest(header, frame);
+        case Frames.KIND_RESPONSE -> pendingCalls.completeCall(header.callId(), frame);
+        case Frames.KIND_FAILURE ->
+            handleFailure(header, Frames.readMessage(frame, Failure.parser()));
+        default -> throw new MalformedDataException("frame kind=" + header.kind() + " is unknown");
+      }
+    }
+
+    @Override
+    public void onWritable() {
+      answersBlocked = false;
+      updateReading();
+      List.copyOf(writableListeners).forEach(Runnable::run);
+    }
+
+    @Override
+    public void onClose(Failure transportCause) {
+      Failure cause = closeCause == null ? transportCause : closeCause;
+      closeCause = cause;
+      closeReported = true;
+      pendingCalls.failAllCalls(cause);
+      closeListeners.forEach(listener -> listener.accept(cause));
+    }
+
+    private boolean isForbidden(@Nullable MessageType type) {
+      return type != null && type.isBrokerOnly() && peerHello != null && !peerHello.hasBroker();
+    }
+
+    private void handleMessage(Frames.Header header, ByteBuf payload) {
+      MessageType type = MessageType.findByCode(header.typeCode());
+      BiConsumer<RpcChannel, ByteBuf> handler = node.findMessageHandler(type);
+      if (handler == null || isForbidden(type)) {
+        throw new MalformedDataException(
+            "message type=" + header.typeCode() + " is not accepted on this connection");
+      }
+      handler.accept(RpcChannel.this, payload);
+    }
+
+    private void handleRequest(Frames.Header header, ByteBuf payload) {
+      unansweredRequestCount++;
+      updateReading();
+      MessageType type = MessageType.findByCode(header.typeCode());
+      RpcNode.RequestDispatcher dispatcher = node.findDispatcher(type);
+      if (isForbidden(type)) {
+        refuseRequest(header, ErrorCode.NOT_AUTHORIZED, "only brokers may send type=" + type);
+      } else if (dispatcher == null) {
+        refuseRequest(
+            header,
+            ErrorCode.UNSUPPORTED,
+            "request type=" + header.typeCode() + " is not served by this endpoint");
+      } else {
+        dispatcher.dispatchRequest(RpcChannel.this, header, payload);
+      }
+    }
+
+    private void refuseRequest(Frames.Header header, ErrorCode code, String message) {
+      sendAnswer(
+          header, Frames.KIND_FAILURE, Failures.create(code, message), Unpooled.EMPTY_BUFFER);
+    }
+
+    private void handleFailure(Frames.Header header, Failure failure) {
+      if (header.callId() == Frames.NO_CALL_ID) {
+        closeWithCause(failure);
+      } else {
+        pendingCalls.failCall(header.callId(), failure);
+      }
+    }
+  }
+}

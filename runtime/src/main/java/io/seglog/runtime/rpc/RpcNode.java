@@ -1,0 +1,141 @@
+package io.seglog.runtime.rpc;
+
+import com.google.protobuf.MessageLite;
+import io.netty.buffer.ByteBuf;
+import io.seglog.protocol.Frames;
+import io.seglog.protocol.MessageType;
+import io.seglog.protocol.Result;
+import io.seglog.protocol.RpcMethod;
+import io.seglog.protocol.message.Hello;
+import io.seglog.runtime.Environment;
+import java.util.EnumMap;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.TimeUnit;
+import java.util.function.BiConsumer;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** The handlers and channels of one client, control loop or data loop. */
+public final class RpcNode {
+  /** Idle pooled channels beyond this count close at the next sweep, least recently used first. */
+  private static final int POOL_BUDGET = 256;
+
+  private static final long IDLE_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(30);
+  private static final long SWEEP_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(5);
+
+  /** Decodes a request and passes it to its handler. */
+  interface RequestDispatcher {
+    void dispatchRequest(RpcChannel channel, Frames.Header header, ByteBuf payload);
+  }
+
+  private final Environment environment;
+  private final Hello localHello;
+  private final Map<MessageType, RequestDispatcher> dispatchers = new EnumMap<>(MessageType.class);
+  private final Map<MessageType, BiConsumer<RpcChannel, ByteBuf>> messageHandlers =
+      new EnumMap<>(MessageType.class);
+  private final Map<Endpoint, RpcChannel> pool = new LinkedHashMap<>(16, 0.75f, true);
+  private final Set<RpcChannel> openChannels = new LinkedHashSet<>();
+
+  /** Creates a node that introduces itself with {@code localHello}, which is empty for a client. */
+  public RpcNode(Environment environment, Hello localHello) {
+    this.environment = environment;
+    this.localHello = localHello;
+    environment.eventLoop().scheduleRepeating(SWEEP_INTERVAL_NANOS, this::closeIdleChannels);
+    environment
+        .metrics()
+        .registerGauge(
+            "native_connections", "Open connections of the native protocol.", openChannels::size);
+  }
+
+  public Environment getEnvironment() {
+    return environment;
+  }
+
+  public <Q extends MessageLite, R extends MessageLite> void registerMethod(
+      RpcMethod<Q, R> method, Consumer<RpcCall<Q, R>> handler) {
+    registerOnce(
+        dispatchers,
+        method.type(),
+        (channel, header, payload) -> {
+          Q request = Frames.readMessage(payload, method.requestParser());
+          handler.accept(new RpcCall<>(channel, header, request, payload));
+        });
+  }
+
+  /** Handles one-way messages on any channel. The payload is valid only during the call. */
+  public void registerMessage(MessageType type, BiConsumer<RpcChannel, ByteBuf> handler) {
+    registerOnce(messageHandlers, type, handler);
+  }
+
+  /** Makes a {@linkplain RpcChannel#call call} on the pooled channel to {@code endpoint}. */
+  public <Q extends MessageLite, R extends MessageLite> void call(
+      Endpoint endpoint,
+      RpcMethod<Q, R> method,
+      Q request,
+      long timeoutNanos,
+      Consumer<Result<R>> callback) {
+    getPooledChannel(endpoint).call(method, request, timeoutNanos, callback);
+  }
+
+  /** Returns the shared channel to {@code endpoint}. It opens on demand and closes when idle. */
+  public RpcChannel getPooledChannel(Endpoint endpoint) {
+    RpcChannel pooledChannel = pool.get(endpoint);
+    if (pooledChannel != null && pooledChannel.isOpen()) {
+      return pooledChannel;
+    }
+    RpcChannel channel = openChannel(endpoint);
+    pool.put(endpoint, channel);
+    channel.addCloseListener(_ -> pool.remove(endpoint, channel));
+    return channel;
+  }
+
+  /** Opens a channel that the caller owns and must close. */
+  public RpcChannel openChannel(Endpoint endpoint) {
+    var channel =
+        new RpcChannel(
+            this, null, handler -> environment.network().connect(endpoint.address(), handler));
+    channel.sendMessage(
+        MessageType.HELLO, localHello.toBuilder().setService(endpoint.service()).build());
+    return trackChannel(channel);
+  }
+
+  /** Closes every open channel, which fails its pending calls. */
+  public void closeChannels() {
+    List.copyOf(openChannels).forEach(RpcChannel::close);
+  }
+
+  RpcChannel trackChannel(RpcChannel channel) {
+    openChannels.add(channel);
+    channel.addCloseListener(_ -> openChannels.remove(channel));
+    return channel;
+  }
+
+  @Nullable RequestDispatcher findDispatcher(@Nullable MessageType type) {
+    return dispatchers.get(type);
+  }
+
+  @Nullable BiConsumer<RpcChannel, ByteBuf> findMessageHandler(@Nullable MessageType type) {
+    return messageHandlers.get(type);
+  }
+
+  private static <H> void registerOnce(Map<MessageType, H> handlers, MessageType type, H handler) {
+    if (handlers.putIfAbsent(type, handler) != null) {
+      throw new IllegalStateException("type=" + type + " already has a handler");
+    }
+  }
+
+  private void closeIdleChannels() {
+    int excessCount = pool.size() - POOL_BUDGET;
+    for (RpcChannel channel : pool.values()) {
+      long idleNanos = channel.countIdleSweeps() * SWEEP_INTERVAL_NANOS;
+      if (idleNanos >= IDLE_TIMEOUT_NANOS || (idleNanos > 0 && excessCount > 0)) {
+        channel.close();
+        excessCount--;
+      }
+    }
+  }
+}

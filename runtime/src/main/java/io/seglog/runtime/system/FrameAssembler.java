@@ -1,0 +1,84 @@
+package io.seglog.runtime.system;
+
+import static io.seglog.runtime.Connection.LENGTH_PREFIX_BYTES;
+
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufAllocator;
+import io.seglog.protocol.MalformedDataException;
+import java.util.ArrayDeque;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Splits received bytes into frames on demand, so that delivery can pause or move to another loop
+ * between any two frames. A frame is copied only if it spans reads, and then exactly once.
+ */
+final class FrameAssembler {
+  private static final int UNKNOWN_SIZE = -1;
+
+  private final ArrayDeque<ByteBuf> chunks = new ArrayDeque<>(2);
+  private int bufferedBytes;
+  private int frameSizeBytes = UNKNOWN_SIZE;
+
+  /** Takes ownership of {@code chunk}. */
+  void addChunk(ByteBuf chunk) {
+    bufferedBytes += chunk.readableBytes();
+    ByteBuf lastChunk = chunks.peekLast();
+    // Otherwise a peer that sends one byte at a time would pin one receive buffer per byte.
+    if (lastChunk != null && lastChunk.writableBytes() >= chunk.readableBytes()) {
+      lastChunk.writeBytes(chunk);
+      chunk.release();
+    } else {
+      chunks.add(chunk);
+    }
+  }
+
+  /** Returns the next complete frame, which the caller must release, or null. */
+  @Nullable ByteBuf pollFrame(int maxFrameBytes) {
+    if (frameSizeBytes == UNKNOWN_SIZE) {
+      if (bufferedBytes < LENGTH_PREFIX_BYTES) {
+        return null;
+      }
+      ByteBuf prefix = removeBytes(LENGTH_PREFIX_BYTES);
+      frameSizeBytes = prefix.readInt();
+      prefix.release();
+      if (frameSizeBytes < 1 || frameSizeBytes > maxFrameBytes) {
+        throw new MalformedDataException(
+            "frame sizeBytes=%d is outside [1, %d]".formatted(frameSizeBytes, maxFrameBytes));
+      }
+    }
+    if (bufferedBytes < frameSizeBytes) {
+      return null;
+    }
+    ByteBuf frame = removeBytes(frameSizeBytes);
+    frameSizeBytes = UNKNOWN_SIZE;
+    return frame;
+  }
+
+  void discardChunks() {
+    chunks.forEach(ByteBuf::release);
+    chunks.clear();
+    bufferedBytes = 0;
+  }
+
+  private ByteBuf removeBytes(int sizeBytes) {
+    bufferedBytes -= sizeBytes;
+    if (chunks.getFirst().readableBytes() >= sizeBytes) {
+      ByteBuf slice = chunks.getFirst().readRetainedSlice(sizeBytes);
+      releaseConsumedChunk();
+      return slice;
+    }
+    ByteBuf copy = ByteBufAllocator.DEFAULT.directBuffer(sizeBytes, sizeBytes);
+    while (copy.isWritable()) {
+      ByteBuf chunk = chunks.getFirst();
+      copy.writeBytes(chunk, Math.min(chunk.readableBytes(), copy.writableBytes()));
+      releaseConsumedChunk();
+    }
+    return copy;
+  }
+
+  private void releaseConsumedChunk() {
+    if (!chunks.getFirst().isReadable()) {
+      chunks.removeFirst().release();
+    }
+  }
+}

@@ -1,0 +1,288 @@
+package io.seglog.runtime.system;
+
+import static java.util.Objects.requireNonNull;
+
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufAllocator;
+import io.netty.channel.AdaptiveRecvByteBufAllocator;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelInboundHandlerAdapter;
+import io.netty.channel.ChannelOption;
+import io.netty.channel.ChannelOutboundBuffer;
+import io.netty.channel.WriteBufferWaterMark;
+import io.seglog.protocol.Failures;
+import io.seglog.protocol.Frames;
+import io.seglog.protocol.MalformedDataException;
+import io.seglog.protocol.message.ErrorCode;
+import io.seglog.runtime.Address;
+import io.seglog.runtime.Connection;
+import io.seglog.runtime.ConnectionHandler;
+import io.seglog.runtime.EventLoop;
+import java.io.IOException;
+import java.net.ConnectException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** A {@link Connection} over a Netty channel. */
+@SuppressWarnings("FutureReturnValueIgnored") // Failures arrive as channel events.
+final class NettyConnection extends ChannelInboundHandlerAdapter implements Connection {
+  private static final Logger LOG = LoggerFactory.getLogger(NettyConnection.class);
+  private static final WriteBufferWaterMark WATER_MARK =
+      new WriteBufferWaterMark(WRITE_LIMIT_BYTES / 2, WRITE_LIMIT_BYTES);
+  private static final int MIN_READ_BYTES = 2 << 10;
+  private static final int MAX_READ_BYTES = 256 << 10;
+
+  private final Address remoteAddress;
+  private final FrameAssembler assembler = new FrameAssembler();
+  private final List<ByteBuf> framesBeforeConnect = new ArrayList<>(0);
+  private final Runnable flushTask = this::flushFrames;
+  private long bytesBeforeConnect;
+  private NettyEventLoop eventLoop;
+  private @Nullable Channel channel;
+  private @Nullable ConnectionHandler handler;
+  private int maxFrameBytes = Frames.MAX_SIZE_BYTES;
+  private boolean flushRequested;
+  private boolean readingPaused;
+  private boolean transferring;
+  private boolean closed;
+
+  NettyConnection(NettyEventLoop eventLoop, Address remoteAddress) {
+    this.eventLoop = eventLoop;
+    this.remoteAddress = remoteAddress;
+  }
+
+  void setHandler(ConnectionHandler handler) {
+    this.handler = handler;
+  }
+
+  /** Starts using a registered, connected channel. */
+  void attachChannel(Channel connectedChannel) {
+    if (closed) {
+      connectedChannel.close();
+      return;
+    }
+    channel = connectedChannel;
+    connectedChannel.config().setOption(ChannelOption.TCP_NODELAY, true);
+    connectedChannel.config().setOption(ChannelOption.SO_KEEPALIVE, true);
+    connectedChannel
+        .config()
+        .setWriteBufferWaterMark(WATER_MARK)
+        .setAutoRead(!readingPaused)
+        .setRecvByteBufAllocator(
+            new AdaptiveRecvByteBufAllocator(MIN_READ_BYTES, MIN_READ_BYTES, MAX_READ_BYTES)
+                .maxMessagesPerRead(16));
+    connectedChannel.pipeline().addLast(this);
+    framesBeforeConnect.forEach(this::sendFrame);
+    framesBeforeConnect.clear();
+  }
+
+  void failConnect(Throwable cause) {
+    boolean refused =
+        cause instanceof ConnectException && String.valueOf(cause.getMessage()).contains("refused");
+    reportClose(
+        refused ? ErrorCode.CONNECTION_REFUSED : ErrorCode.UNREACHABLE,
+        "cannot connect to "
+            + remoteAddress
+            + ": "
+            + (refused ? "connection refused" : cause.getMessage()));
+  }
+
+  @Override
+  public ByteBuf allocateFrame(int initialCapacityBytes) {
+    return ByteBufAllocator.DEFAULT
+        .directBuffer(LENGTH_PREFIX_BYTES + initialCapacityBytes)
+        .writerIndex(LENGTH_PREFIX_BYTES);
+  }
+
+  @Override
+  public void sendFrame(ByteBuf frame) {
+    if (closed) {
+      frame.release();
+    } else if (channel == null) {
+      framesBeforeConnect.add(frame);
+      bytesBeforeConnect += frame.readableBytes();
+    } else {
+      channel.write(
+          frame.setInt(0, frame.writerIndex() - LENGTH_PREFIX_BYTES), channel.voidPromise());
+      if (!flushRequested) {
+        flushRequested = true;
+        eventLoop.execute(flushTask);
+      }
+    }
+  }
+
+  @Override
+  public long getUnsentBytes() {
+    if (channel == null) {
+      return bytesBeforeConnect;
+    }
+    ChannelOutboundBuffer outboundBuffer = channel.unsafe().outboundBuffer();
+    return outboundBuffer == null ? 0 : outboundBuffer.totalPendingWriteBytes();
+  }
+
+  @Override
+  public boolean isWritable() {
+    return !closed
+        && (channel == null ? bytesBeforeConnect <= WRITE_LIMIT_BYTES : channel.isWritable());
+  }
+
+  @Override
+  public void setReadingPaused(boolean paused) {
+    if (readingPaused == paused) {
+      return;
+    }
+    readingPaused = paused;
+    if (channel != null && !closed) {
+      channel.config().setAutoRead(!paused);
+      if (!paused) {
+        eventLoop.execute(this::deliverFrames);
+      }
+    }
+  }
+
+  @Override
+  public void setMaxFrameBytes(int maxFrameBytes) {
+    this.maxFrameBytes = maxFrameBytes;
+  }
+
+  @Override
+  public Address getRemoteAddress() {
+    return remoteAddress;
+  }
+
+  @Override
+  public void transferTo(EventLoop targetLoop, Function<Connection, ConnectionHandler> acceptor) {
+    var target = (NettyEventLoop) targetLoop;
+    Channel movedChannel = requireNonNull(channel);
+    transferring = true;
+    if (target.equals(eventLoop)) {
+      eventLoop.execute(() -> completeTransfer(movedChannel, acceptor));
+      return;
+    }
+    movedChannel.config().setAutoRead(false);
+    Runnable registration =
+        () -> {
+          eventLoop = target;
+          if (movedChannel.isOpen()) {
+            target.getIoLoop().register(movedChannel);
+          }
+          completeTransfer(movedChannel, acceptor);
+        };
+    // The task runs after any flush or delivery that this connection has queued on the old loop.
+    eventLoop.execute(
+        () -> movedChannel.deregister().addListener(_ -> target.execute(registration)));
+  }
+
+  @Override
+  public void close() {
+    if (!closed) {
+      reportClose(
+          ErrorCode.OUTCOME_UNKNOWN, "connection to " + remoteAddress + " was closed locally");
+    }
+  }
+
+  @Override
+  public void channelRead(ChannelHandlerContext context, Object message) {
+    if (closed) {
+      ((ByteBuf) message).release();
+    } else {
+      assembler.addChunk((ByteBuf) message);
+      deliverFrames();
+    }
+  }
+
+  @Override
+  public void channelWritabilityChanged(ChannelHandlerContext context) {
+    if (!transferring && isWritable()) {
+      eventLoop.execute(() -> {
+        if (!transferring && !closed) {
+          requireNonNull(handler).onWritable();
+        }
+      });
+    }
+  }
+
+  @Override
+  public void channelInactive(ChannelHandlerContext context) {
+    if (!transferring) {
+      reportPeerClose();
+    }
+  }
+
+  @Override
+  public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
+    if (cause instanceof Error) {
+      eventLoop.failProcess(cause);
+    } else if (!(cause instanceof IOException)) {
+      LOG.warn("closing the connection to {}: {}", remoteAddress, cause.toString());
+    }
+    context.close();
+  }
+
+  private void completeTransfer(
+      Channel movedChannel, Function<Connection, ConnectionHandler> acceptor) {
+    transferring = false;
+    readingPaused = false;
+    handler = acceptor.apply(this);
+    deliverFrames();
+    if (transferring) {
+      return;
+    }
+    if (movedChannel.isActive()) {
+      movedChannel.config().setAutoRead(!readingPaused);
+    } else {
+      reportPeerClose();
+    }
+  }
+
+  private void flushFrames() {
+    flushRequested = false;
+    requireNonNull(channel).flush();
+  }
+
+  private void deliverFrames() {
+    try {
+      ByteBuf frame;
+      while (!closed
+          && !readingPaused
+          && !transferring
+          && (frame = assembler.pollFrame(maxFrameBytes)) != null) {
+        try {
+          requireNonNull(handler).onFrame(frame);
+        } finally {
+          frame.release();
+        }
+      }
+    } catch (RuntimeException e) {
+      LOG.atWarn()
+          .setCause(e instanceof MalformedDataException ? null : e)
+          .log("closing the connection to {}: {}", remoteAddress, e.getMessage());
+      reportClose(
+          ErrorCode.OUTCOME_UNKNOWN,
+          "cannot handle a frame from " + remoteAddress + ": " + e.getMessage());
+    }
+  }
+
+  private void reportPeerClose() {
+    reportClose(ErrorCode.OUTCOME_UNKNOWN, remoteAddress + " closed the connection");
+  }
+
+  private void reportClose(ErrorCode code, String message) {
+    if (closed) {
+      return;
+    }
+    closed = true;
+    assembler.discardChunks();
+    framesBeforeConnect.forEach(ByteBuf::release);
+    framesBeforeConnect.clear();
+    if (channel != null) {
+      channel.flush().close();
+    }
+    eventLoop.execute(() -> requireNonNull(handler).onClose(Failures.create(code, message)));
+  }
+}

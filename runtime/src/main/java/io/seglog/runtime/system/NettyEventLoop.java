@@ -1,0 +1,60 @@
+package io.seglog.runtime.system;
+
+import io.netty.channel.IoEventLoop;
+import io.netty.channel.MultiThreadIoEventLoopGroup;
+import io.seglog.runtime.Cancellable;
+import io.seglog.runtime.EventLoop;
+import java.util.concurrent.Future;
+import java.util.concurrent.RejectedExecutionException;
+import java.util.concurrent.ThreadFactory;
+import java.util.concurrent.TimeUnit;
+
+/** An {@link EventLoop} on one Netty I/O thread. */
+final class NettyEventLoop implements EventLoop {
+  private final IoEventLoop ioLoop;
+  private final SystemHost host;
+
+  NettyEventLoop(ThreadFactory threadFactory, SystemHost host) {
+    ioLoop =
+        new MultiThreadIoEventLoopGroup(1, threadFactory, Transport.createIoHandlerFactory())
+            .next();
+    this.host = host;
+  }
+
+  @Override
+  public void execute(Runnable task) {
+    try {
+      ioLoop.execute(() -> runGuarded(task));
+    } catch (RejectedExecutionException e) {
+      // The host is closed, so the task is dropped like those that were still queued.
+    }
+  }
+
+  @Override
+  public Cancellable schedule(long delayNanos, Runnable task) {
+    Future<?> timer = ioLoop.schedule(() -> runGuarded(task), delayNanos, TimeUnit.NANOSECONDS);
+    return () -> timer.cancel(false);
+  }
+
+  IoEventLoop getIoLoop() {
+    return ioLoop;
+  }
+
+  /** Runs {@code task} now, unless the host is closing, and reports an exception as fatal. */
+  void runGuarded(Runnable task) {
+    if (!ioLoop.isShuttingDown()) {
+      host.runGuarded(task);
+    }
+  }
+
+  void failProcess(Throwable cause) {
+    host.failProcess(cause);
+  }
+
+  void stopThread(long timeoutSeconds) {
+    var termination = ioLoop.shutdownGracefully(0, timeoutSeconds, TimeUnit.SECONDS);
+    if (!ioLoop.inEventLoop()) {
+      termination.awaitUninterruptibly(timeoutSeconds, TimeUnit.SECONDS);
+    }
+  }
+}

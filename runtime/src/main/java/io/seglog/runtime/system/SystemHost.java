@@ -1,0 +1,98 @@
+package io.seglog.runtime.system;
+
+import io.netty.buffer.ByteBufAllocator;
+import io.netty.util.concurrent.DefaultThreadFactory;
+import io.seglog.runtime.Environment;
+import io.seglog.runtime.Host;
+import io.seglog.runtime.metrics.Metrics;
+import java.security.SecureRandom;
+import java.util.List;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.Executor;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.ThreadPoolExecutor;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import java.util.random.RandomGeneratorFactory;
+
+/** Real threads and sockets. All threads are daemon threads. */
+public final class SystemHost implements Host, AutoCloseable {
+  private static final long CLOSE_TIMEOUT_SECONDS = 5;
+  private static final long WORKER_IDLE_TIMEOUT_SECONDS = 30;
+  private static final int SEED_SIZE_BYTES = 32;
+
+  private final Consumer<Throwable> fatalErrorHandler;
+  private final Metrics metrics = new Metrics();
+  private final List<NettyEventLoop> eventLoops = new CopyOnWriteArrayList<>();
+  private final List<ExecutorService> workers = new CopyOnWriteArrayList<>();
+  private final HostResolver resolver;
+
+  /** Creates a host that reports each uncaught exception to {@code fatalErrorHandler}. */
+  public SystemHost(Consumer<Throwable> fatalErrorHandler) {
+    this.fatalErrorHandler = fatalErrorHandler;
+    resolver = new HostResolver(createWorker("seglog-resolver"));
+  }
+
+  public Metrics getMetrics() {
+    return metrics;
+  }
+
+  @Override
+  public Environment createEnvironment(String threadName) {
+    var eventLoop = new NettyEventLoop(new DefaultThreadFactory(threadName, true), this);
+    eventLoops.add(eventLoop);
+    byte[] seed = new byte[SEED_SIZE_BYTES];
+    new SecureRandom().nextBytes(seed);
+    return new Environment(
+        eventLoop,
+        new SystemClock(),
+        RandomGeneratorFactory.of("L64X128MixRandom").create(seed),
+        new NettyNetwork(eventLoop, resolver),
+        ByteBufAllocator.DEFAULT,
+        metrics);
+  }
+
+  @Override
+  public Executor createWorker(String threadName) {
+    // The thread starts on demand and ends when idle.
+    var worker =
+        new ThreadPoolExecutor(
+            0,
+            1,
+            WORKER_IDLE_TIMEOUT_SECONDS,
+            TimeUnit.SECONDS,
+            new LinkedBlockingQueue<>(),
+            new DefaultThreadFactory(threadName, true),
+            new ThreadPoolExecutor.DiscardPolicy());
+    workers.add(worker);
+    return task -> worker.execute(() -> runGuarded(task));
+  }
+
+  @Override
+  public void failProcess(Throwable cause) {
+    fatalErrorHandler.accept(cause);
+  }
+
+  /** Closes all sockets and stops all threads, waiting a few seconds at most for each. */
+  @Override
+  public void close() {
+    eventLoops.forEach(eventLoop -> eventLoop.stopThread(CLOSE_TIMEOUT_SECONDS));
+    workers.forEach(ExecutorService::shutdown);
+    try {
+      for (ExecutorService worker : workers) {
+        worker.awaitTermination(CLOSE_TIMEOUT_SECONDS, TimeUnit.SECONDS);
+      }
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+    }
+  }
+
+  void runGuarded(Runnable task) {
+    try {
+      task.run();
+    } catch (Throwable e) {
+      failProcess(e);
+    }
+  }
+}
