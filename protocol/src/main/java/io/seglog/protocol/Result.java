@@ -3,6 +3,7 @@ package io.seglog.protocol;
 import io.seglog.protocol.message.Empty;
 import io.seglog.protocol.message.ErrorCode;
 import io.seglog.protocol.message.Failure;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
@@ -29,6 +30,20 @@ public final class Result<T> {
 
   public static <T> Result<T> ofFailure(ErrorCode code, String message) {
     return ofFailure(Failures.create(code, message));
+  }
+
+  /**
+   * Chains asynchronous steps: a value goes to {@code nextStep}, and a failure to {@code callback}.
+   */
+  public static <T, U> Consumer<Result<T>> forwardFailure(
+      Consumer<Result<U>> callback, Consumer<T> nextStep) {
+    return result -> {
+      if (result.isSuccess()) {
+        nextStep.accept(result.getValue());
+      } else {
+        callback.accept(ofFailure(result.getFailure()));
+      }
+    };
   }
 
   public boolean isSuccess() {
