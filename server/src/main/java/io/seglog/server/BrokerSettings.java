@@ -1,0 +1,96 @@
+package io.seglog.server;
+
+import io.seglog.runtime.Address;
+import io.seglog.runtime.config.Setting;
+import java.util.List;
+import java.util.regex.Pattern;
+
+/** The settings that identify a broker and place it in a cluster. */
+public final class BrokerSettings {
+  private static final Pattern LABEL = Pattern.compile("[A-Za-z0-9._-]{1,64}");
+  private static final int MAX_PORT = 65535;
+
+  public static final Setting<Integer> BROKER_ID =
+      Setting.ofInteger(
+          "broker.id", 0, 0, Integer.MAX_VALUE, "Unique id of this broker. Required.");
+  public static final Setting<String> CLUSTER_ID =
+      createLabel("cluster.id", "seglog", "Name shared by all brokers of the cluster. Required.");
+  public static final Setting<String> DATA_DIRECTORY =
+      Setting.ofText(
+          "data.dir",
+          "",
+          "Directory of all stored data, relative to the configuration file. Required.");
+  public static final Setting<String> LISTEN_HOST =
+      Setting.ofText("listen.host", "127.0.0.1", "Address to which every listener binds.");
+  public static final Setting<String> ADVERTISED_HOST =
+      Setting.ofText(
+          "advertised.host",
+          "",
+          "Address that clients and brokers connect to. Empty selects listen.host.");
+  public static final Setting<Integer> PORT =
+      Setting.ofInteger(
+          "port", 9093, 1, MAX_PORT, "TCP port of the native protocol, and UDP port of gossip.");
+  public static final Setting<Integer> KAFKA_PORT =
+      Setting.ofInteger("kafka.port", 9092, 1, MAX_PORT, "TCP port of the Kafka protocol.");
+  public static final Setting<Integer> HTTP_PORT =
+      Setting.ofInteger(
+          "http.port", 9094, 1, MAX_PORT, "TCP port of the health checks, metrics and console.");
+  public static final Setting<String> DATACENTER =
+      createLabel("datacenter", "dc0", "Data center of this broker.");
+  public static final Setting<String> RACK =
+      createLabel("rack", "r0", "Rack of this broker within its data center.");
+  public static final Setting<List<Address>> SEEDS =
+      new Setting<>(
+          "seeds",
+          "",
+          "Native addresses of a few brokers, as HOST:PORT,HOST:PORT.",
+          Address::parseList);
+  public static final Setting<Integer> CORE_COUNT =
+      Setting.ofInteger(
+          "cores",
+          0,
+          0,
+          1024,
+          "Cores that the broker may use; 0 asks the JVM. With 1, metadata shares the first data"
+              + " loop's thread.");
+  public static final Setting<Integer> DATA_LOOP_COUNT =
+      Setting.ofInteger(
+          "data.loops",
+          0,
+          0,
+          64,
+          "Event loops for appends and reads; 0 derives it from cores. Fixed when the data"
+              + " directory is formatted.");
+
+  public static final List<Setting<?>> REQUIRED = List.of(BROKER_ID, CLUSTER_ID, DATA_DIRECTORY);
+  public static final List<Setting<?>> ALL =
+      List.of(
+          BROKER_ID,
+          CLUSTER_ID,
+          DATA_DIRECTORY,
+          LISTEN_HOST,
+          ADVERTISED_HOST,
+          PORT,
+          KAFKA_PORT,
+          HTTP_PORT,
+          DATACENTER,
+          RACK,
+          SEEDS,
+          CORE_COUNT,
+          DATA_LOOP_COUNT);
+
+  private BrokerSettings() {}
+
+  private static Setting<String> createLabel(String key, String defaultValue, String description) {
+    return new Setting<>(
+        key,
+        defaultValue,
+        description,
+        text -> {
+          if (!LABEL.matcher(text).matches()) {
+            throw new IllegalArgumentException("expected 1 to 64 characters from [A-Za-z0-9._-]");
+          }
+          return text;
+        });
+  }
+}

@@ -1,0 +1,65 @@
+package io.seglog.server;
+
+import io.seglog.protocol.MalformedDataException;
+import io.seglog.protocol.message.StorageIdentity;
+import io.seglog.runtime.AtomicFile;
+import io.seglog.runtime.Disk;
+import java.io.IOException;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+
+/** Ties a data directory to one broker of one cluster. */
+final class IdentityFile {
+  private static final String FILE_NAME = "identity";
+  private static final int VERSION = 1;
+  private static final Set<String> ENTRIES_OF_EMPTY_DIRECTORY =
+      Set.of("lock", "lost+found", FILE_NAME + ".tmp");
+  private static final String RESET_ADVICE =
+      "Correct data.dir, or start with an empty directory to join as a new disk.";
+
+  private IdentityFile() {}
+
+  /** Returns the stored identity, or formats an empty directory with {@code newIdentity}. */
+  static StorageIdentity loadIdentity(Disk disk, StorageIdentity newIdentity) throws IOException {
+    var file = new AtomicFile(disk, FILE_NAME, VERSION);
+    Optional<byte[]> payload;
+    try {
+      payload = file.readPayload();
+    } catch (MalformedDataException e) {
+      throw new IOException(
+          "data directory %s: %s. %s".formatted(disk, e.getMessage(), RESET_ADVICE), e);
+    }
+    if (payload.isEmpty()) {
+      requireEmptyDirectory(disk);
+      file.writePayload(newIdentity.toByteArray());
+      return newIdentity;
+    }
+    StorageIdentity identity = StorageIdentity.parseFrom(payload.get());
+    if (!identity.getClusterId().equals(newIdentity.getClusterId())
+        || identity.getBrokerId() != newIdentity.getBrokerId()) {
+      throw new IOException(
+          "data directory %s belongs to %s, but the configuration has %s. %s"
+              .formatted(disk, formatOwner(identity), formatOwner(newIdentity), RESET_ADVICE));
+    }
+    // The process that wrote the file may have been killed before it synced the directory.
+    disk.syncDirectory("");
+    return identity;
+  }
+
+  private static void requireEmptyDirectory(Disk disk) throws IOException {
+    List<String> entries =
+        disk.listDirectory("").stream()
+            .filter(name -> !ENTRIES_OF_EMPTY_DIRECTORY.contains(name))
+            .toList();
+    if (!entries.isEmpty()) {
+      throw new IOException(
+          "data directory %s has no %s file and is not empty (it contains %s). %s"
+              .formatted(disk, FILE_NAME, entries.getFirst(), RESET_ADVICE));
+    }
+  }
+
+  private static String formatOwner(StorageIdentity identity) {
+    return "cluster.id=%s broker.id=%d".formatted(identity.getClusterId(), identity.getBrokerId());
+  }
+}
