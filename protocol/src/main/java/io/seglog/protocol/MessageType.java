@@ -22,7 +22,8 @@ public enum MessageType {
 
   // Raft hosting: 120 to 139.
 
-  // Shard requests: 140 to 159.
+  // Shard requests.
+  SHARD_REQUEST(140),
 
   // Replication.
   FENCE(160),
