@@ -1,0 +1,107 @@
+package io.seglog.runtime.simulated;
+
+import static io.seglog.runtime.Disk.BLOCK_SIZE_BYTES;
+
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.random.RandomGenerator;
+import java.util.stream.IntStream;
+
+/** The bytes of a file, as immutable blocks that copies share. Blocks of zeros use no memory. */
+final class FileContents {
+  private static final byte[] ZERO_BLOCK = new byte[BLOCK_SIZE_BYTES];
+
+  /** Covers the size. Bytes of the last block beyond the size are zero. */
+  private final List<byte[]> blocks = new ArrayList<>();
+
+  private long sizeBytes;
+
+  FileContents createCopy() {
+    var copy = new FileContents();
+    copy.blocks.addAll(blocks);
+    copy.sizeBytes = sizeBytes;
+    return copy;
+  }
+
+  long getSizeBytes() {
+    return sizeBytes;
+  }
+
+  /** Returns the block that contains {@code position}. The caller must not modify it. */
+  byte[] getBlock(long position) {
+    return position < (long) blocks.size() * BLOCK_SIZE_BYTES
+        ? blocks.get((int) (position / BLOCK_SIZE_BYTES))
+        : ZERO_BLOCK;
+  }
+
+  /** Returns the block at {@code position} with {@code length} bytes taken from {@code source}. */
+  byte[] createUpdatedBlock(long position, ByteBuffer source, int length) {
+    if (length == BLOCK_SIZE_BYTES
+        && source.slice(source.position(), length).equals(ByteBuffer.wrap(ZERO_BLOCK))) {
+      source.position(source.position() + length);
+      return ZERO_BLOCK;
+    }
+    byte[] block = getBlock(position).clone();
+    source.get(block, (int) (position % BLOCK_SIZE_BYTES), length);
+    return block;
+  }
+
+  /** Replaces the block that contains {@code position}, and extends the file to include it. */
+  void setBlock(long position, byte[] block) {
+    int blockIndex = (int) (position / BLOCK_SIZE_BYTES);
+    while (blocks.size() <= blockIndex) {
+      blocks.add(ZERO_BLOCK);
+    }
+    blocks.set(blockIndex, block);
+    sizeBytes = Math.max(sizeBytes, position + 1);
+  }
+
+  int readBytes(ByteBuffer destination, long startPosition) {
+    long position = startPosition;
+    while (destination.hasRemaining() && position < sizeBytes) {
+      int offset = (int) (position % BLOCK_SIZE_BYTES);
+      int length = Math.min(destination.remaining(), BLOCK_SIZE_BYTES - offset);
+      length = (int) Math.min(length, sizeBytes - position);
+      destination.put(getBlock(position), offset, length);
+      position += length;
+    }
+    return (int) (position - startPosition);
+  }
+
+  void truncate(long newSizeBytes) {
+    if (newSizeBytes < sizeBytes) {
+      byte[] lastBlock = getBlock(newSizeBytes).clone();
+      Arrays.fill(lastBlock, (int) (newSizeBytes % BLOCK_SIZE_BYTES), BLOCK_SIZE_BYTES, (byte) 0);
+      setBlock(newSizeBytes, lastBlock);
+      blocks.subList((int) Math.ceilDiv(newSizeBytes, BLOCK_SIZE_BYTES), blocks.size()).clear();
+      sizeBytes = newSizeBytes;
+    }
+  }
+
+  void flipBit(long position, int bitIndex) {
+    if (position < sizeBytes) {
+      byte[] block = getBlock(position).clone();
+      block[(int) (position % BLOCK_SIZE_BYTES)] ^= (byte) (1 << bitIndex);
+      setBlock(position, block);
+    }
+  }
+
+  /** Returns a random position that is not in a block's zero padding, or -1 if there is none. */
+  long chooseDataPosition(RandomGenerator random) {
+    int[] blockIndexes =
+        IntStream.range(0, blocks.size())
+            .filter(index -> !Arrays.equals(blocks.get(index), ZERO_BLOCK))
+            .toArray();
+    if (blockIndexes.length == 0) {
+      return -1;
+    }
+    int blockIndex = blockIndexes[random.nextInt(blockIndexes.length)];
+    int dataBytes = BLOCK_SIZE_BYTES;
+    while (blocks.get(blockIndex)[dataBytes - 1] == 0) {
+      dataBytes--;
+    }
+    return (long) blockIndex * BLOCK_SIZE_BYTES + random.nextInt(dataBytes);
+  }
+}

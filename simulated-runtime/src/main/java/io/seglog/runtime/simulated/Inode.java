@@ -1,0 +1,112 @@
+package io.seglog.runtime.simulated;
+
+import static io.seglog.runtime.Disk.BLOCK_SIZE_BYTES;
+
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
+
+/** A file's contents in the page cache and on the medium, and the changes between the two. */
+final class Inode {
+  private static final int SECTOR_SIZE_BYTES = 512;
+
+  /** A write to one block that ends at {@code endPosition}, or without a block, a truncation. */
+  @SuppressWarnings("ArrayRecordComponent") // Never compared.
+  private record Change(long endPosition, byte @Nullable [] block) {
+    void applyTo(FileContents contents) {
+      if (block == null) {
+        contents.truncate(endPosition);
+      } else {
+        contents.setBlock(endPosition - 1, block);
+      }
+    }
+  }
+
+  private final boolean directory;
+  private final List<Change> unsyncedChanges = new ArrayList<>();
+  private FileContents cached = new FileContents();
+  private FileContents durable = new FileContents();
+
+  Inode(boolean directory) {
+    this.directory = directory;
+  }
+
+  /** Returns an inode in which this one's cached contents are durable. */
+  Inode createSyncedCopy() {
+    var copy = new Inode(directory);
+    copy.cached = cached.createCopy();
+    copy.durable = cached.createCopy();
+    return copy;
+  }
+
+  boolean isDirectory() {
+    return directory;
+  }
+
+  FileContents getContents() {
+    return cached;
+  }
+
+  void writeBytes(ByteBuffer source, long startPosition) {
+    long position = startPosition;
+    while (source.hasRemaining()) {
+      int length =
+          Math.min(source.remaining(), BLOCK_SIZE_BYTES - (int) (position % BLOCK_SIZE_BYTES));
+      byte[] block = cached.createUpdatedBlock(position, source, length);
+      position += length;
+      addChange(new Change(position, block));
+    }
+  }
+
+  void truncate(long sizeBytes) {
+    if (sizeBytes < cached.getSizeBytes()) {
+      addChange(new Change(sizeBytes, null));
+    }
+  }
+
+  void syncChanges() {
+    unsyncedChanges.forEach(change -> change.applyTo(durable));
+    unsyncedChanges.clear();
+  }
+
+  /** Makes some of the unsynced changes durable, and discards the others. */
+  void resolveUnsyncedChanges(UnsyncedDataPolicy policy, RandomGenerator random) {
+    if (unsyncedChanges.isEmpty()) {
+      return;
+    }
+    double keepProbability = policy.drawKeepProbability(random);
+    for (Change change : unsyncedChanges) {
+      if (random.nextDouble() < keepProbability) {
+        boolean torn = policy == UnsyncedDataPolicy.TEAR && random.nextBoolean();
+        (torn ? tearChange(change, random) : change).applyTo(durable);
+      }
+    }
+    unsyncedChanges.clear();
+    cached = durable.createCopy();
+  }
+
+  void flipBit(long position, int bitIndex) {
+    cached.flipBit(position, bitIndex);
+    durable.flipBit(position, bitIndex);
+  }
+
+  private void addChange(Change change) {
+    change.applyTo(cached);
+    unsyncedChanges.add(change);
+  }
+
+  private Change tearChange(Change change, RandomGenerator random) {
+    if (change.block() == null) {
+      return change;
+    }
+    byte[] block = durable.getBlock(change.endPosition() - 1).clone();
+    for (int offset = 0; offset < BLOCK_SIZE_BYTES; offset += SECTOR_SIZE_BYTES) {
+      if (random.nextBoolean()) {
+        System.arraycopy(change.block(), offset, block, offset, SECTOR_SIZE_BYTES);
+      }
+    }
+    return new Change(change.endPosition(), block);
+  }
+}

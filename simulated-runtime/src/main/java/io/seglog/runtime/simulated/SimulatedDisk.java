@@ -1,0 +1,287 @@
+package io.seglog.runtime.simulated;
+
+import static java.util.Objects.requireNonNull;
+
+import io.seglog.runtime.Disk;
+import io.seglog.runtime.DiskFile;
+import java.io.IOException;
+import java.nio.file.DirectoryNotEmptyException;
+import java.nio.file.FileAlreadyExistsException;
+import java.nio.file.NoSuchFileException;
+import java.time.Duration;
+import java.util.List;
+import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
+
+/** An in-memory file system that distinguishes synced from unsynced data, and injects faults. */
+public final class SimulatedDisk implements Disk {
+  /** A copy of all files, as a backup would see them. */
+  public static final class Snapshot {
+    private final DirectoryTree tree;
+
+    private Snapshot(DirectoryTree tree) {
+      this.tree = tree;
+    }
+  }
+
+  /** Unwinds the task of a process that has ended in the middle of it. */
+  private static final class ProcessTerminatedError extends Error {
+    private static final long serialVersionUID = 1;
+  }
+
+  private final Simulator simulator;
+  private final RandomGenerator random;
+  private DirectoryTree tree = new DirectoryTree();
+  private LatencyRange latency = new LatencyRange(100_000, 1_000_000);
+  private long totalBytes = 1L << 40;
+  private double readErrorProbability;
+  private double writeErrorProbability;
+  private boolean full;
+  private boolean hung;
+  private long modificationCount;
+  private long syncCount;
+  private long triggerModificationCount;
+  private @Nullable Runnable triggerAction;
+
+  SimulatedDisk(Simulator simulator) {
+    this.simulator = simulator;
+    random = simulator.splitRandom();
+  }
+
+  @Override
+  public DiskFile openFile(String path, OpenOption... options) throws IOException {
+    List<OpenOption> optionList = List.of(options);
+    if (!exists(path) && optionList.contains(OpenOption.CREATE)) {
+      createEntry(path, new Inode(false));
+    }
+    return new SimulatedFile(this, path, getFile(path), optionList);
+  }
+
+  @Override
+  public boolean exists(String path) {
+    return path.isEmpty() || tree.getInodesByPath().containsKey(path);
+  }
+
+  @Override
+  public List<String> listDirectory(String directory) throws IOException {
+    requireDirectory(directory);
+    return tree.getInodesByPath().keySet().stream()
+        .filter(path -> DirectoryTree.getParentPath(path).equals(directory))
+        .map(path -> path.substring(path.lastIndexOf('/') + 1))
+        .toList();
+  }
+
+  @Override
+  public void createDirectory(String directory) throws IOException {
+    if (!exists(directory)) {
+      createEntry(directory, new Inode(true));
+    } else if (!tree.isDirectory(directory)) {
+      throw new FileAlreadyExistsException(directory);
+    }
+  }
+
+  @Override
+  public void renameFile(String sourcePath, String targetPath) throws IOException {
+    getFile(sourcePath);
+    requireDirectory(DirectoryTree.getParentPath(targetPath));
+    beginModification(sourcePath);
+    tree.renameEntry(sourcePath, targetPath);
+  }
+
+  @Override
+  public void deleteFile(String path) throws IOException {
+    if (tree.isDirectory(path) && !listDirectory(path).isEmpty()) {
+      throw new DirectoryNotEmptyException(path);
+    }
+    if (exists(path)) {
+      beginModification(path);
+      tree.deleteEntry(path);
+    }
+  }
+
+  @Override
+  public void syncDirectory(String directory) throws IOException {
+    requireDirectory(directory);
+    beginModification(directory);
+    syncCount++;
+    tree.syncDirectory(directory);
+  }
+
+  @Override
+  public long getFreeBytes() {
+    return full ? 0 : Math.max(0, totalBytes - getUsedBytes());
+  }
+
+  @Override
+  public long getTotalBytes() {
+    return totalBytes;
+  }
+
+  /** Returns the sum of the file sizes. */
+  public long getUsedBytes() {
+    long usedBytes = 0;
+    for (Inode inode : tree.getInodesByPath().values()) {
+      usedBytes += inode.getContents().getSizeBytes();
+    }
+    return usedBytes;
+  }
+
+  /** Returns the sorted paths of the files in all directories. */
+  public List<String> listFiles() {
+    return tree.getInodesByPath().keySet().stream()
+        .filter(path -> !tree.isDirectory(path))
+        .toList();
+  }
+
+  /** Returns the count of writes, truncations, syncs and directory operations so far. */
+  public long getModificationCount() {
+    return modificationCount;
+  }
+
+  /** Returns the count of file syncs, directory syncs and synchronous writes so far. */
+  public long getSyncCount() {
+    return syncCount;
+  }
+
+  /** Sets the capacity, which is 1 TiB by default. */
+  public void setTotalBytes(long totalBytes) {
+    this.totalBytes = totalBytes;
+  }
+
+  /** Makes every write that extends a file fail, as if another program had used all space. */
+  public void setFull(boolean full) {
+    this.full = full;
+  }
+
+  /** Sets the range of the duration of a worker task, which is 0.1 to 1 ms by default. */
+  public void setLatency(Duration minimum, Duration maximum) {
+    latency = new LatencyRange(minimum.toNanos(), maximum.toNanos());
+  }
+
+  /** Stops or resumes all workers of the machine, between two tasks. */
+  public void setHung(boolean hung) {
+    this.hung = hung;
+  }
+
+  /**
+   * Makes file reads and modifications throw {@link IOException}. As on Linux, a failed sync may
+   * discard the unsynced writes of the file, so a second sync that succeeds proves nothing.
+   */
+  public void setErrorProbabilities(double readErrorProbability, double writeErrorProbability) {
+    this.readErrorProbability = readErrorProbability;
+    this.writeErrorProbability = writeErrorProbability;
+  }
+
+  /**
+   * Lets {@code count} more {@linkplain #getModificationCount modifications} complete, and runs
+   * {@code action} just before the next. A synchronous write counts as a write and a sync. If the
+   * action ends the process, as {@code machine::cutPower} does, the current task stops there. The
+   * end of the process cancels an action that has not run.
+   */
+  public void runAfterModifications(long count, Runnable action) {
+    triggerModificationCount = modificationCount + count;
+    triggerAction = action;
+  }
+
+  /** Inverts one random bit of the byte at {@code position}, in the cache and on the medium. */
+  public void flipBit(String path, long position) {
+    getExistingInode(path).flipBit(position, random.nextInt(Byte.SIZE));
+  }
+
+  /** Inverts a bit outside any zero padding. Returns its position, or -1 if all bytes are zero. */
+  public long flipRandomBit(String path) {
+    long position = getExistingInode(path).getContents().chooseDataPosition(random);
+    if (position >= 0) {
+      flipBit(path, position);
+    }
+    return position;
+  }
+
+  public Snapshot createSnapshot() {
+    return new Snapshot(tree.createSyncedCopy());
+  }
+
+  /** Rolls all files back. Call it while the machine runs no process. */
+  public void restoreSnapshot(Snapshot snapshot) {
+    tree = snapshot.tree.createSyncedCopy();
+  }
+
+  /** Deletes everything. Call it while the machine runs no process. */
+  public void wipeContents() {
+    tree = new DirectoryTree();
+  }
+
+  boolean isHung() {
+    return hung;
+  }
+
+  long drawLatencyNanos() {
+    return latency.drawNanos(random);
+  }
+
+  void cancelOperationTrigger() {
+    triggerAction = null;
+  }
+
+  void resolveUnsyncedData(UnsyncedDataPolicy policy) {
+    tree.resolveUnsyncedData(policy, random);
+  }
+
+  void beginRead(String path) throws IOException {
+    injectFault(path, readErrorProbability);
+  }
+
+  void beginModification(String path) throws IOException {
+    Runnable action = triggerAction;
+    if (action != null && modificationCount >= triggerModificationCount) {
+      triggerAction = null;
+      action.run();
+    }
+    modificationCount++;
+    injectFault(path, writeErrorProbability);
+  }
+
+  void syncFile(String path, Inode inode) throws IOException {
+    try {
+      beginModification(path);
+    } catch (IOException e) {
+      inode.resolveUnsyncedChanges(UnsyncedDataPolicy.choosePolicy(random), random);
+      throw e;
+    }
+    syncCount++;
+    inode.syncChanges();
+  }
+
+  private void injectFault(String path, double errorProbability) throws IOException {
+    SimulatedThread thread = simulator.getCurrentThread();
+    if (thread != null && !thread.process.isAlive()) {
+      throw new ProcessTerminatedError();
+    }
+    if (errorProbability > 0 && random.nextDouble() < errorProbability) {
+      throw new IOException(path + ": Input/output error");
+    }
+  }
+
+  private void createEntry(String path, Inode inode) throws IOException {
+    requireDirectory(DirectoryTree.getParentPath(path));
+    beginModification(path);
+    tree.createEntry(path, inode);
+  }
+
+  private Inode getFile(String path) throws NoSuchFileException {
+    if (!exists(path) || tree.isDirectory(path)) {
+      throw new NoSuchFileException(path);
+    }
+    return getExistingInode(path);
+  }
+
+  private Inode getExistingInode(String path) {
+    return requireNonNull(tree.getInodesByPath().get(path), () -> "path=" + path + " is absent");
+  }
+
+  private void requireDirectory(String directory) throws NoSuchFileException {
+    if (!tree.isDirectory(directory)) {
+      throw new NoSuchFileException(directory);
+    }
+  }
+}

@@ -1,0 +1,98 @@
+package io.seglog.runtime.simulated;
+
+import static io.seglog.runtime.Disk.BLOCK_SIZE_BYTES;
+
+import io.seglog.runtime.Disk;
+import io.seglog.runtime.DiskFile;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.channels.ClosedChannelException;
+import java.util.List;
+
+/** An open file of a {@link SimulatedDisk}. */
+final class SimulatedFile implements DiskFile {
+  private final SimulatedDisk disk;
+  private final String path;
+  private final Inode inode;
+  private final List<Disk.OpenOption> options;
+  private boolean closed;
+
+  SimulatedFile(SimulatedDisk disk, String path, Inode inode, List<Disk.OpenOption> options) {
+    this.disk = disk;
+    this.path = path;
+    this.inode = inode;
+    this.options = options;
+  }
+
+  @Override
+  public int read(ByteBuffer destination, long position) throws IOException {
+    checkTransfer(destination, position);
+    disk.beginRead(path);
+    return inode.getContents().readBytes(destination, position);
+  }
+
+  @Override
+  public void write(ByteBuffer source, long position) throws IOException {
+    checkTransfer(source, position);
+    disk.beginModification(path);
+    long growthBytes = position + source.remaining() - getSizeBytes();
+    long excessBytes = growthBytes > 0 ? growthBytes - disk.getFreeBytes() : 0;
+    if (excessBytes > 0) {
+      int fittingBytes = (int) Math.max(0, source.remaining() - excessBytes);
+      inode.writeBytes(source.slice(source.position(), fittingBytes & -BLOCK_SIZE_BYTES), position);
+      throw new IOException("No space left on device");
+    }
+    inode.writeBytes(source, position);
+    if (options.contains(Disk.OpenOption.SYNC_WRITES)) {
+      sync();
+    }
+  }
+
+  @Override
+  public void sync() throws IOException {
+    checkOpen();
+    disk.syncFile(path, inode);
+  }
+
+  @Override
+  public long getSizeBytes() throws IOException {
+    checkOpen();
+    return inode.getContents().getSizeBytes();
+  }
+
+  @Override
+  public void truncate(long sizeBytes) throws IOException {
+    checkOpen();
+    disk.beginModification(path);
+    inode.truncate(sizeBytes);
+  }
+
+  @Override
+  public void close() {
+    closed = true;
+  }
+
+  private void checkOpen() throws ClosedChannelException {
+    if (closed) {
+      throw new ClosedChannelException();
+    }
+  }
+
+  private void checkTransfer(ByteBuffer buffer, long position) throws ClosedChannelException {
+    checkOpen();
+    if (position < 0) {
+      throw new IllegalArgumentException("position=" + position + " must not be negative");
+    }
+    // The JDK copies a heap buffer through an aligned one, so only a direct one has an address.
+    // This is not an IOException, which the caller would tolerate as a disk fault.
+    if (options.contains(Disk.OpenOption.DIRECT)
+        && (position % BLOCK_SIZE_BYTES != 0
+            || buffer.remaining() % BLOCK_SIZE_BYTES != 0
+            || (buffer.isDirect()
+                && buffer.alignmentOffset(buffer.position(), BLOCK_SIZE_BYTES) != 0))) {
+      throw new AssertionError(
+          "direct I/O on path=%s: position=%d, length=%d or the buffer address is unaligned"
+              .formatted(path, position, buffer.remaining()));
+    }
+  }
+}

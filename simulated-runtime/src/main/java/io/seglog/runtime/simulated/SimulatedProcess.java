@@ -1,0 +1,101 @@
+package io.seglog.runtime.simulated;
+
+import io.seglog.runtime.Environment;
+import io.seglog.runtime.Host;
+import io.seglog.runtime.metrics.Metrics;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.Executor;
+import java.util.function.Consumer;
+
+/** The threads and sockets of one run of a program on a {@link SimulatedMachine}. */
+public final class SimulatedProcess implements Host {
+  private final Simulator simulator;
+  private final SimulatedMachine machine;
+  private final Metrics metrics = new Metrics();
+  private final List<SimulatedThread> threads = new ArrayList<>();
+  private final SocketTable sockets = new SocketTable();
+  private Consumer<Throwable> failureHandler;
+  private boolean alive = true;
+  private boolean paused;
+
+  SimulatedProcess(Simulator simulator, SimulatedMachine machine) {
+    this.simulator = simulator;
+    this.machine = machine;
+    failureHandler =
+        cause -> {
+          throw simulator.createProcessFailure(machine.getHostName(), cause);
+        };
+  }
+
+  @Override
+  public Environment createEnvironment(String threadName) {
+    var eventLoop = new SimulatedEventLoop(simulator, this, threadName);
+    threads.add(eventLoop);
+    return new Environment(
+        eventLoop,
+        machine.getClock(),
+        simulator.splitRandom(),
+        new EventLoopNetwork(eventLoop),
+        PoisoningAllocator.INSTANCE,
+        metrics);
+  }
+
+  @Override
+  public Executor createWorker(String threadName) {
+    var worker = new SimulatedWorker(simulator, this, threadName);
+    threads.add(worker);
+    return worker;
+  }
+
+  @Override
+  public void failProcess(Throwable cause) {
+    if (alive) {
+      machine.killProcess();
+      simulator.reportAfterEvent(() -> failureHandler.accept(cause));
+    }
+  }
+
+  /**
+   * Passes the cause of this process's failure to {@code handler}, after the process has ended. By
+   * default, a failure fails the simulation.
+   */
+  public void setFailureHandler(Consumer<Throwable> handler) {
+    failureHandler = handler;
+  }
+
+  public Metrics getMetrics() {
+    return metrics;
+  }
+
+  public SimulatedMachine getMachine() {
+    return machine;
+  }
+
+  public boolean isAlive() {
+    return alive;
+  }
+
+  public boolean isPaused() {
+    return paused;
+  }
+
+  /** Stops or resumes all threads, like SIGSTOP. The kernel still accepts connections and data. */
+  public void setPaused(boolean paused) {
+    this.paused = paused;
+    threads.forEach(SimulatedThread::requestWakeup);
+  }
+
+  boolean isRunnable() {
+    return alive && !paused;
+  }
+
+  SocketTable getSockets() {
+    return sockets;
+  }
+
+  void terminate(boolean notifyPeers) {
+    alive = false;
+    List.copyOf(sockets.connections()).forEach(connection -> connection.closeSocket(notifyPeers));
+  }
+}

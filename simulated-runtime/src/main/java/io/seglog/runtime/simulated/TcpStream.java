@@ -1,0 +1,138 @@
+package io.seglog.runtime.simulated;
+
+import io.seglog.runtime.Connection;
+import java.util.ArrayDeque;
+import java.util.Queue;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+
+/** One direction of a connection: the frames in the two kernels' buffers and on the link. */
+final class TcpStream {
+  private static final int WINDOW_BYTES = 256 << 10;
+  private static final long MIN_RETRANSMISSION_NANOS = 200_000_000;
+  private static final long MAX_RETRANSMISSION_NANOS = 3_200_000_000L;
+  private static final long STALL_TIMEOUT_NANOS = TimeUnit.MINUTES.toNanos(15);
+
+  /** A frame, or the end of the stream if {@code payload} is null. */
+  @SuppressWarnings("ArrayRecordComponent") // Never compared.
+  private record Packet(long arrivalNanos, byte @Nullable [] payload) {}
+
+  private final Simulator simulator;
+  private final SimulatedNetwork network;
+  private final SimulatedConnection sender;
+  private final SimulatedConnection receiver;
+  private final Queue<Packet> packetsInTransit = new ArrayDeque<>(2);
+  private final Queue<byte[]> receivedFrames = new ArrayDeque<>(2);
+  private long unreadBytes;
+  private long stalledNanos;
+  private boolean arrivalScheduled;
+  private boolean senderPoweredOff;
+  private boolean ended;
+
+  TcpStream(Simulator simulator, SimulatedConnection sender, SimulatedConnection receiver) {
+    this.simulator = simulator;
+    this.sender = sender;
+    this.receiver = receiver;
+    network = simulator.getNetwork();
+  }
+
+  /** Removes and sends as many of {@code frames} as the window allows; returns their size. */
+  long sendFrames(Queue<byte[]> frames) {
+    long previousBytes = unreadBytes;
+    long latencyNanos = drawLatencyNanos();
+    while (!frames.isEmpty() && unreadBytes < WINDOW_BYTES) {
+      byte[] payload = frames.remove();
+      unreadBytes += Connection.LENGTH_PREFIX_BYTES + payload.length;
+      sendPacket(latencyNanos, payload);
+    }
+    return unreadBytes - previousBytes;
+  }
+
+  void sendEndOfStream() {
+    senderPoweredOff = !sender.getMachine().isPowered();
+    sendPacket(drawLatencyNanos(), null);
+  }
+
+  /** Stops retransmissions. Packets that are already on an open link still arrive. */
+  void markSenderPoweredOff() {
+    senderPoweredOff = true;
+    if (stalledNanos > 0) {
+      packetsInTransit.clear();
+    }
+  }
+
+  /** Replaces the packets in transit with the end of the stream. */
+  void injectReset() {
+    packetsInTransit.clear();
+    sendEndOfStream();
+  }
+
+  byte @Nullable [] pollFrame() {
+    byte[] payload = receivedFrames.poll();
+    if (payload != null) {
+      unreadBytes -= Connection.LENGTH_PREFIX_BYTES + payload.length;
+      sender.requestFlush();
+    }
+    return payload;
+  }
+
+  boolean isAtEnd() {
+    return ended && receivedFrames.isEmpty();
+  }
+
+  private long drawLatencyNanos() {
+    return network.drawLatencyNanos(sender.getMachine(), receiver.getMachine());
+  }
+
+  private void sendPacket(long latencyNanos, byte @Nullable [] payload) {
+    packetsInTransit.add(new Packet(simulator.getNanoTime() + latencyNanos, payload));
+    scheduleArrival(latencyNanos);
+  }
+
+  private void scheduleArrival(long delayNanos) {
+    if (!arrivalScheduled) {
+      arrivalScheduled = true;
+      simulator.scheduleNanos(delayNanos, this::handleArrival);
+    }
+  }
+
+  private void handleArrival() {
+    arrivalScheduled = false;
+    boolean reachable = network.isReachable(sender.getMachine(), receiver.getMachine());
+    if (reachable && !receiver.isClosed()) {
+      receivePackets();
+    } else if (senderPoweredOff
+        || stalledNanos > STALL_TIMEOUT_NANOS
+        || (sender.isClosed() && receiver.isClosed())) {
+      packetsInTransit.clear();
+      sender.abortConnection();
+    } else if (reachable) {
+      // The receiver's kernel answers data for a closed socket with a reset.
+      packetsInTransit.clear();
+      receiver.sendEndOfStream();
+    } else {
+      long delayNanos =
+          Math.clamp(stalledNanos, MIN_RETRANSMISSION_NANOS, MAX_RETRANSMISSION_NANOS);
+      stalledNanos += delayNanos;
+      scheduleArrival(delayNanos);
+    }
+  }
+
+  private void receivePackets() {
+    stalledNanos = 0;
+    Packet packet;
+    while ((packet = packetsInTransit.peek()) != null) {
+      if (packet.arrivalNanos() > simulator.getNanoTime()) {
+        scheduleArrival(packet.arrivalNanos() - simulator.getNanoTime());
+        break;
+      }
+      packetsInTransit.remove();
+      if (packet.payload() == null) {
+        ended = true;
+      } else if (!ended) {
+        receivedFrames.add(packet.payload());
+      }
+    }
+    receiver.requestDelivery();
+  }
+}
