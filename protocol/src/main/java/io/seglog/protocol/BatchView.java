@@ -89,6 +89,16 @@ public final class BatchView {
     return buffer.getLong(startIndex + MAX_TIMESTAMP_INDEX);
   }
 
+  /** Sets the maximum timestamp and updates the checksum. */
+  public void setMaxTimestamp(long maxTimestamp) {
+    buffer.setLong(startIndex + MAX_TIMESTAMP_INDEX, maxTimestamp);
+    updateChecksum();
+  }
+
+  public int getLastOffsetDelta() {
+    return buffer.getInt(startIndex + LAST_OFFSET_DELTA_INDEX);
+  }
+
   public long getProducerId() {
     return buffer.getLong(startIndex + PRODUCER_ID_INDEX);
   }

@@ -12,6 +12,10 @@ import io.seglog.protocol.message.ReadSegmentRequest;
 
 /** The methods that clients call. */
 public final class ClientMethods {
+  /** Answered at once by every loop. */
+  public static final RpcMethod<Empty, Empty> PING =
+      new RpcMethod<>(MessageType.PING, Empty.parser(), Empty.parser());
+
   /** Served by the control loop of any broker, which forwards the operation to its shard. */
   public static final RpcMethod<Operation, OperationResult> METADATA =
       new RpcMethod<>(MessageType.METADATA, Operation.parser(), OperationResult.parser());

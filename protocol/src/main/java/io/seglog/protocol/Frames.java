@@ -68,6 +68,15 @@ public final class Frames {
     }
   }
 
+  /** Wraps {@code batch} around the next batch and skips it. Checks only the batch's size. */
+  public static void readBatch(ByteBuf frame, BatchView batch) {
+    requireReadable(frame, BatchView.HEADER_SIZE_BYTES, "batch header");
+    batch.wrapBuffer(frame, frame.readerIndex());
+    int recordBytes = batch.getSizeBytes() - BatchView.HEADER_SIZE_BYTES;
+    requireReadable(frame.skipBytes(BatchView.HEADER_SIZE_BYTES), recordBytes, "batch body");
+    frame.skipBytes(recordBytes);
+  }
+
   /** Throws {@link MalformedDataException} unless {@code sizeBytes} bytes are readable. */
   public static void requireReadable(ByteBuf buffer, int sizeBytes, String fieldName) {
     if (sizeBytes < 0 || sizeBytes > buffer.readableBytes()) {

@@ -6,6 +6,8 @@ import org.jspecify.annotations.Nullable;
 public enum MessageType {
   // Connection setup.
   HELLO(1),
+  PING(2),
+  HEARTBEAT(3),
 
   // Metadata and administration.
   METADATA(10),
@@ -15,6 +17,11 @@ public enum MessageType {
   // Appends and reads.
   READ_SEGMENT(40),
   FIND_OFFSET(41),
+  APPEND(50),
+  APPEND_REPLY(51),
+  SUBSCRIPTION_COMMAND(52),
+  PUSH(53),
+  BROKER_INFO(54),
 
   // Consumer groups: 70 to 99.
 

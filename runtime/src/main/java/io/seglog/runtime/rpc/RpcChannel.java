@@ -40,6 +40,8 @@ public final class RpcChannel {
    */
   private static final long SILENCE_LIMIT_NANOS = TimeUnit.SECONDS.toNanos(3);
 
+  private static final long HEARTBEAT_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
+
   private final RpcNode node;
   private final @Nullable Hello peerHello;
   private final ConnectionHandler connectionHandler = new EventHandler();
@@ -54,6 +56,8 @@ public final class RpcChannel {
   private int pauseCount;
   private boolean answersBlocked;
   private int idleSweepCount;
+  private boolean heartbeatScheduled;
+  private long receivedFrameCount;
   private boolean awaitingFrame;
   private long awaitingFrameSinceNanos;
 
@@ -140,6 +144,10 @@ public final class RpcChannel {
     return connection.getUnsentBytes();
   }
 
+  public long getReceivedFrameCount() {
+    return receivedFrameCount;
+  }
+
   public Address getRemoteAddress() {
     return connection.getRemoteAddress();
   }
@@ -213,8 +221,24 @@ public final class RpcChannel {
   }
 
   private void updateReading() {
-    connection.setReadingPaused(
-        pauseCount > 0 || answersBlocked || unansweredRequestCount >= MAX_UNANSWERED_REQUEST_COUNT);
+    boolean paused =
+        pauseCount > 0 || answersBlocked || unansweredRequestCount >= MAX_UNANSWERED_REQUEST_COUNT;
+    connection.setReadingPaused(paused);
+    if (paused && !heartbeatScheduled && peerHello != null && !peerHello.hasBroker()) {
+      heartbeatScheduled = true;
+      node.getEnvironment().eventLoop().schedule(HEARTBEAT_INTERVAL_NANOS, this::sendHeartbeat);
+    }
+  }
+
+  /** A paused channel answers no ping, so without this a client would take it for a dead one. */
+  private void sendHeartbeat() {
+    heartbeatScheduled = false;
+    if (isOpen()) {
+      if (isWritable()) {
+        sendMessage(allocateMessage(MessageType.HEARTBEAT, 0));
+      }
+      updateReading();
+    }
   }
 
   private ByteBuf allocateFrame(int kind, int typeCode, int callId, int payloadBytes) {
@@ -259,6 +283,7 @@ public final class RpcChannel {
     public void onFrame(ByteBuf frame) {
       idleSweepCount = 0;
       awaitingFrame = false;
+      receivedFrameCount++;
       Frames.Header header = Frames.readHeader(frame);
       switch (header.kind()) {
         case Frames.KIND_ONE_WAY -> handleMessage(header, frame);

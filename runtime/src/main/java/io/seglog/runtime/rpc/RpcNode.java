@@ -2,11 +2,13 @@ package io.seglog.runtime.rpc;
 
 import com.google.protobuf.MessageLite;
 import io.netty.buffer.ByteBuf;
+import io.seglog.protocol.ClientMethods;
 import io.seglog.protocol.Frames;
 import io.seglog.protocol.MessageType;
 import io.seglog.protocol.Result;
 import io.seglog.protocol.RpcMethod;
 import io.seglog.protocol.message.Hello;
+import io.seglog.runtime.Cancellable;
 import io.seglog.runtime.Environment;
 import java.util.EnumMap;
 import java.util.LinkedHashMap;
@@ -34,6 +36,7 @@ public final class RpcNode {
 
   private final Environment environment;
   private final Hello localHello;
+  private final Cancellable sweepTimer;
   private final Map<MessageType, RequestDispatcher> dispatchers = new EnumMap<>(MessageType.class);
   private final Map<MessageType, BiConsumer<RpcChannel, ByteBuf>> messageHandlers =
       new EnumMap<>(MessageType.class);
@@ -44,11 +47,17 @@ public final class RpcNode {
   public RpcNode(Environment environment, Hello localHello) {
     this.environment = environment;
     this.localHello = localHello;
-    environment.eventLoop().scheduleRepeating(SWEEP_INTERVAL_NANOS, this::closeIdleChannels);
-    environment
-        .metrics()
-        .registerGauge(
-            "native_connections", "Open connections of the native protocol.", openChannels::size);
+    sweepTimer =
+        environment.eventLoop().scheduleRepeating(SWEEP_INTERVAL_NANOS, this::closeIdleChannels);
+    registerMethod(ClientMethods.PING, call -> call.sendResult(Result.DONE));
+    registerMessage(MessageType.HEARTBEAT, (_, _) -> {});
+    // A gauge source is never removed, so short-lived clients must not add one each.
+    if (localHello.hasBroker()) {
+      environment
+          .metrics()
+          .registerGauge(
+              "native_connections", "Open connections of the native protocol.", openChannels::size);
+    }
   }
 
   public Environment getEnvironment() {
@@ -106,6 +115,12 @@ public final class RpcNode {
   /** Closes every open channel, which fails its pending calls. */
   public void closeChannels() {
     List.copyOf(openChannels).forEach(RpcChannel::close);
+  }
+
+  /** Closes every channel and stops the node's timer, for a node that ends before its loop. */
+  public void close() {
+    sweepTimer.cancel();
+    closeChannels();
   }
 
   RpcChannel trackChannel(RpcChannel channel) {

@@ -1,0 +1,83 @@
+package io.seglog.protocol.record;
+
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufUtil;
+import io.netty.buffer.Unpooled;
+import io.seglog.protocol.BatchView;
+import io.seglog.protocol.Frames;
+import java.io.ByteArrayInputStream;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.OutputStream;
+import org.xerial.snappy.Snappy;
+import org.xerial.snappy.SnappyError;
+import org.xerial.snappy.SnappyOutputStream;
+
+/**
+ * Snappy as Kafka clients write it: either snappy-java's stream of blocks, or one raw block. The
+ * library's own input stream is not used, because it allocates whatever size a block declares.
+ */
+final class SnappyStreams {
+  /** The bytes {@code 0x82 "SNAPPY" 0x00}, which two version numbers follow. */
+  private static final long STREAM_MAGIC = 0x82534e4150505900L;
+
+  private static final int STREAM_HEADER_BYTES = 16;
+
+  private SnappyStreams() {}
+
+  static OutputStream openCompressor(OutputStream output) {
+    loadNativeCode();
+    return new SnappyOutputStream(output);
+  }
+
+  static InputStream openDecompressor(InputStream input) throws IOException {
+    loadNativeCode();
+    return new BlockStream(Unpooled.wrappedBuffer(input.readAllBytes()));
+  }
+
+  private static void loadNativeCode() {
+    try {
+      Snappy.maxCompressedLength(0);
+    } catch (SnappyError e) {
+      throw new CodecUnavailableException(Compression.SNAPPY, e);
+    }
+  }
+
+  private static final class BlockStream extends InputStream {
+    private final ByteBuf compressed;
+    private final boolean framed;
+    private InputStream block = InputStream.nullInputStream();
+
+    BlockStream(ByteBuf compressed) {
+      this.compressed = compressed;
+      framed = compressed.isReadable(STREAM_HEADER_BYTES) && compressed.getLong(0) == STREAM_MAGIC;
+      compressed.skipBytes(framed ? STREAM_HEADER_BYTES : 0);
+    }
+
+    @Override
+    public int read() throws IOException {
+      return findReadableBlock().read();
+    }
+
+    @Override
+    public int read(byte[] destination, int index, int maxBytes) throws IOException {
+      return findReadableBlock().read(destination, index, maxBytes);
+    }
+
+    private InputStream findReadableBlock() throws IOException {
+      while (block.available() == 0 && compressed.isReadable()) {
+        int compressedBytes = framed ? compressed.readInt() : compressed.readableBytes();
+        Frames.requireReadable(compressed, compressedBytes, "snappy block");
+        byte[] input = ByteBufUtil.getBytes(compressed.readSlice(compressedBytes));
+        int sizeBytes = Snappy.uncompressedLength(input);
+        if (sizeBytes < 0 || sizeBytes > BatchView.MAX_SIZE_BYTES) {
+          throw new IOException(
+              "snappy block has sizeBytes=%d, outside [0, %d]"
+                  .formatted(sizeBytes, BatchView.MAX_SIZE_BYTES));
+        }
+        block = new ByteArrayInputStream(Snappy.uncompress(input));
+      }
+      return block;
+    }
+  }
+}

@@ -1,0 +1,52 @@
+package io.seglog.runtime.rpc;
+
+import io.netty.buffer.ByteBuf;
+import io.seglog.protocol.MessageType;
+import io.seglog.runtime.CoalescedTask;
+import io.seglog.runtime.EventLoop;
+import org.jspecify.annotations.Nullable;
+
+/** Collects the entries that are written during one loop iteration into one one-way message. */
+public final class MessageBatcher {
+  /** A frame takes no further entry at this size, so that the peer can start processing it. */
+  private static final int FULL_FRAME_BYTES = 96 << 10;
+
+  private static final int MIN_CAPACITY_BYTES = 256;
+  private static final int MAX_INITIAL_CAPACITY_BYTES = 120 << 10;
+
+  private final RpcChannel channel;
+  private final MessageType type;
+  private final CoalescedTask sendTask;
+  private @Nullable ByteBuf frame;
+  private int capacityBytes = MIN_CAPACITY_BYTES;
+
+  public MessageBatcher(EventLoop eventLoop, RpcChannel channel, MessageType type) {
+    this.channel = channel;
+    this.type = type;
+    sendTask = new CoalescedTask(eventLoop, this::sendFrame);
+  }
+
+  /** Returns the frame to which the caller appends one entry before it calls this object again. */
+  public ByteBuf beginEntry() {
+    if (frame != null && frame.writerIndex() >= FULL_FRAME_BYTES) {
+      sendFrame();
+    }
+    if (frame == null) {
+      sendTask.requestRun();
+      frame = channel.allocateMessage(type, capacityBytes);
+    }
+    return frame;
+  }
+
+  private void sendFrame() {
+    ByteBuf completeFrame = frame;
+    if (completeFrame != null) {
+      frame = null;
+      // Growing a frame copies it, so the next one starts with room for a similar load.
+      capacityBytes =
+          Math.clamp(
+              2L * completeFrame.writerIndex(), MIN_CAPACITY_BYTES, MAX_INITIAL_CAPACITY_BYTES);
+      channel.sendMessage(completeFrame);
+    }
+  }
+}
