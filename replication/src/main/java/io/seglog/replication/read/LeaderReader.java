@@ -1,0 +1,152 @@
+package io.seglog.replication.read;
+
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
+import io.seglog.protocol.ClientMethods;
+import io.seglog.protocol.RangeId;
+import io.seglog.protocol.Result;
+import io.seglog.protocol.SegmentId;
+import io.seglog.protocol.message.ErrorCode;
+import io.seglog.protocol.message.FindOffsetRequest;
+import io.seglog.protocol.message.FindOffsetResponse;
+import io.seglog.protocol.message.ReadSegmentRequest;
+import io.seglog.protocol.message.SegmentInfo;
+import io.seglog.replication.DataLoopContext;
+import io.seglog.replication.LeaderRange;
+import io.seglog.replication.RangeLeaders;
+import io.seglog.replication.RangeReader;
+import io.seglog.runtime.rpc.RpcCall;
+import io.seglog.storage.StoredSegment;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** Implements {@link RangeReader}, and serves {@code FIND_OFFSET}. */
+public final class LeaderReader implements RangeReader {
+  private final RangeLeaders leaders;
+  private final SegmentReader segmentReader;
+  private final SegmentLocator locator;
+  private final OffsetFinder offsetFinder;
+
+  public LeaderReader(DataLoopContext context, RangeLeaders leaders, SegmentReader segmentReader) {
+    this.leaders = leaders;
+    this.segmentReader = segmentReader;
+    locator = new SegmentLocator(context.metadata());
+    offsetFinder = new OffsetFinder(locator, segmentReader);
+    context.rpc().registerMethod(ClientMethods.FIND_OFFSET, this::handleFindOffset);
+  }
+
+  @Override
+  public long readCachedBatches(LeaderRange range, long offset, int maxBytes, ByteBuf destination) {
+    StoredSegment segment = findLocalSegment(range, offset);
+    return segment == null
+        ? offset
+        : segment.readCachedBatches(offset, getLimitOffset(range, segment), maxBytes, destination);
+  }
+
+  @Override
+  public void readBatches(
+      LeaderRange range, long offset, int maxBytes, Consumer<Result<ByteBuf>> callback) {
+    if (offset < range.getStartOffset()) {
+      callback.accept(
+          SegmentLocator.createDeletedOffsetResult(
+              range.getRangeId(), offset, range.getStartOffset()));
+    } else if (offset < range.getCommitOffset()) {
+      readCommittedBatches(range, offset, maxBytes, callback);
+    } else if (offset == range.getCommitOffset()) {
+      callback.accept(Result.ofValue(Unpooled.EMPTY_BUFFER));
+    } else {
+      range.confirmCommitOffset(
+          Result.forwardFailure(
+              callback, commitOffset -> callback.accept(checkOffset(range, offset, commitOffset))));
+    }
+  }
+
+  @Override
+  public void findOffset(
+      LeaderRange range, long timestamp, Consumer<Result<FindOffsetResponse>> callback) {
+    offsetFinder.findOffset(range, timestamp, callback);
+  }
+
+  private void handleFindOffset(RpcCall<FindOffsetRequest, FindOffsetResponse> call) {
+    FindOffsetRequest request = call.getRequest();
+    leaders.loadRange(
+        RangeId.fromKey(request.getRange()),
+        Result.forwardFailure(
+            call::sendResult,
+            range -> findOffset(range, request.getTimestamp(), call::sendResult)));
+  }
+
+  private void readCommittedBatches(
+      LeaderRange range, long offset, int maxBytes, Consumer<Result<ByteBuf>> callback) {
+    RangeId rangeId = range.getRangeId();
+    Runnable anyReplicaRead =
+        () ->
+            locator.findSegment(
+                rangeId,
+                offset,
+                Result.forwardFailure(
+                    callback,
+                    segment -> readAnyReplica(rangeId, segment, offset, maxBytes, callback)));
+    StoredSegment localSegment = findLocalSegment(range, offset);
+    if (localSegment == null) {
+      anyReplicaRead.run();
+      return;
+    }
+    localSegment.readBatches(
+        offset,
+        getLimitOffset(range, localSegment),
+        maxBytes,
+        result -> {
+          if (result.isSuccess()) {
+            callback.accept(result);
+          } else {
+            anyReplicaRead.run();
+          }
+        });
+  }
+
+  private void readAnyReplica(
+      RangeId rangeId,
+      SegmentInfo segment,
+      long offset,
+      int maxBytes,
+      Consumer<Result<ByteBuf>> callback) {
+    var request =
+        ReadSegmentRequest.newBuilder()
+            .setSegment(new SegmentId(rangeId, segment.getEpoch()).toKey())
+            .setOffset(offset)
+            .setMaxBytes(maxBytes);
+    segmentReader.readBatches(
+        request.build(),
+        segment.getReplicasList(),
+        result -> {
+          if (result.isFailure()) {
+            locator.invalidateRange(rangeId);
+          }
+          callback.accept(result);
+        });
+  }
+
+  private static Result<ByteBuf> checkOffset(
+      LeaderRange range, long offset, long confirmedCommitOffset) {
+    return offset <= confirmedCommitOffset
+        ? Result.ofValue(Unpooled.EMPTY_BUFFER)
+        : Result.ofFailure(
+            ErrorCode.OFFSET_OUT_OF_RANGE,
+            "offset=%d is above commitOffset=%d of range=%s"
+                .formatted(offset, confirmedCommitOffset, range.getRangeId()));
+  }
+
+  private static @Nullable StoredSegment findLocalSegment(LeaderRange range, long offset) {
+    StoredSegment segment = offset < range.getStartOffset() ? null : range.findLocalSegment(offset);
+    return segment != null && offset < getLimitOffset(range, segment) ? segment : null;
+  }
+
+  private static long getLimitOffset(LeaderRange range, StoredSegment segment) {
+    long limitOffset = Math.min(range.getCommitOffset(), segment.getEndOffset());
+    long sealedEndOffset = segment.getSealedEndOffset();
+    return sealedEndOffset == StoredSegment.NOT_SEALED
+        ? limitOffset
+        : Math.min(limitOffset, sealedEndOffset);
+  }
+}

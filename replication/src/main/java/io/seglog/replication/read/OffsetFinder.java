@@ -1,0 +1,148 @@
+package io.seglog.replication.read;
+
+import io.netty.buffer.ByteBuf;
+import io.seglog.protocol.BatchView;
+import io.seglog.protocol.ClientMethods;
+import io.seglog.protocol.RangeId;
+import io.seglog.protocol.Result;
+import io.seglog.protocol.SegmentId;
+import io.seglog.protocol.message.ErrorCode;
+import io.seglog.protocol.message.FindOffsetResponse;
+import io.seglog.protocol.message.ListSegments;
+import io.seglog.protocol.message.ReadSegmentRequest;
+import io.seglog.protocol.message.SegmentInfo;
+import io.seglog.protocol.message.SegmentPage;
+import io.seglog.protocol.record.RecordCursor;
+import io.seglog.replication.LeaderRange;
+import java.util.function.Consumer;
+
+/** Finds the start offset, the commit offset, or the first record at or after a timestamp. */
+final class OffsetFinder {
+  private static final long NO_TIMESTAMP = -1;
+  private static final int SCAN_BYTES = 256 << 10;
+
+  private final SegmentLocator locator;
+  private final SegmentReader segmentReader;
+  private final BatchView batch = new BatchView();
+  private final RecordCursor cursor = new RecordCursor();
+
+  OffsetFinder(SegmentLocator locator, SegmentReader segmentReader) {
+    this.locator = locator;
+    this.segmentReader = segmentReader;
+  }
+
+  void findOffset(
+      LeaderRange range, long timestamp, Consumer<Result<FindOffsetResponse>> callback) {
+    if (timestamp == ClientMethods.LATEST_TIMESTAMP) {
+      range.confirmCommitOffset(
+          result -> callback.accept(result.map(offset -> createResponse(offset, NO_TIMESTAMP))));
+    } else if (timestamp == ClientMethods.EARLIEST_TIMESTAMP) {
+      locator.listFirstSegment(
+          ListSegments.newBuilder().setRange(range.getRangeId().toKey()),
+          result ->
+              callback.accept(
+                  result.map(page -> createResponse(page.getStartOffset(), NO_TIMESTAMP))));
+    } else if (timestamp >= 0) {
+      range.confirmCommitOffset(
+          Result.forwardFailure(
+              callback,
+              commitOffset ->
+                  new TimestampSearch(range.getRangeId(), timestamp, commitOffset, callback)
+                      .findNextSegment()));
+    } else {
+      callback.accept(
+          Result.ofFailure(
+              ErrorCode.INVALID_REQUEST, "timestamp=" + timestamp + " must be at least -2"));
+    }
+  }
+
+  private static FindOffsetResponse createResponse(long offset, long timestamp) {
+    return FindOffsetResponse.newBuilder().setOffset(offset).setTimestamp(timestamp).build();
+  }
+
+  /** Timestamps need not increase, so the shard and the index only tell which offsets to skip. */
+  private final class TimestampSearch {
+    private final RangeId rangeId;
+    private final long timestamp;
+    private final long commitOffset;
+    private final Consumer<Result<FindOffsetResponse>> callback;
+    private long nextOffset;
+
+    TimestampSearch(
+        RangeId rangeId,
+        long timestamp,
+        long commitOffset,
+        Consumer<Result<FindOffsetResponse>> callback) {
+      this.rangeId = rangeId;
+      this.timestamp = timestamp;
+      this.commitOffset = commitOffset;
+      this.callback = callback;
+    }
+
+    void findNextSegment() {
+      locator.listFirstSegment(
+          ListSegments.newBuilder()
+              .setRange(rangeId.toKey())
+              .setFromOffset(nextOffset)
+              .setMinTimestamp(timestamp),
+          Result.forwardFailure(callback, this::startSegment));
+    }
+
+    private void startSegment(SegmentPage page) {
+      if (page.getSegmentsCount() == 0) {
+        completeSearch(commitOffset, NO_TIMESTAMP);
+        return;
+      }
+      SegmentInfo segment = page.getSegments(0);
+      nextOffset = Math.max(nextOffset, Math.max(page.getStartOffset(), segment.getBaseOffset()));
+      scanSegment(segment);
+    }
+
+    private void scanSegment(SegmentInfo segment) {
+      if (nextOffset >= commitOffset) {
+        completeSearch(commitOffset, NO_TIMESTAMP);
+      } else if (segment.hasEndOffset() && nextOffset >= segment.getEndOffset()) {
+        findNextSegment();
+      } else {
+        var request =
+            ReadSegmentRequest.newBuilder()
+                .setSegment(new SegmentId(rangeId, segment.getEpoch()).toKey())
+                .setOffset(nextOffset)
+                .setMaxBytes(SCAN_BYTES)
+                .setMinTimestamp(timestamp);
+        segmentReader.readBatches(
+            request.build(),
+            segment.getReplicasList(),
+            Result.forwardFailure(callback, batches -> scanBatches(segment, batches)));
+      }
+    }
+
+    private void scanBatches(SegmentInfo segment, ByteBuf batches) {
+      for (int index = batches.readerIndex();
+          index < batches.writerIndex();
+          index += batch.getSizeBytes()) {
+        batch.wrapBuffer(batches, index);
+        if (batch.getMaxTimestamp() >= timestamp && advanceCursorToMatch()) {
+          completeSearch(cursor.getOffset(), cursor.getTimestamp());
+          return;
+        }
+        nextOffset = batch.getEndOffset();
+      }
+      scanSegment(segment);
+    }
+
+    private boolean advanceCursorToMatch() {
+      cursor.openBatch(batch);
+      while (cursor.nextRecord()) {
+        if (cursor.getOffset() >= nextOffset && cursor.getTimestamp() >= timestamp) {
+          return true;
+        }
+      }
+      return false;
+    }
+
+    private void completeSearch(long offset, long recordTimestamp) {
+      callback.accept(Result.ofValue(createResponse(offset, recordTimestamp)));
+    }
+  }
+}

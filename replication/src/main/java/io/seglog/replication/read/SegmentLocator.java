@@ -1,0 +1,82 @@
+package io.seglog.replication.read;
+
+import io.seglog.metadata.MetadataService;
+import io.seglog.protocol.RangeId;
+import io.seglog.protocol.Result;
+import io.seglog.protocol.message.ErrorCode;
+import io.seglog.protocol.message.ListSegments;
+import io.seglog.protocol.message.Operation;
+import io.seglog.protocol.message.OperationResult;
+import io.seglog.protocol.message.SegmentInfo;
+import io.seglog.protocol.message.SegmentPage;
+import java.util.LinkedHashMap;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+
+/** Finds the segment that holds an offset, and caches the sealed segment last found per range. */
+final class SegmentLocator {
+  private static final long TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(3);
+  private static final int MAX_CACHED_RANGE_COUNT = 2048;
+
+  private final MetadataService metadata;
+  private final LinkedHashMap<RangeId, SegmentInfo> cachedSegments =
+      new LinkedHashMap<>(16, 0.75f, true);
+
+  SegmentLocator(MetadataService metadata) {
+    this.metadata = metadata;
+  }
+
+  /**
+   * Finds the segment of a committed offset. Fails with {@code OFFSET_OUT_OF_RANGE} if it is
+   * deleted.
+   */
+  void findSegment(RangeId rangeId, long offset, Consumer<Result<SegmentInfo>> callback) {
+    SegmentInfo cached = cachedSegments.get(rangeId);
+    if (cached != null && offset >= cached.getBaseOffset() && offset < cached.getEndOffset()) {
+      callback.accept(Result.ofValue(cached));
+      return;
+    }
+    listFirstSegment(
+        ListSegments.newBuilder().setRange(rangeId.toKey()).setFromOffset(offset),
+        Result.forwardFailure(
+            callback, page -> callback.accept(selectSegment(rangeId, offset, page))));
+  }
+
+  /** Forgets the cached segment, whose replicas may have been deleted or replaced. */
+  void invalidateRange(RangeId rangeId) {
+    cachedSegments.remove(rangeId);
+  }
+
+  /** Asks the shard for the start offset and the first segment that matches {@code request}. */
+  void listFirstSegment(ListSegments.Builder request, Consumer<Result<SegmentPage>> callback) {
+    metadata.submitOperation(
+        Operation.newBuilder().setListSegments(request.setLimit(1)).build(),
+        TIMEOUT_NANOS,
+        result -> callback.accept(result.map(OperationResult::getSegmentPage)));
+  }
+
+  static <T> Result<T> createDeletedOffsetResult(RangeId rangeId, long offset, long startOffset) {
+    return Result.ofFailure(
+        ErrorCode.OFFSET_OUT_OF_RANGE,
+        "offset=%d is below startOffset=%d of range=%s".formatted(offset, startOffset, rangeId));
+  }
+
+  private Result<SegmentInfo> selectSegment(RangeId rangeId, long offset, SegmentPage page) {
+    if (offset < page.getStartOffset()) {
+      return createDeletedOffsetResult(rangeId, offset, page.getStartOffset());
+    }
+    if (page.getSegmentsCount() == 0) {
+      return Result.ofFailure(
+          ErrorCode.RANGE_UNAVAILABLE,
+          "no segment of range=%s holds offset=%d".formatted(rangeId, offset));
+    }
+    SegmentInfo segment = page.getSegments(0);
+    if (segment.hasEndOffset()) {
+      cachedSegments.put(rangeId, segment);
+      if (cachedSegments.size() > MAX_CACHED_RANGE_COUNT) {
+        cachedSegments.pollFirstEntry();
+      }
+    }
+    return Result.ofValue(segment);
+  }
+}
