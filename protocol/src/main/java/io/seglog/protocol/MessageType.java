@@ -26,6 +26,8 @@ public enum MessageType {
   // Consumer groups: 70 to 99.
 
   // Membership: 100 to 119.
+  SYNC_GOSSIP_STATE(100),
+  IDENTIFY_BROKER(101),
 
   // Raft hosting: 120 to 139.
 

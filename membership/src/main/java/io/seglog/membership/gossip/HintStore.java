@@ -1,0 +1,127 @@
+package io.seglog.membership.gossip;
+
+import io.seglog.protocol.MalformedDataException;
+import io.seglog.protocol.message.MembershipHints;
+import io.seglog.runtime.AtomicFile;
+import io.seglog.runtime.Disk;
+import io.seglog.runtime.Environment;
+import io.seglog.runtime.EventLoop;
+import java.io.IOException;
+import java.util.concurrent.Executor;
+import java.util.concurrent.atomic.LongAdder;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Persists the gossiped state, so that a restart needs no live seed. The file may be stale, absent
+ * or damaged: the cluster's state then replaces it.
+ */
+final class HintStore {
+  static final String PATH = "membership.hints";
+
+  private static final Logger LOG = LoggerFactory.getLogger(HintStore.class);
+  private static final int VERSION = 1;
+  private static final int MIN_INTERVAL_TICKS = 8;
+
+  /** The interval between writes grows with the table, which bounds the byte rate. */
+  private static final int MEMBERS_PER_INTERVAL_TICK = 10;
+
+  private static final long UNSAVED_VERSION = -1;
+
+  private final AtomicFile file;
+  private final Executor worker;
+  private final EventLoop eventLoop;
+  private final LocalMember local;
+  private final StateDigest digest;
+  private final LongAdder failureCount;
+  private long savedVersion = UNSAVED_VERSION;
+  private int remainingIntervalTicks;
+  private boolean writing;
+  private boolean lastWriteFailed;
+
+  HintStore(
+      Disk disk, Executor worker, Environment environment, LocalMember local, StateDigest digest) {
+    file = new AtomicFile(disk, PATH, VERSION);
+    this.worker = worker;
+    eventLoop = environment.eventLoop();
+    this.local = local;
+    this.digest = digest;
+    failureCount =
+        environment
+            .metrics()
+            .registerCounter("gossip_hint_failures", "Failed reads and writes of " + PATH + ".");
+  }
+
+  /** Fills the empty tables from the file. Blocks. */
+  void loadHints() {
+    MembershipHints hints;
+    try {
+      hints = MembershipHints.parseFrom(file.readPayload().orElse(new byte[0]));
+    } catch (IOException | MalformedDataException e) {
+      failureCount.increment();
+      LOG.warn("starting without {}: {}", PATH, e.getMessage());
+      return;
+    }
+    hints.getState().getMembersList().forEach(digest.table()::putRecord);
+    hints.getState().getLostStoragesList().forEach(digest.table()::addLostStorage);
+    hints.getState().getShardsList().forEach(digest.shards()::storeShard);
+    local.setState(hints.getLocalState());
+    local.supersedeVersion(hints.getLocalVersion());
+  }
+
+  void handleTick() {
+    remainingIntervalTicks = Math.max(0, remainingIntervalTicks - 1);
+    saveIfDue();
+  }
+
+  /** Starts a write without waiting for the interval, for a change that only this broker knows. */
+  void saveImmediately() {
+    savedVersion = UNSAVED_VERSION;
+    remainingIntervalTicks = 0;
+    saveIfDue();
+  }
+
+  private void saveIfDue() {
+    long version =
+        digest.table().getTopologyVersion()
+            + digest.shards().getVersion()
+            + local.getEntry().version();
+    if (writing || remainingIntervalTicks > 0 || version == savedVersion) {
+      return;
+    }
+    writing = true;
+    savedVersion = version;
+    remainingIntervalTicks =
+        MIN_INTERVAL_TICKS + digest.table().getSize() / MEMBERS_PER_INTERVAL_TICK;
+    MembershipHints hints =
+        MembershipHints.newBuilder()
+            .setState(digest.collectState(_ -> true, brokerId -> brokerId != local.getBrokerId()))
+            .setLocalVersion(local.getEntry().version())
+            .setLocalState(local.getPersistentState())
+            .build();
+    worker.execute(() -> writeHints(hints));
+  }
+
+  private void writeHints(MembershipHints hints) {
+    try {
+      file.writePayload(hints.toByteArray());
+      eventLoop.execute(() -> completeWrite(null));
+    } catch (IOException e) {
+      eventLoop.execute(() -> completeWrite(e));
+    }
+  }
+
+  private void completeWrite(@Nullable IOException failure) {
+    writing = false;
+    if (failure != null) {
+      failureCount.increment();
+      savedVersion = UNSAVED_VERSION;
+      if (!lastWriteFailed) {
+        LOG.warn("cannot write {}: {}", PATH, failure.getMessage());
+      }
+    }
+    lastWriteFailed = failure != null;
+    saveIfDue();
+  }
+}

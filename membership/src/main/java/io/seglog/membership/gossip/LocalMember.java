@@ -1,0 +1,133 @@
+package io.seglog.membership.gossip;
+
+import io.seglog.protocol.message.BrokerIdentity;
+import io.seglog.protocol.message.BrokerLoad;
+import io.seglog.protocol.message.BrokerState;
+import io.seglog.protocol.message.MemberRecord;
+import io.seglog.runtime.Host;
+import java.util.random.RandomGenerator;
+
+/** Owns the local broker's record, and decides when a change gets a new version and is gossiped. */
+final class LocalMember {
+  private static final long MIN_ANNOUNCED_RATE_CHANGE_BYTES_PER_SECOND = 1 << 20;
+  private static final int MIN_LOAD_ANNOUNCEMENT_TICKS = 8;
+
+  private final BrokerIdentity identity;
+  private final MemberTable table;
+  private final Disseminator disseminator;
+  private final Host host;
+  private final RandomGenerator random;
+  private BrokerLoad announcedLoad = BrokerLoad.getDefaultInstance();
+  private BrokerState persistentState = BrokerState.ACTIVE;
+  private volatile boolean joined;
+  private boolean failed;
+
+  LocalMember(
+      MemberRecord record,
+      MemberTable table,
+      Disseminator disseminator,
+      Host host,
+      RandomGenerator random) {
+    if (!GossipCodec.isValidRecord(record)) {
+      throw new IllegalArgumentException(
+          "broker.id=%d needs a host, a nonzero port, and at most %d bytes for host, data center and rack"
+              .formatted(record.getInfo().getBrokerId(), GossipCodec.MAX_BROKER_INFO_BYTES));
+    }
+    identity = record.getIdentity();
+    this.table = table;
+    this.disseminator = disseminator;
+    this.host = host;
+    this.random = random;
+    table.putRecord(record);
+  }
+
+  BrokerIdentity getIdentity() {
+    return identity;
+  }
+
+  int getBrokerId() {
+    return identity.getBrokerId();
+  }
+
+  MemberEntry getEntry() {
+    return table.getEntry(getBrokerId());
+  }
+
+  /** Returns the state in which the broker starts next time. */
+  BrokerState getPersistentState() {
+    return persistentState;
+  }
+
+  /** Returns whether other brokers may learn of this process. Thread-safe. */
+  boolean hasJoined() {
+    return joined;
+  }
+
+  boolean hasFailed() {
+    return failed;
+  }
+
+  void joinCluster() {
+    joined = true;
+    announceRecord(getEntry().toRecordBuilder(), /* urgent= */ true);
+  }
+
+  void failProcess(String message) {
+    if (!failed) {
+      failed = true;
+      host.failProcess(new MembershipRefusedException(message));
+    }
+  }
+
+  /** Makes the local record newer than {@code version}. Returns false if it already was. */
+  boolean supersedeVersion(long version) {
+    if (version < getEntry().version()) {
+      return false;
+    }
+    announceRecord(getEntry().toRecordBuilder().setVersion(version), /* urgent= */ true);
+    return true;
+  }
+
+  void setState(BrokerState state) {
+    if (state != BrokerState.STOPPING) {
+      persistentState = state;
+    }
+    if (state != getEntry().member().state()) {
+      announceRecord(getEntry().toRecordBuilder().setState(state), /* urgent= */ true);
+    }
+  }
+
+  void setLoad(BrokerLoad load) {
+    MemberRecord.Builder record = getEntry().toRecordBuilder().setLoad(load);
+    if (load.getRefusesSegments() != announcedLoad.getRefusesSegments()) {
+      announceRecord(record, /* urgent= */ true);
+    } else {
+      table.putRecord(record.build());
+    }
+  }
+
+  /** The probability of 1/N limits the whole cluster to about one load rumor per tick. */
+  void handleTick() {
+    if (isLargeChange(announcedLoad, getEntry().member().load())
+        && random.nextInt(Math.max(MIN_LOAD_ANNOUNCEMENT_TICKS, table.getSize())) == 0) {
+      announceRecord(getEntry().toRecordBuilder(), /* urgent= */ false);
+    }
+  }
+
+  private void announceRecord(MemberRecord.Builder builder, boolean urgent) {
+    MemberRecord record = builder.setVersion(builder.getVersion() + 1).build();
+    table.putRecord(record);
+    announcedLoad = record.getLoad();
+    if (joined) {
+      disseminator.spreadMember(record, urgent);
+    }
+  }
+
+  private static boolean isLargeChange(BrokerLoad previous, BrokerLoad current) {
+    long lowerRate = Math.min(previous.getWriteBytesPerSecond(), current.getWriteBytesPerSecond());
+    long higherRate = Math.max(previous.getWriteBytesPerSecond(), current.getWriteBytesPerSecond());
+    return higherRate > 2 * lowerRate + MIN_ANNOUNCED_RATE_CHANGE_BYTES_PER_SECOND
+        || Math.abs(current.getFreeDiskBytes() - previous.getFreeDiskBytes())
+            > current.getTotalDiskBytes() / 10;
+  }
+}

@@ -1,0 +1,286 @@
+package io.seglog.membership.gossip;
+
+import io.seglog.membership.Member;
+import io.seglog.membership.Membership;
+import io.seglog.membership.MembershipSettings;
+import io.seglog.membership.Placement;
+import io.seglog.membership.ShardMap;
+import io.seglog.membership.placement.RingPlacement;
+import io.seglog.protocol.ClientMethods;
+import io.seglog.protocol.Result;
+import io.seglog.protocol.message.BrokerIdentity;
+import io.seglog.protocol.message.BrokerInfo;
+import io.seglog.protocol.message.BrokerLoad;
+import io.seglog.protocol.message.BrokerState;
+import io.seglog.protocol.message.Empty;
+import io.seglog.protocol.message.ErrorCode;
+import io.seglog.protocol.message.GossipDatagram;
+import io.seglog.protocol.message.LostStorage;
+import io.seglog.protocol.message.MemberRecord;
+import io.seglog.runtime.Address;
+import io.seglog.runtime.Disk;
+import io.seglog.runtime.Environment;
+import io.seglog.runtime.EventLoop;
+import io.seglog.runtime.Host;
+import io.seglog.runtime.config.Settings;
+import io.seglog.runtime.metrics.Metrics;
+import io.seglog.runtime.rpc.RpcNode;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Consumer;
+import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Runs membership on a broker's control loop, and serves {@code DESCRIBE_CLUSTER}. Construct it and
+ * call {@link #startGossip} on that loop; the other methods are thread-safe unless they say
+ * otherwise. A broker that must not join fails with a {@link MembershipRefusedException}.
+ */
+public final class MembershipService implements Membership {
+  private final Environment environment;
+  private final long tickIntervalNanos;
+  private final MemberTable table;
+  private final ShardTable shards;
+  private final StateDigest digest;
+  private final Placement placement;
+  private final GossipSocket socket;
+  private final LocalMember local;
+  private final LocalHealth health = new LocalHealth();
+  private final Disseminator disseminator;
+  private final FailureDetector detector;
+  private final ProbeScheduler probeScheduler;
+  private final SuspicionTimer suspicionTimer;
+  private final IdentityConflictResolver conflictResolver;
+  private final StateMerger merger;
+  private final StateSynchronizer synchronizer;
+  private final ClusterDiscovery discovery;
+  private final HintStore hints;
+  private final Set<Integer> idsReportedInTick = ConcurrentHashMap.newKeySet();
+  private final List<Runnable> readyListeners = new ArrayList<>();
+  private long lastTickNanos;
+
+  /** Loads the persisted hints, which blocks, and registers the handlers on {@code rpcNode}. */
+  public MembershipService(
+      BrokerIdentity identity,
+      BrokerInfo info,
+      String clusterId,
+      List<Address> seeds,
+      Host host,
+      Environment environment,
+      RpcNode rpcNode,
+      Disk disk,
+      Settings settings) {
+    this.environment = environment;
+    tickIntervalNanos = settings.getValue(MembershipSettings.GOSSIP_INTERVAL);
+    int localId = identity.getBrokerId();
+    RandomGenerator random = environment.random();
+    GossipSender sender = this::sendDatagram;
+    MemberRecord record = MemberRecord.newBuilder().setIdentity(identity).setInfo(info).build();
+
+    socket = new GossipSocket(clusterId, environment);
+    table = new MemberTable(localId, environment.clock());
+    disseminator = new Disseminator(localId, table, sender, environment);
+    shards = new ShardTable(disseminator::spreadShard);
+    digest = new StateDigest(table, shards);
+    local = new LocalMember(record, table, disseminator, host, random);
+    placement = new RingPlacement(this, table::getTopologyVersion);
+    detector = new FailureDetector(local, table, disseminator, sender, health, rpcNode);
+    probeScheduler = new ProbeScheduler(localId, table, placement, detector, random);
+    suspicionTimer = new SuspicionTimer(table, detector, health, environment);
+    conflictResolver =
+        new IdentityConflictResolver(local, table, disseminator, rpcNode, this::joinIfAdmitted);
+    merger =
+        new StateMerger(local, table, shards, disseminator, detector, conflictResolver, sender);
+    synchronizer = new StateSynchronizer(local, digest, merger, rpcNode);
+    discovery =
+        new ClusterDiscovery(
+            seeds, local, table, synchronizer, sender, random, this::joinIfAdmitted);
+    hints = new HintStore(disk, host.createWorker("membership-hints"), environment, local, digest);
+    hints.loadHints();
+
+    var describer = new ClusterDescriber(clusterId, this, shards);
+    rpcNode.registerMethod(
+        ClientMethods.DESCRIBE_CLUSTER,
+        call -> call.sendResponse(describer.describeCluster(call.getRequest())));
+    registerGauges(environment.metrics());
+  }
+
+  /** Binds the UDP socket and starts joining. The native TCP listener should already be bound. */
+  public void startGossip(Address bindAddress) throws IOException {
+    socket.bindAddress(bindAddress, this::handleDatagram);
+    lastTickNanos = environment.clock().getNanoTime();
+    environment.eventLoop().scheduleRepeating(tickIntervalNanos, this::handleTick);
+    environment.eventLoop().execute(discovery::startAttempt);
+  }
+
+  public ShardMap getShardMap() {
+    return shards;
+  }
+
+  public Placement getPlacement() {
+    return placement;
+  }
+
+  /**
+   * Returns whether this broker has merged another broker's state (or knows of no other broker),
+   * has found no conflict over its broker id or storage id, and has announced itself.
+   */
+  public boolean isReady() {
+    return local.hasJoined();
+  }
+
+  /** Runs {@code listener} on the control loop once {@link #isReady}. Control loop only. */
+  public void runWhenReady(Runnable listener) {
+    if (isReady()) {
+      environment.eventLoop().execute(listener);
+    } else {
+      readyListeners.add(listener);
+    }
+  }
+
+  /**
+   * Permanently excludes the current storage id of another broker, which stops if it is running.
+   * Needs no shard. The exclusion is persisted and gossiped shortly after this method returns.
+   */
+  public Result<Empty> declareLost(int brokerId) {
+    return excludeStorage(brokerId, /* removed= */ false);
+  }
+
+  /** As {@link #declareLost}, and deletes the member from every table. Ends a decommission. */
+  public Result<Empty> removeMember(int brokerId) {
+    return excludeStorage(brokerId, /* removed= */ true);
+  }
+
+  @Override
+  public Member getLocalMember() {
+    return local.getEntry().member();
+  }
+
+  @Override
+  public @Nullable Member findMember(int brokerId) {
+    MemberEntry entry = table.findEntry(brokerId);
+    return entry == null ? null : entry.member();
+  }
+
+  @Override
+  public List<Member> listMembers() {
+    return table.listMembers();
+  }
+
+  @Override
+  public boolean isLost(BrokerIdentity broker) {
+    return table.isLost(broker);
+  }
+
+  @Override
+  public void addListener(EventLoop eventLoop, Consumer<Member> listener) {
+    table.getListeners().addListener(eventLoop, listener);
+  }
+
+  @Override
+  public void reportUnreachable(int brokerId) {
+    if (isReady() && idsReportedInTick.add(brokerId)) {
+      environment.eventLoop().execute(() -> detector.probeWithConnection(brokerId));
+    }
+  }
+
+  @Override
+  public void setLocalState(BrokerState state) {
+    environment
+        .eventLoop()
+        .execute(() -> {
+          local.setState(state);
+          hints.saveImmediately();
+        });
+  }
+
+  @Override
+  public void setLocalLoad(BrokerLoad load) {
+    environment.eventLoop().execute(() -> local.setLoad(load));
+  }
+
+  private Result<Empty> excludeStorage(int brokerId, boolean removed) {
+    Member member = findMember(brokerId);
+    if (member == null) {
+      return Result.ofFailure(
+          ErrorCode.UNKNOWN_BROKER, "brokerId=" + brokerId + " is not a member");
+    }
+    if (brokerId == local.getBrokerId()) {
+      return Result.ofFailure(
+          ErrorCode.INVALID_REQUEST,
+          "brokerId=" + brokerId + " cannot exclude itself; send the request to another broker");
+    }
+    LostStorage lostStorage = MemberTable.createLostStorage(member.identity(), removed);
+    environment
+        .eventLoop()
+        .execute(() -> {
+          merger.mergeLostStorage(lostStorage, /* isRumor= */ true);
+          hints.saveImmediately();
+        });
+    return Result.DONE;
+  }
+
+  private void joinIfAdmitted() {
+    if (discovery.isComplete()
+        && !conflictResolver.hasUnresolvedConflict()
+        && !local.hasJoined()
+        && !local.hasFailed()) {
+      local.joinCluster();
+      readyListeners.forEach(environment.eventLoop()::execute);
+      readyListeners.clear();
+    }
+  }
+
+  private void handleTick() {
+    long nowNanos = environment.clock().getNanoTime();
+    if (nowNanos - lastTickNanos > 2 * tickIntervalNanos) {
+      health.recordDelay();
+    }
+    lastTickNanos = nowNanos;
+    idsReportedInTick.clear();
+    discovery.handleTick();
+    if (local.hasJoined()) {
+      local.handleTick();
+      detector.handleTick();
+      probeScheduler.handleTick();
+      suspicionTimer.handleTick();
+      disseminator.handleTick();
+      synchronizer.handleTick();
+      hints.handleTick();
+    }
+  }
+
+  private void handleDatagram(Address source, GossipDatagram datagram) {
+    // A seed may be an alias of the local address.
+    if (!datagram.getSender().getIdentity().equals(local.getIdentity())) {
+      merger.mergeDatagram(datagram);
+      detector.handleDatagram(source, datagram);
+      synchronizer.compareChecksum(datagram);
+    }
+  }
+
+  private void sendDatagram(Address destination, GossipDatagram.Builder datagram) {
+    if (local.hasJoined() && !local.hasFailed()) {
+      datagram.setSender(local.getEntry().toRecord()).setStateChecksum(digest.getChecksum());
+      socket.sendDatagram(destination, datagram.build());
+    }
+  }
+
+  private void registerGauges(Metrics metrics) {
+    metrics.registerGauge(
+        "members_alive",
+        "ALIVE brokers, including this one.",
+        () -> table.getAliveIds().getSize() + 1L);
+    metrics.registerGauge(
+        "members_unreachable",
+        "SUSPECT and DEAD brokers that are not lost.",
+        table.getUnreachableIds()::getSize);
+    metrics.registerGauge(
+        "gossip_timeout_multiplier",
+        "Factor by which this broker extends gossip timeouts because of its own delays.",
+        health::getMultiplier);
+  }
+}

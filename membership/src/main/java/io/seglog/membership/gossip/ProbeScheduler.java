@@ -1,0 +1,86 @@
+package io.seglog.membership.gossip;
+
+import io.seglog.membership.Member;
+import io.seglog.membership.Placement;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.random.RandomGenerator;
+
+/**
+ * Chooses one probe target per tick. Even ticks probe the next ALIVE broker id, which bounds the
+ * detection time of a single failure. Odd ticks cycle through the placement peers, which detects
+ * correlated failures and refreshes the peers' load.
+ */
+final class ProbeScheduler {
+  private static final int MAX_SKIPPED_SUCCESSOR_COUNT = 8;
+  private static final int RECONNECT_INTERVAL_TICKS = 3;
+
+  /** Limits the pings that one unreachable member gets from the whole cluster per interval. */
+  private static final int RECONNECT_PINGS_PER_MEMBER = 4;
+
+  private final int localId;
+  private final MemberTable table;
+  private final Placement placement;
+  private final FailureDetector detector;
+  private final RandomGenerator random;
+  private final List<Member> remainingPeers = new ArrayList<>();
+  private long tickCount;
+
+  ProbeScheduler(
+      int localId,
+      MemberTable table,
+      Placement placement,
+      FailureDetector detector,
+      RandomGenerator random) {
+    this.localId = localId;
+    this.table = table;
+    this.placement = placement;
+    this.detector = detector;
+    this.random = random;
+  }
+
+  void handleTick() {
+    tickCount++;
+    if (tickCount % 2 == 0) {
+      probeSuccessor();
+    } else {
+      probeNextPeer();
+    }
+    if (tickCount % RECONNECT_INTERVAL_TICKS == 0) {
+      pingUnreachableMember();
+    }
+  }
+
+  private void probeSuccessor() {
+    int previousId = localId;
+    for (int skippedCount = 0; skippedCount <= MAX_SKIPPED_SUCCESSOR_COUNT; skippedCount++) {
+      Integer successorId = table.getAliveIds().findSuccessor(previousId);
+      if (successorId == null || detector.startProbe(successorId)) {
+        return;
+      }
+      previousId = successorId;
+    }
+  }
+
+  private void probeNextPeer() {
+    if (remainingPeers.isEmpty()) {
+      remainingPeers.addAll(placement.listPeers());
+      Collections.shuffle(remainingPeers, random);
+    }
+    while (!remainingPeers.isEmpty()) {
+      if (detector.startProbe(remainingPeers.removeLast().getBrokerId())) {
+        return;
+      }
+    }
+  }
+
+  /** Heals a partition of any duration, in which each side has declared the other DEAD. */
+  private void pingUnreachableMember() {
+    BrokerIdSet unreachableIds = table.getUnreachableIds();
+    if (random.nextInt(table.getAliveIds().getSize() + 1)
+        < RECONNECT_PINGS_PER_MEMBER * unreachableIds.getSize()) {
+      detector.sendPing(table.getEntry(unreachableIds.sampleIds(1, random).getFirst()));
+    }
+  }
+}

@@ -1,0 +1,159 @@
+package io.seglog.membership.gossip;
+
+import io.seglog.protocol.message.BrokerIdentity;
+import io.seglog.protocol.message.GossipDatagram;
+import io.seglog.protocol.message.GossipState;
+import io.seglog.protocol.message.Liveness;
+import io.seglog.protocol.message.LostStorage;
+import io.seglog.protocol.message.MemberRecord;
+
+/**
+ * The rules by which received state replaces local state. Another broker's DEAD verdict on a known
+ * member is never adopted, because that broker may have been the isolated one.
+ */
+final class StateMerger {
+  private final LocalMember local;
+  private final MemberTable table;
+  private final ShardTable shards;
+  private final Disseminator disseminator;
+  private final FailureDetector detector;
+  private final IdentityConflictResolver conflictResolver;
+  private final GossipSender sender;
+
+  StateMerger(
+      LocalMember local,
+      MemberTable table,
+      ShardTable shards,
+      Disseminator disseminator,
+      FailureDetector detector,
+      IdentityConflictResolver conflictResolver,
+      GossipSender sender) {
+    this.local = local;
+    this.table = table;
+    this.shards = shards;
+    this.disseminator = disseminator;
+    this.detector = detector;
+    this.conflictResolver = conflictResolver;
+    this.sender = sender;
+  }
+
+  /** Merges a datagram's rumors and sender, and gossips whatever is new. */
+  void mergeDatagram(GossipDatagram datagram) {
+    mergeState(datagram.getState(), /* isRumor= */ true);
+    MemberRecord record = datagram.getSender();
+    mergeRecord(record, /* isRumor= */ true);
+    MemberEntry entry = table.findEntry(record.getIdentity().getBrokerId());
+    if (entry != null
+        && entry.hasIdentity(record.getIdentity())
+        && entry.version() == record.getVersion()
+        && !entry.member().load().equals(record.getLoad())) {
+      table.putRecord(entry.toRecordBuilder().setLoad(record.getLoad()).build());
+    }
+  }
+
+  /** Merges part of another broker's tables. Most members have it, so it is not gossiped. */
+  void mergeSyncedState(GossipState state) {
+    mergeState(state, /* isRumor= */ false);
+  }
+
+  void mergeLostStorage(LostStorage lostStorage, boolean isRumor) {
+    if (lostStorage.getBrokerId() == local.getBrokerId()
+        && lostStorage.getStorageId() == local.getIdentity().getStorageId()) {
+      local.failProcess(
+          "the data directory of broker.id=%d (storageId=%x) was %s. Start with an empty data directory to rejoin."
+              .formatted(
+                  lostStorage.getBrokerId(),
+                  lostStorage.getStorageId(),
+                  lostStorage.getRemoved() ? "removed from the cluster" : "declared lost"));
+    } else if (table.addLostStorage(lostStorage) && isRumor) {
+      disseminator.spreadLostStorage(lostStorage);
+    }
+  }
+
+  private void mergeState(GossipState state, boolean isRumor) {
+    // Lost ids go first: they decide between two records of one broker.
+    state.getLostStoragesList().forEach(lostStorage -> mergeLostStorage(lostStorage, isRumor));
+    state.getShardsList().forEach(isRumor ? shards::mergeShard : shards::storeShard);
+    state.getMembersList().forEach(record -> mergeRecord(record, isRumor));
+    state.getSuspicionsList().forEach(detector::mergeSuspicion);
+  }
+
+  private void mergeRecord(MemberRecord record, boolean isRumor) {
+    if (local.hasFailed()) {
+      return;
+    }
+    BrokerIdentity identity = record.getIdentity();
+    MemberEntry known = table.findEntry(identity.getBrokerId());
+    LostStorage lostStorage = table.findLostStorage(identity);
+    if (identity.getBrokerId() == local.getBrokerId()) {
+      mergeLocalRecord(record);
+    } else if (lostStorage != null) {
+      // Records of lost members converge too, or the checksums would differ permanently.
+      if (!lostStorage.getRemoved()
+          && (known == null || (isLost(known) && isNewer(record, known)))) {
+        table.putRecord(record.toBuilder().setLiveness(Liveness.DEAD).build());
+      }
+    } else if (known == null) {
+      storeRecord(record, isRumor, /* urgent= */ false);
+    } else if (isNewer(record, known) || isLost(known)) {
+      replaceEntry(known, record, isRumor);
+    } else if (!isRumor
+        && known.hasIdentity(identity)
+        && known.version() == record.getVersion()
+        && known.isAlive() != isAlive(record)) {
+      detector.verifyLiveness(known);
+    }
+  }
+
+  private void mergeLocalRecord(MemberRecord record) {
+    if (!record.getIdentity().equals(local.getIdentity())) {
+      conflictResolver.resolveConflict(record);
+    } else if (!isAlive(record)) {
+      detector.refuteSuspicion(record.getVersion());
+    }
+  }
+
+  /** The order of incarnations has no meaning; it only makes all brokers break a tie alike. */
+  private boolean isNewer(MemberRecord record, MemberEntry known) {
+    return record.getVersion() > known.version()
+        || (record.getVersion() == known.version()
+            && record.getIdentity().getIncarnation() > known.member().identity().getIncarnation());
+  }
+
+  private boolean isLost(MemberEntry entry) {
+    return table.isLost(entry.member().identity());
+  }
+
+  private void replaceEntry(MemberEntry known, MemberRecord record, boolean isRumor) {
+    if (isAlive(record)) {
+      // Joins, restarts and load changes can come from every broker at once, so they are not
+      // urgent.
+      storeRecord(
+          record,
+          isRumor,
+          known.hasIdentity(record.getIdentity()) && MemberTable.isReportedChange(known, record));
+    } else {
+      Liveness liveness = known.member().isDead() ? Liveness.DEAD : Liveness.SUSPECT;
+      table.putRecord(record.toBuilder().setLiveness(liveness).build());
+    }
+    BrokerIdentity replaced = known.member().identity();
+    if (replaced.getStorageId() != record.getIdentity().getStorageId() && !table.isLost(replaced)) {
+      // Only the successor can declare the replaced storage lost, and it may not know of it.
+      sender.sendDatagram(
+          table.getEntry(known.getBrokerId()).getAddress(),
+          GossipDatagram.newBuilder()
+              .setState(GossipState.newBuilder().addMembers(known.toRecord())));
+    }
+  }
+
+  private void storeRecord(MemberRecord record, boolean isRumor, boolean urgent) {
+    table.putRecord(record);
+    if (isRumor) {
+      disseminator.spreadMember(record, urgent);
+    }
+  }
+
+  private static boolean isAlive(MemberRecord record) {
+    return record.getLiveness() == Liveness.ALIVE;
+  }
+}

@@ -1,0 +1,78 @@
+package io.seglog.membership.gossip;
+
+import io.seglog.membership.Member;
+import io.seglog.protocol.message.Liveness;
+import io.seglog.runtime.Environment;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.concurrent.atomic.LongAdder;
+
+/**
+ * Declares a SUSPECT member DEAD if no refutation arrives in time and it also ignores this broker's
+ * own pings. Every broker thus confirms a failure independently, and a missed rumor kills nobody.
+ */
+final class SuspicionTimer {
+  private static final int BASE_TIMEOUT_TICKS = 14;
+  private static final int CONFIRMATION_PING_COUNT = 2;
+  private static final int PING_TIMEOUT_TICKS = 3;
+  private static final int MAX_PINGS_PER_TICK = 32;
+
+  private static final class Countdown {
+    double remainingTicks;
+    int pingCount;
+
+    Countdown(double remainingTicks) {
+      this.remainingTicks = remainingTicks;
+    }
+  }
+
+  private final MemberTable table;
+  private final FailureDetector detector;
+  private final LocalHealth health;
+  private final Map<Integer, Countdown> countdownsById = new LinkedHashMap<>();
+  private final LongAdder deathCount;
+
+  SuspicionTimer(
+      MemberTable table, FailureDetector detector, LocalHealth health, Environment environment) {
+    this.table = table;
+    this.detector = detector;
+    this.health = health;
+    deathCount =
+        environment
+            .metrics()
+            .registerCounter("gossip_members_declared_dead", "Suspicions that were not refuted.");
+    table.getListeners().addListener(environment.eventLoop(), this::handleMemberChange);
+  }
+
+  void handleTick() {
+    int pingBudget = MAX_PINGS_PER_TICK;
+    // Listeners never run inline, so table changes do not modify the map during this iteration.
+    for (Map.Entry<Integer, Countdown> suspect : countdownsById.entrySet()) {
+      Countdown countdown = suspect.getValue();
+      countdown.remainingTicks -= 1.0 / health.getMultiplier();
+      MemberEntry entry = countdown.remainingTicks > 0 ? null : table.findEntry(suspect.getKey());
+      if (entry == null || entry.member().liveness() != Liveness.SUSPECT) {
+        continue;
+      }
+      if (countdown.pingCount == CONFIRMATION_PING_COUNT) {
+        deathCount.increment();
+        table.setLiveness(entry, Liveness.DEAD);
+      } else if (pingBudget > 0) {
+        pingBudget--;
+        countdown.pingCount++;
+        countdown.remainingTicks = PING_TIMEOUT_TICKS;
+        detector.sendPing(entry);
+      }
+    }
+  }
+
+  private void handleMemberChange(Member member) {
+    if (member.liveness() == Liveness.SUSPECT) {
+      // A refutation needs a number of rounds that is logarithmic in the cluster size.
+      double timeoutTicks = BASE_TIMEOUT_TICKS * Math.max(1, Math.log10(table.getSize()));
+      countdownsById.put(member.getBrokerId(), new Countdown(timeoutTicks));
+    } else {
+      countdownsById.remove(member.getBrokerId());
+    }
+  }
+}
