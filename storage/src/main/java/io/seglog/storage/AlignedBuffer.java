@@ -1,0 +1,44 @@
+package io.seglog.storage;
+
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufAllocator;
+import io.netty.buffer.Unpooled;
+import io.seglog.runtime.Disk;
+import io.seglog.storage.format.Frame;
+import java.nio.ByteBuffer;
+
+/** Reusable memory for direct I/O, allocated on demand. Used by one thread at a time. */
+final class AlignedBuffer implements AutoCloseable {
+  private static final int MAX_HEADROOM_BYTES = 256 << 10;
+
+  private final ByteBufAllocator allocator;
+  private ByteBuf allocation = Unpooled.EMPTY_BUFFER;
+  private ByteBuffer alignedView = ByteBuffer.allocate(0);
+
+  AlignedBuffer(ByteBufAllocator allocator) {
+    this.allocator = allocator;
+  }
+
+  /** Returns {@code sizeBytes}, rounded up to whole blocks, and invalidates earlier results. */
+  ByteBuffer reserveBytes(int sizeBytes) {
+    int alignedBytes = Frame.alignToBlock(sizeBytes);
+    if (alignedView.capacity() < alignedBytes) {
+      close();
+      // The headroom is at least the one block that alignment can cost.
+      int capacity = alignedBytes + Math.min(alignedBytes, MAX_HEADROOM_BYTES);
+      allocation = allocator.buffer(capacity, capacity);
+      ByteBuffer view = allocation.nioBuffer(0, capacity);
+      // The JDK copies a heap buffer to aligned memory by itself.
+      alignedView = view.isDirect() ? view.alignedSlice(Disk.BLOCK_SIZE_BYTES) : view.slice();
+    }
+    return alignedView.slice(0, alignedBytes);
+  }
+
+  /** Frees the memory. The buffer stays usable. */
+  @Override
+  public void close() {
+    allocation.release();
+    allocation = Unpooled.EMPTY_BUFFER;
+    alignedView = ByteBuffer.allocate(0);
+  }
+}

@@ -1,0 +1,103 @@
+package io.seglog.storage;
+
+import io.seglog.storage.format.StoreDirectory.FileType;
+import java.io.IOException;
+import java.util.List;
+import java.util.function.Consumer;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Moves the extents that {@link CleaningPolicy} selects into pack files, one file at a time. */
+final class Cleaner {
+  private static final Logger LOGGER = LoggerFactory.getLogger(Cleaner.class);
+  private static final int RETRY_TICK_COUNT = 40;
+
+  private final StoreContext context;
+  private final Inventory inventory;
+  private final CleaningPolicy policy;
+  private final Consumer<Replica> damageHandler;
+  private final DiskWorker worker;
+  private boolean running;
+  private boolean closed;
+  private int remainingRetryTicks;
+
+  Cleaner(
+      StoreContext context,
+      Inventory inventory,
+      CleaningPolicy policy,
+      Consumer<Replica> damageHandler) {
+    this.context = context;
+    this.inventory = inventory;
+    this.policy = policy;
+    this.damageHandler = damageHandler;
+    worker = context.createWorker("cleaner");
+  }
+
+  void handleTick() {
+    if (remainingRetryTicks > 0) {
+      remainingRetryTicks--;
+    } else {
+      startPass();
+    }
+  }
+
+  void close(Runnable callback) {
+    closed = true;
+    worker.awaitTasks(callback);
+  }
+
+  private void startPass() {
+    List<Extent> sources = running || closed ? List.of() : policy.selectExtents();
+    if (sources.isEmpty()) {
+      return;
+    }
+    running = true;
+    sources.forEach(extent -> extent.file.readerCount++);
+    DataFile packFile = inventory.allocateFile(FileType.PACK);
+    worker.submitQuery(
+        () -> new PackWriter(context, packFile, inventory.getFileTag(packFile)).writePack(sources),
+        outcome -> {
+          finishPass(sources);
+          applyOutcome(packFile, outcome);
+          startPass();
+        },
+        error -> {
+          finishPass(sources);
+          scheduleRetry(error);
+        });
+  }
+
+  private void finishPass(List<Extent> sources) {
+    running = false;
+    sources.forEach(extent -> extent.file.readerCount--);
+  }
+
+  private void applyOutcome(DataFile packFile, PackWriter.Outcome outcome) {
+    if (!outcome.extents().isEmpty()) {
+      context.metrics().cleanerPasses.increment();
+      inventory.checkpointedFiles.add(packFile);
+    }
+    for (Extent extent : outcome.extents()) {
+      Replica replica = inventory.findReplica(extent.segmentNumber);
+      if (replica != null) {
+        replica.putExtent(extent);
+      }
+    }
+    for (long segmentNumber : outcome.damagedSegmentNumbers()) {
+      Replica replica = inventory.findReplica(segmentNumber);
+      if (replica != null) {
+        damageHandler.accept(replica);
+      }
+    }
+  }
+
+  /** A failed pass changed no source, and its retry writes a new file, so the store continues. */
+  private void scheduleRetry(IOException error) {
+    LOGGER.warn(
+        "The cleaner of {} failed and will retry: {}",
+        context.directory().path(),
+        error.toString());
+    context.metrics().ioErrors.increment();
+    remainingRetryTicks = RETRY_TICK_COUNT;
+  }
+}

@@ -1,0 +1,143 @@
+package io.seglog.storage;
+
+import io.netty.buffer.ByteBuf;
+import io.seglog.protocol.BatchView;
+import io.seglog.runtime.Disk;
+import io.seglog.storage.ChunkReader.Transfer;
+import io.seglog.storage.ChunkTable.Location;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
+
+/** One read of batches that left the tail cache. The loop plans it, and a worker performs it. */
+final class DiskRead {
+  // These two limits bound the time for which a read of a sparse segment occupies a worker.
+  private static final int MAX_EXTENT_COUNT = 64;
+  private static final int MAX_CHUNK_COUNT = 1024;
+
+  /** An extent to read, with its chunks if its file has no index file yet. */
+  private record Source(
+      Extent extent, @Nullable List<Location> locations, List<Transfer> transfers) {}
+
+  private final StoreContext context;
+  private final long offset;
+  private final long limitOffset;
+  private final int maxBytes;
+  private final List<Source> sources = new ArrayList<>();
+
+  /** Selects the extents to read, and retains their files until {@link #releaseFiles}. */
+  DiskRead(StoreContext context, Replica replica, long offset, long limitOffset, int maxBytes) {
+    this.context = context;
+    this.offset = offset;
+    this.limitOffset = limitOffset;
+    this.maxBytes = maxBytes;
+    long nextOffset = offset;
+    long plannedBytes = 0;
+    for (Extent extent : replica.getExtentsFrom(offset)) {
+      if (extent.baseOffset > nextOffset) {
+        break;
+      }
+      DataFile file = extent.file;
+      file.readerCount++;
+      sources.add(
+          new Source(
+              extent,
+              file.hasIndexFile() ? null : file.listDurableChunks(extent),
+              new ArrayList<>()));
+      nextOffset = extent.getEndOffset();
+      plannedBytes += extent.baseOffset < offset ? 0 : extent.sizeBytes;
+      if (nextOffset >= limitOffset
+          || plannedBytes >= maxBytes
+          || sources.size() == MAX_EXTENT_COUNT) {
+        break;
+      }
+    }
+  }
+
+  void releaseFiles() {
+    sources.forEach(source -> source.extent.file.readerCount--);
+  }
+
+  /** Returns the batches, which the caller must release, or nothing if they are damaged. Blocks. */
+  Optional<ByteBuf> readBatches() throws IOException {
+    var reader = new ChunkReader(context);
+    int sizeBytes = planTransfers(reader);
+    if (sizeBytes == 0) {
+      return Optional.empty();
+    }
+    ByteBuf batches = context.environment().allocator().buffer(sizeBytes).writerIndex(sizeBytes);
+    try {
+      ByteBuffer destination = batches.nioBuffer().slice();
+      for (Source source : sources) {
+        copyChunks(reader, source, destination);
+      }
+      return reader.getDamagedSegmentNumbers().isEmpty()
+          ? Optional.of(trimBatches(batches).retain())
+          : Optional.empty();
+    } finally {
+      batches.release();
+    }
+  }
+
+  /** Selects the chunks to read, and returns the total size of their payloads. */
+  private int planTransfers(ChunkReader reader) throws IOException {
+    int sizeBytes = 0;
+    int skippedBytes = 0;
+    int chunkCount = 0;
+    for (Source source : sources) {
+      List<Location> locations =
+          source.locations != null
+              ? source.locations
+              : reader.readLocations(source.extent.file, List.of(source.extent));
+      for (Location location : locations) {
+        if (location.getEndOffset() > offset) {
+          source.transfers.add(new Transfer(location, sizeBytes));
+          sizeBytes += location.payloadBytes();
+          skippedBytes += location.baseOffset() < offset ? location.payloadBytes() : 0;
+          if (location.getEndOffset() >= limitOffset
+              || sizeBytes - skippedBytes >= maxBytes
+              || ++chunkCount == MAX_CHUNK_COUNT) {
+            return sizeBytes;
+          }
+        }
+      }
+    }
+    return sizeBytes;
+  }
+
+  private static void copyChunks(ChunkReader reader, Source source, ByteBuffer destination)
+      throws IOException {
+    if (source.transfers.isEmpty()) {
+      return;
+    }
+    if (source.locations == null) {
+      // The page cache shares each block among the readers of all segments that have chunks in it.
+      reader.copyChunks(source.extent.file, source.transfers, destination);
+    } else {
+      // The file may still get direct writes, which must not race with buffered read-ahead.
+      reader.copyChunks(source.extent.file, source.transfers, destination, Disk.OpenOption.DIRECT);
+    }
+  }
+
+  /** Returns the slice of whole chunks that the request covers. */
+  private ByteBuf trimBatches(ByteBuf batches) {
+    var batch = new BatchView();
+    int startIndex = 0;
+    int endIndex = 0;
+    while (endIndex < batches.writerIndex()) {
+      batch.wrapBuffer(batches, endIndex);
+      int nextIndex = endIndex + batch.getSizeBytes();
+      if (batch.getEndOffset() <= offset) {
+        startIndex = nextIndex;
+      } else if (endIndex > startIndex
+          && (batch.getBaseOffset() >= limitOffset || nextIndex - startIndex > maxBytes)) {
+        break;
+      }
+      endIndex = nextIndex;
+    }
+    return batches.slice(startIndex, endIndex - startIndex);
+  }
+}

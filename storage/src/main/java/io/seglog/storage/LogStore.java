@@ -1,0 +1,225 @@
+package io.seglog.storage;
+
+import io.seglog.protocol.Result;
+import io.seglog.protocol.SegmentId;
+import io.seglog.protocol.message.Empty;
+import io.seglog.runtime.Cancellable;
+import io.seglog.runtime.metrics.Metrics;
+import io.seglog.storage.format.SegmentEvent;
+import java.io.IOException;
+import java.nio.file.FileSystemException;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** A {@link SegmentStore} whose segments share all files. It wires the parts of the store. */
+final class LogStore implements SegmentStore, SharedLog.Listener {
+  private static final Logger LOGGER = LoggerFactory.getLogger(LogStore.class);
+
+  final StoreContext context;
+  final TailCache cache;
+  final SharedLog log;
+  final ReadScheduler reads;
+  private final Inventory inventory;
+  private final DiskWorker maintenanceWorker;
+  private final Checkpointer checkpointer;
+  private final DiskSpace space;
+  private final Cleaner cleaner;
+  private final Cancellable timer;
+  private final Map<SegmentId, SegmentHandle> publishedSegments = new LinkedHashMap<>();
+
+  // A listener may add another listener.
+  private final List<Runnable> commitListeners = new CopyOnWriteArrayList<>();
+  private final List<Consumer<StoredSegment>> damageListeners = new CopyOnWriteArrayList<>();
+
+  LogStore(
+      StoreContext context,
+      Inventory inventory,
+      DiskWorker maintenanceWorker,
+      DiskSpace.Reading reading) {
+    this.context = context;
+    this.inventory = inventory;
+    this.maintenanceWorker = maintenanceWorker;
+    cache = new TailCache(context.environment().allocator(), context.limits());
+    log = new SharedLog(context, inventory, cache, this);
+    reads = new ReadScheduler(context, this::markDamaged, this::handleReadError);
+    checkpointer = new Checkpointer(context, inventory, maintenanceWorker, log::failLog);
+    space =
+        new DiskSpace(context, inventory, log, maintenanceWorker, reading, this::handleProgress);
+    cleaner =
+        new Cleaner(
+            context, inventory, new CleaningPolicy(context.limits(), inventory), this::markDamaged);
+    for (Replica replica : inventory.getReplicas()) {
+      publishedSegments.put(replica.segmentId, new SegmentHandle(this, replica));
+    }
+    timer =
+        context
+            .environment()
+            .eventLoop()
+            .scheduleRepeating(StoreLimits.TICK_NANOS, this::handleTick);
+    Metrics metrics = context.environment().metrics();
+    metrics.registerGauge("storage_segments", "Stored segment replicas.", publishedSegments::size);
+    metrics.registerGauge(
+        "storage_cache_bytes", "Memory of the tail caches.", cache::getAllocatedBytes);
+  }
+
+  @Override
+  public @Nullable StoredSegment findSegment(SegmentId segmentId) {
+    return publishedSegments.get(segmentId);
+  }
+
+  @Override
+  public List<StoredSegment> listSegments() {
+    return List.copyOf(publishedSegments.values());
+  }
+
+  @Override
+  public StoredSegment createSegment(SegmentId segmentId, long baseOffset) {
+    if (publishedSegments.containsKey(segmentId)) {
+      throw new AssertionError("segmentId=" + segmentId + " already exists");
+    }
+    SegmentHandle segment = createReplica(SegmentEvent.Type.CREATE, segmentId, baseOffset);
+    publishedSegments.put(segmentId, segment);
+    return segment;
+  }
+
+  @Override
+  public StoredSegment createReplacement(SegmentId segmentId, long baseOffset) {
+    return createReplica(SegmentEvent.Type.CREATE_REPLACEMENT, segmentId, baseOffset);
+  }
+
+  @Override
+  public void publishReplacement(StoredSegment replacement) {
+    var segment = (SegmentHandle) replacement;
+    if (!segment.replica.deleted && !segment.replica.published) {
+      changeReplica(segment.replica, SegmentEvent.Type.PUBLISH, 0);
+      publishedSegments.put(segment.getSegmentId(), segment);
+    }
+  }
+
+  @Override
+  public void deleteSegment(StoredSegment segment) {
+    changeReplica(((SegmentHandle) segment).replica, SegmentEvent.Type.DELETE, 0);
+    publishedSegments.remove(segment.getSegmentId(), segment);
+  }
+
+  @Override
+  public long getDurableSequence() {
+    return log.getDurableSequence();
+  }
+
+  @Override
+  public void addCommitListener(Runnable listener) {
+    commitListeners.add(listener);
+  }
+
+  @Override
+  public void awaitDurability(Consumer<Result<Empty>> callback) {
+    log.awaitDurability(callback);
+  }
+
+  @Override
+  public boolean isBacklogged() {
+    return log.isBacklogged();
+  }
+
+  @Override
+  public Health getHealth() {
+    if (log.isStopped()) {
+      return Health.FAILED;
+    }
+    return log.isHung() ? Health.HUNG : space.getHealth();
+  }
+
+  @Override
+  public void addDamageListener(Consumer<StoredSegment> listener) {
+    damageListeners.add(listener);
+  }
+
+  @Override
+  public long getFreeBytes() {
+    return space.getFreeBytes();
+  }
+
+  @Override
+  public long getTotalBytes() {
+    return space.getTotalBytes();
+  }
+
+  @Override
+  public void close(Runnable callback) {
+    timer.cancel();
+    Runnable releaseMemory =
+        () -> {
+          cache.releasePages();
+          callback.run();
+        };
+    cleaner.close(
+        () -> reads.close(() -> log.close(() -> maintenanceWorker.awaitTasks(releaseMemory))));
+  }
+
+  @Override
+  public Runnable prepareFileCompletion(DataFile file) {
+    space.recordCompletedFile();
+    return checkpointer.prepareFileCompletion(file);
+  }
+
+  @Override
+  public void handleProgress() {
+    commitListeners.forEach(Runnable::run);
+  }
+
+  /** Applies and logs an event, unless {@code replica} is deleted. */
+  void changeReplica(Replica replica, SegmentEvent.Type type, long offset) {
+    if (!replica.deleted) {
+      recordEvent(new SegmentEvent(type, replica.number, replica.segmentId, offset));
+    }
+  }
+
+  private SegmentHandle createReplica(
+      SegmentEvent.Type type, SegmentId segmentId, long baseOffset) {
+    var event = new SegmentEvent(type, inventory.getNextSegmentNumber(), segmentId, baseOffset);
+    return new SegmentHandle(this, recordEvent(event));
+  }
+
+  private Replica recordEvent(SegmentEvent event) {
+    Replica replica = inventory.applyEvent(event);
+    log.appendEvent(event);
+    return replica;
+  }
+
+  private void handleTick() {
+    if (!log.isStopped()) {
+      log.handleTick();
+      space.handleTick();
+      cleaner.handleTick();
+    }
+  }
+
+  private void markDamaged(Replica replica) {
+    if (replica.damaged) {
+      return;
+    }
+    LOGGER.warn("The replica of segmentId={} is damaged", replica.segmentId);
+    context.metrics().damagedSegments.increment();
+    changeReplica(replica, SegmentEvent.Type.MARK_DAMAGED, 0);
+    StoredSegment segment = replica.published ? findSegment(replica.segmentId) : null;
+    if (segment != null) {
+      damageListeners.forEach(listener -> listener.accept(segment));
+    }
+  }
+
+  private void handleReadError(IOException error) {
+    if (error instanceof FileSystemException) {
+      // Opening failed, for example at the descriptor limit, which says nothing about the device.
+      context.metrics().ioErrors.increment();
+    } else {
+      log.failLog(error);
+    }
+  }
+}

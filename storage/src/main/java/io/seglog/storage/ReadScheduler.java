@@ -1,0 +1,122 @@
+package io.seglog.storage;
+
+import io.netty.buffer.ByteBuf;
+import io.seglog.protocol.Failures;
+import io.seglog.protocol.Result;
+import io.seglog.protocol.message.ErrorCode;
+import java.io.IOException;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.Optional;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** Queues disk reads for a bounded set of workers, which are separate from the log's worker. */
+final class ReadScheduler {
+  private static final int MAX_QUEUED_READS = 16_384;
+  private static final int RETRY_DELAY_MILLIS = 50;
+
+  /** The arguments of {@link StoredSegment#readBatches}. */
+  record Request(
+      Replica replica,
+      long offset,
+      long limitOffset,
+      int maxBytes,
+      Consumer<Result<ByteBuf>> callback) {
+    void failRead(ErrorCode code, String reason) {
+      callback.accept(
+          Result.ofFailure(
+              code,
+              "cannot read segmentId=%s at offset=%d: %s"
+                  .formatted(replica.segmentId, offset, reason)));
+    }
+  }
+
+  private final StoreContext context;
+  private final Consumer<Replica> damageHandler;
+  private final Consumer<IOException> errorHandler;
+  private final Deque<Request> requests = new ArrayDeque<>();
+
+  /** A stack, so that a light load keeps only one thread alive. */
+  private final Deque<DiskWorker> idleWorkers = new ArrayDeque<>();
+
+  private boolean closed;
+  private @Nullable Runnable closeCallback;
+
+  ReadScheduler(
+      StoreContext context, Consumer<Replica> damageHandler, Consumer<IOException> errorHandler) {
+    this.context = context;
+    this.damageHandler = damageHandler;
+    this.errorHandler = errorHandler;
+    for (int i = 0; i < context.limits().readThreadCount(); i++) {
+      idleWorkers.add(context.createWorker("read-" + i));
+    }
+  }
+
+  void submitRead(Request request) {
+    if (closed) {
+      request.failRead(ErrorCode.STORAGE_FAILED, "the store is closed");
+    } else if (requests.size() == MAX_QUEUED_READS) {
+      context.metrics().rejectedReads.increment();
+      String message = "the disk read queue is at its limit of " + MAX_QUEUED_READS;
+      request.callback.accept(
+          Result.ofFailure(Failures.createOverloaded(message, RETRY_DELAY_MILLIS)));
+    } else {
+      requests.add(request);
+      dispatchReads();
+    }
+  }
+
+  /** Refuses new reads, and runs {@code callback} once the accepted ones are complete. */
+  void close(Runnable callback) {
+    closed = true;
+    closeCallback = callback;
+    dispatchReads();
+  }
+
+  private void dispatchReads() {
+    while (!requests.isEmpty() && !idleWorkers.isEmpty()) {
+      startRead(requests.remove(), idleWorkers.pop());
+    }
+    if (closeCallback != null && idleWorkers.size() == context.limits().readThreadCount()) {
+      context.environment().eventLoop().execute(closeCallback);
+      closeCallback = null;
+    }
+  }
+
+  private void startRead(Request request, DiskWorker worker) {
+    context.metrics().diskReads.increment();
+    var read =
+        new DiskRead(
+            context, request.replica, request.offset, request.limitOffset, request.maxBytes);
+    worker.submitQuery(
+        read::readBatches,
+        batches -> {
+          finishRead(read, worker);
+          deliverResult(request, batches);
+          batches.ifPresent(ByteBuf::release);
+        },
+        error -> {
+          finishRead(read, worker);
+          errorHandler.accept(error);
+          request.failRead(ErrorCode.STORAGE_FAILED, error.toString());
+        });
+  }
+
+  private void finishRead(DiskRead read, DiskWorker worker) {
+    read.releaseFiles();
+    idleWorkers.push(worker);
+    dispatchReads();
+  }
+
+  private void deliverResult(Request request, Optional<ByteBuf> batches) {
+    if (request.replica.deleted) {
+      request.failRead(ErrorCode.REPLICA_UNAVAILABLE, "the replica was deleted");
+    } else if (batches.isPresent()) {
+      request.callback.accept(Result.ofValue(batches.get()));
+    } else {
+      damageHandler.accept(request.replica);
+      request.failRead(ErrorCode.DATA_DAMAGED, "the stored data is damaged");
+    }
+  }
+}

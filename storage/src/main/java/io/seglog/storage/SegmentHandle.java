@@ -1,0 +1,150 @@
+package io.seglog.storage;
+
+import io.netty.buffer.ByteBuf;
+import io.seglog.protocol.BatchView;
+import io.seglog.protocol.Result;
+import io.seglog.protocol.SegmentId;
+import io.seglog.storage.format.SegmentEvent;
+import java.util.function.Consumer;
+
+/** Connects one {@link Replica} to the tail cache, the log and the disk readers of its store. */
+final class SegmentHandle implements StoredSegment {
+  /** Number of batches that one skip link of the tail cache spans. */
+  private static final int SKIP_INTERVAL = 64;
+
+  final Replica replica;
+  private final LogStore store;
+  private long lastAddress = TailCache.NO_ADDRESS;
+  private long lastSkipAddress = TailCache.NO_ADDRESS;
+  private int batchCount;
+  private int lastChunkIndex;
+
+  /** No batch before this offset is cached, which saves catch-up reads a search of the cache. */
+  private long evictedEndOffset;
+
+  SegmentHandle(LogStore store, Replica replica) {
+    this.store = store;
+    this.replica = replica;
+  }
+
+  @Override
+  public SegmentId getSegmentId() {
+    return replica.segmentId;
+  }
+
+  @Override
+  public long getBaseOffset() {
+    return replica.baseOffset;
+  }
+
+  @Override
+  public long getEndOffset() {
+    return replica.endOffset;
+  }
+
+  @Override
+  public long getSizeBytes() {
+    return replica.sizeBytes;
+  }
+
+  @Override
+  public long getMaxTimestamp() {
+    return replica.maxTimestamp;
+  }
+
+  @Override
+  public long appendBatch(BatchView batch) {
+    if (replica.deleted) {
+      // The batch is not stored, so its write sequence must never become durable.
+      return Long.MAX_VALUE;
+    }
+    if (batch.getBaseOffset() != replica.endOffset || batch.getRecordCount() <= 0) {
+      throw new AssertionError(
+          "segmentId=%s: a batch with baseOffset=%d and recordCount=%d cannot follow endOffset=%d"
+              .formatted(
+                  replica.segmentId,
+                  batch.getBaseOffset(),
+                  batch.getRecordCount(),
+                  replica.endOffset));
+    }
+    boolean hasSkipLink = batchCount++ % SKIP_INTERVAL == 0;
+    lastAddress =
+        store.cache.appendBatch(
+            batch, lastAddress, hasSkipLink ? lastSkipAddress : TailCache.NO_ADDRESS);
+    if (hasSkipLink) {
+      lastSkipAddress = lastAddress;
+    }
+    replica.advanceEnd(batch.getEndOffset(), batch.getSizeBytes(), batch.getMaxTimestamp());
+    lastChunkIndex = store.log.appendBatch(replica, lastChunkIndex, batch, lastAddress);
+    return store.log.getLastSequence();
+  }
+
+  @Override
+  public void markSealed(long sealedEndOffset) {
+    if (sealedEndOffset != replica.sealedEndOffset) {
+      store.changeReplica(replica, SegmentEvent.Type.SEAL, sealedEndOffset);
+    }
+  }
+
+  @Override
+  public long getSealedEndOffset() {
+    return replica.sealedEndOffset;
+  }
+
+  @Override
+  public long readCachedBatches(long offset, long limitOffset, int maxBytes, ByteBuf destination) {
+    long address = findCachedBatch(offset, limitOffset);
+    return address == TailCache.NO_ADDRESS
+        ? offset
+        : store.cache.copyBatches(address, limitOffset, maxBytes, destination);
+  }
+
+  @Override
+  public void readBatches(
+      long offset, long limitOffset, int maxBytes, Consumer<Result<ByteBuf>> callback) {
+    long address = findCachedBatch(offset, limitOffset);
+    if (address == TailCache.NO_ADDRESS) {
+      store.reads.submitRead(
+          new ReadScheduler.Request(replica, offset, limitOffset, maxBytes, callback));
+      return;
+    }
+    ByteBuf batches = store.context.environment().allocator().buffer();
+    store.cache.copyBatches(address, limitOffset, maxBytes, batches);
+    callback.accept(Result.ofValue(batches));
+    batches.release();
+  }
+
+  @Override
+  public void findScanOffset(long timestamp, Consumer<Result<Long>> callback) {
+    callback.accept(Result.ofValue(replica.findScanOffset(timestamp)));
+  }
+
+  @Override
+  public boolean isDamaged() {
+    return replica.damaged;
+  }
+
+  @Override
+  public boolean isDeleted() {
+    return replica.deleted;
+  }
+
+  private long findCachedBatch(long offset, long limitOffset) {
+    if (offset < replica.baseOffset || offset >= limitOffset || limitOffset > replica.endOffset) {
+      throw new AssertionError(
+          "segmentId=%s: [offset=%d, limitOffset=%d) is empty or outside [%d, %d)"
+              .formatted(
+                  replica.segmentId, offset, limitOffset, replica.baseOffset, replica.endOffset));
+    }
+    TailCache cache = store.cache;
+    if (replica.deleted || offset < evictedEndOffset || !cache.isCached(lastAddress)) {
+      return TailCache.NO_ADDRESS;
+    }
+    long address = cache.findBatch(lastAddress, offset);
+    if (cache.getBaseOffset(address) > offset) {
+      evictedEndOffset = cache.getBaseOffset(address);
+      return TailCache.NO_ADDRESS;
+    }
+    return address;
+  }
+}

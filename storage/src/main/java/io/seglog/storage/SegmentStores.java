@@ -1,0 +1,69 @@
+package io.seglog.storage;
+
+import io.seglog.protocol.MalformedDataException;
+import io.seglog.protocol.Result;
+import io.seglog.protocol.message.ErrorCode;
+import io.seglog.runtime.Disk;
+import io.seglog.runtime.Environment;
+import io.seglog.runtime.Host;
+import io.seglog.runtime.config.Settings;
+import io.seglog.storage.format.StoreDirectory;
+import java.io.IOException;
+import java.util.function.Consumer;
+
+/** Opens segment stores. */
+public final class SegmentStores {
+  private record RecoveredState(Inventory inventory, DiskSpace.Reading reading) {}
+
+  private SegmentStores() {}
+
+  /**
+   * Creates or recovers the store of one data loop, in the directory {@code segments-<loopIndex>}.
+   * Call it on the loop of {@code environment}, where {@code callback} runs later. Fails with
+   * {@code STORAGE_FAILED} after an I/O error, and with {@code DATA_DAMAGED} if damage makes it
+   * unknown which replicas the store holds.
+   */
+  public static void openStore(
+      Host host,
+      Environment environment,
+      Disk disk,
+      Settings settings,
+      int loopIndex,
+      int loopCount,
+      Consumer<Result<SegmentStore>> callback) {
+    var directory = new StoreDirectory(disk, "segments-" + loopIndex);
+    var context =
+        new StoreContext(
+            host,
+            environment,
+            directory,
+            StoreLimits.fromSettings(settings, loopCount),
+            new StoreMetrics(environment.metrics()));
+    long newSalt = environment.random().nextLong();
+    DiskWorker worker = context.createWorker("maintenance");
+    worker.submitQuery(
+        () -> recoverState(context, newSalt),
+        result ->
+            callback.accept(
+                result.map(state -> new LogStore(context, state.inventory, worker, state.reading))),
+        error ->
+            callback.accept(
+                Result.ofFailure(
+                    ErrorCode.STORAGE_FAILED,
+                    "cannot open store %s: %s".formatted(directory.path(), error))));
+  }
+
+  private static Result<RecoveredState> recoverState(StoreContext context, long newSalt)
+      throws IOException {
+    try {
+      Inventory inventory = StoreRecovery.recoverInventory(context, newSalt);
+      return Result.ofValue(
+          new RecoveredState(inventory, DiskSpace.Reading.measureDisk(context.directory())));
+    } catch (MalformedDataException e) {
+      return Result.ofFailure(
+          ErrorCode.DATA_DAMAGED,
+          "store %s is damaged: %s. Start the broker with an empty data directory, so that its replicas are repaired from other brokers"
+              .formatted(context.directory().path(), e.getMessage()));
+    }
+  }
+}

@@ -1,0 +1,255 @@
+package io.seglog.storage;
+
+import io.seglog.protocol.BatchView;
+import io.seglog.protocol.Result;
+import io.seglog.protocol.message.Empty;
+import io.seglog.protocol.message.ErrorCode;
+import io.seglog.runtime.CoalescedTask;
+import io.seglog.storage.format.SegmentEvent;
+import io.seglog.storage.format.StoreDirectory.FileType;
+import java.io.IOException;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Makes the writes of all segments durable in group commits. One frame is written at a time, and
+ * the next starts when it ends. Recovery relies on that: a frame proves that all earlier ones were
+ * synced.
+ */
+final class SharedLog {
+  private static final Logger LOGGER = LoggerFactory.getLogger(SharedLog.class);
+  private static final int CONFIRMATION_TICK_COUNT = 2;
+
+  /** Receives the log's progress. */
+  interface Listener {
+    /**
+     * Called when every write so far is in {@code file} or an earlier one, and {@code file} takes
+     * no more frames. Returns the action to run once the file is durable.
+     */
+    Runnable prepareFileCompletion(DataFile file);
+
+    /** Called after each group commit, and when the log hangs or fails. */
+    void handleProgress();
+  }
+
+  private record Commit(
+      PendingFrame frame,
+      DataFile file,
+      int position,
+      long lastSequence,
+      @Nullable Runnable fileCompletion) {}
+
+  private record Waiter(long sequence, Consumer<Result<Empty>> callback) {}
+
+  private final StoreContext context;
+  private final Inventory inventory;
+  private final TailCache cache;
+  private final Listener listener;
+  private final DiskWorker worker;
+  private final LogFileWriter fileWriter;
+  private final CoalescedTask commitTask;
+  private final int maxFrameBytes;
+  private final int maxBacklogBytes;
+
+  /** Closed frames that are not durable. The first is being written if {@link #writing} is set. */
+  private final Deque<Commit> commits = new ArrayDeque<>();
+
+  private final Deque<Waiter> waiters = new ArrayDeque<>();
+  private PendingFrame openFrame = new PendingFrame();
+  private @Nullable DataFile openFile;
+  private int nextPosition;
+  private long closedFrameBytes;
+  private long lastSequence;
+  private long durableSequence;
+  private boolean writing;
+  private boolean needsConfirmation;
+  private long ticksSinceProgress;
+  private @Nullable Result<Empty> failure;
+
+  SharedLog(StoreContext context, Inventory inventory, TailCache cache, Listener listener) {
+    this.context = context;
+    this.inventory = inventory;
+    this.cache = cache;
+    this.listener = listener;
+    worker = context.createWorker("log");
+    fileWriter = new LogFileWriter(context);
+    maxFrameBytes = context.limits().getMaxFrameBytes();
+    maxBacklogBytes = context.limits().getMaxBacklogBytes();
+    commitTask = new CoalescedTask(context.environment().eventLoop(), this::startCommit);
+  }
+
+  /** Logs a cached batch. The parameters and result are those of {@link PendingFrame#addBatch}. */
+  int appendBatch(Replica replica, int chunkIndex, BatchView batch, long address) {
+    int newChunkIndex = openFrame.addBatch(replica, chunkIndex, batch, address);
+    finishWrite();
+    return newChunkIndex;
+  }
+
+  /** Logs an event that was already applied to the inventory. */
+  void appendEvent(SegmentEvent event) {
+    openFrame.addEvent(event);
+    finishWrite();
+  }
+
+  long getLastSequence() {
+    return lastSequence;
+  }
+
+  long getDurableSequence() {
+    return durableSequence;
+  }
+
+  void awaitDurability(Consumer<Result<Empty>> callback) {
+    if (failure != null) {
+      callback.accept(failure);
+    } else if (durableSequence == lastSequence) {
+      callback.accept(Result.DONE);
+    } else {
+      waiters.add(new Waiter(lastSequence, callback));
+    }
+  }
+
+  boolean isBacklogged() {
+    return closedFrameBytes + openFrame.getContentBytes() > maxBacklogBytes;
+  }
+
+  boolean isHung() {
+    return writing && ticksSinceProgress > context.limits().hungTickCount();
+  }
+
+  /** Returns whether no later write becomes durable, after an I/O error or {@link #close}. */
+  boolean isStopped() {
+    return failure != null;
+  }
+
+  void handleTick() {
+    boolean wasHung = isHung();
+    ticksSinceProgress++;
+    if (isHung() && !wasHung) {
+      LOGGER.warn("A write to {} exceeded storage.hung.timeout", context.directory().path());
+      context.metrics().hungCommits.increment();
+      listener.handleProgress();
+    } else if (needsConfirmation && !writing && ticksSinceProgress >= CONFIRMATION_TICK_COUNT) {
+      appendConfirmation();
+    }
+  }
+
+  /** Stops the log permanently: after an I/O error, the state of unsynced data is unknown. */
+  void failLog(IOException cause) {
+    context.metrics().ioErrors.increment();
+    if (failure == null) {
+      LOGGER.error(
+          "Store {} stopped after an I/O error: {}", context.directory().path(), cause.toString());
+      stopLog("the store stopped after an I/O error: " + cause.getMessage());
+      listener.handleProgress();
+    }
+  }
+
+  void close(Runnable callback) {
+    if (needsConfirmation || durableSequence < lastSequence) {
+      appendConfirmation();
+    }
+    awaitDurability(_ -> {
+      stopLog("the store is closed");
+      worker.submitTask(fileWriter::close, callback, _ -> callback.run());
+    });
+  }
+
+  /**
+   * Adds an empty frame, so that recovery cannot mistake damage to the last one for a torn write.
+   */
+  private void appendConfirmation() {
+    needsConfirmation = false;
+    if (!openFrame.isEmpty()) {
+      closeFrame();
+    }
+    lastSequence++;
+    closeFrame();
+    startCommit();
+  }
+
+  private void stopLog(String reason) {
+    failure = Result.ofFailure(ErrorCode.STORAGE_FAILED, reason);
+    while (!waiters.isEmpty()) {
+      waiters.remove().callback.accept(failure);
+    }
+  }
+
+  private void finishWrite() {
+    lastSequence++;
+    if (openFrame.getContentBytes() >= maxFrameBytes) {
+      closeFrame();
+    }
+    if (!writing) {
+      commitTask.requestRun();
+    }
+  }
+
+  private void closeFrame() {
+    DataFile file = openFile != null ? openFile : inventory.allocateFile(FileType.LOG);
+    PendingFrame frame = openFrame;
+    int position = nextPosition;
+    frame.assignLocation(inventory.nextFrameSequence++, file, position, cache);
+    closedFrameBytes += frame.getContentBytes();
+    openFrame = new PendingFrame(frame);
+    boolean endsFile = position + frame.getSizeBytes() >= context.limits().fileBytes();
+    openFile = endsFile ? null : file;
+    nextPosition = endsFile ? 0 : position + frame.getSizeBytes();
+    Runnable fileCompletion = endsFile ? listener.prepareFileCompletion(file) : null;
+    commits.add(new Commit(frame, file, position, lastSequence, fileCompletion));
+  }
+
+  private void startCommit() {
+    if (writing || failure != null || (commits.isEmpty() && openFrame.isEmpty())) {
+      return;
+    }
+    if (commits.isEmpty()) {
+      closeFrame();
+    }
+    writing = true;
+    ticksSinceProgress = 0;
+    Commit commit = commits.element();
+    Long spareFileNumber = commit.position == 0 ? inventory.spareFileNumbers.poll() : null;
+    long startNanos = context.environment().clock().getNanoTime();
+    worker.submitTask(
+        () -> {
+          if (commit.position == 0) {
+            fileWriter.startFile(commit.file.number, spareFileNumber);
+          }
+          fileWriter.writeFrame(commit.frame, inventory.getFileTag(commit.file), commit.position);
+        },
+        () -> completeCommit(startNanos),
+        this::failLog);
+  }
+
+  private void completeCommit(long startNanos) {
+    if (failure != null) {
+      return;
+    }
+    Commit commit = commits.remove();
+    context
+        .metrics()
+        .commitDuration
+        .recordNanos(context.environment().clock().getNanoTime() - startNanos);
+    context.metrics().appendedBytes.add(commit.frame.getPayloadBytes());
+    writing = false;
+    ticksSinceProgress = 0;
+    needsConfirmation = !commit.frame.isEmpty();
+    durableSequence = commit.lastSequence;
+    closedFrameBytes -= commit.frame.getContentBytes();
+    commit.file.sizeBytes = commit.position + commit.frame.getSizeBytes();
+    cache.markDurable(commit.frame.getLastAddress());
+    startCommit();
+    if (commit.fileCompletion != null) {
+      commit.fileCompletion.run();
+    }
+    while (!waiters.isEmpty() && waiters.element().sequence <= durableSequence) {
+      waiters.remove().callback.accept(Result.DONE);
+    }
+    listener.handleProgress();
+  }
+}

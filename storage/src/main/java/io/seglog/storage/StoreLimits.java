@@ -1,0 +1,37 @@
+package io.seglog.storage;
+
+import io.seglog.runtime.config.Settings;
+
+/** The sizes and timeouts of one store, derived from {@link StorageSettings}. */
+record StoreLimits(
+    long cacheBytes, int fileBytes, long reservedBytes, int readThreadCount, long hungTickCount) {
+  /** Period of the store's only timer. */
+  static final long TICK_NANOS = 250_000_000;
+
+  static StoreLimits fromSettings(Settings settings, int loopCount) {
+    return new StoreLimits(
+        settings.getValue(StorageSettings.CACHE_BYTES) / loopCount,
+        (int) Math.min(settings.getValue(StorageSettings.FILE_BYTES), 1 << 30),
+        settings.getValue(StorageSettings.RESERVED_BYTES),
+        Math.ceilDiv(settings.getValue(StorageSettings.READ_THREADS), loopCount),
+        Math.ceilDiv(settings.getValue(StorageSettings.HUNG_TIMEOUT), TICK_NANOS));
+  }
+
+  int getCachePageBytes() {
+    return Math.clamp(cacheBytes / 32, 1 << 10, 4 << 20);
+  }
+
+  int getMaxBacklogBytes() {
+    return Math.clamp(cacheBytes / 2, 1 << 10, 32 << 20);
+  }
+
+  /** Returns the size at which a group commit takes no more writes. */
+  int getMaxFrameBytes() {
+    return Math.min(4 << 20, Math.min(fileBytes / 4, getMaxBacklogBytes()));
+  }
+
+  /** Returns the size limit of a disk read that covers several chunks. */
+  int getMaxReadBytes() {
+    return Math.clamp(cacheBytes / 16, 16 << 10, 1 << 20);
+  }
+}

@@ -1,0 +1,115 @@
+package io.seglog.storage.format;
+
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
+import io.seglog.protocol.MalformedDataException;
+import io.seglog.protocol.RangeId;
+import io.seglog.protocol.SegmentId;
+import io.seglog.runtime.AtomicFile;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+
+/**
+ * A checkpoint: the inventory at the boundary between two log files. It is stored twice, because
+ * nothing else can rebuild it.
+ *
+ * @param salt random value that is added to a file's number to form the tag in its frames, so that
+ *     neither stale frames in a recycled file nor record contents can pass as frames
+ * @param replayFileNumber recovery replays the log files with at least this number
+ */
+public record Catalog(
+    long salt,
+    long replayFileNumber,
+    long nextFrameSequence,
+    long nextSegmentNumber,
+    List<SegmentState> segments) {
+  public static final int ENTRY_BYTES = 74;
+  private static final int HEADER_BYTES = 32;
+  private static final int VERSION = 1;
+  private static final List<String> FILE_NAMES = List.of("catalog", "catalog-copy");
+
+  /** The state of one replica, without the locations of its batches. */
+  public record SegmentState(
+      long segmentNumber,
+      SegmentId segmentId,
+      long baseOffset,
+      long endOffset,
+      long sealedEndOffset,
+      long sizeBytes,
+      long maxTimestamp,
+      boolean published,
+      boolean damaged) {}
+
+  /**
+   * Returns the first intact copy, or nothing if no copy exists.
+   *
+   * @throws MalformedDataException if every existing copy is damaged
+   */
+  public static Optional<Catalog> readFrom(StoreDirectory directory) throws IOException {
+    MalformedDataException damage = null;
+    for (String fileName : FILE_NAMES) {
+      try {
+        Optional<byte[]> payload = getFile(directory, fileName).readPayload();
+        if (payload.isPresent()) {
+          return payload.map(Catalog::parsePayload);
+        }
+      } catch (MalformedDataException e) {
+        damage = e;
+      }
+    }
+    if (damage != null) {
+      throw damage;
+    }
+    return Optional.empty();
+  }
+
+  public static Catalog parsePayload(byte[] payload) {
+    if (payload.length % ENTRY_BYTES != HEADER_BYTES) {
+      throw new MalformedDataException("catalog has invalid sizeBytes=" + payload.length);
+    }
+    ByteBuf buffer = Unpooled.wrappedBuffer(payload).skipBytes(HEADER_BYTES);
+    List<SegmentState> segments = new ArrayList<>();
+    while (buffer.isReadable()) {
+      segments.add(
+          new SegmentState(
+              buffer.readLong(),
+              new SegmentId(RangeId.readFrom(buffer), buffer.readInt()),
+              buffer.readLong(),
+              buffer.readLong(),
+              buffer.readLong(),
+              buffer.readLong(),
+              buffer.readLong(),
+              buffer.readBoolean(),
+              buffer.readBoolean()));
+    }
+    buffer.readerIndex(0);
+    return new Catalog(
+        buffer.readLong(), buffer.readLong(), buffer.readLong(), buffer.readLong(), segments);
+  }
+
+  /** Durably replaces both copies, one after the other. */
+  public void writeTo(StoreDirectory directory) throws IOException {
+    byte[] payload = new byte[HEADER_BYTES + segments.size() * ENTRY_BYTES];
+    ByteBuf buffer = Unpooled.wrappedBuffer(payload).clear();
+    buffer.writeLong(salt).writeLong(replayFileNumber);
+    buffer.writeLong(nextFrameSequence).writeLong(nextSegmentNumber);
+    for (SegmentState segment : segments) {
+      buffer.writeLong(segment.segmentNumber);
+      segment.segmentId.rangeId().writeTo(buffer);
+      buffer.writeInt(segment.segmentId.epoch());
+      buffer.writeLong(segment.baseOffset).writeLong(segment.endOffset);
+      buffer.writeLong(segment.sealedEndOffset);
+      buffer.writeLong(segment.sizeBytes).writeLong(segment.maxTimestamp);
+      buffer.writeBoolean(segment.published).writeBoolean(segment.damaged);
+    }
+    for (String fileName : FILE_NAMES) {
+      getFile(directory, fileName).writePayload(payload);
+    }
+  }
+
+  private static AtomicFile getFile(StoreDirectory directory, String fileName) {
+    return new AtomicFile(directory.disk(), directory.path() + "/" + fileName, VERSION);
+  }
+}

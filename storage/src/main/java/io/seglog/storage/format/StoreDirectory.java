@@ -1,0 +1,67 @@
+package io.seglog.storage.format;
+
+import io.seglog.runtime.Disk;
+import io.seglog.runtime.DiskFile;
+import java.io.IOException;
+import java.util.List;
+import java.util.Locale;
+import java.util.regex.Pattern;
+
+/** The directory of one store, whose files are named by a number and a type. Disk calls block. */
+public record StoreDirectory(Disk disk, String path) {
+  private static final int NUMBER_LENGTH = 12;
+
+  /** The role of a file. Its name in lower case is the file name extension. */
+  public enum FileType {
+    /** A data file with one frame per group commit. */
+    LOG,
+    /** A data file that the cleaner wrote, sorted by segment and offset. */
+    PACK,
+    /** The index of the data file with the same number. */
+    INDEX,
+    /** A former log file, kept because overwriting is faster than allocating blocks. */
+    SPARE,
+    /** An incomplete pack file. */
+    PARTIAL;
+
+    private String getExtension() {
+      return name().toLowerCase(Locale.ROOT);
+    }
+  }
+
+  public String getFilePath(long number, FileType type) {
+    String digits = Long.toString(number);
+    return path
+        + "/"
+        + "0".repeat(NUMBER_LENGTH - digits.length())
+        + digits
+        + "."
+        + type.getExtension();
+  }
+
+  /** Returns the ascending numbers of the files of {@code type}. */
+  public List<Long> listFiles(FileType type) throws IOException {
+    Pattern pattern = Pattern.compile("[0-9]{" + NUMBER_LENGTH + "}\\." + type.getExtension());
+    return disk.listDirectory(path).stream()
+        .filter(pattern.asMatchPredicate())
+        .map(name -> Long.parseLong(name.substring(0, NUMBER_LENGTH)))
+        .toList();
+  }
+
+  public DiskFile openFile(long number, FileType type, Disk.OpenOption... options)
+      throws IOException {
+    return disk.openFile(getFilePath(number, type), options);
+  }
+
+  public void changeFileType(long number, FileType oldType, FileType newType) throws IOException {
+    disk.renameFile(getFilePath(number, oldType), getFilePath(number, newType));
+  }
+
+  public void deleteFile(long number, FileType type) throws IOException {
+    disk.deleteFile(getFilePath(number, type));
+  }
+
+  public void syncEntries() throws IOException {
+    disk.syncDirectory(path);
+  }
+}
