@@ -77,6 +77,11 @@ public final class Result<T> {
     return failure == null ? ofValue(function.apply(getValue())) : ofFailure(failure);
   }
 
+  /** Applies a step that may itself fail to the value, and keeps a failure unchanged. */
+  public <U> Result<U> flatMap(Function<? super T, Result<U>> function) {
+    return failure == null ? function.apply(getValue()) : ofFailure(failure);
+  }
+
   @Override
   public String toString() {
     return failure == null ? String.valueOf(value) : Failures.formatFailure(failure);

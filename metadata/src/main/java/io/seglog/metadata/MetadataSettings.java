@@ -1,0 +1,38 @@
+package io.seglog.metadata;
+
+import io.seglog.runtime.config.Setting;
+import java.util.List;
+
+/** The broker settings of the shard state machine, the shard leader and the router. */
+public final class MetadataSettings {
+  public static final Setting<Long> QUEUE_BYTES =
+      Setting.ofBytes(
+          "metadata.queue.bytes",
+          "8MiB",
+          "4KiB",
+          "Memory for the waiting operations of one shard and priority class.");
+  public static final Setting<Long> CACHE_BYTES =
+      Setting.ofBytes(
+          "metadata.cache.bytes",
+          "2MiB",
+          "0",
+          "Memory for each of the two topic caches: the router's and the shard leaders'.");
+  public static final Setting<Integer> SHARD_MAX_RANGES =
+      Setting.ofInteger(
+          "metadata.shard.max.ranges",
+          1_000_000,
+          1,
+          Integer.MAX_VALUE,
+          "Number of ranges beyond which a shard refuses new ones.");
+  public static final Setting<Long> SHARD_MAX_OFFSET_BYTES =
+      Setting.ofBytes(
+          "metadata.shard.max.offset.bytes",
+          "64MiB",
+          "1KiB",
+          "Memory for committed offsets beyond which a shard refuses additional ones.");
+
+  public static final List<Setting<?>> ALL =
+      List.of(QUEUE_BYTES, CACHE_BYTES, SHARD_MAX_RANGES, SHARD_MAX_OFFSET_BYTES);
+
+  private MetadataSettings() {}
+}

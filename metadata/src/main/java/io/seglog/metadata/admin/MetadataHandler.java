@@ -1,0 +1,53 @@
+package io.seglog.metadata.admin;
+
+import io.seglog.membership.Member;
+import io.seglog.membership.Membership;
+import io.seglog.protocol.ClientMethods;
+import io.seglog.protocol.message.OperationResult;
+import io.seglog.protocol.message.Route;
+import io.seglog.protocol.message.SegmentInfo;
+import io.seglog.runtime.rpc.RpcNode;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+
+/** Serves {@link ClientMethods#METADATA}, and adds the addresses of the brokers in each result. */
+public final class MetadataHandler {
+  /** Short, so that a client soon tries another broker if this one is cut off from the shard. */
+  private static final long TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(2);
+
+  private MetadataHandler() {}
+
+  public static void register(RpcNode rpc, TopicAdmin admin, Membership membership) {
+    rpc.registerMethod(
+        ClientMethods.METADATA,
+        call ->
+            admin.executeOperation(
+                call.getRequest(),
+                TIMEOUT_NANOS,
+                result -> call.sendResult(result.map(value -> addBrokers(value, membership)))));
+  }
+
+  private static OperationResult addBrokers(OperationResult result, Membership membership) {
+    var brokerIds = new LinkedHashSet<Integer>();
+    List<Route> routes =
+        result.hasSegmentPage()
+            ? List.of(result.getSegmentPage().getRoute())
+            : result.getTopic().getRoutesList();
+    for (Route route : routes) {
+      brokerIds.add(route.getLeaderId());
+      brokerIds.addAll(route.getFollowerIdsList());
+    }
+    for (SegmentInfo segment : result.getSegmentPage().getSegmentsList()) {
+      segment.getReplicasList().forEach(replica -> brokerIds.add(replica.getBrokerId()));
+    }
+    var reply = result.toBuilder();
+    for (int brokerId : brokerIds) {
+      Member member = membership.findMember(brokerId);
+      if (member != null) {
+        reply.addBrokers(member.info());
+      }
+    }
+    return reply.build();
+  }
+}

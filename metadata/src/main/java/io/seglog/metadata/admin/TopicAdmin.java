@@ -1,0 +1,216 @@
+package io.seglog.metadata.admin;
+
+import io.seglog.membership.Member;
+import io.seglog.membership.Membership;
+import io.seglog.membership.ShardMap;
+import io.seglog.metadata.MetadataService;
+import io.seglog.metadata.operation.Operations;
+import io.seglog.protocol.ClientMethods;
+import io.seglog.protocol.RangeId;
+import io.seglog.protocol.Result;
+import io.seglog.protocol.TopicId;
+import io.seglog.protocol.message.DeleteTopic;
+import io.seglog.protocol.message.ErrorCode;
+import io.seglog.protocol.message.FindOffsetRequest;
+import io.seglog.protocol.message.FindOffsetResponse;
+import io.seglog.protocol.message.GetRange;
+import io.seglog.protocol.message.GroupTopicSummary;
+import io.seglog.protocol.message.ListGroupTopics;
+import io.seglog.protocol.message.ListTopics;
+import io.seglog.protocol.message.Operation;
+import io.seglog.protocol.message.OperationResult;
+import io.seglog.protocol.message.RangeKey;
+import io.seglog.protocol.message.TopicKey;
+import io.seglog.protocol.message.TopicSummary;
+import io.seglog.protocol.message.TrimRange;
+import io.seglog.runtime.Environment;
+import io.seglog.runtime.rpc.Endpoint;
+import io.seglog.runtime.rpc.RpcNode;
+import java.util.Comparator;
+import java.util.function.Consumer;
+
+/**
+ * Executes the metadata requests of clients. Any loop may create an instance with its own {@code
+ * rpc} and {@code metadata}. Callbacks never run inline, and a timeout applies to each step.
+ */
+public final class TopicAdmin {
+  /** The {@code TrimRange.start_offset} that stands for the commit offset, as in Kafka. */
+  public static final long TRIM_TO_COMMIT_OFFSET = -1;
+
+  private static final int FIRST_BROKER_ONLY_KIND = 20;
+
+  private final RpcNode rpc;
+  private final Environment environment;
+  private final MetadataService metadata;
+  private final Membership membership;
+  private final ShardMap shardMap;
+
+  public TopicAdmin(
+      RpcNode rpc, MetadataService metadata, Membership membership, ShardMap shardMap) {
+    this.rpc = rpc;
+    this.metadata = metadata;
+    this.membership = membership;
+    this.shardMap = shardMap;
+    environment = rpc.getEnvironment();
+  }
+
+  /** Executes {@code operation}, unless its kind is reserved for brokers. */
+  public void executeOperation(
+      Operation operation, long timeoutNanos, Consumer<Result<OperationResult>> callback) {
+    if (operation.getKindCase().getNumber() >= FIRST_BROKER_ONLY_KIND) {
+      String message = "only brokers may send operation kind=" + operation.getKindCase();
+      environment
+          .eventLoop()
+          .execute(() -> callback.accept(Result.ofFailure(ErrorCode.NOT_AUTHORIZED, message)));
+    } else if (operation.hasTrimRange()) {
+      trimRange(operation.getTrimRange(), timeoutNanos, callback);
+    } else {
+      metadata.submitOperation(addIssueTime(operation), timeoutNanos, callback);
+    }
+  }
+
+  /** Deletes the topic that now has {@code name}, never a later one, and reports its id. */
+  public void deleteTopicByName(
+      String name, long timeoutNanos, Consumer<Result<TopicId>> callback) {
+    metadata.submitOperation(
+        Operations.createLookup(name),
+        timeoutNanos,
+        Result.forwardFailure(
+            callback,
+            lookup -> {
+              TopicKey topicId = lookup.getTopic().getTopicId();
+              var delete =
+                  DeleteTopic.newBuilder()
+                      .setTopicId(topicId)
+                      .setRequestId(environment.random().nextLong());
+              metadata.submitOperation(
+                  Operation.newBuilder().setDeleteTopic(delete).build(),
+                  timeoutNanos,
+                  result -> callback.accept(result.map(_ -> TopicId.fromKey(topicId))));
+            }));
+  }
+
+  /** Lists the first {@code limit} topics after {@code afterName}, in name order. */
+  public void listTopics(
+      String namePrefix,
+      String afterName,
+      int limit,
+      long timeoutNanos,
+      Consumer<Result<Listing<TopicSummary>>> callback) {
+    var query =
+        new ShardScan.Query<TopicSummary>(
+            (shardId, lastTopic) -> {
+              var request =
+                  ListTopics.newBuilder()
+                      .setShardId(shardId)
+                      .setNamePrefix(namePrefix)
+                      .setAfterName(lastTopic == null ? afterName : lastTopic.getName())
+                      .setLimit(limit);
+              return Operation.newBuilder().setListTopics(request).build();
+            },
+            result -> result.getTopicPage().getTopicsList(),
+            result -> result.getTopicPage().getHasMore(),
+            Comparator.comparing(TopicSummary::getName));
+    new ShardScan<>(metadata, query, limit, timeoutNanos, callback)
+        .scanShards(shardMap.listShards(), environment.eventLoop());
+  }
+
+  /** Lists the topics in which {@code group}, or any group if it is empty, has an offset entry. */
+  public void listGroupTopics(
+      String group,
+      int limit,
+      long timeoutNanos,
+      Consumer<Result<Listing<GroupTopicSummary>>> callback) {
+    var query =
+        new ShardScan.Query<GroupTopicSummary>(
+            (shardId, lastEntry) -> {
+              var request =
+                  ListGroupTopics.newBuilder().setShardId(shardId).setGroup(group).setLimit(limit);
+              if (lastEntry != null) {
+                request.setAfter(lastEntry.getKey());
+              }
+              return Operation.newBuilder().setListGroupTopics(request).build();
+            },
+            result -> result.getGroupTopicPage().getEntriesList(),
+            result -> result.getGroupTopicPage().getHasMore(),
+            Comparator.comparing((GroupTopicSummary entry) -> entry.getKey().getGroup())
+                .thenComparing(entry -> TopicId.fromKey(entry.getKey().getTopicId())));
+    new ShardScan<>(metadata, query, limit, timeoutNanos, callback)
+        .scanShards(shardMap.listShards(), environment.eventLoop());
+  }
+
+  private void trimRange(
+      TrimRange trim, long timeoutNanos, Consumer<Result<OperationResult>> callback) {
+    findCommitOffset(
+        trim.getRange(),
+        timeoutNanos,
+        Result.forwardFailure(
+            callback,
+            response -> {
+              long commitOffset = response.getOffset();
+              long startOffset =
+                  trim.getStartOffset() == TRIM_TO_COMMIT_OFFSET
+                      ? commitOffset
+                      : trim.getStartOffset();
+              if (startOffset < 0 || startOffset > commitOffset) {
+                callback.accept(
+                    Result.ofFailure(
+                        ErrorCode.OFFSET_OUT_OF_RANGE,
+                        "start_offset=%d must be in [0, %d]".formatted(startOffset, commitOffset)));
+              } else {
+                metadata.submitOperation(
+                    Operation.newBuilder()
+                        .setTrimRange(trim.toBuilder().setStartOffset(startOffset))
+                        .build(),
+                    timeoutNanos,
+                    callback);
+              }
+            }));
+  }
+
+  private void findCommitOffset(
+      RangeKey range, long timeoutNanos, Consumer<Result<FindOffsetResponse>> callback) {
+    var request =
+        FindOffsetRequest.newBuilder()
+            .setRange(range)
+            .setTimestamp(ClientMethods.LATEST_TIMESTAMP)
+            .build();
+    metadata.submitOperation(
+        Operation.newBuilder().setGetRange(GetRange.newBuilder().setRange(range)).build(),
+        timeoutNanos,
+        Result.forwardFailure(
+            callback,
+            result -> {
+              int leaderId = result.getRange().getLeaderId();
+              Member leader = membership.findMember(leaderId);
+              if (leader == null) {
+                callback.accept(
+                    Result.ofFailure(
+                        ErrorCode.RANGE_UNAVAILABLE,
+                        "leaderId=" + leaderId + " is not a known member"));
+              } else {
+                rpc.call(
+                    Endpoint.ofRange(leader.info(), RangeId.fromKey(range)),
+                    ClientMethods.FIND_OFFSET,
+                    request,
+                    timeoutNanos,
+                    callback);
+              }
+            }));
+  }
+
+  private Operation addIssueTime(Operation operation) {
+    long nowMillis = environment.clock().getEpochMillis();
+    if (operation.hasCreateTopic() && operation.getCreateTopic().getIssuedAtMillis() == 0) {
+      return Operation.newBuilder()
+          .setCreateTopic(operation.getCreateTopic().toBuilder().setIssuedAtMillis(nowMillis))
+          .build();
+    }
+    if (operation.hasAlterTopic() && operation.getAlterTopic().getIssuedAtMillis() == 0) {
+      return Operation.newBuilder()
+          .setAlterTopic(operation.getAlterTopic().toBuilder().setIssuedAtMillis(nowMillis))
+          .build();
+    }
+    return operation;
+  }
+}

@@ -1,0 +1,74 @@
+package io.seglog.metadata.leader;
+
+import io.seglog.metadata.hosting.ShardGroup;
+import io.seglog.metadata.operation.OperationClass;
+import io.seglog.metadata.operation.Operations;
+import io.seglog.metadata.state.Reply;
+import io.seglog.metadata.state.ShardState;
+import io.seglog.protocol.Result;
+import io.seglog.protocol.message.shard.Command;
+import io.seglog.protocol.message.shard.CommandBatch;
+import java.util.List;
+import java.util.concurrent.atomic.LongAdder;
+import java.util.function.Consumer;
+
+/** Packs the commands of all brokers, and the leader's own, into Raft entries. */
+final class CommandProposer {
+  private record Proposal(Command command, Consumer<Result<Reply>> callback) {}
+
+  private final ShardContext context;
+  private final ShardGroup<List<Result<Reply>>> group;
+  private final BatchScheduler<Proposal> scheduler;
+  private final LongAdder commandCount;
+
+  CommandProposer(ShardContext context, ShardGroup<List<Result<Reply>>> group) {
+    this.context = context;
+    this.group = group;
+    commandCount =
+        context.registerCounter(
+            "shard_commands", "Commands proposed by the shard leaders on this broker.");
+    scheduler =
+        new BatchScheduler<>(
+            context.getEventLoop(),
+            this::proposeBatch,
+            proposal -> proposal.callback().accept(Result.ofFailure(ShardLeader.NOT_LEADER)));
+  }
+
+  long getQueuedBytes(OperationClass operationClass) {
+    return scheduler.getQueuedBytes(operationClass);
+  }
+
+  void proposeCommand(
+      OperationClass operationClass, Command command, Consumer<Result<Reply>> callback) {
+    scheduler.addItem(
+        operationClass, new Proposal(command, callback), Operations.estimateQueuedBytes(command));
+  }
+
+  /** Fails the commands that have not been proposed. */
+  void close() {
+    scheduler.close();
+  }
+
+  private void proposeBatch(List<Proposal> proposals, Runnable onDone) {
+    var batch =
+        CommandBatch.newBuilder()
+            .setVersion(Math.clamp(group.getCommonCommandVersion(), 1, ShardState.COMMAND_VERSION))
+            .setTimeMillis(context.getEpochMillis())
+            .setMaxRangeCount(context.maxRangeCount())
+            .setMaxOffsetBytes(context.maxOffsetBytes());
+    proposals.forEach(proposal -> batch.addCommands(proposal.command()));
+    commandCount.add(proposals.size());
+    group.proposeCommand(
+        batch.build().toByteString(),
+        results -> {
+          for (int index = 0; index < proposals.size(); index++) {
+            Result<Reply> result =
+                results.isSuccess()
+                    ? results.getValue().get(index)
+                    : Result.ofFailure(results.getFailure());
+            proposals.get(index).callback().accept(result);
+          }
+          onDone.run();
+        });
+  }
+}

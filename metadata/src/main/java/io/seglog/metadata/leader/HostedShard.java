@@ -1,0 +1,99 @@
+package io.seglog.metadata.leader;
+
+import com.google.protobuf.ByteString;
+import com.google.protobuf.InvalidProtocolBufferException;
+import io.seglog.metadata.hosting.ShardApplication;
+import io.seglog.metadata.hosting.ShardGroup;
+import io.seglog.metadata.state.Reply;
+import io.seglog.metadata.state.ShardListener;
+import io.seglog.metadata.state.ShardSnapshots;
+import io.seglog.metadata.state.ShardState;
+import io.seglog.protocol.MalformedDataException;
+import io.seglog.protocol.Result;
+import io.seglog.protocol.message.ShardRequest;
+import io.seglog.protocol.message.ShardResponse;
+import io.seglog.protocol.message.shard.CommandBatch;
+import io.seglog.runtime.rpc.RpcCall;
+import java.util.List;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Connects one Raft group to its state and, while the local member leads, to a {@link ShardLeader}.
+ */
+final class HostedShard implements ShardApplication<List<Result<Reply>>> {
+  private final ShardContext context;
+  private final ShardGroup<List<Result<Reply>>> group;
+  private final Consumer<HostedShard> closeListener;
+  private ShardState state;
+  private @Nullable ShardLeader leader;
+
+  HostedShard(
+      ShardContext context,
+      ShardGroup<List<Result<Reply>>> group,
+      Consumer<HostedShard> closeListener) {
+    this.context = context;
+    this.group = group;
+    this.closeListener = closeListener;
+    state = new ShardState(group.getShardInfo().getShardId());
+  }
+
+  @Override
+  public List<Result<Reply>> applyCommand(ByteString command) {
+    try {
+      return state.applyBatch(
+          CommandBatch.parseFrom(command),
+          leader == null ? ShardListener.NONE : leader.getListener());
+    } catch (InvalidProtocolBufferException e) {
+      throw new MalformedDataException("command is not a CommandBatch", e);
+    }
+  }
+
+  @Override
+  public List<ByteString> createSnapshot() {
+    return ShardSnapshots.encodeState(state);
+  }
+
+  @Override
+  public void restoreSnapshot(List<ByteString> chunks) {
+    stopLeading();
+    state = ShardSnapshots.decodeState(group.getShardInfo().getShardId(), chunks);
+  }
+
+  @Override
+  public void onLeadershipChange(boolean isLeader) {
+    stopLeading();
+    if (isLeader) {
+      leader = new ShardLeader(context, group, state);
+    }
+  }
+
+  @Override
+  public void close() {
+    stopLeading();
+    closeListener.accept(this);
+  }
+
+  void handleRequest(RpcCall<ShardRequest, ShardResponse> call) {
+    var response = new PendingResponse(call, group.getShardInfo());
+    if (leader == null) {
+      response.sendRefusal(ShardLeader.NOT_LEADER);
+    } else {
+      leader.executeOperations(call.getRequest().getOperationsList(), response);
+    }
+  }
+
+  void onMemberChange() {
+    if (leader != null) {
+      leader.getListener().onMemberChange();
+    }
+  }
+
+  private void stopLeading() {
+    ShardLeader oldLeader = leader;
+    leader = null;
+    if (oldLeader != null) {
+      oldLeader.close();
+    }
+  }
+}

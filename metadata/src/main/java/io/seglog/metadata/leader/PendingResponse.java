@@ -1,0 +1,66 @@
+package io.seglog.metadata.leader;
+
+import com.google.protobuf.ByteString;
+import io.seglog.protocol.Failures;
+import io.seglog.protocol.Result;
+import io.seglog.protocol.message.ErrorCode;
+import io.seglog.protocol.message.Failure;
+import io.seglog.protocol.message.OperationOutcome;
+import io.seglog.protocol.message.ShardInfo;
+import io.seglog.protocol.message.ShardRequest;
+import io.seglog.protocol.message.ShardResponse;
+import io.seglog.runtime.rpc.RpcCall;
+import java.util.Collections;
+
+/** Collects the outcomes of one shard request, and keeps the response below the frame limit. */
+final class PendingResponse {
+  /** The outcome of an operation whose result no longer fits. The router retries it. */
+  static final Failure RESPONSE_FULL =
+      Failures.create(ErrorCode.OUTCOME_UNKNOWN, "the shard's response reached its size limit");
+
+  /** One more result, of at most 3 MiB, may exceed this limit. */
+  private static final int SOFT_LIMIT_BYTES = 2 << 20;
+
+  private final RpcCall<ShardRequest, ShardResponse> call;
+  private final ShardResponse.Builder response = ShardResponse.newBuilder();
+  private int missingCount;
+  private int sizeBytes;
+
+  PendingResponse(RpcCall<ShardRequest, ShardResponse> call, ShardInfo shard) {
+    this.call = call;
+    missingCount = call.getRequest().getOperationsCount();
+    response
+        .setTerm(shard.getTerm())
+        .addAllOutcomes(Collections.nCopies(missingCount, OperationOutcome.getDefaultInstance()));
+    if (shard.hasLeaderId()) {
+      response.setLeaderId(shard.getLeaderId());
+    }
+  }
+
+  boolean isFull() {
+    return sizeBytes >= SOFT_LIMIT_BYTES;
+  }
+
+  void sendRefusal(Failure refusal) {
+    call.sendResponse(response.clearOutcomes().setRefusal(refusal).build());
+  }
+
+  void completeOperation(int index, Result<ByteString> result) {
+    var outcome = OperationOutcome.newBuilder();
+    if (result.isSuccess()) {
+      outcome.setResult(result.getValue());
+      sizeBytes += result.getValue().size();
+    } else {
+      outcome.setFailure(result.getFailure());
+    }
+    response.setOutcomes(index, outcome);
+    missingCount--;
+    sendIfComplete();
+  }
+
+  void sendIfComplete() {
+    if (missingCount == 0) {
+      call.sendResponse(response.build());
+    }
+  }
+}

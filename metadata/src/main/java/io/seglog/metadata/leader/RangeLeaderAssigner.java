@@ -1,0 +1,103 @@
+package io.seglog.metadata.leader;
+
+import io.seglog.membership.Member;
+import io.seglog.metadata.operation.OperationClass;
+import io.seglog.metadata.state.Range;
+import io.seglog.metadata.state.Topic;
+import io.seglog.protocol.TopicId;
+import io.seglog.protocol.message.shard.Command;
+import io.seglog.protocol.message.shard.MoveLeaders;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.atomic.LongAdder;
+import java.util.random.RandomGenerator;
+import java.util.stream.IntStream;
+
+/**
+ * Chooses the leaders of idle ranges. Such a leader cannot append before it has opened a segment by
+ * compare-and-set, so a move is always safe and a suspicion is reason enough.
+ */
+final class RangeLeaderAssigner {
+  private final ShardContext context;
+  private final CommandProposer proposer;
+  private final LongAdder moveCount;
+
+  /** The reads that wait for the move that is in progress in each topic. */
+  private final Map<TopicId, List<Runnable>> waitersByTopic = new HashMap<>();
+
+  RangeLeaderAssigner(ShardContext context, CommandProposer proposer) {
+    this.context = context;
+    this.proposer = proposer;
+    moveCount =
+        context.registerCounter(
+            "idle_range_moves", "Proposed leader changes of ranges with no active segment.");
+  }
+
+  /** Returns broker ids to be used cyclically for {@code rangeCount} ranges; possibly none. */
+  List<Integer> selectLeaders(int rangeCount, List<Integer> unreachableIds) {
+    RandomGenerator random = context.rpc().getEnvironment().random();
+    return context
+        .placement()
+        .selectRangeLeaders(rangeCount + unreachableIds.size(), random)
+        .stream()
+        .map(Member::getBrokerId)
+        .filter(brokerId -> !unreachableIds.contains(brokerId))
+        .toList();
+  }
+
+  boolean needsLeader(Range range, List<Integer> unreachableIds) {
+    if (!range.isIdle()) {
+      return false;
+    }
+    Member leader = context.membership().findMember(range.getLeaderId());
+    return leader == null
+        || !leader.acceptsSegments()
+        || unreachableIds.contains(range.getLeaderId());
+  }
+
+  /** Tries to move each range that {@link #needsLeader}, then runs {@code onDone}, maybe inline. */
+  void replaceLeaders(Topic topic, List<Integer> unreachableIds, Runnable onDone) {
+    List<Runnable> currentWaiters = waitersByTopic.get(topic.getId());
+    if (currentWaiters != null) {
+      currentWaiters.add(onDone);
+      return;
+    }
+    MoveLeaders.Builder moves = planMoves(topic, unreachableIds);
+    if (moves.getMovesCount() == 0) {
+      onDone.run();
+      return;
+    }
+    moveCount.add(moves.getMovesCount());
+    var waiters = new ArrayList<>(List.of(onDone));
+    waitersByTopic.put(topic.getId(), waiters);
+    proposer.proposeCommand(
+        OperationClass.SEAL,
+        Command.newBuilder().setMoveLeaders(moves.setTopicId(topic.getId().toKey())).build(),
+        _ -> {
+          waitersByTopic.remove(topic.getId());
+          waiters.forEach(Runnable::run);
+        });
+  }
+
+  private MoveLeaders.Builder planMoves(Topic topic, List<Integer> unreachableIds) {
+    int[] rangeIndexes =
+        IntStream.range(0, topic.getRangeCount())
+            .filter(index -> needsLeader(topic.getRange(index), unreachableIds))
+            .toArray();
+    List<Integer> leaderIds =
+        rangeIndexes.length == 0 ? List.of() : selectLeaders(rangeIndexes.length, unreachableIds);
+    var moves = MoveLeaders.newBuilder();
+    if (!leaderIds.isEmpty()) {
+      for (int rangeIndex : rangeIndexes) {
+        moves.addMoves(
+            MoveLeaders.Move.newBuilder()
+                .setRangeIndex(rangeIndex)
+                .setExpectedEpoch(topic.getRange(rangeIndex).getEpoch())
+                .setLeaderId(leaderIds.get(moves.getMovesCount() % leaderIds.size())));
+      }
+    }
+    return moves;
+  }
+}

@@ -1,0 +1,95 @@
+package io.seglog.metadata.leader;
+
+import io.seglog.membership.Member;
+import io.seglog.membership.Membership;
+import io.seglog.metadata.state.TopicTable;
+import io.seglog.protocol.RangeId;
+import io.seglog.protocol.ReplicaMethods;
+import io.seglog.protocol.message.BrokerIdentity;
+import io.seglog.protocol.message.RecoverRequest;
+import io.seglog.protocol.message.SegmentDescription;
+import java.util.List;
+import java.util.concurrent.atomic.LongAdder;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Requests the recovery of active segments whose leader is gone and that no follower has recovered.
+ * It scans only after a membership change, and then for as long as it finds such segments.
+ */
+final class RecoveryBackstop {
+  /** Lets the followers go first, and lets gossip deliver a new incarnation. */
+  private static final int SCAN_DELAY_TICKS = 3;
+
+  private final Membership membership;
+  private final TopicTable topics;
+  private final ReplicaBatcher<SegmentDescription> recoverRequests;
+  private final LongAdder requestCount;
+
+  /** 0 if no scan is scheduled. */
+  private int ticksUntilScan;
+
+  private int scanCount;
+
+  RecoveryBackstop(ShardContext context, TopicTable topics) {
+    this.topics = topics;
+    membership = context.membership();
+    recoverRequests =
+        ReplicaBatcher.ofNotices(
+            context,
+            ReplicaMethods.RECOVER,
+            segments -> RecoverRequest.newBuilder().addAllSegments(segments).build());
+    requestCount =
+        context.registerCounter(
+            "shard_recovery_requests", "Segment recoveries requested by shard leaders.");
+    scheduleScan();
+  }
+
+  void scheduleScan() {
+    if (ticksUntilScan == 0) {
+      ticksUntilScan = SCAN_DELAY_TICKS;
+    }
+  }
+
+  /** Covers a segment whose opening commits after the scan that followed its leader's death. */
+  void checkLeader(BrokerIdentity leader) {
+    if (isGone(leader)) {
+      scheduleScan();
+    }
+  }
+
+  void runTick() {
+    if (ticksUntilScan > 0 && --ticksUntilScan == 0) {
+      topics.listTopics().forEach(topic -> topic.listActiveSegments().forEach(this::checkSegment));
+      scanCount++;
+    }
+  }
+
+  private void checkSegment(SegmentDescription description) {
+    List<BrokerIdentity> replicas = description.getSegment().getReplicasList();
+    if (!isGone(replicas.getFirst())) {
+      return;
+    }
+    scheduleScan();
+    List<BrokerIdentity> candidates =
+        replicas.stream().filter(replica -> findLiveMember(replica) != null).toList();
+    if (!candidates.isEmpty()) {
+      // Each scan asks another replica, in case the last one could not reach its peers.
+      BrokerIdentity target =
+          candidates.get(
+              Math.floorMod(scanCount + description.getRange().getIndex(), candidates.size()));
+      recoverRequests.addItem(
+          target.getBrokerId(), RangeId.fromKey(description.getRange()), description);
+      requestCount.increment();
+    }
+  }
+
+  private boolean isGone(BrokerIdentity leader) {
+    Member member = findLiveMember(leader);
+    return member == null || member.identity().getIncarnation() != leader.getIncarnation();
+  }
+
+  private @Nullable Member findLiveMember(BrokerIdentity replica) {
+    Member member = membership.findMember(replica.getBrokerId());
+    return member == null || member.isDead() || membership.isLost(replica) ? null : member;
+  }
+}

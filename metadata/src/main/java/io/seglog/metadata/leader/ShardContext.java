@@ -1,0 +1,55 @@
+package io.seglog.metadata.leader;
+
+import com.google.protobuf.MessageLite;
+import io.seglog.membership.Membership;
+import io.seglog.membership.Placement;
+import io.seglog.metadata.MetadataSettings;
+import io.seglog.protocol.Result;
+import io.seglog.protocol.RpcMethod;
+import io.seglog.runtime.EventLoop;
+import io.seglog.runtime.config.Settings;
+import io.seglog.runtime.rpc.Endpoint;
+import io.seglog.runtime.rpc.RpcNode;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.LongAdder;
+import java.util.function.Consumer;
+
+/** The collaborators and limits that all shards of one broker share. */
+record ShardContext(
+    RpcNode rpc,
+    Membership membership,
+    Placement placement,
+    EncodedTopicCache encodedTopics,
+    long maxQueueBytes,
+    long maxRangeCount,
+    long maxOffsetBytes) {
+  private static final long REPLICA_CALL_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(5);
+
+  ShardContext(RpcNode rpc, Membership membership, Placement placement, Settings settings) {
+    this(
+        rpc,
+        membership,
+        placement,
+        new EncodedTopicCache(settings.getValue(MetadataSettings.CACHE_BYTES)),
+        settings.getValue(MetadataSettings.QUEUE_BYTES),
+        settings.getValue(MetadataSettings.SHARD_MAX_RANGES),
+        settings.getValue(MetadataSettings.SHARD_MAX_OFFSET_BYTES));
+  }
+
+  EventLoop getEventLoop() {
+    return rpc.getEnvironment().eventLoop();
+  }
+
+  long getEpochMillis() {
+    return rpc.getEnvironment().clock().getEpochMillis();
+  }
+
+  LongAdder registerCounter(String name, String help) {
+    return rpc.getEnvironment().metrics().registerCounter(name, help);
+  }
+
+  <Q extends MessageLite, R extends MessageLite> void callReplica(
+      Endpoint endpoint, RpcMethod<Q, R> method, Q request, Consumer<Result<R>> callback) {
+    rpc.call(endpoint, method, request, REPLICA_CALL_TIMEOUT_NANOS, callback);
+  }
+}

@@ -1,0 +1,155 @@
+package io.seglog.metadata.leader;
+
+import com.google.protobuf.ByteString;
+import io.seglog.metadata.hosting.ShardGroup;
+import io.seglog.metadata.operation.OperationClass;
+import io.seglog.metadata.operation.OperationValidator;
+import io.seglog.metadata.operation.Operations;
+import io.seglog.metadata.operation.TopicConfigs;
+import io.seglog.metadata.state.Reply;
+import io.seglog.metadata.state.ShardState;
+import io.seglog.protocol.Failures;
+import io.seglog.protocol.Result;
+import io.seglog.protocol.message.AlterTopic;
+import io.seglog.protocol.message.BrokerIdentity;
+import io.seglog.protocol.message.ConfigEntry;
+import io.seglog.protocol.message.CreateTopic;
+import io.seglog.protocol.message.ErrorCode;
+import io.seglog.protocol.message.Failure;
+import io.seglog.protocol.message.Operation;
+import io.seglog.protocol.message.ShardInfo;
+import io.seglog.protocol.message.shard.Command;
+import java.util.List;
+import java.util.concurrent.atomic.LongAdder;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** Admits and executes a shard's operations during one term of leadership. */
+final class ShardLeader {
+  static final Failure NOT_LEADER =
+      Failures.create(ErrorCode.NOT_LEADER, "the broker does not lead the shard");
+
+  private final ShardContext context;
+  private final ShardGroup<List<Result<Reply>>> group;
+  private final CommandProposer proposer;
+  private final RangeLeaderAssigner assigner;
+  private final ReadExecutor reads;
+  private final ShardMaintenance maintenance;
+  private final LongAdder overloadCount;
+
+  ShardLeader(ShardContext context, ShardGroup<List<Result<Reply>>> group, ShardState state) {
+    this.context = context;
+    this.group = group;
+    proposer = new CommandProposer(context, group);
+    assigner = new RangeLeaderAssigner(context, proposer);
+    reads = new ReadExecutor(context, group, state, assigner);
+    maintenance = new ShardMaintenance(context, state, proposer);
+    overloadCount =
+        context.registerCounter(
+            "shard_overload_refusals", "Operations refused by a full queue of a shard leader.");
+  }
+
+  ShardMaintenance getListener() {
+    return maintenance;
+  }
+
+  void executeOperations(List<Operation> operations, PendingResponse response) {
+    if (operations.isEmpty()) {
+      response.sendIfComplete();
+    }
+    ShardInfo shard = group.getShardInfo();
+    for (int index = 0; index < operations.size(); index++) {
+      Operation operation = operations.get(index);
+      OperationClass operationClass = OperationClass.classifyOperation(operation);
+      Failure refusal = admitOperation(operation, operationClass, shard);
+      if (refusal != null) {
+        response.completeOperation(index, Result.ofFailure(refusal));
+      } else if (operationClass.isWrite()) {
+        executeWrite(operation, operationClass, response, index);
+      } else {
+        reads.submitRead(operation, operationClass, response, index);
+      }
+    }
+  }
+
+  void close() {
+    maintenance.close();
+    proposer.close();
+    reads.close();
+  }
+
+  private @Nullable Failure admitOperation(
+      Operation operation, OperationClass operationClass, ShardInfo shard) {
+    Failure invalid = OperationValidator.validateOperation(operation);
+    if (invalid != null) {
+      return invalid;
+    }
+    if (!Operations.isOwnedBy(operation, shard)) {
+      return Failures.create(
+          ErrorCode.SHARD_UNAVAILABLE,
+          "shardId=" + shard.getShardId() + " does not own the operation");
+    }
+    long queuedBytes =
+        operationClass.isWrite()
+            ? proposer.getQueuedBytes(operationClass)
+            : reads.getQueuedBytes(operationClass);
+    if (queuedBytes < context.maxQueueBytes()) {
+      return null;
+    }
+    overloadCount.increment();
+    return Operations.createQueueFullFailure(shard.getShardId(), operationClass);
+  }
+
+  private void executeWrite(
+      Operation operation, OperationClass operationClass, PendingResponse response, int index) {
+    Consumer<Result<ByteString>> completion = result -> response.completeOperation(index, result);
+    Result<Command.Builder> command = createCommand(operation);
+    if (command.isFailure()) {
+      completion.accept(Result.ofFailure(command.getFailure()));
+      return;
+    }
+    proposer.proposeCommand(
+        operationClass,
+        command.getValue().build(),
+        result -> completion.accept(result.flatMap(reply -> encodeReply(reply, response))));
+  }
+
+  /** Adds the inputs that only the leader has, so that every member applies the same ones. */
+  private Result<Command.Builder> createCommand(Operation operation) {
+    var command = Command.newBuilder().setOperation(operation);
+    return switch (operation.getKindCase()) {
+      case CREATE_TOPIC -> {
+        CreateTopic create = operation.getCreateTopic();
+        yield addTopicInputs(command, create.getConfigOverridesList(), create.getRangeCount());
+      }
+      case ALTER_TOPIC -> {
+        AlterTopic alter = operation.getAlterTopic();
+        yield addTopicInputs(command, alter.getConfigChangesList(), alter.getRangeCount());
+      }
+      case SEAL_AND_OPEN -> {
+        List<BrokerIdentity> successor = operation.getSealAndOpen().getSuccessorReplicasList();
+        yield Result.ofValue(
+            command.setSuccessorIsLost(successor.stream().anyMatch(context.membership()::isLost)));
+      }
+      default -> Result.ofValue(command);
+    };
+  }
+
+  private Result<Command.Builder> addTopicInputs(
+      Command.Builder command, List<ConfigEntry> config, int rangeCount) {
+    command.addAllConfigChanges(TopicConfigs.normalizeEntries(config));
+    if (rangeCount == 0) {
+      return Result.ofValue(command);
+    }
+    List<Integer> leaderIds = assigner.selectLeaders(rangeCount, List.of());
+    return leaderIds.isEmpty()
+        ? Result.ofFailure(ErrorCode.SHARD_UNAVAILABLE, "no broker accepts new ranges")
+        : Result.ofValue(command.addAllLeaderIds(leaderIds));
+  }
+
+  private static Result<ByteString> encodeReply(Reply reply, PendingResponse response) {
+    return response.isFull()
+        ? Result.ofFailure(PendingResponse.RESPONSE_FULL)
+        : Result.ofValue(reply.buildResult().toByteString());
+  }
+}

@@ -1,0 +1,103 @@
+package io.seglog.metadata.leader;
+
+import io.seglog.metadata.state.ShardListener;
+import io.seglog.metadata.state.ShardState;
+import io.seglog.metadata.state.Topic;
+import io.seglog.protocol.RangeId;
+import io.seglog.protocol.ReplicaMethods;
+import io.seglog.protocol.SegmentId;
+import io.seglog.protocol.TopicId;
+import io.seglog.protocol.message.BrokerIdentity;
+import io.seglog.protocol.message.DeleteReplicasRequest;
+import io.seglog.protocol.message.RangeChangeNotice;
+import io.seglog.protocol.message.RangeKey;
+import io.seglog.protocol.message.SegmentInfo;
+import io.seglog.protocol.message.SegmentKey;
+import io.seglog.runtime.Cancellable;
+import java.util.concurrent.TimeUnit;
+
+/**
+ * Turns applied changes into the leader's background work. It scans the state once, when leadership
+ * starts; afterwards a tick with nothing due takes constant time.
+ */
+final class ShardMaintenance implements ShardListener {
+  private static final long TICK_NANOS = TimeUnit.SECONDS.toNanos(1);
+
+  private final ReplicaBatcher<RangeKey> changeNotices;
+  private final ReplicaBatcher<SegmentKey> deletionNotices;
+  private final TopicDeleter deleter;
+  private final RetentionScheduler retention;
+  private final RecoveryBackstop backstop;
+  private final Cancellable timer;
+
+  ShardMaintenance(ShardContext context, ShardState state, CommandProposer proposer) {
+    changeNotices =
+        ReplicaBatcher.ofNotices(
+            context,
+            ReplicaMethods.RANGE_CHANGE,
+            ranges -> RangeChangeNotice.newBuilder().addAllRanges(ranges).build());
+    deletionNotices =
+        ReplicaBatcher.ofNotices(
+            context,
+            ReplicaMethods.DELETE_REPLICAS,
+            segments -> DeleteReplicasRequest.newBuilder().addAllSegments(segments).build());
+    deleter = new TopicDeleter(context, proposer);
+    retention = new RetentionScheduler(context, proposer);
+    backstop = new RecoveryBackstop(context, state.getTopics());
+    for (Topic topic : state.getTopics().listTopics()) {
+      retention.scheduleTopic(topic.getId(), state.computeExpiryMillis(topic));
+      if (topic.isDeleting()) {
+        deleter.startDeletion(topic);
+      }
+    }
+    timer = context.getEventLoop().scheduleRepeating(TICK_NANOS, this::runTick);
+  }
+
+  @Override
+  public void onSegmentOpened(BrokerIdentity leader) {
+    backstop.checkLeader(leader);
+  }
+
+  @Override
+  public void onSegmentDeleted(RangeId rangeId, SegmentInfo segment) {
+    SegmentKey key = new SegmentId(rangeId, segment.getEpoch()).toKey();
+    segment
+        .getReplicasList()
+        .forEach(replica -> deletionNotices.addItem(replica.getBrokerId(), rangeId, key));
+  }
+
+  @Override
+  public void onRangeChanged(RangeId rangeId, int leaderId) {
+    changeNotices.addItem(leaderId, rangeId, rangeId.toKey());
+  }
+
+  @Override
+  public void onTopicMarked(Topic topic) {
+    deleter.startDeletion(topic);
+  }
+
+  @Override
+  public void onTopicRemoved(TopicId topicId) {
+    deleter.endDeletion(topicId);
+    retention.cancelTopic(topicId);
+  }
+
+  @Override
+  public void onExpirySet(TopicId topicId, long expiryMillis) {
+    retention.scheduleTopic(topicId, expiryMillis);
+  }
+
+  void onMemberChange() {
+    backstop.scheduleScan();
+  }
+
+  void close() {
+    timer.cancel();
+  }
+
+  private void runTick() {
+    deleter.retryDeletions();
+    retention.proposeDueTopics();
+    backstop.runTick();
+  }
+}

@@ -1,0 +1,55 @@
+package io.seglog.metadata.leader;
+
+import io.seglog.membership.Membership;
+import io.seglog.membership.Placement;
+import io.seglog.metadata.hosting.ShardApplication;
+import io.seglog.metadata.hosting.ShardGroup;
+import io.seglog.metadata.operation.Operations;
+import io.seglog.metadata.state.Reply;
+import io.seglog.metadata.state.ShardState;
+import io.seglog.protocol.Result;
+import io.seglog.protocol.message.ShardRequest;
+import io.seglog.protocol.message.ShardResponse;
+import io.seglog.runtime.config.Settings;
+import io.seglog.runtime.rpc.RpcCall;
+import io.seglog.runtime.rpc.RpcNode;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+
+/** Creates the broker's shard replicas, and dispatches shard requests to them. */
+public final class ShardServer implements ShardApplication.Factory<List<Result<Reply>>> {
+  private final ShardContext context;
+  private final Map<Integer, HostedShard> shardsById = new TreeMap<>();
+
+  public ShardServer(RpcNode rpc, Membership membership, Placement placement, Settings settings) {
+    context = new ShardContext(rpc, membership, placement, settings);
+    rpc.registerMethod(Operations.SHARD_REQUEST, this::dispatchRequest);
+    membership.addListener(
+        context.getEventLoop(), _ -> shardsById.values().forEach(HostedShard::onMemberChange));
+  }
+
+  @Override
+  public ShardApplication<List<Result<Reply>>> createApplication(
+      ShardGroup<List<Result<Reply>>> group) {
+    int shardId = group.getShardInfo().getShardId();
+    var shard =
+        new HostedShard(context, group, closedShard -> shardsById.remove(shardId, closedShard));
+    shardsById.put(shardId, shard);
+    return shard;
+  }
+
+  @Override
+  public int getMaxCommandVersion() {
+    return ShardState.COMMAND_VERSION;
+  }
+
+  private void dispatchRequest(RpcCall<ShardRequest, ShardResponse> call) {
+    HostedShard shard = shardsById.get(call.getRequest().getShardId());
+    if (shard == null) {
+      call.sendFailure(ShardLeader.NOT_LEADER);
+    } else {
+      shard.handleRequest(call);
+    }
+  }
+}

@@ -1,0 +1,44 @@
+package io.seglog.metadata.operation;
+
+import io.seglog.protocol.message.Operation;
+
+/**
+ * The priority classes, most urgent first. Each class has its own queues and requests, so a backlog
+ * in one does not delay the responses of another.
+ */
+public enum OperationClass {
+  SEAL(true, 16),
+  RANGE_READ(false, 16),
+  TOPIC_CHANGE(true, 4),
+  LOOKUP(false, 4),
+  OFFSET_CHANGE(true, 1),
+  SCAN(false, 1);
+
+  private final boolean isWrite;
+  private final int weight;
+
+  OperationClass(boolean isWrite, int weight) {
+    this.isWrite = isWrite;
+    this.weight = weight;
+  }
+
+  public static OperationClass classifyOperation(Operation operation) {
+    return switch (operation.getKindCase()) {
+      case SEAL_AND_OPEN -> SEAL;
+      case GET_RANGE -> RANGE_READ;
+      case CREATE_TOPIC, DELETE_TOPIC, ALTER_TOPIC, TRIM_RANGE -> TOPIC_CHANGE;
+      case LOOKUP_TOPIC, LIST_SEGMENTS, FETCH_OFFSETS, CHECK_GROUP_EPOCH -> LOOKUP;
+      case ADVANCE_GROUP_EPOCH, COMMIT_OFFSETS, DELETE_GROUP_OFFSETS -> OFFSET_CHANGE;
+      case LIST_TOPICS, LIST_GROUP_TOPICS, CHECK_REPLICA, KIND_NOT_SET -> SCAN;
+    };
+  }
+
+  public boolean isWrite() {
+    return isWrite;
+  }
+
+  /** Returns how many operations of this class a saturated leader takes in each round. */
+  public int getWeight() {
+    return weight;
+  }
+}

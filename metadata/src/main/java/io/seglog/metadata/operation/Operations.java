@@ -1,0 +1,115 @@
+package io.seglog.metadata.operation;
+
+import com.google.protobuf.MessageLite;
+import io.seglog.protocol.Failures;
+import io.seglog.protocol.MessageType;
+import io.seglog.protocol.RangeId;
+import io.seglog.protocol.RpcMethod;
+import io.seglog.protocol.TopicId;
+import io.seglog.protocol.TopicNames;
+import io.seglog.protocol.message.ErrorCode;
+import io.seglog.protocol.message.Failure;
+import io.seglog.protocol.message.GroupTopic;
+import io.seglog.protocol.message.LookupTopic;
+import io.seglog.protocol.message.Operation;
+import io.seglog.protocol.message.RangeKey;
+import io.seglog.protocol.message.ShardInfo;
+import io.seglog.protocol.message.ShardRequest;
+import io.seglog.protocol.message.ShardResponse;
+import io.seglog.protocol.message.TopicKey;
+import java.util.OptionalInt;
+
+/** Locates, sizes and builds {@link Operation} values. */
+public final class Operations {
+  public static final RpcMethod<ShardRequest, ShardResponse> SHARD_REQUEST =
+      new RpcMethod<>(MessageType.SHARD_REQUEST, ShardRequest.parser(), ShardResponse.parser());
+
+  /** The retry delay of a refusal by a full queue. */
+  public static final int OVERLOAD_RETRY_DELAY_MILLIS = 50;
+
+  public static final Failure SHARD_MAP_INCOMPLETE =
+      Failures.create(
+          ErrorCode.SHARD_UNAVAILABLE,
+          "the broker has no complete shard map: it is joining, or the cluster is not initialized");
+
+  private static final int QUEUE_ENTRY_OVERHEAD_BYTES = 256;
+
+  private Operations() {}
+
+  /** Returns the shard that a listing names, or nothing for an operation on a topic. */
+  public static OptionalInt findListedShardId(Operation operation) {
+    return switch (operation.getKindCase()) {
+      case LIST_TOPICS -> OptionalInt.of(operation.getListTopics().getShardId());
+      case LIST_GROUP_TOPICS -> OptionalInt.of(operation.getListGroupTopics().getShardId());
+      default -> OptionalInt.empty();
+    };
+  }
+
+  /** Returns the name hash of the operation's topic, or 0 if it has no topic. */
+  public static int getNameHash(Operation operation) {
+    return switch (operation.getKindCase()) {
+      case CREATE_TOPIC -> getNameHash(operation.getCreateTopic().getTopicId());
+      case DELETE_TOPIC -> getNameHash(operation.getDeleteTopic().getTopicId());
+      case LOOKUP_TOPIC ->
+          operation.getLookupTopic().getName().isEmpty()
+              ? getNameHash(operation.getLookupTopic().getTopicId())
+              : TopicNames.hashName(operation.getLookupTopic().getName());
+      case ALTER_TOPIC -> getNameHash(operation.getAlterTopic().getTopicId());
+      case TRIM_RANGE -> getNameHash(operation.getTrimRange().getRange());
+      case LIST_SEGMENTS -> getNameHash(operation.getListSegments().getRange());
+      case GET_RANGE -> getNameHash(operation.getGetRange().getRange());
+      case SEAL_AND_OPEN -> getNameHash(operation.getSealAndOpen().getRange());
+      case CHECK_REPLICA -> getNameHash(operation.getCheckReplica().getSegment().getRange());
+      case ADVANCE_GROUP_EPOCH -> getNameHash(operation.getAdvanceGroupEpoch().getKey());
+      case CHECK_GROUP_EPOCH -> getNameHash(operation.getCheckGroupEpoch().getKey());
+      case COMMIT_OFFSETS -> getNameHash(operation.getCommitOffsets().getWriter().getKey());
+      case DELETE_GROUP_OFFSETS -> getNameHash(operation.getDeleteGroupOffsets().getKey());
+      case FETCH_OFFSETS -> getNameHash(operation.getFetchOffsets());
+      case LIST_TOPICS, LIST_GROUP_TOPICS, KIND_NOT_SET -> 0;
+    };
+  }
+
+  public static boolean isOwnedBy(Operation operation, ShardInfo shard) {
+    OptionalInt listedShardId = findListedShardId(operation);
+    if (listedShardId.isPresent()) {
+      return listedShardId.getAsInt() == shard.getShardId();
+    }
+    int nameHash = getNameHash(operation);
+    return nameHash >= shard.getFirstHash() && nameHash <= shard.getLastHash();
+  }
+
+  /** Estimates the heap that {@code message} and its callbacks occupy in a queue. */
+  public static int estimateQueuedBytes(MessageLite message) {
+    return message.getSerializedSize() + QUEUE_ENTRY_OVERHEAD_BYTES;
+  }
+
+  public static Failure createQueueFullFailure(int shardId, OperationClass operationClass) {
+    return Failures.createOverloaded(
+        "the " + operationClass + " queue of metadata shard " + shardId + " is full",
+        OVERLOAD_RETRY_DELAY_MILLIS);
+  }
+
+  /** Returns whether the sender of {@code lookup} already has this version of the topic. */
+  public static boolean isVersionKnown(LookupTopic lookup, TopicId topicId, long version) {
+    return lookup.getKnownVersion() == version
+        && TopicId.fromKey(lookup.getTopicId()).equals(topicId);
+  }
+
+  public static Operation createLookup(String topicName) {
+    return Operation.newBuilder()
+        .setLookupTopic(LookupTopic.newBuilder().setName(topicName))
+        .build();
+  }
+
+  private static int getNameHash(TopicKey topic) {
+    return TopicId.fromKey(topic).getNameHash();
+  }
+
+  private static int getNameHash(RangeKey range) {
+    return RangeId.fromKey(range).getTopicId().getNameHash();
+  }
+
+  private static int getNameHash(GroupTopic key) {
+    return getNameHash(key.getTopicId());
+  }
+}

@@ -1,0 +1,161 @@
+package io.seglog.metadata.routing;
+
+import io.seglog.metadata.MetadataService;
+import io.seglog.metadata.operation.LruCache;
+import io.seglog.metadata.operation.OperationValidator;
+import io.seglog.metadata.operation.Operations;
+import io.seglog.protocol.Failures;
+import io.seglog.protocol.Result;
+import io.seglog.protocol.TopicId;
+import io.seglog.protocol.message.ErrorCode;
+import io.seglog.protocol.message.Failure;
+import io.seglog.protocol.message.LookupTopic;
+import io.seglog.protocol.message.Operation;
+import io.seglog.protocol.message.OperationResult;
+import io.seglog.protocol.message.TopicInfo;
+import io.seglog.runtime.Cancellable;
+import io.seglog.runtime.Environment;
+import io.seglog.runtime.EventLoop;
+import java.util.HashMap;
+import java.util.LinkedHashSet;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.concurrent.atomic.LongAdder;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Keeps at most one lookup per topic in flight. A lookup shares only a request that is submitted
+ * after it arrived, so it stays linearizable. The cache saves bytes, never a round trip: the shard
+ * confirms the cached version each time.
+ */
+final class LookupCoalescer {
+  private static final int MAX_WAITERS_PER_TOPIC = 32_768;
+
+  /** Decoded messages take roughly this multiple of their encoded size. */
+  private static final long HEAP_BYTES_PER_ENCODED_BYTE = 10;
+
+  /** Selects a topic by name or, if the name is empty, by id. */
+  private record Key(String name, @Nullable TopicId topicId) {}
+
+  private static final class Waiter {
+    final LookupTopic lookup;
+    final long timeoutNanos;
+    final Consumer<Result<OperationResult>> callback;
+    Cancellable timeoutTimer = Cancellable.NONE;
+
+    Waiter(LookupTopic lookup, long timeoutNanos, Consumer<Result<OperationResult>> callback) {
+      this.lookup = lookup;
+      this.timeoutNanos = timeoutNanos;
+      this.callback = callback;
+    }
+  }
+
+  private final EventLoop eventLoop;
+  private final MetadataService upstream;
+  private final LruCache<Key, OperationResult> cache;
+  private final LongAdder coalescedCount;
+
+  /** The waiters of each topic's next request. A key is present while a request is due or runs. */
+  private final Map<Key, Set<Waiter>> nextWaitersByKey = new HashMap<>();
+
+  LookupCoalescer(Environment environment, MetadataService upstream, long maxCacheBytes) {
+    this.upstream = upstream;
+    eventLoop = environment.eventLoop();
+    cache =
+        new LruCache<>(
+            maxCacheBytes, result -> HEAP_BYTES_PER_ENCODED_BYTE * result.getSerializedSize());
+    coalescedCount =
+        environment
+            .metrics()
+            .registerCounter(
+                "coalesced_lookups", "Topic lookups that shared the shard request of another.");
+  }
+
+  void lookUpTopic(
+      LookupTopic lookup, long timeoutNanos, Consumer<Result<OperationResult>> callback) {
+    var key =
+        new Key(
+            lookup.getName(),
+            lookup.getName().isEmpty() ? TopicId.fromKey(lookup.getTopicId()) : null);
+    if (!nextWaitersByKey.containsKey(key)) {
+      eventLoop.execute(() -> sendNextRequest(key));
+    }
+    Set<Waiter> waiters = nextWaitersByKey.computeIfAbsent(key, _ -> new LinkedHashSet<>());
+    if (waiters.size() >= MAX_WAITERS_PER_TOPIC) {
+      Failure failure =
+          Failures.createOverloaded(
+              MAX_WAITERS_PER_TOPIC + " lookups of the topic are waiting",
+              Operations.OVERLOAD_RETRY_DELAY_MILLIS);
+      eventLoop.execute(() -> callback.accept(Result.ofFailure(failure)));
+      return;
+    }
+    var waiter = new Waiter(lookup, timeoutNanos, callback);
+    waiters.add(waiter);
+    waiter.timeoutTimer =
+        eventLoop.schedule(
+            timeoutNanos,
+            () -> {
+              waiters.remove(waiter);
+              callback.accept(
+                  Result.ofFailure(
+                      ErrorCode.SHARD_UNAVAILABLE,
+                      "the topic's metadata shard did not answer the lookup in time"));
+            });
+  }
+
+  private void sendNextRequest(Key key) {
+    Set<Waiter> waiters = Objects.requireNonNull(nextWaitersByKey.remove(key));
+    if (waiters.isEmpty()) {
+      return;
+    }
+    nextWaitersByKey.put(key, new LinkedHashSet<>());
+    coalescedCount.add(waiters.size() - 1L);
+    OperationResult cached = cache.findValue(key);
+    upstream.submitOperation(
+        createRequest(key, cached, waiters),
+        waiters.stream().mapToLong(waiter -> waiter.timeoutNanos).max().orElseThrow(),
+        response -> {
+          Result<OperationResult> result =
+              response.map(value -> value.hasTopic() || cached == null ? value : cached);
+          if (result.isSuccess()) {
+            cache.putValue(key, result.getValue());
+          } else if (result.hasErrorCode(ErrorCode.UNKNOWN_TOPIC)) {
+            cache.removeValue(key);
+          }
+          waiters.forEach(waiter -> completeWaiter(waiter, result));
+          sendNextRequest(key);
+        });
+  }
+
+  private static Operation createRequest(
+      Key key, @Nullable OperationResult cached, Set<Waiter> waiters) {
+    var lookup = LookupTopic.newBuilder().setName(key.name());
+    if (cached != null) {
+      lookup
+          .setTopicId(cached.getTopic().getTopicId())
+          .setKnownVersion(cached.getTopic().getVersion());
+    } else if (key.topicId() != null) {
+      lookup.setTopicId(key.topicId().toKey());
+    }
+    waiters.stream()
+        .flatMap(waiter -> waiter.lookup.getUnreachableBrokerIdsList().stream())
+        .distinct()
+        .limit(OperationValidator.MAX_UNREACHABLE_BROKER_COUNT)
+        .forEach(lookup::addUnreachableBrokerIds);
+    return Operation.newBuilder().setLookupTopic(lookup).build();
+  }
+
+  private static void completeWaiter(Waiter waiter, Result<OperationResult> result) {
+    waiter.timeoutTimer.cancel();
+    waiter.callback.accept(
+        result.map(value -> {
+          TopicInfo topic = value.getTopic();
+          boolean isKnown =
+              Operations.isVersionKnown(
+                  waiter.lookup, TopicId.fromKey(topic.getTopicId()), topic.getVersion());
+          return isKnown ? OperationResult.getDefaultInstance() : value;
+        }));
+  }
+}

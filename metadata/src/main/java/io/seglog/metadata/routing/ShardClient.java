@@ -1,0 +1,228 @@
+package io.seglog.metadata.routing;
+
+import com.google.protobuf.InvalidProtocolBufferException;
+import io.seglog.membership.Membership;
+import io.seglog.metadata.operation.OperationClass;
+import io.seglog.metadata.operation.Operations;
+import io.seglog.protocol.Failures;
+import io.seglog.protocol.Result;
+import io.seglog.protocol.message.ErrorCode;
+import io.seglog.protocol.message.Failure;
+import io.seglog.protocol.message.Operation;
+import io.seglog.protocol.message.OperationOutcome;
+import io.seglog.protocol.message.OperationResult;
+import io.seglog.protocol.message.ShardInfo;
+import io.seglog.protocol.message.ShardResponse;
+import io.seglog.runtime.Backoff;
+import io.seglog.runtime.CoalescedTask;
+import io.seglog.runtime.Environment;
+import io.seglog.runtime.rpc.RpcNode;
+import java.util.ArrayList;
+import java.util.EnumMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.SequencedSet;
+import java.util.concurrent.atomic.LongAdder;
+import java.util.function.Consumer;
+
+/** Batches and retries this broker's operations on one shard. It has no timer while it is idle. */
+final class ShardClient {
+  private static final int MAX_REQUESTS_IN_FLIGHT = 4;
+  private static final int MAX_REQUEST_BYTES = 256 << 10;
+  private static final Backoff RETRY_BACKOFF = Backoff.ofMillis(5, 200);
+  private static final Failure LEADER_CHANGED =
+      Failures.create(ErrorCode.OUTCOME_UNKNOWN, "the shard's leader changed");
+
+  /** The operations of one priority class. */
+  private static final class Lane {
+    final SequencedSet<PendingOperation> unsent = new LinkedHashSet<>();
+    final List<Request> requests = new ArrayList<>();
+
+    /** Also counts the operations that are in flight or wait for a retry. */
+    long sizeBytes;
+  }
+
+  private static final class Request {
+    final int leaderId;
+    final List<PendingOperation> operations = new ArrayList<>();
+
+    Request(int leaderId) {
+      this.leaderId = leaderId;
+    }
+  }
+
+  private final Environment environment;
+  private final int shardId;
+  private final long maxQueueBytes;
+  private final Map<OperationClass, Lane> lanes = new EnumMap<>(OperationClass.class);
+  private final CoalescedTask sendTask;
+  private final LeaderLocator locator;
+  private final LongAdder overloadCount;
+  private final LongAdder resendCount;
+  private int pendingCount;
+
+  ShardClient(RpcNode rpc, Membership membership, ShardInfo shard, long maxQueueBytes) {
+    this.maxQueueBytes = maxQueueBytes;
+    environment = rpc.getEnvironment();
+    shardId = shard.getShardId();
+    overloadCount =
+        environment
+            .metrics()
+            .registerCounter(
+                "router_overload_refusals",
+                "Metadata operations refused by a full queue of the router.");
+    resendCount =
+        environment
+            .metrics()
+            .registerCounter(
+                "router_resent_requests",
+                "Shard requests that failed or whose leader was replaced.");
+    sendTask = new CoalescedTask(environment.eventLoop(), this::sendRequests);
+    locator = new LeaderLocator(rpc, membership, shard, sendTask::requestRun);
+  }
+
+  void onShardChange(ShardInfo shard) {
+    locator.onShardChange(shard);
+  }
+
+  void submitOperation(
+      Operation operation, long timeoutNanos, Consumer<Result<OperationResult>> callback) {
+    OperationClass operationClass = OperationClass.classifyOperation(operation);
+    Lane lane = lanes.computeIfAbsent(operationClass, _ -> new Lane());
+    if (lane.sizeBytes >= maxQueueBytes) {
+      overloadCount.increment();
+      Failure failure = Operations.createQueueFullFailure(shardId, operationClass);
+      environment.eventLoop().execute(() -> callback.accept(Result.ofFailure(failure)));
+      return;
+    }
+    var pending = new PendingOperation(operation, callback);
+    pending.timeoutTimer =
+        environment
+            .eventLoop()
+            .schedule(
+                timeoutNanos,
+                () ->
+                    completeOperation(
+                        lane, pending, Result.ofFailure(pending.createTimeoutFailure(shardId))));
+    lane.sizeBytes += pending.sizeBytes;
+    if (pendingCount++ == 0) {
+      locator.startMonitoring();
+    }
+    enqueueOperation(lane, pending);
+  }
+
+  private void enqueueOperation(Lane lane, PendingOperation pending) {
+    lane.unsent.add(pending);
+    sendTask.requestRun();
+  }
+
+  private void sendRequests() {
+    if (!locator.hasLeader()) {
+      return;
+    }
+    for (Lane lane : lanes.values()) {
+      for (Request request : List.copyOf(lane.requests)) {
+        if (request.leaderId != locator.getLeaderId()) {
+          handleResponse(lane, request, Result.ofFailure(LEADER_CHANGED));
+        }
+      }
+      while (!lane.unsent.isEmpty() && lane.requests.size() < MAX_REQUESTS_IN_FLIGHT) {
+        sendRequest(lane);
+      }
+    }
+  }
+
+  private void sendRequest(Lane lane) {
+    var request = new Request(locator.getLeaderId());
+    var operations = new ArrayList<Operation>();
+    int requestBytes = 0;
+    while (!lane.unsent.isEmpty() && requestBytes < MAX_REQUEST_BYTES) {
+      PendingOperation pending = lane.unsent.removeFirst();
+      pending.isInFlight = true;
+      request.operations.add(pending);
+      operations.add(pending.operation);
+      requestBytes += pending.sizeBytes;
+    }
+    lane.requests.add(request);
+    locator.callLeader(operations, response -> handleResponse(lane, request, response));
+  }
+
+  private void handleResponse(Lane lane, Request request, Result<ShardResponse> response) {
+    if (!lane.requests.remove(request)) {
+      return;
+    }
+    sendTask.requestRun();
+    if (response.isFailure()) {
+      requeueRequest(lane, request, response.getFailure());
+      return;
+    }
+    for (int index = 0; index < request.operations.size(); index++) {
+      PendingOperation pending = request.operations.get(index);
+      if (!pending.isDone) {
+        handleOutcome(lane, pending, decodeOutcome(response.getValue(), index));
+      }
+    }
+  }
+
+  /**
+   * Needs no backoff: the failure made the leader unknown, so the locator paces the next attempt.
+   */
+  private void requeueRequest(Lane lane, Request request, Failure failure) {
+    resendCount.increment();
+    for (PendingOperation pending : request.operations.reversed()) {
+      if (!pending.isDone) {
+        pending.recordFailure(failure);
+        lane.unsent.addFirst(pending);
+      }
+    }
+  }
+
+  private void handleOutcome(Lane lane, PendingOperation pending, Result<OperationResult> outcome) {
+    if (outcome.isSuccess()) {
+      completeOperation(lane, pending, outcome);
+      return;
+    }
+    Failure failure = outcome.getFailure();
+    pending.recordFailure(failure);
+    // RANGE_UNAVAILABLE refuses this particular successor, so only the caller can change the
+    // result.
+    if (Failures.isRetryable(failure) && failure.getCode() != ErrorCode.RANGE_UNAVAILABLE) {
+      long delayNanos =
+          RETRY_BACKOFF.computeDelayNanos(pending.retryCount++, failure, environment.random());
+      pending.retryTimer =
+          environment.eventLoop().schedule(delayNanos, () -> enqueueOperation(lane, pending));
+    } else {
+      completeOperation(lane, pending, Result.ofFailure(pending.createFinalFailure(failure)));
+    }
+  }
+
+  private void completeOperation(
+      Lane lane, PendingOperation pending, Result<OperationResult> result) {
+    pending.isDone = true;
+    pending.timeoutTimer.cancel();
+    pending.retryTimer.cancel();
+    lane.unsent.remove(pending);
+    lane.sizeBytes -= pending.sizeBytes;
+    if (--pendingCount == 0) {
+      locator.stopMonitoring();
+    }
+    pending.callback.accept(result);
+  }
+
+  private static Result<OperationResult> decodeOutcome(ShardResponse response, int index) {
+    if (index >= response.getOutcomesCount()) {
+      return Result.ofFailure(
+          ErrorCode.OUTCOME_UNKNOWN, "shard response has no outcome at index=" + index);
+    }
+    OperationOutcome outcome = response.getOutcomes(index);
+    try {
+      return outcome.hasResult()
+          ? Result.ofValue(OperationResult.parseFrom(outcome.getResult()))
+          : Result.ofFailure(outcome.getFailure());
+    } catch (InvalidProtocolBufferException e) {
+      return Result.ofFailure(
+          ErrorCode.OUTCOME_UNKNOWN, "shard response is malformed: " + e.getMessage());
+    }
+  }
+}

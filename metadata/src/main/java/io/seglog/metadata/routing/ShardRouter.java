@@ -1,0 +1,110 @@
+package io.seglog.metadata.routing;
+
+import io.seglog.membership.Membership;
+import io.seglog.membership.ShardMap;
+import io.seglog.metadata.MetadataService;
+import io.seglog.metadata.MetadataSettings;
+import io.seglog.metadata.operation.OperationValidator;
+import io.seglog.metadata.operation.Operations;
+import io.seglog.protocol.Failures;
+import io.seglog.protocol.Result;
+import io.seglog.protocol.message.ErrorCode;
+import io.seglog.protocol.message.Failure;
+import io.seglog.protocol.message.Operation;
+import io.seglog.protocol.message.OperationResult;
+import io.seglog.protocol.message.ShardInfo;
+import io.seglog.runtime.EventLoop;
+import io.seglog.runtime.config.Settings;
+import io.seglog.runtime.rpc.RpcNode;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.OptionalInt;
+import java.util.function.Consumer;
+
+/**
+ * The control loop's {@link MetadataService}. Shards share no queue or limit here, so a dead shard
+ * does not delay the others.
+ */
+public final class ShardRouter implements MetadataService {
+  private final RpcNode rpc;
+  private final EventLoop eventLoop;
+  private final Membership membership;
+  private final ShardMap shardMap;
+  private final long maxQueueBytes;
+  private final LookupCoalescer lookups;
+  private final Map<Integer, ShardClient> clientsByShard = new HashMap<>();
+
+  public ShardRouter(RpcNode rpc, Membership membership, ShardMap shardMap, Settings settings) {
+    this.rpc = rpc;
+    this.membership = membership;
+    this.shardMap = shardMap;
+    eventLoop = rpc.getEnvironment().eventLoop();
+    maxQueueBytes = settings.getValue(MetadataSettings.QUEUE_BYTES);
+    lookups =
+        new LookupCoalescer(
+            rpc.getEnvironment(),
+            this::routeOperation,
+            settings.getValue(MetadataSettings.CACHE_BYTES));
+    shardMap.addListener(eventLoop, this::onShardChange);
+  }
+
+  /**
+   * Returns the service of another loop. It forwards to this router, so that all loops of a broker
+   * share connections, requests and lookups. Thread-safe.
+   */
+  public MetadataService createLoopService(EventLoop callerLoop) {
+    return (operation, timeoutNanos, callback) ->
+        eventLoop.execute(() ->
+            submitOperation(
+                operation,
+                timeoutNanos,
+                result -> callerLoop.execute(() -> callback.accept(result))));
+  }
+
+  @Override
+  public void submitOperation(
+      Operation operation, long timeoutNanos, Consumer<Result<OperationResult>> callback) {
+    Failure invalid = OperationValidator.validateOperation(operation);
+    if (invalid != null) {
+      eventLoop.execute(() -> callback.accept(Result.ofFailure(invalid)));
+    } else if (operation.hasLookupTopic()) {
+      lookups.lookUpTopic(operation.getLookupTopic(), timeoutNanos, callback);
+    } else {
+      routeOperation(operation, timeoutNanos, callback);
+    }
+  }
+
+  private void routeOperation(
+      Operation operation, long timeoutNanos, Consumer<Result<OperationResult>> callback) {
+    OptionalInt listedShardId = Operations.findListedShardId(operation);
+    ShardInfo shard =
+        listedShardId.isPresent()
+            ? shardMap.findShard(listedShardId.getAsInt())
+            : shardMap.findShardByHash(Operations.getNameHash(operation));
+    if (shard == null) {
+      Failure failure = describeMissingShard(listedShardId);
+      eventLoop.execute(() -> callback.accept(Result.ofFailure(failure)));
+      return;
+    }
+    clientsByShard
+        .computeIfAbsent(
+            shard.getShardId(), _ -> new ShardClient(rpc, membership, shard, maxQueueBytes))
+        .submitOperation(operation, timeoutNanos, callback);
+  }
+
+  private Failure describeMissingShard(OptionalInt listedShardId) {
+    int shardCount = shardMap.listShards().size();
+    return shardCount > 0 && listedShardId.isPresent()
+        ? Failures.create(
+            ErrorCode.INVALID_REQUEST,
+            "shard_id=%d must be in [0, %d]".formatted(listedShardId.getAsInt(), shardCount - 1))
+        : Operations.SHARD_MAP_INCOMPLETE;
+  }
+
+  private void onShardChange(ShardInfo shard) {
+    ShardClient client = clientsByShard.get(shard.getShardId());
+    if (client != null) {
+      client.onShardChange(shard);
+    }
+  }
+}

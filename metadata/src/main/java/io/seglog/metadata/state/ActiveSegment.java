@@ -1,0 +1,40 @@
+package io.seglog.metadata.state;
+
+import io.seglog.protocol.message.BrokerIdentity;
+import io.seglog.protocol.message.SegmentInfo;
+import java.util.Arrays;
+import java.util.List;
+
+/** The packed replicas of an active segment. Its range holds its epoch and base offset. */
+final class ActiveSegment {
+  private final StorageTable storages;
+  private final long openedAtMillis;
+  private final long packedReplicas;
+  private final long[] incarnations;
+
+  ActiveSegment(StorageTable storages, List<BrokerIdentity> replicas, long openedAtMillis) {
+    this.storages = storages;
+    this.openedAtMillis = openedAtMillis;
+    packedReplicas = storages.packReplicas(replicas);
+    incarnations = new long[replicas.size()];
+    Arrays.setAll(incarnations, index -> replicas.get(index).getIncarnation());
+  }
+
+  /** Returns the followers without their incarnations. */
+  List<BrokerIdentity> listFollowers() {
+    return storages.unpackReplicas(packedReplicas).subList(1, incarnations.length);
+  }
+
+  SegmentInfo toInfo(int epoch, long baseOffset) {
+    var segment =
+        SegmentInfo.newBuilder()
+            .setEpoch(epoch)
+            .setBaseOffset(baseOffset)
+            .setOpenedAtMillis(openedAtMillis);
+    List<BrokerIdentity> replicas = storages.unpackReplicas(packedReplicas);
+    for (int index = 0; index < incarnations.length; index++) {
+      segment.addReplicas(replicas.get(index).toBuilder().setIncarnation(incarnations[index]));
+    }
+    return segment.build();
+  }
+}

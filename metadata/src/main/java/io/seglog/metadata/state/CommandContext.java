@@ -1,0 +1,23 @@
+package io.seglog.metadata.state;
+
+import io.seglog.protocol.RangeId;
+import io.seglog.protocol.message.SegmentInfo;
+import java.util.function.Consumer;
+
+/** The inputs that the commands of one batch share. */
+record CommandContext(
+    long timeMillis, long maxRangeCount, long maxOffsetBytes, ShardListener listener) {
+  Consumer<SegmentInfo> createDeletionReporter(RangeId rangeId) {
+    return segment -> listener.onSegmentDeleted(rangeId, segment);
+  }
+
+  void reportRangeChange(Topic topic, int rangeIndex) {
+    listener.onRangeChanged(
+        topic.getId().getRangeId(rangeIndex), topic.getRange(rangeIndex).getLeaderId());
+  }
+
+  void reportRangeExpiry(Topic topic, int rangeIndex) {
+    listener.onExpirySet(
+        topic.getId(), topic.getRange(rangeIndex).computeExpiryMillis(topic.getConfig()));
+  }
+}

@@ -1,0 +1,104 @@
+package io.seglog.metadata.state;
+
+import io.seglog.protocol.message.AdvanceGroupEpoch;
+import io.seglog.protocol.message.CommitOffsets;
+import io.seglog.protocol.message.CommittedOffset;
+import io.seglog.protocol.message.GroupOffsets;
+import io.seglog.protocol.message.shard.GroupRecord;
+import java.util.Map;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/** The epoch and the committed offsets of one group in one topic. */
+final class GroupEntry {
+  /** Estimated heap of an entry with no offsets, including its keys. */
+  static final int EMPTY_SIZE_BYTES = 512;
+
+  private static final int OFFSET_SIZE_BYTES = 96;
+
+  private final Map<Integer, CommittedOffset> offsetsByRange = new TreeMap<>();
+  private AdvanceGroupEpoch advance;
+  private long epoch;
+  private long lastSequence;
+  private long expiryMillis;
+  private long sizeBytes = EMPTY_SIZE_BYTES;
+
+  GroupEntry(GroupRecord record) {
+    advance = record.getAdvance();
+    epoch = record.getOffsets().getEpoch();
+    lastSequence = record.getLastSequence();
+    expiryMillis = record.getExpiryMillis();
+    record.getOffsets().getOffsetsList().forEach(this::storeOffset);
+  }
+
+  long getEpoch() {
+    return epoch;
+  }
+
+  long getLastSequence() {
+    return lastSequence;
+  }
+
+  long getExpiryMillis() {
+    return expiryMillis;
+  }
+
+  long getSizeBytes() {
+    return sizeBytes;
+  }
+
+  int getOffsetCount() {
+    return offsetsByRange.size();
+  }
+
+  /** Returns the request that set the current epoch. */
+  AdvanceGroupEpoch getAdvance() {
+    return advance;
+  }
+
+  void startEpoch(AdvanceGroupEpoch newAdvance, long newEpoch, long timeMillis) {
+    advance = newAdvance;
+    epoch = newEpoch;
+    applyCommit(CommitOffsets.getDefaultInstance(), timeMillis);
+  }
+
+  /** Returns by how much {@link #getSizeBytes} changes when {@code offset} is committed. */
+  long computeGrowthBytes(CommittedOffset offset) {
+    return estimateSizeBytes(offset)
+        - estimateSizeBytes(offsetsByRange.get(offset.getRangeIndex()));
+  }
+
+  void applyCommit(CommitOffsets commit, long timeMillis) {
+    commit.getOffsetsList().forEach(this::storeOffset);
+    lastSequence = commit.getSequence();
+    expiryMillis = Expiry.computeExpiryMillis(timeMillis, advance.getRetentionMillis());
+  }
+
+  GroupOffsets toOffsets() {
+    return GroupOffsets.newBuilder().setEpoch(epoch).addAllOffsets(offsetsByRange.values()).build();
+  }
+
+  GroupRecord toRecord() {
+    return GroupRecord.newBuilder()
+        .setAdvance(advance)
+        .setOffsets(toOffsets())
+        .setLastSequence(lastSequence)
+        .setExpiryMillis(expiryMillis)
+        .build();
+  }
+
+  private void storeOffset(CommittedOffset offset) {
+    sizeBytes += computeGrowthBytes(offset);
+    if (offset.hasOffset()) {
+      offsetsByRange.put(offset.getRangeIndex(), offset);
+    } else {
+      offsetsByRange.remove(offset.getRangeIndex());
+    }
+  }
+
+  private static long estimateSizeBytes(@Nullable CommittedOffset offset) {
+    return offset == null || !offset.hasOffset()
+        ? 0
+        : OFFSET_SIZE_BYTES + 2L * offset.getMetadata().length();
+  }
+}

@@ -1,0 +1,216 @@
+package io.seglog.metadata.state;
+
+import io.seglog.protocol.Failures;
+import io.seglog.protocol.Result;
+import io.seglog.protocol.TopicId;
+import io.seglog.protocol.message.AdvanceGroupEpoch;
+import io.seglog.protocol.message.CommitOffsets;
+import io.seglog.protocol.message.CommittedOffset;
+import io.seglog.protocol.message.ErrorCode;
+import io.seglog.protocol.message.Failure;
+import io.seglog.protocol.message.GroupEpoch;
+import io.seglog.protocol.message.GroupOffsets;
+import io.seglog.protocol.message.GroupTopic;
+import io.seglog.protocol.message.GroupTopicPage;
+import io.seglog.protocol.message.GroupTopicSummary;
+import io.seglog.protocol.message.ListGroupTopics;
+import io.seglog.protocol.message.OperationResult;
+import io.seglog.protocol.message.shard.GroupRecord;
+import io.seglog.protocol.message.shard.ShardRecord;
+import java.util.Collection;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/** The committed offsets of all groups in a shard's topics. */
+final class OffsetTable {
+  /** Keeps the reply to a fetch well below the frame limit. */
+  private static final int MAX_ENTRY_BYTES = 2 << 20;
+
+  private static final TopicId MIN_TOPIC_ID = new TopicId(Long.MIN_VALUE, Long.MIN_VALUE);
+
+  private record Key(String group, TopicId topicId) {
+    Key(GroupTopic key) {
+      this(key.getGroup(), TopicId.fromKey(key.getTopicId()));
+    }
+  }
+
+  private final NavigableMap<Key, GroupEntry> entriesInGroupOrder =
+      new TreeMap<>(Comparator.comparing(Key::group).thenComparing(Key::topicId));
+  private final Map<TopicId, Map<String, GroupEntry>> entriesByTopic = new HashMap<>();
+  private long lastEpoch;
+  private long sizeBytes;
+
+  OffsetTable(ShardRecord record) {
+    lastEpoch = record.getLastGroupEpoch();
+  }
+
+  void writeTo(ShardRecord.Builder record) {
+    record.setLastGroupEpoch(lastEpoch).setGroupCount(entriesInGroupOrder.size());
+  }
+
+  Collection<GroupEntry> listEntries() {
+    return entriesInGroupOrder.values();
+  }
+
+  GroupEntry addEntry(GroupRecord record) {
+    var entry = new GroupEntry(record);
+    var key = new Key(record.getAdvance().getKey());
+    entriesInGroupOrder.put(key, entry);
+    entriesByTopic.computeIfAbsent(key.topicId(), _ -> new TreeMap<>()).put(key.group(), entry);
+    sizeBytes += entry.getSizeBytes();
+    return entry;
+  }
+
+  Result<Reply> advanceEpoch(Topic topic, AdvanceGroupEpoch advance, CommandContext context) {
+    GroupEntry entry = findEntry(advance.getKey());
+    boolean isRetry = entry != null && entry.getAdvance().getRequestId() == advance.getRequestId();
+    if (entry == null) {
+      if (sizeBytes + GroupEntry.EMPTY_SIZE_BYTES > context.maxOffsetBytes()) {
+        return createCapacityFailure(context);
+      }
+      entry = addEntry(GroupRecord.newBuilder().setAdvance(advance).build());
+    }
+    if (!isRetry) {
+      entry.startEpoch(advance, ++lastEpoch, context.timeMillis());
+      context.listener().onExpirySet(topic.getId(), entry.getExpiryMillis());
+    }
+    // Built now: a lazy reply could hand out the epoch of a later advance in the same batch.
+    return Result.ofValue(OperationResult.newBuilder().setGroupOffsets(entry.toOffsets())::build);
+  }
+
+  Result<Reply> commitOffsets(Topic topic, CommitOffsets commit, CommandContext context) {
+    return resolveEntry(commit.getWriter())
+        .flatMap(entry -> applyCommit(topic, entry, commit, context));
+  }
+
+  Result<Reply> deleteOffsets(GroupEpoch writer) {
+    if (findEntry(writer.getKey()) == null) {
+      return Reply.EMPTY;
+    }
+    return resolveEntry(writer)
+        .flatMap(entry -> {
+          removeEntry(entry);
+          return Reply.EMPTY;
+        });
+  }
+
+  /** Returns the entry of {@code writer} if its epoch is current. */
+  Result<GroupEntry> resolveEntry(GroupEpoch writer) {
+    GroupEntry entry = findEntry(writer.getKey());
+    return entry != null && entry.getEpoch() == writer.getEpoch()
+        ? Result.ofValue(entry)
+        : Result.ofFailure(
+            ErrorCode.STALE_EPOCH,
+            "epoch=%d of group %s is superseded or has expired"
+                .formatted(writer.getEpoch(), Failures.quoteText(writer.getKey().getGroup())));
+  }
+
+  GroupOffsets fetchOffsets(GroupTopic key) {
+    GroupEntry entry = findEntry(key);
+    return entry == null ? GroupOffsets.getDefaultInstance() : entry.toOffsets();
+  }
+
+  GroupTopicPage listPage(ListGroupTopics request, int limit, TopicTable topics) {
+    Key firstKey =
+        request.hasAfter()
+            ? new Key(request.getAfter())
+            : new Key(request.getGroup(), MIN_TOPIC_ID);
+    var page = GroupTopicPage.newBuilder();
+    for (GroupEntry entry : entriesInGroupOrder.tailMap(firstKey, !request.hasAfter()).values()) {
+      GroupTopic key = entry.getAdvance().getKey();
+      if (!request.getGroup().isEmpty() && !request.getGroup().equals(key.getGroup())) {
+        break;
+      }
+      if (page.getEntriesCount() == limit) {
+        return page.setHasMore(true).build();
+      }
+      String topicName = topics.resolveTopic(key.getTopicId()).getValue().getName();
+      page.addEntries(
+          GroupTopicSummary.newBuilder()
+              .setKey(key)
+              .setTopicName(topicName)
+              .setOffsetCount(entry.getOffsetCount()));
+    }
+    return page.build();
+  }
+
+  long computeExpiryMillis(TopicId topicId) {
+    return getEntriesByGroup(topicId).values().stream()
+        .mapToLong(GroupEntry::getExpiryMillis)
+        .min()
+        .orElse(Expiry.NEVER);
+  }
+
+  void removeExpiredEntries(TopicId topicId, long timeMillis) {
+    for (GroupEntry entry : List.copyOf(getEntriesByGroup(topicId).values())) {
+      if (entry.getExpiryMillis() <= timeMillis) {
+        removeEntry(entry);
+      }
+    }
+  }
+
+  void removeTopic(TopicId topicId) {
+    removeExpiredEntries(topicId, Expiry.NEVER);
+  }
+
+  private Result<Reply> applyCommit(
+      Topic topic, GroupEntry entry, CommitOffsets commit, CommandContext context) {
+    if (commit.getSequence() < Math.max(1, entry.getLastSequence())) {
+      return Result.ofFailure(
+          ErrorCode.OUT_OF_ORDER_SEQUENCE,
+          "commit sequence=%d must exceed %d"
+              .formatted(commit.getSequence(), entry.getLastSequence()));
+    }
+    if (commit.getSequence() == entry.getLastSequence()) {
+      return Reply.EMPTY;
+    }
+    long growthBytes = 0;
+    for (CommittedOffset offset : commit.getOffsetsList()) {
+      Failure failure = topic.validateRangeIndex(offset.getRangeIndex());
+      if (failure != null) {
+        return Result.ofFailure(failure);
+      }
+      growthBytes += Math.max(0, entry.computeGrowthBytes(offset));
+    }
+    if (growthBytes > 0
+        && (sizeBytes + growthBytes > context.maxOffsetBytes()
+            || entry.getSizeBytes() + growthBytes > MAX_ENTRY_BYTES)) {
+      return createCapacityFailure(context);
+    }
+    sizeBytes -= entry.getSizeBytes();
+    entry.applyCommit(commit, context.timeMillis());
+    sizeBytes += entry.getSizeBytes();
+    return Reply.EMPTY;
+  }
+
+  private @Nullable GroupEntry findEntry(GroupTopic key) {
+    return getEntriesByGroup(TopicId.fromKey(key.getTopicId())).get(key.getGroup());
+  }
+
+  private Map<String, GroupEntry> getEntriesByGroup(TopicId topicId) {
+    return entriesByTopic.getOrDefault(topicId, Map.of());
+  }
+
+  private void removeEntry(GroupEntry entry) {
+    var key = new Key(entry.getAdvance().getKey());
+    entriesInGroupOrder.remove(key);
+    Map<String, GroupEntry> entriesByGroup = getEntriesByGroup(key.topicId());
+    entriesByGroup.remove(key.group());
+    if (entriesByGroup.isEmpty()) {
+      entriesByTopic.remove(key.topicId());
+    }
+    sizeBytes -= entry.getSizeBytes();
+  }
+
+  private static Result<Reply> createCapacityFailure(CommandContext context) {
+    return Result.ofFailure(
+        ErrorCode.INVALID_REQUEST,
+        "committed offsets would exceed %d bytes for the group and topic, or metadata.shard.max.offset.bytes=%d"
+            .formatted(MAX_ENTRY_BYTES, context.maxOffsetBytes()));
+  }
+}

@@ -1,0 +1,213 @@
+package io.seglog.metadata.state;
+
+import com.google.protobuf.ByteString;
+import io.seglog.protocol.message.BrokerIdentity;
+import io.seglog.protocol.message.ListSegments;
+import io.seglog.protocol.message.RangeState;
+import io.seglog.protocol.message.Route;
+import io.seglog.protocol.message.Seal;
+import io.seglog.protocol.message.SegmentInfo;
+import io.seglog.protocol.message.SegmentPage;
+import io.seglog.protocol.message.TopicConfig;
+import io.seglog.protocol.message.shard.ChainRecord;
+import io.seglog.protocol.message.shard.RangeRecord;
+import java.util.List;
+import java.util.Optional;
+import java.util.OptionalLong;
+import java.util.function.Consumer;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** The state of one range. A range that never opened a segment is this object alone. */
+public final class Range {
+  private int epoch;
+  private int leaderId;
+  private long startOffset;
+  private @Nullable ActiveSegment activeSegment;
+  private @Nullable SegmentChain chain;
+  private ByteString producerState = ByteString.EMPTY;
+  private long producerStateExpiryMillis;
+
+  Range(int epoch, int leaderId) {
+    this.epoch = epoch;
+    this.leaderId = leaderId;
+  }
+
+  Range(StorageTable storages, RangeRecord record) {
+    this(record.getEpoch(), record.getLeaderId());
+    startOffset = record.getStartOffset();
+    if (record.hasActiveSegment()) {
+      SegmentInfo segment = record.getActiveSegment();
+      activeSegment =
+          new ActiveSegment(storages, segment.getReplicasList(), segment.getOpenedAtMillis());
+    }
+    if (record.hasChain()) {
+      chain = new SegmentChain(storages, record.getChain());
+    }
+    producerState = record.getProducerState();
+    producerStateExpiryMillis = record.getProducerStateExpiryMillis();
+  }
+
+  public int getEpoch() {
+    return epoch;
+  }
+
+  public int getLeaderId() {
+    return leaderId;
+  }
+
+  /** Returns whether the range has no active segment. */
+  public boolean isIdle() {
+    return activeSegment == null;
+  }
+
+  Optional<SegmentInfo> findActiveSegment() {
+    return Optional.ofNullable(activeSegment)
+        .map(segment -> segment.toInfo(epoch, getSealedEndOffset()));
+  }
+
+  Optional<SegmentInfo> findSegment(int segmentEpoch) {
+    return segmentEpoch == epoch
+        ? findActiveSegment()
+        : Optional.ofNullable(chain).map(segments -> segments.findSegment(segmentEpoch));
+  }
+
+  long getStartOffset() {
+    return startOffset;
+  }
+
+  long getSealedEndOffset() {
+    return chain == null ? 0 : chain.getBaseOffset(chain.getSegmentCount());
+  }
+
+  /** Returns the end of a segment, unless it is active or its end is no longer known. */
+  OptionalLong findEndOffset(int segmentEpoch) {
+    return chain == null || segmentEpoch >= epoch
+        ? OptionalLong.empty()
+        : chain.findEndOffset(segmentEpoch);
+  }
+
+  /** Returns the earliest time at which {@link #applyRetention} has an effect. */
+  long computeExpiryMillis(TopicConfig config) {
+    return Math.min(
+        chain == null ? Expiry.NEVER : chain.computeExpiryMillis(config),
+        getProducerStateExpiryMillis());
+  }
+
+  /** Seals the active segment. A call that starts the next epoch must follow. */
+  void sealSegment(
+      StorageTable storages, Seal seal, long timeMillis, Consumer<SegmentInfo> onDeleted) {
+    SegmentInfo segment = findActiveSegment().orElseThrow();
+    activeSegment = null;
+    if (chain == null) {
+      chain = new SegmentChain(storages, ChainRecord.getDefaultInstance());
+    }
+    if (seal.getEndOffset() > segment.getBaseOffset() || seal.getUnclean()) {
+      chain.appendSegment(segment, seal, timeMillis);
+    } else {
+      onDeleted.accept(segment);
+    }
+    // Only an unclean seal can end below a start offset that was checked against the commit offset.
+    startOffset = Math.min(startOffset, seal.getEndOffset());
+    producerState = seal.getProducerState();
+    producerStateExpiryMillis =
+        Expiry.computeExpiryMillis(timeMillis, seal.getProducerStateLifetimeMillis());
+  }
+
+  void startActiveEpoch(StorageTable storages, List<BrokerIdentity> replicas, long timeMillis) {
+    startIdleEpoch(replicas.getFirst().getBrokerId());
+    activeSegment = new ActiveSegment(storages, replicas, timeMillis);
+  }
+
+  void startIdleEpoch(int newLeaderId) {
+    epoch = Math.incrementExact(epoch);
+    leaderId = newLeaderId;
+  }
+
+  /** Raises the start offset, and removes the sealed segments that lie below it. */
+  void advanceStartOffset(long offset, Consumer<SegmentInfo> onDeleted) {
+    startOffset = Math.max(startOffset, offset);
+    while (chain != null && chain.getSegmentCount() > 0 && chain.getBaseOffset(1) <= startOffset) {
+      onDeleted.accept(chain.removeFirstSegment());
+    }
+  }
+
+  void applyRetention(TopicConfig config, long timeMillis, Consumer<SegmentInfo> onDeleted) {
+    while (chain != null && chain.computeExpiryMillis(config) <= timeMillis) {
+      advanceStartOffset(chain.getBaseOffset(1), onDeleted);
+    }
+    if (getProducerStateExpiryMillis() <= timeMillis) {
+      producerState = ByteString.EMPTY;
+    }
+  }
+
+  /** Returns the segments that {@code request} selects, without regard to its limit. */
+  Stream<SegmentInfo> streamSegments(ListSegments request) {
+    return Stream.concat(streamSealedSegments(request), findActiveSegment().stream());
+  }
+
+  SegmentPage.Builder listPage(ListSegments request, int limit) {
+    List<SegmentInfo> segments = streamSegments(request).limit(limit + 1L).toList();
+    return SegmentPage.newBuilder()
+        .setRoute(toRoute())
+        .setStartOffset(startOffset)
+        .setSealedEndOffset(getSealedEndOffset())
+        .addAllSegments(segments.subList(0, Math.min(limit, segments.size())))
+        .setHasMore(segments.size() > limit);
+  }
+
+  Route toRoute() {
+    var route = Route.newBuilder().setEpoch(epoch).setLeaderId(leaderId);
+    if (activeSegment != null) {
+      activeSegment
+          .listFollowers()
+          .forEach(follower -> route.addFollowerIds(follower.getBrokerId()));
+    }
+    return route.build();
+  }
+
+  RangeState.Builder toState() {
+    var state =
+        RangeState.newBuilder()
+            .setEpoch(epoch)
+            .setLeaderId(leaderId)
+            .setStartOffset(startOffset)
+            .setSealedEndOffset(getSealedEndOffset())
+            .addAllProducerStates(producerState.isEmpty() ? List.of() : List.of(producerState));
+    findActiveSegment().ifPresent(state::setActiveSegment);
+    return state;
+  }
+
+  RangeRecord toRecord() {
+    var record =
+        RangeRecord.newBuilder()
+            .setEpoch(epoch)
+            .setLeaderId(leaderId)
+            .setStartOffset(startOffset)
+            .setProducerState(producerState)
+            .setProducerStateExpiryMillis(producerStateExpiryMillis);
+    findActiveSegment().ifPresent(record::setActiveSegment);
+    if (chain != null) {
+      record.setChain(chain.toRecord());
+    }
+    return record.build();
+  }
+
+  private Stream<SegmentInfo> streamSealedSegments(ListSegments request) {
+    SegmentChain segments = chain;
+    if (segments == null) {
+      return Stream.empty();
+    }
+    long minTimestamp = request.hasMinTimestamp() ? request.getMinTimestamp() : Long.MIN_VALUE;
+    return IntStream.range(
+            segments.findIndexByOffset(request.getFromOffset()), segments.getSegmentCount())
+        .filter(index -> segments.getMaxTimestamp(index) >= minTimestamp)
+        .mapToObj(segments::getSegment);
+  }
+
+  /** The state does not expire under an active segment, whose recovery builds on it. */
+  private long getProducerStateExpiryMillis() {
+    return isIdle() && !producerState.isEmpty() ? producerStateExpiryMillis : Expiry.NEVER;
+  }
+}

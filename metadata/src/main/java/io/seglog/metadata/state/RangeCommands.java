@@ -1,0 +1,145 @@
+package io.seglog.metadata.state;
+
+import io.seglog.protocol.RangeId;
+import io.seglog.protocol.Result;
+import io.seglog.protocol.message.BrokerIdentity;
+import io.seglog.protocol.message.ErrorCode;
+import io.seglog.protocol.message.OperationResult;
+import io.seglog.protocol.message.RangeState;
+import io.seglog.protocol.message.Seal;
+import io.seglog.protocol.message.SealAndOpen;
+import io.seglog.protocol.message.TrimRange;
+import io.seglog.protocol.message.shard.MoveLeaders;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** The commands that change the ranges of an existing topic. */
+final class RangeCommands {
+  /** Leaves headroom below the 31-bit limit for the seals and moves that cannot be refused. */
+  private static final int MAX_SEGMENT_EPOCH = 2_000_000_000;
+
+  private RangeCommands() {}
+
+  static Result<Reply> sealAndOpen(
+      Topic topic,
+      SealAndOpen request,
+      boolean successorIsLost,
+      StorageTable storages,
+      CommandContext context) {
+    RangeId rangeId = RangeId.fromKey(request.getRange());
+    Range range = topic.getRange(rangeId.index());
+    Result<Reply> reply = Result.ofValue(() -> describeSealedRange(topic, request));
+    if (range.getEpoch() != request.getExpectedEpoch()) {
+      return reply;
+    }
+    String sealError = validateSeal(range, request);
+    if (sealError != null) {
+      return Result.ofFailure(ErrorCode.INVALID_REQUEST, "range " + rangeId + ": " + sealError);
+    }
+    List<BrokerIdentity> successor = request.getSuccessorReplicasList();
+    String openError = successor.isEmpty() ? null : validateOpen(topic, range, successorIsLost);
+    if (request.hasSeal()) {
+      range.sealSegment(
+          storages,
+          request.getSeal(),
+          context.timeMillis(),
+          context.createDeletionReporter(rangeId));
+    } else if (openError != null) {
+      return Result.ofFailure(ErrorCode.RANGE_UNAVAILABLE, "range " + rangeId + ": " + openError);
+    }
+    if (successor.isEmpty()) {
+      range.startIdleEpoch(request.getIdleLeaderId());
+    } else if (openError != null) {
+      range.startIdleEpoch(successor.getFirst().getBrokerId());
+    } else {
+      range.startActiveEpoch(storages, successor, context.timeMillis());
+      context.listener().onSegmentOpened(successor.getFirst());
+    }
+    topic.incrementVersion();
+    context.reportRangeExpiry(topic, rangeId.index());
+    return reply;
+  }
+
+  static Result<Reply> trimRange(Topic topic, TrimRange trim, CommandContext context) {
+    RangeId rangeId = RangeId.fromKey(trim.getRange());
+    Range range = topic.getRange(rangeId.index());
+    if (range.isIdle() && trim.getStartOffset() > range.getSealedEndOffset()) {
+      return Result.ofFailure(
+          ErrorCode.OFFSET_OUT_OF_RANGE,
+          "start_offset=%d exceeds endOffset=%d of range %s"
+              .formatted(trim.getStartOffset(), range.getSealedEndOffset(), rangeId));
+    }
+    if (trim.getStartOffset() > range.getStartOffset()) {
+      range.advanceStartOffset(trim.getStartOffset(), context.createDeletionReporter(rangeId));
+      context.reportRangeChange(topic, rangeId.index());
+    }
+    return Result.ofValue(
+        OperationResult.newBuilder().setStartOffset(range.getStartOffset())::build);
+  }
+
+  static Result<Reply> moveLeaders(Topic topic, MoveLeaders request, CommandContext context) {
+    for (MoveLeaders.Move move : request.getMovesList()) {
+      Range range = topic.getRange(move.getRangeIndex());
+      if (range.isIdle() && range.getEpoch() == move.getExpectedEpoch()) {
+        // The old and the new leader may both have cached the old route.
+        context.reportRangeChange(topic, move.getRangeIndex());
+        range.startIdleEpoch(move.getLeaderId());
+        context.reportRangeChange(topic, move.getRangeIndex());
+        topic.incrementVersion();
+      }
+    }
+    return Reply.EMPTY;
+  }
+
+  static void applyRetention(Topic topic, CommandContext context) {
+    for (int index = 0; index < topic.getRangeCount(); index++) {
+      Range range = topic.getRange(index);
+      long oldStartOffset = range.getStartOffset();
+      range.applyRetention(
+          topic.getConfig(),
+          context.timeMillis(),
+          context.createDeletionReporter(topic.getId().getRangeId(index)));
+      if (range.getStartOffset() != oldStartOffset) {
+        context.reportRangeChange(topic, index);
+      }
+    }
+  }
+
+  private static @Nullable String validateSeal(Range range, SealAndOpen request) {
+    if (request.hasSeal() == range.isIdle()) {
+      return "seal must be %s at epoch=%d"
+          .formatted(range.isIdle() ? "absent" : "present", range.getEpoch());
+    }
+    Seal seal = request.getSeal();
+    if (request.hasSeal() && seal.getEndOffset() < range.getSealedEndOffset()) {
+      return "end_offset=%d is below base_offset=%d"
+          .formatted(seal.getEndOffset(), range.getSealedEndOffset());
+    }
+    if (seal.hasAddedReplica() && range.findActiveSegment().orElseThrow().getReplicasCount() > 2) {
+      return "added_replica requires a vacant replica";
+    }
+    return null;
+  }
+
+  private static @Nullable String validateOpen(Topic topic, Range range, boolean successorIsLost) {
+    if (topic.isDeleting()) {
+      return "the topic is being deleted";
+    }
+    if (successorIsLost) {
+      return "successor_replicas names a lost storage id";
+    }
+    return range.getEpoch() < MAX_SEGMENT_EPOCH ? null : "epoch has reached " + MAX_SEGMENT_EPOCH;
+  }
+
+  private static OperationResult describeSealedRange(Topic topic, SealAndOpen request) {
+    int rangeIndex = request.getRange().getIndex();
+    RangeState.Builder state = topic.describeRange(rangeIndex);
+    if (request.hasSeal()) {
+      topic
+          .getRange(rangeIndex)
+          .findEndOffset(request.getExpectedEpoch())
+          .ifPresent(state::setAppliedEndOffset);
+    }
+    return OperationResult.newBuilder().setRange(state).build();
+  }
+}

@@ -1,0 +1,201 @@
+package io.seglog.metadata.state;
+
+import io.seglog.metadata.operation.TopicConfigs;
+import io.seglog.protocol.message.Seal;
+import io.seglog.protocol.message.SegmentInfo;
+import io.seglog.protocol.message.TopicConfig;
+import io.seglog.protocol.message.shard.ChainRecord;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.OptionalLong;
+import java.util.function.IntPredicate;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The sealed segments of one range, oldest first, at 48 bytes each. Pages have no spare capacity,
+ * and all but the first and the last are full, so a change copies at most one page.
+ */
+final class SegmentChain {
+  /** The epoch in the high half, and the milliseconds from opening to seal in the low half. */
+  private static final int EPOCH_AND_DURATION = 0;
+
+  private static final int END_OFFSET = 1;
+  private static final int SIZE_BYTES = 2;
+  private static final int MAX_TIMESTAMP = 3;
+  private static final int SEALED_AT_MILLIS = 4;
+
+  /** From the top: the unclean flag, the 3-bit complete replica mask, the packed replicas. */
+  private static final int FLAGS_AND_REPLICAS = 5;
+
+  private static final int WORDS_PER_SEGMENT = 6;
+  private static final int WORDS_PER_PAGE = 32 * WORDS_PER_SEGMENT;
+  private static final long UNCLEAN_FLAG = Long.MIN_VALUE;
+  private static final long ALL_REPLICAS_MASK = 0b111;
+
+  private final StorageTable storages;
+  private final List<long[]> pages = new ArrayList<>(1);
+  private int segmentCount;
+  private long sizeBytes;
+  private long baseOffset;
+  private int lastRemovedEpoch;
+
+  SegmentChain(StorageTable storages, ChainRecord record) {
+    this.storages = storages;
+    baseOffset = record.getBaseOffset();
+    lastRemovedEpoch = record.getLastRemovedEpoch();
+    long[] words = new long[WORDS_PER_SEGMENT];
+    while (segmentCount * WORDS_PER_SEGMENT < record.getWordsCount()) {
+      Arrays.setAll(words, field -> record.getWords(segmentCount * WORDS_PER_SEGMENT + field));
+      appendWords(words);
+    }
+  }
+
+  ChainRecord toRecord() {
+    var record =
+        ChainRecord.newBuilder().setBaseOffset(baseOffset).setLastRemovedEpoch(lastRemovedEpoch);
+    pages.forEach(page -> Arrays.stream(page).forEach(record::addWords));
+    return record.build();
+  }
+
+  int getSegmentCount() {
+    return segmentCount;
+  }
+
+  /** Returns the base offset of a segment or, for the segment count, the end of the chain. */
+  long getBaseOffset(int index) {
+    return index == 0 ? baseOffset : getWord(index - 1, END_OFFSET);
+  }
+
+  SegmentInfo getSegment(int index) {
+    long flagsAndReplicas = getWord(index, FLAGS_AND_REPLICAS);
+    int durationMillis = (int) getWord(index, EPOCH_AND_DURATION);
+    return SegmentInfo.newBuilder()
+        .setEpoch(getEpoch(index))
+        .setBaseOffset(getBaseOffset(index))
+        .setEndOffset(getWord(index, END_OFFSET))
+        .setSizeBytes(getWord(index, SIZE_BYTES))
+        .setMaxTimestamp(getMaxTimestamp(index))
+        .setOpenedAtMillis(getWord(index, SEALED_AT_MILLIS) - durationMillis)
+        .addAllReplicas(storages.unpackReplicas(flagsAndReplicas))
+        .setCompleteReplicaMask(
+            (int) ((flagsAndReplicas >>> StorageTable.PACKED_BIT_COUNT) & ALL_REPLICAS_MASK))
+        .setUnclean((flagsAndReplicas & UNCLEAN_FLAG) != 0)
+        .build();
+  }
+
+  long getMaxTimestamp(int index) {
+    return getWord(index, MAX_TIMESTAMP);
+  }
+
+  @Nullable SegmentInfo findSegment(int epoch) {
+    int index = countSegmentsThrough(epoch) - 1;
+    return index >= 0 && getEpoch(index) == epoch ? getSegment(index) : null;
+  }
+
+  /** Returns the index of the first segment that ends after {@code offset}, or the count. */
+  int findIndexByOffset(long offset) {
+    return searchFirstIndex(index -> getWord(index, END_OFFSET) > offset);
+  }
+
+  /**
+   * Returns the end of the sealed segment with {@code epoch}, also if it was empty or is the last
+   * one removed. Returns nothing once a later segment has been removed.
+   */
+  OptionalLong findEndOffset(int epoch) {
+    return epoch < lastRemovedEpoch
+        ? OptionalLong.empty()
+        : OptionalLong.of(getBaseOffset(countSegmentsThrough(epoch)));
+  }
+
+  /** Returns when the oldest segment is past the retention of {@code config}. */
+  long computeExpiryMillis(TopicConfig config) {
+    if (segmentCount == 0) {
+      return Expiry.NEVER;
+    }
+    long retentionBytes = config.getRetentionBytes();
+    if (retentionBytes != TopicConfigs.UNLIMITED
+        && sizeBytes - getWord(0, SIZE_BYTES) >= retentionBytes) {
+      return Expiry.IMMEDIATELY;
+    }
+    return Expiry.computeExpiryMillis(getWord(0, SEALED_AT_MILLIS), config.getRetentionMillis());
+  }
+
+  void appendSegment(SegmentInfo activeSegment, Seal seal, long sealedAtMillis) {
+    var replicas = new ArrayList<>(activeSegment.getReplicasList());
+    if (seal.hasAddedReplica()) {
+      replicas.add(seal.getAddedReplica());
+    }
+    long durationMillis =
+        Math.clamp(sealedAtMillis - activeSegment.getOpenedAtMillis(), 0, Integer.MAX_VALUE);
+    long[] words = new long[WORDS_PER_SEGMENT];
+    words[EPOCH_AND_DURATION] = ((long) activeSegment.getEpoch() << Integer.SIZE) | durationMillis;
+    words[END_OFFSET] = seal.getEndOffset();
+    words[SIZE_BYTES] = seal.getSizeBytes();
+    words[MAX_TIMESTAMP] = seal.getMaxTimestamp();
+    words[SEALED_AT_MILLIS] = sealedAtMillis;
+    words[FLAGS_AND_REPLICAS] =
+        (seal.getUnclean() ? UNCLEAN_FLAG : 0)
+            | ((seal.getCompleteReplicaMask() & ALL_REPLICAS_MASK) << StorageTable.PACKED_BIT_COUNT)
+            | storages.packReplicas(replicas);
+    appendWords(words);
+  }
+
+  SegmentInfo removeFirstSegment() {
+    SegmentInfo segment = getSegment(0);
+    long[] firstPage = pages.getFirst();
+    if (firstPage.length == WORDS_PER_SEGMENT) {
+      pages.removeFirst();
+    } else {
+      pages.set(0, Arrays.copyOfRange(firstPage, WORDS_PER_SEGMENT, firstPage.length));
+    }
+    segmentCount--;
+    sizeBytes -= segment.getSizeBytes();
+    baseOffset = segment.getEndOffset();
+    lastRemovedEpoch = segment.getEpoch();
+    return segment;
+  }
+
+  private void appendWords(long[] words) {
+    boolean needsPage = pages.isEmpty() || pages.getLast().length == WORDS_PER_PAGE;
+    long[] oldPage = needsPage ? new long[0] : pages.removeLast();
+    long[] newPage = Arrays.copyOf(oldPage, oldPage.length + WORDS_PER_SEGMENT);
+    System.arraycopy(words, 0, newPage, oldPage.length, WORDS_PER_SEGMENT);
+    pages.add(newPage);
+    segmentCount++;
+    sizeBytes += words[SIZE_BYTES];
+  }
+
+  private int getEpoch(int index) {
+    return (int) (getWord(index, EPOCH_AND_DURATION) >>> Integer.SIZE);
+  }
+
+  private long getWord(int index, int field) {
+    long[] firstPage = pages.getFirst();
+    int wordIndex = index * WORDS_PER_SEGMENT + field;
+    if (wordIndex < firstPage.length) {
+      return firstPage[wordIndex];
+    }
+    wordIndex -= firstPage.length;
+    return pages.get(1 + wordIndex / WORDS_PER_PAGE)[wordIndex % WORDS_PER_PAGE];
+  }
+
+  private int countSegmentsThrough(int epoch) {
+    return searchFirstIndex(index -> getEpoch(index) > epoch);
+  }
+
+  /** Binary search with a {@code predicate} that is false up to some index and true from there. */
+  private int searchFirstIndex(IntPredicate predicate) {
+    int low = 0;
+    int high = segmentCount;
+    while (low < high) {
+      int middle = (low + high) >>> 1;
+      if (predicate.test(middle)) {
+        high = middle;
+      } else {
+        low = middle + 1;
+      }
+    }
+    return low;
+  }
+}

@@ -1,0 +1,27 @@
+package io.seglog.metadata.state;
+
+import io.seglog.protocol.RangeId;
+import io.seglog.protocol.TopicId;
+import io.seglog.protocol.message.BrokerIdentity;
+import io.seglog.protocol.message.SegmentInfo;
+
+/** Tells the shard's leader about applied changes. A method must not change the state. */
+public interface ShardListener {
+  /** The listener of a follower. */
+  ShardListener NONE = new ShardListener() {};
+
+  default void onSegmentOpened(BrokerIdentity leader) {}
+
+  default void onSegmentDeleted(RangeId rangeId, SegmentInfo segment) {}
+
+  /** The range changed in a way that {@code leaderId}, which led it, did not request. */
+  default void onRangeChanged(RangeId rangeId, int leaderId) {}
+
+  /** The topic is marked for deletion, and its active segments must be fenced. */
+  default void onTopicMarked(Topic topic) {}
+
+  default void onTopicRemoved(TopicId topicId) {}
+
+  /** Something in the topic expires at {@code expiryMillis}, which may be {@link Expiry#NEVER}. */
+  default void onExpirySet(TopicId topicId, long expiryMillis) {}
+}

@@ -1,0 +1,78 @@
+package io.seglog.metadata.state;
+
+import com.google.protobuf.ByteString;
+import com.google.protobuf.CodedInputStream;
+import com.google.protobuf.CodedOutputStream;
+import io.seglog.protocol.MalformedDataException;
+import io.seglog.protocol.message.shard.GroupRecord;
+import io.seglog.protocol.message.shard.ShardRecord;
+import io.seglog.protocol.message.shard.TopicRecord;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.util.ArrayList;
+import java.util.List;
+
+/**
+ * Encodes a {@link ShardState} as a stream of length-delimited records, cut into chunks without
+ * regard to record boundaries. Only one topic is in its decoded form at a time.
+ */
+public final class ShardSnapshots {
+  private static final int VERSION = 1;
+  private static final int CHUNK_SIZE_BYTES = 1 << 20;
+
+  private ShardSnapshots() {}
+
+  public static List<ByteString> encodeState(ShardState state) {
+    ByteString.Output output = ByteString.newOutput();
+    try {
+      writeRecords(state, CodedOutputStream.newInstance(output));
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+    ByteString bytes = output.toByteString();
+    var chunks = new ArrayList<ByteString>();
+    for (int start = 0; start < bytes.size(); start += CHUNK_SIZE_BYTES) {
+      chunks.add(bytes.substring(start, Math.min(bytes.size(), start + CHUNK_SIZE_BYTES)));
+    }
+    return chunks;
+  }
+
+  public static ShardState decodeState(int shardId, List<ByteString> chunks) {
+    try {
+      return readRecords(
+          shardId, CodedInputStream.newInstance(ByteString.copyFrom(chunks).newInput()));
+    } catch (IOException e) {
+      throw new MalformedDataException("snapshot of shardId=" + shardId + " is malformed", e);
+    }
+  }
+
+  private static void writeRecords(ShardState state, CodedOutputStream output) throws IOException {
+    var header = ShardRecord.newBuilder().setVersion(VERSION);
+    state.writeTo(header);
+    output.writeMessageNoTag(header.build());
+    for (Topic topic : state.getTopics().listTopics()) {
+      output.writeMessageNoTag(topic.toRecord());
+    }
+    for (GroupEntry entry : state.getOffsets().listEntries()) {
+      output.writeMessageNoTag(entry.toRecord());
+    }
+    output.flush();
+  }
+
+  private static ShardState readRecords(int shardId, CodedInputStream input) throws IOException {
+    ShardRecord header = ShardRecord.parseFrom(input.readByteArray());
+    if (header.getVersion() != VERSION) {
+      throw new MalformedDataException(
+          "shard snapshot version=%d is not supported; expected %d"
+              .formatted(header.getVersion(), VERSION));
+    }
+    var state = new ShardState(shardId, header);
+    for (int index = 0; index < header.getTopicCount(); index++) {
+      state.getTopics().addTopic(TopicRecord.parseFrom(input.readByteArray()));
+    }
+    for (int index = 0; index < header.getGroupCount(); index++) {
+      state.getOffsets().addEntry(GroupRecord.parseFrom(input.readByteArray()));
+    }
+    return state;
+  }
+}

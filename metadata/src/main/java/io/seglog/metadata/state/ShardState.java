@@ -1,0 +1,247 @@
+package io.seglog.metadata.state;
+
+import io.seglog.protocol.Failures;
+import io.seglog.protocol.MalformedDataException;
+import io.seglog.protocol.Result;
+import io.seglog.protocol.message.AdvanceGroupEpoch;
+import io.seglog.protocol.message.CheckReplica;
+import io.seglog.protocol.message.CommitOffsets;
+import io.seglog.protocol.message.ErrorCode;
+import io.seglog.protocol.message.Failure;
+import io.seglog.protocol.message.GroupEpoch;
+import io.seglog.protocol.message.GroupTopic;
+import io.seglog.protocol.message.ListGroupTopics;
+import io.seglog.protocol.message.ListSegments;
+import io.seglog.protocol.message.ListTopics;
+import io.seglog.protocol.message.Operation;
+import io.seglog.protocol.message.OperationResult;
+import io.seglog.protocol.message.RangeKey;
+import io.seglog.protocol.message.RangeState;
+import io.seglog.protocol.message.ReplicaStatus;
+import io.seglog.protocol.message.SealAndOpen;
+import io.seglog.protocol.message.SegmentInfo;
+import io.seglog.protocol.message.SegmentKey;
+import io.seglog.protocol.message.SegmentPage;
+import io.seglog.protocol.message.TrimRange;
+import io.seglog.protocol.message.shard.Command;
+import io.seglog.protocol.message.shard.CommandBatch;
+import io.seglog.protocol.message.shard.ShardRecord;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+
+/** The replicated state of one shard. Equal sequences of commands give equal snapshots. */
+public final class ShardState {
+  /** The highest version of {@link CommandBatch} that this release applies. */
+  public static final int COMMAND_VERSION = 1;
+
+  /** The answer to a delete until its topic is removed. The requester retries. */
+  public static final Failure DELETE_PENDING =
+      Failures.create(
+          ErrorCode.OUTCOME_UNKNOWN,
+          "the topic is marked for deletion, and its active segments are not yet fenced");
+
+  private static final int MAX_PAGE_SIZE = 1000;
+
+  private final TopicTable topics;
+  private final OffsetTable offsets;
+  private final TopicCommands topicCommands;
+
+  public ShardState(int shardId) {
+    this(shardId, ShardRecord.getDefaultInstance());
+  }
+
+  ShardState(int shardId, ShardRecord record) {
+    topics = new TopicTable(shardId, record);
+    offsets = new OffsetTable(record);
+    topicCommands = new TopicCommands(topics, offsets, record);
+  }
+
+  public TopicTable getTopics() {
+    return topics;
+  }
+
+  /** Applies the commands in order, and returns the result of each. */
+  public List<Result<Reply>> applyBatch(CommandBatch batch, ShardListener listener) {
+    if (batch.getVersion() < 1 || batch.getVersion() > COMMAND_VERSION) {
+      throw new MalformedDataException(
+          "command version=%d must be in [1, %d]".formatted(batch.getVersion(), COMMAND_VERSION));
+    }
+    var context =
+        new CommandContext(
+            batch.getTimeMillis(), batch.getMaxRangeCount(), batch.getMaxOffsetBytes(), listener);
+    var results = new ArrayList<Result<Reply>>(batch.getCommandsCount());
+    batch.getCommandsList().forEach(command -> results.add(applyCommand(command, context)));
+    return results;
+  }
+
+  /** Answers a read from the current state. */
+  public Result<OperationResult> executeRead(Operation operation) {
+    var builder = OperationResult.newBuilder();
+    Result<OperationResult.Builder> result =
+        switch (operation.getKindCase()) {
+          case GET_RANGE ->
+              describeRange(operation.getGetRange().getRange()).map(builder::setRange);
+          case LIST_SEGMENTS ->
+              listSegments(operation.getListSegments()).map(builder::setSegmentPage);
+          case LIST_TOPICS -> {
+            ListTopics request = operation.getListTopics();
+            yield Result.ofValue(
+                builder.setTopicPage(topics.listPage(request, getPageSize(request.getLimit()))));
+          }
+          case CHECK_REPLICA ->
+              Result.ofValue(builder.setReplicaStatus(checkReplica(operation.getCheckReplica())));
+          case FETCH_OFFSETS -> {
+            GroupTopic key = operation.getFetchOffsets();
+            yield topics
+                .resolveTopic(key.getTopicId())
+                .map(_ -> builder.setGroupOffsets(offsets.fetchOffsets(key)));
+          }
+          case CHECK_GROUP_EPOCH -> {
+            GroupEpoch writer = operation.getCheckGroupEpoch();
+            yield topics
+                .resolveTopic(writer.getKey().getTopicId())
+                .flatMap(_ -> offsets.resolveEntry(writer))
+                .map(_ -> builder);
+          }
+          case LIST_GROUP_TOPICS -> {
+            ListGroupTopics request = operation.getListGroupTopics();
+            yield Result.ofValue(
+                builder.setGroupTopicPage(
+                    offsets.listPage(request, getPageSize(request.getLimit()), topics)));
+          }
+          default ->
+              throw new IllegalArgumentException(
+                  "kind=" + operation.getKindCase() + " is a write or a lookup");
+        };
+    return result.map(OperationResult.Builder::build);
+  }
+
+  /** Returns the earliest time at which retention has an effect on {@code topic}. */
+  public long computeExpiryMillis(Topic topic) {
+    long expiryMillis = offsets.computeExpiryMillis(topic.getId());
+    for (int index = 0; index < topic.getRangeCount(); index++) {
+      expiryMillis =
+          Math.min(expiryMillis, topic.getRange(index).computeExpiryMillis(topic.getConfig()));
+    }
+    return expiryMillis;
+  }
+
+  OffsetTable getOffsets() {
+    return offsets;
+  }
+
+  /** Writes everything but the topics and the group entries. */
+  void writeTo(ShardRecord.Builder record) {
+    topics.writeTo(record);
+    offsets.writeTo(record);
+    topicCommands.writeTo(record);
+  }
+
+  private Result<Reply> applyCommand(Command command, CommandContext context) {
+    return switch (command.getKindCase()) {
+      case OPERATION -> applyOperation(command, context);
+      case MOVE_LEADERS ->
+          topics
+              .resolveTopic(command.getMoveLeaders().getTopicId())
+              .flatMap(
+                  topic -> RangeCommands.moveLeaders(topic, command.getMoveLeaders(), context));
+      case REMOVE_TOPIC ->
+          topics
+              .resolveTopic(command.getRemoveTopic())
+              .flatMap(topic -> topicCommands.removeTopic(topic, context));
+      case APPLY_RETENTION ->
+          topics
+              .resolveTopic(command.getApplyRetention())
+              .flatMap(topic -> applyRetention(topic, context));
+      case KIND_NOT_SET -> throw new MalformedDataException("command kind is unknown");
+    };
+  }
+
+  private Result<Reply> applyOperation(Command command, CommandContext context) {
+    Operation operation = command.getOperation();
+    return switch (operation.getKindCase()) {
+      case CREATE_TOPIC -> topicCommands.createTopic(command, context);
+      case ALTER_TOPIC -> topicCommands.alterTopic(command, context);
+      case DELETE_TOPIC -> topicCommands.deleteTopic(operation.getDeleteTopic(), context);
+      case TRIM_RANGE -> {
+        TrimRange trim = operation.getTrimRange();
+        yield topics
+            .resolveTopic(trim.getRange())
+            .flatMap(topic -> RangeCommands.trimRange(topic, trim, context));
+      }
+      case SEAL_AND_OPEN -> {
+        SealAndOpen request = operation.getSealAndOpen();
+        boolean isLost = command.getSuccessorIsLost();
+        yield topics
+            .resolveTopic(request.getRange())
+            .flatMap(topic ->
+                RangeCommands.sealAndOpen(topic, request, isLost, topics.getStorages(), context));
+      }
+      case ADVANCE_GROUP_EPOCH -> {
+        AdvanceGroupEpoch advance = operation.getAdvanceGroupEpoch();
+        yield topics
+            .resolveTopic(advance.getKey().getTopicId())
+            .flatMap(topic -> offsets.advanceEpoch(topic, advance, context));
+      }
+      case COMMIT_OFFSETS -> {
+        CommitOffsets commit = operation.getCommitOffsets();
+        yield topics
+            .resolveTopic(commit.getWriter().getKey().getTopicId())
+            .flatMap(topic -> offsets.commitOffsets(topic, commit, context));
+      }
+      case DELETE_GROUP_OFFSETS -> offsets.deleteOffsets(operation.getDeleteGroupOffsets());
+      default ->
+          throw new MalformedDataException("kind=" + operation.getKindCase() + " is not a write");
+    };
+  }
+
+  private Result<Reply> applyRetention(Topic topic, CommandContext context) {
+    RangeCommands.applyRetention(topic, context);
+    offsets.removeExpiredEntries(topic.getId(), context.timeMillis());
+    context.listener().onExpirySet(topic.getId(), computeExpiryMillis(topic));
+    return Reply.EMPTY;
+  }
+
+  private Result<RangeState> describeRange(RangeKey range) {
+    return topics.resolveTopic(range).map(topic -> topic.describeRange(range.getIndex()).build());
+  }
+
+  private Result<SegmentPage> listSegments(ListSegments request) {
+    return topics
+        .resolveTopic(request.getRange())
+        .map(topic ->
+            topic
+                .getRange(request.getRange().getIndex())
+                .listPage(request, getPageSize(request.getLimit()))
+                .setTopicName(topic.getName())
+                .build());
+  }
+
+  private ReplicaStatus checkReplica(CheckReplica request) {
+    SegmentKey key = request.getSegment();
+    Result<Topic> topic = topics.resolveTopic(key.getRange());
+    var status = ReplicaStatus.newBuilder();
+    if (topic.isFailure()) {
+      return status.setDeletable(topic.hasErrorCode(ErrorCode.UNKNOWN_TOPIC)).build();
+    }
+    Range range = topic.getValue().getRange(key.getRange().getIndex());
+    Optional<SegmentInfo> segment = range.findSegment(key.getEpoch());
+    if (segment.isEmpty()) {
+      // A segment with a later epoch may still open.
+      return status.setDeletable(key.getEpoch() <= range.getEpoch()).build();
+    }
+    long storageId = request.getBroker().getStorageId();
+    // A recovery may be copying an active segment to a broker that it does not name yet.
+    boolean isReplaced =
+        segment.get().hasEndOffset()
+            && storageId != 0
+            && segment.get().getReplicasList().stream()
+                .noneMatch(replica -> replica.getStorageId() == storageId);
+    return status.setDeletable(isReplaced).setSegment(segment.get()).build();
+  }
+
+  private static int getPageSize(int limit) {
+    return limit <= 0 ? MAX_PAGE_SIZE : Math.min(limit, MAX_PAGE_SIZE);
+  }
+}

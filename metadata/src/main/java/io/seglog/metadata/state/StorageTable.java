@@ -1,0 +1,60 @@
+package io.seglog.metadata.state;
+
+import io.seglog.protocol.message.BrokerIdentity;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+
+/**
+ * Numbers the data directories that the shard's segments have named, so that a replica list fits
+ * into the low 60 bits of a word. The number 0 is a vacant replica.
+ */
+final class StorageTable {
+  static final int PACKED_BIT_COUNT = 60;
+  private static final int BITS_PER_REPLICA = 20;
+  private static final int MAX_NUMBER = (1 << BITS_PER_REPLICA) - 1;
+
+  private record Key(int brokerId, long storageId) {}
+
+  private final List<BrokerIdentity> storages = new ArrayList<>();
+  private final Map<Key, Integer> numbersByKey = new HashMap<>();
+
+  StorageTable(List<BrokerIdentity> initialStorages) {
+    initialStorages.forEach(this::assignNumber);
+  }
+
+  List<BrokerIdentity> listStorages() {
+    return storages;
+  }
+
+  /** Packs up to three replicas, without their incarnations. */
+  long packReplicas(List<BrokerIdentity> replicas) {
+    long packedReplicas = 0;
+    for (BrokerIdentity replica : replicas.reversed()) {
+      packedReplicas = (packedReplicas << BITS_PER_REPLICA) | assignNumber(replica);
+    }
+    return packedReplicas;
+  }
+
+  /** Ignores the bits of {@code word} from {@link #PACKED_BIT_COUNT} up. */
+  List<BrokerIdentity> unpackReplicas(long word) {
+    var replicas = new ArrayList<BrokerIdentity>(3);
+    for (long rest = word & ((1L << PACKED_BIT_COUNT) - 1); rest != 0; rest >>= BITS_PER_REPLICA) {
+      replicas.add(storages.get((int) (rest & MAX_NUMBER) - 1));
+    }
+    return replicas;
+  }
+
+  private int assignNumber(BrokerIdentity replica) {
+    return numbersByKey.computeIfAbsent(
+        new Key(replica.getBrokerId(), replica.getStorageId()),
+        _ -> {
+          if (storages.size() == MAX_NUMBER) {
+            throw new AssertionError("storageCount exceeds " + MAX_NUMBER);
+          }
+          storages.add(replica.toBuilder().clearIncarnation().build());
+          return storages.size();
+        });
+  }
+}

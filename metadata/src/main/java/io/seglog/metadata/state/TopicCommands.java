@@ -1,0 +1,203 @@
+package io.seglog.metadata.state;
+
+import io.seglog.protocol.Failures;
+import io.seglog.protocol.Result;
+import io.seglog.protocol.TopicId;
+import io.seglog.protocol.message.AlterTopic;
+import io.seglog.protocol.message.CreateTopic;
+import io.seglog.protocol.message.DeleteTopic;
+import io.seglog.protocol.message.ErrorCode;
+import io.seglog.protocol.message.Failure;
+import io.seglog.protocol.message.ListSegments;
+import io.seglog.protocol.message.OperationResult;
+import io.seglog.protocol.message.TopicConfig;
+import io.seglog.protocol.message.TopicInfo;
+import io.seglog.protocol.message.shard.Command;
+import io.seglog.protocol.message.shard.ShardRecord;
+
+/** Creates, alters and deletes topics. Each request takes effect at most once. */
+final class TopicCommands {
+  private final TopicTable topics;
+  private final OffsetTable offsets;
+
+  /** Creates that were refused, or whose topic is removed. A live topic is its own record. */
+  private final RequestHistory creates;
+
+  private final RequestHistory alters;
+  private final RequestHistory deletes;
+
+  TopicCommands(TopicTable topics, OffsetTable offsets, ShardRecord record) {
+    this.topics = topics;
+    this.offsets = offsets;
+    creates = new RequestHistory(record.getCreates());
+    alters = new RequestHistory(record.getAlters());
+    deletes = new RequestHistory(record.getDeletes());
+  }
+
+  void writeTo(ShardRecord.Builder record) {
+    record
+        .setCreates(creates.toRecord())
+        .setAlters(alters.toRecord())
+        .setDeletes(deletes.toRecord());
+  }
+
+  Result<Reply> createTopic(Command command, CommandContext context) {
+    CreateTopic create = command.getOperation().getCreateTopic();
+    TopicId topicId = TopicId.fromKey(create.getTopicId());
+    Topic existing = topics.findTopic(create.getName());
+    if (existing != null && existing.getId().equals(topicId)) {
+      return createReply(existing);
+    }
+    long key = computeCreateKey(topicId);
+    ErrorCode firstOutcome = creates.findOutcome(key);
+    if (firstOutcome != null) {
+      return repeatCreateOutcome(create, firstOutcome, context);
+    }
+    Failure horizonFailure = creates.checkHorizon(create.getIssuedAtMillis());
+    if (horizonFailure != null) {
+      return Result.ofFailure(horizonFailure);
+    }
+    boolean exists = existing != null || topics.containsTopic(topicId);
+    if (exists || !hasCapacity(create.getRangeCount(), context)) {
+      // Without the record, a delayed attempt could succeed after this definite refusal.
+      ErrorCode refusal = exists ? ErrorCode.TOPIC_EXISTS : ErrorCode.INVALID_REQUEST;
+      creates.recordOutcome(key, create.getIssuedAtMillis(), refusal, context.timeMillis());
+      return repeatCreateOutcome(create, refusal, context);
+    }
+    Topic topic = topics.createTopic(create);
+    changeTopic(topic, create.getRangeCount(), command);
+    return createReply(topic);
+  }
+
+  Result<Reply> alterTopic(Command command, CommandContext context) {
+    AlterTopic alter = command.getOperation().getAlterTopic();
+    long key = RequestHistory.computeKey(TopicId.fromKey(alter.getTopicId()), alter.getRequestId());
+    Result<Topic> topic = topics.resolveTopic(alter.getTopicId());
+    ErrorCode firstOutcome = alters.findOutcome(key);
+    if (firstOutcome == null) {
+      return topic.flatMap(value -> applyNewAlter(value, key, command, context));
+    }
+    if (firstOutcome != RequestHistory.SUCCESS) {
+      return createCapacityFailure(context);
+    }
+    return topic.isSuccess()
+        ? createReply(topic.getValue())
+        : createRemovedTopicReply(TopicInfo.newBuilder().setTopicId(alter.getTopicId()));
+  }
+
+  /** Marks the topic, and removes it at once if it has no active segment to fence. */
+  Result<Reply> deleteTopic(DeleteTopic delete, CommandContext context) {
+    long key =
+        RequestHistory.computeKey(TopicId.fromKey(delete.getTopicId()), delete.getRequestId());
+    if (deletes.findOutcome(key) != null) {
+      return Reply.EMPTY;
+    }
+    return topics
+        .resolveTopic(delete.getTopicId())
+        .flatMap(topic -> {
+          if (!topic.isDeleting()) {
+            topic.markDeleting(delete.getRequestId());
+            if (topic.listActiveSegments().isEmpty()) {
+              return removeTopic(topic, context);
+            }
+            context.listener().onTopicMarked(topic);
+          }
+          return Result.ofFailure(ShardState.DELETE_PENDING);
+        });
+  }
+
+  /** The linearization point of a delete. */
+  Result<Reply> removeTopic(Topic topic, CommandContext context) {
+    TopicId topicId = topic.getId();
+    long timeMillis = context.timeMillis();
+    long deleteKey = RequestHistory.computeKey(topicId, topic.getDeleteRequestId());
+    deletes.recordOutcome(deleteKey, timeMillis, RequestHistory.SUCCESS, timeMillis);
+    creates.recordOutcome(
+        computeCreateKey(topicId), topic.getIssuedAtMillis(), RequestHistory.SUCCESS, timeMillis);
+    topics.removeTopic(topic);
+    offsets.removeTopic(topicId);
+    for (int index = 0; index < topic.getRangeCount(); index++) {
+      context.reportRangeChange(topic, index);
+      topic
+          .getRange(index)
+          .streamSegments(ListSegments.getDefaultInstance())
+          .forEach(context.createDeletionReporter(topicId.getRangeId(index)));
+    }
+    context.listener().onTopicRemoved(topicId);
+    return Reply.EMPTY;
+  }
+
+  private Result<Reply> applyNewAlter(
+      Topic topic, long key, Command command, CommandContext context) {
+    AlterTopic alter = command.getOperation().getAlterTopic();
+    Failure horizonFailure = alters.checkHorizon(alter.getIssuedAtMillis());
+    if (horizonFailure != null) {
+      return Result.ofFailure(horizonFailure);
+    }
+    int oldRangeCount = topic.getRangeCount();
+    int newRangeCount = alter.getRangeCount() == 0 ? oldRangeCount : alter.getRangeCount();
+    if (newRangeCount < oldRangeCount) {
+      return Result.ofFailure(
+          ErrorCode.INVALID_REQUEST,
+          "range_count=%d must be at least the current count, %d"
+              .formatted(newRangeCount, oldRangeCount));
+    }
+    boolean hasCapacity = hasCapacity(newRangeCount - oldRangeCount, context);
+    ErrorCode outcome = hasCapacity ? RequestHistory.SUCCESS : ErrorCode.INVALID_REQUEST;
+    alters.recordOutcome(key, alter.getIssuedAtMillis(), outcome, context.timeMillis());
+    if (!hasCapacity) {
+      return createCapacityFailure(context);
+    }
+    TopicConfig oldConfig = topic.getConfig();
+    changeTopic(topic, newRangeCount, command);
+    if (!topic.getConfig().equals(oldConfig)) {
+      for (int index = 0; index < oldRangeCount; index++) {
+        context.reportRangeChange(topic, index);
+        context.reportRangeExpiry(topic, index);
+      }
+    }
+    return createReply(topic);
+  }
+
+  private void changeTopic(Topic topic, int rangeCount, Command command) {
+    topic.changeConfig(command.getConfigChangesList());
+    topics.growTopic(topic, rangeCount, command.getLeaderIdsList());
+    topic.incrementVersion();
+  }
+
+  private boolean hasCapacity(int addedRangeCount, CommandContext context) {
+    return addedRangeCount == 0
+        || topics.getRangeCount() + addedRangeCount <= context.maxRangeCount();
+  }
+
+  private Result<Reply> createReply(Topic topic) {
+    return Result.ofValue(() -> topics.describeTopic(topic));
+  }
+
+  private static Result<Reply> repeatCreateOutcome(
+      CreateTopic create, ErrorCode outcome, CommandContext context) {
+    if (outcome == RequestHistory.SUCCESS) {
+      return createRemovedTopicReply(
+          TopicInfo.newBuilder().setName(create.getName()).setTopicId(create.getTopicId()));
+    }
+    return outcome == ErrorCode.TOPIC_EXISTS
+        ? Result.ofFailure(
+            outcome, "topic " + Failures.quoteText(create.getName()) + " already exists")
+        : createCapacityFailure(context);
+  }
+
+  /** Repeats the success of a request whose topic has since been removed, so it has no routes. */
+  private static Result<Reply> createRemovedTopicReply(TopicInfo.Builder topic) {
+    return Result.ofValue(OperationResult.newBuilder().setTopic(topic)::build);
+  }
+
+  private static Result<Reply> createCapacityFailure(CommandContext context) {
+    return Result.ofFailure(
+        ErrorCode.INVALID_REQUEST,
+        "the topic's shard would exceed metadata.shard.max.ranges=" + context.maxRangeCount());
+  }
+
+  private static long computeCreateKey(TopicId topicId) {
+    return RequestHistory.computeKey(topicId, 0);
+  }
+}

@@ -1,0 +1,168 @@
+package io.seglog.metadata.state;
+
+import io.seglog.protocol.Failures;
+import io.seglog.protocol.RangeId;
+import io.seglog.protocol.Result;
+import io.seglog.protocol.TopicId;
+import io.seglog.protocol.message.CreateTopic;
+import io.seglog.protocol.message.ErrorCode;
+import io.seglog.protocol.message.Failure;
+import io.seglog.protocol.message.ListTopics;
+import io.seglog.protocol.message.LookupTopic;
+import io.seglog.protocol.message.OperationResult;
+import io.seglog.protocol.message.RangeKey;
+import io.seglog.protocol.message.TopicKey;
+import io.seglog.protocol.message.TopicPage;
+import io.seglog.protocol.message.shard.ShardRecord;
+import io.seglog.protocol.message.shard.TopicRecord;
+import io.seglog.protocol.message.shard.TopicRecordOrBuilder;
+import java.util.Arrays;
+import java.util.Collection;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/** A shard's topics by name and by id, and the epochs that outlive them. */
+public final class TopicTable {
+  /**
+   * Names share an epoch floor by hash, which bounds the memory. A single floor would advance with
+   * the churn of the whole shard and could exhaust Kafka's 31-bit epochs within days.
+   */
+  private static final int EPOCH_FLOOR_COUNT = 1024;
+
+  private final int shardId;
+  private final NavigableMap<String, Topic> topicsByName = new TreeMap<>();
+  private final Map<TopicId, Topic> topicsById = new HashMap<>();
+  private final int[] epochFloors = new int[EPOCH_FLOOR_COUNT];
+  private final StorageTable storages;
+  private long rangeCount;
+
+  TopicTable(int shardId, ShardRecord record) {
+    this.shardId = shardId;
+    storages = new StorageTable(record.getStoragesList());
+    for (int index = 0; index < record.getEpochFloorsCount(); index++) {
+      epochFloors[index] = record.getEpochFloors(index);
+    }
+  }
+
+  /** Returns a view of the topics in name order. */
+  public Collection<Topic> listTopics() {
+    return Collections.unmodifiableCollection(topicsByName.values());
+  }
+
+  public long getRangeCount() {
+    return rangeCount;
+  }
+
+  public Result<Topic> resolveTopic(LookupTopic lookup) {
+    if (lookup.getName().isEmpty()) {
+      return resolveTopic(lookup.getTopicId());
+    }
+    Topic topic = findTopic(lookup.getName());
+    return topic != null
+        ? Result.ofValue(topic)
+        : createUnknownTopic(Failures.quoteText(lookup.getName()));
+  }
+
+  /** Returns the topic of {@code range}, if the topic exists and has that range. */
+  public Result<Topic> resolveTopic(RangeKey range) {
+    return resolveTopic(RangeId.fromKey(range).getTopicId())
+        .flatMap(topic -> {
+          Failure failure = topic.validateRangeIndex(range.getIndex());
+          return failure == null ? Result.ofValue(topic) : Result.ofFailure(failure);
+        });
+  }
+
+  Result<Topic> resolveTopic(TopicKey topicKey) {
+    return resolveTopic(TopicId.fromKey(topicKey));
+  }
+
+  Result<Topic> resolveTopic(TopicId topicId) {
+    Topic topic = topicsById.get(topicId);
+    return topic != null ? Result.ofValue(topic) : createUnknownTopic("with id " + topicId);
+  }
+
+  public OperationResult describeTopic(Topic topic) {
+    return OperationResult.newBuilder().setTopic(topic.toInfo(shardId)).build();
+  }
+
+  @Nullable Topic findTopic(String name) {
+    return topicsByName.get(name);
+  }
+
+  boolean containsTopic(TopicId topicId) {
+    return topicsById.containsKey(topicId);
+  }
+
+  StorageTable getStorages() {
+    return storages;
+  }
+
+  TopicPage listPage(ListTopics request, int limit) {
+    String prefix = request.getNamePrefix();
+    boolean startsAtPrefix = prefix.compareTo(request.getAfterName()) > 0;
+    String firstName = startsAtPrefix ? prefix : request.getAfterName();
+    var page = TopicPage.newBuilder();
+    for (Topic topic : topicsByName.tailMap(firstName, startsAtPrefix).values()) {
+      if (!topic.getName().startsWith(prefix)) {
+        break;
+      }
+      if (page.getTopicsCount() == limit) {
+        return page.setHasMore(true).build();
+      }
+      page.addTopics(topic.toSummary());
+    }
+    return page.build();
+  }
+
+  /** Adds a topic with no ranges, whose epochs exceed those of every earlier topic of its name. */
+  Topic createTopic(CreateTopic create) {
+    return addTopic(
+        TopicRecord.newBuilder()
+            .setName(create.getName())
+            .setTopicId(create.getTopicId())
+            .setIssuedAtMillis(create.getIssuedAtMillis())
+            .setFirstEpoch(epochFloors[getFloorIndex(TopicId.fromKey(create.getTopicId()))]));
+  }
+
+  Topic addTopic(TopicRecordOrBuilder record) {
+    var topic = new Topic(storages, record);
+    topicsByName.put(topic.getName(), topic);
+    topicsById.put(topic.getId(), topic);
+    rangeCount += topic.getRangeCount();
+    return topic;
+  }
+
+  void growTopic(Topic topic, int newRangeCount, List<Integer> leaderIds) {
+    rangeCount += newRangeCount - topic.getRangeCount();
+    topic.addRanges(newRangeCount, leaderIds);
+  }
+
+  void removeTopic(Topic topic) {
+    topicsByName.remove(topic.getName());
+    topicsById.remove(topic.getId());
+    rangeCount -= topic.getRangeCount();
+    int floorIndex = getFloorIndex(topic.getId());
+    for (int index = 0; index < topic.getRangeCount(); index++) {
+      epochFloors[floorIndex] =
+          Math.max(epochFloors[floorIndex], topic.getRange(index).getEpoch() + 1);
+    }
+  }
+
+  void writeTo(ShardRecord.Builder record) {
+    Arrays.stream(epochFloors).forEach(record::addEpochFloors);
+    record.addAllStorages(storages.listStorages()).setTopicCount(topicsById.size());
+  }
+
+  private static int getFloorIndex(TopicId topicId) {
+    return topicId.getNameHash() % EPOCH_FLOOR_COUNT;
+  }
+
+  private static Result<Topic> createUnknownTopic(String description) {
+    return Result.ofFailure(ErrorCode.UNKNOWN_TOPIC, "topic " + description + " does not exist");
+  }
+}
