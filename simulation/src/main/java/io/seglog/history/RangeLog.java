@@ -1,0 +1,71 @@
+package io.seglog.history;
+
+import io.seglog.protocol.TopicId;
+import java.util.HashMap;
+import java.util.Map;
+
+/** What clients have learned about the committed records of one range of one topic id. */
+final class RangeLog {
+  static final int OFFSET_BITS = 40;
+  static final long MAX_OFFSET = (1L << OFFSET_BITS) - 1;
+
+  private static final int PAGE_LENGTH = 256;
+
+  private final TopicId topicId;
+  private final int logIndex;
+  private final Map<Long, long[]> recordIdsByPageIndex = new HashMap<>();
+  private long endOffset;
+  private long requiredEndOffset = -1;
+  private long finalReadEndOffset;
+
+  /** {@code logIndex} distinguishes the logs of one {@link RangeHistory}. */
+  RangeLog(TopicId topicId, int logIndex) {
+    this.topicId = topicId;
+    this.logIndex = logIndex;
+  }
+
+  TopicId getTopicId() {
+    return topicId;
+  }
+
+  /** Returns the log index in the high bits and {@code offset} in the low {@link #OFFSET_BITS}. */
+  long encodePosition(long offset) {
+    return ((long) logIndex << OFFSET_BITS) | offset;
+  }
+
+  /** Returns the previous record id at {@code offset}, or 0. */
+  long putRecordId(long offset, long recordId) {
+    long[] page =
+        recordIdsByPageIndex.computeIfAbsent(offset / PAGE_LENGTH, _ -> new long[PAGE_LENGTH]);
+    int index = (int) (offset % PAGE_LENGTH);
+    long previousRecordId = page[index];
+    page[index] = recordId;
+    extendEndOffset(offset + 1);
+    return previousRecordId;
+  }
+
+  long getEndOffset() {
+    return endOffset;
+  }
+
+  void extendEndOffset(long offset) {
+    endOffset = Math.max(endOffset, offset);
+  }
+
+  void beginFinalReads() {
+    requiredEndOffset = endOffset;
+  }
+
+  /** Returns the offset that final reads must reach, or -1 if they have not begun. */
+  long getRequiredEndOffset() {
+    return requiredEndOffset;
+  }
+
+  long getFinalReadEndOffset() {
+    return finalReadEndOffset;
+  }
+
+  void extendFinalRead(long offset) {
+    finalReadEndOffset = Math.max(finalReadEndOffset, offset);
+  }
+}
