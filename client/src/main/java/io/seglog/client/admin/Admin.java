@@ -1,0 +1,121 @@
+package io.seglog.client.admin;
+
+import static java.util.Objects.requireNonNull;
+
+import io.seglog.client.common.ClientConfig;
+import io.seglog.client.common.ClientLoop;
+import io.seglog.client.common.SeglogException;
+import io.seglog.client.common.TopicRange;
+import io.seglog.protocol.ClientMethods;
+import io.seglog.protocol.TopicId;
+import io.seglog.protocol.message.DescribeClusterResponse;
+import io.seglog.protocol.message.Empty;
+import io.seglog.protocol.message.FindOffsetResponse;
+import io.seglog.protocol.message.TopicInfo;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Administers topics and the cluster. Thread-safe and asynchronous: calls are pipelined, and may
+ * take effect in any order until their futures complete.
+ *
+ * <p>Each request is retried, without being applied twice, until {@link ClientConfig#timeout}. A
+ * future fails with a {@link SeglogException}. Its dependent stages run on the client's event loop
+ * and must not block.
+ */
+public final class Admin {
+  private final ClientLoop loop;
+  private @Nullable AdminCore core;
+
+  /** Use {@code SeglogClient.getAdmin}. */
+  public Admin(ClientLoop loop) {
+    this.loop = loop;
+  }
+
+  /** Creates a topic, or fails with {@code TOPIC_EXISTS}. Config keys are those of Kafka. */
+  public CompletableFuture<TopicInfo> createTopic(
+      String name, int rangeCount, Map<String, String> config) {
+    Map<String, String> configCopy = Map.copyOf(config);
+    return loop.submitOperation(
+        callback -> getCore().createTopic(name, rangeCount, configCopy, callback));
+  }
+
+  /** Deletes the topic that has this name now, or fails with {@code UNKNOWN_TOPIC}. */
+  public CompletableFuture<Empty> deleteTopic(String name) {
+    return loop.submitOperation(callback -> getCore().deleteTopic(name, callback));
+  }
+
+  /** Deletes one creation of a topic, and never a later one with the same name. */
+  public CompletableFuture<Empty> deleteTopic(TopicId topicId) {
+    return loop.submitOperation(callback -> getCore().deleteTopic(topicId, callback));
+  }
+
+  /** Returns a topic's id, config and routes, reflecting every change acknowledged before. */
+  public CompletableFuture<TopicInfo> lookupTopic(String name) {
+    return loop.submitOperation(callback -> getCore().lookupTopic(name, callback));
+  }
+
+  /** Like {@link #lookupTopic}, and also returns the segment chain of each range. */
+  public CompletableFuture<TopicDescription> describeTopic(String name) {
+    return loop.submitOperation(callback -> getCore().describeTopic(name, callback));
+  }
+
+  /**
+   * Changes a topic's config or adds ranges. Adding ranges changes the range of most keys.
+   *
+   * @param rangeCount the new number of ranges, or 0 to keep it
+   * @param keysToReset config keys that return to their defaults
+   */
+  public CompletableFuture<TopicInfo> alterTopic(
+      String name, int rangeCount, Map<String, String> configToSet, Set<String> keysToReset) {
+    Map<String, String> configCopy = Map.copyOf(configToSet);
+    Set<String> keysCopy = Set.copyOf(keysToReset);
+    return loop.submitOperation(
+        callback -> getCore().alterTopic(name, rangeCount, configCopy, keysCopy, callback));
+  }
+
+  /** Deletes the records below {@code startOffset}, and returns the range's new start offset. */
+  public CompletableFuture<Long> trimRange(TopicRange range, long startOffset) {
+    return loop.submitOperation(callback -> getCore().trimRange(range, startOffset, callback));
+  }
+
+  /** Lists the topics whose names start with {@code namePrefix}, even if some shards are down. */
+  public CompletableFuture<TopicListing> listTopics(String namePrefix) {
+    requireNonNull(namePrefix, "namePrefix");
+    return loop.submitOperation(callback -> getCore().listTopics(namePrefix, callback));
+  }
+
+  /**
+   * Finds the first record with at least {@code timestamp}, or else the end of the range. {@link
+   * ClientMethods#EARLIEST_TIMESTAMP} finds the start, and {@link ClientMethods#LATEST_TIMESTAMP}
+   * the end, which is above every offset acknowledged before the call.
+   */
+  public CompletableFuture<FindOffsetResponse> findOffset(TopicRange range, long timestamp) {
+    return loop.submitOperation(callback -> getCore().findOffset(range, timestamp, callback));
+  }
+
+  /** Returns one broker's view of the brokers and shards, which may be slightly out of date. */
+  public CompletableFuture<DescribeClusterResponse> describeCluster() {
+    return loop.submitOperation(callback -> getCore().describeCluster(callback));
+  }
+
+  /**
+   * Creates the metadata shards of a new cluster. It has no effect on an initialized cluster.
+   *
+   * @param shardCount the number of shards, or 0 for the default
+   * @param minBrokerCount the number of live brokers to wait for
+   */
+  public CompletableFuture<Empty> initializeCluster(int shardCount, int minBrokerCount) {
+    return loop.submitOperation(
+        callback -> getCore().initializeCluster(shardCount, minBrokerCount, callback));
+  }
+
+  private AdminCore getCore() {
+    if (core == null) {
+      core = new AdminCore(loop.getContext());
+    }
+    return core;
+  }
+}

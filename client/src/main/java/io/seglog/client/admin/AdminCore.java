@@ -1,0 +1,239 @@
+package io.seglog.client.admin;
+
+import io.seglog.client.common.ClientContext;
+import io.seglog.client.common.ControlClient;
+import io.seglog.client.common.RangeRoute;
+import io.seglog.client.common.TopicRange;
+import io.seglog.client.common.TopicRoutes;
+import io.seglog.protocol.ClientMethods;
+import io.seglog.protocol.Failures;
+import io.seglog.protocol.Result;
+import io.seglog.protocol.TopicId;
+import io.seglog.protocol.message.AlterTopic;
+import io.seglog.protocol.message.ConfigEntry;
+import io.seglog.protocol.message.CreateTopic;
+import io.seglog.protocol.message.DeleteTopic;
+import io.seglog.protocol.message.DescribeClusterRequest;
+import io.seglog.protocol.message.DescribeClusterResponse;
+import io.seglog.protocol.message.Empty;
+import io.seglog.protocol.message.FindOffsetResponse;
+import io.seglog.protocol.message.InitializeClusterRequest;
+import io.seglog.protocol.message.Liveness;
+import io.seglog.protocol.message.LookupTopic;
+import io.seglog.protocol.message.Operation;
+import io.seglog.protocol.message.OperationResult;
+import io.seglog.protocol.message.TopicInfo;
+import io.seglog.protocol.message.TrimRange;
+import io.seglog.runtime.Environment;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.function.Consumer;
+import java.util.function.Function;
+
+/**
+ * The single-threaded admin client, for code that runs on the client's event loop. {@link Admin} is
+ * its thread-safe facade, and describes each operation. A callback runs once, never inline.
+ */
+public final class AdminCore {
+  private final ClientContext context;
+  private final Environment environment;
+  private final ControlClient control;
+  private final long timeoutNanos;
+
+  /** Lets concurrent offset requests for one topic share a lookup. */
+  private final Map<String, TopicRoutes> routesAwaitingLookup = new HashMap<>();
+
+  public AdminCore(ClientContext context) {
+    this.context = context;
+    environment = context.getEnvironment();
+    control = context.getControlClient();
+    timeoutNanos = context.getConfig().timeout().toNanos();
+  }
+
+  public void createTopic(
+      String name,
+      int rangeCount,
+      Map<String, String> config,
+      Consumer<Result<TopicInfo>> callback) {
+    var request =
+        CreateTopic.newBuilder()
+            .setName(name)
+            .setTopicId(TopicId.generate(name, environment.random()).toKey())
+            .setRangeCount(rangeCount)
+            .addAllConfigOverrides(encodeConfig(config));
+    executeOperation(
+        Operation.newBuilder().setCreateTopic(request), OperationResult::getTopic, callback);
+  }
+
+  public void deleteTopic(String name, Consumer<Result<Empty>> callback) {
+    resolveTopic(
+        name, callback, topic -> deleteTopic(TopicId.fromKey(topic.getTopicId()), callback));
+  }
+
+  public void deleteTopic(TopicId topicId, Consumer<Result<Empty>> callback) {
+    var request =
+        DeleteTopic.newBuilder()
+            .setTopicId(topicId.toKey())
+            .setRequestId(environment.random().nextLong());
+    executeOperation(
+        Operation.newBuilder().setDeleteTopic(request), _ -> Empty.getDefaultInstance(), callback);
+  }
+
+  public void lookupTopic(String name, Consumer<Result<TopicInfo>> callback) {
+    executeOperation(
+        Operation.newBuilder().setLookupTopic(LookupTopic.newBuilder().setName(name)),
+        OperationResult::getTopic,
+        callback);
+  }
+
+  public void describeTopic(String name, Consumer<Result<TopicDescription>> callback) {
+    resolveTopic(
+        name,
+        callback,
+        topic -> new TopicDescriber(control, topic, timeoutNanos, callback).describeRanges());
+  }
+
+  public void alterTopic(
+      String name,
+      int rangeCount,
+      Map<String, String> configToSet,
+      Set<String> keysToReset,
+      Consumer<Result<TopicInfo>> callback) {
+    var request =
+        AlterTopic.newBuilder()
+            .setRequestId(environment.random().nextLong())
+            .setRangeCount(rangeCount)
+            .addAllConfigChanges(encodeConfig(configToSet));
+    new TreeSet<>(keysToReset)
+        .forEach(key -> request.addConfigChanges(ConfigEntry.newBuilder().setKey(key)));
+    resolveTopic(
+        name,
+        callback,
+        topic ->
+            executeOperation(
+                Operation.newBuilder().setAlterTopic(request.setTopicId(topic.getTopicId())),
+                OperationResult::getTopic,
+                callback));
+  }
+
+  public void trimRange(TopicRange range, long startOffset, Consumer<Result<Long>> callback) {
+    resolveTopic(
+        range.topic(),
+        callback,
+        topic -> {
+          var request =
+              TrimRange.newBuilder()
+                  .setRange(TopicId.fromKey(topic.getTopicId()).getRangeId(range.index()).toKey())
+                  .setStartOffset(startOffset);
+          executeOperation(
+              Operation.newBuilder().setTrimRange(request),
+              OperationResult::getStartOffset,
+              callback);
+        });
+  }
+
+  public void listTopics(String namePrefix, Consumer<Result<TopicListing>> callback) {
+    new TopicLister(control, namePrefix, timeoutNanos, callback).startListing();
+  }
+
+  public void findOffset(
+      TopicRange range, long timestamp, Consumer<Result<FindOffsetResponse>> callback) {
+    long deadlineNanos = environment.clock().getNanoTime() + timeoutNanos;
+    TopicRoutes routes =
+        routesAwaitingLookup.computeIfAbsent(
+            range.topic(), name -> new TopicRoutes(context, name, timeoutNanos));
+    environment.eventLoop().execute(() -> routesAwaitingLookup.remove(range.topic(), routes));
+    routes.lookUpRange(
+        range.index(),
+        route -> {
+          if (route.isSuccess()) {
+            findOffsetUntil(deadlineNanos, route.getValue(), timestamp, callback);
+          } else {
+            callback.accept(Result.ofFailure(route.getFailure()));
+          }
+        });
+  }
+
+  public void describeCluster(Consumer<Result<DescribeClusterResponse>> callback) {
+    control.call(
+        ClientMethods.DESCRIBE_CLUSTER,
+        DescribeClusterRequest.getDefaultInstance(),
+        timeoutNanos,
+        result -> {
+          if (result.isSuccess()) {
+            result.getValue().getBrokersList().stream()
+                .filter(broker -> broker.getLiveness() == Liveness.ALIVE)
+                .forEach(broker -> context.getBrokers().addBroker(broker.getInfo()));
+          }
+          callback.accept(result);
+        });
+  }
+
+  public void initializeCluster(
+      int shardCount, int minBrokerCount, Consumer<Result<Empty>> callback) {
+    control.call(
+        ClientMethods.INITIALIZE_CLUSTER,
+        InitializeClusterRequest.newBuilder()
+            .setShardCount(shardCount)
+            .setMinBrokerCount(minBrokerCount)
+            .build(),
+        timeoutNanos,
+        callback);
+  }
+
+  private static List<ConfigEntry> encodeConfig(Map<String, String> config) {
+    return new TreeMap<>(config)
+        .entrySet().stream()
+            .map(entry ->
+                ConfigEntry.newBuilder().setKey(entry.getKey()).setValue(entry.getValue()).build())
+            .toList();
+  }
+
+  private <T> void executeOperation(
+      Operation.Builder operation,
+      Function<OperationResult, T> extractor,
+      Consumer<Result<T>> callback) {
+    control.executeOperation(
+        operation, timeoutNanos, result -> callback.accept(result.map(extractor)));
+  }
+
+  /** Passes the topic to {@code nextStep}, or the failure of its lookup to {@code callback}. */
+  private <T> void resolveTopic(
+      String name, Consumer<Result<T>> callback, Consumer<TopicInfo> nextStep) {
+    lookupTopic(
+        name,
+        result -> {
+          if (result.isSuccess()) {
+            nextStep.accept(result.getValue());
+          } else {
+            callback.accept(Result.ofFailure(result.getFailure()));
+          }
+        });
+  }
+
+  private void findOffsetUntil(
+      long deadlineNanos,
+      RangeRoute route,
+      long timestamp,
+      Consumer<Result<FindOffsetResponse>> callback) {
+    route.findOffset(
+        timestamp,
+        Math.max(1, deadlineNanos - environment.clock().getNanoTime()),
+        result -> {
+          if (result.isFailure()
+              && Failures.isRetryable(result.getFailure())
+              && deadlineNanos - environment.clock().getNanoTime() > 0
+              && !context.isClosed()) {
+            route.scheduleRetry(
+                result.getFailure(),
+                () -> findOffsetUntil(deadlineNanos, route, timestamp, callback));
+          } else {
+            callback.accept(result);
+          }
+        });
+  }
+}

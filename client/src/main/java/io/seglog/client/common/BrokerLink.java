@@ -1,0 +1,279 @@
+package io.seglog.client.common;
+
+import static java.util.Objects.requireNonNull;
+
+import com.google.protobuf.MessageLite;
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
+import io.seglog.protocol.ClientMethods;
+import io.seglog.protocol.Failures;
+import io.seglog.protocol.MalformedDataException;
+import io.seglog.protocol.MessageType;
+import io.seglog.protocol.Result;
+import io.seglog.protocol.RpcMethod;
+import io.seglog.protocol.message.Empty;
+import io.seglog.protocol.message.ErrorCode;
+import io.seglog.protocol.message.Failure;
+import io.seglog.runtime.Backoff;
+import io.seglog.runtime.Cancellable;
+import io.seglog.runtime.Environment;
+import io.seglog.runtime.rpc.Endpoint;
+import io.seglog.runtime.rpc.MessageBatcher;
+import io.seglog.runtime.rpc.RpcChannel;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.LongAdder;
+import java.util.function.BiConsumer;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * An on-demand connection to one endpoint, with a failure detector.
+ *
+ * <p>While work is pending, a link that receives nothing sends a ping, and fails if it still
+ * receives nothing. A failed link is unavailable until the broker answers a probe, so no request
+ * waits on a broker that is known to be down.
+ */
+public class BrokerLink {
+  private static final long TICK_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
+  private static final int PING_AFTER_TICKS = 2;
+  private static final int MIN_SILENCE_LIMIT_TICKS = 6;
+  private static final int MAX_SILENCE_LIMIT_TICKS = 200;
+  private static final int MIN_PROBE_LIMIT_TICKS = 15;
+  private static final long PING_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(60);
+  private static final long SILENCE_LIMIT_RESET_NANOS = TimeUnit.SECONDS.toNanos(30);
+  private static final long IDLE_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(120);
+  private static final Backoff PROBE_BACKOFF = Backoff.ofMillis(20, 500);
+
+  private final ClientContext context;
+  private final Environment environment;
+  private final Endpoint endpoint;
+  private final LongAdder silentConnectionCount;
+
+  private @Nullable RpcChannel channel;
+  private @Nullable MessageBatcher batcher;
+  private int pendingCallCount;
+
+  /** The repeating check while {@code monitoring}, and otherwise the idle timeout. */
+  private Cancellable timer = Cancellable.NONE;
+
+  private boolean monitoring;
+  private long checkedFrameCount;
+  private int silentTicks;
+  private int silenceLimitTicks = MIN_SILENCE_LIMIT_TICKS;
+  private long lastLongSilenceNanos;
+
+  /** Why the link is unavailable, or null if it is available. */
+  private @Nullable Failure outage;
+
+  private boolean probing;
+  private int failedProbeCount;
+  private long nextProbeNanos;
+
+  protected BrokerLink(ClientContext context, Endpoint endpoint) {
+    this.context = context;
+    this.endpoint = endpoint;
+    environment = context.getEnvironment();
+    silentConnectionCount =
+        environment
+            .metrics()
+            .registerCounter(
+                "client_silent_connections", "Connections closed because the broker was silent.");
+  }
+
+  /** Returns whether requests should use this link. If not, starts a probe when one is due. */
+  public final boolean checkAvailable() {
+    if (outage != null && !probing && getNanoTime() - nextProbeNanos >= 0) {
+      probing = true;
+      sendPing(getChannel(), this::handleProbeResult);
+    }
+    return outage == null;
+  }
+
+  /** Sends one request, as {@link RpcChannel#call} does. */
+  public final <Q extends MessageLite, R extends MessageLite> void call(
+      RpcMethod<Q, R> method,
+      Q request,
+      long timeoutNanos,
+      BiConsumer<Result<R>, ByteBuf> callback) {
+    pendingCallCount++;
+    getChannel()
+        .call(
+            method,
+            request,
+            Unpooled.EMPTY_BUFFER,
+            timeoutNanos,
+            (result, attachment) -> {
+              pendingCallCount--;
+              callback.accept(result, attachment);
+            });
+  }
+
+  /** Closes the connection, if any. The next use opens another. */
+  public final void disconnect() {
+    closeChannel(
+        Failures.create(ErrorCode.OUTCOME_UNKNOWN, "connection to " + endpoint + " was closed"));
+  }
+
+  /** Returns the frame for one more entry. A link sends one-way messages of only one type. */
+  protected final ByteBuf beginEntry(MessageType type) {
+    RpcChannel openChannel = getChannel();
+    if (batcher == null) {
+      batcher = new MessageBatcher(environment.eventLoop(), openChannel, type);
+    }
+    return batcher.beginEntry();
+  }
+
+  protected final boolean isWritable() {
+    return channel == null || channel.isWritable();
+  }
+
+  /** Returns whether the link expects one-way messages, so that silence must be detected. */
+  protected boolean isAwaitingMessages() {
+    return false;
+  }
+
+  protected void onMessage(ByteBuf payload) {
+    throw new MalformedDataException(endpoint + " sent a one-way message on a link for calls");
+  }
+
+  protected void onWritable() {}
+
+  /** Called when the connection has ended. No message of that connection is delivered later. */
+  protected void onDisconnect(Failure cause) {}
+
+  static void dispatchMessage(RpcChannel channel, ByteBuf payload) {
+    channel
+        .getState(
+            BrokerLink.class,
+            _ -> {
+              throw new AssertionError("channel to " + channel.getRemoteAddress() + " has no link");
+            })
+        .onMessage(payload);
+  }
+
+  final int getPendingCallCount() {
+    return pendingCallCount;
+  }
+
+  final @Nullable Failure getOutage() {
+    return outage;
+  }
+
+  /** Makes the link unavailable until a probe succeeds. Pending calls continue. */
+  final void markUnavailable(Failure cause) {
+    if (outage == null) {
+      failedProbeCount = 0;
+      nextProbeNanos = getNanoTime();
+    }
+    outage = cause;
+  }
+
+  private RpcChannel getChannel() {
+    if (!monitoring) {
+      monitoring = true;
+      silentTicks = 0;
+      timer.cancel();
+      timer = environment.eventLoop().scheduleRepeating(TICK_NANOS, this::checkSilence);
+    }
+    if (channel == null) {
+      RpcChannel newChannel = context.openChannel(endpoint);
+      newChannel.getState(BrokerLink.class, _ -> this);
+      newChannel.addWritableListener(this::onWritable);
+      newChannel.addCloseListener(cause -> {
+        if (newChannel.equals(channel)) {
+          failLink(cause);
+        }
+      });
+      checkedFrameCount = 0;
+      channel = newChannel;
+    }
+    return channel;
+  }
+
+  private void checkSilence() {
+    RpcChannel openChannel = requireNonNull(channel);
+    if (pendingCallCount == 0 && !probing && !isAwaitingMessages()) {
+      monitoring = false;
+      timer.cancel();
+      timer = environment.eventLoop().schedule(IDLE_TIMEOUT_NANOS, this::disconnect);
+    } else if (openChannel.getReceivedFrameCount() != checkedFrameCount) {
+      silentTicks = 0;
+    } else {
+      countSilentTick(openChannel);
+    }
+    checkedFrameCount = openChannel.getReceivedFrameCount();
+  }
+
+  private void countSilentTick(RpcChannel openChannel) {
+    if (++silentTicks == PING_AFTER_TICKS) {
+      sendPing(openChannel, _ -> {});
+    }
+    if (silentTicks < MIN_SILENCE_LIMIT_TICKS) {
+      return;
+    }
+    if (getNanoTime() - lastLongSilenceNanos > SILENCE_LIMIT_RESET_NANOS) {
+      silenceLimitTicks = MIN_SILENCE_LIMIT_TICKS;
+    }
+    lastLongSilenceNanos = getNanoTime();
+    if (silentTicks >= Math.max(silenceLimitTicks, probing ? MIN_PROBE_LIMIT_TICKS : 0)) {
+      silentConnectionCount.increment();
+      failLink(
+          Failures.create(
+              ErrorCode.TIMEOUT,
+              "%s sent nothing for %d ms"
+                  .formatted(
+                      endpoint.address(),
+                      TimeUnit.NANOSECONDS.toMillis(silentTicks * TICK_NANOS))));
+    }
+  }
+
+  private static void sendPing(RpcChannel openChannel, Consumer<Result<Empty>> callback) {
+    openChannel.call(ClientMethods.PING, Empty.getDefaultInstance(), PING_TIMEOUT_NANOS, callback);
+  }
+
+  private void handleProbeResult(Result<Empty> result) {
+    if (result.isFailure()) {
+      // A connection that has closed ends the probe through failLink instead.
+      probing &= channel == null || !channel.isOpen();
+      return;
+    }
+    // If the first probe after a silence is answered, the broker or the network was only slow.
+    // Without a longer limit, a large frame on a slow network would be abandoned every time.
+    if (failedProbeCount == 0 && outage != null && outage.getCode() == ErrorCode.TIMEOUT) {
+      silenceLimitTicks = Math.min(MAX_SILENCE_LIMIT_TICKS, silenceLimitTicks * 3 / 2);
+    }
+    probing = false;
+    outage = null;
+  }
+
+  private void failLink(Failure cause) {
+    if (probing) {
+      nextProbeNanos =
+          getNanoTime() + PROBE_BACKOFF.computeDelayNanos(failedProbeCount++, environment.random());
+    } else {
+      // A lookup often follows, and must not wait for a second timeout on the same broker.
+      context
+          .getCallLinks()
+          .getLink(Endpoint.ofControlLoop(endpoint.address()))
+          .markUnavailable(cause);
+    }
+    markUnavailable(cause);
+    closeChannel(cause);
+  }
+
+  private void closeChannel(Failure cause) {
+    if (channel != null) {
+      channel.close();
+      channel = null;
+      batcher = null;
+      timer.cancel();
+      monitoring = false;
+      probing = false;
+      onDisconnect(cause);
+    }
+  }
+
+  private long getNanoTime() {
+    return environment.clock().getNanoTime();
+  }
+}

@@ -1,0 +1,39 @@
+package io.seglog.client.common;
+
+import io.seglog.runtime.Address;
+import java.time.Duration;
+import java.util.List;
+
+/**
+ * Settings of a client.
+ *
+ * @param bootstrapAddresses native addresses of any brokers; the client learns the others
+ * @param timeout how long an admin request is retried; 30 seconds by default
+ * @param datacenter the data center whose replicas catch-up reads prefer; empty for no preference
+ */
+public record ClientConfig(List<Address> bootstrapAddresses, Duration timeout, String datacenter) {
+  public ClientConfig {
+    bootstrapAddresses = List.copyOf(bootstrapAddresses);
+    if (bootstrapAddresses.isEmpty()) {
+      throw new IllegalArgumentException("bootstrapAddresses must have at least one HOST:PORT");
+    }
+    Arguments.checkInterval("timeout", timeout, Duration.ofMillis(1), Duration.ofDays(365));
+  }
+
+  /** Parses a comma-separated list of {@code HOST:PORT} addresses. */
+  public static ClientConfig of(String bootstrapAddresses) {
+    return of(Address.parseList(bootstrapAddresses));
+  }
+
+  public static ClientConfig of(List<Address> bootstrapAddresses) {
+    return new ClientConfig(bootstrapAddresses, Duration.ofSeconds(30), "");
+  }
+
+  public ClientConfig withTimeout(Duration timeout) {
+    return new ClientConfig(bootstrapAddresses, timeout, datacenter);
+  }
+
+  public ClientConfig withDatacenter(String datacenter) {
+    return new ClientConfig(bootstrapAddresses, timeout, datacenter);
+  }
+}

@@ -1,0 +1,78 @@
+package io.seglog.client.common;
+
+import io.seglog.protocol.Frames;
+import io.seglog.protocol.MessageType;
+import io.seglog.protocol.message.BrokerInfo;
+import io.seglog.protocol.message.Hello;
+import io.seglog.runtime.Environment;
+import io.seglog.runtime.rpc.Endpoint;
+import io.seglog.runtime.rpc.RpcChannel;
+import io.seglog.runtime.rpc.RpcNode;
+
+/** The connections and known brokers that the cores of one client share. */
+public final class ClientContext implements AutoCloseable {
+  private final Environment environment;
+  private final ClientConfig config;
+  private final RpcNode rpc;
+  private final BrokerDirectory brokers;
+  private final LinkPool<BrokerLink> callLinks;
+  private final ControlClient controlClient;
+  private boolean closed;
+
+  /** Creates a context. Call this, like every other method, on the loop of {@code environment}. */
+  public ClientContext(Environment environment, ClientConfig config) {
+    this.environment = environment;
+    this.config = config;
+    rpc = new RpcNode(environment, Hello.getDefaultInstance());
+    brokers = new BrokerDirectory(config.bootstrapAddresses());
+    callLinks = new LinkPool<>(endpoint -> new BrokerLink(this, endpoint));
+    controlClient = new ControlClient(environment, brokers, callLinks);
+    rpc.registerMessage(
+        MessageType.BROKER_INFO,
+        (_, payload) -> brokers.addBroker(Frames.readMessage(payload, BrokerInfo.parser())));
+    rpc.registerMessage(MessageType.APPEND_REPLY, BrokerLink::dispatchMessage);
+    rpc.registerMessage(MessageType.PUSH, BrokerLink::dispatchMessage);
+  }
+
+  public Environment getEnvironment() {
+    return environment;
+  }
+
+  public ClientConfig getConfig() {
+    return config;
+  }
+
+  public BrokerDirectory getBrokers() {
+    return brokers;
+  }
+
+  /** Returns the links for calls. Each producer and consumer has its own for one-way messages. */
+  public LinkPool<BrokerLink> getCallLinks() {
+    return callLinks;
+  }
+
+  public ControlClient getControlClient() {
+    return controlClient;
+  }
+
+  public boolean isClosed() {
+    return closed;
+  }
+
+  /** Closes all connections, which fails running requests. Close the cores first. */
+  @Override
+  public void close() {
+    closed = true;
+    controlClient.close();
+    callLinks.getLinks().forEach(BrokerLink::disconnect);
+    rpc.close();
+  }
+
+  RpcChannel openChannel(Endpoint endpoint) {
+    RpcChannel channel = rpc.openChannel(endpoint);
+    if (closed) {
+      channel.close();
+    }
+    return channel;
+  }
+}

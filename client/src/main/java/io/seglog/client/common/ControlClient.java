@@ -1,0 +1,226 @@
+package io.seglog.client.common;
+
+import static java.util.Objects.requireNonNull;
+import static java.util.Objects.requireNonNullElse;
+
+import com.google.protobuf.MessageLite;
+import io.seglog.protocol.ClientMethods;
+import io.seglog.protocol.Failures;
+import io.seglog.protocol.Result;
+import io.seglog.protocol.RpcMethod;
+import io.seglog.protocol.message.ErrorCode;
+import io.seglog.protocol.message.Failure;
+import io.seglog.protocol.message.Operation;
+import io.seglog.protocol.message.OperationResult;
+import io.seglog.runtime.Address;
+import io.seglog.runtime.Backoff;
+import io.seglog.runtime.CoalescedTask;
+import io.seglog.runtime.Environment;
+import io.seglog.runtime.rpc.Endpoint;
+import java.util.ArrayDeque;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Sends idempotent requests that the control loop of any broker can answer, and retries them on
+ * other brokers until a timeout. It keeps to one broker unless that one fails or is busy.
+ */
+public final class ControlClient {
+  private static final int MAX_RUNNING_ATTEMPT_COUNT = 8192;
+
+  /** Requests overflow to the next broker when a link has this many pending. */
+  private static final int BUSY_CALL_COUNT = 512;
+
+  private static final int MAX_CANDIDATE_COUNT = 16;
+  private static final long MAX_ATTEMPT_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(10);
+  private static final long MIN_RETRY_TIMEOUT_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
+  private static final Backoff BACKOFF = Backoff.ofMillis(10, 500);
+
+  private final Environment environment;
+  private final BrokerDirectory brokers;
+  private final LinkPool<BrokerLink> links;
+  private final ArrayDeque<Request<?, ?>> queuedRequests = new ArrayDeque<>();
+  private final CoalescedTask startTask;
+  private int preferredIndex;
+  private int runningAttemptCount;
+  private boolean closed;
+
+  ControlClient(Environment environment, BrokerDirectory brokers, LinkPool<BrokerLink> links) {
+    this.environment = environment;
+    this.brokers = brokers;
+    this.links = links;
+    startTask = new CoalescedTask(environment.eventLoop(), this::startQueuedRequests);
+    preferredIndex = environment.random().nextInt(brokers.getAddresses().size());
+  }
+
+  /** Executes a metadata operation, and learns the brokers that its result names. */
+  public void executeOperation(
+      Operation.Builder operation, long timeoutNanos, Consumer<Result<OperationResult>> callback) {
+    call(
+        ClientMethods.METADATA,
+        operation.build(),
+        timeoutNanos,
+        result -> {
+          if (result.isSuccess()) {
+            result.getValue().getBrokersList().forEach(brokers::addBroker);
+          }
+          callback.accept(result);
+        });
+  }
+
+  /**
+   * Calls {@code method}. {@code callback} runs once, never inline. After the timeout, the failure
+   * is {@code TIMEOUT} if any attempt may have taken effect, and otherwise the last refusal.
+   */
+  public <Q extends MessageLite, R extends MessageLite> void call(
+      RpcMethod<Q, R> method, Q request, long timeoutNanos, Consumer<Result<R>> callback) {
+    call(method, request, timeoutNanos, Result::ofValue, callback);
+  }
+
+  /** Like the other overload, but {@code responseCheck} may turn a response into a failure. */
+  public <Q extends MessageLite, R extends MessageLite> void call(
+      RpcMethod<Q, R> method,
+      Q request,
+      long timeoutNanos,
+      Function<R, Result<R>> responseCheck,
+      Consumer<Result<R>> callback) {
+    new Request<>(method, request, timeoutNanos, responseCheck, callback).enqueueAttempt();
+  }
+
+  void close() {
+    closed = true;
+  }
+
+  private void startQueuedRequests() {
+    while (runningAttemptCount < MAX_RUNNING_ATTEMPT_COUNT && !queuedRequests.isEmpty()) {
+      queuedRequests.remove().startAttempt();
+    }
+  }
+
+  private BrokerLink getLink(int index) {
+    List<Address> addresses = brokers.getAddresses();
+    return links.getLink(Endpoint.ofControlLoop(addresses.get(index % addresses.size())));
+  }
+
+  /** Returns the first available broker that is not busy, else the least busy one, else -1. */
+  private int selectBrokerIndex(int firstIndex) {
+    int addressCount = brokers.getAddresses().size();
+    int bestIndex = -1;
+    int bestCallCount = Integer.MAX_VALUE;
+    for (int i = 0;
+        i < Math.min(addressCount, MAX_CANDIDATE_COUNT) && bestCallCount >= BUSY_CALL_COUNT;
+        i++) {
+      BrokerLink link = getLink(firstIndex + i);
+      if (link.checkAvailable() && link.getPendingCallCount() < bestCallCount) {
+        bestIndex = (firstIndex + i) % addressCount;
+        bestCallCount = link.getPendingCallCount();
+      }
+    }
+    return bestIndex;
+  }
+
+  private final class Request<Q extends MessageLite, R extends MessageLite> {
+    private final RpcMethod<Q, R> method;
+    private final Q request;
+    private final long deadlineNanos;
+    private final Function<R, Result<R>> responseCheck;
+    private final Consumer<Result<R>> callback;
+    private int retryCount;
+    private boolean outcomeUnknown;
+    private @Nullable Failure lastFailure;
+
+    Request(
+        RpcMethod<Q, R> method,
+        Q request,
+        long timeoutNanos,
+        Function<R, Result<R>> responseCheck,
+        Consumer<Result<R>> callback) {
+      this.method = method;
+      this.request = request;
+      this.responseCheck = responseCheck;
+      this.callback = callback;
+      deadlineNanos = environment.clock().getNanoTime() + timeoutNanos;
+    }
+
+    void enqueueAttempt() {
+      queuedRequests.add(this);
+      startTask.requestRun();
+    }
+
+    void startAttempt() {
+      if (closed) {
+        reportFailure(Failures.create(ErrorCode.UNREACHABLE, "the client is closed"));
+      } else if (getRemainingNanos() <= 0) {
+        reportFailure(
+            requireNonNullElse(
+                lastFailure,
+                Failures.createOverloaded("the request expired in the client's queue", 0)));
+      } else {
+        sendAttempt();
+      }
+    }
+
+    private void sendAttempt() {
+      int firstIndex =
+          retryCount == 0
+              ? preferredIndex
+              : environment.random().nextInt(brokers.getAddresses().size());
+      int index = selectBrokerIndex(firstIndex);
+      if (index < 0) {
+        Failure outage = requireNonNull(getLink(firstIndex).getOutage());
+        scheduleRetry(
+            Failures.create(
+                ErrorCode.UNREACHABLE, "no broker is reachable: " + outage.getMessage()));
+        return;
+      }
+      runningAttemptCount++;
+      getLink(index)
+          .call(
+              method,
+              request,
+              Math.clamp(getRemainingNanos(), 1, MAX_ATTEMPT_TIMEOUT_NANOS),
+              (result, _) ->
+                  handleResult(
+                      index, result.isSuccess() ? responseCheck.apply(result.getValue()) : result));
+    }
+
+    private void handleResult(int brokerIndex, Result<R> result) {
+      runningAttemptCount--;
+      if (!queuedRequests.isEmpty()) {
+        startTask.requestRun();
+      }
+      if (result.isFailure() && Failures.isRetryable(result.getFailure())) {
+        scheduleRetry(result.getFailure());
+        return;
+      }
+      if (retryCount > 0) {
+        preferredIndex = brokerIndex;
+      }
+      callback.accept(result);
+    }
+
+    private void scheduleRetry(Failure failure) {
+      lastFailure = failure;
+      outcomeUnknown |= Failures.isOutcomeUnknown(failure);
+      long delayNanos = BACKOFF.computeDelayNanos(retryCount++, failure, environment.random());
+      if (closed || delayNanos + MIN_RETRY_TIMEOUT_NANOS > getRemainingNanos()) {
+        reportFailure(failure);
+      } else {
+        environment.eventLoop().schedule(delayNanos, this::enqueueAttempt);
+      }
+    }
+
+    private void reportFailure(Failure failure) {
+      callback.accept(
+          Result.ofFailure(
+              outcomeUnknown ? failure.toBuilder().setCode(ErrorCode.TIMEOUT).build() : failure));
+    }
+
+    private long getRemainingNanos() {
+      return deadlineNanos - environment.clock().getNanoTime();
+    }
+  }
+}

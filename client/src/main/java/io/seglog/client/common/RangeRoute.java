@@ -1,0 +1,178 @@
+package io.seglog.client.common;
+
+import io.seglog.protocol.ClientMethods;
+import io.seglog.protocol.Failures;
+import io.seglog.protocol.RangeId;
+import io.seglog.protocol.Result;
+import io.seglog.protocol.message.BrokerInfo;
+import io.seglog.protocol.message.ErrorCode;
+import io.seglog.protocol.message.Failure;
+import io.seglog.protocol.message.FindOffsetRequest;
+import io.seglog.protocol.message.FindOffsetResponse;
+import io.seglog.protocol.message.Route;
+import io.seglog.runtime.Backoff;
+import io.seglog.runtime.Cancellable;
+import io.seglog.runtime.rpc.Endpoint;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Decides where and when to send the next request for one range.
+ *
+ * <p>If the leader is unavailable, a follower is asked: it waits for the recovery, then serves or
+ * redirects. The topic is looked up only when that makes no progress.
+ */
+public final class RangeRoute {
+  private static final Backoff BACKOFF = Backoff.ofMillis(20, 1000);
+
+  /** Each delay is used this often, so that a retry overshoots an outage by only a fraction. */
+  private static final int RETRIES_PER_DOUBLING = 3;
+
+  private final ClientContext context;
+  private final TopicRoutes topic;
+  private final RangeId rangeId;
+  private final List<Retry> retries = new ArrayList<>(0);
+  private Route route;
+  private int epoch;
+  private int failureCount;
+  private boolean deleted;
+
+  RangeRoute(ClientContext context, TopicRoutes topic, RangeId rangeId, Route route) {
+    this.context = context;
+    this.topic = topic;
+    this.rangeId = rangeId;
+    this.route = route;
+    epoch = route.getEpoch();
+  }
+
+  public RangeId getRangeId() {
+    return rangeId;
+  }
+
+  public int getEpoch() {
+    return epoch;
+  }
+
+  /** Returns whether a lookup has shown that the range's topic is deleted. */
+  public boolean isDeleted() {
+    return deleted;
+  }
+
+  /** Adopts {@code newRoute} unless it is older. A newer one ends the delay of pending retries. */
+  public void updateRoute(Route newRoute) {
+    if (newRoute.getEpoch() > epoch) {
+      failureCount = 0;
+      retries.forEach(retry -> retry.restartTimer(0));
+    }
+    if (newRoute.getEpoch() >= epoch) {
+      route = newRoute;
+      epoch = newRoute.getEpoch();
+    }
+  }
+
+  /** Returns the link to ask, or null; {@link #createUnroutableFailure} then says why. */
+  public <L extends BrokerLink> @Nullable L selectLink(LinkPool<L> links) {
+    if (deleted) {
+      return null;
+    }
+    L link = findAvailableLink(links, route.getLeaderId());
+    int followerCount = route.getFollowerIdsCount();
+    for (int i = 0; link == null && i < followerCount; i++) {
+      int followerIndex = Math.floorMod(rangeId.index() + failureCount + i, followerCount);
+      link = findAvailableLink(links, route.getFollowerIds(followerIndex));
+    }
+    return link;
+  }
+
+  /** Returns the link to this range's data loop on a broker, if it is known and available. */
+  public <L extends BrokerLink> @Nullable L findAvailableLink(LinkPool<L> links, int brokerId) {
+    BrokerInfo broker = context.getBrokers().findBroker(brokerId);
+    if (broker == null) {
+      return null;
+    }
+    L link = links.getLink(Endpoint.ofRange(broker, rangeId));
+    return link.checkAvailable() ? link : null;
+  }
+
+  public Failure createUnroutableFailure() {
+    return deleted
+        ? Failures.create(
+            ErrorCode.UNKNOWN_TOPIC, "topicId=" + rangeId.getTopicId() + " was deleted")
+        : Failures.create(
+            ErrorCode.UNREACHABLE,
+            "leaderId=%d and followerIds=%s are unreachable"
+                .formatted(route.getLeaderId(), route.getFollowerIdsList()));
+  }
+
+  /** Makes one attempt at a {@code FindOffsetRequest}. {@code callback} may run inline. */
+  public void findOffset(
+      long timestamp, long timeoutNanos, Consumer<Result<FindOffsetResponse>> callback) {
+    BrokerLink link = selectLink(context.getCallLinks());
+    if (link == null) {
+      callback.accept(Result.ofFailure(createUnroutableFailure()));
+      return;
+    }
+    var request =
+        FindOffsetRequest.newBuilder().setRange(rangeId.toKey()).setTimestamp(timestamp).build();
+    link.call(
+        ClientMethods.FIND_OFFSET, request, timeoutNanos, (result, _) -> callback.accept(result));
+  }
+
+  public void recordSuccess() {
+    failureCount = 0;
+  }
+
+  /** Learns from {@code failure}, and runs {@code task} when the next attempt is due. */
+  public Cancellable scheduleRetry(Failure failure, Runnable task) {
+    long delayNanos = 0;
+    if (failure.hasRoute() && failure.getRoute().getEpoch() > epoch) {
+      updateRoute(failure.getRoute());
+    } else if (failureCount++ > 0 || failure.getRetryDelayMillis() > 0) {
+      delayNanos =
+          BACKOFF.computeDelayNanos(
+              failureCount / RETRIES_PER_DOUBLING, failure, context.getEnvironment().random());
+      if (failure.getCode() != ErrorCode.OVERLOADED) {
+        topic.requestLookup();
+      }
+    }
+    var retry = new Retry(task);
+    retries.add(retry);
+    retry.restartTimer(delayNanos);
+    return retry;
+  }
+
+  void markDeleted() {
+    deleted = true;
+  }
+
+  private final class Retry implements Cancellable {
+    private final Runnable task;
+    private Cancellable timer = Cancellable.NONE;
+
+    Retry(Runnable task) {
+      this.task = task;
+    }
+
+    void restartTimer(long delayNanos) {
+      timer.cancel();
+      timer =
+          context
+              .getEnvironment()
+              .eventLoop()
+              .schedule(
+                  delayNanos,
+                  () -> {
+                    retries.remove(this);
+                    task.run();
+                  });
+    }
+
+    @Override
+    public void cancel() {
+      timer.cancel();
+      retries.remove(this);
+    }
+  }
+}

@@ -1,0 +1,252 @@
+package io.seglog.client.consumer;
+
+import static java.util.Objects.requireNonNull;
+
+import io.netty.buffer.ByteBuf;
+import io.seglog.client.common.RangeRoute;
+import io.seglog.client.common.TopicRange;
+import io.seglog.protocol.BatchView;
+import io.seglog.protocol.Failures;
+import io.seglog.protocol.Frames;
+import io.seglog.protocol.MalformedDataException;
+import io.seglog.protocol.Result;
+import io.seglog.protocol.message.ErrorCode;
+import io.seglog.protocol.message.Failure;
+import io.seglog.protocol.message.Route;
+import io.seglog.protocol.record.CodecUnavailableException;
+import io.seglog.protocol.record.RecordCursor;
+import io.seglog.runtime.Cancellable;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Reads one range from a start position until it is stopped. It does one step at a time: look the
+ * topic up, find the start offset, subscribe, catch up, or wait for a retry.
+ */
+final class Assignment {
+  private static final Logger LOG = LoggerFactory.getLogger(Assignment.class);
+  private static final long FIND_OFFSET_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(30);
+  private static final long UNRESOLVED_OFFSET = -1;
+
+  private final ConsumerContext context;
+  private final TopicReader topic;
+  private final TopicRange range;
+  private final StartPosition startPosition;
+  private final RecordHandler handler;
+
+  private @Nullable RangeRoute route;
+  private long nextOffset = UNRESOLVED_OFFSET;
+  private long startOffset = UNRESOLVED_OFFSET;
+  private boolean stopped;
+
+  /** Ends the current subscription, catch-up or retry delay. */
+  private Cancellable currentStep = Cancellable.NONE;
+
+  private boolean subscribed;
+  private int subscribedEpoch;
+
+  Assignment(
+      ConsumerContext context,
+      TopicReader topic,
+      TopicRange range,
+      StartPosition startPosition,
+      RecordHandler handler) {
+    this.context = context;
+    this.topic = topic;
+    this.range = range;
+    this.startPosition = startPosition;
+    this.handler = handler;
+  }
+
+  long getNextOffset() {
+    return nextOffset;
+  }
+
+  void startNextStep() {
+    if (stopped) {
+      return;
+    }
+    endCurrentStep();
+    if (route == null) {
+      topic.getRoutes().lookUpRange(range.index(), this::handleLookup);
+    } else if (nextOffset != UNRESOLVED_OFFSET) {
+      subscribe(route);
+    } else {
+      switch (startPosition) {
+        case StartPosition.AtOffset(long offset) -> startAtOffset(offset);
+        case StartPosition.AtTimestamp(long timestamp) -> findOffset(route, timestamp);
+      }
+    }
+  }
+
+  void stop() {
+    stopped = true;
+    endCurrentStep();
+  }
+
+  /** Leaves a leader that a lookup has shown to be replaced, which that leader may not know. */
+  void checkSubscribedRoute() {
+    if (subscribed && (getRoute().isDeleted() || getRoute().getEpoch() > subscribedEpoch)) {
+      startNextStep();
+    }
+  }
+
+  void handleRoute(Route leaderRoute) {
+    subscribedEpoch = leaderRoute.getEpoch();
+    getRoute().updateRoute(leaderRoute);
+  }
+
+  void handlePush(ByteBuf batches) {
+    Failure failure = deliverBatches(batches, Long.MAX_VALUE);
+    if (failure != null) {
+      handleFailure(failure);
+    }
+  }
+
+  void startCatchUp() {
+    endCurrentStep();
+    var reader = new CatchUpReader(context, this, getRoute());
+    currentStep = reader;
+    reader.listSegments();
+  }
+
+  void handleFailure(Failure failure) {
+    if (stopped) {
+      return;
+    }
+    endCurrentStep();
+    boolean startWasTrimmed =
+        failure.getCode() == ErrorCode.OFFSET_OUT_OF_RANGE
+            && startPosition.equals(StartPosition.EARLIEST)
+            && nextOffset == startOffset;
+    if (startWasTrimmed) {
+      nextOffset = UNRESOLVED_OFFSET;
+    }
+    if (context.client().isClosed() || !(startWasTrimmed || Failures.isRetryable(failure))) {
+      topic.removeAssignment(range.index());
+      notifyHandler(() -> handler.onFailure(range, failure));
+    } else if (route == null) {
+      startNextStep(); // The lookup has already backed off.
+    } else {
+      currentStep = route.scheduleRetry(failure, this::startNextStep);
+    }
+  }
+
+  /**
+   * Verifies batches, and delivers their records from the next offset up to {@code endOffset}.
+   * Returns null, or why delivery stopped early.
+   */
+  @Nullable Failure deliverBatches(ByteBuf batches, long endOffset) {
+    BatchView batch = context.batchView();
+    try (RecordCursor cursor = context.cursor()) {
+      while (!stopped && nextOffset < endOffset && batches.isReadable()) {
+        Frames.readBatch(batches, batch);
+        if (batch.getEndOffset() > nextOffset) {
+          deliverBatch(batch, cursor);
+        }
+      }
+      return null;
+    } catch (MalformedDataException e) {
+      context.damagedReadCount().increment();
+      LOG.warn(
+          "range {} received damaged data: {}",
+          Failures.quoteText(range.toString()),
+          e.getMessage());
+      return Failures.create(ErrorCode.DATA_DAMAGED, String.valueOf(e.getMessage()));
+    } catch (CodecUnavailableException e) {
+      return Failures.create(ErrorCode.UNSUPPORTED, String.valueOf(e.getMessage()));
+    } catch (RuntimeException e) {
+      logHandlerException(e);
+      return Failures.create(
+          ErrorCode.INVALID_REQUEST,
+          "the RecordHandler threw %s at offset=%d".formatted(e, nextOffset));
+    }
+  }
+
+  private void deliverBatch(BatchView batch, RecordCursor cursor) {
+    // The checksum does not cover the base offset. Only the first batch may start earlier.
+    long baseOffset = batch.getBaseOffset();
+    if (baseOffset > nextOffset || (baseOffset < nextOffset && nextOffset != startOffset)) {
+      throw new MalformedDataException(
+          "batch has baseOffset=%d; expected %d".formatted(baseOffset, nextOffset));
+    }
+    if (!batch.hasValidChecksum()) {
+      throw new MalformedDataException("batch at baseOffset=" + baseOffset + " fails its checksum");
+    }
+    cursor.openBatch(batch);
+    while (!stopped && cursor.nextRecord()) {
+      if (cursor.getOffset() == nextOffset) {
+        handler.onRecord(range, cursor);
+        nextOffset++;
+      }
+    }
+    getRoute().recordSuccess();
+  }
+
+  private void handleLookup(Result<RangeRoute> result) {
+    if (result.isFailure()) {
+      handleFailure(result.getFailure());
+    } else {
+      route = result.getValue();
+      startNextStep();
+    }
+  }
+
+  private void findOffset(RangeRoute rangeRoute, long timestamp) {
+    rangeRoute.findOffset(
+        timestamp,
+        FIND_OFFSET_TIMEOUT_NANOS,
+        result -> {
+          if (result.isFailure()) {
+            handleFailure(result.getFailure());
+          } else if (!stopped) {
+            startAtOffset(result.getValue().getOffset());
+          }
+        });
+  }
+
+  private void startAtOffset(long offset) {
+    startOffset = offset;
+    nextOffset = offset;
+    notifyHandler(() -> handler.onStart(range, getRoute().getRangeId(), offset));
+    startNextStep();
+  }
+
+  private void subscribe(RangeRoute rangeRoute) {
+    SubscriptionLink link = rangeRoute.selectLink(context.links());
+    if (link == null) {
+      handleFailure(rangeRoute.createUnroutableFailure());
+    } else {
+      subscribed = true;
+      subscribedEpoch = rangeRoute.getEpoch();
+      currentStep = link.subscribe(this, rangeRoute.getRangeId(), nextOffset);
+    }
+  }
+
+  private void endCurrentStep() {
+    subscribed = false;
+    currentStep.cancel();
+    currentStep = Cancellable.NONE;
+  }
+
+  private RangeRoute getRoute() {
+    return requireNonNull(route);
+  }
+
+  private void notifyHandler(Runnable notification) {
+    try {
+      notification.run();
+    } catch (RuntimeException e) {
+      logHandlerException(e);
+    }
+  }
+
+  private void logHandlerException(RuntimeException exception) {
+    LOG.error(
+        "the RecordHandler of range {} threw an exception",
+        Failures.quoteText(range.toString()),
+        exception);
+  }
+}

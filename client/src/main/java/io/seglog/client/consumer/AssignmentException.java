@@ -1,0 +1,28 @@
+package io.seglog.client.consumer;
+
+import io.seglog.client.common.SeglogException;
+import io.seglog.client.common.TopicRange;
+import io.seglog.protocol.Failures;
+import io.seglog.protocol.message.Failure;
+
+/** Reading one range has failed for good, and that range is no longer assigned. */
+public final class AssignmentException extends SeglogException {
+  private static final long serialVersionUID = 1;
+
+  private final String topic;
+  private final int rangeIndex;
+
+  AssignmentException(TopicRange range, Failure failure) {
+    super(
+        failure.toBuilder()
+            .setMessage(
+                "range " + Failures.quoteText(range.toString()) + ": " + failure.getMessage())
+            .build());
+    topic = range.topic();
+    rangeIndex = range.index();
+  }
+
+  public TopicRange getRange() {
+    return new TopicRange(topic, rangeIndex);
+  }
+}

@@ -1,0 +1,293 @@
+package io.seglog.client.consumer;
+
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufUtil;
+import io.netty.buffer.Unpooled;
+import io.seglog.client.common.BrokerLink;
+import io.seglog.client.common.RangeRoute;
+import io.seglog.protocol.ClientMethods;
+import io.seglog.protocol.Failures;
+import io.seglog.protocol.Result;
+import io.seglog.protocol.SegmentId;
+import io.seglog.protocol.message.BrokerInfo;
+import io.seglog.protocol.message.Empty;
+import io.seglog.protocol.message.ErrorCode;
+import io.seglog.protocol.message.Failure;
+import io.seglog.protocol.message.ListSegments;
+import io.seglog.protocol.message.Operation;
+import io.seglog.protocol.message.ReadSegmentRequest;
+import io.seglog.protocol.message.SegmentInfo;
+import io.seglog.protocol.message.SegmentPage;
+import io.seglog.runtime.Cancellable;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Reads one page of a range's sealed segments directly from their replicas.
+ *
+ * <p>Where a read ends is unknown until it returns. To keep several in flight, a segment is divided
+ * into offset intervals by its mean record size, and each read asks for slightly more bytes than
+ * its interval should need. A surplus is delivered and then skipped, and a shortfall is read again.
+ */
+final class CatchUpReader implements Cancellable {
+  static final int PIPELINE_DEPTH = 4;
+
+  private static final int PAGE_SEGMENT_COUNT = 64;
+  private static final int MIN_SURPLUS_BYTES = 4 << 10;
+  private static final long LIST_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(5);
+  private static final long READ_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(10);
+
+  /** The offsets {@code [startOffset, endOffset)} of one segment. */
+  private static final class Interval {
+    final SegmentInfo segment;
+    final long startOffset;
+    final long endOffset;
+    final int maxBytes;
+
+    /** The replicas that have not failed, best first. Shared by the intervals of a segment. */
+    final List<Integer> brokerIds;
+
+    // The target and the offset of the latest read.
+    int brokerId;
+    long requestedOffset;
+
+    /** Batches that arrived before those of an earlier interval. */
+    @Nullable ByteBuf bufferedBatches;
+
+    Interval(
+        SegmentInfo segment,
+        long startOffset,
+        long endOffset,
+        int maxBytes,
+        List<Integer> brokerIds) {
+      this.segment = segment;
+      this.startOffset = startOffset;
+      this.endOffset = endOffset;
+      this.maxBytes = maxBytes;
+      this.brokerIds = brokerIds;
+    }
+  }
+
+  private record UnreadSegment(SegmentInfo info, List<Integer> brokerIds) {}
+
+  private final ConsumerContext context;
+  private final Assignment assignment;
+  private final RangeRoute route;
+  private final ArrayDeque<UnreadSegment> segments = new ArrayDeque<>();
+  private final ArrayDeque<Interval> intervals = new ArrayDeque<>(PIPELINE_DEPTH);
+  private long requestedEndOffset;
+  private int retryDelayMillis;
+  private boolean cancelled;
+
+  CatchUpReader(ConsumerContext context, Assignment assignment, RangeRoute route) {
+    this.context = context;
+    this.assignment = assignment;
+    this.route = route;
+    requestedEndOffset = assignment.getNextOffset();
+  }
+
+  void listSegments() {
+    var request =
+        ListSegments.newBuilder()
+            .setRange(route.getRangeId().toKey())
+            .setFromOffset(requestedEndOffset)
+            .setLimit(PAGE_SEGMENT_COUNT);
+    context
+        .client()
+        .getControlClient()
+        .executeOperation(
+            Operation.newBuilder().setListSegments(request),
+            LIST_TIMEOUT_NANOS,
+            result -> {
+              if (!cancelled) {
+                Failure failure =
+                    result.isFailure()
+                        ? result.getFailure()
+                        : acceptPage(result.getValue().getSegmentPage());
+                if (failure == null) {
+                  context.flowControl().requestRead(this);
+                } else {
+                  assignment.handleFailure(failure);
+                }
+              }
+            });
+  }
+
+  /** Requests the next interval. */
+  void startRead() {
+    UnreadSegment unread = segments.getFirst();
+    SegmentInfo segment = unread.info();
+    long meanRecordBytes =
+        Math.max(
+            1,
+            Math.ceilDiv(segment.getSizeBytes(), segment.getEndOffset() - segment.getBaseOffset()));
+    long recordCount =
+        Math.clamp(
+            context.flowControl().getMaxReadBytes() / meanRecordBytes,
+            1,
+            segment.getEndOffset() - requestedEndOffset);
+    long expectedBytes = recordCount * meanRecordBytes;
+    int maxBytes = (int) (expectedBytes + Math.max(MIN_SURPLUS_BYTES, expectedBytes / 16));
+    var interval =
+        new Interval(
+            segment,
+            requestedEndOffset,
+            requestedEndOffset + recordCount,
+            maxBytes,
+            unread.brokerIds());
+    intervals.add(interval);
+    context.flowControl().reserveReadBytes(maxBytes);
+    requestedEndOffset = interval.endOffset;
+    if (requestedEndOffset == segment.getEndOffset()) {
+      segments.remove();
+    }
+    requestMoreReads();
+    sendRead(interval);
+  }
+
+  @Override
+  public void cancel() {
+    cancelled = true;
+    context.flowControl().cancelRequest(this);
+    intervals.forEach(interval -> context.flowControl().releaseReadBytes(interval.maxBytes));
+    intervals.clear();
+  }
+
+  /** Queues the sealed segments of {@code page}. Returns null, or why there are none to read. */
+  private @Nullable Failure acceptPage(SegmentPage page) {
+    route.updateRoute(page.getRoute());
+    if (requestedEndOffset < page.getStartOffset()) {
+      return Failures.create(
+          ErrorCode.OFFSET_OUT_OF_RANGE,
+          "offset=%d is below startOffset=%d".formatted(requestedEndOffset, page.getStartOffset()));
+    }
+    for (SegmentInfo segment : page.getSegmentsList()) {
+      if (segment.hasEndOffset()
+          && segment.getEndOffset() > Math.max(requestedEndOffset, segment.getBaseOffset())) {
+        segments.add(new UnreadSegment(segment, rankReplicas(segment)));
+      }
+    }
+    return segments.isEmpty()
+        ? Failures.create(
+            ErrorCode.RANGE_UNAVAILABLE, "no sealed segment holds offset=" + requestedEndOffset)
+        : null;
+  }
+
+  /** Prefers complete replicas, then those in the client's data center, then any at random. */
+  private List<Integer> rankReplicas(SegmentInfo segment) {
+    List<Integer> indexes =
+        new ArrayList<>(IntStream.range(0, segment.getReplicasCount()).boxed().toList());
+    Collections.shuffle(indexes, context.client().getEnvironment().random());
+    indexes.sort(
+        Comparator.<Integer, Boolean>comparing(
+                index -> (segment.getCompleteReplicaMask() & (1 << index)) == 0)
+            .thenComparing(index -> isRemote(segment.getReplicas(index).getBrokerId())));
+    return new ArrayList<>(
+        indexes.stream().map(index -> segment.getReplicas(index).getBrokerId()).toList());
+  }
+
+  private boolean isRemote(int brokerId) {
+    BrokerInfo broker = context.client().getBrokers().findBroker(brokerId);
+    return broker == null
+        || !broker.getDatacenter().equals(context.client().getConfig().datacenter());
+  }
+
+  private void requestMoreReads() {
+    if (!segments.isEmpty() && intervals.size() < PIPELINE_DEPTH) {
+      context.flowControl().requestRead(this);
+    }
+  }
+
+  private void sendRead(Interval interval) {
+    var segmentId = new SegmentId(route.getRangeId(), interval.segment.getEpoch());
+    var request =
+        ReadSegmentRequest.newBuilder()
+            .setSegment(segmentId.toKey())
+            .setOffset(
+                Math.clamp(
+                    assignment.getNextOffset(), interval.startOffset, interval.endOffset - 1))
+            .setMaxBytes(interval.maxBytes)
+            .build();
+    for (int brokerId : interval.brokerIds) {
+      BrokerLink link = route.findAvailableLink(context.client().getCallLinks(), brokerId);
+      if (link != null) {
+        interval.brokerId = brokerId;
+        interval.requestedOffset = request.getOffset();
+        link.call(
+            ClientMethods.READ_SEGMENT,
+            request,
+            READ_TIMEOUT_NANOS,
+            (result, batches) -> handleRead(interval, result, batches));
+        return;
+      }
+    }
+    assignment.handleFailure(
+        Failures.create(
+                ErrorCode.REPLICA_UNAVAILABLE,
+                "no replica of segment=" + segmentId + " can be read")
+            .toBuilder()
+            .setRetryDelayMillis(retryDelayMillis)
+            .build());
+  }
+
+  private void handleRead(Interval interval, Result<Empty> result, ByteBuf batches) {
+    if (cancelled) {
+      return;
+    }
+    if (result.hasErrorCode(ErrorCode.NOT_AUTHORIZED)) {
+      assignment.handleFailure(result.getFailure());
+    } else if (result.isFailure()) {
+      // Only the shard can say that an offset is gone, so any other failure is this replica's own.
+      retryDelayMillis = Math.max(retryDelayMillis, result.getFailure().getRetryDelayMillis());
+      readFromNextReplica(interval);
+    } else if (!interval.equals(intervals.getFirst())) {
+      interval.bufferedBatches = Unpooled.wrappedBuffer(ByteBufUtil.getBytes(batches));
+    } else {
+      ByteBuf nextBatches = batches;
+      while (nextBatches != null && deliverFirstInterval(nextBatches)) {
+        nextBatches = intervals.getFirst().bufferedBatches;
+      }
+    }
+  }
+
+  /** Returns whether the first interval is complete and another one has taken its position. */
+  private boolean deliverFirstInterval(ByteBuf batches) {
+    Interval interval = intervals.getFirst();
+    interval.bufferedBatches = null;
+    Failure failure = assignment.deliverBatches(batches, interval.segment.getEndOffset());
+    if (cancelled) {
+      return false;
+    }
+    if (failure != null && !Failures.isRetryable(failure)) {
+      assignment.handleFailure(failure);
+    } else if (assignment.getNextOffset() >= interval.endOffset) {
+      completeFirstInterval();
+      return !intervals.isEmpty();
+    } else if (failure != null || assignment.getNextOffset() <= interval.requestedOffset) {
+      readFromNextReplica(interval);
+    } else {
+      sendRead(interval);
+    }
+    return false;
+  }
+
+  private void completeFirstInterval() {
+    context.flowControl().releaseReadBytes(intervals.remove().maxBytes);
+    requestMoreReads();
+    if (intervals.isEmpty() && segments.isEmpty()) {
+      assignment.startNextStep();
+    }
+  }
+
+  private void readFromNextReplica(Interval interval) {
+    context.replicaFailoverCount().increment();
+    interval.brokerIds.remove(Integer.valueOf(interval.brokerId));
+    sendRead(interval);
+  }
+}

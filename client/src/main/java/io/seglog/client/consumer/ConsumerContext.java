@@ -1,0 +1,17 @@
+package io.seglog.client.consumer;
+
+import io.seglog.client.common.ClientContext;
+import io.seglog.client.common.LinkPool;
+import io.seglog.protocol.BatchView;
+import io.seglog.protocol.record.RecordCursor;
+import java.util.concurrent.atomic.LongAdder;
+
+/** The collaborators that the assignments of one consumer share. */
+record ConsumerContext(
+    ClientContext client,
+    LinkPool<SubscriptionLink> links,
+    FlowControl flowControl,
+    BatchView batchView,
+    RecordCursor cursor,
+    LongAdder damagedReadCount,
+    LongAdder replicaFailoverCount) {}

@@ -1,0 +1,127 @@
+package io.seglog.client.consumer;
+
+import io.seglog.client.common.ClientContext;
+import io.seglog.client.common.LinkPool;
+import io.seglog.client.common.TopicRange;
+import io.seglog.protocol.BatchView;
+import io.seglog.protocol.record.RecordCursor;
+import io.seglog.runtime.Cancellable;
+import io.seglog.runtime.Environment;
+import java.util.ArrayDeque;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.concurrent.TimeUnit;
+
+/**
+ * The single-threaded consumer, for code that runs on the client's event loop. It passes records to
+ * a handler without copying them. {@link Consumer} is its thread-safe facade, and describes the
+ * guarantees. No method calls a handler inline, and handlers may call every method.
+ */
+public final class ConsumerCore implements AutoCloseable {
+  private static final long ROUTE_CHECK_TICK_NANOS = TimeUnit.SECONDS.toNanos(1);
+  private static final int ROUTE_CHECK_INTERVAL_TICKS = 5;
+  private static final int MAX_ROUTE_CHECKS_PER_TICK = 200;
+
+  private record RouteCheck(TopicReader topic, long dueTick) {}
+
+  private final ConsumerContext context;
+  private final RecordHandler defaultHandler;
+  private final Map<String, TopicReader> topicsByName = new HashMap<>();
+  private final ArrayDeque<RouteCheck> routeChecks = new ArrayDeque<>();
+  private final Cancellable routeCheckTimer;
+  private long tickCount;
+  private boolean closed;
+
+  public ConsumerCore(ClientContext client, ConsumerConfig config, RecordHandler defaultHandler) {
+    this.defaultHandler = defaultHandler;
+    Environment environment = client.getEnvironment();
+    var flowControl = new FlowControl(environment.eventLoop(), config);
+    context =
+        new ConsumerContext(
+            client,
+            new LinkPool<>(endpoint -> new SubscriptionLink(client, endpoint, flowControl)),
+            flowControl,
+            new BatchView(),
+            new RecordCursor(),
+            environment
+                .metrics()
+                .registerCounter(
+                    "client_damaged_reads", "Reads with a wrong checksum, offset or structure."),
+            environment
+                .metrics()
+                .registerCounter(
+                    "client_replica_failovers", "Catch-up reads that moved to another replica."));
+    routeCheckTimer =
+        environment.eventLoop().scheduleRepeating(ROUTE_CHECK_TICK_NANOS, this::checkRoutes);
+  }
+
+  /** Starts reading {@code range} at {@code position}. For an assigned range, this is a seek. */
+  public void assign(TopicRange range, StartPosition position) {
+    assign(range, position, defaultHandler);
+  }
+
+  /** Like the other overload, with a handler for this assignment only. */
+  public void assign(TopicRange range, StartPosition position, RecordHandler handler) {
+    if (closed) {
+      throw new IllegalStateException("the consumer is closed");
+    }
+    TopicReader topic = topicsByName.get(range.topic());
+    if (topic == null) {
+      topic = new TopicReader(context.client(), range.topic());
+      topicsByName.put(range.topic(), topic);
+      scheduleRouteCheck(topic);
+    }
+    topic.startAssignment(range.index(), new Assignment(context, topic, range, position, handler));
+  }
+
+  /** Stops reading {@code range}, if it is assigned. Its handler gets no further call. */
+  public void unassign(TopicRange range) {
+    TopicReader topic = topicsByName.get(range.topic());
+    if (topic != null) {
+      topic.removeAssignment(range.index());
+    }
+  }
+
+  /** Stops requesting data. What was already requested is still delivered. */
+  public void pause() {
+    context.flowControl().setPaused(true);
+  }
+
+  public void resume() {
+    context.flowControl().setPaused(false);
+    context.links().getLinks().forEach(SubscriptionLink::grantCredit);
+  }
+
+  @Override
+  public void close() {
+    closed = true;
+    routeCheckTimer.cancel();
+    topicsByName.values().forEach(TopicReader::removeAllAssignments);
+    context.links().getLinks().forEach(SubscriptionLink::disconnect);
+  }
+
+  private void scheduleRouteCheck(TopicReader topic) {
+    routeChecks.add(new RouteCheck(topic, tickCount + ROUTE_CHECK_INTERVAL_TICKS));
+  }
+
+  /**
+   * A leader that is cut off from its cluster, but not from this client, answers pings and pushes
+   * nothing, exactly like the leader of an idle range. Only the shard can tell the two apart.
+   */
+  private void checkRoutes() {
+    tickCount++;
+    int checkCount = 0;
+    while (checkCount < MAX_ROUTE_CHECKS_PER_TICK
+        && !routeChecks.isEmpty()
+        && routeChecks.getFirst().dueTick() <= tickCount) {
+      TopicReader topic = routeChecks.remove().topic();
+      if (topic.isEmpty()) {
+        topicsByName.remove(topic.getTopicName());
+      } else {
+        checkCount++;
+        topic.checkRoutes();
+        scheduleRouteCheck(topic);
+      }
+    }
+  }
+}

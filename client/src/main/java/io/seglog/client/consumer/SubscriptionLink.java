@@ -1,0 +1,116 @@
+package io.seglog.client.consumer;
+
+import io.netty.buffer.ByteBuf;
+import io.seglog.client.common.BrokerLink;
+import io.seglog.client.common.ClientContext;
+import io.seglog.protocol.MessageType;
+import io.seglog.protocol.RangeId;
+import io.seglog.protocol.frame.SubscriptionFrames;
+import io.seglog.protocol.message.Failure;
+import io.seglog.protocol.message.Route;
+import io.seglog.runtime.Cancellable;
+import io.seglog.runtime.rpc.Endpoint;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+
+/** One consumer's connection to one data loop, with its subscriptions and their shared credit. */
+final class SubscriptionLink extends BrokerLink implements SubscriptionFrames.PushHandler {
+  private final FlowControl flowControl;
+  private final Map<Integer, Assignment> assignmentsById = new HashMap<>();
+  private int nextSubscriptionId;
+  private boolean connected;
+
+  /** Bytes granted on this connection, minus bytes received. */
+  private long creditBytes;
+
+  SubscriptionLink(ClientContext context, Endpoint endpoint, FlowControl flowControl) {
+    super(context, endpoint);
+    this.flowControl = flowControl;
+  }
+
+  /** Subscribes {@code assignment} until the result is cancelled or the subscription fails. */
+  Cancellable subscribe(Assignment assignment, RangeId rangeId, long offset) {
+    if (!connected) {
+      connected = true;
+      flowControl.addConnectedLinks(1);
+    }
+    int subscriptionId = nextSubscriptionId++;
+    assignmentsById.put(subscriptionId, assignment);
+    SubscriptionFrames.writeSubscribe(beginCommand(), subscriptionId, rangeId, offset);
+    grantCredit();
+    return () -> {
+      if (assignmentsById.remove(subscriptionId) != null) {
+        SubscriptionFrames.writeUnsubscribe(beginCommand(), subscriptionId);
+      }
+    };
+  }
+
+  /** Restores the window once a quarter of it has been used. */
+  void grantCredit() {
+    int windowBytes = flowControl.getPushWindowBytes();
+    if (windowBytes > 0 && creditBytes <= windowBytes - windowBytes / 4 && isAwaitingMessages()) {
+      SubscriptionFrames.writeCredit(beginCommand(), (int) (windowBytes - creditBytes));
+      creditBytes = windowBytes;
+    }
+  }
+
+  @Override
+  public void onBatches(int subscriptionId, ByteBuf batches) {
+    creditBytes -= batches.readableBytes();
+    Assignment assignment = assignmentsById.get(subscriptionId);
+    if (assignment != null) {
+      assignment.handlePush(batches);
+    }
+  }
+
+  @Override
+  public void onRoute(int subscriptionId, Route route) {
+    Assignment assignment = assignmentsById.get(subscriptionId);
+    if (assignment != null) {
+      assignment.handleRoute(route);
+    }
+  }
+
+  @Override
+  public void onCatchUpRequired(int subscriptionId) {
+    Assignment assignment = assignmentsById.remove(subscriptionId);
+    if (assignment != null) {
+      assignment.startCatchUp();
+    }
+  }
+
+  @Override
+  public void onFailed(int subscriptionId, Failure failure) {
+    Assignment assignment = assignmentsById.remove(subscriptionId);
+    if (assignment != null) {
+      assignment.handleFailure(failure);
+    }
+  }
+
+  @Override
+  protected boolean isAwaitingMessages() {
+    return !assignmentsById.isEmpty();
+  }
+
+  @Override
+  protected void onMessage(ByteBuf payload) {
+    SubscriptionFrames.readPushes(payload, this);
+    grantCredit();
+  }
+
+  @Override
+  protected void onDisconnect(Failure cause) {
+    if (connected) {
+      connected = false;
+      flowControl.addConnectedLinks(-1);
+    }
+    creditBytes = 0;
+    List.copyOf(assignmentsById.keySet())
+        .forEach(subscriptionId -> onFailed(subscriptionId, cause));
+  }
+
+  private ByteBuf beginCommand() {
+    return beginEntry(MessageType.SUBSCRIPTION_COMMAND);
+  }
+}

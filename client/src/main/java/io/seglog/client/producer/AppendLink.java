@@ -1,0 +1,116 @@
+package io.seglog.client.producer;
+
+import static java.util.Objects.requireNonNull;
+
+import io.netty.buffer.ByteBuf;
+import io.seglog.client.common.BrokerLink;
+import io.seglog.client.common.ClientContext;
+import io.seglog.client.common.RangeRoute;
+import io.seglog.protocol.MalformedDataException;
+import io.seglog.protocol.MessageType;
+import io.seglog.protocol.frame.AppendFrames;
+import io.seglog.protocol.message.Failure;
+import io.seglog.protocol.message.Route;
+import io.seglog.runtime.rpc.Endpoint;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/** One producer's connection to one data loop, with the batches that await a reply on it. */
+final class AppendLink extends BrokerLink implements AppendFrames.ReplyHandler {
+  private final List<@Nullable PendingBatch> batchesBySlot = new ArrayList<>();
+  private final Set<RangeWriter> blockedRanges = new LinkedHashSet<>();
+  private int[] freeSlots = new int[4];
+  private int freeSlotCount;
+
+  AppendLink(ClientContext context, Endpoint endpoint) {
+    super(context, endpoint);
+  }
+
+  /** Returns whether a batch can be sent. If not, {@code writer} is resumed when one can. */
+  boolean checkCapacity(RangeWriter writer) {
+    if (!isWritable() || batchesBySlot.size() - freeSlotCount == AppendFrames.MAX_SLOT_COUNT) {
+      blockedRanges.add(writer);
+      return false;
+    }
+    return true;
+  }
+
+  void sendBatch(PendingBatch batch, RangeRoute route) {
+    int slot = batchesBySlot.size();
+    if (freeSlotCount == 0) {
+      batchesBySlot.add(batch);
+    } else {
+      slot = freeSlots[--freeSlotCount];
+      batchesBySlot.set(slot, batch);
+    }
+    AppendFrames.writeAppend(
+        beginEntry(MessageType.APPEND),
+        slot,
+        route.getEpoch(),
+        route.getRangeId(),
+        requireNonNull(batch.encoded));
+  }
+
+  @Override
+  public void onCommitted(int slot, long baseOffset, @Nullable Route route) {
+    PendingBatch batch = releaseSlot(slot);
+    batch.writer.handleCommit(batch, baseOffset, route);
+  }
+
+  @Override
+  public void onFailed(int slot, Failure failure) {
+    PendingBatch batch = releaseSlot(slot);
+    batch.writer.handleFailure(batch, failure);
+  }
+
+  @Override
+  protected boolean isAwaitingMessages() {
+    return batchesBySlot.size() > freeSlotCount;
+  }
+
+  @Override
+  protected void onMessage(ByteBuf payload) {
+    AppendFrames.readReplies(payload, this);
+    if (isWritable()) {
+      resumeBlockedRanges();
+    }
+  }
+
+  @Override
+  protected void onWritable() {
+    resumeBlockedRanges();
+  }
+
+  @Override
+  protected void onDisconnect(Failure cause) {
+    for (int slot = 0; slot < batchesBySlot.size(); slot++) {
+      if (batchesBySlot.get(slot) != null) {
+        onFailed(slot, cause);
+      }
+    }
+    resumeBlockedRanges();
+  }
+
+  private void resumeBlockedRanges() {
+    if (!blockedRanges.isEmpty()) {
+      blockedRanges.forEach(RangeWriter::resumeSending);
+      blockedRanges.clear();
+    }
+  }
+
+  private PendingBatch releaseSlot(int slot) {
+    PendingBatch batch = slot < batchesBySlot.size() ? batchesBySlot.set(slot, null) : null;
+    if (batch == null) {
+      throw new MalformedDataException("reply has slot=" + slot + ", which holds no append");
+    }
+    if (freeSlotCount == freeSlots.length) {
+      freeSlots = Arrays.copyOf(freeSlots, 2 * freeSlotCount);
+    }
+    freeSlots[freeSlotCount++] = slot;
+    return batch;
+  }
+}

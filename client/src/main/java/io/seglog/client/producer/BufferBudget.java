@@ -1,0 +1,103 @@
+package io.seglog.client.producer;
+
+import io.seglog.protocol.BatchView;
+import io.seglog.protocol.Failures;
+import io.seglog.protocol.message.ErrorCode;
+import io.seglog.protocol.message.Failure;
+import io.seglog.runtime.Clock;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Divides a producer's memory among topics, so that unavailable topics cannot block the others.
+ * Thread-safe.
+ *
+ * <p>A topic may hold no more than remains free. In addition, a topic whose records have stalled
+ * gets nothing once half of the budget is in use, however many such topics there are.
+ */
+final class BufferBudget {
+  /** Estimate of the objects that track a record and, if it is alone in one, its batch. */
+  private static final int RECORD_OVERHEAD_BYTES = 192;
+
+  private static final int RETRY_DELAY_MILLIS = 10;
+
+  private final long capacityBytes;
+  private final Map<String, Long> usedBytesByTopic = new HashMap<>();
+  private Set<String> stalledTopics = Set.of();
+  private long usedBytes;
+  private int waitingThreadCount;
+
+  BufferBudget(long capacityBytes) {
+    this.capacityBytes = capacityBytes;
+  }
+
+  /** Reserves memory for one record. Returns null, or why the record is refused. */
+  synchronized @Nullable Failure tryReserve(String topic, long encodedBytes) {
+    long maxBytes =
+        Math.min(
+            capacityBytes - RECORD_OVERHEAD_BYTES,
+            BatchView.MAX_SIZE_BYTES - BatchView.HEADER_SIZE_BYTES);
+    if (encodedBytes > maxBytes) {
+      return Failures.create(
+          ErrorCode.BATCH_TOO_LARGE,
+          "record sizeBytes=%d exceeds %d, the most that fits a batch and bufferBytes=%d"
+              .formatted(encodedBytes, maxBytes, capacityBytes));
+    }
+    long sizeBytes = encodedBytes + RECORD_OVERHEAD_BYTES;
+    long topicBytes = usedBytesByTopic.getOrDefault(topic, 0L);
+    if (topicBytes + sizeBytes > capacityBytes - usedBytes
+        || (usedBytes > capacityBytes / 2 && stalledTopics.contains(topic))) {
+      return Failures.createOverloaded(
+          "the topic has used its share of the producer's bufferBytes=" + capacityBytes,
+          RETRY_DELAY_MILLIS);
+    }
+    usedBytes += sizeBytes;
+    usedBytesByTopic.put(topic, topicBytes + sizeBytes);
+    return null;
+  }
+
+  /** Like {@link #tryReserve}, but waits up to {@code timeoutNanos} for memory. */
+  synchronized @Nullable Failure awaitReservation(
+      String topic, long encodedBytes, long timeoutNanos, Clock clock) {
+    long remainingNanos = timeoutNanos;
+    Failure failure = tryReserve(topic, encodedBytes);
+    while (failure != null && Failures.isRetryable(failure) && remainingNanos > 0) {
+      long startNanos = clock.getNanoTime();
+      waitingThreadCount++;
+      try {
+        TimeUnit.NANOSECONDS.timedWait(this, remainingNanos);
+      } catch (InterruptedException e) {
+        Thread.currentThread().interrupt();
+        return failure;
+      } finally {
+        waitingThreadCount--;
+      }
+      remainingNanos -= clock.getNanoTime() - startNanos;
+      failure = tryReserve(topic, encodedBytes);
+    }
+    return failure;
+  }
+
+  /** Releases {@code recordCount} reservations whose sizes add up to {@code encodedBytes}. */
+  synchronized void releaseRecords(String topic, int recordCount, long encodedBytes) {
+    long sizeBytes = encodedBytes + (long) recordCount * RECORD_OVERHEAD_BYTES;
+    usedBytes -= sizeBytes;
+    usedBytesByTopic.computeIfPresent(
+        topic, (_, topicBytes) -> topicBytes == sizeBytes ? null : topicBytes - sizeBytes);
+    notifyWaitingThreads();
+  }
+
+  synchronized void setStalledTopics(Set<String> topics) {
+    stalledTopics = topics;
+    notifyWaitingThreads();
+  }
+
+  private synchronized void notifyWaitingThreads() {
+    if (waitingThreadCount > 0) {
+      notifyAll();
+    }
+  }
+}

@@ -1,0 +1,145 @@
+package io.seglog.client.producer;
+
+import static java.util.Objects.requireNonNull;
+
+import io.seglog.protocol.RangeId;
+import io.seglog.protocol.message.Failure;
+import io.seglog.runtime.Clock;
+import io.seglog.runtime.CoalescedTask;
+import io.seglog.runtime.Environment;
+import java.util.ArrayDeque;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Reports the results of records, releases their memory, and completes flushes. Callbacks run in
+ * their own task, so they may call the producer.
+ */
+final class DeliveryTracker {
+  private static final Logger LOG = LoggerFactory.getLogger(DeliveryTracker.class);
+
+  /** The common result of a chain of records: a range and an offset, or else a failure. */
+  private record Completion(
+      String topic,
+      PendingRecord firstRecord,
+      @Nullable RangeId rangeId,
+      long baseOffset,
+      @Nullable Failure failure) {}
+
+  private static final class Flush {
+    final long endSendIndex;
+    final Runnable callback;
+    long remainingRecordCount;
+
+    Flush(long endSendIndex, long remainingRecordCount, Runnable callback) {
+      this.endSendIndex = endSendIndex;
+      this.remainingRecordCount = remainingRecordCount;
+      this.callback = callback;
+    }
+  }
+
+  private final Clock clock;
+  private final long deliveryTimeoutNanos;
+  private final BufferBudget budget;
+  private final CoalescedTask callbackTask;
+  private final ArrayDeque<Completion> completions = new ArrayDeque<>();
+  private final ArrayDeque<Flush> flushes = new ArrayDeque<>();
+  private long nextSendIndex;
+  private long pendingRecordCount;
+
+  DeliveryTracker(Environment environment, ProducerConfig config, BufferBudget budget) {
+    this.budget = budget;
+    clock = environment.clock();
+    deliveryTimeoutNanos = config.deliveryTimeout().toNanos();
+    callbackTask = new CoalescedTask(environment.eventLoop(), this::runCallbacks);
+  }
+
+  /** Reports the failure of a record that was refused before it was tracked. */
+  static void reportRefusal(SendCallback callback, Failure failure) {
+    try {
+      callback.onFailed(failure);
+    } catch (RuntimeException e) {
+      logCallbackException(e);
+    }
+  }
+
+  /** Starts tracking a record whose memory is reserved. */
+  PendingRecord trackRecord(int rangeIndex, int encodedBytes, SendCallback callback) {
+    pendingRecordCount++;
+    return new PendingRecord(
+        nextSendIndex++,
+        rangeIndex,
+        encodedBytes,
+        clock.getNanoTime() + deliveryTimeoutNanos,
+        callback);
+  }
+
+  long getNextSendIndex() {
+    return nextSendIndex;
+  }
+
+  void acknowledgeRecords(
+      String topic, PendingRecord firstRecord, RangeId rangeId, long baseOffset) {
+    completions.add(new Completion(topic, firstRecord, rangeId, baseOffset, null));
+    callbackTask.requestRun();
+  }
+
+  void failRecords(String topic, PendingRecord firstRecord, Failure failure) {
+    completions.add(new Completion(topic, firstRecord, null, 0, failure));
+    callbackTask.requestRun();
+  }
+
+  /** Runs {@code callback} after the callbacks of all records that are tracked now. */
+  void addFlush(Runnable callback) {
+    flushes.add(new Flush(nextSendIndex, pendingRecordCount, callback));
+    callbackTask.requestRun();
+  }
+
+  boolean isFlushing() {
+    return !flushes.isEmpty();
+  }
+
+  private void runCallbacks() {
+    for (int count = completions.size(); count > 0; count--) {
+      completeRecords(completions.remove());
+    }
+    while (!flushes.isEmpty() && flushes.getFirst().remainingRecordCount == 0) {
+      flushes.remove().callback.run();
+    }
+  }
+
+  private void completeRecords(Completion completion) {
+    releaseMemory(completion);
+    long offset = completion.baseOffset();
+    for (PendingRecord record = completion.firstRecord(); record != null; record = record.next) {
+      pendingRecordCount--;
+      for (Flush flush : flushes) {
+        flush.remainingRecordCount -= record.sendIndex < flush.endSendIndex ? 1 : 0;
+      }
+      try {
+        if (completion.failure() == null) {
+          record.callback.onAcknowledged(requireNonNull(completion.rangeId()), offset++);
+        } else {
+          record.callback.onFailed(completion.failure());
+        }
+      } catch (RuntimeException e) {
+        logCallbackException(e);
+      }
+    }
+  }
+
+  private void releaseMemory(Completion completion) {
+    int recordCount = 0;
+    long encodedBytes = 0;
+    for (PendingRecord record = completion.firstRecord(); record != null; record = record.next) {
+      recordCount++;
+      encodedBytes += record.encodedBytes;
+    }
+    budget.releaseRecords(completion.topic(), recordCount, encodedBytes);
+  }
+
+  private static void logCallbackException(RuntimeException exception) {
+    LOG.error("a SendCallback threw an exception", exception);
+  }
+}

@@ -1,0 +1,181 @@
+package io.seglog.client.producer;
+
+import static java.util.Objects.requireNonNull;
+
+import io.seglog.client.common.ClientLoop;
+import io.seglog.client.common.SeglogException;
+import io.seglog.protocol.RangeId;
+import io.seglog.protocol.message.Failure;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Appends records asynchronously. Thread-safe; one producer per application batches best.
+ *
+ * <p>The producer retries through broker failures until {@link ProducerConfig#deliveryTimeout}. Its
+ * retries never store a record twice, and the records that one thread sends to one range are stored
+ * in that order. After a record fails, later records are still sent.
+ *
+ * <p>Callbacks, and the dependent stages of futures, run on the client's event loop and must not
+ * block.
+ */
+public final class Producer implements ClientLoop.Resource {
+  /** Queued bytes at which the event loop takes the records before the linger ends. */
+  private static final int TRANSFER_THRESHOLD_BYTES = 128 << 10;
+
+  private record QueuedRecord(ProducerRecord content, int encodedBytes, SendCallback callback) {}
+
+  private record FutureCallback(CompletableFuture<RecordPosition> future) implements SendCallback {
+    @Override
+    public void onAcknowledged(RangeId rangeId, long offset) {
+      future.complete(new RecordPosition(rangeId.index(), offset));
+    }
+
+    @Override
+    public void onFailed(Failure failure) {
+      future.completeExceptionally(new SeglogException(failure));
+    }
+  }
+
+  private final ClientLoop loop;
+  private final ProducerConfig config;
+  private final BufferBudget budget;
+  private @Nullable ProducerCore core;
+
+  // The queue lets the event loop wake once per linger interval instead of once per record.
+  private final Object queueLock = new Object();
+  private List<QueuedRecord> queuedRecords = new ArrayList<>();
+  private long queuedBytes;
+  private boolean closed;
+
+  /** Use {@code SeglogClient.createProducer}. */
+  public Producer(ClientLoop loop, ProducerConfig config) {
+    this.loop = loop;
+    this.config = config;
+    budget = new BufferBudget(config.bufferBytes());
+    loop.addResource(this);
+  }
+
+  /**
+   * Sends a record, as {@link #send(ProducerRecord, SendCallback)} does. The future fails with a
+   * {@link SeglogException}.
+   */
+  public CompletableFuture<RecordPosition> send(ProducerRecord record) {
+    var future = new CompletableFuture<RecordPosition>();
+    send(record, new FutureCallback(future));
+    return future;
+  }
+
+  /**
+   * Sends a record. While its topic has used its share of the buffer, this method blocks, for at
+   * most the delivery timeout; the record then fails with {@code OVERLOADED}. On the event loop,
+   * and on an interrupted thread, it fails without waiting.
+   *
+   * @throws IllegalStateException if the producer is closed
+   */
+  public void send(ProducerRecord record, SendCallback callback) {
+    requireNonNull(callback, "callback");
+    long encodedBytes = record.computeEncodedBytes();
+    long timeoutNanos = loop.isLoopThread() ? 0 : config.deliveryTimeout().toNanos();
+    Failure refusal =
+        budget.awaitReservation(record.topic(), encodedBytes, timeoutNanos, loop.getClock());
+    if (refusal == null) {
+      enqueueRecord(
+          new QueuedRecord(record.createSnapshot(loop.getClock()), (int) encodedBytes, callback));
+      return;
+    }
+    synchronized (queueLock) {
+      requireOpen();
+      loop.execute(() -> DeliveryTracker.reportRefusal(callback, refusal));
+    }
+  }
+
+  /**
+   * Sends without linger, and waits until each earlier record is acknowledged or has failed. A
+   * failure is reported only to the record's own future or callback.
+   */
+  public void flush() {
+    loop.awaitOperation(this::flushCore);
+  }
+
+  /** Refuses further records, waits for the earlier ones, and closes the producer's connections. */
+  @Override
+  public void close() {
+    loop.requireOtherThread();
+    if (markClosed()) {
+      loop.awaitOperation(completion -> flushCore(() -> closeCore(completion)));
+    }
+  }
+
+  /** Closes the producer without waiting for brokers. Unacknowledged records fail. */
+  public void abort() {
+    loop.requireOtherThread();
+    if (markClosed()) {
+      loop.awaitOperation(this::closeCore);
+    }
+  }
+
+  private boolean markClosed() {
+    synchronized (queueLock) {
+      boolean wasOpen = !closed;
+      closed = true;
+      loop.removeResource(this);
+      return wasOpen;
+    }
+  }
+
+  private void requireOpen() {
+    if (closed) {
+      throw new IllegalStateException("the producer is closed");
+    }
+  }
+
+  private void enqueueRecord(QueuedRecord record) {
+    synchronized (queueLock) {
+      if (closed) {
+        budget.releaseRecords(record.content().topic(), 1, record.encodedBytes());
+      }
+      requireOpen();
+      if (queuedRecords.isEmpty()) {
+        loop.execute(() -> getCore().scheduleRound());
+      }
+      queuedRecords.add(record);
+      queuedBytes += record.encodedBytes();
+      if (queuedBytes >= Math.min(TRANSFER_THRESHOLD_BYTES, config.batchBytes())) {
+        queuedBytes = 0;
+        loop.execute(this::transferQueuedRecords);
+      }
+    }
+  }
+
+  private ProducerCore getCore() {
+    if (core == null) {
+      core = new ProducerCore(loop.getContext(), config, budget, this::transferQueuedRecords);
+    }
+    return core;
+  }
+
+  private void transferQueuedRecords() {
+    List<QueuedRecord> records;
+    synchronized (queueLock) {
+      records = queuedRecords;
+      queuedRecords = new ArrayList<>();
+      queuedBytes = 0;
+    }
+    for (QueuedRecord record : records) {
+      getCore().sendReserved(record.content(), record.encodedBytes(), record.callback());
+    }
+  }
+
+  private void flushCore(Runnable completion) {
+    transferQueuedRecords();
+    getCore().flush(completion);
+  }
+
+  private void closeCore(Runnable completion) {
+    getCore().close();
+    flushCore(completion);
+  }
+}

@@ -1,0 +1,21 @@
+package io.seglog.client.producer;
+
+import io.seglog.client.common.ClientContext;
+import io.seglog.client.common.LinkPool;
+import io.seglog.runtime.Environment;
+import java.util.concurrent.atomic.LongAdder;
+
+/** The collaborators that the topics and ranges of one producer share. */
+record ProducerContext(
+    ClientContext client,
+    ProducerConfig config,
+    LinkPool<AppendLink> links,
+    DeliveryTracker tracker,
+    SendScheduler scheduler,
+    ExpiryMonitor expiryMonitor,
+    LongAdder sequenceRestartCount) {
+
+  Environment getEnvironment() {
+    return client.getEnvironment();
+  }
+}

@@ -1,0 +1,115 @@
+package io.seglog.client.producer;
+
+import io.seglog.client.common.ClientContext;
+import io.seglog.client.common.LinkPool;
+import io.seglog.protocol.Failures;
+import io.seglog.protocol.TopicNames;
+import io.seglog.protocol.message.ErrorCode;
+import io.seglog.protocol.message.Failure;
+import io.seglog.runtime.Cancellable;
+import io.seglog.runtime.Environment;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.concurrent.TimeUnit;
+
+/**
+ * The single-threaded producer, for code that runs on the client's event loop. It never blocks.
+ * {@link Producer} is its thread-safe facade, and describes the guarantees.
+ */
+public final class ProducerCore implements AutoCloseable {
+  private static final long SWEEP_INTERVAL_NANOS = TimeUnit.MINUTES.toNanos(1);
+
+  /** An unused topic is forgotten after this many sweeps, long after its last attempt has ended. */
+  private static final int MAX_IDLE_SWEEP_COUNT = 10;
+
+  private static final Failure CLOSED_FAILURE =
+      Failures.create(ErrorCode.INVALID_REQUEST, "the producer is closed");
+
+  private final ProducerContext context;
+  private final BufferBudget budget;
+  private final Map<String, TopicWriter> topicsByName = new HashMap<>();
+  private final Cancellable sweepTimer;
+  private boolean closed;
+
+  public ProducerCore(ClientContext client, ProducerConfig config) {
+    this(client, config, new BufferBudget(config.bufferBytes()), () -> {});
+  }
+
+  /** {@code recordSource} runs before each send round, and may call {@link #sendReserved}. */
+  ProducerCore(
+      ClientContext client, ProducerConfig config, BufferBudget budget, Runnable recordSource) {
+    this.budget = budget;
+    Environment environment = client.getEnvironment();
+    var tracker = new DeliveryTracker(environment, config, budget);
+    context =
+        new ProducerContext(
+            client,
+            config,
+            new LinkPool<>(endpoint -> new AppendLink(client, endpoint)),
+            tracker,
+            new SendScheduler(environment.eventLoop(), config, tracker, recordSource),
+            new ExpiryMonitor(environment, config, budget),
+            environment
+                .metrics()
+                .registerCounter(
+                    "client_sequence_restarts",
+                    "Producer epochs started after a gap in the sequence."));
+    sweepTimer =
+        environment.eventLoop().scheduleRepeating(SWEEP_INTERVAL_NANOS, this::removeIdleTopics);
+  }
+
+  /**
+   * Copies {@code record} into the buffer. If the record is too large, or its topic has used its
+   * share of the buffer ({@code OVERLOADED}), {@code callback} fails inline.
+   */
+  public void send(ProducerRecord record, SendCallback callback) {
+    long encodedBytes = record.computeEncodedBytes();
+    Failure refusal = budget.tryReserve(record.topic(), encodedBytes);
+    if (refusal == null) {
+      sendReserved(record, (int) encodedBytes, callback);
+    } else {
+      DeliveryTracker.reportRefusal(callback, refusal);
+    }
+  }
+
+  /** Sends without linger, and runs {@code callback} after the callbacks of all earlier records. */
+  public void flush(Runnable callback) {
+    context.tracker().addFlush(callback);
+    context.scheduler().scheduleImmediateRound();
+  }
+
+  /** Fails the records that are not acknowledged yet, and closes the producer's connections. */
+  @Override
+  public void close() {
+    closed = true;
+    sweepTimer.cancel();
+    topicsByName.values().forEach(topic -> topic.failAllRecords(CLOSED_FAILURE));
+    topicsByName.clear();
+    context.links().getLinks().forEach(AppendLink::disconnect);
+  }
+
+  /** Adds a record for which the caller has reserved {@code encodedBytes} in the budget. */
+  void sendReserved(ProducerRecord content, int encodedBytes, SendCallback callback) {
+    PendingRecord record =
+        context.tracker().trackRecord(content.rangeIndex(), encodedBytes, callback);
+    TopicWriter topic = topicsByName.get(content.topic());
+    if (topic == null) {
+      Failure failure = closed ? CLOSED_FAILURE : TopicNames.validateName(content.topic());
+      if (failure != null) {
+        context.tracker().failRecords(content.topic(), record, failure);
+        return;
+      }
+      topic = new TopicWriter(context, content.topic());
+      topicsByName.put(content.topic(), topic);
+    }
+    topic.addRecord(content, record);
+  }
+
+  void scheduleRound() {
+    context.scheduler().scheduleRound();
+  }
+
+  private void removeIdleTopics() {
+    topicsByName.values().removeIf(topic -> topic.countIdleSweeps() >= MAX_IDLE_SWEEP_COUNT);
+  }
+}

@@ -1,0 +1,321 @@
+package io.seglog.client.producer;
+
+import io.seglog.client.common.RangeRoute;
+import io.seglog.protocol.Failures;
+import io.seglog.protocol.message.ErrorCode;
+import io.seglog.protocol.message.Failure;
+import io.seglog.protocol.message.Route;
+import io.seglog.runtime.Cancellable;
+import java.util.ArrayDeque;
+import java.util.Iterator;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Delivers the batches of one range, in order and at most once. Four rules ensure that:
+ *
+ * <ol>
+ *   <li>Only the first five batches are ever in flight, because a broker remembers five.
+ *   <li>After a failure nothing is sent until every attempt is answered, and the failure of the
+ *       first batch then decides what happens.
+ *   <li>A sequence is never used for two batches in one epoch, so none is mistaken for a retry. An
+ *       abandoned batch leaves a gap, and a new epoch restarts the sequence. The new epoch also
+ *       fences delayed copies of abandoned batches, which would otherwise be stored out of order.
+ *   <li>A batch that is possibly stored never gets another sequence. It fails instead.
+ * </ol>
+ */
+final class RangeWriter extends ExpiryMonitor.RecordQueue {
+  private static final int MAX_IN_FLIGHT_BATCH_COUNT = 5;
+
+  private final ProducerContext context;
+  private final TopicWriter topic;
+  private final RangeRoute route;
+  private final ArrayDeque<PendingBatch> batches = new ArrayDeque<>(2);
+
+  private long producerId;
+  private short producerEpoch;
+  private int nextSequence;
+
+  private @Nullable AppendLink link;
+  private int linkRouteEpoch;
+
+  /** Includes batches that expired in flight, and are no longer in {@code batches}. */
+  private int inFlightCount;
+
+  private boolean ready;
+  private boolean recovering;
+  private boolean stopped;
+  private @Nullable Cancellable retry;
+  private @Nullable Failure lastFailure;
+
+  RangeWriter(ProducerContext context, TopicWriter topic, RangeRoute route) {
+    super(topic.topicName);
+    this.context = context;
+    this.topic = topic;
+    this.route = route;
+    producerId = generateProducerId();
+  }
+
+  void appendRecord(ProducerRecord content, PendingRecord record, int maxBatchBytes) {
+    PendingBatch batch = batches.peekLast();
+    if (batch == null || !batch.canAppend(record, maxBatchBytes)) {
+      sendFullBatch();
+      batch = new PendingBatch(this, record);
+      batches.add(batch);
+      context.expiryMonitor().monitorQueue(this);
+      markReady();
+    }
+    batch.appendRecord(content, record, context.getEnvironment().clock());
+  }
+
+  /** Returns whether {@code record} would join an existing batch. */
+  boolean canExtendBatch(PendingRecord record, int maxBatchBytes) {
+    return !batches.isEmpty() && batches.getLast().canAppend(record, maxBatchBytes);
+  }
+
+  /** Ends the linger of the last batch, if it is unsent, because it will get no further record. */
+  void sendFullBatch() {
+    if (!batches.isEmpty()
+        && batches.getLast().isOpen()
+        && batches.size() <= MAX_IN_FLIGHT_BATCH_COUNT) {
+      context.scheduler().scheduleImmediateRound();
+    }
+  }
+
+  /** Sends without lingering again. */
+  void resumeSending() {
+    context.scheduler().scheduleImmediateRound();
+    markReady();
+  }
+
+  void sendBatches() {
+    ready = false;
+    if (recovering || stopped || retry != null || batches.isEmpty()) {
+      return;
+    }
+    AppendLink target = selectLink();
+    if (target == null) {
+      batches.getFirst().failure = route.createUnroutableFailure();
+      recoverFromFailure();
+      return;
+    }
+    Iterator<PendingBatch> iterator = batches.iterator();
+    for (int index = 0; index < MAX_IN_FLIGHT_BATCH_COUNT && iterator.hasNext(); index++) {
+      PendingBatch batch = iterator.next();
+      if (!batch.inFlight && !batch.isAcknowledged() && !trySend(batch, target)) {
+        return;
+      }
+    }
+  }
+
+  void handleCommit(PendingBatch batch, long baseOffset, @Nullable Route newRoute) {
+    batch.baseOffset = baseOffset;
+    lastFailure = null;
+    route.recordSuccess();
+    if (newRoute != null) {
+      route.updateRoute(newRoute);
+    }
+    finishAttempt(batch);
+  }
+
+  void handleFailure(PendingBatch batch, Failure failure) {
+    batch.failure = failure;
+    batch.possiblyStored |=
+        Failures.isOutcomeUnknown(failure) || failure.getCode() == ErrorCode.DUPLICATE_SEQUENCE;
+    recovering = true;
+    finishAttempt(batch);
+  }
+
+  boolean hasBatchesInFlight() {
+    return inFlightCount > 0;
+  }
+
+  /** Sends nothing more. Replies to attempts in flight are still processed. */
+  void stopSending() {
+    stopped = true;
+    if (retry != null) {
+      retry.cancel();
+    }
+  }
+
+  /**
+   * Removes all batches. Those that are possibly stored fail with an unknown outcome, and the
+   * records of the others are added to {@code unsentRecords}.
+   */
+  void removeBatches(Failure cause, List<UnroutedRecord> unsentRecords) {
+    for (PendingBatch batch : batches) {
+      if (batch.isAcknowledged()) {
+        reportAcknowledged(batch);
+      } else if (batch.possiblyStored || batch.inFlight) {
+        reportFailed(batch, cause);
+      } else {
+        batch.extractRecords(unsentRecords);
+      }
+    }
+    batches.clear();
+  }
+
+  @Override
+  boolean isEmpty() {
+    return batches.isEmpty();
+  }
+
+  @Override
+  long getFirstDeadlineNanos() {
+    return batches.getFirst().getDeadlineNanos();
+  }
+
+  @Override
+  void expireFirst() {
+    PendingBatch batch = batches.remove();
+    reportFailed(
+        batch,
+        context
+            .expiryMonitor()
+            .createExpiryFailure(batch.possiblyStored || batch.inFlight, lastFailure));
+    advanceQueue();
+  }
+
+  private void markReady() {
+    if (!ready) {
+      ready = true;
+      context.scheduler().addReadyRange(this);
+    }
+  }
+
+  /** Keeps the link while batches are in flight, so that a later batch cannot overtake them. */
+  private @Nullable AppendLink selectLink() {
+    if (inFlightCount == 0
+        && (link == null || linkRouteEpoch != route.getEpoch() || !link.checkAvailable())) {
+      link = route.selectLink(context.links());
+      linkRouteEpoch = route.getEpoch();
+    }
+    return link;
+  }
+
+  private boolean trySend(PendingBatch batch, AppendLink target) {
+    // A batch that has to wait stays open, so backpressure makes batches larger.
+    if (!target.checkCapacity(this)) {
+      return false;
+    }
+    if (batch.encoded == null) {
+      batch.assignSequence(context.config().compression(), producerId, producerEpoch, nextSequence);
+      nextSequence = (nextSequence + batch.getRecordCount()) & Integer.MAX_VALUE;
+    }
+    target.sendBatch(batch, route);
+    batch.inFlight = true;
+    inFlightCount++;
+    return true;
+  }
+
+  private void finishAttempt(PendingBatch batch) {
+    batch.inFlight = false;
+    inFlightCount--;
+    advanceQueue();
+    if (inFlightCount == 0 && stopped) {
+      topic.handleDrainedRange();
+    } else if (inFlightCount == 0 && recovering) {
+      recoverFromFailure();
+    }
+  }
+
+  /** Completes the acknowledged batches at the front, and sends those that enter the window. */
+  private void advanceQueue() {
+    while (!batches.isEmpty() && batches.getFirst().isAcknowledged()) {
+      reportAcknowledged(batches.remove());
+    }
+    int unsentCount = recovering ? 0 : batches.size() - inFlightCount;
+    if (unsentCount > 1) {
+      resumeSending();
+    } else if (!batches.isEmpty() && !batches.getLast().inFlight) {
+      markReady();
+    }
+  }
+
+  private void recoverFromFailure() {
+    recovering = false;
+    link = null;
+    Failure failure = batches.isEmpty() ? null : batches.getFirst().failure;
+    batches.stream().limit(MAX_IN_FLIGHT_BATCH_COUNT).forEach(batch -> batch.failure = null);
+    if (failure == null) {
+      resumeSending(); // The batch that failed has expired.
+      return;
+    }
+    lastFailure = failure;
+    switch (failure.getCode()) {
+      case UNKNOWN_TOPIC -> topic.handleDeletedTopic();
+      case OUT_OF_ORDER_SEQUENCE, UNKNOWN_PRODUCER, STALE_EPOCH -> {
+        restartSequence(failure);
+        scheduleRetry(failure);
+      }
+      default -> {
+        if (Failures.isRetryable(failure)) {
+          scheduleRetry(failure);
+        } else {
+          discardFirstBatch(failure);
+        }
+      }
+    }
+  }
+
+  private void discardFirstBatch(Failure failure) {
+    reportFailed(batches.remove(), failure);
+    if (batches.stream().noneMatch(batch -> batch.possiblyStored)) {
+      restartSequence(failure);
+    }
+    advanceQueue();
+    resumeSending();
+  }
+
+  private void restartSequence(Failure cause) {
+    context.sequenceRestartCount().increment();
+    for (int count = batches.size(); count > 0; count--) {
+      PendingBatch batch = batches.remove();
+      if (batch.isAcknowledged()) {
+        reportAcknowledged(batch);
+      } else if (batch.possiblyStored) {
+        reportFailed(batch, cause);
+      } else {
+        batch.encoded = null;
+        batches.add(batch);
+      }
+    }
+    nextSequence = 0;
+    if (producerEpoch++ == Short.MAX_VALUE) {
+      producerEpoch = 0;
+      producerId = generateProducerId();
+    }
+  }
+
+  private void scheduleRetry(Failure failure) {
+    retry =
+        route.scheduleRetry(
+            failure,
+            () -> {
+              retry = null;
+              resumeSending();
+            });
+  }
+
+  private void reportAcknowledged(PendingBatch batch) {
+    context
+        .tracker()
+        .acknowledgeRecords(topicName, batch.firstRecord, route.getRangeId(), batch.baseOffset);
+  }
+
+  private void reportFailed(PendingBatch batch, Failure cause) {
+    Failure failure = cause;
+    if ((batch.possiblyStored || batch.inFlight) && !Failures.isOutcomeUnknown(cause)) {
+      failure =
+          Failures.create(
+              ErrorCode.OUTCOME_UNKNOWN,
+              "an attempt may have stored the record before " + Failures.formatFailure(cause));
+    }
+    context.tracker().failRecords(topicName, batch.firstRecord, failure);
+  }
+
+  /** Each writer has its own id, so a replaced writer's sequences cannot collide with its own. */
+  private long generateProducerId() {
+    return context.getEnvironment().random().nextLong(1, Long.MAX_VALUE);
+  }
+}

@@ -1,0 +1,210 @@
+package io.seglog.client.producer;
+
+import io.seglog.client.common.TopicRoutes;
+import io.seglog.protocol.Failures;
+import io.seglog.protocol.Result;
+import io.seglog.protocol.message.ErrorCode;
+import io.seglog.protocol.message.Failure;
+import io.seglog.protocol.message.TopicInfo;
+import io.seglog.protocol.message.TopicKey;
+import io.seglog.protocol.record.KeyPartitioner;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Assigns the records of one topic name to ranges. Records wait here, in order, while the topic is
+ * looked up. When the topic turns out to be deleted, the records that no broker stored return here,
+ * and go to the recreated topic if there is one.
+ */
+final class TopicWriter extends ExpiryMonitor.RecordQueue {
+  private final ProducerContext context;
+  private final TopicRoutes routes;
+  private final ArrayDeque<UnroutedRecord> unroutedRecords = new ArrayDeque<>(1);
+
+  /** One writer per range of the topic with {@code topicId}. Empty while the topic is unknown. */
+  private final List<RangeWriter> ranges = new ArrayList<>();
+
+  private TopicKey topicId = TopicKey.getDefaultInstance();
+  private int maxBatchBytes;
+  private int stickyRangeIndex;
+  private boolean lookupRunning;
+  private @Nullable Failure lookupFailure;
+
+  /** Ranges of a deleted topic that still await replies. No record is routed meanwhile. */
+  private int drainingRangeCount;
+
+  private int idleSweepCount;
+
+  TopicWriter(ProducerContext context, String topicName) {
+    super(topicName);
+    this.context = context;
+    routes = new TopicRoutes(context.client(), topicName);
+  }
+
+  void addRecord(ProducerRecord content, PendingRecord record) {
+    if (unroutedRecords.isEmpty() && canRoute(content)) {
+      routeRecord(content, record);
+    } else {
+      unroutedRecords.add(
+          new UnroutedRecord(content.createSnapshot(context.getEnvironment().clock()), record));
+      lookUpUnroutedRecords();
+    }
+    // The first record after each sweep triggers a lookup, which finds added ranges.
+    if (idleSweepCount > 0) {
+      idleSweepCount = 0;
+      startLookup();
+    }
+  }
+
+  /** Returns how many consecutive calls have found the topic unused and without records. */
+  int countIdleSweeps() {
+    boolean empty = isEmpty() && ranges.stream().allMatch(RangeWriter::isEmpty);
+    idleSweepCount = empty ? idleSweepCount + 1 : 1;
+    return idleSweepCount - 1;
+  }
+
+  void handleDeletedTopic() {
+    ranges.forEach(RangeWriter::stopSending);
+    drainingRangeCount = 1 + (int) ranges.stream().filter(RangeWriter::hasBatchesInFlight).count();
+    handleDrainedRange();
+  }
+
+  void handleDrainedRange() {
+    if (drainingRangeCount > 0 && --drainingRangeCount == 0) {
+      removeRanges(
+          Failures.create(
+              ErrorCode.UNKNOWN_TOPIC, "topic " + Failures.quoteText(topicName) + " was deleted"));
+      lookUpUnroutedRecords();
+    }
+  }
+
+  void failAllRecords(Failure failure) {
+    ranges.forEach(RangeWriter::stopSending);
+    removeRanges(failure);
+    while (!isEmpty()) {
+      failFirstRecord(failure);
+    }
+  }
+
+  @Override
+  boolean isEmpty() {
+    return unroutedRecords.isEmpty();
+  }
+
+  @Override
+  long getFirstDeadlineNanos() {
+    return unroutedRecords.getFirst().pending().deadlineNanos;
+  }
+
+  @Override
+  void expireFirst() {
+    failFirstRecord(
+        context.expiryMonitor().createExpiryFailure(/* possiblyStored= */ false, lookupFailure));
+  }
+
+  private boolean canRoute(ProducerRecord content) {
+    return drainingRangeCount == 0 && Math.max(0, content.rangeIndex()) < ranges.size();
+  }
+
+  private void routeRecord(ProducerRecord content, PendingRecord record) {
+    ranges.get(selectRangeIndex(content, record)).appendRecord(content, record, maxBatchBytes);
+  }
+
+  private int selectRangeIndex(ProducerRecord content, PendingRecord record) {
+    if (content.rangeIndex() != ProducerRecord.ANY_RANGE) {
+      return content.rangeIndex();
+    }
+    if (content.key() != null) {
+      return KeyPartitioner.selectRangeIndex(content.key(), ranges.size());
+    }
+    // Records without a key fill one batch at a time.
+    if (!ranges.get(stickyRangeIndex).canExtendBatch(record, maxBatchBytes)) {
+      ranges.get(stickyRangeIndex).sendFullBatch();
+      stickyRangeIndex = (stickyRangeIndex + 1) % ranges.size();
+    }
+    return stickyRangeIndex;
+  }
+
+  private void lookUpUnroutedRecords() {
+    if (!isEmpty()) {
+      context.expiryMonitor().monitorQueue(this);
+      startLookup();
+    }
+  }
+
+  private void startLookup() {
+    if (!lookupRunning && drainingRangeCount == 0) {
+      lookupRunning = true;
+      long endSendIndex = context.tracker().getNextSendIndex();
+      routes.lookUpTopic(result -> handleLookup(result, endSendIndex));
+    }
+  }
+
+  private void handleLookup(Result<TopicInfo> result, long endSendIndex) {
+    lookupRunning = false;
+    lookupFailure = result.isFailure() ? result.getFailure() : null;
+    if (drainingRangeCount > 0) {
+      return;
+    }
+    boolean topicChanged =
+        result.isSuccess()
+            ? !result.getValue().getTopicId().equals(topicId)
+            : result.hasErrorCode(ErrorCode.UNKNOWN_TOPIC);
+    if (topicChanged && !ranges.isEmpty()) {
+      handleDeletedTopic();
+      return;
+    }
+    if (result.isSuccess()) {
+      applyTopic(result.getValue());
+    }
+    resolveUnroutedRecords(endSendIndex);
+    lookUpUnroutedRecords();
+  }
+
+  private void applyTopic(TopicInfo topic) {
+    topicId = topic.getTopicId();
+    maxBatchBytes = Math.min(context.config().batchBytes(), topic.getConfig().getMaxBatchBytes());
+    while (ranges.size() < topic.getRoutesCount()) {
+      ranges.add(new RangeWriter(context, this, routes.findRoute(ranges.size()).getValue()));
+    }
+    stickyRangeIndex = context.getEnvironment().random().nextInt(ranges.size());
+  }
+
+  /**
+   * Routes or fails records after a lookup. It fails only those that were sent before the lookup,
+   * because the topic or range of a later one may have been created since.
+   */
+  private void resolveUnroutedRecords(long endSendIndex) {
+    while (!isEmpty()) {
+      UnroutedRecord record = unroutedRecords.getFirst();
+      if (canRoute(record.content())) {
+        unroutedRecords.remove();
+        routeRecord(record.content(), record.pending());
+        continue;
+      }
+      Failure failure =
+          lookupFailure != null
+              ? lookupFailure
+              : routes.findRoute(record.content().rangeIndex()).getFailure();
+      if (Failures.isRetryable(failure) || record.pending().sendIndex >= endSendIndex) {
+        return;
+      }
+      failFirstRecord(failure);
+    }
+  }
+
+  private void removeRanges(Failure cause) {
+    List<UnroutedRecord> unsentRecords = new ArrayList<>();
+    ranges.forEach(range -> range.removeBatches(cause, unsentRecords));
+    ranges.clear();
+    unsentRecords.sort(Comparator.comparingLong(record -> record.pending().sendIndex));
+    unsentRecords.reversed().forEach(unroutedRecords::addFirst);
+  }
+
+  private void failFirstRecord(Failure failure) {
+    context.tracker().failRecords(topicName, unroutedRecords.remove().pending(), failure);
+  }
+}

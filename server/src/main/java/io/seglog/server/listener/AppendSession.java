@@ -1,0 +1,117 @@
+package io.seglog.server.listener;
+
+import io.netty.buffer.ByteBuf;
+import io.seglog.protocol.BatchView;
+import io.seglog.protocol.Failures;
+import io.seglog.protocol.MessageType;
+import io.seglog.protocol.RangeId;
+import io.seglog.protocol.frame.AppendFrames;
+import io.seglog.protocol.message.ErrorCode;
+import io.seglog.protocol.message.Failure;
+import io.seglog.protocol.message.Route;
+import io.seglog.protocol.record.BatchValidator;
+import io.seglog.replication.AppendListener;
+import io.seglog.replication.DataLoopContext;
+import io.seglog.replication.LeaderRange;
+import io.seglog.replication.RangeLeaders;
+import io.seglog.runtime.rpc.MessageBatcher;
+import io.seglog.runtime.rpc.RpcChannel;
+
+/**
+ * The appends of one connection. Each batch is answered as soon as its own result is known, so a
+ * slow range delays no other range of the same frame.
+ */
+final class AppendSession implements AppendFrames.AppendHandler, AppendListener {
+  private final RpcChannel channel;
+  private final RangeLeaders leaders;
+  private final ListenerCounters counters;
+  private final MessageBatcher replies;
+  private final BrokerAnnouncer announcer;
+  private final DataLoopContext context;
+  private boolean awaitingCapacity;
+  private boolean awaitingWritable;
+
+  private final BatchView batchView = new BatchView();
+  private final BatchValidator validator = new BatchValidator();
+
+  AppendSession(
+      DataLoopContext context,
+      RpcChannel channel,
+      RangeLeaders leaders,
+      ListenerCounters counters) {
+    this.context = context;
+    this.channel = channel;
+    this.leaders = leaders;
+    this.counters = counters;
+    replies =
+        new MessageBatcher(context.environment().eventLoop(), channel, MessageType.APPEND_REPLY);
+    announcer = new BrokerAnnouncer(context.membership(), channel);
+    channel.addWritableListener(this::handleWritable);
+  }
+
+  /** Returns the refusal for a client that knows this broker with an outdated loop count. */
+  static Failure createWrongLoopFailure(DataLoopContext context, RangeId rangeId) {
+    return Failures.create(
+        ErrorCode.NOT_LEADER,
+        "range=%s does not belong to loopIndex=%d of loopCount=%d"
+            .formatted(rangeId, context.loopIndex(), context.loopCount()));
+  }
+
+  void handleAppends(ByteBuf payload) {
+    AppendFrames.readAppends(payload, batchView, this);
+    if (!awaitingCapacity && leaders.isBacklogged()) {
+      awaitingCapacity = true;
+      pauseReading();
+      leaders.awaitCapacity(() -> {
+        awaitingCapacity = false;
+        channel.resumeReading();
+      });
+    }
+    // Otherwise a producer that does not read its replies would accumulate them here.
+    if (!awaitingWritable && !channel.isWritable()) {
+      awaitingWritable = true;
+      pauseReading();
+    }
+  }
+
+  @Override
+  public void onAppend(int tag, RangeId rangeId, BatchView batch) {
+    Failure failure =
+        validator.validateBatch(batch.getBuffer(), batch.getStartIndex(), batch.getSizeBytes());
+    if (failure != null) {
+      counters.invalidBatches.increment();
+      onAppendFailed(tag, failure);
+    } else if (context.ownsRange(rangeId)) {
+      leaders.appendBatch(rangeId, batch, this, tag);
+    } else {
+      onAppendFailed(tag, createWrongLoopFailure(context, rangeId));
+    }
+  }
+
+  @Override
+  public void onAppendCommitted(int tag, long baseOffset, LeaderRange range) {
+    Route route = AppendFrames.isRouteCurrent(tag, range.getEpoch()) ? null : range.getRoute();
+    if (route != null) {
+      announcer.announceBrokers(route);
+    }
+    AppendFrames.writeCommitted(replies.beginEntry(), tag, baseOffset, route);
+  }
+
+  @Override
+  public void onAppendFailed(int tag, Failure failure) {
+    announcer.announceBrokers(failure);
+    AppendFrames.writeFailed(replies.beginEntry(), tag, failure);
+  }
+
+  private void pauseReading() {
+    counters.appendPauses.increment();
+    channel.pauseReading();
+  }
+
+  private void handleWritable() {
+    if (awaitingWritable) {
+      awaitingWritable = false;
+      channel.resumeReading();
+    }
+  }
+}

@@ -1,0 +1,42 @@
+package io.seglog.server.listener;
+
+import io.seglog.membership.Member;
+import io.seglog.membership.Membership;
+import io.seglog.protocol.MessageType;
+import io.seglog.protocol.message.BrokerInfo;
+import io.seglog.protocol.message.Failure;
+import io.seglog.protocol.message.Route;
+import io.seglog.runtime.rpc.RpcChannel;
+import java.util.HashMap;
+import java.util.Map;
+
+/** Sends a client the address of each broker that a route names, once per connection. */
+final class BrokerAnnouncer {
+  private final Membership membership;
+  private final RpcChannel channel;
+  private final Map<Integer, BrokerInfo> announcedBrokers = new HashMap<>();
+
+  BrokerAnnouncer(Membership membership, RpcChannel channel) {
+    this.membership = membership;
+    this.channel = channel;
+  }
+
+  /** Call this before the frame that holds {@code route} is sent. */
+  void announceBrokers(Route route) {
+    announceBroker(route.getLeaderId());
+    route.getFollowerIdsList().forEach(this::announceBroker);
+  }
+
+  void announceBrokers(Failure failure) {
+    if (failure.hasRoute()) {
+      announceBrokers(failure.getRoute());
+    }
+  }
+
+  private void announceBroker(int brokerId) {
+    Member member = membership.findMember(brokerId);
+    if (member != null && !member.info().equals(announcedBrokers.put(brokerId, member.info()))) {
+      channel.sendMessage(MessageType.BROKER_INFO, member.info());
+    }
+  }
+}

@@ -1,0 +1,48 @@
+package io.seglog.server.listener;
+
+import io.seglog.protocol.MessageType;
+import io.seglog.protocol.frame.SubscriptionFrames;
+import io.seglog.replication.DataLoopContext;
+import io.seglog.replication.RangeLeaders;
+import io.seglog.replication.RangeReader;
+import io.seglog.runtime.rpc.RpcChannel;
+
+/** Handles the append and subscription messages that clients send to one data loop. */
+public final class NativeDataService {
+  private final DataLoopContext context;
+  private final RangeLeaders leaders;
+  private final RangeReader reader;
+  private final ListenerCounters counters;
+
+  /** Registers the handlers with the loop's {@code RpcNode}. */
+  public NativeDataService(DataLoopContext context, RangeLeaders leaders, RangeReader reader) {
+    this.context = context;
+    this.leaders = leaders;
+    this.reader = reader;
+    counters = new ListenerCounters(context.environment().metrics());
+    context
+        .rpc()
+        .registerMessage(
+            MessageType.APPEND,
+            (channel, payload) ->
+                channel
+                    .getState(AppendSession.class, this::createAppendSession)
+                    .handleAppends(payload));
+    context
+        .rpc()
+        .registerMessage(
+            MessageType.SUBSCRIPTION_COMMAND,
+            (channel, payload) ->
+                SubscriptionFrames.readCommands(
+                    payload,
+                    channel.getState(SubscriptionSession.class, this::createSubscriptionSession)));
+  }
+
+  private AppendSession createAppendSession(RpcChannel channel) {
+    return new AppendSession(context, channel, leaders, counters);
+  }
+
+  private SubscriptionSession createSubscriptionSession(RpcChannel channel) {
+    return new SubscriptionSession(context, channel, leaders, reader, counters);
+  }
+}

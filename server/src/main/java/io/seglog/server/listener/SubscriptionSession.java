@@ -1,0 +1,292 @@
+package io.seglog.server.listener;
+
+import io.netty.buffer.ByteBuf;
+import io.seglog.protocol.BatchView;
+import io.seglog.protocol.Failures;
+import io.seglog.protocol.Frames;
+import io.seglog.protocol.MalformedDataException;
+import io.seglog.protocol.MessageType;
+import io.seglog.protocol.RangeId;
+import io.seglog.protocol.Result;
+import io.seglog.protocol.frame.SubscriptionFrames;
+import io.seglog.protocol.message.ErrorCode;
+import io.seglog.protocol.message.Failure;
+import io.seglog.protocol.message.Route;
+import io.seglog.replication.DataLoopContext;
+import io.seglog.replication.LeaderRange;
+import io.seglog.replication.RangeLeaders;
+import io.seglog.replication.RangeReader;
+import io.seglog.runtime.CoalescedTask;
+import io.seglog.runtime.EventLoop;
+import io.seglog.runtime.rpc.MessageBatcher;
+import io.seglog.runtime.rpc.RpcChannel;
+import java.util.ArrayDeque;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The subscriptions of one connection. Only those with unsent data are queued, and they take turns
+ * while the connection has credit. A subscription holds an offset and no records, so a slow
+ * consumer costs the connection's write buffer and a few reads in progress.
+ */
+final class SubscriptionSession implements SubscriptionFrames.CommandHandler {
+  private static final int MAX_SUBSCRIPTION_COUNT = 100_000;
+  private static final int OVERLOAD_RETRY_DELAY_MILLIS = 1000;
+  private static final int MAX_CACHED_READ_BYTES = 64 << 10;
+  private static final int MAX_UNCACHED_READ_BYTES = 512 << 10;
+  private static final int MAX_UNCACHED_READ_COUNT = 4;
+
+  private final DataLoopContext context;
+  private final RpcChannel channel;
+  private final RangeLeaders leaders;
+  private final RangeReader reader;
+  private final ListenerCounters counters;
+  private final MessageBatcher pushes;
+  private final BrokerAnnouncer announcer;
+  private final CoalescedTask pushTask;
+  private final Map<Integer, Subscription> subscriptionsById = new HashMap<>();
+  private final ArrayDeque<Subscription> readySubscriptions = new ArrayDeque<>();
+  private final ArrayDeque<Subscription> uncachedSubscriptions = new ArrayDeque<>();
+
+  /** May be negative, because batches are pushed whole. */
+  private long creditBytes;
+
+  private int runningLoadCount;
+  private int runningReadCount;
+
+  SubscriptionSession(
+      DataLoopContext context,
+      RpcChannel channel,
+      RangeLeaders leaders,
+      RangeReader reader,
+      ListenerCounters counters) {
+    this.context = context;
+    this.channel = channel;
+    this.leaders = leaders;
+    this.reader = reader;
+    this.counters = counters;
+    EventLoop eventLoop = context.environment().eventLoop();
+    pushes = new MessageBatcher(eventLoop, channel, MessageType.PUSH);
+    announcer = new BrokerAnnouncer(context.membership(), channel);
+    pushTask = new CoalescedTask(eventLoop, this::pushReadySubscriptions);
+    channel.addWritableListener(pushTask::requestRun);
+    channel.addCloseListener(
+        _ -> List.copyOf(subscriptionsById.values()).forEach(Subscription::cancel));
+  }
+
+  @Override
+  public void onSubscribe(int subscriptionId, RangeId rangeId, long offset) {
+    var subscription = new Subscription(subscriptionId, offset);
+    if (subscriptionsById.putIfAbsent(subscriptionId, subscription) != null) {
+      throw new MalformedDataException("subscriptionId=" + subscriptionId + " is in use");
+    }
+    if (Math.max(subscriptionsById.size(), runningLoadCount) > MAX_SUBSCRIPTION_COUNT) {
+      subscription.endWithFailure(
+          Failures.createOverloaded(
+              "connection has reached its limit of " + MAX_SUBSCRIPTION_COUNT + " subscriptions",
+              OVERLOAD_RETRY_DELAY_MILLIS));
+    } else if (context.ownsRange(rangeId)) {
+      runningLoadCount++;
+      leaders.loadRange(rangeId, subscription::handleLoadedRange);
+    } else {
+      subscription.endWithFailure(AppendSession.createWrongLoopFailure(context, rangeId));
+    }
+  }
+
+  @Override
+  public void onUnsubscribe(int subscriptionId) {
+    Subscription subscription = subscriptionsById.get(subscriptionId);
+    if (subscription != null) {
+      subscription.cancel();
+    }
+  }
+
+  @Override
+  public void onCredit(int grantedBytes) {
+    if (grantedBytes <= 0) {
+      throw new MalformedDataException("creditBytes=" + grantedBytes + " must be positive");
+    }
+    creditBytes += grantedBytes;
+    pushTask.requestRun();
+  }
+
+  private boolean canPush() {
+    return creditBytes > 0 && channel.isWritable();
+  }
+
+  private void pushReadySubscriptions() {
+    // Uncached reads start first, so that busy tails cannot take all the credit from them.
+    while (canPush()
+        && runningReadCount < MAX_UNCACHED_READ_COUNT
+        && !uncachedSubscriptions.isEmpty()) {
+      uncachedSubscriptions.remove().startUncachedRead();
+    }
+    long initialCreditBytes = creditBytes;
+    while (canPush() && !readySubscriptions.isEmpty()) {
+      readySubscriptions.remove().pushCachedBatches();
+    }
+    counters.pushedBytes.add(initialCreditBytes - creditBytes);
+  }
+
+  private final class Subscription implements LeaderRange.Listener {
+    private final int id;
+    private long nextOffset;
+    private int announcedEpoch = -1;
+
+    /** Null until the range is loaded, and after the subscription has ended. */
+    private @Nullable LeaderRange range;
+
+    /** Whether the subscription is in one of the queues, or has a read in progress. */
+    private boolean scheduled;
+
+    private boolean ended;
+
+    Subscription(int id, long offset) {
+      this.id = id;
+      nextOffset = offset;
+    }
+
+    @Override
+    public void onCommit() {
+      if (!scheduled) {
+        scheduled = true;
+        readySubscriptions.add(this);
+        pushTask.requestRun();
+      }
+    }
+
+    @Override
+    public void onLeadershipEnd(Failure cause) {
+      range = null;
+      endWithFailure(cause);
+    }
+
+    void handleLoadedRange(Result<LeaderRange> result) {
+      runningLoadCount--;
+      if (result.isFailure()) {
+        endWithFailure(result.getFailure());
+      } else if (!ended) {
+        range = result.getValue();
+        range.addListener(this);
+        pushChangedRoute(range);
+        scheduleUnlessAtEnd(range);
+      }
+    }
+
+    void pushCachedBatches() {
+      LeaderRange source = range;
+      if (source == null) {
+        return;
+      }
+      pushChangedRoute(source);
+      if (nextOffset < source.getStartOffset()) {
+        endWithFailure(
+            Failures.create(
+                ErrorCode.OFFSET_OUT_OF_RANGE,
+                "offset=%d is below startOffset=%d"
+                    .formatted(nextOffset, source.getStartOffset())));
+        return;
+      }
+      ByteBuf frame = pushes.beginEntry();
+      int batchesIndex = SubscriptionFrames.beginBatches(frame, id);
+      int maxBytes = (int) Math.min(creditBytes, MAX_CACHED_READ_BYTES);
+      nextOffset = reader.readCachedBatches(source, nextOffset, maxBytes, frame);
+      int sizeBytes = SubscriptionFrames.endBatches(frame, batchesIndex);
+      creditBytes -= sizeBytes;
+      if (sizeBytes > 0 || nextOffset == source.getCommitOffset()) {
+        scheduleUnlessAtEnd(source);
+      } else {
+        handleCacheMiss(source);
+      }
+    }
+
+    void startUncachedRead() {
+      if (range != null) {
+        counters.uncachedReads.increment();
+        runningReadCount++;
+        reader.readBatches(
+            range,
+            nextOffset,
+            (int) Math.min(creditBytes, MAX_UNCACHED_READ_BYTES),
+            this::handleUncachedRead);
+      }
+    }
+
+    void endWithFailure(Failure failure) {
+      if (!ended) {
+        cancel();
+        announcer.announceBrokers(failure);
+        SubscriptionFrames.writeFailed(pushes.beginEntry(), id, failure);
+      }
+    }
+
+    void cancel() {
+      ended = true;
+      subscriptionsById.remove(id);
+      if (range != null) {
+        range.removeListener(this);
+        range = null;
+      }
+      // Without credit the queues do not drain, so ended entries are purged in amortized steps.
+      if (readySubscriptions.size() + uncachedSubscriptions.size() > 2 * subscriptionsById.size()) {
+        readySubscriptions.removeIf(subscription -> subscription.ended);
+        uncachedSubscriptions.removeIf(subscription -> subscription.ended);
+      }
+    }
+
+    private void handleCacheMiss(LeaderRange source) {
+      // For an offset above the commit offset, the reader confirms that it is out of range.
+      if (nextOffset > source.getCommitOffset() || source.findLocalSegment(nextOffset) != null) {
+        uncachedSubscriptions.add(this);
+        pushTask.requestRun();
+      } else {
+        counters.catchUpRedirects.increment();
+        cancel();
+        SubscriptionFrames.writeCatchUpRequired(pushes.beginEntry(), id);
+      }
+    }
+
+    private void handleUncachedRead(Result<ByteBuf> result) {
+      runningReadCount--;
+      pushTask.requestRun();
+      if (result.isFailure()) {
+        endWithFailure(result.getFailure());
+      } else if (range != null) {
+        pushBatches(result.getValue().slice());
+        scheduleUnlessAtEnd(range);
+      }
+    }
+
+    private void pushBatches(ByteBuf batches) {
+      ByteBuf frame = pushes.beginEntry();
+      int batchesIndex = SubscriptionFrames.beginBatches(frame, id);
+      frame.writeBytes(batches, 0, batches.readableBytes());
+      int sizeBytes = SubscriptionFrames.endBatches(frame, batchesIndex);
+      creditBytes -= sizeBytes;
+      counters.pushedBytes.add(sizeBytes);
+      var batch = new BatchView();
+      while (batches.isReadable()) {
+        Frames.readBatch(batches, batch);
+        nextOffset = batch.getEndOffset();
+      }
+    }
+
+    private void pushChangedRoute(LeaderRange source) {
+      if (announcedEpoch != source.getEpoch()) {
+        announcedEpoch = source.getEpoch();
+        Route route = source.getRoute();
+        announcer.announceBrokers(route);
+        SubscriptionFrames.writeRoute(pushes.beginEntry(), id, route);
+      }
+    }
+
+    private void scheduleUnlessAtEnd(LeaderRange source) {
+      scheduled = false;
+      if (nextOffset != source.getCommitOffset()) {
+        onCommit();
+      }
+    }
+  }
+}
