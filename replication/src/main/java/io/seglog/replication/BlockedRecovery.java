@@ -1,0 +1,24 @@
+package io.seglog.replication;
+
+import io.seglog.protocol.SegmentId;
+import java.util.List;
+
+/**
+ * An active segment that cannot be sealed safely with the replicas that respond.
+ *
+ * @param awaitedBrokerIds replicas that must return or be declared lost
+ * @param lostBrokerIds replicas whose data is lost or damaged
+ * @param survivingBrokerIds replicas that respond, longest first
+ */
+public record BlockedRecovery(
+    String topicName,
+    SegmentId segmentId,
+    List<Integer> awaitedBrokerIds,
+    List<Integer> lostBrokerIds,
+    List<Integer> survivingBrokerIds) {
+
+  /** Returns whether so many replicas are lost that only an unclean seal can end the segment. */
+  public boolean needsUncleanSeal() {
+    return awaitedBrokerIds.isEmpty() && lostBrokerIds.size() > 1;
+  }
+}

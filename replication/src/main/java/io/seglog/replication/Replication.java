@@ -1,0 +1,183 @@
+package io.seglog.replication;
+
+import com.google.protobuf.MessageLite;
+import io.seglog.protocol.RangeId;
+import io.seglog.protocol.ReplicaMethods;
+import io.seglog.protocol.Result;
+import io.seglog.protocol.RpcMethod;
+import io.seglog.protocol.SegmentId;
+import io.seglog.protocol.message.Empty;
+import io.seglog.protocol.message.RecoverRequest;
+import io.seglog.protocol.message.SegmentDescription;
+import io.seglog.protocol.message.SegmentInfo;
+import io.seglog.replication.follower.FollowerReplicas;
+import io.seglog.replication.leader.LeaderTable;
+import io.seglog.replication.peer.PeerContext;
+import io.seglog.replication.peer.PeerRequests;
+import io.seglog.replication.recovery.Recoveries;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+
+/**
+ * The write path of one data loop: leaders, followers and recovery. The constructor registers its
+ * message handlers. Confined to that loop.
+ */
+public final class Replication {
+  /** After a power loss every replica asks for a recovery. They start in replica order. */
+  private static final long RESTART_STAGGER_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
+
+  private final PeerContext context;
+  private final FollowerReplicas followers;
+  private final Recoveries recoveries;
+  private final LeaderTable leaders;
+  private final LocalReplicas localReplicas = new LocalReplicas();
+
+  public Replication(DataLoopContext loop) {
+    context = PeerContext.create(loop);
+    followers = new FollowerReplicas(context, localReplicas);
+    recoveries = new Recoveries(context, followers, this::fenceSegment);
+    leaders = new LeaderTable(context, followers, recoveries);
+    registerNotice(ReplicaMethods.RECOVER, this::handleRecoverRequest);
+    registerNotice(
+        ReplicaMethods.RANGE_CHANGE,
+        notice ->
+            notice.getRangesList().forEach(key -> leaders.refreshRange(RangeId.fromKey(key))));
+    registerNotice(
+        PeerRequests.SEAL_NOTICE, notice -> notice.getSealsList().forEach(followers::applySeal));
+  }
+
+  public RangeLeaders getRangeLeaders() {
+    return leaders;
+  }
+
+  public ActiveReplicas getActiveReplicas() {
+    return localReplicas;
+  }
+
+  /**
+   * Returns how many segments this loop leads, follows, opens or recovers. Once the broker's state
+   * is not {@code ACTIVE}, it falls to 0 if other brokers can take the segments.
+   */
+  public int getActiveReplicaCount() {
+    return leaders.countActiveRanges() + followers.getReplicaCount();
+  }
+
+  /** Returns the total bytes that this loop has committed as a leader. */
+  public long getLeaderBytes() {
+    return leaders.getCommittedBytes();
+  }
+
+  /** Returns the total bytes that this loop has received as a follower. */
+  public long getFollowerBytes() {
+    return followers.getReceivedBytes();
+  }
+
+  public List<RangeLoad> listRangeLoads() {
+    return leaders.listRangeLoads();
+  }
+
+  /**
+   * Starts a planned roll, which is abandoned if the shard does not answer. Returns false if this
+   * loop is not writing the range, or is already rolling it.
+   */
+  public boolean rollRange(RangeId rangeId, RollTarget target) {
+    return leaders.rollRange(rangeId, target);
+  }
+
+  /** Returns the segments that this loop cannot recover, with the brokers that they wait for. */
+  public List<BlockedRecovery> listBlockedRecoveries() {
+    return recoveries.listBlockages();
+  }
+
+  /**
+   * Seals a segment of which two or more replicas are lost, at the end of the surviving one. This
+   * may lose acknowledged records and reuse their offsets, so only an operator may ask for it.
+   *
+   * <p>Call it on the surviving replica's broker, or on any broker if none survives. It fails while
+   * a replica neither responds nor is lost, and it seals cleanly if that is possible.
+   */
+  public void sealUncleanly(SegmentId segmentId, Consumer<Result<Empty>> callback) {
+    leaders.sealUncleanly(segmentId, callback);
+  }
+
+  private void fenceSegment(SegmentId segmentId) {
+    if (!leaders.fenceSegment(segmentId)) {
+      followers.fenceSegment(segmentId);
+    }
+  }
+
+  private <Q extends MessageLite> void registerNotice(
+      RpcMethod<Q, Empty> method, Consumer<Q> handler) {
+    context
+        .loop()
+        .rpc()
+        .registerMethod(
+            method,
+            call -> {
+              handler.accept(call.getRequest());
+              call.sendResult(Result.DONE);
+            });
+  }
+
+  private void handleRecoverRequest(RecoverRequest request) {
+    for (SegmentDescription description : request.getSegmentsList()) {
+      recoverUnlessFollowing(
+          new SegmentId(
+              RangeId.fromKey(description.getRange()), description.getSegment().getEpoch()));
+    }
+  }
+
+  /** The requester may rely on gossip, so the leader's own heartbeats take precedence. */
+  private void recoverUnlessFollowing(SegmentId segmentId) {
+    RangeId rangeId = segmentId.rangeId();
+    if (context.loop().ownsRange(rangeId) && followers.findFollowedSegment(rangeId) == null) {
+      leaders.recoverSegment(segmentId);
+    }
+  }
+
+  private final class LocalReplicas implements ActiveReplicas, FollowerReplicas.Listener {
+    @Override
+    public boolean isActive(SegmentId segmentId) {
+      return followers.hasReplica(segmentId) || leaders.hasSegment(segmentId);
+    }
+
+    @Override
+    public long getPublishedCommitOffset(SegmentId segmentId) {
+      return Math.max(
+          followers.getPublishedCommitOffset(segmentId), leaders.getCommitOffset(segmentId));
+    }
+
+    @Override
+    public void releaseSegment(SegmentId segmentId) {
+      followers.releaseSegment(segmentId);
+    }
+
+    @Override
+    public void recoverSegment(RangeId rangeId, SegmentInfo segment) {
+      long replicaIndex =
+          segment.getReplicasList().stream()
+              .takeWhile(replica -> !context.isLocalBroker(replica.getBrokerId()))
+              .count();
+      var segmentId = new SegmentId(rangeId, segment.getEpoch());
+      context
+          .getEventLoop()
+          .schedule(replicaIndex * RESTART_STAGGER_NANOS, () -> recoverUnlessFollowing(segmentId));
+    }
+
+    @Override
+    public void setUnresolvedReplicaListener(Consumer<SegmentId> listener) {
+      followers.setUnresolvedListener(listener);
+    }
+
+    @Override
+    public void onRecoveryDue(SegmentId segmentId) {
+      leaders.recoverSegment(segmentId);
+    }
+
+    @Override
+    public void onSegmentEnd(SegmentId segmentId) {
+      leaders.onSegmentEnd(segmentId);
+    }
+  }
+}

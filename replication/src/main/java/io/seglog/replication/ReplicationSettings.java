@@ -1,0 +1,52 @@
+package io.seglog.replication;
+
+import io.seglog.runtime.config.Setting;
+import java.util.List;
+
+/** Broker settings of the write path. */
+public final class ReplicationSettings {
+  public static final Setting<Long> FAILURE_TIMEOUT =
+      Setting.ofNanos(
+          "replication.failure.timeout",
+          "500ms",
+          "500ms",
+          "Silence of a segment leader after which its followers recover the segment, if they"
+              + " agree. The other replication timeouts are multiples of it.");
+
+  public static final Setting<Long> BUFFER_BYTES =
+      Setting.ofBytes(
+          "replication.buffer.bytes",
+          "64MiB",
+          "64KiB",
+          "Limit, per data loop, on the unsent bytes for one follower and on the appends that wait"
+              + " for a segment. Backpressure starts when an eighth of it is unacknowledged.");
+
+  public static final Setting<Long> LEADER_RANGE_BYTES =
+      Setting.ofBytes(
+          "replication.leader.range.bytes",
+          "8GiB",
+          "1KiB",
+          "Bytes of one range after which its leader hands it to another broker at the next roll.");
+
+  public static final Setting<Long> PRODUCER_EXPIRY =
+      Setting.ofNanos(
+          "producer.state.expiry",
+          "24h",
+          "1s",
+          "Time without an append after which a range discards a producer's deduplication state. It"
+              + " must be far above every producer's delivery timeout.");
+
+  public static final Setting<Long> PRODUCER_STATE_BYTES =
+      Setting.ofBytes(
+          "producer.state.bytes",
+          "128MiB",
+          "1KiB",
+          "Limit, per data loop, on the deduplication state of led ranges. Each producer of each"
+              + " range takes about 128 bytes. New producers are refused at the limit.");
+
+  public static final List<Setting<?>> ALL =
+      List.of(
+          FAILURE_TIMEOUT, BUFFER_BYTES, LEADER_RANGE_BYTES, PRODUCER_EXPIRY, PRODUCER_STATE_BYTES);
+
+  private ReplicationSettings() {}
+}

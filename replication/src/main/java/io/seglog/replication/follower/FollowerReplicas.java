@@ -1,0 +1,281 @@
+package io.seglog.replication.follower;
+
+import io.netty.buffer.ByteBuf;
+import io.seglog.protocol.BatchView;
+import io.seglog.protocol.MalformedDataException;
+import io.seglog.protocol.MessageType;
+import io.seglog.protocol.RangeId;
+import io.seglog.protocol.SegmentId;
+import io.seglog.protocol.message.AppliedSeal;
+import io.seglog.protocol.message.BrokerIdentity;
+import io.seglog.protocol.message.ProbeLeaderRequest;
+import io.seglog.protocol.message.ProbeLeaderResponse;
+import io.seglog.protocol.message.RangeState;
+import io.seglog.protocol.message.SegmentInfo;
+import io.seglog.replication.DataLoopContext;
+import io.seglog.replication.peer.PeerContext;
+import io.seglog.replication.peer.PeerRequests;
+import io.seglog.replication.producer.ProducerSnapshots;
+import io.seglog.replication.producer.ProducerTable;
+import io.seglog.runtime.rpc.RpcCall;
+import io.seglog.runtime.rpc.RpcChannel;
+import io.seglog.storage.SegmentStore;
+import io.seglog.storage.StoredSegment;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.concurrent.atomic.LongAdder;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The active segments that one data loop follows, at most one per range, and its fences.
+ *
+ * <p>A leader opens a segment once, on one connection to each follower, and never reopens it. A
+ * replica that was opened and then dropped is thus fenced for good at no cost in memory. Only a
+ * fence that finds no open replica needs an entry, because the opening may still be in flight.
+ */
+public final class FollowerReplicas {
+  /** Connects followers to the code that seals segments. */
+  public interface Listener {
+    /** A replica has no leader. Repeated until the replica is released. */
+    void onRecoveryDue(SegmentId segmentId);
+
+    /** The shard has sealed or deleted a segment. */
+    void onSegmentEnd(SegmentId segmentId);
+  }
+
+  private final PeerContext context;
+  private final Listener listener;
+  private final AdaptiveTimeout failureTimeout;
+  private final RecoverySchedule schedule;
+  private final LongAdder rejectedOpenCount;
+  private final Map<RangeId, FollowerReplica> replicasByRange = new HashMap<>();
+  private final Map<RangeId, Integer> fencedEpochsByRange = new HashMap<>();
+  private final Map<LeaderStream, LeaderMonitor> monitorsByStream = new LinkedHashMap<>();
+  private Consumer<SegmentId> unresolvedListener = _ -> {};
+  private long receivedBytes;
+
+  public FollowerReplicas(PeerContext context, Listener listener) {
+    this.context = context;
+    this.listener = listener;
+    failureTimeout = new AdaptiveTimeout(context.timeouts().failureTicks());
+    schedule = new RecoverySchedule(context, listener::onRecoveryDue);
+    rejectedOpenCount =
+        context.registerCounter(
+            "replication_fenced_opens", "Segments that were fenced before they were opened.");
+    DataLoopContext loop = context.loop();
+    loop.rpc().registerMessage(MessageType.REPLICATE, this::handleFrame);
+    loop.rpc().registerMethod(PeerRequests.PROBE_LEADER, this::handleProbe);
+    loop.store()
+        .addCommitListener(() -> monitorsByStream.keySet().forEach(LeaderStream::onStoreChange));
+    loop.environment()
+        .metrics()
+        .registerGauge(
+            "replication_followed_segments",
+            "Active segments that this broker follows.",
+            replicasByRange::size);
+    context.ticker().addTask(this::onTick);
+  }
+
+  public int getReplicaCount() {
+    return replicasByRange.size();
+  }
+
+  /** Returns the total size of the frames that leaders have sent. */
+  public long getReceivedBytes() {
+    return receivedBytes;
+  }
+
+  public void setUnresolvedListener(Consumer<SegmentId> unresolvedListener) {
+    this.unresolvedListener = unresolvedListener;
+  }
+
+  public boolean hasReplica(SegmentId segmentId) {
+    return findReplica(segmentId) != null;
+  }
+
+  public long getPublishedCommitOffset(SegmentId segmentId) {
+    FollowerReplica replica = findReplica(segmentId);
+    return replica == null ? -1 : replica.publishedCommitOffset;
+  }
+
+  /** Returns the range's active segment, if its leader currently replicates it to this broker. */
+  public @Nullable SegmentInfo findFollowedSegment(RangeId rangeId) {
+    FollowerReplica replica = replicasByRange.get(rangeId);
+    return replica != null && replica.isFollowing() ? replica.info : null;
+  }
+
+  /** Returns whether a recovery of the range is expected soon, and if so gives it priority. */
+  public boolean prioritizeRecovery(RangeId rangeId) {
+    FollowerReplica replica = replicasByRange.get(rangeId);
+    if (replica == null || replica.isFollowing()) {
+      return false;
+    }
+    LeaderMonitor monitor = monitorsByStream.get(replica.stream);
+    if (!replica.fenced && monitor != null && monitor.isLeaderResponding()) {
+      return false;
+    }
+    schedule.prioritizeReplica(replica);
+    return true;
+  }
+
+  /**
+   * Returns the producer state at the end of the local replica of the active segment of {@code
+   * state}, or null if this incarnation has not followed it.
+   */
+  public @Nullable ProducerTable computeProducerState(SegmentId segmentId, RangeState state) {
+    FollowerReplica replica = findReplica(segmentId);
+    if (replica == null) {
+      return null;
+    }
+    int nowSeconds = context.ticker().getSeconds();
+    ProducerTable table = ProducerSnapshots.restoreTable(state, replica.openedAtSeconds);
+    ProducerSnapshots.applySnapshot(
+        table, ProducerSnapshots.createSnapshot(replica.producers, nowSeconds), nowSeconds);
+    return table;
+  }
+
+  /** Returns whether this incarnation may start to write a segment, as leader or as follower. */
+  public boolean checkOpenAllowed(SegmentId segmentId) {
+    FollowerReplica replica = replicasByRange.get(segmentId.rangeId());
+    boolean allowed =
+        segmentId.epoch() > fencedEpochsByRange.getOrDefault(segmentId.rangeId(), -1)
+            && (replica == null || segmentId.epoch() > replica.segmentId.epoch())
+            && context.loop().store().findSegment(segmentId) == null;
+    if (!allowed) {
+      rejectedOpenCount.increment();
+    }
+    return allowed;
+  }
+
+  /** Ensures that this incarnation accepts no further batch from the segment's leader. */
+  public void fenceSegment(SegmentId segmentId) {
+    FollowerReplica replica = findReplica(segmentId);
+    if (replica == null) {
+      fencedEpochsByRange.merge(segmentId.rangeId(), segmentId.epoch(), Math::max);
+    } else {
+      replica.stream.fenceReplica(replica);
+      schedule.addDelayedReplica(replica);
+    }
+  }
+
+  /** Adds a batch that recovery has copied to a fenced replica. */
+  public void appendCopiedBatch(StoredSegment stored, BatchView batch) {
+    FollowerReplica replica = findReplica(stored.getSegmentId());
+    if (replica == null) {
+      stored.appendBatch(batch);
+    } else {
+      replica.appendBatch(batch, context.ticker().getSeconds());
+    }
+  }
+
+  /** Records an applied seal in the local replica, whichever role this broker had. */
+  public void applySeal(AppliedSeal seal) {
+    SegmentId segmentId = SegmentId.fromKey(seal.getSegment());
+    dropReplica(findReplica(segmentId));
+    SegmentStore store = context.loop().store();
+    StoredSegment stored = store.findSegment(segmentId);
+    if (stored != null && seal.getEndOffset() == stored.getBaseOffset()) {
+      // The shard deletes a segment that is sealed empty.
+      store.deleteSegment(stored);
+    } else if (stored != null && stored.getSealedEndOffset() == StoredSegment.NOT_SEALED) {
+      stored.markSealed(seal.getEndOffset());
+      if (!seal.getListedAsComplete() || stored.getEndOffset() < seal.getEndOffset()) {
+        reportUnresolved(segmentId);
+      }
+    }
+    listener.onSegmentEnd(segmentId);
+  }
+
+  /** Drops a replica whose seal or deletion the caller handles. */
+  public void releaseSegment(SegmentId segmentId) {
+    dropReplica(findReplica(segmentId));
+    listener.onSegmentEnd(segmentId);
+  }
+
+  /** Drops the range's replica if it is older than {@code epoch}, which the shard has reached. */
+  public void releaseOlderSegment(RangeId rangeId, int epoch) {
+    FollowerReplica replica = replicasByRange.get(rangeId);
+    if (replica != null && replica.segmentId.epoch() < epoch) {
+      dropReplica(replica);
+      reportUnresolved(replica.segmentId);
+    }
+  }
+
+  /** Passes a local replica that is no longer active to maintenance. */
+  public void reportUnresolved(SegmentId segmentId) {
+    context.getEventLoop().execute(() -> unresolvedListener.accept(segmentId));
+  }
+
+  /** Returns null if the segment is fenced. */
+  @Nullable FollowerReplica openReplica(
+      SegmentId segmentId, SegmentInfo info, LeaderStream stream, int slot) {
+    if (!checkOpenAllowed(segmentId)) {
+      return null;
+    }
+    releaseOlderSegment(segmentId.rangeId(), segmentId.epoch());
+    StoredSegment stored = context.loop().store().createSegment(segmentId, info.getBaseOffset());
+    var replica = new FollowerReplica(info, stored, stream, slot, context.ticker().getSeconds());
+    replicasByRange.put(segmentId.rangeId(), replica);
+    return replica;
+  }
+
+  private @Nullable FollowerReplica findReplica(SegmentId segmentId) {
+    FollowerReplica replica = replicasByRange.get(segmentId.rangeId());
+    return replica != null && replica.segmentId.epoch() == segmentId.epoch() ? replica : null;
+  }
+
+  private void dropReplica(@Nullable FollowerReplica replica) {
+    if (replica != null) {
+      replica.stream.fenceReplica(replica);
+      replicasByRange.remove(replica.segmentId.rangeId());
+      schedule.removeReplica(replica);
+    }
+  }
+
+  private void handleFrame(RpcChannel channel, ByteBuf payload) {
+    LeaderStream stream = channel.getState(LeaderStream.class, this::createStream);
+    failureTimeout.recordSilence(stream.getSilentTicks());
+    receivedBytes += payload.readableBytes();
+    stream.handleFrame(payload);
+  }
+
+  private LeaderStream createStream(RpcChannel channel) {
+    BrokerIdentity leader = channel.getPeerBroker();
+    if (leader == null) {
+      throw new MalformedDataException("REPLICATE must come from the broker that connected");
+    }
+    var stream = new LeaderStream(context, this, channel, leader);
+    var monitor = new LeaderMonitor(context, stream, failureTimeout, schedule);
+    monitorsByStream.put(stream, monitor);
+    channel.addCloseListener(_ -> monitor.onConnectionClose());
+    context.ticker().requestTick();
+    return stream;
+  }
+
+  private void handleProbe(RpcCall<ProbeLeaderRequest, ProbeLeaderResponse> call) {
+    BrokerIdentity leader = call.getRequest().getLeader();
+    boolean receiving =
+        monitorsByStream.keySet().stream()
+            .anyMatch(stream -> stream.isReceiving() && stream.getLeader().equals(leader));
+    call.sendResponse(
+        ProbeLeaderResponse.newBuilder()
+            .setBroker(context.loop().identity())
+            .setReceivesFromLeader(receiving)
+            .build());
+  }
+
+  private boolean onTick() {
+    failureTimeout.onTick();
+    monitorsByStream
+        .keySet()
+        .removeIf(stream -> !stream.isOpen() && stream.streamReplicas().findAny().isEmpty());
+    monitorsByStream.forEach((stream, monitor) -> {
+      stream.onTick();
+      monitor.onTick();
+    });
+    schedule.onTick();
+    return !monitorsByStream.isEmpty() || !replicasByRange.isEmpty();
+  }
+}

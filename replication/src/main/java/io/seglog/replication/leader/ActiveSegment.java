@@ -1,0 +1,304 @@
+package io.seglog.replication.leader;
+
+import static java.util.Objects.requireNonNull;
+
+import io.seglog.protocol.BatchView;
+import io.seglog.protocol.Failures;
+import io.seglog.protocol.RangeId;
+import io.seglog.protocol.SegmentId;
+import io.seglog.protocol.message.AppliedSeal;
+import io.seglog.protocol.message.ErrorCode;
+import io.seglog.protocol.message.Failure;
+import io.seglog.protocol.message.RangeState;
+import io.seglog.protocol.message.Seal;
+import io.seglog.protocol.message.SegmentDescription;
+import io.seglog.protocol.message.SegmentInfo;
+import io.seglog.protocol.message.TopicConfig;
+import io.seglog.replication.AppendListener;
+import io.seglog.replication.producer.ProducerSnapshots;
+import io.seglog.replication.producer.ProducerTable;
+import io.seglog.replication.producer.SequenceStatus;
+import io.seglog.replication.recovery.SegmentEnd;
+import io.seglog.storage.StoredSegment;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** The one writer of a segment. It assigns offsets, and commits what two replicas have fsynced. */
+final class ActiveSegment {
+  static final int LOCAL_REPLICA_BIT = 1;
+  private static final int QUORUM_SIZE = 2;
+
+  private final LeaderContext context;
+  private final WritePipeline pipeline;
+  private final LedRange range;
+  private final int epoch;
+  private final StoredSegment stored;
+  private final ProducerTable producers;
+  private final long openedAtNanos;
+
+  // Fields instead of arrays, which would cost each append two more cache misses.
+  private final FollowerLink firstLink;
+  private final @Nullable FollowerLink secondLink;
+  private final int firstSlot;
+  private final int secondSlot;
+
+  /** Bit i is set while replica i gets batches, and its acknowledgements count. */
+  private int liveReplicaMask;
+
+  private long maxSizeBytes;
+  private int maxBatchBytes;
+  private long endOffset;
+  private long sizeBytes;
+  private long commitOffset;
+  private long committedSizeBytes;
+  private long committedMaxTimestamp = -1;
+  private @Nullable PendingAppend lastCommitted;
+  private @Nullable PendingAppend firstPending;
+  private @Nullable PendingAppend lastPending;
+  private boolean frozen;
+  private boolean slotsClosed;
+
+  /** Opens the active segment of {@code state} on all of its replicas. */
+  ActiveSegment(LeaderContext context, LedRange range, RangeState state) {
+    this.context = context;
+    this.range = range;
+    pipeline = context.pipeline();
+    SegmentInfo info = state.getActiveSegment();
+    RangeId rangeId = range.getRangeId();
+    epoch = info.getEpoch();
+    endOffset = info.getBaseOffset();
+    commitOffset = endOffset;
+    stored = context.getLoop().store().createSegment(new SegmentId(rangeId, epoch), endOffset);
+    producers = ProducerSnapshots.restoreTable(state, context.getSeconds());
+    openedAtNanos = context.getNanoTime();
+    liveReplicaMask = (1 << info.getReplicasCount()) - 1;
+    applyConfig(state.getConfig());
+    var description =
+        SegmentDescription.newBuilder().setRange(rangeId.toKey()).setSegment(info).build();
+    firstLink = pipeline.getLink(info.getReplicas(1), rangeId);
+    firstSlot = firstLink.openSlot(this, description);
+    secondLink =
+        info.getReplicasCount() > 2 ? pipeline.getLink(info.getReplicas(2), rangeId) : null;
+    secondSlot = secondLink == null ? -1 : secondLink.openSlot(this, description);
+  }
+
+  SegmentId getSegmentId() {
+    return stored.getSegmentId();
+  }
+
+  StoredSegment getStored() {
+    return stored;
+  }
+
+  ProducerTable getProducers() {
+    return producers;
+  }
+
+  long getOpenedAtNanos() {
+    return openedAtNanos;
+  }
+
+  List<FollowerLink> listLinks() {
+    return secondLink == null ? List.of(firstLink) : List.of(firstLink, secondLink);
+  }
+
+  boolean isLive(FollowerLink link) {
+    return (liveReplicaMask & getReplicaBit(link)) != 0;
+  }
+
+  int getReplicaBit(FollowerLink link) {
+    return link.equals(firstLink) ? 2 : 4;
+  }
+
+  boolean hasPendingAppends() {
+    return firstPending != null;
+  }
+
+  /** Returns whether enough replicas remain to commit another batch. */
+  boolean canCommit() {
+    return Integer.bitCount(liveReplicaMask) - (pipeline.isStoreWritable() ? 0 : 1) >= QUORUM_SIZE;
+  }
+
+  void applyConfig(TopicConfig config) {
+    maxSizeBytes = config.getSegmentBytes();
+    maxBatchBytes = config.getMaxBatchBytes();
+  }
+
+  /** Stores, deduplicates or refuses a batch. Returns false if it needs a new segment instead. */
+  boolean tryAppend(BatchView batch, AppendListener listener, int tag) {
+    SequenceStatus status = producers.checkSequence(batch, commitOffset);
+    if (status == SequenceStatus.RETRY) {
+      answerRetry(batch, listener, tag);
+      return true;
+    }
+    Failure refusal = context.admission().checkBatch(batch, status, producers, maxBatchBytes);
+    if (refusal != null) {
+      listener.onAppendFailed(tag, refusal);
+      return true;
+    }
+    boolean full = sizeBytes > 0 && sizeBytes + batch.getSizeBytes() > maxSizeBytes;
+    if (full || !pipeline.isStoreWritable() || stored.isDeleted()) {
+      return false;
+    }
+    replicateBatch(batch, listener, tag);
+    return true;
+  }
+
+  /** Counts an acknowledgement. Each replica acknowledges batches in offset order. */
+  void onBatchDurable(PendingAppend append, int replicaBit) {
+    if (frozen || (liveReplicaMask & replicaBit) == 0) {
+      return;
+    }
+    append.durableReplicaMask |= replicaBit;
+    if (Integer.bitCount(append.durableReplicaMask) == QUORUM_SIZE) {
+      commitBatch(append);
+    }
+  }
+
+  /** Stops using a follower whose link has failed, or which has rejected this segment. */
+  void dropFollower(FollowerLink link) {
+    if (isLive(link)) {
+      liveReplicaMask &= ~getReplicaBit(link);
+      if (!frozen) {
+        range.onReplicaLoss();
+      }
+    }
+  }
+
+  /**
+   * Reports whether a follower was unfenced after this call. No other broker can have acknowledged
+   * an append before then, because a recovery fences that follower or this leader first.
+   */
+  void confirmLeadership(Consumer<Boolean> callback) {
+    List<FollowerLink> links = listLinks();
+    var unansweredLinks = new ArrayList<>(links);
+    for (FollowerLink link : links) {
+      link.awaitRoundTrip(() -> {
+        boolean confirmed = !frozen && isLive(link);
+        if (unansweredLinks.remove(link) && (confirmed || unansweredLinks.isEmpty())) {
+          unansweredLinks.clear();
+          callback.accept(confirmed);
+        }
+      });
+    }
+  }
+
+  /**
+   * Stops committing for good, and returns the commit offset as the end. Uncommitted appends get an
+   * unknown outcome, since a competing recovery seal may include them.
+   */
+  SegmentEnd freezeEnd() {
+    frozen = true;
+    Seal seal =
+        Seal.newBuilder()
+            .setEndOffset(commitOffset)
+            .setSizeBytes(committedSizeBytes)
+            .setMaxTimestamp(committedMaxTimestamp)
+            .setCompleteReplicaMask(lastCommitted == null ? 0 : lastCommitted.durableReplicaMask)
+            .build();
+    if (hasPendingAppends()) {
+      context.counters().truncatingSeals.increment();
+      producers.truncateTo(commitOffset);
+      Failure failure =
+          Failures.create(
+              ErrorCode.OUTCOME_UNKNOWN,
+              "segmentId=" + getSegmentId() + " was fenced or lost its quorum");
+      while (hasPendingAppends()) {
+        PendingAppend append = removeFirstPending();
+        append.takeListener().onAppendFailed(append.tag, failure);
+      }
+    }
+    return new SegmentEnd(seal, producers);
+  }
+
+  /**
+   * Tells the followers that the leader has given up the segment, so that they ask the shard about
+   * it, and recover it if it is still active.
+   */
+  void detachFollowers() {
+    if (!slotsClosed) {
+      slotsClosed = true;
+      listLinks().forEach(link -> link.closeSlot(getSlot(link), this, null));
+    }
+  }
+
+  /** Sends the applied seal on the link to a follower. Returns false if there is no such link. */
+  boolean trySendSeal(int replicaIndex, AppliedSeal seal) {
+    FollowerLink link = listLinks().get(replicaIndex - 1);
+    return !slotsClosed && link.closeSlot(getSlot(link), this, seal);
+  }
+
+  private int getSlot(FollowerLink link) {
+    return link.equals(firstLink) ? firstSlot : secondSlot;
+  }
+
+  private void replicateBatch(BatchView batch, AppendListener listener, int tag) {
+    batch.assignOffset(endOffset, epoch);
+    var append = new PendingAppend(this, endOffset, batch, listener, tag);
+    endOffset += append.recordCount;
+    sizeBytes += append.sizeBytes;
+    producers.recordBatch(batch, context.getSeconds());
+    addPending(append);
+    pipeline.trackLocalWrite(append, stored.appendBatch(batch));
+    if (isLive(firstLink)) {
+      firstLink.sendBatch(firstSlot, commitOffset, batch, append);
+    }
+    if (secondLink != null && isLive(secondLink)) {
+      secondLink.sendBatch(secondSlot, commitOffset, batch, append);
+    }
+  }
+
+  private void answerRetry(BatchView batch, AppendListener listener, int tag) {
+    context.counters().duplicateBatches.increment();
+    long originalOffset = producers.getOriginalOffset(batch);
+    if (originalOffset < commitOffset) {
+      listener.onAppendCommitted(tag, originalOffset, range);
+    } else {
+      addPending(new PendingAppend(this, originalOffset, batch, listener, tag));
+    }
+  }
+
+  private void commitBatch(PendingAppend committed) {
+    if (committed.baseOffset != commitOffset) {
+      throw new AssertionError(
+          "segmentId=%s: batch at baseOffset=%d commits at commitOffset=%d"
+              .formatted(getSegmentId(), committed.baseOffset, commitOffset));
+    }
+    commitOffset += committed.recordCount;
+    committedSizeBytes += committed.sizeBytes;
+    committedMaxTimestamp = Math.max(committedMaxTimestamp, committed.maxTimestamp);
+    lastCommitted = committed;
+    context.counters().recordCommit(committed);
+    range.onCommit(commitOffset, committed.sizeBytes);
+    while (firstPending != null && firstPending.baseOffset < commitOffset) {
+      PendingAppend append = removeFirstPending();
+      append.takeListener().onAppendCommitted(append.tag, append.baseOffset, range);
+    }
+    if (firstPending == null && !frozen) {
+      range.onAllCommitted();
+    }
+  }
+
+  private void addPending(PendingAppend append) {
+    if (lastPending == null) {
+      firstPending = append;
+    } else {
+      lastPending.next = append;
+    }
+    lastPending = append;
+    pipeline.addUncommittedBytes(append.sizeBytes);
+  }
+
+  private PendingAppend removeFirstPending() {
+    PendingAppend append = requireNonNull(firstPending);
+    firstPending = append.next;
+    append.next = null;
+    if (firstPending == null) {
+      lastPending = null;
+    }
+    pipeline.addUncommittedBytes(-append.sizeBytes);
+    return append;
+  }
+}

@@ -1,0 +1,125 @@
+package io.seglog.replication.leader;
+
+import io.seglog.protocol.BatchView;
+import io.seglog.protocol.Failures;
+import io.seglog.protocol.message.ErrorCode;
+import io.seglog.protocol.message.Failure;
+import io.seglog.replication.ReplicationSettings;
+import io.seglog.replication.peer.PeerContext;
+import io.seglog.replication.producer.ProducerSnapshots;
+import io.seglog.replication.producer.ProducerTable;
+import io.seglog.replication.producer.SequenceStatus;
+import java.util.concurrent.atomic.LongAdder;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Decides which batches a leader refuses, and bounds the memory of waiting appends and producers.
+ */
+final class AppendAdmission {
+  private static final int OVERLOAD_RETRY_DELAY_MILLIS = 20;
+  private static final int PRODUCER_RETRY_DELAY_MILLIS = 1000;
+
+  private final WritePipeline pipeline;
+  private final long maxProducerCount;
+  private final LongAdder overloadCount;
+  private final LongAdder throttledProducerCount;
+  private long producerCount;
+  private long queuedBytes;
+
+  AppendAdmission(PeerContext context, WritePipeline pipeline) {
+    this.pipeline = pipeline;
+    maxProducerCount =
+        context.loop().settings().getValue(ReplicationSettings.PRODUCER_STATE_BYTES)
+            / ProducerTable.BYTES_PER_PRODUCER;
+    overloadCount =
+        context.registerCounter(
+            "replication_overloaded_appends", "Appends refused because a buffer was full.");
+    throttledProducerCount =
+        context.registerCounter(
+            "replication_throttled_producers",
+            "New producers refused at the limit on producer state.");
+  }
+
+  /** Returns why a batch that is not a retry must be refused, or null. */
+  @Nullable Failure checkBatch(
+      BatchView batch, SequenceStatus status, ProducerTable producers, int maxBatchBytes) {
+    if (status != SequenceStatus.NEXT && status != SequenceStatus.NEW_PRODUCER) {
+      return describeSequenceFailure(batch, status);
+    }
+    if (batch.getSizeBytes() > maxBatchBytes) {
+      return Failures.create(
+          ErrorCode.BATCH_TOO_LARGE,
+          "batch has sizeBytes=%d, above max.message.bytes=%d"
+              .formatted(batch.getSizeBytes(), maxBatchBytes));
+    }
+    if (pipeline.isOverloaded()) {
+      return createOverloadFailure("too many bytes await replication");
+    }
+    return status == SequenceStatus.NEW_PRODUCER ? admitProducer(producers) : null;
+  }
+
+  /**
+   * Accounts for an append that waits for a segment, or returns why it cannot. A range that has
+   * waited for long may use only half of the budget, so a failed shard cannot exhaust it.
+   */
+  @Nullable Failure reserveQueuedBytes(int sizeBytes, boolean delayed) {
+    if (queuedBytes > pipeline.getLimitBytes() / (delayed ? 4 : 2)) {
+      return createOverloadFailure("too many bytes await a new segment");
+    }
+    queuedBytes += sizeBytes;
+    return null;
+  }
+
+  void releaseQueuedBytes(int sizeBytes) {
+    queuedBytes -= sizeBytes;
+  }
+
+  /** Returns whether a new producer of this range would be refused. */
+  boolean isAtProducerLimit(ProducerTable producers) {
+    return producerCount >= maxProducerCount
+        || producers.getProducerCount() >= ProducerSnapshots.MAX_PRODUCER_COUNT;
+  }
+
+  /** Corrects the count of entries in all tables, which otherwise only grows. */
+  void setProducerCount(long producerCount) {
+    this.producerCount = producerCount;
+  }
+
+  private @Nullable Failure admitProducer(ProducerTable producers) {
+    if (isAtProducerLimit(producers)) {
+      throttledProducerCount.increment();
+      return Failures.createOverloaded(
+          "no capacity for a new producer: the range has producerCount=%d, and its leader %d"
+              .formatted(producers.getProducerCount(), producerCount),
+          PRODUCER_RETRY_DELAY_MILLIS);
+    }
+    producerCount++;
+    return null;
+  }
+
+  private Failure describeSequenceFailure(BatchView batch, SequenceStatus status) {
+    String prefix =
+        "producerId=%d, epoch=%d, sequence=%d: "
+            .formatted(batch.getProducerId(), batch.getProducerEpoch(), batch.getBaseSequence());
+    return switch (status) {
+      case OLD_RETRY ->
+          Failures.create(ErrorCode.DUPLICATE_SEQUENCE, prefix + "the batch was stored earlier");
+      case OUT_OF_ORDER ->
+          Failures.create(
+              ErrorCode.OUT_OF_ORDER_SEQUENCE, prefix + "the sequence is not the next one");
+      case UNKNOWN_PRODUCER ->
+          Failures.create(
+              ErrorCode.UNKNOWN_PRODUCER, prefix + "the range has no state for the producer");
+      case STALE_EPOCH ->
+          Failures.create(ErrorCode.STALE_EPOCH, prefix + "the producer has a newer epoch");
+      case WINDOW_FULL -> createOverloadFailure(prefix + "five earlier batches are not committed");
+      case NEXT, NEW_PRODUCER, RETRY ->
+          throw new AssertionError("status=" + status + " is not a failure");
+    };
+  }
+
+  private Failure createOverloadFailure(String message) {
+    overloadCount.increment();
+    return Failures.createOverloaded(message, OVERLOAD_RETRY_DELAY_MILLIS);
+  }
+}

@@ -1,0 +1,242 @@
+package io.seglog.replication.leader;
+
+import io.seglog.protocol.BatchView;
+import io.seglog.protocol.Failures;
+import io.seglog.protocol.RangeId;
+import io.seglog.protocol.Result;
+import io.seglog.protocol.SegmentId;
+import io.seglog.protocol.message.Empty;
+import io.seglog.protocol.message.ErrorCode;
+import io.seglog.protocol.message.Failure;
+import io.seglog.protocol.message.SegmentInfo;
+import io.seglog.replication.AppendListener;
+import io.seglog.replication.DataLoopContext;
+import io.seglog.replication.LeaderRange;
+import io.seglog.replication.RangeLeaders;
+import io.seglog.replication.RangeLoad;
+import io.seglog.replication.ReplicationSettings;
+import io.seglog.replication.RollTarget;
+import io.seglog.replication.follower.FollowerReplicas;
+import io.seglog.replication.peer.PeerContext;
+import io.seglog.replication.recovery.Recoveries;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** The ranges that one data loop leads, loads or recovers. */
+public final class LeaderTable implements RangeLeaders {
+  private final LeaderContext context;
+  private final WritePipeline pipeline;
+  private final RangeSweeper sweeper;
+  private final Map<RangeId, LedRange> rangesById = new LinkedHashMap<>();
+  private final Set<LedRange> waitingRanges = new LinkedHashSet<>();
+
+  public LeaderTable(PeerContext peers, FollowerReplicas followers, Recoveries recoveries) {
+    DataLoopContext loop = peers.loop();
+    pipeline = new WritePipeline(peers, this::onStoreFailure);
+    context =
+        new LeaderContext(
+            peers,
+            this,
+            followers,
+            recoveries,
+            pipeline,
+            new AppendAdmission(peers, pipeline),
+            new SuccessorPlanner(peers),
+            new ShardCalls(loop.metadata()),
+            new LeaderCounters(peers),
+            new ProducerExpiry(loop.settings().getValue(ReplicationSettings.PRODUCER_EXPIRY)));
+    sweeper = new RangeSweeper(context);
+    peers.ticker().addTask(pipeline::onTick);
+    peers.ticker().addTask(this::onTick);
+    loop.membership().addListener(peers.getEventLoop(), _ -> requestSweep());
+    loop.environment()
+        .metrics()
+        .registerGauge(
+            "replication_loaded_ranges",
+            "Ranges that this broker leads, loads or recovers.",
+            rangesById::size);
+  }
+
+  @Override
+  public void appendBatch(RangeId rangeId, BatchView batch, AppendListener listener, int tag) {
+    LedRange range = rangesById.get(rangeId);
+    if (range == null) {
+      Failure refusal = checkLoadNeeded(rangeId);
+      if (refusal != null) {
+        listener.onAppendFailed(tag, refusal);
+        return;
+      }
+      range = getOrCreateRange(rangeId);
+    }
+    range.appendBatch(batch, listener, tag);
+  }
+
+  @Override
+  public void loadRange(RangeId rangeId, Consumer<Result<LeaderRange>> callback) {
+    Failure refusal = rangesById.containsKey(rangeId) ? null : checkLoadNeeded(rangeId);
+    if (refusal == null) {
+      getOrCreateRange(rangeId).load(callback);
+    } else {
+      callback.accept(Result.ofFailure(refusal));
+    }
+  }
+
+  @Override
+  public boolean isBacklogged() {
+    return pipeline.isBacklogged();
+  }
+
+  @Override
+  public void awaitCapacity(Runnable callback) {
+    pipeline.awaitCapacity(callback);
+  }
+
+  /** Returns whether this loop writes, seals or recovers the segment. */
+  public boolean hasSegment(SegmentId segmentId) {
+    LedRange range = rangesById.get(segmentId.rangeId());
+    return range != null && range.hasSegment(segmentId.epoch());
+  }
+
+  /** Returns the commit offset of a segment that this loop has opened as its leader, or -1. */
+  public long getCommitOffset(SegmentId segmentId) {
+    LedRange range = findWriter(segmentId);
+    return range == null ? -1 : range.getCommitOffset();
+  }
+
+  public int countActiveRanges() {
+    return (int)
+        rangesById.values().stream()
+            .filter(range -> range.getPhase() != LedRange.Phase.IDLE)
+            .count();
+  }
+
+  public long getCommittedBytes() {
+    return context.counters().getCommittedBytes();
+  }
+
+  public List<RangeLoad> listRangeLoads() {
+    return rangesById.values().stream()
+        .filter(range -> range.getPhase() == LedRange.Phase.WRITING)
+        .map(LedRange::getLoad)
+        .toList();
+  }
+
+  public boolean rollRange(RangeId rangeId, RollTarget target) {
+    LedRange range = rangesById.get(rangeId);
+    return range != null
+        && range.getPhase() == LedRange.Phase.WRITING
+        && range.startPlannedRoll(target);
+  }
+
+  /** Stops writing and committing a segment. Returns false if this loop is not its writer. */
+  public boolean fenceSegment(SegmentId segmentId) {
+    LedRange range = findWriter(segmentId);
+    if (range != null) {
+      range.sealSegment();
+    }
+    return range != null;
+  }
+
+  /** Reacts to the news that the shard has sealed or deleted a segment. */
+  public void onSegmentEnd(SegmentId segmentId) {
+    fenceSegment(segmentId);
+    LedRange range = rangesById.get(segmentId.rangeId());
+    RangeAcquisition acquisition = range == null ? null : range.getAcquisition();
+    if (acquisition != null) {
+      acquisition.skipDelay();
+    }
+  }
+
+  /** Reads a range from its shard again, if it is loaded. */
+  public void refreshRange(RangeId rangeId) {
+    LedRange range = rangesById.get(rangeId);
+    if (range != null) {
+      range.refreshState(_ -> {});
+    }
+  }
+
+  /** Recovers a segment, unless this loop writes it or the shard has sealed it. */
+  public void recoverSegment(SegmentId segmentId) {
+    LedRange range = getOrCreateRange(segmentId.rangeId());
+    RangeAcquisition acquisition = range.getAcquisition();
+    if (acquisition != null) {
+      acquisition.startRecovery(segmentId.epoch(), /* uncleanAllowed= */ false);
+    } else if (segmentId.epoch() > range.getEpoch()) {
+      // This ends the deposed leader, so that the requester's next attempt starts a recovery.
+      range.refreshState(_ -> {});
+    } else {
+      context.followers().releaseOlderSegment(segmentId.rangeId(), range.getEpoch());
+    }
+  }
+
+  /** See {@link io.seglog.replication.Replication#sealUncleanly}. */
+  public void sealUncleanly(SegmentId segmentId, Consumer<Result<Empty>> callback) {
+    LedRange range = getOrCreateRange(segmentId.rangeId());
+    RangeAcquisition acquisition = range.getAcquisition();
+    if (acquisition == null) {
+      callback.accept(
+          Result.ofFailure(
+              ErrorCode.INVALID_REQUEST,
+              "segmentId=" + segmentId + " is not waiting for a recovery"));
+      return;
+    }
+    acquisition.startRecovery(segmentId.epoch(), /* uncleanAllowed= */ true);
+    range.awaitNextState(result ->
+        callback.accept(
+            result.hasErrorCode(ErrorCode.NOT_LEADER)
+                ? Result.DONE
+                : result.map(_ -> Empty.getDefaultInstance())));
+  }
+
+  void addWaitingRange(LedRange range) {
+    waitingRanges.add(range);
+  }
+
+  void removeRange(LedRange range) {
+    rangesById.remove(range.getRangeId());
+  }
+
+  void requestSweep() {
+    sweeper.requestSweep();
+  }
+
+  /** Returns the answer for a range that is not loaded, if it is known without the shard. */
+  private @Nullable Failure checkLoadNeeded(RangeId rangeId) {
+    if (!context.getLoop().ownsRange(rangeId)) {
+      return Failures.create(
+          ErrorCode.NOT_LEADER,
+          "rangeId=%s does not belong to loopIndex=%d"
+              .formatted(rangeId, context.getLoop().loopIndex()));
+    }
+    SegmentInfo followed = context.followers().findFollowedSegment(rangeId);
+    return followed == null ? null : Routes.createRedirect(Routes.createRoute(followed));
+  }
+
+  private LedRange getOrCreateRange(RangeId rangeId) {
+    if (rangesById.isEmpty()) {
+      sweeper.resetSampleTime();
+      context.peers().ticker().requestTick();
+    }
+    return rangesById.computeIfAbsent(rangeId, _ -> new LedRange(context, rangeId));
+  }
+
+  private void onStoreFailure() {
+    List.copyOf(rangesById.values()).forEach(LedRange::onReplicaLoss);
+  }
+
+  private boolean onTick() {
+    context.counters().publishCommits();
+    for (LedRange range : List.copyOf(waitingRanges)) {
+      if (!range.onWaitTick()) {
+        waitingRanges.remove(range);
+      }
+    }
+    sweeper.onTick(rangesById.values());
+    return !rangesById.isEmpty();
+  }
+}

@@ -1,0 +1,521 @@
+package io.seglog.replication.leader;
+
+import static java.util.Objects.requireNonNull;
+
+import io.seglog.protocol.BatchView;
+import io.seglog.protocol.Failures;
+import io.seglog.protocol.RangeId;
+import io.seglog.protocol.Result;
+import io.seglog.protocol.SegmentId;
+import io.seglog.protocol.message.ErrorCode;
+import io.seglog.protocol.message.Failure;
+import io.seglog.protocol.message.RangeState;
+import io.seglog.protocol.message.Route;
+import io.seglog.protocol.message.SealAndOpen;
+import io.seglog.replication.AppendListener;
+import io.seglog.replication.LeaderRange;
+import io.seglog.replication.RangeLoad;
+import io.seglog.replication.RollTarget;
+import io.seglog.replication.recovery.SegmentEnd;
+import io.seglog.storage.StoredSegment;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One range, from its load or recovery until this broker stops leading it.
+ *
+ * <p>An instance starts with a linearizable read and is then the loop's only proposer for the
+ * range. An active segment of a later epoch that names this incarnation as leader has therefore
+ * never been written, which lets the instance open it, also if the reply to its proposal was lost.
+ */
+final class LedRange implements LeaderRange {
+  private static final int RETAINED_SEGMENT_COUNT = 4;
+
+  enum Phase {
+    /** Reading the range from its shard, or recovering its active segment. */
+    ACQUIRING,
+    /** Leading the range, which has no active segment. */
+    IDLE,
+    WRITING,
+    /** Queueing new appends until those in flight have committed. */
+    DRAINING,
+    /** Awaiting the result of a {@code SealAndOpen}. */
+    PROPOSING,
+    ENDED
+  }
+
+  private final LeaderContext context;
+  private final RangeId rangeId;
+  private final WaitQueue queue;
+  private final RangeActivity activity = new RangeActivity();
+  private final List<Listener> listeners = new ArrayList<>(0);
+  private final List<StoredSegment> sealedSegments = new ArrayList<>(0);
+  private Phase phase = Phase.ACQUIRING;
+
+  /** The newest state in which this broker leads or recovers the range, without producer state. */
+  private RangeState state = RangeState.getDefaultInstance();
+
+  private Route route = Route.getDefaultInstance();
+  private @Nullable RangeAcquisition acquisition;
+  private @Nullable ActiveSegment segment;
+
+  /** Equal to {@code segment} while appends bypass the queue, and otherwise null. */
+  private @Nullable ActiveSegment writableSegment;
+
+  /** Set while requests are refused at once, since the last attempt to serve them failed. */
+  private @Nullable Failure refusal;
+
+  private @Nullable RollTarget rollTarget;
+  private long commitOffset;
+  private long committedBytes;
+  private int lastUseSeconds;
+  private int lastReadSeconds;
+  private boolean leading;
+  private boolean rollPending;
+
+  LedRange(LeaderContext context, RangeId rangeId) {
+    this.context = context;
+    this.rangeId = rangeId;
+    queue = new WaitQueue(context);
+    acquisition = new RangeAcquisition(context, this, rangeId);
+  }
+
+  @Override
+  public RangeId getRangeId() {
+    return rangeId;
+  }
+
+  @Override
+  public String getTopicName() {
+    return state.getTopicName();
+  }
+
+  @Override
+  public int getEpoch() {
+    return route.getEpoch();
+  }
+
+  @Override
+  public Route getRoute() {
+    return route;
+  }
+
+  @Override
+  public long getStartOffset() {
+    return state.getStartOffset();
+  }
+
+  @Override
+  public long getCommitOffset() {
+    return commitOffset;
+  }
+
+  @Override
+  public void confirmCommitOffset(Consumer<Result<Long>> callback) {
+    if (!isCommitting()) {
+      confirmWithShard(callback);
+      return;
+    }
+    requireNonNull(segment)
+        .confirmLeadership(confirmed -> {
+          if (confirmed) {
+            callback.accept(Result.ofValue(commitOffset));
+          } else {
+            confirmWithShard(callback);
+          }
+        });
+  }
+
+  @Override
+  public @Nullable StoredSegment findLocalSegment(long offset) {
+    if (segment != null && offset >= segment.getStored().getBaseOffset()) {
+      return segment.getStored();
+    }
+    for (StoredSegment sealed : sealedSegments) {
+      long endOffset = Math.min(sealed.getEndOffset(), sealed.getSealedEndOffset());
+      if (offset >= sealed.getBaseOffset() && offset < endOffset && !sealed.isDeleted()) {
+        return sealed;
+      }
+    }
+    return null;
+  }
+
+  @Override
+  public void addListener(Listener listener) {
+    listeners.add(listener);
+    if (phase == Phase.ENDED) {
+      context.peers().getEventLoop().execute(this::reportLeadershipEnd);
+    }
+  }
+
+  @Override
+  public void removeListener(Listener listener) {
+    listeners.remove(listener);
+    lastUseSeconds = context.getSeconds();
+  }
+
+  Phase getPhase() {
+    return phase;
+  }
+
+  @Nullable RangeAcquisition getAcquisition() {
+    return acquisition;
+  }
+
+  @Nullable ActiveSegment getSegment() {
+    return segment;
+  }
+
+  /** Returns whether this instance writes, seals or recovers the segment with {@code epoch}. */
+  boolean hasSegment(int epoch) {
+    return acquisition != null
+        ? acquisition.isRecovering(epoch)
+        : state.hasActiveSegment() && state.getEpoch() == epoch;
+  }
+
+  long getMaxSegmentAgeNanos() {
+    return TimeUnit.MILLISECONDS.toNanos(state.getConfig().getSegmentMillis());
+  }
+
+  int getUnusedSeconds() {
+    return listeners.isEmpty() ? context.getSeconds() - lastUseSeconds : 0;
+  }
+
+  int getSecondsSinceShardRead() {
+    return context.getSeconds() - lastReadSeconds;
+  }
+
+  RangeLoad getLoad() {
+    return new RangeLoad(rangeId, route, activity.getBytesPerSecond());
+  }
+
+  void sampleActivity(long elapsedNanos) {
+    activity.addSample(committedBytes, elapsedNanos);
+  }
+
+  void appendBatch(BatchView batch, AppendListener listener, int tag) {
+    if (writableSegment != null && writableSegment.tryAppend(batch, listener, tag)) {
+      return;
+    }
+    if (refusal != null) {
+      listener.onAppendFailed(tag, refusal);
+      return;
+    }
+    writableSegment = null;
+    queue.addAppend(batch, listener, tag);
+    context.table().addWaitingRange(this);
+    processQueue();
+  }
+
+  void load(Consumer<Result<LeaderRange>> callback) {
+    lastUseSeconds = context.getSeconds();
+    if (leading) {
+      callback.accept(Result.ofValue(this));
+    } else if (refusal != null) {
+      callback.accept(Result.ofFailure(refusal));
+    } else {
+      awaitNextState(callback);
+    }
+  }
+
+  /** Runs {@code callback} when the running acquisition or proposal succeeds or fails. */
+  void awaitNextState(Consumer<Result<LeaderRange>> callback) {
+    queue.addLoad(callback);
+    context.table().addWaitingRange(this);
+    processQueue();
+  }
+
+  /** Expires waiting requests. Returns whether this range needs the next tick too. */
+  boolean onWaitTick() {
+    if (queue.isExpired()) {
+      context.counters().expiredWaits.increment();
+      queue.failAll(
+          Failures.create(
+              ErrorCode.RANGE_UNAVAILABLE,
+              "rangeId=%s is still in phase=%s".formatted(rangeId, phase)));
+    }
+    return (acquisition != null && acquisition.checkDeferral()) || !queue.isEmpty();
+  }
+
+  void onCommit(long newCommitOffset, int sizeBytes) {
+    commitOffset = newCommitOffset;
+    committedBytes += sizeBytes;
+    // Backwards, so that a listener may remove itself.
+    for (int i = listeners.size() - 1; i >= 0; i--) {
+      listeners.get(i).onCommit();
+    }
+  }
+
+  void onAllCommitted() {
+    if (phase == Phase.DRAINING) {
+      sealSegment();
+    }
+  }
+
+  /** Keeps committing on the remaining replicas if possible, until the sweeper rolls the range. */
+  void onReplicaLoss() {
+    if (segment != null && !segment.canCommit()) {
+      sealSegment();
+    } else {
+      context.table().requestSweep();
+    }
+  }
+
+  /** Freezes the commit offset and proposes it as the end, unless that has happened already. */
+  void sealSegment() {
+    if (isCommitting()) {
+      enterPhase(Phase.PROPOSING);
+      context.counters().leaderSeals.increment();
+      proposeEnd(requireNonNull(segment).freezeEnd());
+    }
+  }
+
+  /**
+   * Rolls the active segment, or hands over an idle range. It first reads the range, and stops
+   * taking appends only once the shard has answered, so that an election does not stall them.
+   * Returns false if a planned roll is already pending.
+   */
+  boolean startPlannedRoll(@Nullable RollTarget target) {
+    if (rollPending) {
+      return false;
+    }
+    rollPending = true;
+    int epoch = state.getEpoch();
+    refreshState(result -> {
+      rollPending = false;
+      if (result.isFailure() || state.getEpoch() != epoch) {
+        return;
+      }
+      if (phase == Phase.WRITING) {
+        context.counters().plannedRolls.increment();
+        rollTarget = target;
+        startRoll();
+      } else if (phase == Phase.IDLE) {
+        proposeWithoutSeal();
+      }
+    });
+    return true;
+  }
+
+  /** Reads the range from its shard and applies what has changed, then runs {@code callback}. */
+  void refreshState(Consumer<Result<RangeState>> callback) {
+    lastReadSeconds = context.getSeconds();
+    context
+        .shard()
+        .getRange(
+            rangeId,
+            result -> {
+              if (phase == Phase.IDLE || isCommitting()) {
+                applyRefresh(result);
+              }
+              callback.accept(result);
+            });
+  }
+
+  void proposeRecoveredEnd(RangeState recoveredState, SegmentEnd end) {
+    setState(recoveredState);
+    enterPhase(Phase.PROPOSING);
+    proposeEnd(end);
+  }
+
+  /** Continues from a state in which no segment that this instance has written is active. */
+  void adoptState(RangeState newState) {
+    retainSealedSegment();
+    context.followers().releaseOlderSegment(rangeId, newState.getEpoch());
+    boolean local =
+        newState.hasActiveSegment()
+            ? newState.getActiveSegment().getReplicas(0).equals(context.getLoop().identity())
+            : context.peers().isLocalBroker(newState.getLeaderId());
+    if (!local) {
+      endLeadership(Routes.createRedirect(Routes.createRoute(newState)));
+      return;
+    }
+    setState(newState);
+    leading = true;
+    refusal = null;
+    rollTarget = null;
+    if (newState.hasActiveSegment()) {
+      openSegment(newState);
+    } else {
+      enterPhase(Phase.IDLE);
+    }
+    if (newState.getSealedEndOffset() != commitOffset) {
+      onCommit(newState.getSealedEndOffset(), 0);
+    }
+    queue.completeLoads(Result.ofValue(this));
+    processQueue();
+  }
+
+  void refuseRequests(Failure failure) {
+    refusal = failure;
+    queue.failAll(failure);
+  }
+
+  /** Removes this instance from the table. It must have no segment that can still commit. */
+  void endLeadership(Failure cause) {
+    enterPhase(Phase.ENDED);
+    leading = false;
+    context.table().removeRange(this);
+    if (!Failures.isRetryable(cause)) {
+      context.followers().releaseOlderSegment(rangeId, Integer.MAX_VALUE);
+    }
+    refuseRequests(cause);
+    reportLeadershipEnd();
+  }
+
+  private boolean isCommitting() {
+    return phase == Phase.WRITING || phase == Phase.DRAINING;
+  }
+
+  private void enterPhase(Phase newPhase) {
+    if (acquisition != null) {
+      acquisition = null;
+      context.recoveries().clearBlockage(rangeId);
+    }
+    phase = newPhase;
+    writableSegment = null;
+  }
+
+  private void setState(RangeState newState) {
+    state = newState.toBuilder().clearProducerStates().build();
+    route = Routes.createRoute(newState);
+    lastReadSeconds = context.getSeconds();
+  }
+
+  private void processQueue() {
+    while (phase == Phase.WRITING && queue.hasAppends()) {
+      if (!queue.transferAppend(requireNonNull(segment))) {
+        startRoll();
+      }
+    }
+    if (phase == Phase.WRITING) {
+      writableSegment = segment;
+    } else if (phase == Phase.IDLE && queue.hasAppends()) {
+      proposeWithoutSeal();
+    } else if (acquisition != null) {
+      acquisition.startForClient();
+    }
+  }
+
+  private void startRoll() {
+    enterPhase(Phase.DRAINING);
+    ActiveSegment draining = requireNonNull(segment);
+    if (!draining.hasPendingAppends() || !draining.canCommit()) {
+      sealSegment();
+    }
+  }
+
+  private void openSegment(RangeState newState) {
+    if (context.followers().checkOpenAllowed(new SegmentId(rangeId, newState.getEpoch()))) {
+      segment = new ActiveSegment(context, this, newState);
+      enterPhase(Phase.WRITING);
+    } else {
+      enterPhase(Phase.PROPOSING);
+      proposeEnd(SegmentEnd.createEmpty(newState, /* unclean= */ false, context.getSeconds()));
+    }
+  }
+
+  private void proposeEnd(SegmentEnd end) {
+    new SealProposal(context, this, state.getActiveSegment(), segment, end).submitCommand();
+  }
+
+  /**
+   * Returns the command for the next state, without a seal. A successor opens if appends wait, or
+   * if the range was written within half of the age limit.
+   */
+  SealAndOpen.Builder planNextState(boolean sealsRecords) {
+    boolean busy =
+        sealsRecords && activity.getIdleNanos(committedBytes) <= getMaxSegmentAgeNanos() / 2;
+    return context
+        .planner()
+        .planSuccessor(busy || queue.hasAppends(), committedBytes, rollTarget)
+        .setRange(rangeId.toKey())
+        .setExpectedEpoch(state.getEpoch());
+  }
+
+  /** Opens a segment for an idle range, or hands the range over. */
+  private void proposeWithoutSeal() {
+    SealAndOpen command = planNextState(false).build();
+    if (command.getSuccessorReplicasCount() == 0
+        && context.peers().isLocalBroker(command.getIdleLeaderId())) {
+      queue.failAll(
+          Failures.create(
+              ErrorCode.RANGE_UNAVAILABLE,
+              "a new segment needs two live brokers with usable disks"));
+      return;
+    }
+    enterPhase(Phase.PROPOSING);
+    context
+        .shard()
+        .sealAndOpen(
+            command,
+            result -> {
+              if (result.isSuccess()) {
+                adoptState(result.getValue());
+              } else if (Failures.isRetryable(result.getFailure())) {
+                // If the command was applied, the next proposal or refresh returns its result.
+                enterPhase(Phase.IDLE);
+                queue.failAll(result.getFailure());
+              } else {
+                endLeadership(result.getFailure());
+              }
+            });
+  }
+
+  private void applyRefresh(Result<RangeState> result) {
+    boolean deleted = result.isFailure() && !Failures.isRetryable(result.getFailure());
+    boolean superseded = result.isSuccess() && result.getValue().getEpoch() > state.getEpoch();
+    if (isCommitting() && (deleted || superseded)) {
+      // The proposal cannot apply, and its result names the end that did.
+      sealSegment();
+    } else if (deleted) {
+      endLeadership(result.getFailure());
+    } else if (superseded) {
+      adoptState(result.getValue());
+    } else if (result.isSuccess()
+        && result.getValue().getEpoch() == state.getEpoch()
+        && result.getValue().getStartOffset() >= state.getStartOffset()) {
+      setState(result.getValue());
+      if (segment != null) {
+        segment.applyConfig(state.getConfig());
+      }
+    }
+  }
+
+  private void confirmWithShard(Consumer<Result<Long>> callback) {
+    refreshState(
+        Result.forwardFailure(
+            callback,
+            current -> {
+              if (phase == Phase.ENDED) {
+                callback.accept(Result.ofFailure(requireNonNull(refusal)));
+              } else if (current.getEpoch() <= state.getEpoch()) {
+                callback.accept(Result.ofValue(commitOffset));
+              } else {
+                awaitNextState(Result.forwardFailure(callback, _ -> confirmCommitOffset(callback)));
+              }
+            }));
+  }
+
+  private void retainSealedSegment() {
+    segment = null;
+    lastUseSeconds = context.getSeconds();
+    StoredSegment stored =
+        context.getLoop().store().findSegment(new SegmentId(rangeId, state.getEpoch()));
+    if (state.hasActiveSegment() && stored != null) {
+      sealedSegments.addFirst(stored);
+      if (sealedSegments.size() > RETAINED_SEGMENT_COUNT) {
+        sealedSegments.removeLast();
+      }
+    }
+  }
+
+  private void reportLeadershipEnd() {
+    while (!listeners.isEmpty()) {
+      listeners.removeLast().onLeadershipEnd(requireNonNull(refusal));
+    }
+  }
+}

@@ -1,0 +1,15 @@
+package io.seglog.replication.leader;
+
+import io.seglog.replication.producer.ProducerSnapshots;
+import io.seglog.replication.producer.ProducerTable;
+import java.util.concurrent.TimeUnit;
+
+/** Discards the state of producers that have been idle for {@code expiryNanos}. */
+record ProducerExpiry(long expiryNanos) {
+  /** If {@code atLimit} is set, it also evicts those that are past the minimum retention. */
+  void evictExpiredProducers(ProducerTable producers, boolean atLimit, int nowSeconds) {
+    int maxSeconds = atLimit ? ProducerSnapshots.MIN_RETENTION_SECONDS : Integer.MAX_VALUE;
+    producers.evictIdleProducers(
+        nowSeconds - Math.clamp(TimeUnit.NANOSECONDS.toSeconds(expiryNanos), 1, maxSeconds));
+  }
+}

@@ -1,0 +1,145 @@
+package io.seglog.replication.leader;
+
+import io.seglog.protocol.Failures;
+import io.seglog.protocol.RangeId;
+import io.seglog.protocol.Result;
+import io.seglog.protocol.message.ErrorCode;
+import io.seglog.protocol.message.Failure;
+import io.seglog.protocol.message.RangeState;
+import io.seglog.replication.recovery.SegmentEnd;
+import io.seglog.runtime.Cancellable;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The first phase of a {@link LedRange}. It reads the range from its shard and, if the active
+ * segment has no live writer, runs recovery attempts until one finds an end or the segment is
+ * sealed elsewhere. Each attempt starts with a read, so nothing is fenced while the shard is down.
+ */
+final class RangeAcquisition {
+  private static final int NO_EPOCH = -1;
+
+  private final LeaderContext context;
+  private final LedRange range;
+  private final RangeId rangeId;
+  private int recoveryEpoch = NO_EPOCH;
+  private int uncleanEpoch = NO_EPOCH;
+  private int retryCount;
+  private long deferralEndTick;
+  private boolean deferred;
+  private boolean started;
+  private @Nullable Cancellable retryTimer;
+
+  RangeAcquisition(LeaderContext context, LedRange range, RangeId rangeId) {
+    this.context = context;
+    this.range = range;
+    this.rangeId = rangeId;
+  }
+
+  boolean isRecovering(int epoch) {
+    return recoveryEpoch == epoch;
+  }
+
+  /**
+   * Starts on behalf of a client. If this broker follows the range and has lost contact with its
+   * leader, the shard would only name that leader, so the read is deferred until the recovery.
+   */
+  void startForClient() {
+    if (started || deferred) {
+      return;
+    }
+    deferred = context.followers().prioritizeRecovery(rangeId);
+    deferralEndTick = context.getTick() + context.peers().timeouts().getRecoveryDelayTicks();
+    if (!deferred) {
+      readRange();
+    }
+  }
+
+  /** Recovers the segment with {@code epoch} if the shard reports that it is active. */
+  void startRecovery(int epoch, boolean uncleanAllowed) {
+    recoveryEpoch = Math.max(recoveryEpoch, epoch);
+    if (uncleanAllowed) {
+      uncleanEpoch = epoch;
+      skipDelay();
+    }
+    if (!started) {
+      readRange();
+    }
+  }
+
+  /** Reads the range now, if it is waiting to do so. */
+  void skipDelay() {
+    if (retryTimer != null) {
+      retryTimer.cancel();
+      readRange();
+    } else if (deferred) {
+      readRange();
+    }
+  }
+
+  /** Ends a deferral that has expired or has lost its cause. Returns whether one continues. */
+  boolean checkDeferral() {
+    if (deferred
+        && (context.getTick() >= deferralEndTick
+            || !context.followers().prioritizeRecovery(rangeId))) {
+      readRange();
+    }
+    return deferred;
+  }
+
+  private void readRange() {
+    started = true;
+    deferred = false;
+    retryTimer = null;
+    context.shard().getRange(rangeId, this::onRangeRead);
+  }
+
+  private void onRangeRead(Result<RangeState> result) {
+    if (result.isFailure()) {
+      if (recoveryEpoch != NO_EPOCH && Failures.isRetryable(result.getFailure())) {
+        retryLater(result.getFailure());
+      } else {
+        range.endLeadership(result.getFailure());
+      }
+      return;
+    }
+    RangeState state = result.getValue();
+    int epoch = state.getEpoch();
+    // This instance has not opened the segment, so one that names this broker has no writer.
+    if (state.hasActiveSegment()
+        && (epoch == recoveryEpoch || context.peers().isLocalBroker(state.getLeaderId()))) {
+      recoveryEpoch = epoch;
+      boolean uncleanAllowed = epoch == uncleanEpoch;
+      context
+          .recoveries()
+          .findSegmentEnd(
+              rangeId, state, uncleanAllowed, end -> onAttemptResult(state, uncleanAllowed, end));
+    } else {
+      range.adoptState(state);
+    }
+  }
+
+  private void onAttemptResult(
+      RangeState state, boolean uncleanAllowed, Result<SegmentEnd> result) {
+    if (result.isSuccess()) {
+      range.proposeRecoveredEnd(state, result.getValue());
+    } else if (!uncleanAllowed && uncleanEpoch == state.getEpoch()) {
+      readRange();
+    } else {
+      retryLater(
+          Failures.create(
+              ErrorCode.RANGE_UNAVAILABLE,
+              "range %d of topic %s is in recovery: %s"
+                  .formatted(
+                      rangeId.index(),
+                      Failures.quoteText(state.getTopicName()),
+                      result.getFailure().getMessage())));
+    }
+  }
+
+  private void retryLater(Failure failure) {
+    // The operator is told that the unclean seal failed, so it must not happen later.
+    uncleanEpoch = NO_EPOCH;
+    retryTimer = context.scheduleRetry(retryCount++, this::readRange);
+    range.refuseRequests(failure);
+  }
+}

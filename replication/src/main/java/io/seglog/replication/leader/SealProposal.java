@@ -1,0 +1,132 @@
+package io.seglog.replication.leader;
+
+import io.seglog.protocol.Failures;
+import io.seglog.protocol.Result;
+import io.seglog.protocol.SegmentId;
+import io.seglog.protocol.message.AppliedSeal;
+import io.seglog.protocol.message.BrokerIdentity;
+import io.seglog.protocol.message.Failure;
+import io.seglog.protocol.message.RangeState;
+import io.seglog.protocol.message.Seal;
+import io.seglog.protocol.message.SealAndOpen;
+import io.seglog.protocol.message.SegmentInfo;
+import io.seglog.replication.producer.ProducerSnapshots;
+import io.seglog.replication.producer.ProducerTable;
+import io.seglog.replication.recovery.SegmentEnd;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Proposes one end of a segment until the shard has applied some end, then tells the replicas which
+ * one. It never gives up, because a segment that is frozen or fenced cannot be written again.
+ */
+final class SealProposal {
+  private final LeaderContext context;
+  private final LedRange range;
+  private final SegmentId segmentId;
+  private final List<BrokerIdentity> replicas;
+  private final @Nullable ActiveSegment writer;
+  private final Seal seal;
+  private final boolean empty;
+  private int retryCount;
+
+  /** {@code writer} is null if this incarnation did not lead the segment. */
+  SealProposal(
+      LeaderContext context,
+      LedRange range,
+      SegmentInfo segment,
+      @Nullable ActiveSegment writer,
+      SegmentEnd end) {
+    this.context = context;
+    this.range = range;
+    this.writer = writer;
+    segmentId = new SegmentId(range.getRangeId(), segment.getEpoch());
+    replicas = segment.getReplicasList();
+    seal = addProducerState(context, end);
+    empty = seal.getEndOffset() == segment.getBaseOffset();
+  }
+
+  void submitCommand() {
+    SealAndOpen command = range.planNextState(!empty).setSeal(seal).build();
+    context.shard().sealAndOpen(command, result -> onResult(command, result));
+  }
+
+  private static Seal addProducerState(LeaderContext context, SegmentEnd end) {
+    ProducerTable producers = end.producers();
+    ProducerExpiry expiry = context.producerExpiry();
+    expiry.evictExpiredProducers(
+        producers, context.admission().isAtProducerLimit(producers), context.getSeconds());
+    return end.seal().toBuilder()
+        .setProducerState(
+            ProducerSnapshots.createSnapshot(producers, context.getSeconds()).toByteString())
+        .setProducerStateLifetimeMillis(TimeUnit.NANOSECONDS.toMillis(expiry.expiryNanos()))
+        .build();
+  }
+
+  private void onResult(SealAndOpen command, Result<RangeState> result) {
+    if (result.isSuccess()) {
+      announceAppliedEnd(command, result.getValue());
+      range.adoptState(result.getValue());
+      return;
+    }
+    Failure failure = result.getFailure();
+    if (Failures.isRetryable(failure)) {
+      // The followers may be able to reach the shard.
+      detachFollowers();
+      context.scheduleRetry(retryCount++, this::submitCommand);
+      range.refuseRequests(failure);
+    } else {
+      abandonSegment();
+      range.endLeadership(failure);
+    }
+  }
+
+  private void announceAppliedEnd(SealAndOpen command, RangeState state) {
+    if (!state.hasAppliedEndOffset()) {
+      abandonSegment();
+      return;
+    }
+    if (state.getAppliedEndOffset() != seal.getEndOffset()) {
+      context.counters().supersededSeals.increment();
+    }
+    int completeMask = wasApplied(command, state) ? seal.getCompleteReplicaMask() : 0;
+    var notice =
+        AppliedSeal.newBuilder()
+            .setSegment(segmentId.toKey())
+            .setEndOffset(state.getAppliedEndOffset());
+    for (int i = 0; i < replicas.size(); i++) {
+      AppliedSeal applied = notice.setListedAsComplete((completeMask & (1 << i)) != 0).build();
+      if (context.peers().isLocalBroker(replicas.get(i).getBrokerId())) {
+        context.followers().applySeal(applied);
+      } else if (writer == null || !writer.trySendSeal(i, applied)) {
+        context.peers().requests().announceSeal(replicas.get(i), applied);
+      }
+    }
+    if (seal.hasAddedReplica()) {
+      context
+          .peers()
+          .requests()
+          .announceSeal(seal.getAddedReplica(), notice.clearListedAsComplete().build());
+    }
+  }
+
+  /** Returns whether {@code state} is what {@code command} produces. */
+  private boolean wasApplied(SealAndOpen command, RangeState state) {
+    return state.getEpoch() == command.getExpectedEpoch() + 1
+        && state.getAppliedEndOffset() == seal.getEndOffset()
+        && state.getLeaderId() == command.getIdleLeaderId();
+  }
+
+  /** Leaves it to each replica to ask the shard what became of the segment. */
+  private void abandonSegment() {
+    detachFollowers();
+    context.followers().reportUnresolved(segmentId);
+  }
+
+  private void detachFollowers() {
+    if (writer != null) {
+      writer.detachFollowers();
+    }
+  }
+}

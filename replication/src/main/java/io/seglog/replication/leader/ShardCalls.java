@@ -1,0 +1,50 @@
+package io.seglog.replication.leader;
+
+import io.seglog.metadata.MetadataService;
+import io.seglog.protocol.Failures;
+import io.seglog.protocol.RangeId;
+import io.seglog.protocol.Result;
+import io.seglog.protocol.message.ErrorCode;
+import io.seglog.protocol.message.Failure;
+import io.seglog.protocol.message.GetRange;
+import io.seglog.protocol.message.Operation;
+import io.seglog.protocol.message.OperationResult;
+import io.seglog.protocol.message.RangeState;
+import io.seglog.protocol.message.SealAndOpen;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+
+/**
+ * The two shard operations of a leader. A failure is definite only if the range does not exist.
+ * Otherwise it has a retryable code that tells a client that its own request had no effect.
+ */
+record ShardCalls(MetadataService metadata) {
+  private static final long TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(2);
+
+  void getRange(RangeId rangeId, Consumer<Result<RangeState>> callback) {
+    submitOperation(
+        Operation.newBuilder().setGetRange(GetRange.newBuilder().setRange(rangeId.toKey())),
+        callback);
+  }
+
+  void sealAndOpen(SealAndOpen command, Consumer<Result<RangeState>> callback) {
+    submitOperation(Operation.newBuilder().setSealAndOpen(command), callback);
+  }
+
+  private void submitOperation(Operation.Builder operation, Consumer<Result<RangeState>> callback) {
+    metadata.submitOperation(
+        operation.build(), TIMEOUT_NANOS, result -> callback.accept(convertResult(result)));
+  }
+
+  private static Result<RangeState> convertResult(Result<OperationResult> result) {
+    if (result.isSuccess()) {
+      return result.map(OperationResult::getRange);
+    }
+    Failure failure = result.getFailure();
+    return switch (failure.getCode()) {
+      case UNKNOWN_TOPIC, UNKNOWN_RANGE, OVERLOADED, RANGE_UNAVAILABLE, SHARD_UNAVAILABLE ->
+          Result.ofFailure(failure);
+      default -> Result.ofFailure(ErrorCode.SHARD_UNAVAILABLE, Failures.formatFailure(failure));
+    };
+  }
+}

@@ -1,0 +1,134 @@
+package io.seglog.replication.leader;
+
+import io.seglog.membership.Member;
+import io.seglog.membership.Membership;
+import io.seglog.membership.Placement;
+import io.seglog.protocol.message.BrokerIdentity;
+import io.seglog.protocol.message.BrokerState;
+import io.seglog.protocol.message.SealAndOpen;
+import io.seglog.replication.ReplicationSettings;
+import io.seglog.replication.RollTarget;
+import io.seglog.replication.peer.PeerContext;
+import io.seglog.storage.SegmentStore;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.atomic.LongAdder;
+import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
+
+/** Chooses who leads a range after a seal, and the replicas of its next segment. */
+final class SuccessorPlanner {
+  private final PeerContext context;
+  private final Membership membership;
+  private final Placement placement;
+  private final RandomGenerator random;
+  private final long maxLedBytes;
+  private final LongAdder handoverCount;
+
+  SuccessorPlanner(PeerContext context) {
+    this.context = context;
+    membership = context.loop().membership();
+    placement = context.loop().placement();
+    random = context.loop().environment().random();
+    maxLedBytes = context.loop().settings().getValue(ReplicationSettings.LEADER_RANGE_BYTES);
+    handoverCount =
+        context.registerCounter(
+            "replication_handovers", "Proposals that name another broker as a range's leader.");
+  }
+
+  /**
+   * Plans the state after a seal. Another broker gets the range with no active segment, because
+   * only the broker that proposes a segment can know that it has not written to it before.
+   */
+  SealAndOpen.Builder planSuccessor(
+      boolean needsSegment, long ledBytes, @Nullable RollTarget target) {
+    Member nextLeader = target == null ? null : findUsablePeer(target.leaderId());
+    if (nextLeader == null && (ledBytes >= maxLedBytes || !acceptsLocalSegments())) {
+      nextLeader = selectNextLeader();
+    }
+    if (nextLeader != null) {
+      handoverCount.increment();
+      return SealAndOpen.newBuilder().setIdleLeaderId(nextLeader.getBrokerId());
+    }
+    BrokerIdentity local = context.loop().identity();
+    var replicas = new ArrayList<BrokerIdentity>();
+    if (needsSegment && context.isStoreWritable()) {
+      selectFollowers(target).forEach(follower -> replicas.add(follower.identity()));
+    }
+    if (!replicas.isEmpty()) {
+      replicas.addFirst(local);
+    }
+    return SealAndOpen.newBuilder()
+        .setIdleLeaderId(local.getBrokerId())
+        .addAllSuccessorReplicas(replicas);
+  }
+
+  /** Returns whether this broker should give up its ranges, and a peer can take them. */
+  boolean shouldHandOver() {
+    return !acceptsLocalSegments() && selectNextLeader() != null;
+  }
+
+  /** Returns the followers that placement offers among the peers that have not failed recently. */
+  List<Member> selectHealthyFollowers() {
+    return placement.selectFollowers(
+        membership.getLocalMember(), context.health()::isExcluded, random);
+  }
+
+  /** Returns whether a broker has asked, or was declared, to hold no active segments. */
+  boolean isLeaving(Member member) {
+    return member.state() != BrokerState.ACTIVE
+        || member.load().getRefusesSegments()
+        || membership.isLost(member.identity());
+  }
+
+  private boolean acceptsLocalSegments() {
+    return context.loop().store().getHealth() == SegmentStore.Health.HEALTHY
+        && !isLeaving(membership.getLocalMember());
+  }
+
+  private @Nullable Member selectNextLeader() {
+    return placement.selectNextLeader(context.health()::isExcluded, random);
+  }
+
+  private List<Member> selectFollowers(@Nullable RollTarget target) {
+    if (target != null) {
+      List<Member> requested =
+          target.followerIds().stream()
+              .distinct()
+              .map(this::findUsablePeer)
+              .filter(Objects::nonNull)
+              .toList();
+      if (requested.size() == 2) {
+        return requested;
+      }
+    }
+    List<Member> followers = selectHealthyFollowers();
+    return followers.isEmpty() ? selectFallbackFollowers() : followers;
+  }
+
+  /** A suspected, draining or recently failed follower is better than an unavailable range. */
+  private List<Member> selectFallbackFollowers() {
+    List<Member> followers =
+        placement.selectFollowers(membership.getLocalMember(), _ -> false, random);
+    if (!followers.isEmpty()) {
+      return followers;
+    }
+    return membership.listMembers().stream()
+        .filter(member -> !context.isLocalBroker(member.getBrokerId()) && !member.isDead())
+        .filter(
+            member -> !member.load().getRefusesSegments() && !membership.isLost(member.identity()))
+        .limit(2)
+        .toList();
+  }
+
+  private @Nullable Member findUsablePeer(int brokerId) {
+    Member member = membership.findMember(brokerId);
+    boolean usable =
+        member != null
+            && member.acceptsSegments()
+            && !context.isLocalBroker(brokerId)
+            && !context.health().isExcluded(brokerId);
+    return usable ? member : null;
+  }
+}

@@ -1,0 +1,110 @@
+package io.seglog.replication.leader;
+
+import io.netty.buffer.ByteBuf;
+import io.seglog.protocol.BatchView;
+import io.seglog.protocol.Result;
+import io.seglog.protocol.message.Failure;
+import io.seglog.replication.AppendListener;
+import io.seglog.replication.LeaderRange;
+import io.seglog.replication.peer.Ticker;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.Queue;
+import java.util.function.Consumer;
+
+/** The appends and loads that wait while one range is loaded, recovered or rolled. */
+final class WaitQueue {
+  private static final int TIMEOUT_TICKS = 3 * Ticker.TICKS_PER_SECOND;
+
+  /** A wait of this length is longer than a roll on a healthy shard. */
+  private static final int DELAY_TICKS = 10;
+
+  /** A copy of an append. Whoever removes it from the queue must release it. */
+  private record QueuedAppend(ByteBuf bytes, AppendListener listener, int tag) {}
+
+  private final LeaderContext context;
+  private final Deque<QueuedAppend> appends = new ArrayDeque<>(0);
+  private final Queue<Consumer<Result<LeaderRange>>> loadCallbacks = new ArrayDeque<>(0);
+  private long startTick;
+
+  WaitQueue(LeaderContext context) {
+    this.context = context;
+  }
+
+  boolean isEmpty() {
+    return appends.isEmpty() && loadCallbacks.isEmpty();
+  }
+
+  boolean hasAppends() {
+    return !appends.isEmpty();
+  }
+
+  /** Returns whether no request has left the queue for too long. */
+  boolean isExpired() {
+    return getWaitTicks() >= TIMEOUT_TICKS;
+  }
+
+  void addAppend(BatchView batch, AppendListener listener, int tag) {
+    int sizeBytes = batch.getSizeBytes();
+    Failure refusal =
+        context.admission().reserveQueuedBytes(sizeBytes, getWaitTicks() >= DELAY_TICKS);
+    if (refusal != null) {
+      listener.onAppendFailed(tag, refusal);
+      return;
+    }
+    ByteBuf bytes = context.getLoop().environment().allocator().buffer(sizeBytes);
+    batch.copyBytesTo(bytes);
+    startWaiting();
+    appends.add(new QueuedAppend(bytes, listener, tag));
+  }
+
+  void addLoad(Consumer<Result<LeaderRange>> callback) {
+    startWaiting();
+    loadCallbacks.add(callback);
+  }
+
+  /** Passes the oldest append to {@code segment}. Keeps it and returns false if it does not fit. */
+  boolean transferAppend(ActiveSegment segment) {
+    // The append leaves the queue first, because its listener may add another inline.
+    QueuedAppend append = appends.remove();
+    var batch = new BatchView();
+    batch.wrapBuffer(append.bytes(), 0);
+    if (!segment.tryAppend(batch, append.listener(), append.tag())) {
+      appends.addFirst(append);
+      return false;
+    }
+    startTick = context.getTick();
+    releaseAppend(append);
+    return true;
+  }
+
+  void completeLoads(Result<LeaderRange> result) {
+    for (int count = loadCallbacks.size(); count > 0 && !loadCallbacks.isEmpty(); count--) {
+      loadCallbacks.remove().accept(result);
+    }
+  }
+
+  void failAll(Failure failure) {
+    for (int count = appends.size(); count > 0 && hasAppends(); count--) {
+      QueuedAppend append = appends.remove();
+      releaseAppend(append);
+      append.listener().onAppendFailed(append.tag(), failure);
+    }
+    completeLoads(Result.ofFailure(failure));
+  }
+
+  private long getWaitTicks() {
+    return isEmpty() ? 0 : context.getTick() - startTick;
+  }
+
+  private void startWaiting() {
+    if (isEmpty()) {
+      startTick = context.getTick();
+    }
+  }
+
+  private void releaseAppend(QueuedAppend append) {
+    context.admission().releaseQueuedBytes(append.bytes().readableBytes());
+    append.bytes().release();
+  }
+}

@@ -1,0 +1,181 @@
+package io.seglog.replication.leader;
+
+import static java.util.Objects.requireNonNull;
+
+import io.netty.buffer.ByteBuf;
+import io.seglog.protocol.BatchView;
+import io.seglog.protocol.MalformedDataException;
+import io.seglog.protocol.MessageType;
+import io.seglog.protocol.RangeId;
+import io.seglog.protocol.message.BrokerIdentity;
+import io.seglog.replication.DataLoopContext;
+import io.seglog.replication.ReplicationSettings;
+import io.seglog.replication.peer.PeerContext;
+import io.seglog.runtime.CoalescedTask;
+import io.seglog.runtime.rpc.Endpoint;
+import io.seglog.runtime.rpc.RpcChannel;
+import io.seglog.storage.SegmentStore;
+import java.util.ArrayDeque;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Queue;
+import java.util.concurrent.atomic.LongAdder;
+
+/** Tracks the batches of all led segments on their way to the local disk and to the followers. */
+final class WritePipeline {
+  private record LinkKey(long incarnation, Endpoint endpoint) {}
+
+  private final PeerContext context;
+  private final SegmentStore store;
+  private final long bufferBytes;
+  private final Runnable storeFailureListener;
+  private final CoalescedTask capacityTask;
+  private final LongAdder failedLinkCount;
+  private final LongAdder backpressureCount;
+  private final Map<LinkKey, FollowerLink> linksByKey = new LinkedHashMap<>();
+  private final Queue<PendingAppend> unsyncedAppends = new ArrayDeque<>();
+  private final Queue<Runnable> capacityCallbacks = new ArrayDeque<>();
+  private long uncommittedBytes;
+  private int throttlingLinkCount;
+  private boolean storeWritable;
+
+  WritePipeline(PeerContext context, Runnable storeFailureListener) {
+    this.context = context;
+    this.storeFailureListener = storeFailureListener;
+    DataLoopContext loop = context.loop();
+    store = loop.store();
+    storeWritable = context.isStoreWritable();
+    bufferBytes = loop.settings().getValue(ReplicationSettings.BUFFER_BYTES);
+    capacityTask = new CoalescedTask(context.getEventLoop(), this::runCapacityCallbacks);
+    failedLinkCount =
+        context.registerCounter(
+            "replication_failed_links",
+            "Connections to followers that failed with active segments.");
+    backpressureCount =
+        context.registerCounter(
+            "replication_backpressure_pauses",
+            "Times that a client connection waited for capacity.");
+    loop.environment()
+        .metrics()
+        .registerGauge(
+            "replication_uncommitted_bytes",
+            "Bytes of appends that await their commit.",
+            () -> uncommittedBytes);
+    store.addCommitListener(this::onStoreChange);
+    loop.rpc().registerMessage(MessageType.REPLICATE_ACKNOWLEDGEMENT, this::handleAcknowledgement);
+  }
+
+  /** Returns the uncommitted bytes, or a follower's lag, at which producers are paused. */
+  long getBackpressureBytes() {
+    return bufferBytes / 8;
+  }
+
+  /** Returns the hard limit on a buffer, which admits the largest batch at any setting. */
+  long getLimitBytes() {
+    return bufferBytes + BatchView.MAX_SIZE_BYTES;
+  }
+
+  boolean isStoreWritable() {
+    return storeWritable;
+  }
+
+  boolean isBacklogged() {
+    return uncommittedBytes > getBackpressureBytes()
+        || throttlingLinkCount > 0
+        || (storeWritable && store.isBacklogged());
+  }
+
+  /** Returns whether so many connections have sent appends that pausing each is not enough. */
+  boolean isOverloaded() {
+    return uncommittedBytes > getLimitBytes() / 2;
+  }
+
+  void awaitCapacity(Runnable callback) {
+    backpressureCount.increment();
+    capacityCallbacks.add(callback);
+    checkCapacity();
+  }
+
+  FollowerLink getLink(BrokerIdentity follower, RangeId rangeId) {
+    // This broker chose the follower from its member table, which forgets no broker.
+    Endpoint endpoint = requireNonNull(context.requests().findEndpoint(follower, rangeId));
+    return linksByKey.computeIfAbsent(
+        new LinkKey(follower.getIncarnation(), endpoint), _ -> openLink(follower, endpoint));
+  }
+
+  void removeLink(FollowerLink link, boolean failed) {
+    linksByKey.values().remove(link);
+    if (failed) {
+      failedLinkCount.increment();
+    }
+  }
+
+  void trackLocalWrite(PendingAppend append, long writeSequence) {
+    append.writeSequence = writeSequence;
+    unsyncedAppends.add(append);
+  }
+
+  void addUncommittedBytes(int deltaBytes) {
+    uncommittedBytes += deltaBytes;
+  }
+
+  void addThrottlingLinks(int delta) {
+    throttlingLinkCount += delta;
+  }
+
+  /** Returns whether further ticks are needed. */
+  boolean onTick() {
+    List.copyOf(linksByKey.values()).forEach(FollowerLink::onTick);
+    checkCapacity();
+    return !linksByKey.isEmpty();
+  }
+
+  private FollowerLink openLink(BrokerIdentity follower, Endpoint endpoint) {
+    RpcChannel channel = context.loop().rpc().openChannel(endpoint);
+    FollowerLink link =
+        channel.getState(
+            FollowerLink.class, _ -> new FollowerLink(context, this, follower, channel));
+    channel.addCloseListener(cause -> link.close(cause.getMessage()));
+    return link;
+  }
+
+  private void handleAcknowledgement(RpcChannel channel, ByteBuf payload) {
+    FollowerLink link =
+        channel.getState(
+            FollowerLink.class,
+            _ -> {
+              throw new MalformedDataException(
+                  "acknowledgement on a connection that is not a link");
+            });
+    link.handleAcknowledgement(payload);
+    checkCapacity();
+  }
+
+  private void onStoreChange() {
+    long durableSequence = store.getDurableSequence();
+    while (!unsyncedAppends.isEmpty()
+        && unsyncedAppends.element().writeSequence <= durableSequence) {
+      PendingAppend append = unsyncedAppends.remove();
+      append.segment.onBatchDurable(append, ActiveSegment.LOCAL_REPLICA_BIT);
+    }
+    boolean wasWritable = storeWritable;
+    storeWritable = context.isStoreWritable();
+    if (wasWritable && !storeWritable) {
+      context.getEventLoop().execute(storeFailureListener);
+    }
+    checkCapacity();
+  }
+
+  private void checkCapacity() {
+    if (!capacityCallbacks.isEmpty() && !isBacklogged()) {
+      capacityTask.requestRun();
+    }
+  }
+
+  private void runCapacityCallbacks() {
+    for (int count = capacityCallbacks.size(); count > 0 && !isBacklogged(); count--) {
+      capacityCallbacks.remove().run();
+    }
+  }
+}

@@ -1,0 +1,45 @@
+package io.seglog.replication.peer;
+
+import io.seglog.replication.DataLoopContext;
+import io.seglog.replication.ReplicationSettings;
+import io.seglog.runtime.EventLoop;
+import io.seglog.storage.SegmentStore;
+import java.util.concurrent.atomic.LongAdder;
+
+/** The collaborators that the leaders, followers and recoveries of one data loop share. */
+public record PeerContext(
+    DataLoopContext loop,
+    Ticker ticker,
+    Timeouts timeouts,
+    PeerHealth health,
+    PeerRequests requests) {
+
+  public static PeerContext create(DataLoopContext loop) {
+    long failureTimeoutNanos = loop.settings().getValue(ReplicationSettings.FAILURE_TIMEOUT);
+    return new PeerContext(
+        loop,
+        new Ticker(loop.environment().eventLoop()),
+        new Timeouts(Ticker.convertToTicks(failureTimeoutNanos)),
+        new PeerHealth(loop.membership(), loop.environment().clock()),
+        new PeerRequests(loop));
+  }
+
+  public EventLoop getEventLoop() {
+    return loop.environment().eventLoop();
+  }
+
+  public boolean isLocalBroker(int brokerId) {
+    return brokerId == loop.identity().getBrokerId();
+  }
+
+  /** Returns whether batches that are added to the local store are expected to become durable. */
+  public boolean isStoreWritable() {
+    SegmentStore.Health storeHealth = loop.store().getHealth();
+    return storeHealth == SegmentStore.Health.HEALTHY
+        || storeHealth == SegmentStore.Health.NEARLY_FULL;
+  }
+
+  public LongAdder registerCounter(String name, String help) {
+    return loop.environment().metrics().registerCounter(name, help);
+  }
+}

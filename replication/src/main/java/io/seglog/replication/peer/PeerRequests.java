@@ -1,0 +1,164 @@
+package io.seglog.replication.peer;
+
+import com.google.protobuf.MessageLite;
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
+import io.seglog.membership.Member;
+import io.seglog.protocol.MessageType;
+import io.seglog.protocol.RangeId;
+import io.seglog.protocol.ReplicaMethods;
+import io.seglog.protocol.Result;
+import io.seglog.protocol.RpcMethod;
+import io.seglog.protocol.SegmentId;
+import io.seglog.protocol.message.AppliedSeal;
+import io.seglog.protocol.message.BrokerIdentity;
+import io.seglog.protocol.message.Empty;
+import io.seglog.protocol.message.ErrorCode;
+import io.seglog.protocol.message.FenceRequest;
+import io.seglog.protocol.message.FenceResponse;
+import io.seglog.protocol.message.ProbeLeaderRequest;
+import io.seglog.protocol.message.ProbeLeaderResponse;
+import io.seglog.protocol.message.ReadSegmentRequest;
+import io.seglog.protocol.message.RecoverRequest;
+import io.seglog.protocol.message.SealNotice;
+import io.seglog.protocol.message.SegmentDescription;
+import io.seglog.protocol.message.SegmentInfo;
+import io.seglog.protocol.message.WriteTailRequest;
+import io.seglog.replication.DataLoopContext;
+import io.seglog.runtime.EventLoop;
+import io.seglog.runtime.rpc.Endpoint;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+import java.util.function.BiConsumer;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** Requests about single segments, sent as one request per peer. No callback runs inline. */
+public final class PeerRequests {
+  public static final long TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(3);
+
+  public static final RpcMethod<SealNotice, Empty> SEAL_NOTICE =
+      new RpcMethod<>(MessageType.SEAL_NOTICE, SealNotice.parser(), Empty.parser());
+  public static final RpcMethod<ProbeLeaderRequest, ProbeLeaderResponse> PROBE_LEADER =
+      new RpcMethod<>(
+          MessageType.PROBE_LEADER, ProbeLeaderRequest.parser(), ProbeLeaderResponse.parser());
+
+  /** Reads a replica's batches, committed or not. */
+  public static final RpcMethod<ReadSegmentRequest, Empty> READ_TAIL =
+      new RpcMethod<>(MessageType.READ_TAIL, ReadSegmentRequest.parser(), Empty.parser());
+
+  public static final RpcMethod<WriteTailRequest, FenceResponse> WRITE_TAIL =
+      new RpcMethod<>(MessageType.WRITE_TAIL, WriteTailRequest.parser(), FenceResponse.parser());
+
+  /** The durable end offset of a fenced replica, or -1 if {@code broker} has no replica. */
+  public record FenceReply(BrokerIdentity broker, long endOffset) {}
+
+  private record PendingFence(SegmentId segmentId, Consumer<Result<FenceReply>> callback) {}
+
+  private final DataLoopContext loop;
+  private final RequestBatcher<PendingFence> fences;
+  private final RequestBatcher<AppliedSeal> seals;
+  private final RequestBatcher<SegmentDescription> recoveries;
+
+  PeerRequests(DataLoopContext loop) {
+    this.loop = loop;
+    EventLoop eventLoop = loop.environment().eventLoop();
+    fences = new RequestBatcher<>(eventLoop, this::sendFences);
+    seals = new RequestBatcher<>(eventLoop, this::sendSeals);
+    recoveries = new RequestBatcher<>(eventLoop, this::sendRecoveries);
+  }
+
+  /** Returns the data loop of a broker that owns {@code rangeId}, if gossip has its address. */
+  public @Nullable Endpoint findEndpoint(BrokerIdentity broker, RangeId rangeId) {
+    Member member = loop.membership().findMember(broker.getBrokerId());
+    return member == null ? null : Endpoint.ofRange(member.info(), rangeId);
+  }
+
+  public void fenceReplica(
+      BrokerIdentity replica, SegmentId segmentId, Consumer<Result<FenceReply>> callback) {
+    Endpoint endpoint = findEndpoint(replica, segmentId.rangeId());
+    if (endpoint == null) {
+      reportUnknownAddress(replica, callback);
+    } else {
+      fences.addItem(endpoint, new PendingFence(segmentId, callback));
+    }
+  }
+
+  /** Tells a replica about an applied seal. Delivery is not guaranteed. */
+  public void announceSeal(BrokerIdentity replica, AppliedSeal seal) {
+    Endpoint endpoint = findEndpoint(replica, RangeId.fromKey(seal.getSegment().getRange()));
+    if (endpoint != null) {
+      seals.addItem(endpoint, seal);
+    }
+  }
+
+  /** Asks a replica to recover a segment. Delivery is not guaranteed. */
+  public void requestRecovery(BrokerIdentity replica, RangeId rangeId, SegmentInfo segment) {
+    Endpoint endpoint = findEndpoint(replica, rangeId);
+    if (endpoint != null) {
+      recoveries.addItem(
+          endpoint,
+          SegmentDescription.newBuilder().setRange(rangeId.toKey()).setSegment(segment).build());
+    }
+  }
+
+  /** Makes a call whose request or response carries batches, and which is therefore sent alone. */
+  public <Q extends MessageLite, R extends MessageLite> void callReplica(
+      BrokerIdentity replica,
+      RangeId rangeId,
+      RpcMethod<Q, R> method,
+      Q request,
+      ByteBuf attachment,
+      BiConsumer<Result<R>, ByteBuf> callback) {
+    Endpoint endpoint = findEndpoint(replica, rangeId);
+    if (endpoint == null) {
+      this.<R>reportUnknownAddress(
+          replica, result -> callback.accept(result, Unpooled.EMPTY_BUFFER));
+    } else {
+      loop.rpc()
+          .getPooledChannel(endpoint)
+          .call(method, request, attachment, TIMEOUT_NANOS, callback);
+    }
+  }
+
+  private <R> void reportUnknownAddress(BrokerIdentity replica, Consumer<Result<R>> callback) {
+    Result<R> result =
+        Result.ofFailure(
+            ErrorCode.UNREACHABLE, "brokerId=" + replica.getBrokerId() + " has no known address");
+    loop.environment().eventLoop().execute(() -> callback.accept(result));
+  }
+
+  private void sendFences(Endpoint endpoint, List<PendingFence> items) {
+    var request = FenceRequest.newBuilder();
+    items.forEach(item -> request.addSegments(item.segmentId().toKey()));
+    loop.rpc()
+        .call(
+            endpoint,
+            ReplicaMethods.FENCE,
+            request.build(),
+            TIMEOUT_NANOS,
+            result -> completeFences(items, result));
+  }
+
+  private static void completeFences(List<PendingFence> items, Result<FenceResponse> result) {
+    for (int i = 0; i < items.size(); i++) {
+      int index = i;
+      items
+          .get(i)
+          .callback()
+          .accept(
+              result.map(
+                  response -> new FenceReply(response.getBroker(), response.getEndOffsets(index))));
+    }
+  }
+
+  private void sendSeals(Endpoint endpoint, List<AppliedSeal> items) {
+    var notice = SealNotice.newBuilder().addAllSeals(items).build();
+    loop.rpc().call(endpoint, SEAL_NOTICE, notice, TIMEOUT_NANOS, _ -> {});
+  }
+
+  private void sendRecoveries(Endpoint endpoint, List<SegmentDescription> items) {
+    var request = RecoverRequest.newBuilder().addAllSegments(items).build();
+    loop.rpc().call(endpoint, ReplicaMethods.RECOVER, request, TIMEOUT_NANOS, _ -> {});
+  }
+}

@@ -1,0 +1,67 @@
+package io.seglog.replication.peer;
+
+import io.seglog.runtime.EventLoop;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+
+/**
+ * The one timer of a data loop's write path. It runs only while a task has work. Timeouts count its
+ * ticks, so they exclude this process's pauses and stretch when its host is oversubscribed.
+ */
+public final class Ticker {
+  public static final int TICKS_PER_SECOND = 20;
+  private static final long TICK_NANOS = TimeUnit.SECONDS.toNanos(1) / TICKS_PER_SECOND;
+
+  /** Runs at each tick. */
+  public interface Task {
+    /** Returns whether the task needs further ticks. */
+    boolean onTick();
+  }
+
+  private final EventLoop eventLoop;
+  private final List<Task> tasks = new ArrayList<>();
+  private boolean scheduled;
+  private long tick;
+
+  Ticker(EventLoop eventLoop) {
+    this.eventLoop = eventLoop;
+  }
+
+  static long convertToTicks(long durationNanos) {
+    return Math.ceilDiv(durationNanos, TICK_NANOS);
+  }
+
+  public void addTask(Task task) {
+    tasks.add(task);
+  }
+
+  /** Starts the timer if it has stopped. */
+  public void requestTick() {
+    if (!scheduled) {
+      scheduled = true;
+      eventLoop.schedule(TICK_NANOS, this::runTasks);
+    }
+  }
+
+  public long getTick() {
+    return tick;
+  }
+
+  /** Returns a time that advances no faster than real time. */
+  public int getSeconds() {
+    return (int) (tick / TICKS_PER_SECOND);
+  }
+
+  private void runTasks() {
+    scheduled = false;
+    tick++;
+    boolean needed = false;
+    for (Task task : tasks) {
+      needed |= task.onTick();
+    }
+    if (needed) {
+      requestTick();
+    }
+  }
+}

@@ -1,0 +1,38 @@
+package io.seglog.replication.peer;
+
+/** The timeouts of failure detection, in ticks. All derive from {@code failureTicks}. */
+public record Timeouts(long failureTicks) {
+  /** Interval of a leader's heartbeats on a connection that carries active segments. */
+  public long getLeaderHeartbeatTicks() {
+    return failureTicks * 3 / 10;
+  }
+
+  public long getFollowerHeartbeatTicks() {
+    return failureTicks * 4 / 10;
+  }
+
+  /** Silence after which a peer is suspected: it gets no new segments, and it is probed. */
+  public long getSuspicionTicks() {
+    return failureTicks * 8 / 10;
+  }
+
+  /** Silence after which a leader drops a follower. */
+  public long getFollowerSilenceTicks() {
+    return failureTicks * 3;
+  }
+
+  /** Age of an unacknowledged batch at which a leader drops a follower that still responds. */
+  public long getFollowerLagTicks() {
+    return failureTicks * 8;
+  }
+
+  /** Time for which a follower leaves a seal to another broker before it tries one itself. */
+  public long getRecoveryDelayTicks() {
+    return failureTicks * 2;
+  }
+
+  /** Silence after which a follower recovers segments without the other follower's agreement. */
+  public long getUnconfirmedFailureTicks() {
+    return failureTicks * 8;
+  }
+}

@@ -1,0 +1,86 @@
+package io.seglog.replication.producer;
+
+import com.google.protobuf.ByteString;
+import com.google.protobuf.InvalidProtocolBufferException;
+import io.seglog.protocol.message.ProducerEntry;
+import io.seglog.protocol.message.ProducerSnapshot;
+import io.seglog.protocol.message.RangeState;
+
+/** Converts between a {@link ProducerTable} and the snapshot that a seal stores in the shard. */
+public final class ProducerSnapshots {
+  /** Limit on the producers of one range, which keeps a snapshot below 1 MiB. */
+  public static final int MAX_PRODUCER_COUNT = 16_384;
+
+  /**
+   * Idle time after which a producer may be evicted to admit a new one. It is five times the
+   * default delivery timeout of the native and the Kafka producer.
+   */
+  public static final int MIN_RETENTION_SECONDS = 600;
+
+  private ProducerSnapshots() {}
+
+  /** Returns the producer state at the sealed end of a range. */
+  public static ProducerTable restoreTable(RangeState state, int nowSeconds) {
+    var table = new ProducerTable();
+    if (state.getProducerStatesCount() == 0 && state.getSealedEndOffset() > 0) {
+      table.markIncomplete();
+    }
+    for (ByteString bytes : state.getProducerStatesList()) {
+      try {
+        applySnapshot(table, ProducerSnapshot.parseFrom(bytes), nowSeconds);
+      } catch (InvalidProtocolBufferException e) {
+        throw new AssertionError(
+            "producer state at epoch=" + state.getEpoch() + " is malformed", e);
+      }
+    }
+    return table;
+  }
+
+  public static ProducerSnapshot createSnapshot(ProducerTable table, int nowSeconds) {
+    var snapshot = ProducerSnapshot.newBuilder().setIncomplete(table.isIncomplete());
+    for (int entry : table.listEntries()) {
+      var producer =
+          ProducerEntry.newBuilder()
+              .setProducerId(table.getProducerId(entry))
+              .setEpoch(table.getEpoch(entry))
+              .setNextSequence(table.getNextSequence(entry))
+              .setIdleSeconds(nowSeconds - table.getAppendSeconds(entry));
+      long previousOffset = 0;
+      for (int i = table.getBatchCount(entry) - 1; i >= 0; i--) {
+        long offset = table.getBaseOffset(entry, i);
+        producer
+            .addRecordCounts(table.getRecordCount(entry, i))
+            .addOffsetDeltas(offset - previousOffset);
+        previousOffset = offset;
+      }
+      snapshot.addProducers(producer);
+    }
+    return snapshot.build();
+  }
+
+  /** Adds the batches of {@code snapshot}, which must be newer than those in {@code table}. */
+  public static void applySnapshot(ProducerTable table, ProducerSnapshot snapshot, int nowSeconds) {
+    if (snapshot.getIncomplete()) {
+      // An older entry may belong to a producer whose newer batches the snapshot has evicted.
+      table.evictIdleProducers(Integer.MAX_VALUE);
+      table.markIncomplete();
+    }
+    for (ProducerEntry producer : snapshot.getProducersList()) {
+      int sequence = producer.getNextSequence();
+      for (int i = 0; i < producer.getRecordCountsCount(); i++) {
+        sequence -= producer.getRecordCounts(i);
+      }
+      int entry =
+          table.prepareEntry(
+              producer.getProducerId(),
+              (short) producer.getEpoch(),
+              sequence,
+              nowSeconds - producer.getIdleSeconds());
+      long offset = 0;
+      for (int i = 0; i < producer.getRecordCountsCount(); i++) {
+        offset += producer.getOffsetDeltas(i);
+        table.addBatch(entry, producer.getRecordCounts(i), offset);
+      }
+    }
+  }
+}

@@ -1,0 +1,290 @@
+package io.seglog.replication.producer;
+
+import io.seglog.protocol.BatchView;
+import io.seglog.protocol.Hashes;
+import java.util.Arrays;
+
+/**
+ * The last five batches of each producer of one range.
+ *
+ * <p>Every replica updates a table for every batch, and a broker has thousands of tables, so an
+ * update misses the CPU cache. Entries are therefore 64 bytes each, inline in one open-addressed
+ * array. Times are seconds on any monotonic clock.
+ */
+public final class ProducerTable {
+  public static final int RETAINED_BATCH_COUNT = 5;
+
+  /** Mean heap size of an entry, including unused capacity. */
+  public static final int BYTES_PER_PRODUCER = 128;
+
+  // Indexes within an entry. Batches are ordered newest first.
+  private static final int PRODUCER_ID = 0;
+  private static final int HEADER = 2;
+  private static final int NEXT_SEQUENCE = 3;
+  private static final int BASE_SEQUENCES = 4;
+  private static final int NEWEST_OFFSET = 9;
+  private static final int OFFSET_GAPS = 11;
+  private static final int APPEND_SECONDS = 15;
+  private static final int ENTRY_LENGTH = 16;
+
+  // A header is OCCUPIED_BIT | batchCount << BATCH_COUNT_SHIFT | epoch.
+  private static final int OCCUPIED_BIT = 1 << 24;
+  private static final int BATCH_COUNT_SHIFT = 16;
+
+  private static final int SEQUENCE_MASK = Integer.MAX_VALUE;
+  private static final int NO_ENTRY = -1;
+  private static final int[] NO_ENTRIES = {};
+
+  private int[] entries = NO_ENTRIES;
+  private int producerCount;
+  private boolean incomplete;
+
+  public int getProducerCount() {
+    return producerCount;
+  }
+
+  /** Classifies a batch without changing the table. */
+  public SequenceStatus checkSequence(BatchView batch, long commitOffset) {
+    long producerId = batch.getProducerId();
+    if (producerId == BatchView.NO_PRODUCER_ID) {
+      return SequenceStatus.NEXT;
+    }
+    int sequence = batch.getBaseSequence();
+    int entry = findEntry(producerId);
+    if (entry == NO_ENTRY) {
+      // Accepting a nonzero sequence would lose an earlier pipelined batch that was refused.
+      if (sequence == 0) {
+        return SequenceStatus.NEW_PRODUCER;
+      }
+      return incomplete ? SequenceStatus.UNKNOWN_PRODUCER : SequenceStatus.OUT_OF_ORDER;
+    }
+    short epoch = batch.getProducerEpoch();
+    if (epoch < getEpoch(entry)) {
+      return SequenceStatus.STALE_EPOCH;
+    }
+    if (epoch > getEpoch(entry)) {
+      return sequence == 0 ? SequenceStatus.NEXT : SequenceStatus.OUT_OF_ORDER;
+    }
+    if (sequence != getNextSequence(entry)) {
+      return classifyUnexpectedSequence(entry, batch);
+    }
+    boolean windowFull =
+        getBatchCount(entry) == RETAINED_BATCH_COUNT
+            && getBaseOffset(entry, RETAINED_BATCH_COUNT - 1) >= commitOffset;
+    return windowFull ? SequenceStatus.WINDOW_FULL : SequenceStatus.NEXT;
+  }
+
+  /** Returns the base offset of the original of a {@link SequenceStatus#RETRY}. */
+  public long getOriginalOffset(BatchView batch) {
+    int entry = findEntry(batch.getProducerId());
+    return getBaseOffset(entry, findBatchIndex(entry, batch));
+  }
+
+  /** Records a batch that has its offset. */
+  public void recordBatch(BatchView batch, int nowSeconds) {
+    long producerId = batch.getProducerId();
+    if (producerId != BatchView.NO_PRODUCER_ID) {
+      int entry =
+          prepareEntry(producerId, batch.getProducerEpoch(), batch.getBaseSequence(), nowSeconds);
+      addBatch(entry, batch.getRecordCount(), batch.getBaseOffset());
+    }
+  }
+
+  /** Removes the batches from {@code endOffset} on, so that their retries are stored. */
+  public void truncateTo(long endOffset) {
+    for (int entry : listEntries()) {
+      while (getBatchCount(entry) > 0 && getBaseOffset(entry, 0) >= endOffset) {
+        removeNewestBatch(entry);
+      }
+    }
+  }
+
+  /** Removes the producers whose last append was before {@code limitSeconds}. */
+  public void evictIdleProducers(int limitSeconds) {
+    int[] retainedEntries =
+        Arrays.stream(listEntries())
+            .filter(entry -> getAppendSeconds(entry) >= limitSeconds)
+            .toArray();
+    if (retainedEntries.length < producerCount) {
+      incomplete = true;
+      rebuildTable(retainedEntries);
+    }
+  }
+
+  boolean isIncomplete() {
+    return incomplete;
+  }
+
+  void markIncomplete() {
+    incomplete = true;
+  }
+
+  /** Returns the start index of each entry. The indexes are valid until the next insertion. */
+  int[] listEntries() {
+    var startIndexes = new int[producerCount];
+    int count = 0;
+    for (int entry = 0; entry < entries.length; entry += ENTRY_LENGTH) {
+      if (entries[entry + HEADER] != 0) {
+        startIndexes[count++] = entry;
+      }
+    }
+    return startIndexes;
+  }
+
+  /** Returns the producer's entry, which is reset unless it expects this epoch and sequence. */
+  int prepareEntry(long producerId, short epoch, int sequence, int appendSeconds) {
+    int entry = findEntry(producerId);
+    if (entry == NO_ENTRY) {
+      entry = insertEntry(producerId);
+    }
+    int wrappedSequence = sequence & SEQUENCE_MASK;
+    if (getEpoch(entry) != epoch || getNextSequence(entry) != wrappedSequence) {
+      setHeader(entry, epoch, 0);
+      entries[entry + NEXT_SEQUENCE] = wrappedSequence;
+    }
+    entries[entry + APPEND_SECONDS] = appendSeconds;
+    return entry;
+  }
+
+  void addBatch(int entry, int recordCount, long baseOffset) {
+    long gap = baseOffset - getLong(entry + NEWEST_OFFSET);
+    // A batch that is more than 2^31 records old is no longer in flight, so it can be dropped.
+    int olderCount =
+        gap > Integer.MAX_VALUE ? 0 : Math.min(getBatchCount(entry), RETAINED_BATCH_COUNT - 1);
+    System.arraycopy(
+        entries, entry + NEXT_SEQUENCE, entries, entry + BASE_SEQUENCES, RETAINED_BATCH_COUNT);
+    System.arraycopy(
+        entries, entry + OFFSET_GAPS, entries, entry + OFFSET_GAPS + 1, RETAINED_BATCH_COUNT - 2);
+    entries[entry + NEXT_SEQUENCE] = (getNextSequence(entry) + recordCount) & SEQUENCE_MASK;
+    entries[entry + OFFSET_GAPS] = (int) gap;
+    setLong(entry + NEWEST_OFFSET, baseOffset);
+    setHeader(entry, getEpoch(entry), olderCount + 1);
+  }
+
+  long getProducerId(int entry) {
+    return getLong(entry + PRODUCER_ID);
+  }
+
+  short getEpoch(int entry) {
+    return (short) entries[entry + HEADER];
+  }
+
+  int getBatchCount(int entry) {
+    return (entries[entry + HEADER] & ~OCCUPIED_BIT) >>> BATCH_COUNT_SHIFT;
+  }
+
+  int getNextSequence(int entry) {
+    return entries[entry + NEXT_SEQUENCE];
+  }
+
+  int getAppendSeconds(int entry) {
+    return entries[entry + APPEND_SECONDS];
+  }
+
+  int getRecordCount(int entry, int batchIndex) {
+    int index = entry + BASE_SEQUENCES + batchIndex;
+    return (entries[index - 1] - entries[index]) & SEQUENCE_MASK;
+  }
+
+  long getBaseOffset(int entry, int batchIndex) {
+    long offset = getLong(entry + NEWEST_OFFSET);
+    for (int i = 0; i < batchIndex; i++) {
+      offset -= entries[entry + OFFSET_GAPS + i];
+    }
+    return offset;
+  }
+
+  private SequenceStatus classifyUnexpectedSequence(int entry, BatchView batch) {
+    if (findBatchIndex(entry, batch) >= 0) {
+      return SequenceStatus.RETRY;
+    }
+    int oldestSequence = entries[entry + NEXT_SEQUENCE + getBatchCount(entry)];
+    long distance = (long) oldestSequence - batch.getBaseSequence();
+    // A greater distance is a gap across the wrap of the sequence.
+    boolean older = distance >= batch.getRecordCount() && distance <= SEQUENCE_MASK / 2;
+    return older ? SequenceStatus.OLD_RETRY : SequenceStatus.OUT_OF_ORDER;
+  }
+
+  private int findBatchIndex(int entry, BatchView batch) {
+    for (int i = 0; i < getBatchCount(entry); i++) {
+      if (entries[entry + BASE_SEQUENCES + i] == batch.getBaseSequence()
+          && getRecordCount(entry, i) == batch.getRecordCount()) {
+        return i;
+      }
+    }
+    return -1;
+  }
+
+  private void removeNewestBatch(int entry) {
+    setLong(entry + NEWEST_OFFSET, getBaseOffset(entry, 1));
+    System.arraycopy(
+        entries, entry + BASE_SEQUENCES, entries, entry + NEXT_SEQUENCE, RETAINED_BATCH_COUNT);
+    System.arraycopy(
+        entries, entry + OFFSET_GAPS + 1, entries, entry + OFFSET_GAPS, RETAINED_BATCH_COUNT - 2);
+    setHeader(entry, getEpoch(entry), getBatchCount(entry) - 1);
+  }
+
+  private int findEntry(long producerId) {
+    if (producerCount == 0) {
+      return NO_ENTRY;
+    }
+    int entry = probeEntries(producerId);
+    return entries[entry + HEADER] == 0 ? NO_ENTRY : entry;
+  }
+
+  /** Returns the producer's entry, or the free entry at which it would be inserted. */
+  private int probeEntries(long producerId) {
+    int indexMask = entries.length - 1;
+    int entry = ((int) Hashes.mixBits(producerId) * ENTRY_LENGTH) & indexMask;
+    while (entries[entry + HEADER] != 0 && getProducerId(entry) != producerId) {
+      entry = (entry + ENTRY_LENGTH) & indexMask;
+    }
+    return entry;
+  }
+
+  private int insertEntry(long producerId) {
+    if (computeArrayLength(producerCount + 1) > entries.length) {
+      rebuildTable(listEntries());
+    }
+    int entry = probeEntries(producerId);
+    setLong(entry + PRODUCER_ID, producerId);
+    entries[entry + HEADER] = OCCUPIED_BIT;
+    producerCount++;
+    return entry;
+  }
+
+  /** Moves {@code retainedEntries} to a new array that has capacity for one more. */
+  private void rebuildTable(int[] retainedEntries) {
+    var rebuilt = new ProducerTable();
+    rebuilt.entries = new int[computeArrayLength(retainedEntries.length + 1)];
+    for (int entry : retainedEntries) {
+      System.arraycopy(
+          entries,
+          entry,
+          rebuilt.entries,
+          rebuilt.probeEntries(getProducerId(entry)),
+          ENTRY_LENGTH);
+    }
+    entries = rebuilt.entries;
+    producerCount = retainedEntries.length;
+  }
+
+  /** Returns a power of two that keeps the load factor near or below 0.8, and one entry free. */
+  private static int computeArrayLength(int entryCount) {
+    return Integer.highestOneBit(entryCount + entryCount / 4) * 2 * ENTRY_LENGTH;
+  }
+
+  private void setHeader(int entry, short epoch, int batchCount) {
+    entries[entry + HEADER] =
+        OCCUPIED_BIT | (batchCount << BATCH_COUNT_SHIFT) | Short.toUnsignedInt(epoch);
+  }
+
+  private long getLong(int index) {
+    return ((long) entries[index] << Integer.SIZE) | Integer.toUnsignedLong(entries[index + 1]);
+  }
+
+  private void setLong(int index, long value) {
+    entries[index] = (int) (value >>> Integer.SIZE);
+    entries[index + 1] = (int) value;
+  }
+}

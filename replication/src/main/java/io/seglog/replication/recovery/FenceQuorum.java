@@ -1,0 +1,110 @@
+package io.seglog.replication.recovery;
+
+import io.seglog.protocol.SegmentId;
+import io.seglog.protocol.message.BrokerIdentity;
+import io.seglog.protocol.message.SegmentInfo;
+import io.seglog.replication.BlockedRecovery;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+
+/** Decides when the fence replies of a segment's replicas cover every acknowledged batch. */
+final class FenceQuorum {
+  private enum Reply {
+    MISSING,
+    /** From the incarnation that the segment names. It holds every batch that it acknowledged. */
+    ORIGINAL,
+    /** From a later incarnation, whose disk may be old, so its length is only a lower bound. */
+    RESTARTED,
+    LOST
+  }
+
+  private final List<BrokerIdentity> replicas;
+  private final Reply[] replies;
+  private final long[] endOffsets;
+  private final long baseOffset;
+
+  FenceQuorum(SegmentInfo segment) {
+    replicas = segment.getReplicasList();
+    baseOffset = segment.getBaseOffset();
+    replies = new Reply[replicas.size()];
+    endOffsets = new long[replicas.size()];
+    Arrays.fill(replies, Reply.MISSING);
+  }
+
+  /** Records what {@code responder} reported from the address of replica {@code index}. */
+  void recordReply(int index, BrokerIdentity responder, long endOffset) {
+    BrokerIdentity named = replicas.get(index);
+    if (responder.getBrokerId() != named.getBrokerId()) {
+      return;
+    }
+    if (responder.getStorageId() != named.getStorageId()) {
+      recordLoss(index);
+      return;
+    }
+    replies[index] =
+        responder.getIncarnation() == named.getIncarnation() ? Reply.ORIGINAL : Reply.RESTARTED;
+    endOffsets[index] = Math.max(baseOffset, endOffset);
+  }
+
+  void recordLoss(int index) {
+    replies[index] = Reply.LOST;
+  }
+
+  /**
+   * Returns whether no further batch can commit, and {@link #getEndOffset} covers each that did. A
+   * commit takes two replicas, so either all but one original replied, or every replica replied and
+   * at most one of them has lost data.
+   */
+  boolean isReached() {
+    return countReplies(Reply.ORIGINAL) >= replicas.size() - 1
+        || (hasAllReplies() && countReplies(Reply.LOST) <= 1);
+  }
+
+  boolean hasAllReplies() {
+    return countReplies(Reply.MISSING) == 0;
+  }
+
+  /** Returns the greatest reported end offset. */
+  long getEndOffset() {
+    List<Integer> holders = listHolderIndexes();
+    return holders.isEmpty() ? baseOffset : endOffsets[holders.getFirst()];
+  }
+
+  long getReplicaEndOffset(int index) {
+    return endOffsets[index];
+  }
+
+  /** Returns the replicas that replied and are not lost, longest first. */
+  List<Integer> listHolderIndexes() {
+    var indexes = new ArrayList<Integer>(replies.length);
+    for (int i = 0; i < replies.length; i++) {
+      if (replies[i] == Reply.ORIGINAL || replies[i] == Reply.RESTARTED) {
+        indexes.add(i);
+      }
+    }
+    indexes.sort((first, second) -> Long.compare(endOffsets[second], endOffsets[first]));
+    return indexes;
+  }
+
+  BlockedRecovery describeBlockage(String topicName, SegmentId segmentId) {
+    List<Integer> holderIds =
+        listHolderIndexes().stream().map(index -> replicas.get(index).getBrokerId()).toList();
+    return new BlockedRecovery(
+        topicName, segmentId, listBrokerIds(Reply.MISSING), listBrokerIds(Reply.LOST), holderIds);
+  }
+
+  private List<Integer> listBrokerIds(Reply reply) {
+    var brokerIds = new ArrayList<Integer>(replies.length);
+    for (int i = 0; i < replies.length; i++) {
+      if (replies[i] == reply) {
+        brokerIds.add(replicas.get(i).getBrokerId());
+      }
+    }
+    return brokerIds;
+  }
+
+  private int countReplies(Reply reply) {
+    return listBrokerIds(reply).size();
+  }
+}

@@ -1,0 +1,81 @@
+package io.seglog.replication.recovery;
+
+import io.netty.buffer.ByteBuf;
+import io.seglog.protocol.BatchView;
+import io.seglog.protocol.Result;
+import io.seglog.protocol.SegmentId;
+import io.seglog.protocol.message.Empty;
+import io.seglog.protocol.message.ErrorCode;
+import io.seglog.replication.follower.FollowerReplicas;
+import io.seglog.replication.peer.PeerContext;
+import io.seglog.replication.peer.ReplicationFrames;
+import io.seglog.storage.SegmentStore;
+import io.seglog.storage.StoredSegment;
+import java.util.concurrent.atomic.LongAdder;
+import java.util.function.Consumer;
+
+/** Reads and extends local replicas of fenced segments, for local and remote recoveries. */
+final class LocalTails {
+  static final int CHUNK_BYTES = 512 << 10;
+
+  private final PeerContext context;
+  private final FollowerReplicas followers;
+  private final SegmentStore store;
+  private final LongAdder copiedBatchCount;
+  private final BatchView batch = new BatchView();
+
+  LocalTails(PeerContext context, FollowerReplicas followers) {
+    this.context = context;
+    this.followers = followers;
+    store = context.loop().store();
+    copiedBatchCount =
+        context.registerCounter(
+            "replication_tail_batches_copied", "Batches that recoveries added to local replicas.");
+  }
+
+  /** Returns the end offset of the local replica, durable or not, or -1 if there is none. */
+  long getEndOffset(SegmentId segmentId) {
+    StoredSegment stored = store.findSegment(segmentId);
+    return stored == null ? -1 : stored.getEndOffset();
+  }
+
+  void readChunk(SegmentId segmentId, long offset, Consumer<Result<ByteBuf>> callback) {
+    StoredSegment stored = store.findSegment(segmentId);
+    if (stored == null || offset < stored.getBaseOffset() || offset >= stored.getEndOffset()) {
+      callback.accept(
+          Result.ofFailure(
+              ErrorCode.REPLICA_UNAVAILABLE,
+              "replica of segmentId=%s does not hold offset=%d".formatted(segmentId, offset)));
+    } else {
+      stored.readBatches(offset, stored.getEndOffset(), CHUNK_BYTES, callback);
+    }
+  }
+
+  /**
+   * Adds the batches that extend a fenced replica. Replicas are prefixes of one sequence, so
+   * concurrent recoveries cannot conflict.
+   */
+  Result<Empty> writeChunk(SegmentId segmentId, long baseOffset, ByteBuf batches) {
+    if (!context.isStoreWritable()) {
+      return Result.ofFailure(ErrorCode.STORAGE_FAILED, "store has health=" + store.getHealth());
+    }
+    StoredSegment stored = store.findSegment(segmentId);
+    if (stored == null) {
+      stored = store.createSegment(segmentId, baseOffset);
+      followers.reportUnresolved(segmentId);
+    }
+    if (stored.isDamaged() || stored.getSealedEndOffset() != StoredSegment.NOT_SEALED) {
+      return Result.ofFailure(
+          ErrorCode.REPLICA_UNAVAILABLE,
+          "replica of segmentId=" + segmentId + " is sealed or damaged");
+    }
+    while (batches.isReadable()) {
+      ReplicationFrames.readBatch(batches, batch);
+      if (batch.getBaseOffset() == stored.getEndOffset()) {
+        followers.appendCopiedBatch(stored, batch);
+        copiedBatchCount.increment();
+      }
+    }
+    return Result.DONE;
+  }
+}

@@ -1,0 +1,102 @@
+package io.seglog.replication.recovery;
+
+import io.netty.buffer.ByteBuf;
+import io.seglog.protocol.BatchView;
+import io.seglog.protocol.Result;
+import io.seglog.protocol.message.Empty;
+import io.seglog.protocol.message.ErrorCode;
+import io.seglog.replication.peer.PeerContext;
+import io.seglog.replication.peer.ReplicationFrames;
+import io.seglog.replication.producer.ProducerTable;
+import io.seglog.storage.StoredSegment;
+import java.util.ArrayDeque;
+import java.util.Queue;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.LongAdder;
+import java.util.function.Consumer;
+
+/**
+ * Rebuilds producer state by reading a local replica that this incarnation did not follow. After a
+ * restart of all replicas every active segment needs this, so only a few scans run at a time.
+ */
+final class ProducerScans {
+  private static final int MAX_RUNNING_SCAN_COUNT = 8;
+
+  /** Adds the batches of {@code stored} below {@code endOffset} to {@code table}. */
+  record Scan(
+      StoredSegment stored,
+      long endOffset,
+      ProducerTable table,
+      Consumer<Result<Empty>> callback) {}
+
+  private final PeerContext context;
+  private final LongAdder scanCount;
+  private final Queue<Scan> waitingScans = new ArrayDeque<>();
+  private final BatchView batch = new BatchView();
+  private int runningScanCount;
+
+  ProducerScans(PeerContext context) {
+    this.context = context;
+    scanCount =
+        context.registerCounter(
+            "replication_producer_scans", "Replicas that were read to rebuild producer state.");
+  }
+
+  void submitScan(Scan scan) {
+    waitingScans.add(scan);
+    startNextScan();
+  }
+
+  private void startNextScan() {
+    if (runningScanCount < MAX_RUNNING_SCAN_COUNT && !waitingScans.isEmpty()) {
+      runningScanCount++;
+      scanCount.increment();
+      Scan scan = waitingScans.remove();
+      scheduleRead(scan, scan.stored().getBaseOffset());
+    }
+  }
+
+  /** Reads in a new task, because a cached read completes inline. */
+  private void scheduleRead(Scan scan, long offset) {
+    context.getEventLoop().execute(() -> readChunk(scan, offset));
+  }
+
+  private void readChunk(Scan scan, long offset) {
+    if (offset >= scan.endOffset()) {
+      finishScan(scan, Result.DONE);
+    } else if (scan.stored().getSealedEndOffset() != StoredSegment.NOT_SEALED) {
+      finishScan(
+          scan, Result.ofFailure(ErrorCode.RANGE_UNAVAILABLE, "another broker sealed the segment"));
+    } else {
+      scan.stored()
+          .readBatches(
+              offset,
+              scan.endOffset(),
+              LocalTails.CHUNK_BYTES,
+              result -> onChunk(scan, offset, result));
+    }
+  }
+
+  private void onChunk(Scan scan, long offset, Result<ByteBuf> result) {
+    if (result.hasErrorCode(ErrorCode.OVERLOADED)) {
+      long delayNanos =
+          TimeUnit.MILLISECONDS.toNanos(1L + result.getFailure().getRetryDelayMillis());
+      context.getEventLoop().schedule(delayNanos, () -> readChunk(scan, offset));
+    } else if (result.isFailure()) {
+      finishScan(scan, Result.ofFailure(result.getFailure()));
+    } else {
+      ByteBuf batches = result.getValue().duplicate();
+      while (batches.isReadable()) {
+        ReplicationFrames.readBatch(batches, batch);
+        scan.table().recordBatch(batch, context.ticker().getSeconds());
+      }
+      scheduleRead(scan, batch.getEndOffset());
+    }
+  }
+
+  private void finishScan(Scan scan, Result<Empty> result) {
+    runningScanCount--;
+    startNextScan();
+    scan.callback().accept(result);
+  }
+}

@@ -1,0 +1,174 @@
+package io.seglog.replication.recovery;
+
+import io.seglog.protocol.MalformedDataException;
+import io.seglog.protocol.RangeId;
+import io.seglog.protocol.ReplicaMethods;
+import io.seglog.protocol.Result;
+import io.seglog.protocol.SegmentId;
+import io.seglog.protocol.message.BrokerIdentity;
+import io.seglog.protocol.message.Empty;
+import io.seglog.protocol.message.ErrorCode;
+import io.seglog.protocol.message.FenceRequest;
+import io.seglog.protocol.message.FenceResponse;
+import io.seglog.protocol.message.RangeState;
+import io.seglog.protocol.message.ReadSegmentRequest;
+import io.seglog.protocol.message.SegmentInfo;
+import io.seglog.protocol.message.SegmentKey;
+import io.seglog.protocol.message.WriteTailRequest;
+import io.seglog.replication.BlockedRecovery;
+import io.seglog.replication.follower.FollowerReplicas;
+import io.seglog.replication.peer.PeerContext;
+import io.seglog.replication.peer.PeerRequests;
+import io.seglog.runtime.rpc.RpcCall;
+import io.seglog.runtime.rpc.RpcNode;
+import io.seglog.storage.SegmentStore;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.atomic.LongAdder;
+import java.util.function.Consumer;
+
+/** Starts the recoveries of one data loop, and answers the requests of recoveries elsewhere. */
+public final class Recoveries {
+  final PeerContext context;
+  final FollowerReplicas followers;
+  final LocalTails tails;
+  final ProducerScans scans;
+
+  private final Consumer<SegmentId> fencer;
+  private final LongAdder attemptCount;
+  private final LongAdder failedAttemptCount;
+  private final Map<RangeId, BlockedRecovery> blockagesByRange = new LinkedHashMap<>();
+
+  /** {@code fencer} fences a segment in whichever role this broker has. */
+  public Recoveries(PeerContext context, FollowerReplicas followers, Consumer<SegmentId> fencer) {
+    this.context = context;
+    this.followers = followers;
+    this.fencer = fencer;
+    tails = new LocalTails(context, followers);
+    scans = new ProducerScans(context);
+    attemptCount =
+        context.registerCounter(
+            "replication_recoveries", "Recovery attempts that fenced a segment.");
+    failedAttemptCount =
+        context.registerCounter(
+            "replication_failed_recoveries", "Recovery attempts that found no safe end.");
+    RpcNode rpc = context.loop().rpc();
+    rpc.registerMethod(ReplicaMethods.FENCE, this::handleFence);
+    rpc.registerMethod(PeerRequests.READ_TAIL, this::handleReadTail);
+    rpc.registerMethod(PeerRequests.WRITE_TAIL, this::handleWriteTail);
+    context
+        .loop()
+        .environment()
+        .metrics()
+        .registerGauge(
+            "replication_blocked_recoveries",
+            "Segments whose recovery waits for a replica or an operator.",
+            blockagesByRange::size);
+  }
+
+  /**
+   * Tries once to find the end of the active segment of {@code state}. On failure it also asks the
+   * other replicas to try, because the cause may be local. {@code callback} may run inline.
+   */
+  public void findSegmentEnd(
+      RangeId rangeId,
+      RangeState state,
+      boolean uncleanAllowed,
+      Consumer<Result<SegmentEnd>> callback) {
+    attemptCount.increment();
+    SegmentInfo segment = state.getActiveSegment();
+    Consumer<Result<SegmentEnd>> completion =
+        result -> {
+          if (result.isFailure()) {
+            failedAttemptCount.increment();
+            delegateRecovery(rangeId, segment);
+          }
+          callback.accept(result);
+        };
+    new RecoveryAttempt(
+            this, new SegmentId(rangeId, segment.getEpoch()), state, uncleanAllowed, completion)
+        .fenceReplicas();
+  }
+
+  public List<BlockedRecovery> listBlockages() {
+    return List.copyOf(blockagesByRange.values());
+  }
+
+  /** Records that the range no longer waits for a recovery by this broker. */
+  public void clearBlockage(RangeId rangeId) {
+    blockagesByRange.remove(rangeId);
+  }
+
+  void recordBlockage(BlockedRecovery blockage) {
+    blockagesByRange.put(blockage.segmentId().rangeId(), blockage);
+  }
+
+  /** As {@link SegmentStore#awaitDurability}, but fails at once if the disk is hung. */
+  void awaitDurability(Consumer<Result<Empty>> callback) {
+    SegmentStore store = context.loop().store();
+    if (store.getHealth() == SegmentStore.Health.HUNG) {
+      callback.accept(Result.ofFailure(ErrorCode.STORAGE_FAILED, "store has health=HUNG"));
+    } else {
+      store.awaitDurability(callback);
+    }
+  }
+
+  private void delegateRecovery(RangeId rangeId, SegmentInfo segment) {
+    for (BrokerIdentity replica : segment.getReplicasList()) {
+      if (!context.isLocalBroker(replica.getBrokerId())) {
+        context.requests().requestRecovery(replica, rangeId, segment);
+      }
+    }
+  }
+
+  private void handleFence(RpcCall<FenceRequest, FenceResponse> call) {
+    var endOffsets = new ArrayList<Long>();
+    for (SegmentKey key : call.getRequest().getSegmentsList()) {
+      endOffsets.add(tails.getEndOffset(fenceOwnedSegment(key)));
+    }
+    respondWhenDurable(call, endOffsets);
+  }
+
+  private void handleWriteTail(RpcCall<WriteTailRequest, FenceResponse> call) {
+    SegmentId segmentId = fenceOwnedSegment(call.getRequest().getSegment());
+    Result<Empty> result =
+        tails.writeChunk(segmentId, call.getRequest().getBaseOffset(), call.getAttachment());
+    if (result.isFailure()) {
+      call.sendFailure(result.getFailure());
+    } else {
+      respondWhenDurable(call, List.of(tails.getEndOffset(segmentId)));
+    }
+  }
+
+  private void handleReadTail(RpcCall<ReadSegmentRequest, Empty> call) {
+    ReadSegmentRequest request = call.getRequest();
+    tails.readChunk(
+        SegmentId.fromKey(request.getSegment()),
+        request.getOffset(),
+        Result.forwardFailure(
+            call::sendResult, batches -> call.sendResponse(Empty.getDefaultInstance(), batches)));
+  }
+
+  private SegmentId fenceOwnedSegment(SegmentKey key) {
+    SegmentId segmentId = SegmentId.fromKey(key);
+    if (!context.loop().ownsRange(segmentId.rangeId())) {
+      // A reply from the wrong loop would report a replica as absent without fencing it.
+      throw new MalformedDataException(
+          "segmentId=%s does not belong to loopIndex=%d"
+              .formatted(segmentId, context.loop().loopIndex()));
+    }
+    fencer.accept(segmentId);
+    return segmentId;
+  }
+
+  private void respondWhenDurable(RpcCall<?, FenceResponse> call, List<Long> endOffsets) {
+    var response =
+        FenceResponse.newBuilder()
+            .setBroker(context.loop().identity())
+            .addAllEndOffsets(endOffsets)
+            .build();
+    awaitDurability(result -> call.sendResult(result.map(_ -> response)));
+  }
+}

@@ -1,0 +1,242 @@
+package io.seglog.replication.recovery;
+
+import io.seglog.membership.Member;
+import io.seglog.protocol.Hashes;
+import io.seglog.protocol.Result;
+import io.seglog.protocol.SegmentId;
+import io.seglog.protocol.message.BrokerIdentity;
+import io.seglog.protocol.message.Empty;
+import io.seglog.protocol.message.ErrorCode;
+import io.seglog.protocol.message.RangeState;
+import io.seglog.protocol.message.Seal;
+import io.seglog.protocol.message.SegmentInfo;
+import io.seglog.replication.BlockedRecovery;
+import io.seglog.replication.peer.PeerContext;
+import io.seglog.replication.peer.PeerRequests;
+import io.seglog.replication.producer.ProducerSnapshots;
+import io.seglog.replication.producer.ProducerTable;
+import io.seglog.storage.StoredSegment;
+import java.util.ArrayDeque;
+import java.util.List;
+import java.util.Queue;
+import java.util.function.Consumer;
+
+/**
+ * One attempt to find the end of an active segment. It fences a quorum, extends the local replica
+ * to the longest reply, and makes sure that a second broker holds as much. Any number of attempts
+ * may run on different brokers, since the shard applies only one of the ends that they propose.
+ */
+final class RecoveryAttempt {
+  private static final int REPLICA_COUNT = 3;
+
+  private final Recoveries recoveries;
+  private final PeerContext context;
+  private final SegmentId segmentId;
+  private final RangeState state;
+  private final List<BrokerIdentity> replicas;
+  private final boolean uncleanAllowed;
+  private final Consumer<Result<SegmentEnd>> callback;
+  private final FenceQuorum quorum;
+  private final TailCopier copier;
+  private int localIndex = -1;
+  private int pendingFenceCount;
+  private boolean awaitingQuorum = true;
+  private boolean unclean;
+
+  RecoveryAttempt(
+      Recoveries recoveries,
+      SegmentId segmentId,
+      RangeState state,
+      boolean uncleanAllowed,
+      Consumer<Result<SegmentEnd>> callback) {
+    this.recoveries = recoveries;
+    this.segmentId = segmentId;
+    this.state = state;
+    this.uncleanAllowed = uncleanAllowed;
+    this.callback = callback;
+    context = recoveries.context;
+    SegmentInfo segment = state.getActiveSegment();
+    replicas = segment.getReplicasList();
+    quorum = new FenceQuorum(segment);
+    copier = new TailCopier(context, recoveries.tails, segmentId, segment.getBaseOffset());
+  }
+
+  void fenceReplicas() {
+    for (int i = 0; i < replicas.size(); i++) {
+      int index = i;
+      BrokerIdentity replica = replicas.get(index);
+      if (context.loop().membership().isLost(replica)) {
+        quorum.recordLoss(index);
+      } else if (context.isLocalBroker(replica.getBrokerId())) {
+        localIndex = index;
+        recoveries.followers.fenceSegment(segmentId);
+        quorum.recordReply(
+            index, context.loop().identity(), recoveries.tails.getEndOffset(segmentId));
+      } else {
+        pendingFenceCount++;
+        context.requests().fenceReplica(replica, segmentId, result -> onFenceResult(index, result));
+      }
+    }
+    checkQuorum();
+  }
+
+  private void onFenceResult(int index, Result<PeerRequests.FenceReply> result) {
+    pendingFenceCount--;
+    if (result.isSuccess()) {
+      quorum.recordReply(index, result.getValue().broker(), result.getValue().endOffset());
+    }
+    checkQuorum();
+  }
+
+  private void checkQuorum() {
+    if (!awaitingQuorum) {
+      return;
+    }
+    if (quorum.isReached() || (uncleanAllowed && quorum.hasAllReplies())) {
+      awaitingQuorum = false;
+      unclean = !quorum.isReached();
+      extendLocalReplica();
+    } else if (pendingFenceCount == 0) {
+      failAsBlocked();
+    }
+  }
+
+  private void extendLocalReplica() {
+    List<Integer> holderIndexes = quorum.listHolderIndexes();
+    if (quorum.getEndOffset() == state.getSealedEndOffset()) {
+      callback.accept(
+          Result.ofValue(SegmentEnd.createEmpty(state, unclean, context.ticker().getSeconds())));
+    } else if (!holderIndexes.contains(localIndex)) {
+      failAttempt("this broker holds no usable replica");
+    } else {
+      int sourceIndex = holderIndexes.getFirst();
+      copier.pullTail(
+          replicas.get(sourceIndex),
+          quorum.getEndOffset(),
+          result -> onPullResult(sourceIndex, result));
+    }
+  }
+
+  private void onPullResult(int sourceIndex, Result<Empty> result) {
+    if (result.hasErrorCode(ErrorCode.DATA_DAMAGED)) {
+      // As with a lost disk, every acknowledged batch is also on one of the other replicas.
+      quorum.recordLoss(sourceIndex);
+      awaitingQuorum = true;
+      checkQuorum();
+    } else if (result.isFailure()) {
+      callback.accept(Result.ofFailure(result.getFailure()));
+    } else {
+      selectEnd();
+    }
+  }
+
+  /**
+   * Takes the end of the local replica. A concurrent recovery may have made it longer than every
+   * reply, which is as safe, and the size and producer state are known only at this end.
+   */
+  private void selectEnd() {
+    StoredSegment stored = context.loop().store().findSegment(segmentId);
+    if (stored == null || stored.isDamaged()) {
+      failAttempt("the local replica is deleted or damaged");
+      return;
+    }
+    Seal.Builder seal =
+        Seal.newBuilder()
+            .setEndOffset(stored.getEndOffset())
+            .setSizeBytes(stored.getSizeBytes())
+            .setMaxTimestamp(stored.getMaxTimestamp())
+            .setUnclean(unclean);
+    ProducerTable followedState = recoveries.followers.computeProducerState(segmentId, state);
+    if (followedState != null) {
+      syncLocalReplica(seal, followedState);
+      return;
+    }
+    ProducerTable table = ProducerSnapshots.restoreTable(state, context.ticker().getSeconds());
+    recoveries.scans.submitScan(
+        new ProducerScans.Scan(
+            stored,
+            seal.getEndOffset(),
+            table,
+            Result.forwardFailure(callback, _ -> syncLocalReplica(seal, table))));
+  }
+
+  private void syncLocalReplica(Seal.Builder seal, ProducerTable producers) {
+    recoveries.awaitDurability(
+        Result.forwardFailure(callback, _ -> ensureSecondCopy(seal, producers)));
+  }
+
+  private void ensureSecondCopy(Seal.Builder seal, ProducerTable producers) {
+    var shortIndexes = new ArrayDeque<Integer>();
+    for (int index : quorum.listHolderIndexes()) {
+      if (index == localIndex || quorum.getReplicaEndOffset(index) >= seal.getEndOffset()) {
+        markComplete(seal, index);
+      } else {
+        shortIndexes.add(index);
+      }
+    }
+    copyToNextReplica(shortIndexes, seal, producers);
+  }
+
+  private void copyToNextReplica(
+      Queue<Integer> shortIndexes, Seal.Builder seal, ProducerTable producers) {
+    if (unclean || Integer.bitCount(seal.getCompleteReplicaMask()) >= 2) {
+      callback.accept(Result.ofValue(new SegmentEnd(seal.build(), producers)));
+    } else if (shortIndexes.isEmpty()) {
+      fillVacantReplica(seal, producers);
+    } else {
+      int index = shortIndexes.remove();
+      copier.pushTail(
+          replicas.get(index),
+          quorum.getReplicaEndOffset(index),
+          seal.getEndOffset(),
+          result -> {
+            if (result.isSuccess()) {
+              markComplete(seal, index);
+            }
+            copyToNextReplica(shortIndexes, seal, producers);
+          });
+    }
+  }
+
+  /** Makes the second copy on a third broker, if the segment was opened with two replicas. */
+  private void fillVacantReplica(Seal.Builder seal, ProducerTable producers) {
+    List<Integer> holderIds = replicas.stream().map(BrokerIdentity::getBrokerId).toList();
+    Member target =
+        replicas.size() == REPLICA_COUNT
+            ? null
+            : context
+                .loop()
+                .placement()
+                .selectAdditionalReplica(
+                    holderIds,
+                    context.health()::isExcluded,
+                    member -> Hashes.mixBits((long) segmentId.hashCode() + member.getBrokerId()));
+    if (target == null) {
+      failAsBlocked();
+      return;
+    }
+    markComplete(seal, replicas.size());
+    seal.setAddedReplica(target.identity().toBuilder().clearIncarnation());
+    copier.pushTail(
+        target.identity(),
+        state.getSealedEndOffset(),
+        seal.getEndOffset(),
+        result -> callback.accept(result.map(_ -> new SegmentEnd(seal.build(), producers))));
+  }
+
+  private static void markComplete(Seal.Builder seal, int index) {
+    seal.setCompleteReplicaMask(seal.getCompleteReplicaMask() | (1 << index));
+  }
+
+  private void failAsBlocked() {
+    BlockedRecovery blockage = quorum.describeBlockage(state.getTopicName(), segmentId);
+    recoveries.recordBlockage(blockage);
+    failAttempt(
+        "too few replicas are usable: awaitedBrokerIds=%s, lostBrokerIds=%s"
+            .formatted(blockage.awaitedBrokerIds(), blockage.lostBrokerIds()));
+  }
+
+  private void failAttempt(String reason) {
+    callback.accept(Result.ofFailure(ErrorCode.RANGE_UNAVAILABLE, reason));
+  }
+}

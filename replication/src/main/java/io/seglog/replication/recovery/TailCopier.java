@@ -1,0 +1,100 @@
+package io.seglog.replication.recovery;
+
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
+import io.seglog.protocol.Result;
+import io.seglog.protocol.SegmentId;
+import io.seglog.protocol.message.BrokerIdentity;
+import io.seglog.protocol.message.Empty;
+import io.seglog.protocol.message.ErrorCode;
+import io.seglog.protocol.message.ReadSegmentRequest;
+import io.seglog.protocol.message.WriteTailRequest;
+import io.seglog.replication.peer.PeerContext;
+import io.seglog.replication.peer.PeerRequests;
+import java.util.function.Consumer;
+
+/** Copies the tail of one fenced segment between the local replica and other brokers. */
+final class TailCopier {
+  private final PeerContext context;
+  private final LocalTails tails;
+  private final SegmentId segmentId;
+  private final long baseOffset;
+
+  TailCopier(PeerContext context, LocalTails tails, SegmentId segmentId, long baseOffset) {
+    this.context = context;
+    this.tails = tails;
+    this.segmentId = segmentId;
+    this.baseOffset = baseOffset;
+  }
+
+  /** Extends the local replica to at least {@code endOffset}. The copy may not be durable yet. */
+  void pullTail(BrokerIdentity source, long endOffset, Consumer<Result<Empty>> callback) {
+    long offset = Math.max(baseOffset, tails.getEndOffset(segmentId));
+    if (offset >= endOffset) {
+      callback.accept(Result.DONE);
+      return;
+    }
+    var request =
+        ReadSegmentRequest.newBuilder().setSegment(segmentId.toKey()).setOffset(offset).build();
+    context
+        .requests()
+        .callReplica(
+            source,
+            segmentId.rangeId(),
+            PeerRequests.READ_TAIL,
+            request,
+            Unpooled.EMPTY_BUFFER,
+            (result, batches) -> {
+              Result<Empty> outcome =
+                  result.isFailure() ? result : tails.writeChunk(segmentId, baseOffset, batches);
+              if (outcome.isFailure()) {
+                callback.accept(outcome);
+              } else {
+                pullTail(source, endOffset, callback);
+              }
+            });
+  }
+
+  /** Makes the disk of {@code target}, which ends at {@code offset}, reach {@code endOffset}. */
+  void pushTail(
+      BrokerIdentity target, long offset, long endOffset, Consumer<Result<Empty>> callback) {
+    if (offset >= endOffset) {
+      callback.accept(Result.DONE);
+      return;
+    }
+    Consumer<Result<Long>> continuation =
+        Result.forwardFailure(
+            callback, nextOffset -> pushTail(target, nextOffset, endOffset, callback));
+    tails.readChunk(
+        segmentId,
+        offset,
+        Result.forwardFailure(callback, batches -> sendChunk(target, batches, continuation)));
+  }
+
+  private void sendChunk(BrokerIdentity target, ByteBuf batches, Consumer<Result<Long>> callback) {
+    var request =
+        WriteTailRequest.newBuilder()
+            .setSegment(segmentId.toKey())
+            .setBaseOffset(baseOffset)
+            .build();
+    context
+        .requests()
+        .callReplica(
+            target,
+            segmentId.rangeId(),
+            PeerRequests.WRITE_TAIL,
+            request,
+            batches,
+            (result, _) -> {
+              if (result.isSuccess()
+                  && result.getValue().getBroker().getStorageId() != target.getStorageId()) {
+                callback.accept(
+                    Result.ofFailure(
+                        ErrorCode.REPLICA_UNAVAILABLE,
+                        "brokerId=" + target.getBrokerId() + " has a new storage id"));
+              } else {
+                callback.accept(result.map(response -> response.getEndOffsets(0)));
+              }
+            });
+  }
+}
