@@ -61,7 +61,7 @@ final class ActiveSegment {
   private boolean slotsClosed;
 
   /** Opens the active segment of {@code state} on all of its replicas. */
-  ActiveSegment(LeaderContext context, LedRange range, RangeState state) {
+  ActiveSegment(LeaderContext context, LedRange range, RangeState state, List<FollowerLink> links) {
     this.context = context;
     this.range = range;
     pipeline = context.pipeline();
@@ -77,10 +77,9 @@ final class ActiveSegment {
     applyConfig(state.getConfig());
     var description =
         SegmentDescription.newBuilder().setRange(rangeId.toKey()).setSegment(info).build();
-    firstLink = pipeline.getLink(info.getReplicas(1), rangeId);
+    firstLink = links.getFirst();
     firstSlot = firstLink.openSlot(this, description);
-    secondLink =
-        info.getReplicasCount() > 2 ? pipeline.getLink(info.getReplicas(2), rangeId) : null;
+    secondLink = links.size() > 1 ? links.getLast() : null;
     secondSlot = secondLink == null ? -1 : secondLink.openSlot(this, description);
   }
 

@@ -217,6 +217,13 @@ public final class LeaderTable implements RangeLeaders {
     return followed == null ? null : Routes.createRedirect(Routes.createRoute(followed));
   }
 
+  private @Nullable LedRange findWriter(SegmentId segmentId) {
+    LedRange range = rangesById.get(segmentId.rangeId());
+    return range != null && range.getSegment() != null && range.getEpoch() == segmentId.epoch()
+        ? range
+        : null;
+  }
+
   private LedRange getOrCreateRange(RangeId rangeId) {
     if (rangesById.isEmpty()) {
       sweeper.resetSampleTime();

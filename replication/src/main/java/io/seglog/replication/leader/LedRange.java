@@ -269,7 +269,13 @@ final class LedRange implements LeaderRange {
     if (isCommitting()) {
       enterPhase(Phase.PROPOSING);
       context.counters().leaderSeals.increment();
-      proposeEnd(requireNonNull(segment).freezeEnd());
+      ActiveSegment frozen = requireNonNull(segment);
+      boolean failsAppends = frozen.hasPendingAppends();
+      proposeEnd(frozen.freezeEnd());
+      if (failsAppends) {
+        // The successor would refuse these as out of order, which is not a retryable error.
+        queue.failAll(Failures.create(ErrorCode.RANGE_UNAVAILABLE, "the active segment failed"));
+      }
     }
   }
 
@@ -409,8 +415,12 @@ final class LedRange implements LeaderRange {
   }
 
   private void openSegment(RangeState newState) {
-    if (context.followers().checkOpenAllowed(new SegmentId(rangeId, newState.getEpoch()))) {
-      segment = new ActiveSegment(context, this, newState);
+    List<FollowerLink> links =
+        context.pipeline().connectFollowers(rangeId, newState.getActiveSegment());
+    if (!links.isEmpty()
+        && context.followers().checkOpenAllowed(new SegmentId(rangeId, newState.getEpoch()))) {
+      segment = new ActiveSegment(context, this, newState, links);
+      context.counters().openedSegments.increment();
       enterPhase(Phase.WRITING);
     } else {
       enterPhase(Phase.PROPOSING);

@@ -1,13 +1,12 @@
 package io.seglog.replication.leader;
 
-import static java.util.Objects.requireNonNull;
-
 import io.netty.buffer.ByteBuf;
 import io.seglog.protocol.BatchView;
 import io.seglog.protocol.MalformedDataException;
 import io.seglog.protocol.MessageType;
 import io.seglog.protocol.RangeId;
 import io.seglog.protocol.message.BrokerIdentity;
+import io.seglog.protocol.message.SegmentInfo;
 import io.seglog.replication.DataLoopContext;
 import io.seglog.replication.ReplicationSettings;
 import io.seglog.replication.peer.PeerContext;
@@ -16,6 +15,7 @@ import io.seglog.runtime.rpc.Endpoint;
 import io.seglog.runtime.rpc.RpcChannel;
 import io.seglog.storage.SegmentStore;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -97,11 +97,19 @@ final class WritePipeline {
     checkCapacity();
   }
 
-  FollowerLink getLink(BrokerIdentity follower, RangeId rangeId) {
-    // This broker chose the follower from its member table, which forgets no broker.
-    Endpoint endpoint = requireNonNull(context.requests().findEndpoint(follower, rangeId));
-    return linksByKey.computeIfAbsent(
-        new LinkKey(follower.getIncarnation(), endpoint), _ -> openLink(follower, endpoint));
+  /** Returns a link to each follower of {@code segment}, or none if one has left the cluster. */
+  List<FollowerLink> connectFollowers(RangeId rangeId, SegmentInfo segment) {
+    var links = new ArrayList<FollowerLink>(2);
+    for (int i = 1; i < segment.getReplicasCount(); i++) {
+      BrokerIdentity follower = segment.getReplicas(i);
+      Endpoint endpoint = context.requests().findEndpoint(follower, rangeId);
+      if (endpoint == null) {
+        return List.of();
+      }
+      var key = new LinkKey(follower.getIncarnation(), endpoint);
+      links.add(linksByKey.computeIfAbsent(key, _ -> openLink(follower, endpoint)));
+    }
+    return links;
   }
 
   void removeLink(FollowerLink link, boolean failed) {

@@ -51,7 +51,7 @@ public final class PeerRequests {
       new RpcMethod<>(MessageType.WRITE_TAIL, WriteTailRequest.parser(), FenceResponse.parser());
 
   /** The durable end offset of a fenced replica, or -1 if {@code broker} has no replica. */
-  public record FenceReply(BrokerIdentity broker, long endOffset) {}
+  public record FenceReply(BrokerIdentity broker, long endOffset, boolean damaged) {}
 
   private record PendingFence(SegmentId segmentId, Consumer<Result<FenceReply>> callback) {}
 
@@ -143,13 +143,15 @@ public final class PeerRequests {
   private static void completeFences(List<PendingFence> items, Result<FenceResponse> result) {
     for (int i = 0; i < items.size(); i++) {
       int index = i;
-      items
-          .get(i)
-          .callback()
-          .accept(
-              result.map(
-                  response -> new FenceReply(response.getBroker(), response.getEndOffsets(index))));
+      items.get(i).callback().accept(result.map(response -> extractReply(response, index)));
     }
+  }
+
+  private static FenceReply extractReply(FenceResponse response, int index) {
+    return new FenceReply(
+        response.getBroker(),
+        response.getEndOffsets(index),
+        response.getDamagedIndexesList().contains(index));
   }
 
   private void sendSeals(Endpoint endpoint, List<AppliedSeal> items) {

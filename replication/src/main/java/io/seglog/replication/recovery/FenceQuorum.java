@@ -4,6 +4,7 @@ import io.seglog.protocol.SegmentId;
 import io.seglog.protocol.message.BrokerIdentity;
 import io.seglog.protocol.message.SegmentInfo;
 import io.seglog.replication.BlockedRecovery;
+import io.seglog.replication.peer.PeerRequests;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -32,19 +33,18 @@ final class FenceQuorum {
     Arrays.fill(replies, Reply.MISSING);
   }
 
-  /** Records what {@code responder} reported from the address of replica {@code index}. */
-  void recordReply(int index, BrokerIdentity responder, long endOffset) {
+  /** Records the reply that came from the address of replica {@code index}. */
+  void recordReply(int index, PeerRequests.FenceReply reply) {
     BrokerIdentity named = replicas.get(index);
-    if (responder.getBrokerId() != named.getBrokerId()) {
-      return;
+    BrokerIdentity responder = reply.broker();
+    if (responder.equals(named)) {
+      replies[index] = Reply.ORIGINAL;
+    } else if (responder.getBrokerId() == named.getBrokerId()) {
+      // Damage that a restart has found may hide any number of batches.
+      boolean lost = responder.getStorageId() != named.getStorageId() || reply.damaged();
+      replies[index] = lost ? Reply.LOST : Reply.RESTARTED;
     }
-    if (responder.getStorageId() != named.getStorageId()) {
-      recordLoss(index);
-      return;
-    }
-    replies[index] =
-        responder.getIncarnation() == named.getIncarnation() ? Reply.ORIGINAL : Reply.RESTARTED;
-    endOffsets[index] = Math.max(baseOffset, endOffset);
+    endOffsets[index] = Math.max(baseOffset, reply.endOffset());
   }
 
   void recordLoss(int index) {

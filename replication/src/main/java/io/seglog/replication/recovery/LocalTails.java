@@ -8,6 +8,7 @@ import io.seglog.protocol.message.Empty;
 import io.seglog.protocol.message.ErrorCode;
 import io.seglog.replication.follower.FollowerReplicas;
 import io.seglog.replication.peer.PeerContext;
+import io.seglog.replication.peer.PeerRequests;
 import io.seglog.replication.peer.ReplicationFrames;
 import io.seglog.storage.SegmentStore;
 import io.seglog.storage.StoredSegment;
@@ -37,6 +38,12 @@ final class LocalTails {
   long getEndOffset(SegmentId segmentId) {
     StoredSegment stored = store.findSegment(segmentId);
     return stored == null ? -1 : stored.getEndOffset();
+  }
+
+  PeerRequests.FenceReply describeReplica(SegmentId segmentId) {
+    StoredSegment stored = store.findSegment(segmentId);
+    return new PeerRequests.FenceReply(
+        context.loop().identity(), getEndOffset(segmentId), stored != null && stored.isDamaged());
   }
 
   void readChunk(SegmentId segmentId, long offset, Consumer<Result<ByteBuf>> callback) {

@@ -22,7 +22,6 @@ import io.seglog.replication.peer.PeerRequests;
 import io.seglog.runtime.rpc.RpcCall;
 import io.seglog.runtime.rpc.RpcNode;
 import io.seglog.storage.SegmentStore;
-import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -124,11 +123,8 @@ public final class Recoveries {
   }
 
   private void handleFence(RpcCall<FenceRequest, FenceResponse> call) {
-    var endOffsets = new ArrayList<Long>();
-    for (SegmentKey key : call.getRequest().getSegmentsList()) {
-      endOffsets.add(tails.getEndOffset(fenceOwnedSegment(key)));
-    }
-    respondWhenDurable(call, endOffsets);
+    respondWhenDurable(
+        call, call.getRequest().getSegmentsList().stream().map(this::fenceOwnedSegment).toList());
   }
 
   private void handleWriteTail(RpcCall<WriteTailRequest, FenceResponse> call) {
@@ -138,7 +134,7 @@ public final class Recoveries {
     if (result.isFailure()) {
       call.sendFailure(result.getFailure());
     } else {
-      respondWhenDurable(call, List.of(tails.getEndOffset(segmentId)));
+      respondWhenDurable(call, List.of(segmentId));
     }
   }
 
@@ -163,12 +159,15 @@ public final class Recoveries {
     return segmentId;
   }
 
-  private void respondWhenDurable(RpcCall<?, FenceResponse> call, List<Long> endOffsets) {
-    var response =
-        FenceResponse.newBuilder()
-            .setBroker(context.loop().identity())
-            .addAllEndOffsets(endOffsets)
-            .build();
-    awaitDurability(result -> call.sendResult(result.map(_ -> response)));
+  private void respondWhenDurable(RpcCall<?, FenceResponse> call, List<SegmentId> segmentIds) {
+    var response = FenceResponse.newBuilder().setBroker(context.loop().identity());
+    for (int i = 0; i < segmentIds.size(); i++) {
+      PeerRequests.FenceReply reply = tails.describeReplica(segmentIds.get(i));
+      response.addEndOffsets(reply.endOffset());
+      if (reply.damaged()) {
+        response.addDamagedIndexes(i);
+      }
+    }
+    awaitDurability(result -> call.sendResult(result.map(_ -> response.build())));
   }
 }

@@ -70,8 +70,7 @@ final class RecoveryAttempt {
       } else if (context.isLocalBroker(replica.getBrokerId())) {
         localIndex = index;
         recoveries.followers.fenceSegment(segmentId);
-        quorum.recordReply(
-            index, context.loop().identity(), recoveries.tails.getEndOffset(segmentId));
+        quorum.recordReply(index, recoveries.tails.describeReplica(segmentId));
       } else {
         pendingFenceCount++;
         context.requests().fenceReplica(replica, segmentId, result -> onFenceResult(index, result));
@@ -83,7 +82,7 @@ final class RecoveryAttempt {
   private void onFenceResult(int index, Result<PeerRequests.FenceReply> result) {
     pendingFenceCount--;
     if (result.isSuccess()) {
-      quorum.recordReply(index, result.getValue().broker(), result.getValue().endOffset());
+      quorum.recordReply(index, result.getValue());
     }
     checkQuorum();
   }
