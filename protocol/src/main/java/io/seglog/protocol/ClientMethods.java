@@ -9,6 +9,7 @@ import io.seglog.protocol.message.InitializeClusterRequest;
 import io.seglog.protocol.message.Operation;
 import io.seglog.protocol.message.OperationResult;
 import io.seglog.protocol.message.ReadSegmentRequest;
+import io.seglog.protocol.message.raft.DescribeShardReplicasResponse;
 
 /** The methods that clients call. */
 public final class ClientMethods {
@@ -29,6 +30,13 @@ public final class ClientMethods {
   public static final RpcMethod<InitializeClusterRequest, Empty> INITIALIZE_CLUSTER =
       new RpcMethod<>(
           MessageType.INITIALIZE_CLUSTER, InitializeClusterRequest.parser(), Empty.parser());
+
+  /** Returns the Raft status of the shard replicas on the answering broker. */
+  public static final RpcMethod<Empty, DescribeShardReplicasResponse> DESCRIBE_SHARD_REPLICAS =
+      new RpcMethod<>(
+          MessageType.DESCRIBE_SHARD_REPLICAS,
+          Empty.parser(),
+          DescribeShardReplicasResponse.parser());
 
   public static final RpcMethod<ReadSegmentRequest, Empty> READ_SEGMENT =
       new RpcMethod<>(MessageType.READ_SEGMENT, ReadSegmentRequest.parser(), Empty.parser());

@@ -13,6 +13,7 @@ public enum MessageType {
   METADATA(10),
   DESCRIBE_CLUSTER(11),
   INITIALIZE_CLUSTER(12),
+  DESCRIBE_SHARD_REPLICAS(25),
 
   // Appends and reads.
   READ_SEGMENT(40),
@@ -29,7 +30,9 @@ public enum MessageType {
   SYNC_GOSSIP_STATE(100),
   IDENTIFY_BROKER(101),
 
-  // Raft hosting: 120 to 139.
+  // Raft hosting.
+  SHARD_MESSAGES(120),
+  CLUSTER_PLAN(121),
 
   // Shard requests.
   SHARD_REQUEST(140),

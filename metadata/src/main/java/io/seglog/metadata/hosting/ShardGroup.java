@@ -13,6 +13,9 @@ import java.util.function.Consumer;
  * @param <R> the result of applying a command
  */
 public interface ShardGroup<R> {
+  /** A larger command is refused with {@code INVALID_REQUEST}. */
+  int MAX_COMMAND_BYTES = 12 << 20;
+
   /** Returns this member's view of the interval, the voters and the leader. */
   ShardInfo getShardInfo();
 
@@ -31,7 +34,8 @@ public interface ShardGroup<R> {
 
   /**
    * Succeeds once the local state reflects every command that was committed before this call
-   * (ReadIndex). Concurrent calls share a round trip. Fails with {@code NOT_LEADER}.
+   * (ReadIndex). Concurrent calls share a round trip. Fails with {@code NOT_LEADER} or {@code
+   * OVERLOADED}.
    */
   void awaitReadIndex(Consumer<Result<Empty>> callback);
 }

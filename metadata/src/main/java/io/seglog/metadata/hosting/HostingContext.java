@@ -1,0 +1,19 @@
+package io.seglog.metadata.hosting;
+
+import io.seglog.membership.Membership;
+import io.seglog.membership.ShardMap;
+import io.seglog.metadata.hosting.store.RaftStore;
+import io.seglog.protocol.message.raft.MemberId;
+import io.seglog.raft.RaftOptions;
+import io.seglog.runtime.Environment;
+
+/** What the shard replicas of one broker share. */
+record HostingContext(
+    Environment environment,
+    MemberId localId,
+    RaftOptions options,
+    RaftStore store,
+    PeerTransport transport,
+    Membership membership,
+    ShardMap shardMap,
+    HostingMetrics metrics) {}

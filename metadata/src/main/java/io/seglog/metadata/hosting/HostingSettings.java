@@ -1,0 +1,44 @@
+package io.seglog.metadata.hosting;
+
+import io.seglog.runtime.config.Setting;
+import java.util.List;
+
+/** The broker settings of {@link ShardHost}. */
+public final class HostingSettings {
+  public static final Setting<Long> ELECTION_TIMEOUT =
+      Setting.ofNanos(
+          "shard.election.timeout",
+          "700ms",
+          "70ms",
+          "Silence of a shard leader after which an election starts. The heartbeat interval and the"
+              + " other Raft timeouts are proportional to it. Use one value on all brokers.");
+
+  public static final Setting<Long> REPLACEMENT_DELAY =
+      Setting.ofNanos(
+          "shard.member.replacement.delay",
+          "30s",
+          "1s",
+          "Time for which a shard member may be silent or have a stalled disk before another broker"
+              + " replaces it.");
+
+  public static final Setting<Long> REBALANCE_INTERVAL =
+      Setting.ofNanos(
+          "shard.rebalance.interval",
+          "2s",
+          "100ms",
+          "Minimum time between two moves of a shard member or leader that one broker starts to"
+              + " balance the cluster.");
+
+  public static final Setting<Long> MIN_COMPACTION_BYTES =
+      Setting.ofBytes(
+          "shard.compaction.min.bytes",
+          "256KiB",
+          "1KiB",
+          "A shard replica replaces its Raft log with a snapshot when the log exceeds both this"
+              + " size and the previous snapshot.");
+
+  public static final List<Setting<?>> ALL =
+      List.of(ELECTION_TIMEOUT, REPLACEMENT_DELAY, REBALANCE_INTERVAL, MIN_COMPACTION_BYTES);
+
+  private HostingSettings() {}
+}

@@ -1,0 +1,259 @@
+package io.seglog.metadata.hosting;
+
+import io.netty.buffer.ByteBuf;
+import io.seglog.membership.Member;
+import io.seglog.membership.Membership;
+import io.seglog.membership.ShardMap;
+import io.seglog.metadata.hosting.placement.ShardPlacement;
+import io.seglog.metadata.hosting.store.RaftStore;
+import io.seglog.protocol.Frames;
+import io.seglog.protocol.MalformedDataException;
+import io.seglog.protocol.message.BrokerIdentity;
+import io.seglog.protocol.message.ShardInfo;
+import io.seglog.protocol.message.raft.ClusterPlan;
+import io.seglog.protocol.message.raft.Configuration;
+import io.seglog.protocol.message.raft.LogPosition;
+import io.seglog.protocol.message.raft.MemberId;
+import io.seglog.protocol.message.raft.RaftRecord;
+import io.seglog.protocol.message.raft.ShardMessage;
+import io.seglog.protocol.message.raft.ShardMessageBatch;
+import io.seglog.raft.Configurations;
+import io.seglog.raft.RaftOptions;
+import io.seglog.raft.StoredState;
+import io.seglog.runtime.Disk;
+import io.seglog.runtime.Environment;
+import io.seglog.runtime.rpc.RpcChannel;
+import io.seglog.runtime.rpc.RpcNode;
+import java.io.IOException;
+import java.util.Collection;
+import java.util.Map;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.concurrent.Executor;
+import java.util.concurrent.TimeUnit;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Creates and deletes the shard replicas of one broker, and routes messages and ticks to them. */
+final class ReplicaTable implements RaftStore.Owner {
+  private static final long MAX_APPEND_BYTES = 512 << 10;
+
+  /** The journal may grow by this multiple of the minimum log size before it is rewritten. */
+  private static final int JOURNAL_SIZE_FACTOR = 16;
+
+  /** Interval at which a replica without a leader asks whether it was removed. */
+  private static final int MEMBERSHIP_QUERY_TICKS = 10;
+
+  /** Delay per rank between the campaigns that follow a refused connection to the leader. */
+  private static final long CAMPAIGN_STAGGER_NANOS = TimeUnit.MILLISECONDS.toNanos(15);
+
+  private static final Logger LOG = LoggerFactory.getLogger(ReplicaTable.class);
+
+  private final HostingContext context;
+  private final ShardApplication.Factory<?> factory;
+  private final SortedMap<Integer, ShardReplica<?>> replicasByShard = new TreeMap<>();
+
+  /** The hard state of shards without a replica. It keeps a removed member from voting anew. */
+  private final Map<Integer, StoredState> tombstonesByShard = new TreeMap<>();
+
+  ReplicaTable(
+      RpcNode rpcNode,
+      Executor worker,
+      Disk disk,
+      long minCompactionBytes,
+      Membership membership,
+      ShardMap shardMap,
+      ShardApplication.Factory<?> factory) {
+    this.factory = factory;
+    Environment environment = rpcNode.getEnvironment();
+    context =
+        new HostingContext(
+            environment,
+            ShardPlacement.toMemberId(membership.getLocalMember().identity()),
+            new RaftOptions(factory.getMaxCommandVersion(), minCompactionBytes, MAX_APPEND_BYTES),
+            new RaftStore(
+                environment, worker, disk, JOURNAL_SIZE_FACTOR * minCompactionBytes, this),
+            new PeerTransport(rpcNode, membership, this::onBrokerStopped),
+            membership,
+            shardMap,
+            new HostingMetrics(environment.metrics()));
+  }
+
+  HostingContext getContext() {
+    return context;
+  }
+
+  /** Returns a live view in shard id order. */
+  Collection<ShardReplica<?>> getReplicas() {
+    return replicasByShard.values();
+  }
+
+  /** Starts the stored replicas. Blocks. */
+  void recoverReplicas() throws IOException {
+    for (Map.Entry<Integer, StoredState> stored : context.store().recoverStates().entrySet()) {
+      if (stored.getValue().hasLog()) {
+        startReplica(stored.getKey(), stored.getValue());
+      } else {
+        tombstonesByShard.put(stored.getKey(), stored.getValue());
+      }
+    }
+  }
+
+  /** Starts the replicas that {@code plan} assigns to this broker, unless they have existed. */
+  void executePlan(ClusterPlan plan) {
+    for (int shardId = 0; shardId < plan.getShardsCount(); shardId++) {
+      Configuration configuration = plan.getShards(shardId);
+      if (Configurations.isVoter(configuration, context.localId())
+          && !replicasByShard.containsKey(shardId)
+          && !tombstonesByShard.containsKey(shardId)) {
+        // The replica may start before this record is durable, since its first vote follows it.
+        StoredState initial = StoredState.createInitial(configuration);
+        context.store().writeRecord(shardId, initial.checkpoint(), () -> {});
+        ShardReplica<?> replica = startReplica(shardId, initial);
+        if (configuration.getVoters(0).equals(context.localId())) {
+          replica.updateNode(node -> node.startCampaign(node.getTerm()));
+        }
+      }
+    }
+  }
+
+  void handleFrame(RpcChannel channel, ByteBuf payload) {
+    BrokerIdentity peer = channel.getPeerBroker();
+    if (peer == null) {
+      throw new MalformedDataException("shard messages need a connection that a broker opened");
+    }
+    ShardMessageBatch batch = Frames.readMessage(payload, ShardMessageBatch.parser());
+    context.transport().onFrameReceived(peer.getBrokerId());
+    MemberId sender = ShardPlacement.toMemberId(peer);
+    for (ShardMessage message : batch.getMessagesList()) {
+      if (message.getReceiverStorageId() == context.localId().getStorageId()
+          && !context.store().hasFailed()) {
+        handleMessage(sender, message);
+      }
+    }
+  }
+
+  void onTick(long tick, boolean lowPriority) {
+    context.store().onTick();
+    context.transport().onTick();
+    for (ShardReplica<?> replica : getReplicas()) {
+      replica.updateNode(node -> {
+        node.setLowPriority(lowPriority);
+        node.onTick(tick);
+      });
+      if (tick % MEMBERSHIP_QUERY_TICKS == 0
+          && !replica.hasLeader()
+          && !context.store().hasFailed()) {
+        sendMembershipQuery(replica.getShardId());
+      }
+    }
+  }
+
+  @Override
+  public SortedMap<Integer, RaftRecord> createCheckpoints() {
+    SortedMap<Integer, RaftRecord> checkpoints = new TreeMap<>();
+    tombstonesByShard.forEach(
+        (shardId, tombstone) -> checkpoints.put(shardId, tombstone.checkpoint()));
+    replicasByShard.forEach(
+        (shardId, replica) -> checkpoints.put(shardId, replica.getNode().createCheckpoint()));
+    return checkpoints;
+  }
+
+  @Override
+  public void onStorageFailure(IOException cause) {
+    getReplicas().forEach(replica -> replica.stopReplica("a Raft write failed with " + cause));
+  }
+
+  private void handleMessage(MemberId sender, ShardMessage message) {
+    ShardReplica<?> replica = replicasByShard.get(message.getShardId());
+    if (replica == null && startsReplica(message)) {
+      StoredState tombstone = tombstonesByShard.remove(message.getShardId());
+      replica =
+          startReplica(message.getShardId(), tombstone != null ? tombstone : StoredState.EMPTY);
+    }
+    if (replica == null) {
+      return;
+    }
+    switch (message.getBodyCase()) {
+      case RAFT -> replica.updateNode(node -> node.handleMessage(sender, message.getRaft()));
+      case MEMBERSHIP_QUERY -> answerMembershipQuery(sender, replica);
+      case REMOVED_AT -> deleteReplica(replica, message.getRemovedAt());
+      case BODY_NOT_SET -> {}
+    }
+  }
+
+  /**
+   * A leader's request starts a learner. A vote request starts a voter whose state is missing,
+   * because the fallback quorum needs its reply, except while the plan may still be on its way.
+   */
+  private boolean startsReplica(ShardMessage message) {
+    int shardId = message.getShardId();
+    return message.getRaft().hasAppendRequest()
+        || (message.getRaft().hasVoteRequest()
+            && (tombstonesByShard.containsKey(shardId)
+                || context.shardMap().findShard(shardId) != null));
+  }
+
+  private ShardReplica<?> startReplica(int shardId, StoredState stored) {
+    ShardReplica<?> replica = ShardReplica.start(shardId, stored, context, factory);
+    replicasByShard.put(shardId, replica);
+    return replica;
+  }
+
+  private void sendMembershipQuery(int shardId) {
+    ShardInfo shard = context.shardMap().findShard(shardId);
+    Member leader =
+        shard != null && shard.hasLeaderId()
+            ? context.membership().findMember(shard.getLeaderId())
+            : null;
+    if (leader != null && leader.getBrokerId() != context.localId().getBrokerId()) {
+      context
+          .transport()
+          .sendMessage(
+              ShardPlacement.toMemberId(leader.identity()),
+              shardId,
+              ShardMessage.newBuilder().setMembershipQuery(true));
+    }
+  }
+
+  private void answerMembershipQuery(MemberId sender, ShardReplica<?> replica) {
+    LogPosition position = replica.getNode().findRemovalPosition(sender);
+    if (position != null) {
+      context
+          .transport()
+          .sendMessage(
+              sender, replica.getShardId(), ShardMessage.newBuilder().setRemovedAt(position));
+    }
+  }
+
+  private void deleteReplica(ShardReplica<?> replica, LogPosition removalPosition) {
+    StoredState tombstone = replica.getNode().createTombstone(removalPosition);
+    if (tombstone == null) {
+      return;
+    }
+    int shardId = replica.getShardId();
+    LOG.info("Deleting the replica of shard {}, which has removed this broker", shardId);
+    replica.stopReplica("it was removed");
+    replicasByShard.remove(shardId);
+    tombstonesByShard.put(shardId, tombstone);
+    context.store().writeTombstone(shardId, tombstone);
+    context.metrics().replicaRemovalCount.increment();
+  }
+
+  private void onBrokerStopped(int brokerId) {
+    for (ShardReplica<?> replica : getReplicas()) {
+      replica.updateNode(node ->
+          node.onBrokerStopped(brokerId).ifPresent(rank -> scheduleCampaign(replica, rank)));
+    }
+  }
+
+  private void scheduleCampaign(ShardReplica<?> replica, int rank) {
+    long term = replica.getNode().getTerm();
+    context
+        .environment()
+        .eventLoop()
+        .schedule(
+            rank * CAMPAIGN_STAGGER_NANOS,
+            () -> replica.updateNode(node -> node.startCampaign(term)));
+  }
+}

@@ -1,0 +1,199 @@
+package io.seglog.metadata.hosting;
+
+import io.seglog.membership.Membership;
+import io.seglog.membership.ShardMap;
+import io.seglog.metadata.hosting.bootstrap.PlanAcceptor;
+import io.seglog.metadata.hosting.bootstrap.PlanCoordinator;
+import io.seglog.metadata.hosting.placement.LedShard;
+import io.seglog.metadata.hosting.placement.ShardSupervisor;
+import io.seglog.protocol.ClientMethods;
+import io.seglog.protocol.MessageType;
+import io.seglog.protocol.Result;
+import io.seglog.protocol.message.BrokerState;
+import io.seglog.protocol.message.Empty;
+import io.seglog.protocol.message.ErrorCode;
+import io.seglog.protocol.message.raft.DescribeShardReplicasResponse;
+import io.seglog.protocol.message.raft.RecoveryState;
+import io.seglog.protocol.message.raft.ShardReplicaStatus;
+import io.seglog.raft.Configurations;
+import io.seglog.raft.Leader;
+import io.seglog.raft.RaftTimeouts;
+import io.seglog.runtime.Disk;
+import io.seglog.runtime.Environment;
+import io.seglog.runtime.Host;
+import io.seglog.runtime.config.Settings;
+import io.seglog.runtime.metrics.Metrics;
+import io.seglog.runtime.rpc.RpcNode;
+import java.io.IOException;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.List;
+import java.util.function.Consumer;
+
+/**
+ * Runs all shard replicas of one broker, with one timer, one worker, one journal and one outgoing
+ * connection per peer. Serves INITIALIZE_CLUSTER and DESCRIBE_SHARD_REPLICAS.
+ */
+public final class ShardHost {
+  private static final int SUPERVISION_TICKS = 5;
+  private static final int HANDOVER_TIMEOUT_TICKS = 20;
+
+  private record Handover(long deadlineTick, Consumer<Result<Empty>> callback) {}
+
+  private final ReplicaTable replicas;
+  private final HostingContext context;
+  private final ShardSupervisor supervisor;
+  private final Deque<Handover> handovers = new ArrayDeque<>();
+  private long tick;
+  private boolean stopping;
+  private volatile int ledShardCount;
+
+  private ShardHost(ReplicaTable replicas, Settings settings) {
+    this.replicas = replicas;
+    context = replicas.getContext();
+    Environment environment = context.environment();
+    long tickNanos =
+        settings.getValue(HostingSettings.ELECTION_TIMEOUT) / RaftTimeouts.ELECTION_TICKS;
+    supervisor =
+        new ShardSupervisor(
+            context.membership(),
+            context.shardMap(),
+            environment.random(),
+            Math.ceilDiv(settings.getValue(HostingSettings.REPLACEMENT_DELAY), tickNanos),
+            Math.ceilDiv(settings.getValue(HostingSettings.REBALANCE_INTERVAL), tickNanos));
+    environment.eventLoop().scheduleRepeating(tickNanos, this::onTick);
+    Metrics metrics = environment.metrics();
+    metrics.registerGauge(
+        "shard_replicas", "Shard replicas on this broker.", replicas.getReplicas()::size);
+    metrics.registerGauge("shard_leaders", "Shards that this broker leads.", () -> ledShardCount);
+  }
+
+  /**
+   * Reads the stored replicas, which blocks, and starts them. Call it on the control loop, whose
+   * node is {@code rpcNode}.
+   */
+  public static ShardHost start(
+      Host host,
+      RpcNode rpcNode,
+      Disk disk,
+      Settings settings,
+      Membership membership,
+      ShardMap shardMap,
+      ShardApplication.Factory<?> applicationFactory)
+      throws IOException {
+    var replicas =
+        new ReplicaTable(
+            rpcNode,
+            host.createWorker("raft-journal"),
+            disk,
+            settings.getValue(HostingSettings.MIN_COMPACTION_BYTES),
+            membership,
+            shardMap,
+            applicationFactory);
+    replicas.recoverReplicas();
+    var shardHost = new ShardHost(replicas, settings);
+    shardHost.registerHandlers(rpcNode, disk);
+    return shardHost;
+  }
+
+  /**
+   * Transfers the leadership of every shard, and avoids it from now on. The replicas keep voting.
+   * Fails with {@code TIMEOUT} if a shard has found no successor after 20 ticks (2 s by default).
+   */
+  public void handOverLeadership(Consumer<Result<Empty>> callback) {
+    stopping = true;
+    handovers.add(new Handover(tick + HANDOVER_TIMEOUT_TICKS, callback));
+    replicas
+        .getReplicas()
+        .forEach(replica -> replica.updateNode(node -> node.setLowPriority(true)));
+    supervisor.transferAllLeadership(listLedShards());
+  }
+
+  /**
+   * Returns whether every replica has recovered since this broker started. Until then, this broker
+   * counts toward no majority, so a rolling restart must not stop the next one.
+   */
+  public boolean isCaughtUp() {
+    return replicas.getReplicas().stream()
+        .map(ShardReplica::getNode)
+        .filter(node -> Configurations.isVoter(node.getConfiguration(), context.localId()))
+        .allMatch(node -> node.getRecoveryState() == RecoveryState.RECOVERED);
+  }
+
+  /** Returns false after an I/O error on the Raft files, and while a write to them is stalled. */
+  public boolean isStorageHealthy() {
+    return context.store().isHealthy();
+  }
+
+  /** Returns the status of each local replica, in shard id order. */
+  public List<ShardReplicaStatus> describeReplicas() {
+    return replicas.getReplicas().stream().map(ReplicaStatuses::describeReplica).toList();
+  }
+
+  private void registerHandlers(RpcNode rpcNode, Disk disk) throws IOException {
+    var acceptor =
+        new PlanAcceptor(
+            context.localId().getStorageId(),
+            disk,
+            context.store(),
+            context.shardMap(),
+            replicas::executePlan);
+    var coordinator = new PlanCoordinator(rpcNode, context.membership(), context.shardMap());
+    rpcNode.registerMessage(MessageType.SHARD_MESSAGES, replicas::handleFrame);
+    rpcNode.registerMethod(PlanAcceptor.METHOD, acceptor::handleRequest);
+    rpcNode.registerMethod(ClientMethods.INITIALIZE_CLUSTER, coordinator::handleRequest);
+    rpcNode.registerMethod(
+        ClientMethods.DESCRIBE_SHARD_REPLICAS,
+        call ->
+            call.sendResponse(
+                DescribeShardReplicasResponse.newBuilder()
+                    .addAllReplicas(describeReplicas())
+                    .build()));
+  }
+
+  /** The tick makes every replica flush afterwards, which also covers the supervisor's changes. */
+  private void onTick() {
+    tick++;
+    boolean lowPriority =
+        stopping
+            || !isStorageHealthy()
+            || context.membership().getLocalMember().state() != BrokerState.ACTIVE;
+    replicas.onTick(tick, lowPriority);
+    if (tick % SUPERVISION_TICKS == 0) {
+      List<LedShard> ledShards = listLedShards();
+      ledShardCount = ledShards.size();
+      if (lowPriority) {
+        supervisor.transferAllLeadership(ledShards);
+      }
+      supervisor.superviseShards(ledShards, tick);
+    }
+    completeHandovers();
+  }
+
+  private void completeHandovers() {
+    while (!handovers.isEmpty()) {
+      List<Integer> ledShardIds = listLedShards().stream().map(LedShard::shardId).toList();
+      if (ledShardIds.isEmpty()) {
+        handovers.remove().callback().accept(Result.DONE);
+      } else if (tick >= handovers.element().deadlineTick()) {
+        String message = "no in-sync voter took over the leadership of shards " + ledShardIds;
+        handovers.remove().callback().accept(Result.ofFailure(ErrorCode.TIMEOUT, message));
+      } else {
+        return;
+      }
+    }
+  }
+
+  private List<LedShard> listLedShards() {
+    List<LedShard> shards = new ArrayList<>();
+    for (ShardReplica<?> replica : replicas.getReplicas()) {
+      Leader leader = replica.getNode().findReadyLeader();
+      if (leader != null) {
+        shards.add(
+            new LedShard(replica.getShardId(), replica.getNode().getConfiguration(), leader));
+      }
+    }
+    return shards;
+  }
+}

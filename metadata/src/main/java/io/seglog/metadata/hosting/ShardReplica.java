@@ -1,0 +1,351 @@
+package io.seglog.metadata.hosting;
+
+import com.google.protobuf.ByteString;
+import io.seglog.metadata.hosting.placement.ShardPlacement;
+import io.seglog.protocol.Failures;
+import io.seglog.protocol.Result;
+import io.seglog.protocol.message.Empty;
+import io.seglog.protocol.message.ErrorCode;
+import io.seglog.protocol.message.Failure;
+import io.seglog.protocol.message.ShardInfo;
+import io.seglog.protocol.message.raft.LogPosition;
+import io.seglog.protocol.message.raft.MemberId;
+import io.seglog.protocol.message.raft.RaftEntry;
+import io.seglog.protocol.message.raft.RaftMessage;
+import io.seglog.protocol.message.raft.RaftRecord;
+import io.seglog.protocol.message.raft.ShardMessage;
+import io.seglog.raft.Configurations;
+import io.seglog.raft.Leader;
+import io.seglog.raft.LogPositions;
+import io.seglog.raft.RaftDriver;
+import io.seglog.raft.RaftEvent;
+import io.seglog.raft.RaftNode;
+import io.seglog.raft.RaftSnapshot;
+import io.seglog.raft.StoredState;
+import io.seglog.runtime.CoalescedTask;
+import io.seglog.runtime.Environment;
+import java.util.List;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Connects one {@link RaftNode} to its application and to the broker's shared storage and network.
+ * An exception from the node or the application stops this replica only. A stopped replica is
+ * silent, so its group replaces it.
+ */
+final class ShardReplica<R> implements ShardGroup<R> {
+  private static final int OVERLOAD_RETRY_DELAY_MILLIS = 20;
+  private static final Logger LOG = LoggerFactory.getLogger(ShardReplica.class);
+
+  private final int shardId;
+  private final HostingContext context;
+  private final ShardApplication.Factory<R> factory;
+  private final RaftNode node;
+  private final CoalescedTask flushTask;
+  private final ShardView view = new ShardView();
+
+  /** Created with the first applied entry or snapshot, which supplies the shard's interval. */
+  private @Nullable ShardApplication<R> application;
+
+  /** Present while the application is told that it leads. */
+  private @Nullable LeaderRequests<R> leaderRequests;
+
+  private @Nullable String stopReason;
+  private long publishedRevision;
+
+  private ShardReplica(
+      int shardId,
+      StoredState stored,
+      HostingContext context,
+      ShardApplication.Factory<R> factory) {
+    this.shardId = shardId;
+    this.context = context;
+    this.factory = factory;
+    Environment environment = context.environment();
+    node =
+        new RaftNode(
+            context.localId(), stored, context.options(), environment.random(), new Driver());
+    flushTask =
+        new CoalescedTask(environment.eventLoop(), () -> runUnlessStopped(this::flushOutput));
+  }
+
+  static <R> ShardReplica<R> start(
+      int shardId,
+      StoredState stored,
+      HostingContext context,
+      ShardApplication.Factory<R> factory) {
+    var replica = new ShardReplica<>(shardId, stored, context, factory);
+    if (stored.snapshot().getLastIndex() > 0) {
+      replica.runGuarded(() -> replica.restoreApplication(stored.snapshot()));
+    }
+    return replica;
+  }
+
+  @Override
+  public ShardInfo getShardInfo() {
+    return view.getShardInfo(node.getTerm(), node.findLeaderId());
+  }
+
+  @Override
+  public boolean isLeader() {
+    return leaderRequests != null;
+  }
+
+  @Override
+  public int getCommonCommandVersion() {
+    Leader leader = findLeader();
+    return leader == null ? Leader.FIRST_COMMAND_VERSION : leader.getCommonCommandVersion();
+  }
+
+  @Override
+  public void proposeCommand(ByteString command, Consumer<Result<R>> callback) {
+    Leader leader = findLeader();
+    if (command.size() > MAX_COMMAND_BYTES) {
+      refuseRequest(
+          callback,
+          Failures.create(
+              ErrorCode.INVALID_REQUEST,
+              "command has sizeBytes=%d; the limit is %d"
+                  .formatted(command.size(), MAX_COMMAND_BYTES)));
+    } else if (leader == null || leaderRequests == null || !leader.acceptsProposals()) {
+      refuseRequest(callback, createNotLeaderFailure());
+    } else if (leader.isBacklogFull()) {
+      refuseRequest(callback, createOverloadedFailure("commands"));
+    } else {
+      leaderRequests.addProposal(leader.proposeCommand(command), callback);
+      flushTask.requestRun();
+    }
+  }
+
+  @Override
+  public void awaitReadIndex(Consumer<Result<Empty>> callback) {
+    Leader leader = findLeader();
+    if (leader == null || leaderRequests == null) {
+      refuseRequest(callback, createNotLeaderFailure());
+    } else if (leaderRequests.isReadQueueFull()) {
+      refuseRequest(callback, createOverloadedFailure("reads"));
+    } else {
+      leaderRequests.addRead(leader.requestReadRound(), callback);
+      flushTask.requestRun();
+    }
+  }
+
+  int getShardId() {
+    return shardId;
+  }
+
+  /** Returns the node for queries. Changes belong in {@link #updateNode}. */
+  RaftNode getNode() {
+    return node;
+  }
+
+  @Nullable String findStopReason() {
+    return stopReason;
+  }
+
+  /** Returns whether this replica runs and knows a leader. */
+  boolean hasLeader() {
+    return stopReason == null && node.findLeaderId() != null;
+  }
+
+  /** Runs {@code update} unless this replica has stopped, and flushes its effects later. */
+  void updateNode(Consumer<RaftNode> update) {
+    runUnlessStopped(() -> update.accept(node));
+    flushTask.requestRun();
+  }
+
+  /** Hands over leadership, fails the pending requests and closes the application. */
+  void stopReplica(String reason) {
+    if (stopReason != null) {
+      return;
+    }
+    stopReason = reason;
+    node.stepDown();
+    endLeadership();
+    if (application != null) {
+      runGuarded(application::close);
+      application = null;
+    }
+  }
+
+  /** Returns the leader of the term for which the application was told that it leads. */
+  private @Nullable Leader findLeader() {
+    return leaderRequests != null && leaderRequests.getTerm() == node.getTerm()
+        ? node.findReadyLeader()
+        : null;
+  }
+
+  private void flushOutput() {
+    // The application must learn of a lost leadership before it applies another leader's entries.
+    endLeadershipIfDeposed();
+    if (stopReason != null) {
+      return;
+    }
+    node.flushOutput();
+    endLeadershipIfDeposed();
+    publishShardInfo();
+    Leader leader = node.findReadyLeader();
+    if (leader != null && leaderRequests != null) {
+      leaderRequests.completeReads(leader.getConfirmedReadRound());
+    } else if (leader != null) {
+      LOG.info("Leading shard {} in term {}", shardId, node.getTerm());
+      leaderRequests = new LeaderRequests<>(node.getTerm());
+      getApplication().onLeadershipChange(true);
+    }
+  }
+
+  private void publishShardInfo() {
+    ShardInfo info = getShardInfo();
+    if (info.getRevision() > publishedRevision) {
+      publishedRevision = info.getRevision();
+      context.shardMap().mergeShard(info);
+    }
+  }
+
+  private void endLeadershipIfDeposed() {
+    if (findLeader() == null) {
+      endLeadership();
+    }
+  }
+
+  private void endLeadership() {
+    LeaderRequests<R> endedRequests = leaderRequests;
+    if (endedRequests == null) {
+      return;
+    }
+    leaderRequests = null;
+    endedRequests.failAll("the leadership of shard " + shardId + " ended", this::runGuarded);
+    ShardApplication<R> deposedApplication = application;
+    if (deposedApplication != null) {
+      runGuarded(() -> deposedApplication.onLeadershipChange(false));
+    }
+  }
+
+  private void restoreApplication(RaftSnapshot snapshot) {
+    endLeadership();
+    view.applyConfiguration(snapshot.lastPosition(), snapshot.configuration());
+    getApplication().restoreSnapshot(snapshot.chunks());
+  }
+
+  private ShardApplication<R> getApplication() {
+    if (stopReason != null) {
+      throw new IllegalStateException("the replica of shard " + shardId + " has stopped");
+    }
+    if (application == null) {
+      application = factory.createApplication(this);
+    }
+    return application;
+  }
+
+  /** Lets removed members delete their state now, instead of after their next query. */
+  private void notifyRemovedMembers(long index, RaftEntry entry) {
+    for (MemberId member : Configurations.listMembers(view.getAppliedConfiguration())) {
+      if (!Configurations.isMember(entry.getConfiguration(), member)
+          && !member.equals(context.localId())) {
+        LogPosition position = LogPositions.create(entry.getTerm(), index);
+        context
+            .transport()
+            .sendMessage(member, shardId, ShardMessage.newBuilder().setRemovedAt(position));
+      }
+    }
+  }
+
+  private Failure createNotLeaderFailure() {
+    return Failures.create(
+        ErrorCode.NOT_LEADER,
+        "broker %d does not lead shard %d".formatted(context.localId().getBrokerId(), shardId));
+  }
+
+  private Failure createOverloadedFailure(String requestKind) {
+    return Failures.createOverloaded(
+        "shard %d has too many pending %s".formatted(shardId, requestKind),
+        OVERLOAD_RETRY_DELAY_MILLIS);
+  }
+
+  private <T> void refuseRequest(Consumer<Result<T>> callback, Failure failure) {
+    context
+        .environment()
+        .eventLoop()
+        .execute(() -> runGuarded(() -> callback.accept(Result.ofFailure(failure))));
+  }
+
+  private void runUnlessStopped(Runnable action) {
+    if (stopReason == null) {
+      runGuarded(action);
+    }
+  }
+
+  /** Also contains an AssertionError, since one command would raise it on all members' brokers. */
+  private void runGuarded(Runnable action) {
+    try {
+      action.run();
+    } catch (RuntimeException | AssertionError e) {
+      LOG.error("The replica of shard {} stops after an exception", shardId, e);
+      if (stopReason == null) {
+        context.metrics().replicaFailureCount.increment();
+        stopReplica("it threw " + e);
+      }
+    }
+  }
+
+  private final class Driver implements RaftDriver {
+    @Override
+    public void sendMessage(MemberId receiver, RaftMessage message) {
+      context
+          .transport()
+          .sendMessage(receiver, shardId, ShardMessage.newBuilder().setRaft(message));
+    }
+
+    @Override
+    public void writeRecord(RaftRecord record) {
+      context.store().writeRecord(shardId, record, () -> updateNode(RaftNode::onRecordDurable));
+    }
+
+    @Override
+    public void writeSnapshot(RaftSnapshot snapshot) {
+      context.store().writeSnapshot(shardId, snapshot);
+    }
+
+    @Override
+    public void applyEntry(long index, RaftEntry entry) {
+      if (entry.hasConfiguration() && isLeader()) {
+        notifyRemovedMembers(index, entry);
+      }
+      view.applyEntry(index, entry);
+      ShardApplication<R> currentApplication = getApplication();
+      if (entry.hasCommand()) {
+        R result = currentApplication.applyCommand(entry.getCommand());
+        if (leaderRequests != null) {
+          leaderRequests.completeProposal(index, result);
+        }
+      }
+    }
+
+    @Override
+    public List<ByteString> createSnapshotChunks() {
+      return getApplication().createSnapshot();
+    }
+
+    @Override
+    public void restoreSnapshot(RaftSnapshot snapshot) {
+      restoreApplication(snapshot);
+    }
+
+    @Override
+    public boolean isLost(MemberId member) {
+      return context.membership().isLost(ShardPlacement.toBrokerIdentity(member));
+    }
+
+    @Override
+    public LogPosition getKnownCommitPosition() {
+      return ShardView.getCommitPosition(context.shardMap().findShard(shardId));
+    }
+
+    @Override
+    public void countEvent(RaftEvent event) {
+      context.metrics().countEvent(event);
+    }
+  }
+}

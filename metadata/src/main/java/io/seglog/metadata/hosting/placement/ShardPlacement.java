@@ -1,0 +1,131 @@
+package io.seglog.metadata.hosting.placement;
+
+import io.seglog.membership.Member;
+import io.seglog.protocol.message.BrokerIdentity;
+import io.seglog.protocol.message.ShardInfo;
+import io.seglog.protocol.message.raft.MemberId;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+
+/** Counts the voters and leaders on each broker, and ranks brokers as voters of a shard. */
+public final class ShardPlacement {
+  /** The voters of each shard in a small cluster, and thus the smallest cluster. */
+  public static final int MIN_VOTER_COUNT = 3;
+
+  static final int MAX_VOTER_COUNT = 5;
+  static final int BROKER_COUNT_FOR_MAX_VOTERS = 6;
+
+  /** The cost of one voter: its peers in the same failure domains first, then its other shards. */
+  record Cost(int datacenterPeerCount, int rackPeerCount, int voterCount)
+      implements Comparable<Cost> {
+    private static final Comparator<Cost> ORDER =
+        Comparator.comparingInt(Cost::datacenterPeerCount)
+            .thenComparingInt(Cost::rackPeerCount)
+            .thenComparingInt(Cost::voterCount);
+
+    @Override
+    public int compareTo(Cost other) {
+      return ORDER.compare(this, other);
+    }
+  }
+
+  private final Map<Integer, Integer> voterCountsByBroker = new HashMap<>();
+  private final Map<Integer, Integer> leaderCountsByBroker = new HashMap<>();
+  private int totalVoterCount;
+
+  ShardPlacement(List<ShardInfo> shards) {
+    for (ShardInfo shard : shards) {
+      shard.getVoterIdsList().forEach(this::countVoter);
+      if (shard.hasLeaderId()) {
+        countLeader(shard.getLeaderId());
+      }
+    }
+  }
+
+  /** Returns the voters of each shard of a new cluster, with the intended leader first. */
+  public static List<List<MemberId>> assignInitialVoters(List<Member> brokers, int shardCount) {
+    var placement = new ShardPlacement(List.of());
+    int voterCount =
+        brokers.size() < BROKER_COUNT_FOR_MAX_VOTERS ? MIN_VOTER_COUNT : MAX_VOTER_COUNT;
+    List<List<MemberId>> votersByShard = new ArrayList<>();
+    while (votersByShard.size() < shardCount) {
+      votersByShard.add(placement.assignVoters(brokers, voterCount));
+    }
+    return votersByShard;
+  }
+
+  public static MemberId toMemberId(BrokerIdentity broker) {
+    return MemberId.newBuilder()
+        .setBrokerId(broker.getBrokerId())
+        .setStorageId(broker.getStorageId())
+        .build();
+  }
+
+  public static BrokerIdentity toBrokerIdentity(MemberId member) {
+    return BrokerIdentity.newBuilder()
+        .setBrokerId(member.getBrokerId())
+        .setStorageId(member.getStorageId())
+        .build();
+  }
+
+  int getVoterCount(int brokerId) {
+    return voterCountsByBroker.getOrDefault(brokerId, 0);
+  }
+
+  int getTotalVoterCount() {
+    return totalVoterCount;
+  }
+
+  int getLeaderCount(int brokerId) {
+    return leaderCountsByBroker.getOrDefault(brokerId, 0);
+  }
+
+  void countLeader(int brokerId) {
+    leaderCountsByBroker.merge(brokerId, 1, Integer::sum);
+  }
+
+  /** Returns the cost of {@code broker} beside {@code voters}, which may include it. */
+  Cost computeCost(Member broker, List<Member> voters) {
+    int datacenterPeerCount = 0;
+    int rackPeerCount = 0;
+    for (Member voter : voters) {
+      if (voter.getBrokerId() != broker.getBrokerId()
+          && voter.info().getDatacenter().equals(broker.info().getDatacenter())) {
+        datacenterPeerCount++;
+        rackPeerCount += voter.info().getRack().equals(broker.info().getRack()) ? 1 : 0;
+      }
+    }
+    return new Cost(datacenterPeerCount, rackPeerCount, getVoterCount(broker.getBrokerId()));
+  }
+
+  /** Orders brokers by their cost beside {@code voters}. */
+  Comparator<Member> createCostOrder(List<Member> voters) {
+    return Comparator.comparing(broker -> computeCost(broker, voters));
+  }
+
+  private List<MemberId> assignVoters(List<Member> brokers, int voterCount) {
+    Comparator<Member> leaderOrder =
+        Comparator.<Member>comparingInt(broker -> getLeaderCount(broker.getBrokerId()))
+            .thenComparingInt(broker -> getVoterCount(broker.getBrokerId()));
+    List<Member> candidates = new ArrayList<>(brokers);
+    List<Member> voters = new ArrayList<>();
+    while (voters.size() < voterCount) {
+      Member voter =
+          Collections.min(candidates, voters.isEmpty() ? leaderOrder : createCostOrder(voters));
+      candidates.removeIf(candidate -> candidate.getBrokerId() == voter.getBrokerId());
+      voters.add(voter);
+      countVoter(voter.getBrokerId());
+    }
+    countLeader(voters.getFirst().getBrokerId());
+    return voters.stream().map(voter -> toMemberId(voter.identity())).toList();
+  }
+
+  private void countVoter(int brokerId) {
+    voterCountsByBroker.merge(brokerId, 1, Integer::sum);
+    totalVoterCount++;
+  }
+}

@@ -1,0 +1,166 @@
+package io.seglog.metadata.hosting.placement;
+
+import io.seglog.membership.Member;
+import io.seglog.membership.Membership;
+import io.seglog.membership.ShardMap;
+import io.seglog.protocol.message.BrokerIdentity;
+import io.seglog.protocol.message.BrokerState;
+import io.seglog.protocol.message.ShardInfo;
+import io.seglog.protocol.message.raft.Configuration;
+import io.seglog.protocol.message.raft.MemberId;
+import io.seglog.raft.Configurations;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.random.RandomGenerator;
+
+/**
+ * Manages the members and the leadership of the shards that the local broker leads. Repairs start
+ * at once. Moves that only improve the balance are limited to one per interval and broker.
+ */
+public final class ShardSupervisor {
+  private final Membership membership;
+  private final ShardMap shardMap;
+  private final RandomGenerator random;
+  private final long replacementDelayTicks;
+  private final long rebalanceIntervalTicks;
+
+  /** Processes that were unhealthy as members, which gossip may still report as eligible. */
+  private final Map<BrokerIdentity, Long> exclusionEndTicks = new LinkedHashMap<>();
+
+  private long nextRebalanceTick;
+
+  public ShardSupervisor(
+      Membership membership,
+      ShardMap shardMap,
+      RandomGenerator random,
+      long replacementDelayTicks,
+      long rebalanceIntervalTicks) {
+    this.membership = membership;
+    this.shardMap = shardMap;
+    this.random = random;
+    this.replacementDelayTicks = replacementDelayTicks;
+    this.rebalanceIntervalTicks = rebalanceIntervalTicks;
+    nextRebalanceTick = rebalanceIntervalTicks;
+  }
+
+  /** Proposes at most one change for each of {@code shards}. */
+  public void superviseShards(List<LedShard> shards, long tick) {
+    exclusionEndTicks.values().removeIf(endTick -> endTick <= tick);
+    List<LedShard> stableShards = new ArrayList<>();
+    for (LedShard shard : shards) {
+      if (!shard.leader().canChangeConfiguration()) {
+        continue;
+      }
+      List<MemberId> leavingMembers = findLeavingMembers(shard, tick);
+      Configuration configuration = shard.configuration();
+      boolean isMoving =
+          configuration.getLearnersCount() > 0 || configuration.getVotersCount() % 2 == 0;
+      if (isMoving || !leavingMembers.isEmpty()) {
+        createPlanner(shard, leavingMembers)
+            .planRequiredChange()
+            .ifPresent(shard.leader()::proposeConfiguration);
+      } else if (configuration.getVotersList().stream().allMatch(shard.leader()::isInSync)) {
+        stableShards.add(shard);
+      }
+    }
+    if (tick >= nextRebalanceTick && !stableShards.isEmpty() && !shardMap.listShards().isEmpty()) {
+      // Jitter lets each broker see the moves of the others before it makes its own.
+      nextRebalanceTick = tick + rebalanceIntervalTicks + random.nextLong(rebalanceIntervalTicks);
+      Collections.shuffle(stableShards, random);
+      rebalanceOneShard(stableShards);
+    }
+  }
+
+  /**
+   * Starts to transfer each of {@code shards} to its in-sync voter that leads the fewest shards.
+   */
+  public void transferAllLeadership(List<LedShard> shards) {
+    var placement = new ShardPlacement(shardMap.listShards());
+    for (LedShard shard : shards) {
+      findSuccessor(shard, placement)
+          .ifPresent(successor -> {
+            shard.leader().transferLeadership(successor);
+            placement.countLeader(successor.getBrokerId());
+          });
+    }
+  }
+
+  private void rebalanceOneShard(List<LedShard> shards) {
+    var placement = new ShardPlacement(shardMap.listShards());
+    int localLeaderCount = placement.getLeaderCount(getLocalBrokerId());
+    for (LedShard shard : shards) {
+      Optional<MemberId> successor =
+          findSuccessor(shard, placement)
+              .filter(
+                  voter -> placement.getLeaderCount(voter.getBrokerId()) + 1 < localLeaderCount);
+      if (successor.isPresent()) {
+        shard.leader().transferLeadership(successor.get());
+        return;
+      }
+    }
+    for (LedShard shard : shards) {
+      ConfigurationPlanner planner = createPlanner(shard, List.of());
+      Optional<Configuration> change =
+          planner.planRequiredChange().or(planner::planRebalancingMove);
+      if (change.isPresent()) {
+        shard.leader().proposeConfiguration(change.get());
+        return;
+      }
+    }
+  }
+
+  private Optional<MemberId> findSuccessor(LedShard shard, ShardPlacement placement) {
+    return shard.configuration().getVotersList().stream()
+        .filter(
+            voter -> voter.getBrokerId() != getLocalBrokerId() && shard.leader().isInSync(voter))
+        .min(Comparator.comparingInt(voter -> placement.getLeaderCount(voter.getBrokerId())));
+  }
+
+  /** Returns the members to replace, and excludes the unhealthy ones from being added again. */
+  private List<MemberId> findLeavingMembers(LedShard shard, long tick) {
+    List<MemberId> leavingMembers = new ArrayList<>();
+    for (MemberId member : Configurations.listMembers(shard.configuration())) {
+      Member broker = membership.findMember(member.getBrokerId());
+      boolean isUnhealthy = shard.leader().getUnhealthyTicks(member) >= replacementDelayTicks;
+      boolean isLost = membership.isLost(ShardPlacement.toBrokerIdentity(member));
+      if (isUnhealthy && !isLost && broker != null && broker.acceptsSegments()) {
+        exclusionEndTicks.put(broker.identity(), tick + replacementDelayTicks);
+      }
+      if (isUnhealthy || isLost || (broker != null && mustLeave(broker, shard, member))) {
+        leavingMembers.add(member);
+      }
+    }
+    return leavingMembers;
+  }
+
+  private static boolean mustLeave(Member broker, LedShard shard, MemberId member) {
+    // A dead learner gets no grace period, because it blocks all other changes.
+    return broker.state() == BrokerState.DRAINING
+        || broker.state() == BrokerState.DECOMMISSIONING
+        || (broker.isDead() && !Configurations.isVoter(shard.configuration(), member));
+  }
+
+  private ConfigurationPlanner createPlanner(LedShard shard, List<MemberId> leavingMembers) {
+    List<Member> eligibleBrokers = new ArrayList<>(membership.listMembers());
+    eligibleBrokers.removeIf(broker ->
+        !broker.acceptsSegments()
+            || membership.isLost(broker.identity())
+            || exclusionEndTicks.containsKey(broker.identity()));
+    Collections.shuffle(eligibleBrokers, random);
+    List<ShardInfo> otherShards =
+        shardMap.listShards().stream()
+            .filter(info -> info.getShardId() != shard.shardId())
+            .toList();
+    return new ConfigurationPlanner(
+        membership, shard, leavingMembers, new ShardPlacement(otherShards), eligibleBrokers);
+  }
+
+  private int getLocalBrokerId() {
+    return membership.getLocalMember().getBrokerId();
+  }
+}

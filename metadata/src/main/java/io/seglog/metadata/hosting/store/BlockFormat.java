@@ -1,0 +1,120 @@
+package io.seglog.metadata.hosting.store;
+
+import com.google.protobuf.ByteString;
+import com.google.protobuf.UnsafeByteOperations;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.IntStream;
+import java.util.zip.CRC32C;
+
+/**
+ * The container format of the journal and of snapshot files.
+ *
+ * <pre>
+ * file:       i32 magic "SGLR" | i32 version | i64 salt | i32 checksum | block* | end marker
+ * block:      i32 length | i32 payload checksum | i32 header checksum | payload
+ * end marker: a block header with length -1
+ * </pre>
+ *
+ * A header checksum also covers the salt and the header's position, so neither payload bytes nor
+ * bytes of an earlier file can be mistaken for a header.
+ */
+final class BlockFormat {
+  static final int FILE_HEADER_BYTES = 20;
+  static final int BLOCK_HEADER_BYTES = 12;
+  static final int VERSION = 1;
+
+  private static final int MAGIC = 0x53474c52;
+  private static final int END_MARKER_LENGTH = -1;
+
+  /**
+   * The valid prefix of a file.
+   *
+   * @param damaged whether a block that had been synced is invalid, as opposed to a torn tail
+   */
+  record Contents(List<ByteString> blocks, boolean damaged) {}
+
+  private BlockFormat() {}
+
+  static ByteBuffer encodeFileHeader(int version, long salt) {
+    ByteBuffer header = ByteBuffer.allocate(FILE_HEADER_BYTES);
+    header.putInt(MAGIC).putInt(version).putLong(salt);
+    return header.putInt(computeChecksum(header.slice(0, header.position()))).flip();
+  }
+
+  static ByteBuffer encodeBlockHeader(long salt, long position, ByteBuffer payload) {
+    return encodeHeader(salt, position, payload.remaining(), computeChecksum(payload.duplicate()));
+  }
+
+  static ByteBuffer encodeEndMarker(long salt, long position) {
+    return encodeHeader(salt, position, END_MARKER_LENGTH, 0);
+  }
+
+  /**
+   * Parses a file. The blocks share {@code bytes}, which must not change afterwards.
+   *
+   * @throws IOException if the file has an unsupported version
+   */
+  static Contents parseFile(String path, byte[] bytes) throws IOException {
+    ByteBuffer file = ByteBuffer.wrap(bytes);
+    if (bytes.length < FILE_HEADER_BYTES
+        || !file.slice(0, FILE_HEADER_BYTES)
+            .equals(encodeFileHeader(file.getInt(4), file.getLong(8)))) {
+      return new Contents(List.of(), true);
+    }
+    if (file.getInt(4) != VERSION) {
+      throw new IOException(
+          "file %s has version=%d; expected %d".formatted(path, file.getInt(4), VERSION));
+    }
+    long salt = file.getLong(8);
+    List<ByteString> blocks = new ArrayList<>();
+    int position = FILE_HEADER_BYTES;
+    while (isValidBlock(file, salt, position)) {
+      int length = file.getInt(position);
+      blocks.add(UnsafeByteOperations.unsafeWrap(bytes, position + BLOCK_HEADER_BYTES, length));
+      position += BLOCK_HEADER_BYTES + length;
+    }
+    // A header is written only after all earlier blocks are synced, so a later one proves damage.
+    boolean damaged =
+        IntStream.range(position + 1, bytes.length)
+            .anyMatch(laterPosition -> isValidHeader(file, salt, laterPosition));
+    return new Contents(blocks, damaged);
+  }
+
+  private static boolean isValidBlock(ByteBuffer file, long salt, int position) {
+    if (!isValidHeader(file, salt, position)) {
+      return false;
+    }
+    int length = file.getInt(position);
+    int payloadPosition = position + BLOCK_HEADER_BYTES;
+    return length >= 0
+        && length <= file.limit() - payloadPosition
+        && computeChecksum(file.slice(payloadPosition, length)) == file.getInt(position + 4);
+  }
+
+  private static boolean isValidHeader(ByteBuffer file, long salt, int position) {
+    return position <= file.limit() - BLOCK_HEADER_BYTES
+        && file.getInt(position) >= END_MARKER_LENGTH
+        && file.slice(position, BLOCK_HEADER_BYTES)
+            .equals(encodeHeader(salt, position, file.getInt(position), file.getInt(position + 4)));
+  }
+
+  private static ByteBuffer encodeHeader(
+      long salt, long position, int length, int payloadChecksum) {
+    ByteBuffer covered = ByteBuffer.allocate(2 * Long.BYTES + 2 * Integer.BYTES);
+    covered.putLong(salt).putLong(position).putInt(length).putInt(payloadChecksum).flip();
+    return ByteBuffer.allocate(BLOCK_HEADER_BYTES)
+        .putInt(length)
+        .putInt(payloadChecksum)
+        .putInt(computeChecksum(covered))
+        .flip();
+  }
+
+  private static int computeChecksum(ByteBuffer bytes) {
+    var checksum = new CRC32C();
+    checksum.update(bytes);
+    return (int) checksum.getValue();
+  }
+}

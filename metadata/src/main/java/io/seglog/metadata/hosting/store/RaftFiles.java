@@ -1,0 +1,157 @@
+package io.seglog.metadata.hosting.store;
+
+import com.google.protobuf.ByteString;
+import com.google.protobuf.InvalidProtocolBufferException;
+import io.seglog.protocol.MalformedDataException;
+import io.seglog.protocol.message.raft.JournalBatch;
+import io.seglog.protocol.message.raft.JournalRecord;
+import io.seglog.protocol.message.raft.RaftRecord;
+import io.seglog.protocol.message.raft.SnapshotHeader;
+import io.seglog.raft.RaftSnapshot;
+import io.seglog.raft.RecordReplay;
+import io.seglog.raft.StoredState;
+import io.seglog.runtime.Disk;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.function.Consumer;
+import java.util.random.RandomGenerator;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
+
+/** The blocking operations on the journal and the snapshot files. */
+final class RaftFiles {
+  static final String JOURNAL_PATH = RaftStore.DIRECTORY + "/journal";
+
+  private static final String SNAPSHOT_PREFIX = "snapshot-";
+  private static final Pattern SNAPSHOT_NAME = Pattern.compile(SNAPSHOT_PREFIX + "(\\d{1,9})");
+  private static final String TEMPORARY_PATH = RaftStore.DIRECTORY + "/replacement.tmp";
+
+  private final Disk disk;
+  private final RandomGenerator saltSource;
+  private final Consumer<String> damageListener;
+  private @Nullable BlockFile journal;
+
+  /** {@code damageListener} gets the path of each damaged file during {@link #readStates}. */
+  RaftFiles(Disk disk, RandomGenerator saltSource, Consumer<String> damageListener) {
+    this.disk = disk;
+    this.saltSource = saltSource;
+    this.damageListener = damageListener;
+  }
+
+  /** Returns the state of each shard by id. Call {@link #replaceJournal} before using it. */
+  SortedMap<Integer, StoredState> readStates() throws IOException {
+    disk.createDirectory(RaftStore.DIRECTORY);
+    disk.syncDirectory("");
+    // A process may have stopped between the rename of a snapshot and this sync.
+    disk.syncDirectory(RaftStore.DIRECTORY);
+    SortedMap<Integer, RecordReplay> replays = new TreeMap<>();
+    if (disk.exists(JOURNAL_PATH) && !replayJournal(replays)) {
+      damageListener.accept(JOURNAL_PATH);
+      replays.values().forEach(RecordReplay::markIncomplete);
+    }
+    for (String name : disk.listDirectory(RaftStore.DIRECTORY)) {
+      Matcher matcher = SNAPSHOT_NAME.matcher(name);
+      if (matcher.matches()) {
+        replays.putIfAbsent(Integer.parseInt(matcher.group(1)), new RecordReplay());
+      }
+    }
+    SortedMap<Integer, StoredState> states = new TreeMap<>();
+    for (Map.Entry<Integer, RecordReplay> replay : replays.entrySet()) {
+      states.put(replay.getKey(), replay.getValue().finishReplay(readSnapshot(replay.getKey())));
+    }
+    return states;
+  }
+
+  long getJournalBytes() {
+    return Objects.requireNonNull(journal).getSizeBytes();
+  }
+
+  void appendBatch(JournalBatch batch) throws IOException {
+    Objects.requireNonNull(journal).appendBlock(batch.toByteString());
+  }
+
+  void replaceJournal(SortedMap<Integer, RaftRecord> checkpointsByShard) throws IOException {
+    List<ByteString> blocks = new ArrayList<>();
+    checkpointsByShard.forEach((shardId, checkpoint) ->
+        blocks.add(
+            addRecord(JournalBatch.newBuilder(), shardId, checkpoint).build().toByteString()));
+    if (journal != null) {
+      journal.close();
+    }
+    journal = openTemporaryFile();
+    replaceFile(JOURNAL_PATH, journal, blocks);
+  }
+
+  void writeSnapshot(int shardId, RaftSnapshot snapshot) throws IOException {
+    List<ByteString> blocks = new ArrayList<>(snapshot.chunks());
+    blocks.addFirst(snapshot.toHeader().toByteString());
+    try (BlockFile file = openTemporaryFile()) {
+      replaceFile(getSnapshotPath(shardId), file, blocks);
+    }
+  }
+
+  void deleteSnapshot(int shardId) throws IOException {
+    disk.deleteFile(getSnapshotPath(shardId));
+    disk.syncDirectory(RaftStore.DIRECTORY);
+  }
+
+  static JournalBatch.Builder addRecord(
+      JournalBatch.Builder batch, int shardId, RaftRecord record) {
+    return batch.addRecords(JournalRecord.newBuilder().setShardId(shardId).setChange(record));
+  }
+
+  static String getSnapshotPath(int shardId) {
+    return RaftStore.DIRECTORY + "/" + SNAPSHOT_PREFIX + shardId;
+  }
+
+  /** Replays the valid prefix of the journal, and returns false if synced records are missing. */
+  private boolean replayJournal(Map<Integer, RecordReplay> replays) throws IOException {
+    BlockFormat.Contents contents = BlockFile.readFile(disk, JOURNAL_PATH);
+    try {
+      for (ByteString block : contents.blocks()) {
+        for (JournalRecord record : JournalBatch.parseFrom(block).getRecordsList()) {
+          replays
+              .computeIfAbsent(record.getShardId(), _ -> new RecordReplay())
+              .applyRecord(record.getChange());
+        }
+      }
+    } catch (InvalidProtocolBufferException | MalformedDataException e) {
+      return false;
+    }
+    return !contents.damaged();
+  }
+
+  private RaftSnapshot readSnapshot(int shardId) throws IOException {
+    String path = getSnapshotPath(shardId);
+    if (!disk.exists(path)) {
+      return RaftSnapshot.EMPTY;
+    }
+    List<ByteString> blocks = BlockFile.readFile(disk, path).blocks();
+    if (!blocks.isEmpty()) {
+      SnapshotHeader header = SnapshotHeader.parseFrom(blocks.getFirst());
+      if (header.getChunkCount() == blocks.size() - 1) {
+        return RaftSnapshot.fromHeader(header, blocks.subList(1, blocks.size()));
+      }
+    }
+    damageListener.accept(path);
+    return RaftSnapshot.EMPTY;
+  }
+
+  private BlockFile openTemporaryFile() throws IOException {
+    return new BlockFile(
+        disk.openFile(TEMPORARY_PATH, Disk.OpenOption.CREATE), saltSource.nextLong());
+  }
+
+  private void replaceFile(String path, BlockFile temporaryFile, List<ByteString> blocks)
+      throws IOException {
+    temporaryFile.writeContents(blocks);
+    disk.renameFile(TEMPORARY_PATH, path);
+    disk.syncDirectory(RaftStore.DIRECTORY);
+  }
+}

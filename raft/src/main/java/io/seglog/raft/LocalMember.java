@@ -1,0 +1,136 @@
+package io.seglog.raft;
+
+import io.seglog.protocol.message.raft.MemberId;
+import io.seglog.protocol.message.raft.RaftEntry;
+import io.seglog.protocol.message.raft.RaftMessage;
+import io.seglog.protocol.message.raft.RecoveryState;
+import org.jspecify.annotations.Nullable;
+
+/** The state that one incarnation of a member keeps in every role. */
+final class LocalMember {
+  final MemberId id;
+  final long incarnation;
+  final RaftOptions options;
+  final RaftDriver driver;
+  final RaftLog log = new RaftLog();
+  final PersistentState storage;
+  final PeerContacts contacts = new PeerContacts();
+
+  private long commitIndex;
+  private long appliedIndex;
+  private long committedRejoinIndex = Long.MAX_VALUE;
+  private boolean rejoined;
+  private boolean lowPriority;
+
+  LocalMember(
+      MemberId id, long incarnation, StoredState stored, RaftOptions options, RaftDriver driver) {
+    this.id = id;
+    this.incarnation = incarnation;
+    this.options = options;
+    this.driver = driver;
+    storage = new PersistentState(driver, log, stored);
+    commitIndex = log.getBaseIndex();
+    appliedIndex = commitIndex;
+  }
+
+  long getTerm() {
+    return storage.getHardState().getTerm();
+  }
+
+  long getCommitIndex() {
+    return commitIndex;
+  }
+
+  long getAppliedIndex() {
+    return appliedIndex;
+  }
+
+  boolean isVoter() {
+    return Configurations.isVoter(log.getConfiguration(), id);
+  }
+
+  boolean isLowPriority() {
+    return lowPriority;
+  }
+
+  void setLowPriority(boolean lowPriority) {
+    this.lowPriority = lowPriority;
+  }
+
+  RecoveryState getRecoveryState() {
+    if (!storage.isDurablyComplete()) {
+      return RecoveryState.INCOMPLETE;
+    }
+    return rejoined ? RecoveryState.RECOVERED : RecoveryState.RECOVERING;
+  }
+
+  /** Returns the quorum rule of the newest configuration. */
+  Quorum getQuorum() {
+    return new Quorum(log.getConfiguration().getVotersList(), driver::isLost);
+  }
+
+  /** Returns whether this member and the reachable ones form a quorum. */
+  boolean isQuorumReachable() {
+    return getQuorum().isReached(this::findRecentState);
+  }
+
+  /** Returns the recovery state of any member, or null if it is unreachable. */
+  @Nullable RecoveryState findRecentState(MemberId member) {
+    return member.equals(id) ? getRecoveryState() : contacts.findRecentState(member);
+  }
+
+  /** Returns whether the entries after {@code index} have reached their size limit. */
+  boolean isBacklogFull(long index) {
+    return log.getSizeBytes(index, log.getLastIndex()) >= options.getMaxBacklogBytes();
+  }
+
+  void advanceCommitIndex(long index) {
+    commitIndex = Math.max(commitIndex, index);
+  }
+
+  /** Applies the committed entries, and ends the recovery if they include its Rejoin entry. */
+  void applyCommittedEntries() {
+    while (appliedIndex < commitIndex) {
+      appliedIndex++;
+      RaftEntry entry = log.getEntry(appliedIndex);
+      if (entry.getRejoin().getIncarnation() == incarnation
+          && entry.getRejoin().getMember().equals(id)) {
+        committedRejoinIndex = Math.min(committedRejoinIndex, appliedIndex);
+      }
+      driver.applyEntry(appliedIndex, entry);
+    }
+    if (!rejoined && storage.getDurableIndex() >= committedRejoinIndex) {
+      rejoined = true;
+      storage.markComplete();
+      driver.countEvent(RaftEvent.RECOVERIES);
+    }
+  }
+
+  RaftSnapshot createSnapshot() {
+    return new RaftSnapshot(
+        log.getPosition(appliedIndex),
+        log.getConfigurationAt(appliedIndex),
+        driver.createSnapshotChunks());
+  }
+
+  void installSnapshot(RaftSnapshot snapshot) {
+    // A snapshot that the application rejects must not replace the stored state.
+    driver.restoreSnapshot(snapshot);
+    storage.installSnapshot(snapshot, commitIndex);
+    commitIndex = snapshot.getLastIndex();
+    appliedIndex = commitIndex;
+    driver.countEvent(RaftEvent.SNAPSHOTS_INSTALLED);
+  }
+
+  void sendMessage(MemberId receiver, RaftMessage.Builder message) {
+    driver.sendMessage(
+        receiver,
+        message
+            .setTerm(getTerm())
+            .setIncarnation(incarnation)
+            .setRecoveryState(getRecoveryState())
+            .setLowPriority(lowPriority)
+            .setMaxCommandVersion(options.maxCommandVersion())
+            .build());
+  }
+}

@@ -1,0 +1,44 @@
+package io.seglog.raft;
+
+import com.google.protobuf.ByteString;
+import io.seglog.protocol.message.raft.LogPosition;
+import io.seglog.protocol.message.raft.MemberId;
+import io.seglog.protocol.message.raft.RaftEntry;
+import io.seglog.protocol.message.raft.RaftMessage;
+import io.seglog.protocol.message.raft.RaftRecord;
+import java.util.List;
+
+/** The network, the storage and the application of one {@link RaftNode}. */
+public interface RaftDriver {
+  /** Sends a message, which may be lost, duplicated or reordered. */
+  void sendMessage(MemberId receiver, RaftMessage message);
+
+  /**
+   * Starts an atomic write. Records and snapshots must become durable in call order. The driver
+   * calls {@link RaftNode#onRecordDurable} later, once for each record.
+   */
+  void writeRecord(RaftRecord record);
+
+  /** Starts to replace the stored snapshot atomically. */
+  void writeSnapshot(RaftSnapshot snapshot);
+
+  /** Applies a committed entry of any type. It may propose further entries. */
+  void applyEntry(long index, RaftEntry entry);
+
+  /** Encodes the application's state as of the last applied entry. */
+  List<ByteString> createSnapshotChunks();
+
+  /** Replaces the application's state with a snapshot from the leader. */
+  void restoreSnapshot(RaftSnapshot snapshot);
+
+  /** Returns whether the storage id of {@code member} is excluded permanently. */
+  boolean isLost(MemberId member);
+
+  /**
+   * Returns a position that is known to be committed from a source other than the local log, or
+   * {@link LogPositions#ZERO}. No candidate below it gets a vote.
+   */
+  LogPosition getKnownCommitPosition();
+
+  void countEvent(RaftEvent event);
+}

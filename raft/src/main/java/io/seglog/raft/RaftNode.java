@@ -1,0 +1,301 @@
+package io.seglog.raft;
+
+import io.seglog.protocol.message.raft.Configuration;
+import io.seglog.protocol.message.raft.LogPosition;
+import io.seglog.protocol.message.raft.MemberId;
+import io.seglog.protocol.message.raft.RaftMessage;
+import io.seglog.protocol.message.raft.RaftRecord;
+import io.seglog.protocol.message.raft.RecoveryState;
+import io.seglog.protocol.message.raft.ShardMemberStatus;
+import java.util.List;
+import java.util.OptionalInt;
+import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One incarnation of one member of a Raft group. The owner passes in messages, ticks and completed
+ * writes, and then calls {@link #flushOutput}, which batches their effects on the {@link
+ * RaftDriver}.
+ *
+ * <p>A node cannot tell whether its stored state is current. It therefore marks its replies with a
+ * {@link RecoveryState} until it stores a committed entry that names its incarnation. {@link
+ * Quorum} defines how such replies count.
+ */
+public final class RaftNode {
+  private final LocalMember local;
+  private final RaftLog log;
+  private final Election election;
+  private @Nullable Leader leader;
+  private @Nullable Follower follower;
+
+  /**
+   * Starts from {@code stored}, whose snapshot the owner must restore into the application. {@code
+   * random} must not repeat the values of an earlier start.
+   */
+  public RaftNode(
+      MemberId id,
+      StoredState stored,
+      RaftOptions options,
+      RandomGenerator random,
+      RaftDriver driver) {
+    local = new LocalMember(id, random.nextLong(1, Long.MAX_VALUE), stored, options, driver);
+    log = local.log;
+    election = new Election(local, random);
+  }
+
+  public long getTerm() {
+    return local.getTerm();
+  }
+
+  public long getCommitIndex() {
+    return local.getCommitIndex();
+  }
+
+  public long getLastIndex() {
+    return log.getLastIndex();
+  }
+
+  /** Returns the newest configuration, committed or not. */
+  public Configuration getConfiguration() {
+    return log.getConfiguration();
+  }
+
+  public RecoveryState getRecoveryState() {
+    return local.getRecoveryState();
+  }
+
+  /** Returns the leader of the current term, unless it is unknown or presumed to have failed. */
+  public @Nullable MemberId findLeaderId() {
+    if (leader != null) {
+      return local.id;
+    }
+    return follower == null ? null : follower.getLeaderId();
+  }
+
+  /** Returns the leader's operations, if this member leads and has applied an entry of its term. */
+  public @Nullable Leader findReadyLeader() {
+    return leader != null && leader.isReady() ? leader : null;
+  }
+
+  /** Returns whether this member and those that it has heard from recently form a quorum. */
+  public boolean isQuorumReachable() {
+    return local.isQuorumReachable();
+  }
+
+  /** Returns false for a learner, and for a voter that knows of commits beyond its log. */
+  public boolean canCampaign() {
+    return election.canCampaign();
+  }
+
+  public List<ShardMemberStatus> describeMembers() {
+    return Configurations.listMembers(getConfiguration()).stream()
+        .map(this::describeMember)
+        .toList();
+  }
+
+  /** A member with low priority campaigns last, and is reported as unhealthy to its leader. */
+  public void setLowPriority(boolean lowPriority) {
+    local.setLowPriority(lowPriority);
+  }
+
+  /**
+   * Advances the {@link RaftTimeouts}. Nodes that get the same {@code tickNumber}, which increases
+   * by 1 with each call, send their heartbeats in the same tick.
+   */
+  public void onTick(long tickNumber) {
+    local.contacts.onTick(getConfiguration());
+    if (leader != null) {
+      leader.onTick(tickNumber % RaftTimeouts.HEARTBEAT_TICKS == 0);
+      if (leader.hasLostQuorum()) {
+        local.driver.countEvent(RaftEvent.QUORUM_LOSSES);
+        leader = null;
+      }
+      return;
+    }
+    if (follower != null) {
+      follower.onTick();
+      if (follower.getSilentTicks() >= RaftTimeouts.ELECTION_TICKS) {
+        follower = null;
+      }
+    }
+    election.onTick();
+  }
+
+  public void onRecordDurable() {
+    local.storage.onRecordDurable();
+  }
+
+  /**
+   * Reports that no process runs on a broker. If it was the leader, returns how many voters should
+   * call {@link #startCampaign} before this one.
+   */
+  public OptionalInt onBrokerStopped(int brokerId) {
+    local.contacts.removeBroker(brokerId);
+    if (follower == null || follower.getLeaderId().getBrokerId() != brokerId) {
+      return OptionalInt.empty();
+    }
+    follower = null;
+    return OptionalInt.of(election.getRank());
+  }
+
+  /** Starts a pre-vote before the timeout, if the term is still {@code term} and has no leader. */
+  public void startCampaign(long term) {
+    if (term == getTerm() && findLeaderId() == null) {
+      election.startFirstPreVote();
+    }
+  }
+
+  /** Ends this member's leadership, if any, and makes another voter campaign at once. */
+  public void stepDown() {
+    if (leader != null) {
+      leader.nominateSuccessor();
+      leader = null;
+    }
+  }
+
+  public void handleMessage(MemberId sender, RaftMessage message) {
+    boolean isResponse = message.hasVoteResponse() || message.hasAppendResponse();
+    if ((isResponse && message.getRequesterIncarnation() != local.incarnation)
+        || message.getRecoveryState() == RecoveryState.UNRECOGNIZED) {
+      return;
+    }
+    // Only a response shows a leader that its own messages arrive.
+    if (leader == null || isResponse) {
+      local.contacts.recordMessage(sender, message);
+    }
+    if (message.getVoteRequest().getPreVote()) {
+      election.handlePreVoteRequest(sender, message, hasLiveLeader());
+      return;
+    }
+    if (message.getTerm() > getTerm()) {
+      local.storage.raiseTerm(message.getTerm());
+      leader = null;
+      follower = null;
+      election.onHigherTerm();
+    }
+    boolean isCurrentTerm = message.getTerm() == getTerm();
+    switch (message.getBodyCase()) {
+      case VOTE_REQUEST -> election.handleVoteRequest(sender, message);
+      case VOTE_RESPONSE -> election.handleVoteResponse(sender, message);
+      case APPEND_REQUEST -> handleAppendRequest(sender, message, isCurrentTerm);
+      case APPEND_RESPONSE -> {
+        if (isCurrentTerm && leader != null) {
+          leader.handleResponse(sender, message);
+        }
+      }
+      case TIMEOUT_NOW -> {
+        if (isCurrentTerm && election.canCampaign()) {
+          follower = null;
+          election.startElection();
+        }
+      }
+      case BODY_NOT_SET -> {}
+    }
+  }
+
+  /** Applies committed entries, writes one record, and sends the pending messages. */
+  public void flushOutput() {
+    if (election.advanceElection()) {
+      leader = new Leader(local);
+    }
+    if (leader != null) {
+      leader.countAcknowledgements();
+    }
+    local.applyCommittedEntries();
+    local.storage.writeChanges();
+    if (leader != null) {
+      leader.sendPendingRequests();
+      if (leader.isRemoved()) {
+        stepDown();
+      }
+    } else if (follower != null) {
+      follower.sendPendingResponse();
+    }
+    compactLogIfDue();
+  }
+
+  /** Returns a record that replaces all earlier ones, once the started snapshot writes are done. */
+  public RaftRecord createCheckpoint() {
+    return log.createCheckpoint(local.storage.getHardState());
+  }
+
+  /** Returns the commit position if its configuration excludes {@code member}. */
+  public @Nullable LogPosition findRemovalPosition(MemberId member) {
+    long commitIndex = getCommitIndex();
+    boolean isRemoved =
+        commitIndex > 0
+            && !Configurations.isMember(log.getConfigurationAt(commitIndex), member)
+            && !Configurations.isMember(getConfiguration(), member);
+    return isRemoved ? log.getPosition(commitIndex) : null;
+  }
+
+  /**
+   * Given another member's {@link #findRemovalPosition}, returns the state that may replace this
+   * node and its log. Returns null if the log is newer, since this member may have been added
+   * again.
+   */
+  public @Nullable StoredState createTombstone(LogPosition removalPosition) {
+    return LogPositions.isBefore(removalPosition, log.getLastPosition())
+        ? null
+        : StoredState.createTombstone(local.storage.getHardState(), removalPosition);
+  }
+
+  private boolean hasLiveLeader() {
+    return leader != null
+        || (follower != null && follower.getSilentTicks() < RaftTimeouts.LEADER_STICKINESS_TICKS);
+  }
+
+  private void handleAppendRequest(MemberId sender, RaftMessage message, boolean isCurrentTerm) {
+    if (!isCurrentTerm) {
+      // A message without a body carries only the term, which deposes the sender.
+      local.sendMessage(sender, RaftMessage.newBuilder());
+      return;
+    }
+    if (leader != null || (follower != null && !follower.getLeaderId().equals(sender))) {
+      throw new AssertionError(
+          "term=%d has a second leader on brokerId=%d".formatted(getTerm(), sender.getBrokerId()));
+    }
+    if (follower == null) {
+      follower = new Follower(local, sender, message.getIncarnation());
+    }
+    follower.handleRequest(message.getAppendRequest());
+    election.onLeaderContact(sender);
+  }
+
+  /** Waits for a log as large as the last snapshot, so the cost per applied byte is constant. */
+  private void compactLogIfDue() {
+    long previousIndex = local.storage.getSnapshotIndex();
+    long thresholdBytes =
+        Math.max(local.options.minCompactionBytes(), local.storage.getSnapshotBytes());
+    if (log.getSizeBytes(previousIndex, local.getAppliedIndex()) <= thresholdBytes
+        || local.storage.getDurableIndex() <= previousIndex) {
+      return;
+    }
+    local.storage.writeSnapshot(local.createSnapshot());
+    local.driver.countEvent(RaftEvent.SNAPSHOTS_CREATED);
+    log.compactThrough(
+        leader == null
+            ? local.getAppliedIndex()
+            : Math.max(previousIndex, leader.getMaxCompactionIndex()));
+  }
+
+  private ShardMemberStatus describeMember(MemberId member) {
+    ShardMemberStatus.Builder status =
+        ShardMemberStatus.newBuilder()
+            .setMember(member)
+            .setVoter(Configurations.isVoter(getConfiguration(), member))
+            .setLost(local.driver.isLost(member))
+            .setReachable(local.findRecentState(member) != null);
+    PeerContacts.Contact contact = local.contacts.findContact(member);
+    if (member.equals(local.id)) {
+      status.setRecoveryState(getRecoveryState()).setLowPriority(local.isLowPriority());
+      status.setMatchIndex(local.storage.getDurableIndex());
+    } else if (contact != null) {
+      status.setRecoveryState(contact.recoveryState()).setLowPriority(contact.lowPriority());
+    }
+    if (leader != null) {
+      status.setMatchIndex(leader.getMatchIndex(member));
+    }
+    return status.build();
+  }
+}

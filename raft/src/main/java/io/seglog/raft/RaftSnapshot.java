@@ -1,0 +1,39 @@
+package io.seglog.raft;
+
+import com.google.protobuf.ByteString;
+import io.seglog.protocol.message.raft.Configuration;
+import io.seglog.protocol.message.raft.LogPosition;
+import io.seglog.protocol.message.raft.SnapshotHeader;
+import java.util.List;
+
+/** The application's state and the configuration after the entry at {@code lastPosition}. */
+public record RaftSnapshot(
+    LogPosition lastPosition, Configuration configuration, List<ByteString> chunks) {
+  /** The state before the first entry. */
+  public static final RaftSnapshot EMPTY =
+      new RaftSnapshot(LogPositions.ZERO, Configuration.getDefaultInstance(), List.of());
+
+  public RaftSnapshot {
+    chunks = List.copyOf(chunks);
+  }
+
+  public static RaftSnapshot fromHeader(SnapshotHeader header, List<ByteString> chunks) {
+    return new RaftSnapshot(header.getLastPosition(), header.getConfiguration(), chunks);
+  }
+
+  public SnapshotHeader toHeader() {
+    return SnapshotHeader.newBuilder()
+        .setLastPosition(lastPosition)
+        .setConfiguration(configuration)
+        .setChunkCount(chunks.size())
+        .build();
+  }
+
+  public long getLastIndex() {
+    return lastPosition.getIndex();
+  }
+
+  long getSizeBytes() {
+    return chunks.stream().mapToLong(ByteString::size).sum();
+  }
+}

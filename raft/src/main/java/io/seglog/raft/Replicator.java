@@ -1,0 +1,181 @@
+package io.seglog.raft;
+
+import com.google.protobuf.ByteString;
+import io.seglog.protocol.message.raft.AppendEntriesRequest;
+import io.seglog.protocol.message.raft.AppendEntriesResponse;
+import io.seglog.protocol.message.raft.AppendRejection;
+import io.seglog.protocol.message.raft.LogPosition;
+import io.seglog.protocol.message.raft.MemberId;
+import io.seglog.protocol.message.raft.RaftMessage;
+import io.seglog.protocol.message.raft.RecoveryState;
+import io.seglog.protocol.message.raft.SnapshotChunk;
+import org.jspecify.annotations.Nullable;
+
+/** Pipelines the leader's entries, or streams its snapshot, to one other member. */
+final class Replicator {
+  final ReplyWatermark durableIndexes = new ReplyWatermark();
+  final ReplyWatermark readRounds = new ReplyWatermark();
+
+  private final LocalMember local;
+  private final RaftLog log;
+  private final MemberId followerId;
+  private long followerIncarnation;
+
+  /** The entries in (windowStartIndex, sentIndex] are in flight. */
+  private long windowStartIndex;
+
+  private long sentIndex;
+  private long probeRound;
+  private @Nullable RaftSnapshot snapshot;
+  private @Nullable SnapshotChunk dueChunk;
+  private boolean heartbeatDue = true;
+  private boolean rejoinAppended;
+  private long unhealthyTicks;
+
+  Replicator(LocalMember local, MemberId followerId) {
+    this.local = local;
+    this.followerId = followerId;
+    log = local.log;
+    sentIndex = log.getLastIndex();
+    windowStartIndex = sentIndex;
+  }
+
+  long getUnhealthyTicks() {
+    return unhealthyTicks;
+  }
+
+  /** Returns the index after which the follower still needs entries. */
+  long getSentIndex() {
+    return snapshot != null ? snapshot.getLastIndex() : sentIndex;
+  }
+
+  boolean needsSnapshot() {
+    return sentIndex < log.getBaseIndex();
+  }
+
+  void onTick() {
+    unhealthyTicks = local.contacts.isHealthy(followerId) ? 0 : unhealthyTicks + 1;
+    if (snapshot != null && local.contacts.findRecentState(followerId) == null) {
+      snapshot = null;
+    }
+  }
+
+  void requestHeartbeat() {
+    heartbeatDue = true;
+  }
+
+  void handleResponse(RaftMessage message) {
+    AppendEntriesResponse response = message.getAppendResponse();
+    if (message.getIncarnation() != followerIncarnation) {
+      startIncarnation(message.getIncarnation(), response);
+    }
+    readRounds.recordReply(response.getReadRound(), message.getRecoveryState());
+    if (response.hasRejection()) {
+      handleRejection(response.getRejection());
+      return;
+    }
+    durableIndexes.recordReply(response.getDurableIndex(), message.getRecoveryState());
+    windowStartIndex = Math.max(windowStartIndex, response.getDurableIndex());
+    sentIndex = Math.max(sentIndex, response.getMatchIndex());
+    if (snapshot != null && sentIndex >= Math.min(snapshot.getLastIndex(), log.getBaseIndex())) {
+      snapshot = null;
+    }
+  }
+
+  /**
+   * Returns true once for each incarnation that is not recovered. It does so again after a
+   * snapshot, which may have covered the first Rejoin entry.
+   */
+  boolean claimRejoinEntry(RaftMessage response) {
+    boolean isDue =
+        !rejoinAppended
+            && response.getRecoveryState() != RecoveryState.RECOVERED
+            && !needsSnapshot();
+    rejoinAppended |= isDue;
+    return isDue;
+  }
+
+  void sendPendingRequests(long readRound) {
+    if (dueChunk != null) {
+      sendRequest(
+          AppendEntriesRequest.newBuilder()
+              .setPreviousPosition(dueChunk.getHeader().getLastPosition())
+              .setSnapshotChunk(dueChunk),
+          readRound);
+      dueChunk = null;
+    }
+    while (!needsSnapshot()
+        && sentIndex < log.getLastIndex()
+        && log.getSizeBytes(windowStartIndex, sentIndex) < local.options.getMaxInFlightBytes()) {
+      sendNextEntries(readRound);
+    }
+    if (heartbeatDue) {
+      // The follower rejects this position if an earlier request was lost.
+      LogPosition previous = log.getPosition(Math.max(sentIndex, log.getBaseIndex()));
+      sendRequest(AppendEntriesRequest.newBuilder().setPreviousPosition(previous), readRound);
+    }
+  }
+
+  /** The log of a restarted follower may have shrunk, so its earlier replies are discarded. */
+  private void startIncarnation(long incarnation, AppendEntriesResponse response) {
+    if (response.hasRejection()
+        && response.getRejection().getHintIndex() < durableIndexes.getHighestValue()) {
+      local.driver.countEvent(RaftEvent.FOLLOWER_LOG_REGRESSIONS);
+    }
+    followerIncarnation = incarnation;
+    durableIndexes.clearReplies();
+    rejoinAppended = false;
+  }
+
+  private void handleRejection(AppendRejection rejection) {
+    if (rejection.getProbeRound() != probeRound) {
+      return;
+    }
+    probeRound++;
+    sentIndex = rejection.getHintIndex();
+    windowStartIndex = sentIndex;
+    if (needsSnapshot()) {
+      dueChunk = selectNextChunk(rejection);
+      rejoinAppended = false;
+    }
+  }
+
+  /** The follower rejects each chunk but the last, so exactly one chunk is in flight. */
+  private SnapshotChunk selectNextChunk(AppendRejection rejection) {
+    if (snapshot == null || snapshot.getLastIndex() < log.getBaseIndex()) {
+      snapshot = local.createSnapshot();
+    }
+    int chunkIndex =
+        rejection.getSnapshotIndex() == snapshot.getLastIndex()
+            ? rejection.getReceivedChunkCount()
+            : 0;
+    return SnapshotChunk.newBuilder()
+        .setHeader(snapshot.toHeader())
+        .setChunkIndex(chunkIndex)
+        .setData(snapshot.chunks().isEmpty() ? ByteString.EMPTY : snapshot.chunks().get(chunkIndex))
+        .build();
+  }
+
+  private void sendNextEntries(long readRound) {
+    long lastIndex = sentIndex + 1;
+    while (lastIndex < log.getLastIndex()
+        && log.getSizeBytes(sentIndex, lastIndex + 1) <= local.options.maxAppendBytes()) {
+      lastIndex++;
+    }
+    sendRequest(
+        AppendEntriesRequest.newBuilder()
+            .setPreviousPosition(log.getPosition(sentIndex))
+            .addAllEntries(log.listEntries(sentIndex, lastIndex)),
+        readRound);
+    sentIndex = lastIndex;
+  }
+
+  private void sendRequest(AppendEntriesRequest.Builder request, long readRound) {
+    heartbeatDue = false;
+    request
+        .setCommitIndex(local.getCommitIndex())
+        .setReadRound(readRound)
+        .setProbeRound(probeRound);
+    local.sendMessage(followerId, RaftMessage.newBuilder().setAppendRequest(request));
+  }
+}

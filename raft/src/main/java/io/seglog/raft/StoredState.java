@@ -1,0 +1,50 @@
+package io.seglog.raft;
+
+import io.seglog.protocol.message.raft.Configuration;
+import io.seglog.protocol.message.raft.HardState;
+import io.seglog.protocol.message.raft.LogPosition;
+import io.seglog.protocol.message.raft.RaftEntry;
+import io.seglog.protocol.message.raft.RaftRecord;
+
+/**
+ * The durable state from which a {@link RaftNode} starts.
+ *
+ * @param checkpoint the hard state, and the entries that follow {@code snapshot}
+ */
+public record StoredState(RaftRecord checkpoint, RaftSnapshot snapshot) {
+  /** The state of a member that joins an existing group. It is {@code INCOMPLETE}. */
+  public static final StoredState EMPTY = createWithoutLog(HardState.getDefaultInstance());
+
+  /** Returns the state of each founding voter of a group. */
+  public static StoredState createInitial(Configuration configuration) {
+    Configurations.checkConfiguration(configuration);
+    var log = new RaftLog();
+    log.appendEntry(RaftEntry.newBuilder().setTerm(1).setConfiguration(configuration).build());
+    HardState hardState = HardState.newBuilder().setTerm(1).setComplete(true).build();
+    return new StoredState(log.createCheckpoint(hardState), RaftSnapshot.EMPTY);
+  }
+
+  /** Returns the state of a member that discards its log, knowing that a position is committed. */
+  static StoredState createTombstone(HardState hardState, LogPosition committedPosition) {
+    return createWithoutLog(
+        raiseTerm(hardState, committedPosition.getTerm()).toBuilder()
+            .setComplete(false)
+            .setVoteFloor(LogPositions.selectLater(hardState.getVoteFloor(), committedPosition))
+            .build());
+  }
+
+  static HardState raiseTerm(HardState hardState, long minTerm) {
+    return hardState.getTerm() >= minTerm
+        ? hardState
+        : hardState.toBuilder().setTerm(minTerm).clearVote().build();
+  }
+
+  /** Returns whether there is an entry or a snapshot. */
+  public boolean hasLog() {
+    return checkpoint.getEntriesCount() > 0 || snapshot.getLastIndex() > 0;
+  }
+
+  private static StoredState createWithoutLog(HardState hardState) {
+    return new StoredState(new RaftLog().createCheckpoint(hardState), RaftSnapshot.EMPTY);
+  }
+}
