@@ -1,0 +1,232 @@
+package io.seglog.metadata.offsets;
+
+import io.seglog.metadata.MetadataService;
+import io.seglog.metadata.operation.OperationValidator;
+import io.seglog.metadata.operation.Operations;
+import io.seglog.protocol.Failures;
+import io.seglog.protocol.Result;
+import io.seglog.protocol.message.AdvanceGroupEpoch;
+import io.seglog.protocol.message.CommitOffsets;
+import io.seglog.protocol.message.CommittedOffset;
+import io.seglog.protocol.message.Empty;
+import io.seglog.protocol.message.ErrorCode;
+import io.seglog.protocol.message.Failure;
+import io.seglog.protocol.message.GroupEpoch;
+import io.seglog.protocol.message.GroupOffsets;
+import io.seglog.protocol.message.GroupTopic;
+import io.seglog.protocol.message.Operation;
+import io.seglog.runtime.Cancellable;
+import io.seglog.runtime.CoalescedTask;
+import io.seglog.runtime.Environment;
+import io.seglog.runtime.EventLoop;
+import java.util.ArrayDeque;
+import java.util.Collection;
+import java.util.Deque;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.TreeMap;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+
+/**
+ * The exclusive right to commit one group's offsets in one topic. Opening a session fences all
+ * earlier ones, whose commits then fail with {@code STALE_EPOCH}. Callbacks never run inline.
+ *
+ * <p>One request is in flight at a time, and the commits that arrive meanwhile share the next.
+ * Unchanged offsets are not written. If none changed, a read confirms the epoch instead, because a
+ * fenced session must not acknowledge a value that its successor has overwritten.
+ */
+public final class OffsetSession {
+  private static final int MAX_QUEUE_BYTES = 4 << 20;
+  private static final long MAX_REFRESH_INTERVAL_MILLIS = TimeUnit.HOURS.toMillis(1);
+
+  private record Commit(
+      List<CommittedOffset> offsets, long sizeBytes, Consumer<Result<Empty>> callback) {}
+
+  private final EventLoop eventLoop;
+  private final MetadataService metadata;
+  private final GroupEpoch writer;
+  private final long timeoutNanos;
+  private final CoalescedTask sendTask;
+  private final Deque<Commit> queue = new ArrayDeque<>();
+
+  /** The values that the shard is known to hold. */
+  private final Map<Integer, CommittedOffset> confirmedOffsets = new HashMap<>();
+
+  private Cancellable refreshTimer = Cancellable.NONE;
+  private long queueBytes;
+  private long lastSequence;
+  private boolean isRequestInFlight;
+  private boolean isRefreshDue;
+
+  /** How many commits at the head of the queue are sent alone, to find the one that is invalid. */
+  private int isolatedCommitCount;
+
+  private OffsetSession(
+      EventLoop eventLoop, MetadataService metadata, GroupEpoch writer, long timeoutNanos) {
+    this.eventLoop = eventLoop;
+    this.metadata = metadata;
+    this.writer = writer;
+    this.timeoutNanos = timeoutNanos;
+    sendTask = new CoalescedTask(eventLoop, this::sendCommits);
+  }
+
+  /**
+   * Advances the epoch of {@code key}. The offsets do not expire while the session is open, and
+   * expire at most {@code retentionMillis} after it ends. {@code timeoutNanos} applies to each
+   * shard request of the session.
+   */
+  public static void openSession(
+      Environment environment,
+      MetadataService metadata,
+      GroupTopic key,
+      long retentionMillis,
+      long timeoutNanos,
+      Consumer<Result<OffsetSession>> callback) {
+    var advance =
+        AdvanceGroupEpoch.newBuilder()
+            .setKey(key)
+            .setRequestId(environment.random().nextLong())
+            .setRetentionMillis(retentionMillis);
+    metadata.submitOperation(
+        Operation.newBuilder().setAdvanceGroupEpoch(advance).build(),
+        timeoutNanos,
+        Result.forwardFailure(
+            callback,
+            result -> {
+              GroupOffsets stored = result.getGroupOffsets();
+              var writer = GroupEpoch.newBuilder().setKey(key).setEpoch(stored.getEpoch()).build();
+              var session =
+                  new OffsetSession(environment.eventLoop(), metadata, writer, timeoutNanos);
+              stored.getOffsetsList().forEach(session::confirmOffset);
+              session.startRefreshing(retentionMillis);
+              callback.accept(Result.ofValue(session));
+            }));
+  }
+
+  /** Stores all of {@code offsets} or none. An entry with no offset deletes its range's value. */
+  public void commitOffsets(List<CommittedOffset> offsets, Consumer<Result<Empty>> callback) {
+    Failure refusal =
+        queueBytes < MAX_QUEUE_BYTES
+            ? OperationValidator.validateOffsets(offsets)
+            : Failures.createOverloaded(
+                "the queue of offset commits is full", Operations.OVERLOAD_RETRY_DELAY_MILLIS);
+    if (refusal != null) {
+      eventLoop.execute(() -> callback.accept(Result.ofFailure(refusal)));
+      return;
+    }
+    var message = CommitOffsets.newBuilder().addAllOffsets(offsets).build();
+    var commit =
+        new Commit(message.getOffsetsList(), Operations.estimateQueuedBytes(message), callback);
+    queue.add(commit);
+    queueBytes += commit.sizeBytes();
+    sendTask.requestRun();
+  }
+
+  /** Reads the offsets from the shard, so the result is current even if the session is fenced. */
+  public void fetchOffsets(Consumer<Result<List<CommittedOffset>>> callback) {
+    metadata.submitOperation(
+        Operation.newBuilder().setFetchOffsets(writer.getKey()).build(),
+        timeoutNanos,
+        result -> callback.accept(result.map(value -> value.getGroupOffsets().getOffsetsList())));
+  }
+
+  /** Deletes the group's entry in the topic, and closes the session. */
+  public void deleteOffsets(Consumer<Result<Empty>> callback) {
+    close();
+    metadata.submitOperation(
+        Operation.newBuilder().setDeleteGroupOffsets(writer).build(),
+        timeoutNanos,
+        result -> callback.accept(result.flatMap(_ -> Result.DONE)));
+  }
+
+  /** Lets the offsets expire. Commits that are already queued still complete. */
+  public void close() {
+    refreshTimer.cancel();
+  }
+
+  private void startRefreshing(long retentionMillis) {
+    long intervalMillis = Math.clamp(retentionMillis / 8, 1, MAX_REFRESH_INTERVAL_MILLIS);
+    refreshTimer =
+        eventLoop.scheduleRepeating(
+            TimeUnit.MILLISECONDS.toNanos(intervalMillis),
+            () -> {
+              isRefreshDue = true;
+              sendTask.requestRun();
+            });
+  }
+
+  private void sendCommits() {
+    if (isRequestInFlight || (queue.isEmpty() && !isRefreshDue)) {
+      return;
+    }
+    List<Commit> commits = takeCommits();
+    var changes = new TreeMap<Integer, CommittedOffset>();
+    commits.forEach(
+        commit -> commit.offsets().forEach(offset -> changes.put(offset.getRangeIndex(), offset)));
+    changes
+        .values()
+        .removeIf(offset -> Objects.equals(offset, confirmedOffsets.get(offset.getRangeIndex())));
+    // Until this request succeeds, the shard may hold either the old or the new values.
+    changes.keySet().forEach(confirmedOffsets::remove);
+    isRequestInFlight = true;
+    metadata.submitOperation(
+        createRequest(changes.values()),
+        timeoutNanos,
+        result -> {
+          isRequestInFlight = false;
+          sendTask.requestRun();
+          if (result.isSuccess()) {
+            changes.values().forEach(this::confirmOffset);
+          }
+          completeCommits(commits, result.flatMap(_ -> Result.DONE));
+        });
+  }
+
+  private List<Commit> takeCommits() {
+    if (isolatedCommitCount > 0) {
+      isolatedCommitCount--;
+      return List.of(queue.remove());
+    }
+    List<Commit> commits = List.copyOf(queue);
+    queue.clear();
+    return commits;
+  }
+
+  private Operation createRequest(Collection<CommittedOffset> changes) {
+    if (changes.isEmpty() && !isRefreshDue) {
+      return Operation.newBuilder().setCheckGroupEpoch(writer).build();
+    }
+    isRefreshDue = false;
+    var commit =
+        CommitOffsets.newBuilder()
+            .setWriter(writer)
+            .setSequence(++lastSequence)
+            .addAllOffsets(changes);
+    return Operation.newBuilder().setCommitOffsets(commit).build();
+  }
+
+  private void completeCommits(List<Commit> commits, Result<Empty> result) {
+    if (commits.size() > 1
+        && (result.hasErrorCode(ErrorCode.UNKNOWN_RANGE)
+            || result.hasErrorCode(ErrorCode.INVALID_REQUEST))) {
+      commits.reversed().forEach(queue::addFirst);
+      isolatedCommitCount = commits.size();
+      return;
+    }
+    if (result.hasErrorCode(ErrorCode.STALE_EPOCH)
+        || result.hasErrorCode(ErrorCode.UNKNOWN_TOPIC)) {
+      close();
+    }
+    for (Commit commit : commits) {
+      queueBytes -= commit.sizeBytes();
+      commit.callback().accept(result);
+    }
+  }
+
+  private void confirmOffset(CommittedOffset offset) {
+    confirmedOffsets.put(offset.getRangeIndex(), offset);
+  }
+}

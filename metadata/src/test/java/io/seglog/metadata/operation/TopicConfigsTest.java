@@ -1,0 +1,65 @@
+package io.seglog.metadata.operation;
+
+import static io.seglog.metadata.TestOperations.parseConfig;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.seglog.protocol.message.ErrorCode;
+import io.seglog.protocol.message.Failure;
+import io.seglog.protocol.message.TopicConfig;
+import java.time.Duration;
+import java.util.List;
+import java.util.Objects;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+class TopicConfigsTest {
+  @Test
+  void resolvesDefaults() {
+    TopicConfig config = TopicConfigs.resolveConfig(List.of());
+
+    assertThat(config.getSegmentBytes()).isEqualTo(256L << 20);
+    assertThat(config.getSegmentMillis()).isEqualTo(Duration.ofHours(1).toMillis());
+    assertThat(config.getRetentionMillis()).isEqualTo(Duration.ofDays(7).toMillis());
+    assertThat(config.getRetentionBytes()).isEqualTo(TopicConfigs.UNLIMITED);
+    assertThat(config.getMaxBatchBytes()).isGreaterThan((1 << 20) + 1024);
+  }
+
+  @Test
+  void normalizesSpacesAndLetterCase() {
+    assertThat(
+            TopicConfigs.normalizeEntries(
+                parseConfig(
+                    " Segment.Bytes = 01\r", "cleanup.policy=DELETE", "min.insync.replicas=2")))
+        .isEqualTo(
+            parseConfig("cleanup.policy=delete", "min.insync.replicas=2", "segment.bytes=1"));
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      value = {
+        "segment.byte=1|is unknown",
+        "segment.bytes=0|expected an integer in [1, 2147483647]",
+        "retention.ms=-2|retention.ms",
+        "retention.ms=7d|retention.ms",
+        "retention.bytes=99999999999999999999|retention.bytes",
+        "max.message.bytes=16777216|max.message.bytes",
+        "min.insync.replicas=3|[1, 2]",
+        "cleanup.policy=compact,delete|compaction is not supported",
+        "compression.type=zstd|expected producer",
+        "message.timestamp.type=LogAppendTime|expected CreateTime"
+      })
+  void rejectsEntryAndNamesTheCause(String entry, String expectedText) {
+    Failure failure = Objects.requireNonNull(TopicConfigs.validateEntries(parseConfig(entry)));
+
+    assertThat(failure.getCode()).isEqualTo(ErrorCode.INVALID_CONFIG);
+    assertThat(failure.getMessage()).contains(expectedText);
+  }
+
+  @Test
+  void rejectsDuplicateKey() {
+    assertThat(TopicConfigs.validateEntries(parseConfig("segment.ms=1", "SEGMENT.MS=2")))
+        .isNotNull();
+  }
+}
