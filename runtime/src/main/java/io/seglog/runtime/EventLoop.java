@@ -1,6 +1,7 @@
 package io.seglog.runtime;
 
 import java.util.concurrent.Executor;
+import java.util.function.Consumer;
 
 /** One thread that runs tasks, timers and network events. An exception from a task is fatal. */
 public interface EventLoop extends Executor {
@@ -20,5 +21,10 @@ public interface EventLoop extends Executor {
    */
   default Cancellable scheduleRepeating(long delayNanos, Runnable task) {
     return new RepeatingTimer(this, delayNanos, task);
+  }
+
+  /** Returns a thread-safe callback that passes its argument to {@code callback} on this loop. */
+  default <T> Consumer<T> bindCallback(Consumer<T> callback) {
+    return value -> execute(() -> callback.accept(value));
   }
 }

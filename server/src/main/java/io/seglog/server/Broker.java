@@ -1,0 +1,25 @@
+package io.seglog.server;
+
+import io.seglog.protocol.Result;
+import io.seglog.runtime.Disk;
+import io.seglog.runtime.Host;
+import io.seglog.runtime.config.Settings;
+import java.util.List;
+import java.util.function.Consumer;
+
+/** A running broker, on a real or a simulated host. Call its methods on the control loop. */
+public record Broker(BrokerContext context, ControlLoop controlLoop, List<DataLoop> dataLoops) {
+
+  /** Starts a broker. {@code callback} runs on its control loop once the listeners are bound. */
+  public static void start(
+      Host host, Disk disk, Settings settings, Consumer<Result<Broker>> callback) {
+    new BrokerStartup(host, disk, settings, callback).startBroker();
+  }
+
+  /** Returns whether the broker has joined an initialized cluster and its shards have caught up. */
+  public boolean isReady() {
+    return controlLoop.membership().isReady()
+        && !controlLoop.membership().getShardMap().listShards().isEmpty()
+        && controlLoop.shardHost().isCaughtUp();
+  }
+}

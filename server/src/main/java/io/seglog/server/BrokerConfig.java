@@ -1,0 +1,100 @@
+package io.seglog.server;
+
+import io.seglog.membership.MembershipSettings;
+import io.seglog.metadata.MetadataSettings;
+import io.seglog.metadata.hosting.HostingSettings;
+import io.seglog.protocol.message.BrokerInfo;
+import io.seglog.replication.ReplicationSettings;
+import io.seglog.runtime.Address;
+import io.seglog.runtime.config.Setting;
+import io.seglog.runtime.config.Settings;
+import io.seglog.runtime.config.SettingsFile;
+import io.seglog.storage.StorageSettings;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.stream.Stream;
+
+/** Loads and validates a broker's settings, and derives the values that depend on several. */
+public final class BrokerConfig {
+  /** Every broker setting. */
+  public static final List<Setting<?>> ALL_SETTINGS =
+      Stream.of(
+              BrokerSettings.ALL,
+              StorageSettings.ALL,
+              ReplicationSettings.ALL,
+              MetadataSettings.ALL,
+              HostingSettings.ALL,
+              MembershipSettings.ALL)
+          .flatMap(List::stream)
+          .toList();
+
+  private static final Set<String> WILDCARD_HOSTS = Set.of("0.0.0.0", "::", "");
+  private static final int MAX_DEFAULT_DATA_LOOP_COUNT = 16;
+
+  private BrokerConfig() {}
+
+  /** Reads a configuration file. Throws {@link IllegalArgumentException} if it is invalid. */
+  public static Settings loadSettings(Path file) throws IOException {
+    Map<String, String> valuesByKey = SettingsFile.readValues(file);
+    Settings settings = validateSettings(valuesByKey);
+    for (Setting<?> setting : BrokerSettings.REQUIRED) {
+      if (valuesByKey.getOrDefault(setting.key(), "").isEmpty()) {
+        throw new IllegalArgumentException(file + " must set " + setting.key());
+      }
+    }
+    return settings.withValue(
+        BrokerSettings.DATA_DIRECTORY,
+        file.toAbsolutePath().resolveSibling(settings.getValue(BrokerSettings.DATA_DIRECTORY)));
+  }
+
+  /** Throws {@link IllegalArgumentException} for an unknown key or an invalid value. */
+  public static Settings validateSettings(Map<String, String> valuesByKey) {
+    var settings = new Settings(valuesByKey);
+    settings.validateValues(ALL_SETTINGS);
+    String host = getAdvertisedHost(settings);
+    if (WILDCARD_HOSTS.contains(host)) {
+      throw new IllegalArgumentException(
+          "clients cannot connect to the wildcard address \"%s\"; set advertised.host"
+              .formatted(host));
+    }
+    return settings;
+  }
+
+  public static Address getListenAddress(Settings settings, Setting<Integer> port) {
+    return new Address(settings.getValue(BrokerSettings.LISTEN_HOST), settings.getValue(port));
+  }
+
+  static int getCoreCount(Settings settings) {
+    int coreCount = settings.getValue(BrokerSettings.CORE_COUNT);
+    return coreCount > 0 ? coreCount : Runtime.getRuntime().availableProcessors();
+  }
+
+  /** Returns the data loop count with which to format a new data directory. */
+  static int getDataLoopCount(Settings settings) {
+    int loopCount = settings.getValue(BrokerSettings.DATA_LOOP_COUNT);
+    return loopCount > 0
+        ? loopCount
+        : Math.clamp(getCoreCount(settings) / 2, 1, MAX_DEFAULT_DATA_LOOP_COUNT);
+  }
+
+  static BrokerInfo createBrokerInfo(Settings settings, int dataLoopCount) {
+    return BrokerInfo.newBuilder()
+        .setBrokerId(settings.getValue(BrokerSettings.BROKER_ID))
+        .setHost(getAdvertisedHost(settings))
+        .setPort(settings.getValue(BrokerSettings.PORT))
+        .setKafkaPort(settings.getValue(BrokerSettings.KAFKA_PORT))
+        .setHttpPort(settings.getValue(BrokerSettings.HTTP_PORT))
+        .setDatacenter(settings.getValue(BrokerSettings.DATACENTER))
+        .setRack(settings.getValue(BrokerSettings.RACK))
+        .setDataLoopCount(dataLoopCount)
+        .build();
+  }
+
+  private static String getAdvertisedHost(Settings settings) {
+    String host = settings.getValue(BrokerSettings.ADVERTISED_HOST);
+    return host.isEmpty() ? settings.getValue(BrokerSettings.LISTEN_HOST) : host;
+  }
+}

@@ -1,0 +1,70 @@
+package io.seglog.server;
+
+import io.seglog.membership.gossip.MembershipRefusedException;
+import io.seglog.protocol.Result;
+import io.seglog.runtime.config.Settings;
+import io.seglog.runtime.system.FileSystemDisk;
+import io.seglog.runtime.system.SystemHost;
+import java.io.IOException;
+import java.nio.file.FileSystemException;
+import java.nio.file.Path;
+import java.util.concurrent.CompletableFuture;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Runs one broker as a process. */
+public final class BrokerMain {
+  private static final Logger LOG = LoggerFactory.getLogger(BrokerMain.class);
+  private static final int EXIT_FAILURE = 1;
+
+  private BrokerMain() {}
+
+  public static void main(String[] arguments) {
+    runBroker(Path.of(arguments[0]));
+  }
+
+  /**
+   * Runs until the process is signalled. On a failure, prints its cause and exits with status 1.
+   */
+  public static void runBroker(Path configFile) {
+    try {
+      Settings settings = BrokerConfig.loadSettings(configFile);
+      try (var disk =
+          new FileSystemDisk(Path.of(settings.getValue(BrokerSettings.DATA_DIRECTORY)))) {
+        var startup = new CompletableFuture<Result<Broker>>();
+        Broker.start(new SystemHost(BrokerMain::haltAfterError), disk, settings, startup::complete);
+        Result<Broker> result = startup.join();
+        if (result.isFailure()) {
+          haltWithMessage(result.getFailure().getMessage());
+        }
+        BrokerContext context = result.getValue().context();
+        LOG.info(
+            "broker {} of cluster {} listens on {}",
+            context.identity().getBrokerId(),
+            context.clusterId(),
+            BrokerConfig.getListenAddress(settings, BrokerSettings.PORT));
+        new CompletableFuture<Void>().join();
+      }
+    } catch (FileSystemException e) {
+      haltWithMessage(e.toString());
+    } catch (IOException | IllegalArgumentException e) {
+      haltWithMessage(String.valueOf(e.getMessage()));
+    }
+  }
+
+  private static void haltAfterError(Throwable cause) {
+    try {
+      if (cause instanceof MembershipRefusedException) {
+        haltWithMessage(String.valueOf(cause.getMessage()));
+      }
+      LOG.error("stopping after an internal error", cause);
+    } finally {
+      Runtime.getRuntime().halt(EXIT_FAILURE);
+    }
+  }
+
+  private static void haltWithMessage(String message) {
+    System.err.println("error: " + message);
+    Runtime.getRuntime().halt(EXIT_FAILURE);
+  }
+}

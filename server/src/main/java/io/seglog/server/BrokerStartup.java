@@ -1,0 +1,100 @@
+package io.seglog.server;
+
+import io.seglog.protocol.Result;
+import io.seglog.protocol.message.ErrorCode;
+import io.seglog.runtime.Address;
+import io.seglog.runtime.Disk;
+import io.seglog.runtime.Environment;
+import io.seglog.runtime.FanOut;
+import io.seglog.runtime.Host;
+import io.seglog.runtime.config.Settings;
+import io.seglog.runtime.rpc.RpcAcceptor;
+import io.seglog.runtime.rpc.RpcNode;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Consumer;
+import java.util.stream.IntStream;
+
+/** Starts the control loop, then the data loops, and binds the listeners once all can answer. */
+final class BrokerStartup {
+  private final Host host;
+  private final Disk disk;
+  private final Settings settings;
+  private final Consumer<Result<Broker>> callback;
+  private final Environment controlEnvironment;
+
+  BrokerStartup(Host host, Disk disk, Settings settings, Consumer<Result<Broker>> callback) {
+    this.host = host;
+    this.disk = disk;
+    this.settings = settings;
+    this.callback = callback;
+    controlEnvironment = host.createEnvironment("control");
+  }
+
+  void startBroker() {
+    controlEnvironment.eventLoop().execute(this::startControlLoop);
+  }
+
+  private void startControlLoop() {
+    try {
+      var context =
+          BrokerContext.createIncarnation(host, disk, settings, controlEnvironment.random());
+      startDataLoops(context, ControlLoop.startServices(context, controlEnvironment));
+    } catch (IOException e) {
+      reportFailure(ErrorCode.STORAGE_FAILED, e);
+    }
+  }
+
+  private void startDataLoops(BrokerContext context, ControlLoop control) {
+    FanOut.<Integer, DataLoop>collectResults(
+        IntStream.range(0, context.info().getDataLoopCount()).boxed().toList(),
+        (loopIndex, loopCallback) -> {
+          Environment environment = createDataEnvironment(loopIndex);
+          environment
+              .eventLoop()
+              .execute(() ->
+                  DataLoop.startServices(
+                      context,
+                      control,
+                      environment,
+                      loopIndex,
+                      controlEnvironment.eventLoop().bindCallback(loopCallback)));
+        },
+        Result.forwardFailure(
+            callback, dataLoops -> bindListeners(new Broker(context, control, dataLoops))));
+  }
+
+  private Environment createDataEnvironment(int loopIndex) {
+    return loopIndex == 0 && BrokerConfig.getCoreCount(settings) == 1
+        ? controlEnvironment
+        : host.createEnvironment("data-" + loopIndex);
+  }
+
+  private void bindListeners(Broker broker) {
+    var nodesByService = new ArrayList<RpcNode>(List.of(broker.controlLoop().rpc()));
+    broker.dataLoops().forEach(dataLoop -> nodesByService.add(dataLoop.context().rpc()));
+    var acceptor =
+        new RpcAcceptor(
+            controlEnvironment.eventLoop(), broker.context().clusterId(), nodesByService);
+    Address address = BrokerConfig.getListenAddress(settings, BrokerSettings.PORT);
+    try {
+      controlEnvironment.network().listen(address, acceptor::acceptConnection);
+      broker.controlLoop().membership().startGossip(address);
+    } catch (IOException e) {
+      reportFailure(ErrorCode.INVALID_CONFIG, e);
+      return;
+    }
+    callback.accept(Result.ofValue(broker));
+  }
+
+  private void reportFailure(ErrorCode code, IOException cause) {
+    // The message of a subclass such as AccessDeniedException is only a path.
+    callback.accept(
+        Result.ofFailure(
+            code,
+            cause.getClass() == IOException.class
+                ? String.valueOf(cause.getMessage())
+                : cause.toString()));
+  }
+}

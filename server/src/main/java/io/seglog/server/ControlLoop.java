@@ -1,0 +1,53 @@
+package io.seglog.server;
+
+import io.seglog.membership.gossip.MembershipService;
+import io.seglog.metadata.admin.MetadataHandler;
+import io.seglog.metadata.admin.TopicAdmin;
+import io.seglog.metadata.hosting.ShardHost;
+import io.seglog.metadata.leader.ShardServer;
+import io.seglog.metadata.routing.ShardRouter;
+import io.seglog.runtime.Environment;
+import io.seglog.runtime.config.Settings;
+import io.seglog.runtime.rpc.RpcNode;
+import java.io.IOException;
+
+/** The services of a broker's control loop: membership and metadata. */
+public record ControlLoop(
+    Environment environment,
+    RpcNode rpc,
+    MembershipService membership,
+    ShardHost shardHost,
+    ShardRouter router,
+    TopicAdmin topicAdmin) {
+
+  static ControlLoop startServices(BrokerContext broker, Environment environment)
+      throws IOException {
+    Settings settings = broker.settings();
+    RpcNode rpc = broker.createRpcNode(environment);
+    var membership =
+        new MembershipService(
+            broker.identity(),
+            broker.info(),
+            broker.clusterId(),
+            settings.getValue(BrokerSettings.SEEDS),
+            broker.host(),
+            environment,
+            rpc,
+            broker.disk(),
+            settings);
+    var shardServer = new ShardServer(rpc, membership, membership.getPlacement(), settings);
+    var shardHost =
+        ShardHost.start(
+            broker.host(),
+            rpc,
+            broker.disk(),
+            settings,
+            membership,
+            membership.getShardMap(),
+            shardServer);
+    var router = new ShardRouter(rpc, membership, membership.getShardMap(), settings);
+    var topicAdmin = new TopicAdmin(rpc, router, membership, membership.getShardMap());
+    MetadataHandler.register(rpc, topicAdmin, membership);
+    return new ControlLoop(environment, rpc, membership, shardHost, router, topicAdmin);
+  }
+}

@@ -1,0 +1,61 @@
+package io.seglog.server;
+
+import io.seglog.protocol.Result;
+import io.seglog.replication.DataLoopContext;
+import io.seglog.replication.RangeReader;
+import io.seglog.replication.Replication;
+import io.seglog.replication.read.LeaderReader;
+import io.seglog.replication.read.ReplicaChecker;
+import io.seglog.replication.read.SegmentReader;
+import io.seglog.runtime.Environment;
+import io.seglog.server.listener.NativeDataService;
+import io.seglog.storage.SegmentStores;
+import java.util.function.Consumer;
+
+/** The services of one data loop: storage, replication and reads for its share of the ranges. */
+public record DataLoop(DataLoopContext context, Replication replication, RangeReader reader) {
+
+  /**
+   * Recovers the loop's store, then starts its services. Runs on the loop of {@code environment}.
+   */
+  static void startServices(
+      BrokerContext broker,
+      ControlLoop control,
+      Environment environment,
+      int loopIndex,
+      Consumer<Result<DataLoop>> callback) {
+    int loopCount = broker.info().getDataLoopCount();
+    SegmentStores.openStore(
+        broker.host(),
+        environment,
+        broker.disk(),
+        broker.settings(),
+        loopIndex,
+        loopCount,
+        result ->
+            callback.accept(
+                result
+                    .map(store ->
+                        new DataLoopContext(
+                            loopIndex,
+                            loopCount,
+                            broker.identity(),
+                            broker.settings(),
+                            environment,
+                            broker.createRpcNode(environment),
+                            store,
+                            control.router().createLoopService(environment.eventLoop()),
+                            control.membership(),
+                            control.membership().getPlacement()))
+                    .map(DataLoop::createServices)));
+  }
+
+  private static DataLoop createServices(DataLoopContext context) {
+    var replication = new Replication(context);
+    var checker = new ReplicaChecker(context, replication.getActiveReplicas());
+    var segmentReader = new SegmentReader(context, replication.getActiveReplicas(), checker);
+    var reader = new LeaderReader(context, replication.getRangeLeaders(), segmentReader);
+    var _ = new NativeDataService(context, replication.getRangeLeaders(), reader);
+    return new DataLoop(context, replication, reader);
+  }
+}
