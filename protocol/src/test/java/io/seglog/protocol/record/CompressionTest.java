@@ -1,0 +1,27 @@
+package io.seglog.protocol.record;
+
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.lang.reflect.Method;
+import java.net.URL;
+import java.net.URLClassLoader;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+
+class CompressionTest {
+  @ParameterizedTest
+  @EnumSource(names = {"SNAPPY", "LZ4", "ZSTD"})
+  void namesTheLibraryOfAnAbsentCodec(Compression compression) throws Exception {
+    URL protocolClasses = Compression.class.getProtectionDomain().getCodeSource().getLocation();
+    try (var loader = new URLClassLoader(new URL[] {protocolClasses}, null)) {
+      Class<?> isolatedClass = loader.loadClass(Compression.class.getName());
+      Method requireAvailable = isolatedClass.getMethod("requireAvailable");
+      requireAvailable.invoke(isolatedClass.getField("GZIP").get(null));
+
+      assertThatThrownBy(
+              () -> requireAvailable.invoke(isolatedClass.getField(compression.name()).get(null)))
+          .cause()
+          .hasMessageContaining("needs the library " + compression.getLibraryName());
+    }
+  }
+}
