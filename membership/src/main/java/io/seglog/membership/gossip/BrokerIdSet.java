@@ -1,6 +1,8 @@
 package io.seglog.membership.gossip;
 
+import io.seglog.protocol.Hashes;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.NavigableMap;
 import java.util.TreeMap;
@@ -10,7 +12,8 @@ import org.jspecify.annotations.Nullable;
 /** A set of broker ids with uniform sampling and cyclic order. Updates take logarithmic time. */
 final class BrokerIdSet {
   private final List<Integer> ids = new ArrayList<>();
-  private final NavigableMap<Integer, Integer> indexesById = new TreeMap<>();
+  private final NavigableMap<Integer, Integer> indexesById =
+      new TreeMap<>(Comparator.comparingLong(Hashes::mixBits));
 
   void setPresent(Integer brokerId, boolean present) {
     if (present) {
@@ -33,7 +36,10 @@ final class BrokerIdSet {
     return ids.size();
   }
 
-  /** Returns the next id in cyclic order, or null if the set is empty. */
+  /**
+   * Returns the next id in cyclic order, or null if the set is empty. The order is that of a hash,
+   * because the brokers of one rack often have consecutive ids.
+   */
   @Nullable Integer findSuccessor(int brokerId) {
     Integer higherId = indexesById.higherKey(brokerId);
     return higherId != null || ids.isEmpty() ? higherId : indexesById.firstKey();

@@ -94,6 +94,10 @@ final class FailureDetector {
     return true;
   }
 
+  boolean isProbing(int brokerId) {
+    return probesById.containsKey(brokerId);
+  }
+
   /** Probes a member, and suspects it at once if it also refuses a TCP connection. */
   void probeWithConnection(int brokerId) {
     startProbe(brokerId);

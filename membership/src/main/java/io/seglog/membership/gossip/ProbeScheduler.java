@@ -8,12 +8,12 @@ import java.util.List;
 import java.util.random.RandomGenerator;
 
 /**
- * Chooses one probe target per tick. Even ticks probe the next ALIVE broker id, which bounds the
- * detection time of a single failure. Odd ticks cycle through the placement peers, which detects
- * correlated failures and refreshes the peers' load.
+ * Chooses one probe target per tick. Even ticks probe the next ALIVE broker on a ring, which bounds
+ * the detection time of a single failure. Odd ticks cycle through the placement peers, which
+ * detects correlated failures and refreshes the peers' load.
  */
 final class ProbeScheduler {
-  private static final int MAX_SKIPPED_SUCCESSOR_COUNT = 8;
+  private static final int ESCALATED_SUCCESSOR_COUNT = 6;
   private static final int RECONNECT_INTERVAL_TICKS = 3;
 
   /** Limits the pings that one unreachable member gets from the whole cluster per interval. */
@@ -26,6 +26,7 @@ final class ProbeScheduler {
   private final RandomGenerator random;
   private final List<Member> remainingPeers = new ArrayList<>();
   private long tickCount;
+  private boolean successorOverdue;
 
   ProbeScheduler(
       int localId,
@@ -42,8 +43,14 @@ final class ProbeScheduler {
 
   void handleTick() {
     tickCount++;
-    if (tickCount % 2 == 0) {
-      probeSuccessor();
+    Integer successorId = table.getAliveIds().findSuccessor(localId);
+    boolean wasSuccessorOverdue = successorOverdue;
+    successorOverdue = successorId != null && detector.isProbing(successorId);
+    if (successorOverdue && !wasSuccessorOverdue) {
+      // If the successor has failed, nobody probes the brokers that failed with it and follow it.
+      probeSuccessors(ESCALATED_SUCCESSOR_COUNT);
+    } else if (tickCount % 2 == 0) {
+      probeSuccessors(1);
     } else {
       probeNextPeer();
     }
@@ -52,14 +59,11 @@ final class ProbeScheduler {
     }
   }
 
-  private void probeSuccessor() {
-    int previousId = localId;
-    for (int skippedCount = 0; skippedCount <= MAX_SKIPPED_SUCCESSOR_COUNT; skippedCount++) {
-      Integer successorId = table.getAliveIds().findSuccessor(previousId);
-      if (successorId == null || detector.startProbe(successorId)) {
-        return;
-      }
-      previousId = successorId;
+  private void probeSuccessors(int count) {
+    Integer successorId = table.getAliveIds().findSuccessor(localId);
+    for (int i = 0; i < count && successorId != null; i++) {
+      detector.startProbe(successorId);
+      successorId = table.getAliveIds().findSuccessor(successorId);
     }
   }
 

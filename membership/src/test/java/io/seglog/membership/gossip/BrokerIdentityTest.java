@@ -1,0 +1,210 @@
+package io.seglog.membership.gossip;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.seglog.membership.Member;
+import io.seglog.protocol.message.BrokerIdentity;
+import io.seglog.protocol.message.BrokerState;
+import io.seglog.protocol.message.ErrorCode;
+import io.seglog.protocol.message.ShardInfo;
+import io.seglog.runtime.simulated.SimulatedDisk;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** Restarts, old and empty disks, duplicate broker ids and lost storage ids. */
+class BrokerIdentityTest {
+  private final GossipCluster cluster = GossipCluster.startCluster(7, 6);
+  private final GossipNode observer = cluster.nodes.get(3);
+  private final GossipNode subject = cluster.nodes.get(4);
+  private final BrokerIdentity original = subject.getIdentity();
+
+  @Test
+  void supersedesNewerRecordAfterDiskRollback() {
+    SimulatedDisk.Snapshot snapshot = subject.machine.getDisk().createSnapshot();
+    for (int i = 0; i < 10; i++) {
+      subject.getService().setLocalState(i % 2 == 0 ? BrokerState.ACTIVE : BrokerState.DRAINING);
+    }
+    cluster.runSeconds(1);
+    subject.machine.killProcess();
+    subject.machine.getDisk().restoreSnapshot(snapshot);
+    subject.machine.shiftWallClock(Duration.ofDays(-1));
+    subject.startProcess();
+
+    assertThat(cluster.awaitConvergence()).isLessThan(Duration.ofMillis(500));
+    assertThat(observer.getMember(subject).state()).isEqualTo(BrokerState.DRAINING);
+    assertOriginalIsNotLost();
+  }
+
+  @Test
+  void restartsFromHintsWithAllSeedsDown() {
+    ShardInfo shard = GossipCluster.createShard(0, 1, 3);
+    observer.getService().getShardMap().mergeShard(shard);
+    subject.getService().setLocalState(BrokerState.DECOMMISSIONING);
+    subject.getService().setLocalState(BrokerState.STOPPING);
+    observer.getService().declareLost(0);
+    cluster.runSeconds(3);
+    cluster.nodes.forEach(node -> node.machine.cutPower());
+    cluster.nodes.subList(3, 6).forEach(GossipNode::startProcess);
+
+    assertThat(subject.getService().getShardMap().listShards()).containsExactly(shard);
+    assertThat(subject.getService().isLost(cluster.nodes.get(0).getIdentity())).isTrue();
+    cluster.awaitConvergence();
+    assertThat(observer.getMember(subject).state()).isEqualTo(BrokerState.DECOMMISSIONING);
+  }
+
+  @Test
+  void joinsDespiteDamagedHintsAndFullDisk() {
+    subject.machine.killProcess();
+    subject.machine.getDisk().flipRandomBit(HintStore.PATH);
+    subject.machine.getDisk().setFull(true);
+    subject.startProcess();
+    cluster.awaitConvergence();
+    cluster.runSeconds(1);
+
+    assertThat(subject.getMetric("gossip_hint_failures")).isGreaterThanOrEqualTo(2);
+  }
+
+  @Test
+  void declaresWipedStorageLostAndRefusesItsReturn() {
+    SimulatedDisk.Snapshot snapshot = subject.machine.getDisk().createSnapshot();
+    subject.wipeDisk();
+    subject.startProcess();
+    BrokerIdentity replacement = subject.getIdentity();
+    cluster.awaitConvergence();
+    cluster.awaitAll(node -> node.getService().isLost(original));
+
+    subject.machine.killProcess();
+    subject.machine.getDisk().restoreSnapshot(snapshot);
+    subject.storageId = original.getStorageId();
+
+    assertStartIsRefused(subject, "declared lost");
+    assertThat(observer.getService().isLost(replacement)).isFalse();
+  }
+
+  @Test
+  void declaresWipedStorageLostIfItsBrokerHasNoSeed() {
+    subject.wipeDisk();
+    subject.seeds = List.of();
+    subject.startProcess();
+    // Gives the new record a higher version than the one that it replaces.
+    Arrays.stream(new BrokerState[] {BrokerState.DRAINING, BrokerState.ACTIVE})
+        .forEach(subject.getService()::setLocalState);
+
+    cluster.awaitConvergence();
+    cluster.awaitAll(node -> node.getService().isLost(original));
+    assertThat(subject.refusal).isNull();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"false, false", "true, false", "false, true", "true, true"})
+  void stopsSecondProcessWithSameBrokerId(boolean sameAddress, boolean sameStorageId) {
+    GossipNode duplicate = cluster.addNodeWithSameId(subject);
+    duplicate.info = sameAddress ? subject.info : duplicate.info;
+    duplicate.storageId = sameStorageId ? subject.storageId : duplicate.storageId;
+    List<Member> changes = new ArrayList<>();
+    observer.addListener(changes::add);
+
+    assertStartIsRefused(
+        duplicate, "broker.id=4 is in use by the running broker at address=broker-4");
+    assertThat(changes).isEmpty();
+    assertOriginalIsNotLost();
+  }
+
+  @Test
+  void keepsPausedBrokerWhoseConfigurationWasCopied() {
+    GossipNode duplicate = cluster.addNodeWithSameId(subject);
+    duplicate.info = subject.info;
+    subject.machine.getProcess().setPaused(true);
+    duplicate.startProcess();
+    cluster.runSeconds(40);
+    assertThat(duplicate.getService().isReady()).isFalse();
+
+    subject.machine.getProcess().setPaused(false);
+    cluster.runSeconds(15);
+
+    assertThat(duplicate.refusal).hasMessageContaining("is in use");
+    assertOriginalIsNotLost();
+  }
+
+  @Test
+  void stopsYoungerDuplicateIfBothHaveJoined() {
+    GossipNode clone = cluster.addNodeWithSameId(subject);
+    clone.storageId = subject.storageId;
+    cluster.simulator.getNetwork().isolateHost("broker-4");
+    clone.startProcess();
+    cluster.runSeconds(20);
+    assertThat(observer.getMember(subject).info()).isEqualTo(clone.info);
+
+    cluster.simulator.getNetwork().healPartitions();
+    cluster.runSeconds(10);
+
+    assertThat(clone.refusal).hasMessageContaining("is in use");
+    assertOriginalIsNotLost();
+  }
+
+  @Test
+  void acceptsNewStorageAtNewAddressOnlyAfterDeclareLost() {
+    subject.machine.killProcess();
+    GossipNode replacement = cluster.addNodeWithSameId(subject);
+    assertStartIsRefused(replacement, "seglog broker declare-lost 4");
+    assertOriginalIsNotLost();
+
+    assertThat(observer.getService().declareLost(4).isSuccess()).isTrue();
+    cluster.awaitAll(node -> node.getService().isLost(original));
+    replacement.startProcess();
+
+    cluster.awaitConvergence();
+    assertThat(observer.getMember(subject).info()).isEqualTo(replacement.info);
+  }
+
+  @Test
+  void keepsRemovedMemberOutDespiteStaleHints() {
+    GossipNode stale = cluster.nodes.get(5);
+    stale.machine.killProcess();
+    observer.getService().removeMember(4);
+    cluster.runSeconds(2);
+    assertThat(subject.refusal).hasMessageContaining("removed from the cluster");
+
+    stale.startProcess();
+    cluster.runSeconds(5);
+
+    assertThat(cluster.listRunningNodes())
+        .hasSize(5)
+        .allMatch(node -> node.getService().listMembers().size() == 5);
+  }
+
+  @Test
+  void rejectsDeclareLostOfUnknownOrLocalBroker() {
+    assertThat(observer.getService().declareLost(77).hasErrorCode(ErrorCode.UNKNOWN_BROKER))
+        .isTrue();
+    assertThat(observer.getService().declareLost(3).hasErrorCode(ErrorCode.INVALID_REQUEST))
+        .isTrue();
+  }
+
+  @Test
+  void stopsBrokerOfAnotherCluster() {
+    subject.wipeDisk();
+    subject.clusterId = "other-cluster";
+
+    assertStartIsRefused(subject, "every seed belongs to another cluster");
+    assertThat(observer.getService().isLost(original)).isFalse();
+  }
+
+  private void assertStartIsRefused(GossipNode node, String expectedMessage) {
+    node.startProcess();
+    cluster.runSeconds(5);
+    assertThat(node.refusal).hasMessageContaining(expectedMessage);
+    assertThat(node.getService().isReady()).isFalse();
+  }
+
+  private void assertOriginalIsNotLost() {
+    cluster.awaitConvergence();
+    assertThat(subject.refusal).isNull();
+    assertThat(cluster.listRunningNodes()).noneMatch(node -> node.getService().isLost(original));
+  }
+}

@@ -1,0 +1,194 @@
+package io.seglog.membership.placement;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.seglog.membership.Member;
+import io.seglog.membership.Placement;
+import io.seglog.membership.TestBrokers;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.SplittableRandom;
+import java.util.TreeMap;
+import java.util.function.IntPredicate;
+import java.util.function.ToLongFunction;
+import java.util.random.RandomGenerator;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class RingPlacementTest {
+  private final FixedMembership membership = new FixedMembership();
+  private final Placement placement = new RingPlacement(membership, membership::getSize);
+  private final RandomGenerator random = new SplittableRandom(1);
+
+  /** Where two replicas share a ring, a rack that is frequent in a window gets a smaller share. */
+  @ParameterizedTest
+  @CsvSource({
+    "3,3,3,0.3",
+    "6,3,3,0.3",
+    "9,3,9,0.3",
+    "48,3,12,0.3",
+    "100,3,3,0.3",
+    "1000,3,24,0.3",
+    "100,5,10,0.3",
+    "90,1,3,0.3",
+    "90,1,5,0.3",
+    "400,1,10,0.5",
+    "120,2,6,0.5"
+  })
+  void balancesFollowersOverBoundedReplicaSets(
+      int brokerCount, int datacenterCount, int rackCount, double tolerance) {
+    membership.addMembers(brokerCount, datacenterCount, rackCount);
+
+    List<List<Member>> replicaSets = placeSegments(300);
+
+    assertDiversity(replicaSets, Math.min(3, datacenterCount));
+    assertThat(computeFollowerShares(replicaSets).values())
+        .hasSize(brokerCount)
+        .allSatisfy(share -> assertThat(share).isBetween(1 - tolerance, 1 + tolerance));
+    assertThat(replicaSets.stream().map(RingPlacementTest::listIds).distinct().count())
+        .isLessThanOrEqualTo(24L * brokerCount);
+    assertThat(placement.listPeers()).hasSizeBetween(Math.min(16, brokerCount - 1), 32);
+  }
+
+  @Test
+  void spreadsOneLeadersSegmentsOverSeveralReplicaSets() {
+    membership.addMembers(9, 3, 3);
+
+    assertThat(Stream.generate(() -> selectFollowerIds(_ -> false)).limit(50).distinct())
+        .hasSizeGreaterThan(3);
+  }
+
+  @Test
+  void favorsNewBrokersWithoutHerding() {
+    membership.addMembers(300, 3, 3);
+    placeSegments(1);
+    membership.addMembers(15, 3, 3);
+    IntStream.range(300, 315).forEach(id -> membership.setLoad(id, TestBrokers.createLoad(0, 100)));
+
+    assertThat(computeFollowerShares(placeSegments(500)).tailMap(300).values())
+        .hasSize(15)
+        .allSatisfy(share -> assertThat(share).isBetween(1.2, 2.0));
+  }
+
+  @Test
+  void avoidsBusyAndFullBrokersButIgnoresSmallDifferences() {
+    membership.addMembers(60, 3, 3);
+    membership.setLoad(1, TestBrokers.createLoad(200 << 20, 80));
+    membership.setLoad(2, TestBrokers.createLoad(50 << 20, 10));
+    membership.setLoad(3, TestBrokers.createLoad(51 << 20, 80));
+
+    Map<Integer, Double> shares = computeFollowerShares(placeSegments(1000));
+
+    assertThat(shares.get(1)).isLessThan(0.5);
+    assertThat(shares.get(2)).isLessThan(0.5);
+    assertThat(shares.get(3)).isGreaterThan(0.8);
+  }
+
+  @Test
+  void usesRemainingDatacentersAndDistinctRacksWhenOneIsDown() {
+    membership.addMembers(120, 3, 12);
+    membership.markDead(brokerId -> brokerId % 3 == 2);
+
+    List<List<Member>> replicaSets = placeSegments(300);
+
+    assertDiversity(replicaSets, 2);
+    assertThat(computeFollowerShares(replicaSets).values())
+        .hasSize(80)
+        .allMatch(share -> share < 1.4);
+  }
+
+  @Test
+  void returnsFewerFollowersOnlyIfTooFewAreUsable() {
+    membership.addMembers(300, 3, 3);
+    List<Integer> peerIds = listIds(placement.listPeers());
+    List<Integer> distantIds =
+        IntStream.range(1, 300).filter(id -> !peerIds.contains(id)).limit(2).boxed().toList();
+    membership.markDead(brokerId -> brokerId != 0 && !distantIds.contains(brokerId));
+
+    assertThat(selectFollowerIds(_ -> false)).isEqualTo(distantIds);
+    assertThat(selectFollowerIds(id -> id == distantIds.getFirst()))
+        .containsExactly(distantIds.getLast());
+    assertThat(selectFollowerIds(distantIds::contains)).isEmpty();
+    assertThat(placement.selectNextLeader(id -> id == distantIds.getFirst(), random))
+        .isEqualTo(membership.findMember(distantIds.getLast()));
+    assertThat(placement.selectNextLeader(distantIds::contains, random)).isNull();
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2})
+  void placesSegmentsInClusterOfFewerThanThree(int brokerCount) {
+    membership.addMembers(brokerCount, 3, 3);
+
+    assertThat(selectFollowerIds(_ -> false)).hasSize(brokerCount - 1).doesNotContain(0);
+  }
+
+  @Test
+  void spreadsRangeLeadersEvenlyOverUsableBrokers() {
+    membership.addMembers(5, 3, 3);
+    membership.markDead(brokerId -> brokerId == 3);
+
+    assertThat(listIds(placement.selectRangeLeaders(8, random)))
+        .containsExactly(0, 0, 1, 1, 2, 2, 4, 4);
+    assertThat(placement.selectRangeLeaders(3, random)).hasSize(3).doesNotHaveDuplicates();
+    membership.markDead(_ -> true);
+    assertThat(placement.selectRangeLeaders(3, random)).isEmpty();
+  }
+
+  @Test
+  void addsReplicaByDatacenterThenRackThenCost() {
+    membership.addMembers(18, 3, 6);
+    ToLongFunction<Member> cost = Member::getBrokerId;
+
+    assertThat(placement.selectAdditionalReplica(List.of(0, 1), id -> id == 2, cost))
+        .isEqualTo(membership.findMember(5));
+    assertThat(placement.selectAdditionalReplica(List.of(6, 7, 8), _ -> false, cost))
+        .isEqualTo(membership.findMember(3));
+    assertThat(placement.selectAdditionalReplica(List.of(0, 99), id -> id != 0, cost)).isNull();
+  }
+
+  private List<Integer> selectFollowerIds(IntPredicate isExcluded) {
+    return listIds(placement.selectFollowers(membership.getLocalMember(), isExcluded, random));
+  }
+
+  /** Returns replica sets, each with its leader first. */
+  private List<List<Member>> placeSegments(int segmentsPerLeader) {
+    List<List<Member>> replicaSets = new ArrayList<>();
+    for (Member leader : membership.listMembers()) {
+      for (int i = 0; i < segmentsPerLeader && leader.acceptsSegments(); i++) {
+        List<Member> followers = placement.selectFollowers(leader, _ -> false, random);
+        replicaSets.add(List.of(leader, followers.get(0), followers.get(1)));
+      }
+    }
+    return replicaSets;
+  }
+
+  /** Returns each follower's segment count relative to the mean. */
+  private static NavigableMap<Integer, Double> computeFollowerShares(
+      List<List<Member>> replicaSets) {
+    NavigableMap<Integer, Double> shares = new TreeMap<>();
+    replicaSets.forEach(replicas ->
+        replicas
+            .subList(1, 3)
+            .forEach(follower -> shares.merge(follower.getBrokerId(), 1.0, Double::sum)));
+    shares.replaceAll((_, count) -> count * shares.size() / (2.0 * replicaSets.size()));
+    return shares;
+  }
+
+  private static void assertDiversity(List<List<Member>> replicaSets, int expectedDatacenterCount) {
+    assertThat(replicaSets)
+        .allMatch(replicas ->
+            replicas.stream().map(member -> member.info().getRack()).distinct().count() == 3
+                && replicas.stream().map(member -> member.info().getDatacenter()).distinct().count()
+                    == expectedDatacenterCount);
+  }
+
+  private static List<Integer> listIds(List<Member> members) {
+    return members.stream().map(Member::getBrokerId).sorted().toList();
+  }
+}
