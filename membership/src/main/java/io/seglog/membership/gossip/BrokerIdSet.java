@@ -13,7 +13,7 @@ import org.jspecify.annotations.Nullable;
 final class BrokerIdSet {
   private final List<Integer> ids = new ArrayList<>();
   private final NavigableMap<Integer, Integer> indexesById =
-      new TreeMap<>(Comparator.comparingLong(Hashes::mixBits));
+      new TreeMap<>(Comparator.<Integer>comparingLong(Hashes::mixBits));
 
   void setPresent(Integer brokerId, boolean present) {
     if (present) {

@@ -8,6 +8,8 @@ import io.seglog.protocol.message.MemberSuspicion;
 import io.seglog.protocol.message.ShardInfo;
 import io.seglog.runtime.CoalescedTask;
 import io.seglog.runtime.Environment;
+import io.seglog.runtime.EventLoop;
+import java.util.concurrent.TimeUnit;
 import java.util.random.RandomGenerator;
 
 /**
@@ -19,6 +21,9 @@ final class Disseminator {
   private static final int URGENT_FANOUT = 5;
   private static final int MAX_URGENT_ROUNDS_PER_TICK = 3;
 
+  /** One urgent round per member misses about 1% of members, who should not wait for a tick. */
+  private static final long URGENT_REPEAT_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(20);
+
   /** With ln(N) + c transmissions per member, a rumor misses some member with probability e^-c. */
   private static final int EXTRA_TRANSMISSION_COUNT = 4;
 
@@ -26,6 +31,7 @@ final class Disseminator {
   private final MemberTable table;
   private final GossipSender sender;
   private final RandomGenerator random;
+  private final EventLoop eventLoop;
   private final CoalescedTask urgentRound;
   private final RumorQueue<MemberTable.StorageKey, LostStorage> lostStorages =
       new RumorQueue<>(256);
@@ -39,7 +45,8 @@ final class Disseminator {
     this.table = table;
     this.sender = sender;
     random = environment.random();
-    urgentRound = new CoalescedTask(environment.eventLoop(), this::sendUrgentRound);
+    eventLoop = environment.eventLoop();
+    urgentRound = new CoalescedTask(eventLoop, this::sendUrgentRound);
   }
 
   void spreadLostStorage(LostStorage lostStorage) {
@@ -73,6 +80,9 @@ final class Disseminator {
     if (urgentRoundCount < MAX_URGENT_ROUNDS_PER_TICK) {
       urgentRoundCount++;
       sendRound(URGENT_FANOUT);
+      if (urgentRoundCount == 1) {
+        eventLoop.schedule(URGENT_REPEAT_DELAY_NANOS, urgentRound::requestRun);
+      }
     }
   }
 

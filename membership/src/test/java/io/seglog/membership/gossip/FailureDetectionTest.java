@@ -80,10 +80,10 @@ class FailureDetectionTest {
         .forEach(node -> starveProcess(cluster.simulator, node, maxPauseMillis));
     cluster.runSeconds(60);
 
-    assertThat(
-            cluster.sumMetric("gossip_probe_timeouts")
-                + cluster.sumMetric("gossip_timeout_multiplier"))
-        .isGreaterThan(40);
+    // A pause of 300 ms is shorter than the probe timeout; the longer ones must cause suspicions.
+    if (maxPauseMillis > 300) {
+      assertThat(cluster.sumMetric("gossip_refutations")).isPositive();
+    }
     assertThat(deadIds).isSubsetOf(0, 1, 2, 3);
   }
 

@@ -18,7 +18,7 @@ import java.util.stream.IntStream;
 
 /** Simulated brokers in three data centers. The first three are the seeds. */
 final class GossipCluster {
-  private static final Duration TIMEOUT = Duration.ofSeconds(120);
+  private static final Duration TIMEOUT = Duration.ofMinutes(2);
   private static final Duration POLL_INTERVAL = Duration.ofMillis(5);
 
   final Simulator simulator;
