@@ -129,7 +129,9 @@ final class LeaderStream {
     if (!paused || !channel.isOpen()) {
       silentTicks++;
     }
-    if (++ticksSinceAcknowledgement >= context.timeouts().getFollowerHeartbeatTicks()) {
+    // Heartbeats stop when frames do, so that the leader also notices a one-way partition.
+    if (++ticksSinceAcknowledgement >= context.timeouts().getFollowerHeartbeatTicks()
+        && isReceiving()) {
       sendAcknowledgement();
     }
   }

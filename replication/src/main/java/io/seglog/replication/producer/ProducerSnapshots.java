@@ -8,7 +8,7 @@ import io.seglog.protocol.message.RangeState;
 
 /** Converts between a {@link ProducerTable} and the snapshot that a seal stores in the shard. */
 public final class ProducerSnapshots {
-  /** Limit on the producers of one range, which keeps a snapshot below 1 MiB. */
+  /** Limit on the producers of one range, which keeps a snapshot near 1 MiB. */
   public static final int MAX_PRODUCER_COUNT = 16_384;
 
   /**

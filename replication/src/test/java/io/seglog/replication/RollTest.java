@@ -1,0 +1,137 @@
+package io.seglog.replication;
+
+import static io.seglog.replication.testing.TestBatches.createBatch;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.seglog.protocol.RangeId;
+import io.seglog.protocol.SegmentId;
+import io.seglog.protocol.message.BrokerIdentity;
+import io.seglog.protocol.message.ErrorCode;
+import io.seglog.protocol.message.Failure;
+import io.seglog.protocol.message.SegmentInfo;
+import io.seglog.replication.testing.TestBatches;
+import io.seglog.replication.testing.TestBroker;
+import io.seglog.replication.testing.TestCluster;
+import io.seglog.replication.testing.TestProducer;
+import io.seglog.storage.SegmentStore;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+final class RollTest {
+  private final TestCluster cluster =
+      new TestCluster(
+          1,
+          6,
+          TestCluster.DEFAULT_SETTINGS.withValue(ReplicationSettings.LEADER_RANGE_BYTES, "1MiB"));
+  private final TestBroker leader = cluster.getBroker(0);
+
+  @Test
+  void rollsAtSizeLimitWithoutErrors() {
+    RangeId rangeId = cluster.createRange("segment.bytes=2000");
+    var producer = new TestProducer(cluster, rangeId);
+    cluster.runForMillis(1000);
+    producer.stopAndVerify();
+
+    assertThat(producer.getErrorCodes()).isEmpty();
+    assertThat(cluster.getShard().listSegments(rangeId))
+        .hasSizeGreaterThan(20)
+        .allMatch(segment -> segment.getSizeBytes() <= 2000);
+  }
+
+  @Test
+  void rollsAtAgeLimitAndTellsReplicasTheEnd() {
+    RangeId rangeId = cluster.createRange("segment.ms=1500");
+    var producer = new TestProducer(cluster, rangeId);
+    cluster.runForMillis(3000);
+    producer.stopAndVerify();
+
+    SegmentInfo sealed = cluster.getShard().listSegments(rangeId).getFirst();
+    for (BrokerIdentity replica : sealed.getReplicasList()) {
+      SegmentStore store = cluster.getBroker(replica.getBrokerId()).getContext().store();
+      assertThat(store.findSegment(new SegmentId(rangeId, sealed.getEpoch())).getSealedEndOffset())
+          .isEqualTo(sealed.getEndOffset());
+    }
+    assertThat(leader.loadRange(rangeId).getValue().findLocalSegment(0).getSealedEndOffset())
+        .isEqualTo(sealed.getEndOffset());
+  }
+
+  @Test
+  void changesLeaderAfterByteBudget() {
+    RangeId rangeId = cluster.createRange("segment.bytes=300000");
+    var producer = new TestProducer(cluster, rangeId, 1, 10_000, Duration.ofMillis(10));
+    cluster.runUntil(() -> !cluster.getLeader(rangeId).equals(leader));
+    assertThat(producer.getAcknowledgedCount()).isBetween(104, 135);
+    producer.stopAndVerify();
+  }
+
+  @Test
+  void rollsToChosenFollowersAndBackToThreeDatacenters() {
+    RangeId rangeId = cluster.createRange();
+    var producer = new TestProducer(cluster, rangeId);
+    cluster.runForMillis(1100);
+    assertThat(leader.getReplication().listRangeLoads())
+        .singleElement()
+        .matches(load -> load.bytesPerSecond() > 10_000);
+
+    assertThat(leader.getReplication().rollRange(rangeId, new RollTarget(0, List.of(3, 4))))
+        .isTrue();
+    cluster.runForMillis(50);
+    assertThat(cluster.listReplicaIds(rangeId)).containsExactly(0, 3, 4);
+    cluster.runForMillis(2000);
+    assertThat(cluster.listReplicaIds(rangeId))
+        .map(brokerId -> brokerId % 3)
+        .containsExactlyInAnyOrder(0, 1, 2);
+    producer.stopAndVerify();
+  }
+
+  @Test
+  void everyOtherBrokerRedirectsToLeader() {
+    RangeId rangeId = cluster.createRange();
+    leader.awaitAppend(rangeId, createBatch(0));
+    for (TestBroker broker : cluster.listBrokers().subList(1, 6)) {
+      Failure failure = broker.awaitAppend(rangeId, createBatch(1)).getFailure();
+      assertThat(failure.getCode()).isEqualTo(ErrorCode.NOT_LEADER);
+      assertThat(failure.getRoute()).isEqualTo(leader.loadRange(rangeId).getValue().getRoute());
+    }
+  }
+
+  @Test
+  void refusesOversizedBatchWithoutConsumingItsSequence() {
+    RangeId rangeId = cluster.createRange("max.message.bytes=1000");
+    assertThat(
+            leader
+                .awaitAppend(rangeId, createBatch(TestBatches.PRODUCER_ID, 0, 1000))
+                .hasErrorCode(ErrorCode.BATCH_TOO_LARGE))
+        .isTrue();
+    assertThat(leader.awaitAppend(rangeId, createBatch(0)).getValue()).isZero();
+  }
+
+  @Test
+  void deletedTopicLeavesNoStateAndNoHeartbeats() {
+    RangeId rangeId = cluster.createRange();
+    leader.awaitAppend(rangeId, createBatch(0));
+    SegmentId segmentId = cluster.getActiveSegmentId(rangeId);
+    var unresolvedIds = new ArrayList<SegmentId>();
+    cluster
+        .listBrokers()
+        .forEach(broker ->
+            broker
+                .getReplication()
+                .getActiveReplicas()
+                .setUnresolvedReplicaListener(unresolvedIds::add));
+    cluster.getShard().deleteTopic(rangeId.getTopicId());
+    leader.fenceSegment(segmentId);
+
+    assertThat(leader.awaitAppend(rangeId, createBatch(1)).hasErrorCode(ErrorCode.UNKNOWN_TOPIC))
+        .isTrue();
+    cluster.runForMillis(3000);
+    assertThat(unresolvedIds).containsExactly(segmentId, segmentId, segmentId);
+    assertThat(cluster.listBrokers())
+        .allMatch(broker -> broker.getReplication().getActiveReplicaCount() == 0);
+    long messageCount = cluster.getNetwork().getDeliveredMessageCount();
+    cluster.runForMillis(3000);
+    assertThat(cluster.getNetwork().getDeliveredMessageCount()).isEqualTo(messageCount);
+  }
+}

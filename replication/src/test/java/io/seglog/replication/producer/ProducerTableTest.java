@@ -1,0 +1,107 @@
+package io.seglog.replication.producer;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
+import io.seglog.protocol.BatchView;
+import org.junit.jupiter.api.Test;
+
+final class ProducerTableTest {
+  private final ProducerTable table = new ProducerTable();
+
+  @Test
+  void sequenceWrapsToZeroAlsoThroughSnapshot() {
+    table.recordBatch(createBatch(1, 0, Integer.MAX_VALUE - 1, 5, 40), 0);
+    ProducerTable restored = copyThroughSnapshot(table);
+
+    assertThat(restored.checkSequence(createBatch(1, 0, 3, 1, 0), 45))
+        .isEqualTo(SequenceStatus.NEXT);
+    assertThat(restored.checkSequence(createBatch(1, 0, 4, 1, 0), 45))
+        .isEqualTo(SequenceStatus.OUT_OF_ORDER);
+    assertThat(restored.getOriginalOffset(createBatch(1, 0, Integer.MAX_VALUE - 1, 5, 0)))
+        .isEqualTo(40);
+  }
+
+  @Test
+  void higherEpochRestartsAtZeroAndFencesLowerEpoch() {
+    table.recordBatch(createBatch(1, 3, 0, 2, 0), 0);
+    assertThat(table.checkSequence(createBatch(1, 4, 2, 1, 0), 2))
+        .isEqualTo(SequenceStatus.OUT_OF_ORDER);
+    assertThat(table.checkSequence(createBatch(1, 4, 0, 2, 0), 2)).isEqualTo(SequenceStatus.NEXT);
+
+    table.recordBatch(createBatch(1, 4, 0, 2, 2), 0);
+    assertThat(table.checkSequence(createBatch(1, 3, 2, 1, 0), 4))
+        .isEqualTo(SequenceStatus.STALE_EPOCH);
+    assertThat(table.getOriginalOffset(createBatch(1, 4, 0, 2, 0))).isEqualTo(2);
+  }
+
+  @Test
+  void retryWithAnotherRecordCountIsOutOfOrder() {
+    table.recordBatch(createBatch(1, 0, 0, 3, 0), 0);
+    assertThat(table.checkSequence(createBatch(1, 0, 0, 2, 0), 3))
+        .isEqualTo(SequenceStatus.OUT_OF_ORDER);
+  }
+
+  @Test
+  void refusesSixthUncommittedBatchSoThatTruncationIsExact() {
+    for (int sequence = 0; sequence < 7; sequence++) {
+      table.recordBatch(createBatch(1, 0, sequence, 1, 10L * sequence), 0);
+    }
+    assertThat(table.checkSequence(createBatch(1, 0, 7, 1, 0), 20))
+        .isEqualTo(SequenceStatus.WINDOW_FULL);
+    assertThat(table.checkSequence(createBatch(1, 0, 7, 1, 0), 21)).isEqualTo(SequenceStatus.NEXT);
+
+    table.truncateTo(40);
+    assertThat(table.getOriginalOffset(createBatch(1, 0, 2, 1, 0))).isEqualTo(20);
+    table.truncateTo(20);
+    ProducerTable restored = copyThroughSnapshot(table);
+    assertThat(restored.checkSequence(createBatch(1, 0, 2, 1, 0), 20))
+        .isEqualTo(SequenceStatus.NEXT);
+    assertThat(restored.checkSequence(createBatch(1, 0, 1, 1, 0), 20))
+        .isEqualTo(SequenceStatus.OLD_RETRY);
+  }
+
+  @Test
+  void keepsEntriesThroughGrowthAndEviction() {
+    for (int producerId = 0; producerId < 1000; producerId++) {
+      table.recordBatch(createBatch(producerId, 0, 0, 1, (1L << 40) + producerId), producerId);
+    }
+    table.evictIdleProducers(400);
+
+    assertThat(table.getProducerCount()).isEqualTo(600);
+    assertThat(table.checkSequence(createBatch(399, 0, 1, 1, 0), 0))
+        .isEqualTo(SequenceStatus.UNKNOWN_PRODUCER);
+    for (int producerId = 400; producerId < 1000; producerId++) {
+      assertThat(table.getOriginalOffset(createBatch(producerId, 0, 0, 1, 0)))
+          .isEqualTo((1L << 40) + producerId);
+    }
+  }
+
+  @Test
+  void largestSnapshotFitsInOneShardOperation() {
+    for (int producerId = 0; producerId < ProducerSnapshots.MAX_PRODUCER_COUNT; producerId++) {
+      for (int i = 0; i < 5; i++) {
+        table.recordBatch(
+            createBatch(producerId, 1000, i << 20, 1 << 20, (1L << 50) + ((long) i << 27)), 0);
+      }
+    }
+    assertThat(ProducerSnapshots.createSnapshot(table, 80_000).getSerializedSize())
+        .isLessThan(1_200_000);
+  }
+
+  private static ProducerTable copyThroughSnapshot(ProducerTable source) {
+    var target = new ProducerTable();
+    ProducerSnapshots.applySnapshot(target, ProducerSnapshots.createSnapshot(source, 0), 0);
+    return target;
+  }
+
+  private static BatchView createBatch(
+      long producerId, int epoch, int sequence, int recordCount, long baseOffset) {
+    ByteBuf header = Unpooled.buffer().writeLong(baseOffset).writeZero(35);
+    header.writeLong(producerId).writeShort(epoch).writeInt(sequence).writeInt(recordCount);
+    var batch = new BatchView();
+    batch.wrapBuffer(header, 0);
+    return batch;
+  }
+}

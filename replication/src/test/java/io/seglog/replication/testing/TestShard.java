@@ -1,0 +1,132 @@
+package io.seglog.replication.testing;
+
+import io.seglog.metadata.MetadataService;
+import io.seglog.metadata.state.Reply;
+import io.seglog.metadata.state.ShardListener;
+import io.seglog.metadata.state.ShardState;
+import io.seglog.protocol.RangeId;
+import io.seglog.protocol.Result;
+import io.seglog.protocol.TopicId;
+import io.seglog.protocol.message.ConfigEntry;
+import io.seglog.protocol.message.CreateTopic;
+import io.seglog.protocol.message.DeleteTopic;
+import io.seglog.protocol.message.ErrorCode;
+import io.seglog.protocol.message.GetRange;
+import io.seglog.protocol.message.ListSegments;
+import io.seglog.protocol.message.Operation;
+import io.seglog.protocol.message.OperationResult;
+import io.seglog.protocol.message.RangeState;
+import io.seglog.protocol.message.SegmentInfo;
+import io.seglog.protocol.message.shard.Command;
+import io.seglog.protocol.message.shard.CommandBatch;
+import io.seglog.runtime.EventLoop;
+import io.seglog.runtime.simulated.Simulator;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+
+/** The real shard state machine behind a fake transport whose faults a test controls. */
+public final class TestShard {
+  /** What happens to the operations of one broker. */
+  public enum Access {
+    NORMAL,
+    UNREACHABLE,
+    /** Writes are applied and then time out. */
+    WRITE_REPLIES_LOST
+  }
+
+  private final Simulator simulator;
+  private final ShardState state = new ShardState(0);
+  private final Map<Integer, Access> accessByBrokerId = new HashMap<>();
+
+  TestShard(Simulator simulator) {
+    this.simulator = simulator;
+  }
+
+  public void setAccess(int brokerId, Access access) {
+    accessByBrokerId.put(brokerId, access);
+  }
+
+  /** Creates a topic whose ranges broker 0 leads. Each config is {@code KEY=VALUE}. */
+  public TopicId createTopic(int rangeCount, String... configs) {
+    String name = "topic-" + simulator.getRandom().nextInt(Integer.MAX_VALUE);
+    TopicId topicId = TopicId.generate(name, simulator.getRandom());
+    var create =
+        CreateTopic.newBuilder()
+            .setName(name)
+            .setTopicId(topicId.toKey())
+            .setRangeCount(rangeCount)
+            .setIssuedAtMillis(1);
+    var command =
+        Command.newBuilder()
+            .setOperation(Operation.newBuilder().setCreateTopic(create))
+            .addLeaderIds(0);
+    for (String config : configs) {
+      String[] parts = config.split("=", 2);
+      command.addConfigChanges(ConfigEntry.newBuilder().setKey(parts[0]).setValue(parts[1]));
+    }
+    applyCommand(command).getValue();
+    return topicId;
+  }
+
+  /** Removes a topic without fencing its segments. */
+  public void deleteTopic(TopicId topicId) {
+    var delete = DeleteTopic.newBuilder().setTopicId(topicId.toKey()).setRequestId(1);
+    execute(Operation.newBuilder().setDeleteTopic(delete).build());
+    applyCommand(Command.newBuilder().setRemoveTopic(topicId.toKey()));
+  }
+
+  public RangeState getRange(RangeId rangeId) {
+    var request = GetRange.newBuilder().setRange(rangeId.toKey());
+    return execute(Operation.newBuilder().setGetRange(request).build()).getValue().getRange();
+  }
+
+  public List<SegmentInfo> listSegments(RangeId rangeId) {
+    var request = ListSegments.newBuilder().setRange(rangeId.toKey());
+    return execute(Operation.newBuilder().setListSegments(request).build())
+        .getValue()
+        .getSegmentPage()
+        .getSegmentsList();
+  }
+
+  MetadataService connectBroker(int brokerId, EventLoop eventLoop) {
+    return (operation, timeoutNanos, callback) ->
+        simulator.schedule(
+            Duration.ofNanos(drawLatencyNanos()),
+            () -> {
+              Access access = accessByBrokerId.getOrDefault(brokerId, Access.NORMAL);
+              Result<OperationResult> result =
+                  access == Access.UNREACHABLE ? null : execute(operation);
+              if (result == null
+                  || (access == Access.WRITE_REPLIES_LOST && operation.hasSealAndOpen())) {
+                eventLoop.schedule(
+                    timeoutNanos,
+                    () -> callback.accept(Result.ofFailure(ErrorCode.TIMEOUT, "no reply")));
+              } else {
+                eventLoop.schedule(drawLatencyNanos(), () -> callback.accept(result));
+              }
+            });
+  }
+
+  private long drawLatencyNanos() {
+    return simulator.getRandom().nextLong(100_000, 2_000_000);
+  }
+
+  private Result<OperationResult> execute(Operation operation) {
+    return switch (operation.getKindCase()) {
+      case GET_RANGE, LIST_SEGMENTS, CHECK_REPLICA -> state.executeRead(operation);
+      default -> applyCommand(Command.newBuilder().setOperation(operation));
+    };
+  }
+
+  private Result<OperationResult> applyCommand(Command.Builder command) {
+    var batch =
+        CommandBatch.newBuilder()
+            .setVersion(ShardState.COMMAND_VERSION)
+            .setTimeMillis(1)
+            .setMaxRangeCount(Integer.MAX_VALUE)
+            .addCommands(command);
+    return state.applyBatch(batch.build(), ShardListener.NONE).getFirst().map(Reply::buildResult);
+  }
+}
