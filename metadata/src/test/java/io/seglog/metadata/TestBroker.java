@@ -1,0 +1,162 @@
+package io.seglog.metadata;
+
+import com.google.protobuf.MessageLite;
+import io.seglog.membership.ShardMap;
+import io.seglog.membership.gossip.MembershipService;
+import io.seglog.metadata.admin.MetadataHandler;
+import io.seglog.metadata.admin.TopicAdmin;
+import io.seglog.metadata.hosting.ShardHost;
+import io.seglog.metadata.leader.ShardServer;
+import io.seglog.metadata.routing.ShardRouter;
+import io.seglog.protocol.ClientMethods;
+import io.seglog.protocol.RangeId;
+import io.seglog.protocol.ReplicaMethods;
+import io.seglog.protocol.Result;
+import io.seglog.protocol.RpcMethod;
+import io.seglog.protocol.SegmentId;
+import io.seglog.protocol.message.BrokerIdentity;
+import io.seglog.protocol.message.BrokerInfo;
+import io.seglog.protocol.message.Empty;
+import io.seglog.protocol.message.ErrorCode;
+import io.seglog.protocol.message.FenceRequest;
+import io.seglog.protocol.message.FenceResponse;
+import io.seglog.protocol.message.FindOffsetResponse;
+import io.seglog.protocol.message.Hello;
+import io.seglog.runtime.Address;
+import io.seglog.runtime.Environment;
+import io.seglog.runtime.Host;
+import io.seglog.runtime.config.Settings;
+import io.seglog.runtime.rpc.RpcAcceptor;
+import io.seglog.runtime.rpc.RpcCall;
+import io.seglog.runtime.rpc.RpcNode;
+import io.seglog.runtime.simulated.SimulatedMachine;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.util.List;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.function.Consumer;
+
+/** One process with real gossip, Raft and shards, and a data loop that only records requests. */
+public final class TestBroker {
+  /** The commit offset that the data loop reports for every range. */
+  public static final long COMMIT_OFFSET = 50;
+
+  private static final int PORT = 9093;
+  private static final String CLUSTER_ID = "test";
+
+  public final SimulatedMachine machine;
+  public final BrokerIdentity identity;
+  public final BrokerInfo info;
+  public final Environment environment;
+  public final MembershipService membership;
+  public final ShardRouter router;
+  public final MetadataService dataLoopService;
+  public final TopicAdmin admin;
+  public final Set<SegmentId> fencedSegments = new TreeSet<>();
+  public final Set<SegmentId> deletedSegments = new TreeSet<>();
+  public final Set<RangeId> changedRanges = new TreeSet<>();
+  public final Set<RangeId> recoveredRanges = new TreeSet<>();
+  public boolean refusesFences;
+
+  TestBroker(int brokerId, SimulatedMachine machine, Settings settings) {
+    this.machine = machine;
+    Host host = machine.startProcess();
+    environment = host.createEnvironment("control");
+    identity =
+        BrokerIdentity.newBuilder()
+            .setBrokerId(brokerId)
+            .setStorageId(100L + brokerId)
+            .setIncarnation(environment.random().nextLong() | 1)
+            .build();
+    info =
+        BrokerInfo.newBuilder()
+            .setBrokerId(brokerId)
+            .setHost(machine.getHostName())
+            .setPort(PORT)
+            .setDatacenter("dc" + brokerId % 3)
+            .setRack("r" + brokerId)
+            .setDataLoopCount(1)
+            .build();
+    Hello hello = Hello.newBuilder().setClusterId(CLUSTER_ID).setBroker(identity).build();
+    var control = new RpcNode(environment, hello);
+    var data = new RpcNode(host.createEnvironment("data"), hello);
+    List<Address> seeds = List.of(new Address("b0", PORT), new Address("b1", PORT));
+    membership =
+        new MembershipService(
+            identity,
+            info,
+            CLUSTER_ID,
+            seeds,
+            host,
+            environment,
+            control,
+            machine.getDisk(),
+            settings);
+    ShardMap shardMap = membership.getShardMap();
+    router = new ShardRouter(control, membership, shardMap, settings);
+    dataLoopService = router.createLoopService(data.getEnvironment().eventLoop());
+    admin = new TopicAdmin(control, router, membership, shardMap);
+    MetadataHandler.register(control, admin, membership);
+    registerDataMethods(data);
+    var shards = new ShardServer(control, membership, membership.getPlacement(), settings);
+    var acceptor = new RpcAcceptor(environment.eventLoop(), CLUSTER_ID, List.of(control, data));
+    var address = new Address(machine.getHostName(), PORT);
+    try {
+      environment.network().listen(address, acceptor::acceptConnection);
+      membership.startGossip(address);
+      ShardHost.start(host, control, machine.getDisk(), settings, membership, shardMap, shards);
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  public int getBrokerId() {
+    return identity.getBrokerId();
+  }
+
+  private void registerDataMethods(RpcNode data) {
+    registerNotice(
+        data,
+        ReplicaMethods.DELETE_REPLICAS,
+        request ->
+            request.getSegmentsList().forEach(key -> deletedSegments.add(SegmentId.fromKey(key))));
+    registerNotice(
+        data,
+        ReplicaMethods.RANGE_CHANGE,
+        request -> request.getRangesList().forEach(key -> changedRanges.add(RangeId.fromKey(key))));
+    registerNotice(
+        data,
+        ReplicaMethods.RECOVER,
+        request ->
+            request
+                .getSegmentsList()
+                .forEach(segment -> recoveredRanges.add(RangeId.fromKey(segment.getRange()))));
+    data.registerMethod(
+        ClientMethods.FIND_OFFSET,
+        call ->
+            call.sendResponse(FindOffsetResponse.newBuilder().setOffset(COMMIT_OFFSET).build()));
+    data.registerMethod(ReplicaMethods.FENCE, this::handleFence);
+  }
+
+  private void handleFence(RpcCall<FenceRequest, FenceResponse> call) {
+    if (refusesFences) {
+      call.sendFailure(ErrorCode.STORAGE_FAILED, "injected failure");
+    } else {
+      call.getRequest()
+          .getSegmentsList()
+          .forEach(key -> fencedSegments.add(SegmentId.fromKey(key)));
+      call.sendResponse(FenceResponse.newBuilder().setBroker(identity).build());
+    }
+  }
+
+  private static <Q extends MessageLite> void registerNotice(
+      RpcNode data, RpcMethod<Q, Empty> method, Consumer<Q> recorder) {
+    data.registerMethod(
+        method,
+        call -> {
+          recorder.accept(call.getRequest());
+          call.sendResult(Result.DONE);
+        });
+  }
+}

@@ -1,0 +1,53 @@
+package io.seglog.metadata.leader;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.seglog.metadata.operation.OperationClass;
+import io.seglog.runtime.simulated.Simulator;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+class BatchSchedulerTest {
+  private final Simulator simulator = new Simulator(1);
+  private final List<List<OperationClass>> batches = new ArrayList<>();
+  private final List<OperationClass> rejectedItems = new ArrayList<>();
+  private final BatchScheduler<OperationClass> scheduler =
+      new BatchScheduler<>(
+          simulator.createEnvironment("host").eventLoop(),
+          (items, _) -> batches.add(items),
+          rejectedItems::add);
+
+  @BeforeEach
+  void saturateScheduler() {
+    for (OperationClass operationClass :
+        List.of(OperationClass.OFFSET_CHANGE, OperationClass.SEAL)) {
+      for (int count = 0; count < 10_000; count++) {
+        scheduler.addItem(operationClass, operationClass, 1000);
+      }
+    }
+    simulator.runFor(Duration.ofMillis(1));
+  }
+
+  @Test
+  void prefersSealsWithoutStarvingOffsetCommits() {
+    List<OperationClass> batch = batches.getFirst();
+    int commitCount = Collections.frequency(batch, OperationClass.OFFSET_CHANGE);
+
+    assertThat(batch).startsWith(OperationClass.SEAL);
+    assertThat(commitCount).isPositive();
+    assertThat(Collections.frequency(batch, OperationClass.SEAL)).isEqualTo(16 * commitCount);
+  }
+
+  @Test
+  void rejectsExactlyTheUnstartedItemsOnClose() {
+    scheduler.close();
+
+    assertThat(batches).hasSize(3);
+    assertThat(rejectedItems).hasSize(20_000 - batches.stream().mapToInt(List::size).sum());
+    assertThat(scheduler.getQueuedBytes(OperationClass.SEAL)).isZero();
+  }
+}
