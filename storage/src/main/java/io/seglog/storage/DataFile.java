@@ -15,7 +15,7 @@ final class DataFile {
   final long number;
   final FileType type;
 
-  /** The end of the durable frames. */
+  /** The end of the durable frames, or the size of a file that recovery scanned. */
   int sizeBytes;
 
   /** Reads and cleaner passes in progress, which keep the file from being reclaimed. */
@@ -56,7 +56,7 @@ final class DataFile {
     List<Extent> addedExtents = new ArrayList<>();
     Map<Long, Extent> lastExtents = new HashMap<>();
     for (Frame frame : frames) {
-      sizeBytes = frame.endPosition();
+
       for (Frame.Chunk chunk : frame.chunks()) {
         if (chunk.intact()) {
           Extent extent = addChunk(lastExtents.get(chunk.segmentNumber()), chunk);
@@ -93,6 +93,16 @@ final class DataFile {
 
   int getLiveBytes() {
     return liveBytes;
+  }
+
+  /** Returns a lower bound of the space that rewriting the live extents would free. */
+  int getGarbageBytes() {
+    int maxChunkCount = liveExtentCount + liveBytes / (Frame.MAX_CHUNK_BYTES / 2);
+    return Math.max(0, sizeBytes - Frame.computeSizeBytes(0, maxChunkCount, liveBytes));
+  }
+
+  double getGarbageRatio() {
+    return (double) getGarbageBytes() / Math.max(1, sizeBytes);
   }
 
   int getLiveExtentCount() {

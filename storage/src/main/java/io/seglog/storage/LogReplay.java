@@ -67,7 +67,7 @@ final class LogReplay {
 
   private void applyFrame(DataFile file, Frame frame) {
     inventory.nextFrameSequence = frame.sequence() + 1;
-    file.sizeBytes = frame.endPosition();
+
     frame.events().forEach(inventory::applyEvent);
     for (Frame.Chunk chunk : frame.chunks()) {
       Replica replica = inventory.findReplica(chunk.segmentNumber());

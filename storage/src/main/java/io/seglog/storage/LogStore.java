@@ -53,7 +53,10 @@ final class LogStore implements SegmentStore, SharedLog.Listener {
         new DiskSpace(context, inventory, log, maintenanceWorker, reading, this::handleProgress);
     cleaner =
         new Cleaner(
-            context, inventory, new CleaningPolicy(context.limits(), inventory), this::markDamaged);
+            context,
+            inventory,
+            new CleaningPolicy(context.limits(), inventory, space),
+            this::markDamaged);
     for (Replica replica : inventory.getReplicas()) {
       publishedSegments.put(replica.segmentId, new SegmentHandle(this, replica));
     }

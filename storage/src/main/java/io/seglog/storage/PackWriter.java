@@ -88,6 +88,7 @@ final class PackWriter {
             chunk.segmentNumber, chunk.payloadBytes, chunk.recordCount, chunk.startsExtent);
       }
       ByteBuffer contents = encoder.finishFrame();
+      packFile.sizeBytes = contents.limit();
       List<Extent> extents = packFile.addFrames(Frame.parseFrames(contents, fileTag));
       writeFiles(contents, extents);
       return new Outcome(extents, Set.of());

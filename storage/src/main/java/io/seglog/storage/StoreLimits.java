@@ -17,6 +17,13 @@ record StoreLimits(
         Math.ceilDiv(settings.getValue(StorageSettings.HUNG_TIMEOUT), TICK_NANOS));
   }
 
+  /**
+   * Returns how many small extents, of about 64 heap bytes each, each type of data file may have.
+   */
+  long getExtentBudget() {
+    return cacheBytes / 512;
+  }
+
   int getCachePageBytes() {
     return Math.clamp(cacheBytes / 32, 1 << 10, 4 << 20);
   }

@@ -180,8 +180,9 @@ final class StoreRecovery {
       // The last write of a killed process can be readable without being durable.
       file.sync();
       ByteBuffer contents = buffer.reserveBytes(Math.toIntExact(file.getSizeBytes()));
-      int sizeBytes = contents.hasRemaining() ? file.read(contents, 0) : 0;
-      return Frame.parseFrames(contents.slice(0, sizeBytes), inventory.getFileTag(dataFile));
+      dataFile.sizeBytes = contents.hasRemaining() ? file.read(contents, 0) : 0;
+      return Frame.parseFrames(
+          contents.slice(0, dataFile.sizeBytes), inventory.getFileTag(dataFile));
     }
   }
 

@@ -1,0 +1,198 @@
+package io.seglog.benchmarks.storage;
+
+import io.netty.buffer.ByteBuf;
+import io.seglog.protocol.BatchView;
+import io.seglog.protocol.RangeId;
+import io.seglog.protocol.SegmentId;
+import io.seglog.protocol.record.BatchBuilder;
+import io.seglog.runtime.Environment;
+import io.seglog.storage.SegmentStore;
+import io.seglog.storage.StoredSegment;
+import java.util.ArrayDeque;
+import java.util.Arrays;
+import java.util.Deque;
+import java.util.List;
+import java.util.function.Consumer;
+import java.util.stream.IntStream;
+import org.HdrHistogram.Histogram;
+import picocli.CommandLine.Option;
+
+/** Appends single-record batches to one store in an open loop, with rolls and retention. */
+final class AppendLoad {
+  private static final long STEP_NANOS = 250_000;
+  private static final int MAX_BATCHES_PER_STEP = 1024;
+  private static final int TEMPLATE_COUNT = 1024;
+  private static final int MEAN_VALUE_BYTES = 530;
+  private static final double VALUE_SIZE_SIGMA = 0.5;
+
+  /** The shape of the load. */
+  static final class Options {
+    @Option(names = "--topics", description = "Topics per store.")
+    int topicCount = 600;
+
+    @Option(names = "--ranges", description = "Ranges of each topic in each store.")
+    int rangesPerTopic = 6;
+
+    @Option(names = "--zipf", description = "Zipf exponent over topics; 0 is uniform.")
+    double zipfExponent = 1;
+
+    @Option(names = "--rate", description = "Batches/s per store; 0 saturates the store.")
+    long batchesPerSecond = 250_000;
+
+    @Option(names = "--warmup-seconds", description = "Duration before the measurement.")
+    double warmupSeconds = 8;
+
+    @Option(names = "--seconds", description = "Duration of the measurement.")
+    double measuredSeconds = 10;
+
+    @Option(names = "--roll-seconds", description = "Interval between the rolls of a range.")
+    double rollSeconds = 3;
+
+    @Option(names = "--retention-seconds", description = "Lifetime of a sealed segment.")
+    double retentionSeconds = 2;
+
+    @Option(names = "--keep-every", description = "Never delete from every Nth topic; 0 for none.")
+    int keptTopicInterval;
+  }
+
+  private record Burst(long writeSequence, long intendedNanos, int batchCount) {}
+
+  private record SealedSegment(StoredSegment segment, double expirySeconds) {}
+
+  private final Environment environment;
+  private final SegmentStore store;
+  private final Options options;
+  private final Consumer<Histogram> callback;
+  private final BatchView[] templates = new BatchView[TEMPLATE_COUNT];
+  private final double[] cumulativeWeights;
+  private final StoredSegment[] activeSegments;
+  private final Deque<Burst> bursts = new ArrayDeque<>();
+  private final Deque<SealedSegment> sealedSegments = new ArrayDeque<>();
+  private final Histogram latencyNanos = new Histogram(3);
+  private final long startNanos;
+  private long batchCount;
+  private long rollCount;
+
+  /** {@code callback} gets the latency of each batch that became durable during the measurement. */
+  AppendLoad(
+      Environment environment, SegmentStore store, Options options, Consumer<Histogram> callback) {
+    this.environment = environment;
+    this.store = store;
+    this.options = options;
+    this.callback = callback;
+    Arrays.setAll(templates, _ -> createBatch(environment));
+    cumulativeWeights =
+        IntStream.rangeClosed(1, options.topicCount)
+            .mapToDouble(rank -> Math.pow(rank, -options.zipfExponent))
+            .toArray();
+    Arrays.parallelPrefix(cumulativeWeights, Double::sum);
+    activeSegments = new StoredSegment[options.topicCount * options.rangesPerTopic];
+    for (int i = 0; i < activeSegments.length; i++) {
+      var rangeId = new RangeId(0, i / options.rangesPerTopic, i % options.rangesPerTopic);
+      activeSegments[i] = store.createSegment(new SegmentId(rangeId, 0), 0);
+    }
+    startNanos = environment.clock().getNanoTime();
+  }
+
+  /** Returns the topic's position by traffic, where 0 is the hottest. */
+  static long getTopicRank(StoredSegment segment) {
+    return segment.getSegmentId().rangeId().topicLow();
+  }
+
+  void startLoad() {
+    store.addCommitListener(this::recordLatencies);
+    runStep();
+  }
+
+  private void runStep() {
+    double elapsedSeconds = getElapsedNanos() / 1e9;
+    if (store.getHealth() == SegmentStore.Health.FULL
+        || store.getHealth() == SegmentStore.Health.FAILED) {
+      throw new IllegalStateException("the store has health=" + store.getHealth());
+    }
+    if (elapsedSeconds >= options.warmupSeconds + options.measuredSeconds) {
+      bursts.clear();
+      callback.accept(latencyNanos);
+      return;
+    }
+    rollSegments(elapsedSeconds);
+    while (!sealedSegments.isEmpty() && sealedSegments.element().expirySeconds <= elapsedSeconds) {
+      store.deleteSegment(sealedSegments.remove().segment);
+    }
+    if (options.batchesPerSecond == 0) {
+      appendBurst(MAX_BATCHES_PER_STEP, getElapsedNanos());
+    } else {
+      long dueCount = (long) (elapsedSeconds * options.batchesPerSecond) - batchCount;
+      appendBurst(
+          (int) Math.min(dueCount, MAX_BATCHES_PER_STEP),
+          (long) (batchCount * 1e9 / options.batchesPerSecond));
+    }
+    environment.eventLoop().schedule(STEP_NANOS, this::runStep);
+  }
+
+  private void appendBurst(int burstCount, long intendedNanos) {
+    if (burstCount == 0 || store.isBacklogged()) {
+      return;
+    }
+    long writeSequence = 0;
+    for (int i = 0; i < burstCount; i++) {
+      StoredSegment segment = activeSegments[drawRangeIndex()];
+      BatchView batch = templates[(int) (batchCount++ % TEMPLATE_COUNT)];
+      batch.assignOffset(segment.getEndOffset(), 0);
+      writeSequence = segment.appendBatch(batch);
+    }
+    bursts.add(new Burst(writeSequence, intendedNanos, burstCount));
+  }
+
+  private int drawRangeIndex() {
+    double weight = environment.random().nextDouble(cumulativeWeights[options.topicCount - 1]);
+    int searchResult = Arrays.binarySearch(cumulativeWeights, weight);
+    int topicRank = searchResult < 0 ? -searchResult - 1 : searchResult;
+    return topicRank * options.rangesPerTopic
+        + environment.random().nextInt(options.rangesPerTopic);
+  }
+
+  private void rollSegments(double elapsedSeconds) {
+    while (rollCount < (long) (elapsedSeconds / options.rollSeconds * activeSegments.length)) {
+      int index = (int) (rollCount++ % activeSegments.length);
+      StoredSegment segment = activeSegments[index];
+      segment.markSealed(segment.getEndOffset());
+      if (options.keptTopicInterval == 0
+          || (getTopicRank(segment) + 1) % options.keptTopicInterval != 0) {
+        sealedSegments.add(new SealedSegment(segment, elapsedSeconds + options.retentionSeconds));
+      }
+      SegmentId segmentId = segment.getSegmentId();
+      activeSegments[index] =
+          store.createSegment(
+              new SegmentId(segmentId.rangeId(), segmentId.epoch() + 1), segment.getEndOffset());
+    }
+  }
+
+  private void recordLatencies() {
+    long elapsedNanos = getElapsedNanos();
+    while (!bursts.isEmpty() && bursts.element().writeSequence <= store.getDurableSequence()) {
+      Burst burst = bursts.remove();
+      if (elapsedNanos / 1e9 >= options.warmupSeconds) {
+        latencyNanos.recordValueWithCount(elapsedNanos - burst.intendedNanos, burst.batchCount);
+      }
+    }
+  }
+
+  private long getElapsedNanos() {
+    return environment.clock().getNanoTime() - startNanos;
+  }
+
+  private static BatchView createBatch(Environment environment) {
+    double logFactor =
+        VALUE_SIZE_SIGMA * (environment.random().nextGaussian() - VALUE_SIZE_SIGMA / 2);
+    byte[] value = new byte[(int) (MEAN_VALUE_BYTES * Math.exp(logFactor))];
+    environment.random().nextBytes(value);
+    var builder = new BatchBuilder(value.length);
+    builder.appendRecord(0, null, value, List.of());
+    ByteBuf contents = builder.buildBatch(BatchView.NO_PRODUCER_ID, (short) -1, -1);
+    var batch = new BatchView();
+    batch.wrapBuffer(
+        environment.allocator().buffer(contents.readableBytes()).writeBytes(contents), 0);
+    return batch;
+  }
+}

@@ -1,0 +1,168 @@
+package io.seglog.benchmarks.storage;
+
+import io.seglog.runtime.Environment;
+import io.seglog.runtime.config.Settings;
+import io.seglog.runtime.system.FileSystemDisk;
+import io.seglog.runtime.system.SystemHost;
+import io.seglog.storage.SegmentStore;
+import io.seglog.storage.SegmentStores;
+import io.seglog.storage.StorageSettings;
+import io.seglog.storage.StoredSegment;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.Callable;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.BiConsumer;
+import java.util.function.Consumer;
+import org.HdrHistogram.Histogram;
+import org.slf4j.LoggerFactory;
+import picocli.CommandLine;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+/** Measures appends, then a restart, then cold reads, on several stores that share one disk. */
+@Command(name = "storage-benchmark", mixinStandardHelpOptions = true, showDefaultValues = true)
+public final class StorageBenchmark implements Callable<Integer> {
+  @Parameters(description = "Directory to create for the data. It is not deleted afterward.")
+  private Path directory = Path.of("");
+
+  @Option(names = "--stores", description = "Number of stores; each stands for one broker.")
+  private int storeCount = 6;
+
+  @Option(names = "--set", description = "A storage setting, as KEY=VALUE.")
+  private Map<String, String> settingValues = new HashMap<>();
+
+  @Option(names = "--read-from", description = "Rank of the first topic to read; 0 is the hottest.")
+  private int firstReadRank;
+
+  @Option(names = "--read-topics", description = "Number of topics to read after the restart.")
+  private int readTopicCount;
+
+  @Mixin private AppendLoad.Options appendOptions = new AppendLoad.Options();
+
+  private final SystemHost host = new SystemHost(StorageBenchmark::exitAfterError);
+  private final List<Environment> environments = new ArrayList<>();
+  private final List<FileSystemDisk> disks = new ArrayList<>();
+
+  public static void main(String[] arguments) {
+    System.exit(new CommandLine(new StorageBenchmark()).execute(arguments));
+  }
+
+  @Override
+  public Integer call() throws IOException {
+    var settings = new Settings(settingValues);
+    settings.validateValues(StorageSettings.ALL);
+    Files.createDirectory(directory);
+    for (int i = 0; i < storeCount; i++) {
+      environments.add(host.createEnvironment("data-" + i));
+      disks.add(new FileSystemDisk(directory.resolve("store-" + i)));
+    }
+    measureAppends(openStores(settings));
+    List<SegmentStore> stores = measureRestart(settings);
+    if (readTopicCount > 0) {
+      measureReads(stores);
+    }
+    return 0;
+  }
+
+  private void measureAppends(List<SegmentStore> stores) {
+    var latency = new Histogram(3);
+    this.<Histogram>runOnLoops((i, callback) ->
+            new AppendLoad(environments.get(i), stores.get(i), appendOptions, callback).startLoad())
+        .forEach(latency::add);
+    double appendedBytes = (double) getMetric("appended_bytes");
+    long cpuNanos = ProcessHandle.current().info().totalCpuDuration().orElseThrow().toNanos();
+    System.out.printf(
+        "append: %.0f batches/s, p50 %.1f ms, p99 %.1f ms, max %.1f ms; per payload byte: %.2f"
+            + " written, %.2f read, %.1f CPU ns%n",
+        latency.getTotalCount() / appendOptions.measuredSeconds,
+        latency.getValueAtPercentile(50) / 1e6,
+        latency.getValueAtPercentile(99) / 1e6,
+        latency.getMaxValue() / 1e6,
+        getMetric("written_bytes") / appendedBytes,
+        getMetric("read_bytes") / appendedBytes,
+        cpuNanos / appendedBytes);
+    runOnLoops((i, callback) -> stores.get(i).close(() -> callback.accept(i)));
+  }
+
+  private List<SegmentStore> measureRestart(Settings settings) {
+    long startNanos = System.nanoTime();
+    List<SegmentStore> stores = openStores(settings);
+    double seconds = (System.nanoTime() - startNanos) / 1e9;
+    long storedBytes =
+        sumOnLoops((i, callback) ->
+            callback.accept(
+                stores.get(i).listSegments().stream()
+                    .mapToLong(StoredSegment::getSizeBytes)
+                    .sum()));
+    System.out.printf("restart: %.2f s with %.1f GB stored%n", seconds, storedBytes / 1e9);
+    return stores;
+  }
+
+  private void measureReads(List<SegmentStore> stores) {
+    long startNanos = System.nanoTime();
+    long readBytes =
+        sumOnLoops((i, callback) ->
+            new ReadLoad(
+                    stores.get(i).listSegments().stream()
+                        .filter(this::isSelectedForReading)
+                        .toList(),
+                    callback)
+                .startLoad());
+    double seconds = (System.nanoTime() - startNanos) / 1e9;
+    System.out.printf(
+        "read: %.0f MB/s, %.0f MB in %.2f s%n",
+        readBytes / 1e6 / seconds, readBytes / 1e6, seconds);
+  }
+
+  private boolean isSelectedForReading(StoredSegment segment) {
+    long rank = AppendLoad.getTopicRank(segment);
+    return segment.getSizeBytes() > 0
+        && rank >= firstReadRank
+        && rank - firstReadRank < readTopicCount;
+  }
+
+  private List<SegmentStore> openStores(Settings settings) {
+    return runOnLoops((i, callback) ->
+        SegmentStores.openStore(
+            host,
+            environments.get(i),
+            disks.get(i),
+            settings,
+            0,
+            1,
+            result -> callback.accept(result.getValue())));
+  }
+
+  private long sumOnLoops(BiConsumer<Integer, Consumer<Long>> operation) {
+    return runOnLoops(operation).stream().mapToLong(Long::longValue).sum();
+  }
+
+  /** Starts {@code operation} on the loop of each store, and waits for all results. */
+  private <T> List<T> runOnLoops(BiConsumer<Integer, Consumer<T>> operation) {
+    List<CompletableFuture<T>> results = new ArrayList<>();
+    for (Environment environment : environments) {
+      int storeIndex = results.size();
+      var result = new CompletableFuture<T>();
+      results.add(result);
+      environment.eventLoop().execute(() -> operation.accept(storeIndex, result::complete));
+    }
+    return results.stream().map(CompletableFuture::join).toList();
+  }
+
+  private long getMetric(String name) {
+    return host.getMetrics().getValue("storage_" + name);
+  }
+
+  private static void exitAfterError(Throwable error) {
+    LoggerFactory.getLogger(StorageBenchmark.class).error("The benchmark failed", error);
+    Runtime.getRuntime().halt(1);
+  }
+}

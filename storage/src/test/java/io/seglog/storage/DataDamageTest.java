@@ -1,0 +1,181 @@
+package io.seglog.storage;
+
+import static io.seglog.runtime.Disk.BLOCK_SIZE_BYTES;
+import static io.seglog.storage.StoreFixture.TIMEOUT;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.seglog.protocol.message.ErrorCode;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+/**
+ * D2: damage to synced data is mistaken for a torn tail and truncated, or is served. In these tests
+ * each frame is one block, and its first chunk belongs to segment 0.
+ */
+final class DataDamageTest {
+  private static final int HEADER_INDEX = 22;
+  private static final int FIRST_PAYLOAD_INDEX = 400;
+
+  private final StoreFixture fixture = new StoreFixture(1).openStore();
+
+  @Test
+  void truncatesTornLastFrame() {
+    fixture.appendRounds(5, 2, 500);
+    fixture.machine.cutPower();
+    damageFrame(4, FIRST_PAYLOAD_INDEX);
+
+    fixture.openStore();
+
+    assertThat(fixture.getMetric("torn_frames")).isOne();
+    fixture.assertContents(0, 4);
+    fixture.assertContents(1, 4);
+  }
+
+  @Test
+  void doesNotRestoreTornFrameWhenRebuildingIndex() throws IOException {
+    fixture.appendRounds(5, 2, 500);
+    fixture.machine.cutPower();
+    damageFrame(4, FIRST_PAYLOAD_INDEX);
+    fixture.openStore().appendRounds(1, 2, 300);
+    fixture.closeStore();
+    fixture.disk.deleteFile(fixture.listFiles(".index").getFirst());
+
+    fixture.openStore().assertContents(1, 5);
+  }
+
+  @Test
+  void marksOnlyAffectedReplicaAfterDamageInMiddleOfLog() {
+    fixture.appendRounds(5, 2, 500);
+    fixture.machine.cutPower();
+    damageFrame(2, FIRST_PAYLOAD_INDEX);
+
+    fixture.openStore();
+
+    assertDamaged(0, 5);
+    assertThat(fixture.readBatches(fixture.getSegment(0), 3, 5, 10_000).isSuccess()).isTrue();
+    fixture.assertContents(1, 5);
+  }
+
+  @Test
+  void detectsDamageToLastBatchOfIdleStore() {
+    fixture.appendRounds(5, 2, 500);
+    fixture.simulator.runFor(Duration.ofSeconds(1));
+    fixture.machine.cutPower();
+    damageFrame(4, FIRST_PAYLOAD_INDEX);
+
+    fixture.openStore();
+
+    assertDamaged(0, 5);
+  }
+
+  @Test
+  void reportsReplicaCreatedInUnreadableFrameAsDamaged() {
+    fixture.appendRounds(2, 1, 500);
+    fixture.appendRecord(1, 500);
+    fixture.awaitDurability();
+    fixture.appendRounds(2, 1, 500);
+    fixture.closeStore();
+    damageFrame(2, HEADER_INDEX);
+
+    fixture.openStore().restartAfterPowerLoss();
+
+    assertThat(fixture.getSegment(1).isDamaged()).isTrue();
+    fixture.assertContents(0, 4);
+  }
+
+  @Test
+  void refusesToOpenWhenConsecutiveFramesAreUnreadable() {
+    fixture.appendRounds(5, 1, 500);
+    fixture.closeStore();
+    damageFrame(0, HEADER_INDEX);
+    damageFrame(1, HEADER_INDEX);
+
+    assertThat(fixture.tryOpenStore().hasErrorCode(ErrorCode.DATA_DAMAGED)).isTrue();
+  }
+
+  @Test
+  void remembersDamageFoundByReadUntilReplacementIsPublished() {
+    fixture.appendRounds(100, 2, 1500);
+    List<StoredSegment> reportedSegments = new ArrayList<>();
+    fixture.store.addDamageListener(reportedSegments::add);
+    damageFrame(2, FIRST_PAYLOAD_INDEX);
+
+    assertDamaged(0, 100);
+    assertThat(reportedSegments).containsExactly(fixture.getSegment(0));
+    fixture.closeStore();
+    assertThat(fixture.openStore().getSegment(0).isDamaged()).isTrue();
+
+    byte[] batch = fixture.createBatch(0, 100, 10, 0);
+    StoredSegment replacement = fixture.store.createReplacement(StoreFixture.createSegmentId(0), 0);
+    replacement.appendBatch(StoreFixture.wrapBatch(batch));
+    fixture.store.publishReplacement(replacement);
+    fixture.closeStore();
+    assertThat(fixture.openStore().getSegment(0).isDamaged()).isFalse();
+    assertThat(fixture.readSegment(fixture.getSegment(0)).getValue()).isEqualTo(batch);
+  }
+
+  @Test
+  void cleanerReportsDamageInsteadOfCopyingIt() {
+    fixture.appendRounds(200, 2, 500);
+    damageFrame(2, FIRST_PAYLOAD_INDEX);
+
+    fixture.simulator.runUntil(
+        () -> fixture.getSegment(0).isDamaged() && fixture.getMetric("cleaner_passes") > 0,
+        TIMEOUT);
+
+    assertDamaged(0, 200);
+    fixture.assertContents(1, 200);
+  }
+
+  @Test
+  void reportsMissingDataFileAsDamage() throws IOException {
+    fixture.appendRounds(100, 1, 3000);
+    fixture.closeStore();
+    fixture.disk.deleteFile(fixture.listFiles(".log").getFirst());
+
+    fixture.openStore();
+
+    assertDamaged(0, 100);
+  }
+
+  @Test
+  void rebuildsDamagedIndexFromDataFile() {
+    fixture.appendRounds(100, 1, 3000);
+    fixture.closeStore();
+    fixture.disk.flipBit(fixture.listFiles(".index").getFirst(), 40);
+
+    fixture.openStore();
+
+    assertThat(fixture.getMetric("rebuilt_indexes")).isOne();
+    fixture.assertContents(0, 100);
+  }
+
+  @Test
+  void opensWithOneDamagedCatalogButNotWithTwo() {
+    fixture.appendRounds(100, 1, 3000);
+    fixture.closeStore();
+    fixture.disk.flipRandomBit("segments-0/catalog");
+    fixture.openStore().assertContents(0, 100);
+
+    fixture.closeStore();
+    fixture.disk.flipRandomBit("segments-0/catalog");
+    fixture.disk.flipRandomBit("segments-0/catalog-copy");
+
+    assertThat(fixture.tryOpenStore().hasErrorCode(ErrorCode.DATA_DAMAGED)).isTrue();
+  }
+
+  private void damageFrame(int frameIndex, int byteIndex) {
+    fixture.disk.flipBit(
+        fixture.listFiles(".log").getFirst(), (long) frameIndex * BLOCK_SIZE_BYTES + byteIndex);
+  }
+
+  private void assertDamaged(int rangeIndex, long endOffset) {
+    StoredSegment segment = fixture.getSegment(rangeIndex);
+    assertThat(segment.getEndOffset()).isEqualTo(endOffset);
+    assertThat(fixture.readSegment(segment).hasErrorCode(ErrorCode.DATA_DAMAGED)).isTrue();
+    assertThat(segment.isDamaged()).isTrue();
+  }
+}
