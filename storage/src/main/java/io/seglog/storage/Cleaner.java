@@ -14,22 +14,28 @@ final class Cleaner {
 
   private final StoreContext context;
   private final Inventory inventory;
+  private final DiskSpace space;
+  private final Runnable backlogListener;
   private final CleaningPolicy policy;
   private final Consumer<Replica> damageHandler;
   private final DiskWorker worker;
   private boolean running;
+  private boolean backlogged;
   private boolean closed;
   private int remainingRetryTicks;
 
   Cleaner(
       StoreContext context,
       Inventory inventory,
-      CleaningPolicy policy,
-      Consumer<Replica> damageHandler) {
+      DiskSpace space,
+      Consumer<Replica> damageHandler,
+      Runnable backlogListener) {
     this.context = context;
     this.inventory = inventory;
-    this.policy = policy;
+    this.space = space;
+    this.backlogListener = backlogListener;
     this.damageHandler = damageHandler;
+    policy = new CleaningPolicy(context.limits(), inventory, space);
     worker = context.createWorker("cleaner");
   }
 
@@ -39,6 +45,11 @@ final class Cleaner {
     } else {
       startPass();
     }
+  }
+
+  /** Returns whether appends must wait for the running pass. */
+  boolean isBacklogged() {
+    return backlogged;
   }
 
   void close(Runnable callback) {
@@ -52,6 +63,7 @@ final class Cleaner {
       return;
     }
     running = true;
+    backlogged = policy.isBacklogged();
     sources.forEach(extent -> extent.file.readerCount++);
     DataFile packFile = inventory.allocateFile(FileType.PACK);
     worker.submitQuery(
@@ -59,16 +71,24 @@ final class Cleaner {
         outcome -> {
           finishPass(sources);
           applyOutcome(packFile, outcome);
-          startPass();
+          space.reclaimFiles();
+          // With little space, the next pass waits for a tick, by which time the sources are
+          // deleted.
+          if (!space.isLow()) {
+            startPass();
+          }
+          backlogListener.run();
         },
         error -> {
           finishPass(sources);
           scheduleRetry(error);
+          backlogListener.run();
         });
   }
 
   private void finishPass(List<Extent> sources) {
     running = false;
+    backlogged = false;
     sources.forEach(extent -> extent.file.readerCount--);
   }
 

@@ -14,6 +14,7 @@ final class CleaningPolicy {
   /** Bounds the time for which one pass occupies the event loop. */
   private static final int MAX_EXTENTS_PER_PASS = 32_768;
 
+  private static final int MAX_LOG_FILE_COUNT = 8;
   private static final int EXTENT_ALLOWANCE_PER_REPLICA = 8;
   private static final double URGENT_GARBAGE_RATIO = 0.125;
   private static final double BACKGROUND_GARBAGE_RATIO = 0.5;
@@ -56,6 +57,14 @@ final class CleaningPolicy {
       extents = selectSmallExtents();
     }
     return extents.isEmpty() ? selectLogFiles(_ -> true) : extents;
+  }
+
+  /** Returns whether the log exceeds its size limit. */
+  boolean isBacklogged() {
+    return inventory.checkpointedFiles.stream()
+            .filter(file -> file.type == FileType.LOG && file.getLiveBytes() > 0)
+            .count()
+        > MAX_LOG_FILE_COUNT;
   }
 
   private boolean needsSpace() {

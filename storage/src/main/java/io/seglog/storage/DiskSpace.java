@@ -81,7 +81,7 @@ final class DiskSpace {
     }
   }
 
-  private void reclaimFiles() {
+  void reclaimFiles() {
     List<DataFile> unusedFiles =
         inventory.checkpointedFiles.stream()
             .filter(file -> file.getLiveExtentCount() == 0 && file.readerCount == 0)
@@ -103,7 +103,10 @@ final class DiskSpace {
     if (file.type == FileType.LOG && file.sizeBytes >= context.limits().fileBytes()) {
       worker.submitTask(
           () -> directory.changeFileType(file.number, FileType.LOG, FileType.SPARE),
-          () -> inventory.spareFileNumbers.add(file.number),
+          () -> {
+            inventory.spareFileNumbers.add(file.number);
+            deleteSurplusSpareFiles();
+          },
           log::failLog);
     } else {
       deleteFile(file.number, file.type);

@@ -51,12 +51,7 @@ final class LogStore implements SegmentStore, SharedLog.Listener {
     checkpointer = new Checkpointer(context, inventory, maintenanceWorker, log::failLog);
     space =
         new DiskSpace(context, inventory, log, maintenanceWorker, reading, this::handleProgress);
-    cleaner =
-        new Cleaner(
-            context,
-            inventory,
-            new CleaningPolicy(context.limits(), inventory, space),
-            this::markDamaged);
+    cleaner = new Cleaner(context, inventory, space, this::markDamaged, this::handleProgress);
     for (Replica replica : inventory.getReplicas()) {
       publishedSegments.put(replica.segmentId, new SegmentHandle(this, replica));
     }
@@ -128,7 +123,7 @@ final class LogStore implements SegmentStore, SharedLog.Listener {
 
   @Override
   public boolean isBacklogged() {
-    return log.isBacklogged();
+    return log.isBacklogged() || cleaner.isBacklogged();
   }
 
   @Override

@@ -12,7 +12,6 @@ import java.util.ArrayDeque;
 import java.util.Arrays;
 import java.util.Deque;
 import java.util.List;
-import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import org.HdrHistogram.Histogram;
 import picocli.CommandLine.Option;
@@ -62,7 +61,7 @@ final class AppendLoad {
   private final Environment environment;
   private final SegmentStore store;
   private final Options options;
-  private final Consumer<Histogram> callback;
+
   private final BatchView[] templates = new BatchView[TEMPLATE_COUNT];
   private final double[] cumulativeWeights;
   private final StoredSegment[] activeSegments;
@@ -72,14 +71,12 @@ final class AppendLoad {
   private final long startNanos;
   private long batchCount;
   private long rollCount;
+  private boolean stopped;
 
-  /** {@code callback} gets the latency of each batch that became durable during the measurement. */
-  AppendLoad(
-      Environment environment, SegmentStore store, Options options, Consumer<Histogram> callback) {
+  AppendLoad(Environment environment, SegmentStore store, Options options) {
     this.environment = environment;
     this.store = store;
     this.options = options;
-    this.callback = callback;
     Arrays.setAll(templates, _ -> createBatch(environment));
     cumulativeWeights =
         IntStream.rangeClosed(1, options.topicCount)
@@ -87,8 +84,9 @@ final class AppendLoad {
             .toArray();
     Arrays.parallelPrefix(cumulativeWeights, Double::sum);
     activeSegments = new StoredSegment[options.topicCount * options.rangesPerTopic];
+    long runId = environment.random().nextLong();
     for (int i = 0; i < activeSegments.length; i++) {
-      var rangeId = new RangeId(0, i / options.rangesPerTopic, i % options.rangesPerTopic);
+      var rangeId = new RangeId(runId, i / options.rangesPerTopic, i % options.rangesPerTopic);
       activeSegments[i] = store.createSegment(new SegmentId(rangeId, 0), 0);
     }
     startNanos = environment.clock().getNanoTime();
@@ -104,15 +102,19 @@ final class AppendLoad {
     runStep();
   }
 
+  /** Returns the latency of each batch that became durable after the warm-up. */
+  Histogram stopLoad() {
+    stopped = true;
+    return latencyNanos.copy();
+  }
+
   private void runStep() {
     double elapsedSeconds = getElapsedNanos() / 1e9;
     if (store.getHealth() == SegmentStore.Health.FULL
         || store.getHealth() == SegmentStore.Health.FAILED) {
       throw new IllegalStateException("the store has health=" + store.getHealth());
     }
-    if (elapsedSeconds >= options.warmupSeconds + options.measuredSeconds) {
-      bursts.clear();
-      callback.accept(latencyNanos);
+    if (stopped) {
       return;
     }
     rollSegments(elapsedSeconds);

@@ -45,6 +45,11 @@ public final class StorageBenchmark implements Callable<Integer> {
   @Option(names = "--read-topics", description = "Number of topics to read after the restart.")
   private int readTopicCount;
 
+  @Option(
+      names = "--rate-during-read",
+      description = "Batches/s per store to append during the reads.")
+  private long batchesPerSecondDuringRead;
+
   @Mixin private AppendLoad.Options appendOptions = new AppendLoad.Options();
 
   private final SystemHost host = new SystemHost(StorageBenchmark::exitAfterError);
@@ -56,7 +61,7 @@ public final class StorageBenchmark implements Callable<Integer> {
   }
 
   @Override
-  public Integer call() throws IOException {
+  public Integer call() throws IOException, InterruptedException {
     var settings = new Settings(settingValues);
     settings.validateValues(StorageSettings.ALL);
     Files.createDirectory(directory);
@@ -66,26 +71,22 @@ public final class StorageBenchmark implements Callable<Integer> {
     }
     measureAppends(openStores(settings));
     List<SegmentStore> stores = measureRestart(settings);
-    if (readTopicCount > 0) {
+    if (batchesPerSecondDuringRead > 0) {
+      measureAppendsDuringReads(stores);
+    } else if (readTopicCount > 0) {
       measureReads(stores);
     }
     return 0;
   }
 
-  private void measureAppends(List<SegmentStore> stores) {
-    var latency = new Histogram(3);
-    this.<Histogram>runOnLoops((i, callback) ->
-            new AppendLoad(environments.get(i), stores.get(i), appendOptions, callback).startLoad())
-        .forEach(latency::add);
+  private void measureAppends(List<SegmentStore> stores) throws InterruptedException {
+    List<AppendLoad> loads = startAppends(stores);
+    Thread.sleep((long) (1000 * (appendOptions.warmupSeconds + appendOptions.measuredSeconds)));
+    stopAppends(loads, appendOptions.measuredSeconds);
     double appendedBytes = (double) getMetric("appended_bytes");
     long cpuNanos = ProcessHandle.current().info().totalCpuDuration().orElseThrow().toNanos();
     System.out.printf(
-        "append: %.0f batches/s, p50 %.1f ms, p99 %.1f ms, max %.1f ms; per payload byte: %.2f"
-            + " written, %.2f read, %.1f CPU ns%n",
-        latency.getTotalCount() / appendOptions.measuredSeconds,
-        latency.getValueAtPercentile(50) / 1e6,
-        latency.getValueAtPercentile(99) / 1e6,
-        latency.getMaxValue() / 1e6,
+        "per payload byte: %.2f written, %.2f read, %.1f CPU ns%n",
         getMetric("written_bytes") / appendedBytes,
         getMetric("read_bytes") / appendedBytes,
         cpuNanos / appendedBytes);
@@ -104,6 +105,35 @@ public final class StorageBenchmark implements Callable<Integer> {
                     .sum()));
     System.out.printf("restart: %.2f s with %.1f GB stored%n", seconds, storedBytes / 1e9);
     return stores;
+  }
+
+  private void measureAppendsDuringReads(List<SegmentStore> stores) {
+    appendOptions.batchesPerSecond = batchesPerSecondDuringRead;
+    appendOptions.warmupSeconds = 0;
+    List<AppendLoad> loads = startAppends(stores);
+    long startNanos = System.nanoTime();
+    measureReads(stores);
+    stopAppends(loads, (System.nanoTime() - startNanos) / 1e9);
+  }
+
+  private List<AppendLoad> startAppends(List<SegmentStore> stores) {
+    return runOnLoops((i, callback) -> {
+      var load = new AppendLoad(environments.get(i), stores.get(i), appendOptions);
+      load.startLoad();
+      callback.accept(load);
+    });
+  }
+
+  private void stopAppends(List<AppendLoad> loads, double seconds) {
+    var latency = new Histogram(3);
+    this.<Histogram>runOnLoops((i, callback) -> callback.accept(loads.get(i).stopLoad()))
+        .forEach(latency::add);
+    System.out.printf(
+        "append: %.0f batches/s, p50 %.1f ms, p99 %.1f ms, max %.1f ms%n",
+        latency.getTotalCount() / seconds,
+        latency.getValueAtPercentile(50) / 1e6,
+        latency.getValueAtPercentile(99) / 1e6,
+        latency.getMaxValue() / 1e6);
   }
 
   private void measureReads(List<SegmentStore> stores) {
