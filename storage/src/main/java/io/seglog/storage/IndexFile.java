@@ -25,16 +25,21 @@ final class IndexFile {
 
   private IndexFile() {}
 
-  /** Writes and syncs the file, but not its directory entry. Sets each extent's table position. */
+  /**
+   * Writes the file atomically, without syncing its directory. Sets each extent's table position.
+   */
   static void writeIndex(StoreContext context, DataFile dataFile, List<Extent> extents)
       throws IOException {
     ByteBuffer contents = encodeIndex(dataFile, extents);
     context.metrics().writtenBytes.add(contents.remaining());
     try (DiskFile file =
-        context.directory().openFile(dataFile.number, FileType.INDEX, Disk.OpenOption.CREATE)) {
+        context
+            .directory()
+            .openFile(dataFile.number, FileType.PARTIAL_INDEX, Disk.OpenOption.CREATE)) {
       file.write(contents, 0);
       file.sync();
     }
+    context.directory().changeFileType(dataFile.number, FileType.PARTIAL_INDEX, FileType.INDEX);
   }
 
   /** Returns the extents of {@code dataFile}, and sets its size. */

@@ -149,7 +149,7 @@ final class PackWriter {
     StoreDirectory directory = context.directory();
     try (DiskFile file =
         directory.openFile(
-            packFile.number, FileType.PARTIAL, OpenOption.CREATE, OpenOption.DIRECT)) {
+            packFile.number, FileType.PARTIAL_PACK, OpenOption.CREATE, OpenOption.DIRECT)) {
       for (int position = 0; position < contents.limit(); position += WRITE_BYTES) {
         file.write(
             contents.slice(position, Math.min(WRITE_BYTES, contents.limit() - position)), position);
@@ -157,12 +157,12 @@ final class PackWriter {
       file.sync();
       IndexFile.writeIndex(context, packFile, extents);
     } catch (IOException e) {
-      directory.deleteFile(packFile.number, FileType.PARTIAL);
-      directory.deleteFile(packFile.number, FileType.INDEX);
+      directory.deleteFile(packFile.number, FileType.PARTIAL_PACK);
+      directory.deleteFile(packFile.number, FileType.PARTIAL_INDEX);
       throw e;
     }
     context.metrics().writtenBytes.add(contents.limit());
-    directory.changeFileType(packFile.number, FileType.PARTIAL, FileType.PACK);
+    directory.changeFileType(packFile.number, FileType.PARTIAL_PACK, FileType.PACK);
     directory.syncEntries();
     packFile.markIndexed();
   }

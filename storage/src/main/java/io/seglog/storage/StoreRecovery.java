@@ -97,13 +97,13 @@ final class StoreRecovery {
   }
 
   private void deleteOrphanFiles(List<DataFile> files) throws IOException {
-    for (long number : directory.listFiles(FileType.PARTIAL)) {
-      directory.deleteFile(number, FileType.PARTIAL);
+    for (FileType type : List.of(FileType.PARTIAL_PACK, FileType.PARTIAL_INDEX)) {
+      for (long number : directory.listFiles(type)) {
+        directory.deleteFile(number, type);
+      }
     }
     Set<Long> indexNumbers = new TreeSet<>(directory.listFiles(FileType.INDEX));
-    files.stream()
-        .filter(file -> !needsReplay(file))
-        .forEach(file -> indexNumbers.remove(file.number));
+    files.forEach(file -> indexNumbers.remove(file.number));
     for (long number : indexNumbers) {
       directory.deleteFile(number, FileType.INDEX);
     }

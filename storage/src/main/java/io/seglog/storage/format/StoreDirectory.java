@@ -22,7 +22,9 @@ public record StoreDirectory(Disk disk, String path) {
     /** A former log file, kept because overwriting is faster than allocating blocks. */
     SPARE,
     /** An incomplete pack file. */
-    PARTIAL;
+    PARTIAL_PACK,
+    /** An incomplete index file. */
+    PARTIAL_INDEX;
 
     private String getExtension() {
       return name().toLowerCase(Locale.ROOT);
