@@ -64,6 +64,7 @@ public final class AdminCore {
             .setName(name)
             .setTopicId(TopicId.generate(name, environment.random()).toKey())
             .setRangeCount(rangeCount)
+            .setIssuedAtMillis(environment.clock().getEpochMillis())
             .addAllConfigOverrides(encodeConfig(config));
     executeOperation(
         Operation.newBuilder().setCreateTopic(request), OperationResult::getTopic, callback);
@@ -94,7 +95,7 @@ public final class AdminCore {
     resolveTopic(
         name,
         callback,
-        topic -> new TopicDescriber(control, topic, timeoutNanos, callback).describeRanges());
+        topic -> new TopicDescriber(control, topic, timeoutNanos).describeRanges(callback));
   }
 
   public void alterTopic(
@@ -107,6 +108,7 @@ public final class AdminCore {
         AlterTopic.newBuilder()
             .setRequestId(environment.random().nextLong())
             .setRangeCount(rangeCount)
+            .setIssuedAtMillis(environment.clock().getEpochMillis())
             .addAllConfigChanges(encodeConfig(configToSet));
     new TreeSet<>(keysToReset)
         .forEach(key -> request.addConfigChanges(ConfigEntry.newBuilder().setKey(key)));
@@ -149,13 +151,8 @@ public final class AdminCore {
     environment.eventLoop().execute(() -> routesAwaitingLookup.remove(range.topic(), routes));
     routes.lookUpRange(
         range.index(),
-        route -> {
-          if (route.isSuccess()) {
-            findOffsetUntil(deadlineNanos, route.getValue(), timestamp, callback);
-          } else {
-            callback.accept(Result.ofFailure(route.getFailure()));
-          }
-        });
+        Result.forwardFailure(
+            callback, route -> findOffsetUntil(deadlineNanos, route, timestamp, callback)));
   }
 
   public void describeCluster(Consumer<Result<DescribeClusterResponse>> callback) {
@@ -204,15 +201,7 @@ public final class AdminCore {
   /** Passes the topic to {@code nextStep}, or the failure of its lookup to {@code callback}. */
   private <T> void resolveTopic(
       String name, Consumer<Result<T>> callback, Consumer<TopicInfo> nextStep) {
-    lookupTopic(
-        name,
-        result -> {
-          if (result.isSuccess()) {
-            nextStep.accept(result.getValue());
-          } else {
-            callback.accept(Result.ofFailure(result.getFailure()));
-          }
-        });
+    lookupTopic(name, Result.forwardFailure(callback, nextStep));
   }
 
   private void findOffsetUntil(

@@ -8,41 +8,25 @@ import io.seglog.protocol.message.Operation;
 import io.seglog.protocol.message.SegmentInfo;
 import io.seglog.protocol.message.SegmentPage;
 import io.seglog.protocol.message.TopicInfo;
+import io.seglog.runtime.FanOut;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
-import java.util.TreeMap;
 import java.util.function.Consumer;
+import java.util.stream.IntStream;
 
-/** One description of a topic, which pages through the segment chains of its ranges. */
-final class TopicDescriber {
+/** Pages through the segment chains of a topic's ranges. */
+record TopicDescriber(ControlClient control, TopicInfo topic, long timeoutNanos) {
   private static final int PAGE_SEGMENT_COUNT = 1000;
 
-  private final ControlClient control;
-  private final TopicInfo topic;
-  private final long timeoutNanos;
-  private final Consumer<Result<TopicDescription>> callback;
-  private final Map<Integer, RangeDescription> rangesByIndex = new TreeMap<>();
-  private boolean failed;
-
-  TopicDescriber(
-      ControlClient control,
-      TopicInfo topic,
-      long timeoutNanos,
-      Consumer<Result<TopicDescription>> callback) {
-    this.control = control;
-    this.topic = topic;
-    this.timeoutNanos = timeoutNanos;
-    this.callback = callback;
+  void describeRanges(Consumer<Result<TopicDescription>> callback) {
+    FanOut.<Integer, RangeDescription>collectResults(
+        IntStream.range(0, topic.getRoutesCount()).boxed().toList(),
+        (rangeIndex, rangeCallback) -> requestPage(rangeIndex, new ArrayList<>(), rangeCallback),
+        result -> callback.accept(result.map(ranges -> new TopicDescription(topic, ranges))));
   }
 
-  void describeRanges() {
-    for (int index = 0; index < topic.getRoutesCount(); index++) {
-      requestPage(index, new ArrayList<>());
-    }
-  }
-
-  private void requestPage(int rangeIndex, List<SegmentInfo> segments) {
+  private void requestPage(
+      int rangeIndex, List<SegmentInfo> segments, Consumer<Result<RangeDescription>> callback) {
     var request =
         ListSegments.newBuilder()
             .setRange(TopicId.fromKey(topic.getTopicId()).getRangeId(rangeIndex).toKey())
@@ -51,29 +35,22 @@ final class TopicDescriber {
     control.executeOperation(
         Operation.newBuilder().setListSegments(request),
         timeoutNanos,
-        result -> {
-          if (result.isSuccess()) {
-            handlePage(rangeIndex, segments, result.getValue().getSegmentPage());
-          } else if (!failed) {
-            failed = true;
-            callback.accept(Result.ofFailure(result.getFailure()));
-          }
-        });
-  }
-
-  private void handlePage(int rangeIndex, List<SegmentInfo> segments, SegmentPage page) {
-    segments.addAll(page.getSegmentsList());
-    if (page.getHasMore()) {
-      requestPage(rangeIndex, segments);
-      return;
-    }
-    rangesByIndex.put(
-        rangeIndex,
-        new RangeDescription(
-            rangeIndex, page.getRoute(), page.getStartOffset(), List.copyOf(segments)));
-    if (rangesByIndex.size() == topic.getRoutesCount()) {
-      callback.accept(
-          Result.ofValue(new TopicDescription(topic, List.copyOf(rangesByIndex.values()))));
-    }
+        Result.forwardFailure(
+            callback,
+            result -> {
+              SegmentPage page = result.getSegmentPage();
+              segments.addAll(page.getSegmentsList());
+              if (page.getHasMore()) {
+                requestPage(rangeIndex, segments, callback);
+              } else {
+                callback.accept(
+                    Result.ofValue(
+                        new RangeDescription(
+                            rangeIndex,
+                            page.getRoute(),
+                            page.getStartOffset(),
+                            List.copyOf(segments))));
+              }
+            }));
   }
 }

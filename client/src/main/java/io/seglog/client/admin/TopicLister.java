@@ -62,16 +62,12 @@ final class TopicLister {
                     "brokerId="
                         + cluster.getBrokerId()
                         + " knows no shards; the cluster may not be initialized"),
-        this::listShards);
+        Result.forwardFailure(callback, this::listShards));
   }
 
-  private void listShards(Result<DescribeClusterResponse> cluster) {
-    if (cluster.isFailure()) {
-      callback.accept(Result.ofFailure(cluster.getFailure()));
-    } else {
-      remainingShardCount = cluster.getValue().getShardsCount();
-      cluster.getValue().getShardsList().forEach(shard -> requestPage(shard.getShardId(), ""));
-    }
+  private void listShards(DescribeClusterResponse cluster) {
+    remainingShardCount = cluster.getShardsCount();
+    cluster.getShardsList().forEach(shard -> requestPage(shard.getShardId(), ""));
   }
 
   private void requestPage(int shardId, String afterName) {

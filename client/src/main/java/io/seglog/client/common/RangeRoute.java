@@ -83,6 +83,10 @@ public final class RangeRoute {
       int followerIndex = Math.floorMod(rangeId.index() + failureCount + i, followerCount);
       link = findAvailableLink(links, route.getFollowerIds(followerIndex));
     }
+    if (link == null) {
+      topic.reportUnreachableLeader(route.getLeaderId());
+      topic.requestLookup();
+    }
     return link;
   }
 

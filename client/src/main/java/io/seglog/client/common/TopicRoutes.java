@@ -13,6 +13,8 @@ import io.seglog.protocol.message.TopicInfo;
 import io.seglog.runtime.Environment;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
+import java.util.TreeSet;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -27,6 +29,7 @@ public final class TopicRoutes {
   private final long lookupTimeoutNanos;
   private final List<RangeRoute> routes = new ArrayList<>();
   private List<Consumer<Result<TopicInfo>>> nextLookupCallbacks = new ArrayList<>();
+  private final Set<Integer> unreachableLeaderIds = new TreeSet<>();
   private @Nullable TopicInfo topic;
   private boolean lookupRequested;
   private boolean lookupRunning;
@@ -70,6 +73,11 @@ public final class TopicRoutes {
                 .formatted(rangeIndex, routes.size(), Failures.quoteText(topicName)));
   }
 
+  /** Makes the next lookup ask the shard to move the topic's idle ranges off a broker. */
+  void reportUnreachableLeader(int brokerId) {
+    unreachableLeaderIds.add(brokerId);
+  }
+
   void requestLookup() {
     if (!lookupRequested) {
       lookupRequested = true;
@@ -91,7 +99,11 @@ public final class TopicRoutes {
     nextLookupNanos = context.getEnvironment().clock().getNanoTime() + MIN_LOOKUP_INTERVAL_NANOS;
     List<Consumer<Result<TopicInfo>>> callbacks = nextLookupCallbacks;
     nextLookupCallbacks = new ArrayList<>();
-    var lookup = LookupTopic.newBuilder().setName(topicName);
+    var lookup =
+        LookupTopic.newBuilder()
+            .setName(topicName)
+            .addAllUnreachableBrokerIds(unreachableLeaderIds);
+    unreachableLeaderIds.clear();
     if (topic != null) {
       lookup.setTopicId(topic.getTopicId()).setKnownVersion(topic.getVersion());
     }

@@ -10,7 +10,7 @@ import java.time.Duration;
  * Settings of a producer.
  *
  * @param linger the longest time that a record waits for others before it is sent
- * @param deliveryTimeout how long a record is retried
+ * @param deliveryTimeout how long a record is retried; at most 10 minutes
  * @param bufferBytes limit on the memory of unacknowledged records
  * @param batchBytes size at which a batch takes no further record; the topic's {@code
  *     max.message.bytes} applies if it is lower
@@ -22,8 +22,8 @@ public record ProducerConfig(
     long bufferBytes,
     int batchBytes,
     Compression compression) {
-  /** Brokers remember a producer for longer than this, so every retry is deduplicated. */
-  private static final Duration MAX_DELIVERY_TIMEOUT = Duration.ofHours(12);
+  /** Brokers remember a producer for at least this long, so every retry is deduplicated. */
+  private static final Duration MAX_DELIVERY_TIMEOUT = Duration.ofMinutes(10);
 
   /** 1 ms of linger, a 2 minute timeout, a 64 MiB buffer, 256 KiB batches and no compression. */
   public static final ProducerConfig DEFAULT =
