@@ -33,6 +33,11 @@ public final class SettingsFile {
    * @throws IllegalArgumentException if a key has two different values
    */
   public static Map<String, String> readValues(Path file) throws IOException {
+    return parseValues(readText(file), file.toString());
+  }
+
+  /** As {@link #readValues}, for the {@code text} of the source named {@code sourceName}. */
+  public static Map<String, String> parseValues(String text, String sourceName) throws IOException {
     var valuesByKey = new LinkedHashMap<String, String>();
     new Properties() {
       @Override
@@ -41,11 +46,11 @@ public final class SettingsFile {
         String previousText = valuesByKey.put(key.toString().toLowerCase(Locale.ROOT), text);
         if (previousText != null && !previousText.equals(text)) {
           throw new IllegalArgumentException(
-              "key %s is set twice in %s".formatted(Failures.quoteText(key.toString()), file));
+              "key %s is set twice in %s".formatted(Failures.quoteText(key.toString()), sourceName));
         }
         return previousText;
       }
-    }.load(new StringReader(readText(file)));
+    }.load(new StringReader(text));
     return valuesByKey;
   }
 }

@@ -1,0 +1,124 @@
+package io.seglog.loadgen;
+
+import io.seglog.loadgen.driver.Driver;
+import io.seglog.loadgen.verification.RangeVerifier;
+import io.seglog.loadgen.verification.SendHistory;
+import io.seglog.loadgen.verification.Violations;
+import io.seglog.loadgen.workload.TopicSet;
+import io.seglog.loadgen.workload.Workload;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.ToLongFunction;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+
+/** The producers and consumers of a run, and their combined counts. */
+final class LoadClients {
+  final List<LoadProducer> producers = new ArrayList<>();
+
+  private final List<LoadConsumer> consumers = new ArrayList<>();
+  private final List<SendHistory> histories;
+  private final Driver driver;
+  private final TopicSet topics;
+  private final Violations violations;
+  private int readerCount;
+  private boolean closed;
+
+  LoadClients(Driver driver, TopicSet topics, Violations violations) {
+    Workload workload = topics.workload();
+    this.driver = driver;
+    this.topics = topics;
+    this.violations = violations;
+    long startNanos = System.nanoTime();
+    for (int index = 0; index < workload.producerCount(); index++) {
+      producers.add(new LoadProducer(index, topics, driver.openProducer(workload), startNanos));
+    }
+    histories = producers.stream().map(producer -> producer.history).toList();
+    while (readerCount < workload.readerCount()) {
+      addReader();
+    }
+  }
+
+  /** Starts one more reader of every range at offset 0. Call it while no producer sends. */
+  void addReader() {
+    for (List<RangeVerifier> verifiers : divideRanges(readerCount++)) {
+      consumers.add(new LoadConsumer(driver, verifiers));
+    }
+  }
+
+  long getAcknowledgedCount() {
+    return sumCounts(producers, producer -> producer.acknowledgements.getTotalCount());
+  }
+
+  long getFailedCount() {
+    return sumCounts(producers, producer -> producer.failures.getTotalCount());
+  }
+
+  long getReadCount() {
+    return sumCounts(consumers, consumer -> consumer.reads.getTotalCount());
+  }
+
+  /** Estimates the records that are unacknowledged or unread, in time independent of the ranges. */
+  long estimateBacklogCount() {
+    long completedCount =
+        readerCount == 0
+            ? getAcknowledgedCount()
+            : Math.min(getAcknowledgedCount(), getReadCount() / readerCount);
+    return sumCounts(producers, LoadProducer::getSentCount) - getFailedCount() - completedCount;
+  }
+
+  /** Counts the missing outcomes, then reads. Exact once the producers have stopped sending. */
+  long countPendingRecords() {
+    long unansweredCount =
+        sumCounts(producers, LoadProducer::getSentCount)
+            - getFailedCount()
+            - getAcknowledgedCount();
+    return unansweredCount
+        + sumCounts(consumers, consumer -> consumer.countUnreadRecords(histories));
+  }
+
+  void drainLatenciesTo(Measurement measurement) {
+    for (LoadProducer producer : producers) {
+      producer.acknowledgements.drainTo(measurement.acknowledgements);
+      producer.failures.drainTo(measurement.failures);
+    }
+    consumers.forEach(consumer -> consumer.reads.drainTo(measurement.reads));
+  }
+
+  void closeClients() {
+    if (!closed) {
+      closed = true;
+      producers.forEach(LoadProducer::closeSender);
+      consumers.forEach(LoadConsumer::closeReceiver);
+    }
+  }
+
+  void verifyCompleteness() {
+    consumers.forEach(consumer -> consumer.verifyCompleteness(histories));
+  }
+
+  /** The hottest key has the same range index in each topic, so the assignment rotates by topic. */
+  private Iterable<List<RangeVerifier>> divideRanges(int readerIndex) {
+    Workload workload = topics.workload();
+    return IntStream.range(0, topics.getSlotCount())
+        .mapToObj(topics::getRangeSlot)
+        .collect(
+            Collectors.groupingBy(
+                range ->
+                    (range.slot() / workload.rangesPerTopic() + range.rangeIndex())
+                        % workload.consumersPerReader(),
+                Collectors.mapping(
+                    range ->
+                        new RangeVerifier(range, readerIndex, workload.producerCount(), violations),
+                    Collectors.toList())))
+        .values();
+  }
+
+  private static <T> long sumCounts(List<T> clients, ToLongFunction<T> getCount) {
+    long sum = 0;
+    for (T client : clients) {
+      sum += getCount.applyAsLong(client);
+    }
+    return sum;
+  }
+}

@@ -1,0 +1,186 @@
+package io.seglog.loadgen;
+
+import io.seglog.loadgen.driver.Driver;
+import io.seglog.loadgen.verification.Violations;
+import io.seglog.loadgen.workload.TopicSet;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.LockSupport;
+import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+
+/**
+ * Runs phases of load on the empty topics of a {@link TopicSet}, and then verifies all of their
+ * records. Call its methods from one thread at a time.
+ */
+public final class LoadGenerator implements AutoCloseable {
+  private static final long SAMPLE_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(1);
+  private static final long DRAIN_POLL_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(10);
+
+  private final LoadClients clients;
+  private final Optional<TopicChurn> churn;
+  private final Violations violations = new Violations();
+  private final double trafficShare;
+  private final Duration drainTimeout;
+  private final CpuMeter brokerCpu;
+  private final CpuMeter generatorCpu = new CpuMeter(() -> List.of(ProcessHandle.current()));
+  private final ExecutorService producerThreads =
+      Executors.newCachedThreadPool(
+          Thread.ofPlatform().name("loadgen-producer-", 0).daemon().factory());
+  private long lastSampleNanos;
+
+  /**
+   * Opens the producers and consumers, and starts the topic churn.
+   *
+   * @param drainTimeout how long after a phase its records may take to be acknowledged and read
+   * @param brokerProcesses supplies the processes whose CPU time is reported, once per second
+   */
+  public LoadGenerator(
+      Driver driver,
+      TopicSet topics,
+      Duration drainTimeout,
+      Supplier<List<ProcessHandle>> brokerProcesses) {
+    this.drainTimeout = drainTimeout;
+    trafficShare = topics.getTrafficShare();
+    brokerCpu = new CpuMeter(brokerProcesses);
+    clients = new LoadClients(driver, topics, violations);
+    churn =
+        topics.workload().churnTopicsPerSecond() > 0
+            ? Optional.of(new TopicChurn(driver, topics, violations))
+            : Optional.empty();
+  }
+
+  /** Offers the load of {@code phase}, and waits for its records. A violation ends it early. */
+  public PhaseResult runPhase(Phase phase, Consumer<TimelineEntry> timelineListener) {
+    takeMeasurement();
+    var statistics = new PhaseStatistics();
+    Schedule schedule = createSchedule(phase);
+    List<CompletableFuture<Long>> unsentCounts =
+        clients.producers.stream()
+            .map(producer ->
+                CompletableFuture.supplyAsync(
+                    () -> producer.runSchedule(schedule), producerThreads))
+            .toList();
+    try {
+      sampleLoad(
+          schedule,
+          () -> hasViolations() || phase.stopCondition().test(statistics),
+          () -> timelineListener.accept(statistics.addInterval(takeMeasurement(), true)));
+    } finally {
+      schedule.endNow();
+    }
+    sampleDrain(
+        () ->
+            unsentCounts.stream().allMatch(CompletableFuture::isDone)
+                && clients.countPendingRecords() == 0,
+        () -> timelineListener.accept(statistics.addInterval(takeMeasurement(), false)));
+    long unsentCount = unsentCounts.stream().mapToLong(CompletableFuture::join).sum();
+    long pendingCount = clients.countPendingRecords();
+    statistics.addRemainder(takeMeasurement());
+    Long offeredPerSecond =
+        phase.recordsPerSecond() == Phase.UNLIMITED
+            ? null
+            : Math.round(phase.recordsPerSecond() * trafficShare);
+    return statistics.createResult(phase.name(), offeredPerSecond, unsentCount, pendingCount);
+  }
+
+  /** Adds a reader that starts at offset 0, and waits until it has caught up. */
+  public void rereadTopics() {
+    clients.addReader();
+    sampleDrain(() -> clients.countPendingRecords() == 0, this::takeMeasurement);
+  }
+
+  /** Returns the number of acknowledged records so far. Thread-safe. */
+  public long getAcknowledgedCount() {
+    return clients.getAcknowledgedCount();
+  }
+
+  /** Returns whether a wrong answer has been found so far. Thread-safe. */
+  public boolean hasViolations() {
+    return violations.getCount() > 0;
+  }
+
+  /** Closes the clients, and checks that each reader received exactly the stored records. */
+  public VerificationResult finishVerification() {
+    close();
+    clients.verifyCompleteness();
+    var failures = new ArrayList<String>();
+    clients.producers.forEach(producer -> producer.getLastFailure().ifPresent(failures::add));
+    churn.flatMap(TopicChurn::getLastFailure).ifPresent(failures::add);
+    return new VerificationResult(
+        clients.getAcknowledgedCount(),
+        clients.getFailedCount(),
+        clients.getReadCount(),
+        churn.map(TopicChurn::getCompletedCount).orElse(0L),
+        violations.getCount(),
+        violations.getDescriptions(),
+        failures.stream().distinct().toList());
+  }
+
+  @Override
+  public void close() {
+    churn.ifPresent(TopicChurn::stopChurn);
+    producerThreads.close();
+    clients.closeClients();
+  }
+
+  private Schedule createSchedule(Phase phase) {
+    double meanIntervalNanos =
+        phase.recordsPerSecond() == Phase.UNLIMITED
+            ? 0
+            : 1e9 * clients.producers.size() / (phase.recordsPerSecond() * trafficShare);
+    long maxBacklogCount = phase.maxBacklogCount();
+    long startNanos = System.nanoTime();
+    lastSampleNanos = startNanos;
+    return new Schedule(
+        startNanos,
+        startNanos + phase.duration().toNanos(),
+        meanIntervalNanos,
+        () ->
+            maxBacklogCount != Phase.UNLIMITED
+                && clients.estimateBacklogCount() >= maxBacklogCount);
+  }
+
+  private static void sampleLoad(
+      Schedule schedule, BooleanSupplier stopCondition, Runnable takeSample) {
+    long sampleNanos = schedule.startNanos;
+    while (schedule.isBeforeEnd(sampleNanos) && !stopCondition.getAsBoolean()) {
+      sampleNanos += Math.min(SAMPLE_INTERVAL_NANOS, schedule.endNanos - sampleNanos);
+      while (sampleNanos - System.nanoTime() > 0) {
+        LockSupport.parkNanos(sampleNanos - System.nanoTime());
+      }
+      takeSample.run();
+    }
+  }
+
+  private void sampleDrain(BooleanSupplier drained, Runnable takeSample) {
+    long startNanos = System.nanoTime();
+    while (!drained.getAsBoolean()
+        && !hasViolations()
+        && System.nanoTime() - startNanos < drainTimeout.toNanos()) {
+      LockSupport.parkNanos(DRAIN_POLL_INTERVAL_NANOS);
+      if (System.nanoTime() - lastSampleNanos >= SAMPLE_INTERVAL_NANOS) {
+        takeSample.run();
+      }
+    }
+  }
+
+  /** Returns what has happened since the last call. */
+  private Measurement takeMeasurement() {
+    var measurement = new Measurement();
+    long nowNanos = System.nanoTime();
+    measurement.durationNanos = nowNanos - lastSampleNanos;
+    lastSampleNanos = nowNanos;
+    clients.drainLatenciesTo(measurement);
+    measurement.brokerCpuNanos = brokerCpu.takeCpuNanos();
+    measurement.generatorCpuNanos = generatorCpu.takeCpuNanos();
+    return measurement;
+  }
+}

@@ -1,0 +1,87 @@
+package io.seglog.loadgen;
+
+import java.time.Duration;
+import java.util.Optional;
+import java.util.function.BooleanSupplier;
+import java.util.function.Function;
+
+/**
+ * Finds the highest rate that meets the latency limits: short trials bisect the interval below an
+ * upper bound, and one long phase confirms the result.
+ *
+ * @param phaseRunner runs a phase and returns its result
+ * @param cancelled ends the search without a result
+ */
+public record RateSearch(
+    Function<Phase, PhaseResult> phaseRunner,
+    BooleanSupplier cancelled,
+    LatencyLimits limits,
+    int readerCount,
+    Duration trialDuration,
+    Duration confirmationDuration) {
+  public static final long MIN_RECORDS_PER_SECOND = 500;
+  private static final double RESOLUTION = 1.05;
+  private static final double FIRST_TRIAL_FACTOR = 0.8;
+  private static final double FIRST_CONFIRMATION_FACTOR = 0.93;
+  private static final double MIN_FACTOR = 0.5;
+
+  /** Returns the confirming phase, or nothing if even the minimum rate misses the limits. */
+  public Optional<PhaseResult> findSustainedRate(long maxRecordsPerSecond) {
+    long rate = bisectRate(maxRecordsPerSecond);
+    for (double factor = FIRST_CONFIRMATION_FACTOR; rate > 0; factor = reduceFactor(factor)) {
+      Optional<PhaseResult> result = tryRate("confirmation", confirmationDuration, rate);
+      if (result.isPresent()) {
+        return result;
+      }
+      rate = reduceRate(rate, factor);
+    }
+    return Optional.empty();
+  }
+
+  /** Returns the highest rate that passed a trial, or 0. */
+  private long bisectRate(long maxRecordsPerSecond) {
+    long failedRate = maxRecordsPerSecond;
+    double factor = FIRST_TRIAL_FACTOR;
+    long rate = reduceRate(failedRate, factor);
+    while (rate > 0 && tryRate("trial", trialDuration, rate).isEmpty()) {
+      failedRate = rate;
+      factor = reduceFactor(factor);
+      rate = reduceRate(rate, factor);
+    }
+    while (rate > 0 && failedRate > rate * RESOLUTION) {
+      long middleRate = Math.round(Math.sqrt((double) rate * failedRate));
+      if (tryRate("trial", trialDuration, middleRate).isPresent()) {
+        rate = middleRate;
+      } else {
+        failedRate = middleRate;
+      }
+    }
+    return rate;
+  }
+
+  private Optional<PhaseResult> tryRate(String name, Duration duration, long rate) {
+    if (cancelled.getAsBoolean()) {
+      return Optional.empty();
+    }
+    double durationSeconds = duration.toMillis() / 1000.0;
+    PhaseResult result =
+        phaseRunner.apply(
+            Phase.createOpenLoop(name, duration, rate)
+                .withStopCondition(statistics ->
+                    limits.isUnreachable(statistics, rate * durationSeconds, readerCount)));
+    // The reported duration is rounded to 0.01 s.
+    boolean ranToEnd = result.durationSeconds() > durationSeconds - 0.01;
+    return ranToEnd && limits.isMetBy(result) ? Optional.of(result) : Optional.empty();
+  }
+
+  /** Each successive failure doubles the step, on a logarithmic scale. */
+  private static double reduceFactor(double factor) {
+    return Math.max(MIN_FACTOR, factor * factor);
+  }
+
+  private static long reduceRate(long rate, double factor) {
+    return rate <= MIN_RECORDS_PER_SECOND
+        ? 0
+        : Math.max(MIN_RECORDS_PER_SECOND, (long) (rate * factor));
+  }
+}

@@ -1,0 +1,70 @@
+package io.seglog.loadgen.verification;
+
+import io.seglog.protocol.Hashes;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.concurrent.atomic.AtomicLongArray;
+
+/** What one producer sent to each slot. One thread assigns sequences; any thread adds outcomes. */
+public final class SendHistory {
+  /**
+   * The unacknowledged records of one stream.
+   *
+   * @param rejected the subset of {@code failed} that the system reported as not stored
+   */
+  record FailedSends(SequenceSet failed, SequenceSet rejected) {
+    FailedSends() {
+      this(new SequenceSet(), new SequenceSet());
+    }
+  }
+
+  private final long[] sentCounts;
+  private final AtomicLongArray offsetDigests;
+  private final AtomicLongArray endOffsets;
+  private final Map<Integer, FailedSends> failedSendsBySlot = new HashMap<>();
+
+  public SendHistory(int slotCount) {
+    sentCounts = new long[slotCount];
+    offsetDigests = new AtomicLongArray(slotCount);
+    endOffsets = new AtomicLongArray(slotCount);
+  }
+
+  public long assignSequence(int slot) {
+    return sentCounts[slot]++;
+  }
+
+  public void addAcknowledgement(int slot, long sequence, long offset) {
+    offsetDigests.addAndGet(slot, hashOffset(sequence, offset));
+    endOffsets.accumulateAndGet(slot, offset + 1, Math::max);
+  }
+
+  public synchronized void addFailure(int slot, long sequence, boolean outcomeUnknown) {
+    FailedSends failedSends = failedSendsBySlot.computeIfAbsent(slot, _ -> new FailedSends());
+    failedSends.failed().addInterval(sequence, sequence + 1);
+    if (!outcomeUnknown) {
+      failedSends.rejected().addInterval(sequence, sequence + 1);
+    }
+  }
+
+  long getSentCount(int slot) {
+    return sentCounts[slot];
+  }
+
+  /** Returns the offset after the highest one that was acknowledged. */
+  long getEndOffset(int slot) {
+    return endOffsets.get(slot);
+  }
+
+  /** Returns the sum of {@link #hashOffset} over the acknowledged records. */
+  long getOffsetDigest(int slot) {
+    return offsetDigests.get(slot);
+  }
+
+  synchronized FailedSends getFailedSends(int slot) {
+    return failedSendsBySlot.getOrDefault(slot, new FailedSends());
+  }
+
+  static long hashOffset(long sequence, long offset) {
+    return Hashes.mixBits(Hashes.mixBits(sequence + 1) + offset);
+  }
+}
