@@ -10,6 +10,11 @@
   <artifactId>seglog-cli</artifactId>
   <description>The seglog command and the local cluster launcher.</description>
 
+  <properties>
+    <!-- picocli initializes the fields that carry its annotations. -->
+    <errorprone.options>-Xplugin:ErrorProne -XepOpt:NullAway:ExcludedFieldAnnotations=picocli.CommandLine.Option,picocli.CommandLine.Parameters,picocli.CommandLine.Mixin,picocli.CommandLine.Spec</errorprone.options>
+  </properties>
+
   <dependencies>
     <dependency>
       <groupId>io.seglog</groupId>
@@ -44,6 +49,16 @@
     <plugins>
       <plugin>
         <artifactId>maven-dependency-plugin</artifactId>
+      </plugin>
+      <plugin>
+        <artifactId>maven-jar-plugin</artifactId>
+        <configuration>
+          <archive>
+            <manifest>
+              <addDefaultImplementationEntries>true</addDefaultImplementationEntries>
+            </manifest>
+          </archive>
+        </configuration>
       </plugin>
     </plugins>
   </build>

@@ -46,7 +46,8 @@ public final class SettingsFile {
         String previousText = valuesByKey.put(key.toString().toLowerCase(Locale.ROOT), text);
         if (previousText != null && !previousText.equals(text)) {
           throw new IllegalArgumentException(
-              "key %s is set twice in %s".formatted(Failures.quoteText(key.toString()), sourceName));
+              "key %s is set twice in %s"
+                  .formatted(Failures.quoteText(key.toString()), sourceName));
         }
         return previousText;
       }

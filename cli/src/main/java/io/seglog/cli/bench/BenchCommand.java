@@ -1,0 +1,142 @@
+package io.seglog.cli.bench;
+
+import io.seglog.cli.command.ClientOptions;
+import io.seglog.cli.command.LaunchOptions;
+import io.seglog.cli.launcher.BrokerProcesses;
+import io.seglog.cli.launcher.ClusterOptions;
+import io.seglog.cli.launcher.ClusterState;
+import io.seglog.cli.launcher.CpuAffinity;
+import io.seglog.cli.launcher.LocalCluster;
+import io.seglog.cli.launcher.Ports;
+import io.seglog.cli.launcher.TemporaryCluster;
+import io.seglog.cli.output.Terminal;
+import io.seglog.client.common.ClientConfig;
+import io.seglog.loadgen.driver.NativeDriver;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.Callable;
+import java.util.function.Supplier;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+
+/** {@code seglog bench}. */
+@Command(
+    description = {
+      "Measures rate and latency with open-loop load, and verifies every record.",
+      "By default, searches for the highest rate that meets both latency limits. With --brokers,"
+          + " starts a temporary cluster; otherwise uses an existing one."
+    },
+    footer = {
+      "  seglog bench --workload main --brokers 6 --cores-per-broker 2",
+      "  seglog bench --workload few-topics --rate 20000 --duration 10s",
+      "  seglog bench --bootstrap broker1.example.com:9093 --saturate -w value.size=4KiB --json"
+    })
+public final class BenchCommand implements Callable<Integer> {
+  @Mixin LoadOptions load;
+  @Mixin LaunchOptions launch;
+
+  @Option(
+      names = "--set",
+      order = 90,
+      paramLabel = "KEY=VALUE",
+      description = "Broker setting of the temporary cluster. Repeatable.")
+  Map<String, String> brokerSettings = new LinkedHashMap<>();
+
+  @Option(
+      names = "--temp-dir",
+      order = 91,
+      paramLabel = "D",
+      defaultValue = "${env:TMPDIR:-/var/tmp}",
+      description =
+          "Parent of the temporary cluster's directory, on the disk to measure. Default:"
+              + " ${DEFAULT-VALUE}")
+  Path temporaryDirectory;
+
+  @Option(
+      names = "--broker-pids",
+      order = 92,
+      paramLabel = "PID",
+      split = ",",
+      description = "With --bootstrap, local processes whose CPU time is reported.")
+  List<Long> brokerPids = new ArrayList<>();
+
+  @Mixin ClientOptions options;
+
+  private final Terminal terminal;
+
+  public BenchCommand(Terminal terminal) {
+    this.terminal = terminal;
+  }
+
+  @Override
+  public Integer call() throws IOException {
+    var benchmark = new Benchmark(load, load.createTopicSet(), terminal, options.json);
+    if (launch.brokerCount != null) {
+      LoadOptions.requireUsage(
+          !options.hasOption("--bootstrap") && !options.hasOption("--dir"),
+          "--brokers starts a temporary cluster, so it excludes --bootstrap and --dir");
+      runOnTemporaryCluster(benchmark, launch.brokerCount);
+    } else {
+      ClusterOptions defaults = ClusterOptions.createDefault(0);
+      LoadOptions.requireUsage(
+          launch.applyTo(defaults, brokerSettings).equals(defaults),
+          "the options of a temporary cluster require --brokers");
+      runNative(benchmark, options.createConfig(), this::findBrokerProcesses);
+    }
+    return 0;
+  }
+
+  private void runOnTemporaryCluster(Benchmark benchmark, int brokerCount) {
+    int basePort = options.hasOption("--base-port") ? 0 : Ports.findFreeBasePort(brokerCount);
+    ClusterOptions clusterOptions =
+        launch.applyTo(ClusterOptions.createDefault(basePort), brokerSettings);
+    try (var temporaryCluster = new TemporaryCluster(temporaryDirectory, terminal::printMessage)) {
+      temporaryCluster.setLogsRetained(true);
+      LocalCluster cluster = temporaryCluster.getCluster();
+      ClusterState state = cluster.startCluster(brokerCount, clusterOptions);
+      if (clusterOptions.pinnedCoreCount() > 0) {
+        pinGenerator(brokerCount * clusterOptions.pinnedCoreCount());
+      }
+      runNative(
+          benchmark,
+          options.createConfig(state.bootstrap()),
+          () -> BrokerProcesses.findProcesses(cluster.readState().brokers()));
+      int exitedCount =
+          brokerCount - BrokerProcesses.findProcesses(cluster.readState().brokers()).size();
+      if (exitedCount > 0) {
+        terminal.printMessage("Warning: " + exitedCount + " brokers exited during the run");
+      }
+      temporaryCluster.setLogsRetained(exitedCount > 0);
+    }
+  }
+
+  private void pinGenerator(int brokerCoreCount) {
+    int generatorCoreCount = CpuAffinity.pinToRemainingCores(brokerCoreCount);
+    terminal.printMessage(
+        generatorCoreCount > 0
+            ? "The brokers use %d cores, and the generator uses %d others"
+                .formatted(brokerCoreCount, generatorCoreCount)
+            : "Warning: this host has at most %d cores, so the brokers and the generator share them"
+                .formatted(brokerCoreCount));
+  }
+
+  private List<ProcessHandle> findBrokerProcesses() {
+    return options
+        .findLocalCluster()
+        .map(state -> BrokerProcesses.findProcesses(state.brokers()))
+        .orElseGet(
+            () -> brokerPids.stream().flatMap(pid -> ProcessHandle.of(pid).stream()).toList());
+  }
+
+  private static void runNative(
+      Benchmark benchmark, ClientConfig config, Supplier<List<ProcessHandle>> brokerProcesses) {
+    try (var driver = new NativeDriver(config)) {
+      benchmark.runBenchmark(driver, brokerProcesses);
+    }
+  }
+}

@@ -1,0 +1,54 @@
+package io.seglog.cli.command;
+
+import io.seglog.protocol.Failures;
+import io.seglog.protocol.message.Failure;
+
+/** Ends a command with a message for the user and an exit status. */
+public final class CommandException extends RuntimeException {
+  public static final int FAILURE_STATUS = 1;
+  public static final int USAGE_STATUS = 2;
+
+  /** {@code EX_TEMPFAIL} of {@code sysexits.h}. */
+  public static final int RETRYABLE_STATUS = 75;
+
+  private static final long serialVersionUID = 1;
+
+  private final int exitStatus;
+
+  public CommandException(int exitStatus, String message) {
+    super(message);
+    this.exitStatus = exitStatus;
+  }
+
+  /** Describes {@code failure} after {@code messagePrefix}, and names the user's next step. */
+  public static CommandException fromFailure(String messagePrefix, Failure failure) {
+    return new CommandException(
+        Failures.isRetryable(failure) ? RETRYABLE_STATUS : FAILURE_STATUS,
+        (messagePrefix + Failures.formatFailure(failure) + "\n" + getNextStep(failure)).strip());
+  }
+
+  public int getExitStatus() {
+    return exitStatus;
+  }
+
+  private static String getNextStep(Failure failure) {
+    if (Failures.isRetryable(failure)) {
+      return "Check the cluster with `seglog cluster status` and the address in --bootstrap, then"
+          + " retry."
+          + (Failures.isOutcomeUnknown(failure)
+              ? " A requested change may have taken effect."
+              : "");
+    }
+    return switch (failure.getCode()) {
+      case UNKNOWN_TOPIC ->
+          "List the topics with `seglog topic list`, or create one with `seglog topic create`.";
+      case TOPIC_EXISTS -> "Change it with `seglog topic alter`, or pass --if-not-exists.";
+      case BATCH_TOO_LARGE ->
+          "Raise the limit with `seglog topic alter TOPIC --config max.message.bytes=N`.";
+      case OFFSET_OUT_OF_RANGE -> "Show the valid offsets with `seglog topic offsets TOPIC`.";
+      case UNKNOWN_RANGE -> "Show the ranges with `seglog topic describe TOPIC`.";
+      case UNKNOWN_BROKER -> "List the brokers with `seglog broker list`.";
+      default -> "";
+    };
+  }
+}

@@ -1,0 +1,184 @@
+package io.seglog.cli.command;
+
+import io.seglog.cli.output.Terminal;
+import io.seglog.client.SeglogClient;
+import io.seglog.client.admin.Admin;
+import io.seglog.client.common.TopicRange;
+import io.seglog.client.consumer.Consumer;
+import io.seglog.client.consumer.ConsumerRecord;
+import io.seglog.client.consumer.StartPosition;
+import io.seglog.protocol.ClientMethods;
+import io.seglog.protocol.Failures;
+import io.seglog.protocol.message.ErrorCode;
+import io.seglog.protocol.message.TopicInfo;
+import java.io.BufferedOutputStream;
+import java.io.IOException;
+import java.io.OutputStream;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.Callable;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.ArgGroup;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+/** {@code seglog consume}. */
+@Command(
+    description = {
+      "Prints one record value per line.",
+      "By default, waits for new records. Records are in order within each range."
+    },
+    footer = {
+      "  seglog consume clicks --from-beginning --until-end",
+      "  seglog consume clicks --from-time 10m --print-key",
+      "  seglog consume clicks --range 2 --from-offset 1000 --max-records 5 --json"
+    })
+public final class ConsumeCommand implements Callable<Integer> {
+  private static final int OUTPUT_BUFFER_SIZE_BYTES = 1 << 16;
+
+  static final class StartOptions {
+    @Option(names = "--from-beginning", description = "Starts at the oldest retained record.")
+    boolean fromBeginning;
+
+    @Option(
+        names = "--from-offset",
+        paramLabel = "OFFSET",
+        converter = Converters.Offset.class,
+        description = "Starts at this offset in each range.")
+    @Nullable Long offset;
+
+    @Option(
+        names = "--from-time",
+        paramLabel = "TIME",
+        converter = Converters.Timestamp.class,
+        description =
+            "Starts at a time such as 2027-01-08T12:00:00Z, an age such as 10m, or epoch"
+                + " milliseconds.")
+    @Nullable Long timestamp;
+  }
+
+  @Parameters(paramLabel = "TOPIC", description = "Name of the topic.")
+  String topicName;
+
+  @ArgGroup StartOptions start = new StartOptions();
+
+  @Option(
+      names = "--until-end",
+      description = "Exits after the records that exist when the command starts.")
+  boolean untilEnd;
+
+  @Option(
+      names = "--max-records",
+      paramLabel = "N",
+      converter = Converters.Offset.class,
+      description = "Exits after N records.")
+  long maxRecordCount = Long.MAX_VALUE;
+
+  @Option(
+      names = "--range",
+      paramLabel = "INDEX",
+      split = ",",
+      converter = Converters.Index.class,
+      description = "Ranges to read. Default: all.")
+  List<Integer> rangeIndexes = new ArrayList<>();
+
+  @Mixin RecordFormatOptions format;
+  @Mixin ClientOptions options;
+
+  private final Terminal terminal;
+  private long[] endOffsetsByRange = {};
+  private int unfinishedRangeCount;
+  private long printedCount;
+
+  public ConsumeCommand(Terminal terminal) {
+    this.terminal = terminal;
+  }
+
+  @Override
+  public Integer call() throws IOException {
+    var output = new BufferedOutputStream(terminal.output(), OUTPUT_BUFFER_SIZE_BYTES);
+    try (SeglogClient client = options.connectClient();
+        Consumer consumer = client.createConsumer()) {
+      assignRanges(client.getAdmin(), consumer);
+      while (unfinishedRangeCount > 0 && printedCount < maxRecordCount) {
+        List<ConsumerRecord> records = consumer.poll(options.timeout);
+        if (records.isEmpty() && untilEnd) {
+          throw new CommandException(
+              CommandException.RETRYABLE_STATUS,
+              "the output is incomplete, because %d ranges delivered no record within --timeout; see: seglog cluster status"
+                  .formatted(unfinishedRangeCount));
+        }
+        for (ConsumerRecord record : records) {
+          printRecord(record, consumer, output);
+        }
+        output.flush();
+      }
+    }
+    return 0;
+  }
+
+  private void assignRanges(Admin admin, Consumer consumer) {
+    TopicInfo topic = admin.lookupTopic(topicName).join();
+    List<TopicRange> ranges = TopicRanges.selectRanges(topic, rangeIndexes);
+    List<Long> startOffsets = findStartOffsets(admin, ranges);
+    List<Long> endOffsets =
+        untilEnd
+            ? TopicRanges.findOffsets(admin, ranges, ClientMethods.LATEST_TIMESTAMP)
+            : Collections.nCopies(ranges.size(), Long.MAX_VALUE);
+    endOffsetsByRange = new long[topic.getRoutesCount()];
+    for (int index = 0; index < ranges.size(); index++) {
+      assignRange(consumer, ranges.get(index), startOffsets.get(index), endOffsets.get(index));
+    }
+  }
+
+  private List<Long> findStartOffsets(Admin admin, List<TopicRange> ranges) {
+    if (start.offset != null) {
+      return Collections.nCopies(ranges.size(), start.offset);
+    }
+    long defaultTimestamp =
+        start.fromBeginning ? ClientMethods.EARLIEST_TIMESTAMP : ClientMethods.LATEST_TIMESTAMP;
+    return TopicRanges.findOffsets(
+        admin, ranges, Objects.requireNonNullElse(start.timestamp, defaultTimestamp));
+  }
+
+  private void assignRange(Consumer consumer, TopicRange range, long startOffset, long endOffset) {
+    if (startOffset > endOffset) {
+      throw CommandException.fromFailure(
+          "",
+          Failures.create(
+              ErrorCode.OFFSET_OUT_OF_RANGE,
+              "offset %d is after the end offset %d of range %d"
+                  .formatted(startOffset, endOffset, range.index())));
+    }
+    if (startOffset < endOffset) {
+      endOffsetsByRange[range.index()] = endOffset;
+      unfinishedRangeCount++;
+      // Retention may advance the start of the range before the first read.
+      consumer.assign(
+          range,
+          start.fromBeginning ? StartPosition.EARLIEST : StartPosition.ofOffset(startOffset));
+    }
+  }
+
+  private void printRecord(ConsumerRecord record, Consumer consumer, OutputStream output)
+      throws IOException {
+    long endOffset = endOffsetsByRange[record.range().index()];
+    if (record.offset() < endOffset && printedCount < maxRecordCount) {
+      printedCount++;
+      if (options.json) {
+        RecordFormatOptions.writeJson(record, output);
+      } else {
+        format.writeText(record, output);
+      }
+    }
+    if (endOffset > 0 && record.offset() + 1 >= endOffset) {
+      endOffsetsByRange[record.range().index()] = 0;
+      unfinishedRangeCount--;
+      consumer.unassign(record.range());
+    }
+  }
+}

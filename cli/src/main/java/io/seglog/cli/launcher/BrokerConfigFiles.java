@@ -1,0 +1,53 @@
+package io.seglog.cli.launcher;
+
+import io.seglog.runtime.Address;
+import io.seglog.server.BrokerConfig;
+import java.io.IOException;
+import java.io.Writer;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.Properties;
+
+/** Generates the configuration files of local brokers. */
+final class BrokerConfigFiles {
+  private BrokerConfigFiles() {}
+
+  static void writeConfig(ClusterState state, LocalBroker broker) throws IOException {
+    var properties = new Properties();
+    createSettings(state, broker).forEach(properties::setProperty);
+    try (Writer writer = Files.newBufferedWriter(Path.of(broker.configFile()))) {
+      properties.store(
+          writer, " Generated at each start. Change it with: seglog cluster start --set KEY=VALUE");
+    }
+  }
+
+  /**
+   * Returns the broker's settings, or throws {@link IllegalArgumentException} for an invalid one.
+   */
+  static Map<String, String> createSettings(ClusterState state, LocalBroker broker) {
+    var settings = new LinkedHashMap<String, String>();
+    settings.put("broker.id", String.valueOf(broker.id()));
+    settings.put("cluster.id", state.clusterId());
+    settings.put("data.dir", broker.dataDir());
+    settings.put("port", formatPort(broker.address()));
+    settings.put("kafka.port", formatPort(broker.kafkaAddress()));
+    settings.put("http.port", formatPort(broker.httpAddress()));
+    settings.put("datacenter", broker.datacenter());
+    settings.put("rack", broker.rack());
+    settings.put("seeds", state.bootstrap());
+    for (Map.Entry<String, String> entry : state.options().settings().entrySet()) {
+      if (settings.put(entry.getKey(), entry.getValue()) != null) {
+        throw new IllegalArgumentException(
+            "the launcher assigns " + entry.getKey() + "; it cannot be changed with --set");
+      }
+    }
+    BrokerConfig.validateSettings(settings);
+    return settings;
+  }
+
+  private static String formatPort(String address) {
+    return String.valueOf(Address.parse(address).port());
+  }
+}

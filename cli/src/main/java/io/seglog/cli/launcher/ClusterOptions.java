@@ -1,0 +1,30 @@
+package io.seglog.cli.launcher;
+
+import java.util.List;
+import java.util.Map;
+
+/**
+ * The options of a local cluster.
+ *
+ * @param shardCount 0 selects the default for the broker count
+ * @param basePort broker {@code i} listens on the three ports from {@code basePort + 3 * i}
+ * @param pinnedCoreCount cores to which each broker is pinned; 0 disables pinning
+ * @param memoryBytes maximum heap plus direct memory of each broker; 0 derives it from the host
+ * @param settings broker settings, in addition to those that the launcher assigns
+ * @param jvmOptions options that follow, and so override, those that the launcher chooses
+ */
+public record ClusterOptions(
+    int shardCount,
+    int rackCount,
+    int basePort,
+    int pinnedCoreCount,
+    long memoryBytes,
+    Map<String, String> settings,
+    List<String> jvmOptions) {
+  public static final int DEFAULT_BASE_PORT = 9092;
+  private static final int DEFAULT_RACK_COUNT = 3;
+
+  public static ClusterOptions createDefault(int basePort) {
+    return new ClusterOptions(0, DEFAULT_RACK_COUNT, basePort, 0, 0, Map.of(), List.of());
+  }
+}
