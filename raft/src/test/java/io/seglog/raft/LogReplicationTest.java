@@ -1,0 +1,129 @@
+package io.seglog.raft;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.seglog.protocol.message.raft.RaftEntry;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class LogReplicationTest {
+  /** With an asynchronous log, a leader that counts itself early commits on a single disk. */
+  @ParameterizedTest(name = "hungMember={0}")
+  @ValueSource(chars = {'A', 'B'})
+  void entryCountsOnlyOnceItIsDurable(char hungMember) {
+    var group = new TestGroup("ABC");
+    group.getMember(hungMember).diskHung = true;
+    group.replicateCommand('A', "AB", "command");
+
+    group.sendHeartbeats('A', "AB");
+    assertThat(group.committedEntries).doesNotContain("command");
+
+    group.getMember(hungMember).diskHung = false;
+    group.exchangeMessages("AB");
+    assertThat(group.committedEntries).contains("command");
+  }
+
+  /** MicroRaft 0.9 needs one round trip for each missing entry. */
+  @Test
+  void newLearnerCatchesUpAfterOneRejection() {
+    var group = new TestGroup("ABC");
+    group.commitCommands('A', "AB", 2000);
+
+    group.changeConfiguration('A', "ABD", Configurations::addLearner, 'D');
+
+    assertThat(group.getMember('D').appliedEntries).isEqualTo(group.committedEntries);
+    assertThat(group.messageHistory)
+        .filteredOn(sent -> sent.message().getAppendResponse().hasRejection())
+        .hasSize(1);
+  }
+
+  @Test
+  void quorumForEntryOfEarlierTermDoesNotCommitIt() {
+    var group = new TestGroup("ABC", new RaftOptions(1, 1 << 20, 100), 1);
+    group.replicateCommand('A', "A", "earlier");
+    assertThat(group.runElection('C', "BC")).isTrue();
+    group.runElection('A', "A");
+    assertThat(group.runElection('A', "AB")).isTrue();
+
+    group.getNode('A').onTick(0);
+    group.exchangeMessages(
+        "AB",
+        message ->
+            message.getAppendRequest().getEntriesList().stream().allMatch(RaftEntry::hasCommand));
+
+    assertThat(group.getNode('B').getLastIndex()).isEqualTo(group.committedEntries.size() + 1L);
+    group.assertConvergence("BC");
+    assertThat(group.committedEntries).doesNotContain("earlier");
+  }
+
+  /** M2: a follower keeps a conflicting suffix beside a snapshot, and receives it endlessly. */
+  @Test
+  void snapshotInsideConflictingSuffixReplacesLogInOneTransfer() {
+    TestGroup group = createGroupWithConflictingSuffixOnA();
+    assertThat(group.getNode('A').getLastIndex()).isGreaterThan(group.getNode('B').getLastIndex());
+
+    group.assertConvergence("ABC");
+
+    assertThat(group.eventCounts).containsEntry(RaftEvent.SNAPSHOTS_INSTALLED, 1L);
+  }
+
+  /** M3: after a crash between two writes, the state and its index disagree. */
+  @ParameterizedTest(name = "completedWriteCount={0}")
+  @ValueSource(ints = {0, 1, 2, 3})
+  void convergesAfterCrashAtEachWriteOfSnapshotInstallation(int completedWriteCount) {
+    TestGroup group = createGroupWithConflictingSuffixOnA();
+    TestMember follower = group.getMember('A');
+    follower.diskHung = true;
+    group.sendHeartbeats('B', "ABC");
+    assertThat(group.eventCounts).containsKey(RaftEvent.SNAPSHOTS_INSTALLED);
+
+    follower.diskHung = false;
+    IntStream.range(0, completedWriteCount)
+        .forEach(_ -> assertThat(follower.completeWrite()).isTrue());
+    follower.restartNode();
+
+    group.assertConvergence("ABC");
+  }
+
+  @Test
+  void batchesProposalsAndLimitsEntriesInFlight() {
+    var group = new TestGroup("ABC", TestGroup.SMALL_LOG_OPTIONS, 1);
+    IntStream.range(0, 100)
+        .forEach(index -> group.getMember('A').proposeCommand("command-" + index));
+
+    group.exchangeMessages("A");
+
+    assertThat(group.messageHistory)
+        .filteredOn(sent -> sent.receiver().name == 'B')
+        .extracting(sent -> sent.message().getAppendRequest().getEntriesCount())
+        .containsExactly(3, 3, 3, 3, 3);
+    assertThat(group.getMember('A').getLeader().isBacklogFull()).isTrue();
+  }
+
+  @Test
+  void readDoesNotJoinRoundThatStartedBeforeIt() {
+    var group = new TestGroup("ABC");
+    Leader leader = group.getMember('A').getLeader();
+    long firstRound = leader.requestReadRound();
+    assertThat(leader.requestReadRound()).isEqualTo(firstRound);
+    group.getMember('A').flushOutput();
+
+    long secondRound = leader.requestReadRound();
+    group.exchangeMessages(
+        "ABC", message -> message.getAppendRequest().getReadRound() <= firstRound);
+
+    assertThat(leader.getConfirmedReadRound()).isEqualTo(firstRound).isLessThan(secondRound);
+    group.sendHeartbeats('A', "AB");
+    assertThat(leader.getConfirmedReadRound()).isEqualTo(secondRound);
+  }
+
+  private static TestGroup createGroupWithConflictingSuffixOnA() {
+    var group = new TestGroup("ABC", TestGroup.SMALL_LOG_OPTIONS, 1);
+    IntStream.range(0, 200).forEach(_ -> group.replicateCommand('A', "A", "conflicting"));
+    group.establishLeader('B', "BC");
+    group.commitCommands('B', "BC", 100);
+    return group;
+  }
+}
