@@ -30,6 +30,9 @@ public final class RangeRoute {
   /** Each delay is used this often, so that a retry overshoots an outage by only a fraction. */
   private static final int RETRIES_PER_DOUBLING = 3;
 
+  private static final int FAILURE_COUNT_BEFORE_REPORT = 2;
+  private static final int FAILURE_COUNT_BEFORE_LOOKUP = 6;
+
   private final ClientContext context;
   private final TopicRoutes topic;
   private final RangeId rangeId;
@@ -83,7 +86,8 @@ public final class RangeRoute {
       int followerIndex = Math.floorMod(rangeId.index() + failureCount + i, followerCount);
       link = findAvailableLink(links, route.getFollowerIds(followerIndex));
     }
-    if (link == null) {
+    // The first retries give a leader that has only dropped a connection time to answer a probe.
+    if (link == null && failureCount >= FAILURE_COUNT_BEFORE_REPORT) {
       topic.reportUnreachableLeader(route.getLeaderId());
       topic.requestLookup();
     }
@@ -133,11 +137,13 @@ public final class RangeRoute {
     long delayNanos = 0;
     if (failure.hasRoute() && failure.getRoute().getEpoch() > epoch) {
       updateRoute(failure.getRoute());
-    } else if (failureCount++ > 0 || failure.getRetryDelayMillis() > 0) {
-      delayNanos =
-          BACKOFF.computeDelayNanos(
-              failureCount / RETRIES_PER_DOUBLING, failure, context.getEnvironment().random());
-      if (failure.getCode() != ErrorCode.OVERLOADED) {
+    } else {
+      if (++failureCount > 1 || failure.getRetryDelayMillis() > 0) {
+        delayNanos =
+            BACKOFF.computeDelayNanos(
+                failureCount / RETRIES_PER_DOUBLING, failure, context.getEnvironment().random());
+      }
+      if (isLookupNeeded(failure)) {
         topic.requestLookup();
       }
     }
@@ -149,6 +155,16 @@ public final class RangeRoute {
 
   void markDeleted() {
     deleted = true;
+  }
+
+  private boolean isLookupNeeded(Failure failure) {
+    return switch (failure.getCode()) {
+      case OVERLOADED -> false;
+      // The broker may be cut off from its cluster, and may have been replaced.
+      case RANGE_UNAVAILABLE, SHARD_UNAVAILABLE -> true;
+      case NOT_LEADER -> !failure.hasRoute() || failureCount >= FAILURE_COUNT_BEFORE_LOOKUP;
+      default -> failureCount >= FAILURE_COUNT_BEFORE_LOOKUP;
+    };
   }
 
   private final class Retry implements Cancellable {

@@ -2,11 +2,9 @@ package io.seglog.server.listener;
 
 import io.netty.buffer.ByteBuf;
 import io.seglog.protocol.BatchView;
-import io.seglog.protocol.Failures;
 import io.seglog.protocol.MessageType;
 import io.seglog.protocol.RangeId;
 import io.seglog.protocol.frame.AppendFrames;
-import io.seglog.protocol.message.ErrorCode;
 import io.seglog.protocol.message.Failure;
 import io.seglog.protocol.message.Route;
 import io.seglog.protocol.record.BatchValidator;
@@ -27,19 +25,16 @@ final class AppendSession implements AppendFrames.AppendHandler, AppendListener 
   private final ListenerCounters counters;
   private final MessageBatcher replies;
   private final BrokerAnnouncer announcer;
-  private final DataLoopContext context;
-  private boolean awaitingCapacity;
-  private boolean awaitingWritable;
-
   private final BatchView batchView = new BatchView();
   private final BatchValidator validator = new BatchValidator();
+  private boolean awaitingCapacity;
+  private boolean awaitingWritable;
 
   AppendSession(
       DataLoopContext context,
       RpcChannel channel,
       RangeLeaders leaders,
       ListenerCounters counters) {
-    this.context = context;
     this.channel = channel;
     this.leaders = leaders;
     this.counters = counters;
@@ -47,14 +42,6 @@ final class AppendSession implements AppendFrames.AppendHandler, AppendListener 
         new MessageBatcher(context.environment().eventLoop(), channel, MessageType.APPEND_REPLY);
     announcer = new BrokerAnnouncer(context.membership(), channel);
     channel.addWritableListener(this::handleWritable);
-  }
-
-  /** Returns the refusal for a client that knows this broker with an outdated loop count. */
-  static Failure createWrongLoopFailure(DataLoopContext context, RangeId rangeId) {
-    return Failures.create(
-        ErrorCode.NOT_LEADER,
-        "range=%s does not belong to loopIndex=%d of loopCount=%d"
-            .formatted(rangeId, context.loopIndex(), context.loopCount()));
   }
 
   void handleAppends(ByteBuf payload) {
@@ -81,10 +68,8 @@ final class AppendSession implements AppendFrames.AppendHandler, AppendListener 
     if (failure != null) {
       counters.invalidBatches.increment();
       onAppendFailed(tag, failure);
-    } else if (context.ownsRange(rangeId)) {
-      leaders.appendBatch(rangeId, batch, this, tag);
     } else {
-      onAppendFailed(tag, createWrongLoopFailure(context, rangeId));
+      leaders.appendBatch(rangeId, batch, this, tag);
     }
   }
 

@@ -38,7 +38,6 @@ final class SubscriptionSession implements SubscriptionFrames.CommandHandler {
   private static final int MAX_UNCACHED_READ_BYTES = 512 << 10;
   private static final int MAX_UNCACHED_READ_COUNT = 4;
 
-  private final DataLoopContext context;
   private final RpcChannel channel;
   private final RangeLeaders leaders;
   private final RangeReader reader;
@@ -62,7 +61,6 @@ final class SubscriptionSession implements SubscriptionFrames.CommandHandler {
       RangeLeaders leaders,
       RangeReader reader,
       ListenerCounters counters) {
-    this.context = context;
     this.channel = channel;
     this.leaders = leaders;
     this.reader = reader;
@@ -87,11 +85,9 @@ final class SubscriptionSession implements SubscriptionFrames.CommandHandler {
           Failures.createOverloaded(
               "connection has reached its limit of " + MAX_SUBSCRIPTION_COUNT + " subscriptions",
               OVERLOAD_RETRY_DELAY_MILLIS));
-    } else if (context.ownsRange(rangeId)) {
+    } else {
       runningLoadCount++;
       leaders.loadRange(rangeId, subscription::handleLoadedRange);
-    } else {
-      subscription.endWithFailure(AppendSession.createWrongLoopFailure(context, rangeId));
     }
   }
 
