@@ -3,6 +3,7 @@ package io.seglog.storage;
 import io.seglog.storage.format.StoreDirectory.FileType;
 import java.io.IOException;
 import java.util.List;
+import java.util.Set;
 import java.util.function.Consumer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -18,6 +19,7 @@ final class Cleaner {
   private final Runnable backlogListener;
   private final CleaningPolicy policy;
   private final Consumer<Replica> damageHandler;
+  private final Consumer<IOException> errorHandler;
   private final DiskWorker worker;
   private boolean running;
   private boolean backlogged;
@@ -29,10 +31,12 @@ final class Cleaner {
       Inventory inventory,
       DiskSpace space,
       Consumer<Replica> damageHandler,
+      Consumer<IOException> errorHandler,
       Runnable backlogListener) {
     this.context = context;
     this.inventory = inventory;
     this.space = space;
+    this.errorHandler = errorHandler;
     this.backlogListener = backlogListener;
     this.damageHandler = damageHandler;
     policy = new CleaningPolicy(context.limits(), inventory, space);
@@ -69,46 +73,66 @@ final class Cleaner {
     worker.submitQuery(
         () -> new PackWriter(context, packFile, inventory.getFileTag(packFile)).writePack(sources),
         outcome -> {
-          finishPass(sources);
-          applyOutcome(packFile, outcome);
-          space.reclaimFiles();
-          // With little space, the next pass waits for a tick, by which time the sources are
-          // deleted.
-          if (!space.isLow()) {
-            startPass();
+          if (outcome.damagedSegmentNumbers().isEmpty()) {
+            publishPack(packFile, outcome.extents(), sources);
+          } else {
+            reportDamage(outcome.damagedSegmentNumbers());
+            finishPass(sources);
           }
-          backlogListener.run();
         },
         error -> {
-          finishPass(sources);
           scheduleRetry(error);
-          backlogListener.run();
+          finishPass(sources);
         });
+  }
+
+  /**
+   * Makes the pack file visible to recovery. An error here stops the store: the file may exist, and
+   * a retry could write extents that partly overlap its own.
+   */
+  private void publishPack(DataFile packFile, List<Extent> extents, List<Extent> sources) {
+    worker.submitTask(
+        () -> {
+          context.directory().changeFileType(packFile.number, FileType.PARTIAL_PACK, FileType.PACK);
+          context.directory().syncEntries();
+        },
+        () -> {
+          attachExtents(packFile, extents);
+          finishPass(sources);
+        },
+        errorHandler);
+  }
+
+  private void attachExtents(DataFile packFile, List<Extent> extents) {
+    context.metrics().cleanerPasses.increment();
+    inventory.checkpointedFiles.add(packFile);
+    for (Extent extent : extents) {
+      Replica replica = inventory.findReplica(extent.segmentNumber);
+      if (replica != null) {
+        replica.putExtent(extent);
+      }
+    }
+  }
+
+  private void reportDamage(Set<Long> segmentNumbers) {
+    for (long segmentNumber : segmentNumbers) {
+      Replica replica = inventory.findReplica(segmentNumber);
+      if (replica != null) {
+        damageHandler.accept(replica);
+      }
+    }
   }
 
   private void finishPass(List<Extent> sources) {
     running = false;
     backlogged = false;
     sources.forEach(extent -> extent.file.readerCount--);
-  }
-
-  private void applyOutcome(DataFile packFile, PackWriter.Outcome outcome) {
-    if (!outcome.extents().isEmpty()) {
-      context.metrics().cleanerPasses.increment();
-      inventory.checkpointedFiles.add(packFile);
+    space.reclaimFiles();
+    // With little space, the next pass waits for a tick, by which time the sources are deleted.
+    if (remainingRetryTicks == 0 && !space.isLow()) {
+      startPass();
     }
-    for (Extent extent : outcome.extents()) {
-      Replica replica = inventory.findReplica(extent.segmentNumber);
-      if (replica != null) {
-        replica.putExtent(extent);
-      }
-    }
-    for (long segmentNumber : outcome.damagedSegmentNumbers()) {
-      Replica replica = inventory.findReplica(segmentNumber);
-      if (replica != null) {
-        damageHandler.accept(replica);
-      }
-    }
+    backlogListener.run();
   }
 
   /** A failed pass changed no source, and its retry writes a new file, so the store continues. */

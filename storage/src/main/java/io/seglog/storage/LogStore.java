@@ -51,7 +51,9 @@ final class LogStore implements SegmentStore, SharedLog.Listener {
     checkpointer = new Checkpointer(context, inventory, maintenanceWorker, log::failLog);
     space =
         new DiskSpace(context, inventory, log, maintenanceWorker, reading, this::handleProgress);
-    cleaner = new Cleaner(context, inventory, space, this::markDamaged, this::handleProgress);
+    cleaner =
+        new Cleaner(
+            context, inventory, space, this::markDamaged, log::failLog, this::handleProgress);
     for (Replica replica : inventory.getReplicas()) {
       publishedSegments.put(replica.segmentId, new SegmentHandle(this, replica));
     }

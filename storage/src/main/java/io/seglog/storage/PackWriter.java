@@ -71,7 +71,7 @@ final class PackWriter {
     reader = new ChunkReader(context);
   }
 
-  /** Durably writes the pack file and its index. */
+  /** Writes and syncs the pack file, under its partial name, and its index. */
   Outcome writePack(List<Extent> sources) throws IOException {
     readLocations(sources).forEach(this::addSource);
     int payloadBytes = chunks.stream().mapToInt(chunk -> chunk.payloadBytes).sum();
@@ -162,8 +162,7 @@ final class PackWriter {
       throw e;
     }
     context.metrics().writtenBytes.add(contents.limit());
-    directory.changeFileType(packFile.number, FileType.PARTIAL_PACK, FileType.PACK);
-    directory.syncEntries();
+
     packFile.markIndexed();
   }
 

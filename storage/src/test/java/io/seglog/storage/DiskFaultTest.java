@@ -87,6 +87,24 @@ final class DiskFaultTest {
     fixture.assertContents(0, 50);
   }
 
+  /** D3: a pack file whose rename may have succeeded must not be followed by a different one. */
+  @Test
+  void stopsIfErrorLeavesUnusedPackFile() {
+    int stoppedCount = 0;
+    for (int stepCount = 0; stepCount < 30; stepCount++) {
+      StoreFixture trial = new StoreFixture(stepCount).openStore();
+      trial.appendRounds(20, 1, 500);
+      trial.disk.runAfterModifications(stepCount, () -> trial.disk.setErrorProbabilities(0, 1));
+      trial.simulator.runFor(Duration.ofMinutes(2));
+
+      if (trial.listFiles(".pack").size() > trial.getMetric("cleaner_passes")) {
+        assertThat(trial.store.getHealth()).isEqualTo(Health.FAILED);
+        stoppedCount++;
+      }
+    }
+    assertThat(stoppedCount).isPositive();
+  }
+
   /** D4: a checkpoint passes data that is not yet durable elsewhere, or names a removed file. */
   @ParameterizedTest
   @EnumSource(UnsyncedDataPolicy.class)
