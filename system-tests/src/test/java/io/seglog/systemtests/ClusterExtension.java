@@ -1,0 +1,65 @@
+package io.seglog.systemtests;
+
+import java.util.Map;
+import org.junit.jupiter.api.extension.AfterAllCallback;
+import org.junit.jupiter.api.extension.AfterEachCallback;
+import org.junit.jupiter.api.extension.BeforeAllCallback;
+import org.junit.jupiter.api.extension.BeforeEachCallback;
+import org.junit.jupiter.api.extension.ExtensionContext;
+
+/**
+ * A {@link TestCluster} for {@code @RegisterExtension}: shared by a class in a static field, and
+ * new for each test in an instance field. A broker that exits by itself fails the test. After a
+ * failure the logs are kept, and the test's output names their directory.
+ */
+public final class ClusterExtension extends TestCluster
+    implements BeforeAllCallback, BeforeEachCallback, AfterEachCallback, AfterAllCallback {
+  private boolean shared;
+
+  public ClusterExtension(int brokerCount) {
+    this(brokerCount, Map.of());
+  }
+
+  public ClusterExtension(int brokerCount, Map<String, String> brokerSettings) {
+    super(brokerCount, brokerSettings);
+  }
+
+  @Override
+  public void beforeAll(ExtensionContext context) {
+    shared = true;
+    retainLogsOnFailure(this::startCluster);
+  }
+
+  @Override
+  public void beforeEach(ExtensionContext context) {
+    if (!shared) {
+      retainLogsOnFailure(this::startCluster);
+    }
+  }
+
+  @Override
+  public void afterEach(ExtensionContext context) {
+    try {
+      context.getExecutionException().ifPresent(_ -> retainLogs());
+      retainLogsOnFailure(this::requireNoUnexpectedExit);
+    } finally {
+      if (!shared) {
+        close();
+      }
+    }
+  }
+
+  @Override
+  public void afterAll(ExtensionContext context) {
+    close();
+  }
+
+  private void retainLogsOnFailure(Runnable action) {
+    try {
+      action.run();
+    } catch (RuntimeException | AssertionError e) {
+      retainLogs();
+      throw e;
+    }
+  }
+}
