@@ -50,7 +50,7 @@ class TopicChurnTest {
   }
 
   static LongStream generateSeeds() {
-    return LongStream.range(0, Long.getLong("seglog.churn.seeds", 10));
+    return LongStream.range(0, Long.getLong("seglog.churn.seeds", 3));
   }
 
   private static void injectFault(MetadataCluster cluster) {

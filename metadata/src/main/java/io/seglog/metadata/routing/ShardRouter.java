@@ -54,11 +54,8 @@ public final class ShardRouter implements MetadataService {
    */
   public MetadataService createLoopService(EventLoop callerLoop) {
     return (operation, timeoutNanos, callback) ->
-        eventLoop.execute(() ->
-            submitOperation(
-                operation,
-                timeoutNanos,
-                result -> callerLoop.execute(() -> callback.accept(result))));
+        eventLoop.execute(
+            () -> submitOperation(operation, timeoutNanos, callerLoop.bindCallback(callback)));
   }
 
   @Override

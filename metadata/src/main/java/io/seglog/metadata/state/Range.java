@@ -174,7 +174,7 @@ public final class Range {
             .setLeaderId(leaderId)
             .setStartOffset(startOffset)
             .setSealedEndOffset(getSealedEndOffset())
-            .addAllProducerStates(producerState.isEmpty() ? List.of() : List.of(producerState));
+            .setProducerState(producerState);
     findActiveSegment().ifPresent(state::setActiveSegment);
     return state;
   }

@@ -193,14 +193,14 @@ class RangeCommandsTest {
 
     shard.rollRange(rangeId, seal, REPLICAS);
     shard.applyRetentionAfter(5000, rangeId.getTopicId());
-    assertThat(shard.getRange(rangeId).getProducerStatesList()).containsExactly(producerState);
+    assertThat(shard.getRange(rangeId).getProducerState()).isEqualTo(producerState);
 
     shard.rollRange(rangeId, seal, List.of());
     shard.applyRetentionAfter(999, rangeId.getTopicId());
-    assertThat(shard.getRange(rangeId).getProducerStatesList()).containsExactly(producerState);
+    assertThat(shard.getRange(rangeId).getProducerState()).isEqualTo(producerState);
 
     shard.applyRetentionAfter(1, rangeId.getTopicId());
-    assertThat(shard.getRange(rangeId).getProducerStatesList()).isEmpty();
+    assertThat(shard.getRange(rangeId).getProducerState()).isEmpty();
   }
 
   @Test

@@ -386,7 +386,7 @@ final class LedRange implements LeaderRange {
   }
 
   private void setState(RangeState newState) {
-    state = newState.toBuilder().clearProducerStates().build();
+    state = newState.toBuilder().clearProducerState().build();
     route = Routes.createRoute(newState);
     lastReadSeconds = context.getSeconds();
   }

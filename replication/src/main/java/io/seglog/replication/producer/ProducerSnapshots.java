@@ -1,6 +1,5 @@
 package io.seglog.replication.producer;
 
-import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
 import io.seglog.protocol.message.ProducerEntry;
 import io.seglog.protocol.message.ProducerSnapshot;
@@ -22,12 +21,12 @@ public final class ProducerSnapshots {
   /** Returns the producer state at the sealed end of a range. */
   public static ProducerTable restoreTable(RangeState state, int nowSeconds) {
     var table = new ProducerTable();
-    if (state.getProducerStatesCount() == 0 && state.getSealedEndOffset() > 0) {
+    if (state.getProducerState().isEmpty() && state.getSealedEndOffset() > 0) {
       table.markIncomplete();
     }
-    for (ByteString bytes : state.getProducerStatesList()) {
+    if (!state.getProducerState().isEmpty()) {
       try {
-        applySnapshot(table, ProducerSnapshot.parseFrom(bytes), nowSeconds);
+        applySnapshot(table, ProducerSnapshot.parseFrom(state.getProducerState()), nowSeconds);
       } catch (InvalidProtocolBufferException e) {
         throw new AssertionError(
             "producer state at epoch=" + state.getEpoch() + " is malformed", e);
