@@ -15,6 +15,8 @@ import org.jspecify.annotations.Nullable;
 
 /** An in-memory file system that distinguishes synced from unsynced data, and injects faults. */
 public final class SimulatedDisk implements Disk {
+  public static final long DEFAULT_TOTAL_BYTES = 1L << 40;
+
   /** A copy of all files, as a backup would see them. */
   public static final class Snapshot {
     private final DirectoryTree tree;
@@ -33,7 +35,7 @@ public final class SimulatedDisk implements Disk {
   private final RandomGenerator random;
   private DirectoryTree tree = new DirectoryTree();
   private LatencyRange latency = new LatencyRange(100_000, 1_000_000);
-  private long totalBytes = 1L << 40;
+  private long totalBytes = DEFAULT_TOTAL_BYTES;
   private double readErrorProbability;
   private double writeErrorProbability;
   private boolean full;
@@ -183,6 +185,11 @@ public final class SimulatedDisk implements Disk {
     triggerAction = action;
   }
 
+  /** Cancels the action of {@link #runAfterModifications} if it has not run. */
+  public void cancelOperationTrigger() {
+    triggerAction = null;
+  }
+
   /** Inverts one random bit of the byte at {@code position}, in the cache and on the medium. */
   public void flipBit(String path, long position) {
     getExistingInode(path).flipBit(position, random.nextInt(Byte.SIZE));
@@ -217,10 +224,6 @@ public final class SimulatedDisk implements Disk {
 
   long drawLatencyNanos() {
     return latency.drawNanos(random);
-  }
-
-  void cancelOperationTrigger() {
-    triggerAction = null;
   }
 
   void resolveUnsyncedData(UnsyncedDataPolicy policy) {

@@ -1,0 +1,33 @@
+package io.seglog.simulation;
+
+import io.seglog.simulation.cluster.Sampler;
+import io.seglog.simulation.cluster.SimulatedCluster;
+import io.seglog.simulation.fault.FaultInjector;
+import io.seglog.simulation.fault.FaultType;
+import io.seglog.simulation.workload.Workload;
+import java.time.Duration;
+import java.util.List;
+
+/**
+ * Overlapping faults from a random subset of the fault types. Omitting types matters, because some
+ * faults mask others: frequent restarts, for example, reset every stuck connection.
+ */
+final class MixedFaultScenario implements Scenario {
+  @Override
+  public boolean requiresAvailability() {
+    return false;
+  }
+
+  @Override
+  public void runRound(SimulatedCluster cluster, Workload workload) {
+    Sampler sampler = cluster.getSampler();
+    List<FaultType> allTypes = List.of(FaultType.values());
+    List<FaultType> types =
+        sampler.drawElements(allTypes, (int) sampler.drawLogUniform(2, allTypes.size()));
+    if (types.contains(FaultType.CLOCK_JUMP)) {
+      workload.expectClockJumps();
+    }
+    workload.getMonitor().requireAvailability(_ -> false, Duration.ZERO);
+    new FaultInjector(cluster).runWithFaults(types, sampler.drawDuration(8000, 40_000));
+  }
+}

@@ -1,0 +1,159 @@
+package io.seglog.simulation;
+
+import io.seglog.client.admin.AdminCore;
+import io.seglog.history.History;
+import io.seglog.history.Violation;
+import io.seglog.protocol.Result;
+import io.seglog.runtime.simulated.Simulator;
+import io.seglog.simulation.cluster.ClusterProfile;
+import io.seglog.simulation.cluster.Sampler;
+import io.seglog.simulation.cluster.SimulatedBroker;
+import io.seglog.simulation.cluster.SimulatedCluster;
+import io.seglog.simulation.workload.Workload;
+import java.io.PrintWriter;
+import java.io.StringWriter;
+import java.time.Duration;
+import java.util.Map;
+import java.util.Optional;
+import java.util.function.Supplier;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * One seed: starts a cluster and a workload, runs rounds of a {@link Scenario}, requires the
+ * cluster to heal after each, and finally reads everything back.
+ */
+public final class Simulation {
+  private static final Logger LOG = LoggerFactory.getLogger(Simulation.class);
+  private static final Duration POLL_INTERVAL = Duration.ofMillis(500);
+  private static final Duration PROGRESS_TIMEOUT = Duration.ofMinutes(2);
+
+  private final long seed;
+  private final Simulator simulator;
+  private final Scenario scenario;
+  private final SimulatedCluster cluster;
+  private final Workload workload;
+  private final History history;
+
+  public Simulation(long seed) {
+    this.seed = seed;
+    simulator = new Simulator(seed);
+    var sampler = new Sampler(simulator.getRandom());
+    scenario = Scenario.drawScenario(sampler);
+    cluster = new SimulatedCluster(simulator, scenario.drawProfile(sampler));
+    workload = new Workload(cluster);
+    history = cluster.getHistory();
+    simulator.getNetwork().setLatency(Duration.ofNanos(20_000), sampler.drawDuration(0.1, 10));
+  }
+
+  public Simulator getSimulator() {
+    return simulator;
+  }
+
+  public SimulationResult runSimulation() {
+    try {
+      startCluster();
+      do {
+        workload.setRunning(true);
+        scenario.runRound(cluster, workload);
+        awaitHealing();
+      } while (cluster.getSampler().drawBoolean(0.2));
+      verifyRecords();
+    } catch (AssertionError | RuntimeException e) {
+      if (!history.hasViolations()) {
+        var stackTrace = new StringWriter();
+        e.printStackTrace(new PrintWriter(stackTrace));
+        history.addViolation(Violation.Kind.UNEXPECTED_FAILURE, stackTrace.toString());
+      }
+    }
+    Map<String, Long> counters = cluster.sumCounters();
+    if (counters.getOrDefault("shard_replica_failures", 0L) > 0) {
+      history.addViolation(
+          Violation.Kind.UNEXPECTED_FAILURE, "an exception stopped a shard replica");
+    }
+    String description =
+        "%s, %d brokers, %d shards"
+            .formatted(
+                scenario.getClass().getSimpleName(),
+                cluster.getProfile().brokerCount(),
+                cluster.getProfile().shardCount());
+    return new SimulationResult(
+        seed,
+        description,
+        history.getViolations(),
+        simulator.getTraceHash(),
+        Duration.ofNanos(simulator.getNanoTime()),
+        counters);
+  }
+
+  private void startCluster() {
+    ClusterProfile profile = cluster.getProfile();
+    LOG.info("starting {}", profile);
+    for (int i = 0; i < profile.brokerCount(); i++) {
+      cluster.addBroker();
+    }
+    var admin = new AdminCore(workload.getVerifierClient());
+    admin.initializeCluster(profile.shardCount(), profile.brokerCount(), Result::getValue);
+    awaitAbsence(this::findUnreadyBroker);
+    workload.getMonitor().requireAvailability(_ -> true, PROGRESS_TIMEOUT);
+    runOperations(workload::createTopics);
+    workload.startClients(!scenario.requiresAvailability());
+  }
+
+  private void awaitHealing() {
+    LOG.info("all faults have ended");
+    simulator.runFor(cluster.getSampler().drawDuration(1, 3000));
+    workload.setRunning(false);
+    awaitAbsence(this::findUnreadyBroker);
+
+    workload.resetProgress();
+    awaitAbsence(workload::probeProducers);
+    awaitAbsence(workload.getMonitor()::findRunningOperation);
+    workload.getMonitor().requireAvailability(_ -> true, PROGRESS_TIMEOUT);
+    runOperations(workload::lookUpTopics);
+    awaitAbsence(workload::findLaggingReader);
+  }
+
+  private void verifyRecords() {
+    if (cluster.getSampler().drawBoolean(0.5)) {
+      LOG.info("cutting the power of all brokers before the final reads");
+      cluster.getBrokers().forEach(broker -> broker.getMachine().cutPower());
+      cluster.getBrokers().forEach(SimulatedBroker::startIfStopped);
+    }
+    history.beginFinalReads();
+    workload.readAllRanges();
+    awaitAbsence(workload::findLaggingReader);
+    runOperations(workload::lookUpTopics);
+    history.checkHistory();
+  }
+
+  private Optional<String> findUnreadyBroker() {
+    return cluster.getBrokers().stream()
+        .filter(broker -> !broker.isReady())
+        .map(broker -> broker + " is not ready")
+        .findFirst();
+  }
+
+  private void runOperations(Runnable operations) {
+    operations.run();
+    awaitAbsence(workload.getMonitor()::findRunningOperation);
+  }
+
+  /** Runs until {@code problemFinder} finds nothing. Throws at the timeout or any violation. */
+  private void awaitAbsence(Supplier<Optional<String>> problemFinder) {
+    long deadlineNanos = simulator.getNanoTime() + PROGRESS_TIMEOUT.toNanos();
+    while (!history.hasViolations()) {
+      Optional<String> problem = problemFinder.get();
+      if (problem.isEmpty()) {
+        return;
+      }
+      if (simulator.getNanoTime() > deadlineNanos) {
+        cluster.getBrokers().forEach(SimulatedBroker::logShardReplicas);
+        history.addViolation(
+            Violation.Kind.UNAVAILABLE, "no progress without faults: " + problem.get());
+      }
+      simulator.tryRunUntil(history::hasViolations, POLL_INTERVAL);
+    }
+    throw new AssertionError("seed=" + seed + " has violations");
+  }
+}

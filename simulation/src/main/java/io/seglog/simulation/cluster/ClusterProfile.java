@@ -1,0 +1,51 @@
+package io.seglog.simulation.cluster;
+
+import io.seglog.metadata.MetadataSettings;
+import io.seglog.metadata.hosting.HostingSettings;
+import io.seglog.replication.ReplicationSettings;
+import io.seglog.runtime.config.Setting;
+import io.seglog.runtime.config.Settings;
+import io.seglog.storage.StorageSettings;
+import java.util.List;
+
+/** The topology of a simulated cluster, and the settings that all its brokers share. */
+public record ClusterProfile(
+    int brokerCount,
+    int datacenterCount,
+    int racksPerDatacenter,
+    int shardCount,
+    Settings settings) {
+
+  /** Draws limits that are small enough for a short run to reach them. */
+  public static ClusterProfile drawProfile(Sampler sampler, int minBrokerCount) {
+    Settings settings =
+        Settings.DEFAULTS
+            .withValue(StorageSettings.CACHE_BYTES, sampler.drawLogUniform(8 << 10, 512 << 10))
+            .withValue(StorageSettings.FILE_BYTES, sampler.drawLogUniform(32 << 10, 512 << 10))
+            .withValue(StorageSettings.READ_THREADS, sampler.drawInteger(1, 2))
+            .withValue(StorageSettings.RESERVED_BYTES, "1MiB")
+            .withValue(
+                HostingSettings.MIN_COMPACTION_BYTES, sampler.drawLogUniform(1 << 10, 64 << 10))
+            .withValue(HostingSettings.REPLACEMENT_DELAY, sampler.drawLogUniform(1, 20) + "s")
+            .withValue(MetadataSettings.QUEUE_BYTES, sampler.drawLogUniform(16 << 10, 1 << 20))
+            .withValue(MetadataSettings.CACHE_BYTES, sampler.drawLogUniform(256, 1 << 20))
+            .withValue(ReplicationSettings.BUFFER_BYTES, sampler.drawLogUniform(64 << 10, 4 << 20))
+            .withValue(
+                ReplicationSettings.LEADER_RANGE_BYTES, sampler.drawLogUniform(4 << 10, 4 << 20));
+    return new ClusterProfile(
+        (int) sampler.drawLogUniform(minBrokerCount, 12),
+        sampler.drawElement(List.of(1, 2, 3, 3)),
+        sampler.drawInteger(1, 3),
+        sampler.drawInteger(1, 4),
+        settings);
+  }
+
+  public ClusterProfile withSetting(Setting<?> setting, Object value) {
+    return new ClusterProfile(
+        brokerCount,
+        datacenterCount,
+        racksPerDatacenter,
+        shardCount,
+        settings.withValue(setting, value));
+  }
+}

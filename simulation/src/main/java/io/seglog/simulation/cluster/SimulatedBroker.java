@@ -1,0 +1,136 @@
+package io.seglog.simulation.cluster;
+
+import com.google.protobuf.TextFormat;
+import io.seglog.history.Violation;
+import io.seglog.protocol.Result;
+import io.seglog.protocol.message.ErrorCode;
+import io.seglog.runtime.config.Settings;
+import io.seglog.runtime.simulated.SimulatedMachine;
+import io.seglog.runtime.simulated.SimulatedProcess;
+import io.seglog.server.Broker;
+import io.seglog.server.BrokerSettings;
+import java.time.Duration;
+import java.util.List;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * One broker across its restarts. Like a supervisor and an operator, it restarts a process that an
+ * injected I/O error has stopped, and replaces a corrupted disk that the broker refuses to open.
+ * Any other failure of the process is a violation.
+ */
+public final class SimulatedBroker {
+  private static final Logger LOG = LoggerFactory.getLogger(SimulatedBroker.class);
+  private static final Duration RESTART_DELAY = Duration.ofSeconds(1);
+
+  private final SimulatedCluster cluster;
+  private final SimulatedMachine machine;
+  private final Settings settings;
+  private final int id;
+  private @Nullable Broker broker;
+  private boolean diskFailing;
+  private boolean diskCorrupted;
+
+  SimulatedBroker(SimulatedCluster cluster, SimulatedMachine machine, Settings settings) {
+    this.cluster = cluster;
+    this.machine = machine;
+    this.settings = settings;
+    id = settings.getValue(BrokerSettings.BROKER_ID);
+  }
+
+  public int getId() {
+    return id;
+  }
+
+  public SimulatedMachine getMachine() {
+    return machine;
+  }
+
+  public Settings getSettings() {
+    return settings;
+  }
+
+  /** Returns the production object, unless the process is stopped or still starting. */
+  public Optional<Broker> findInstance() {
+    return Optional.ofNullable(machine.isProcessRunning() ? broker : null);
+  }
+
+  public boolean isReady() {
+    return findInstance().filter(Broker::isReady).isPresent();
+  }
+
+  public void logShardReplicas() {
+    for (var status :
+        findInstance()
+            .map(instance -> instance.controlLoop().shardHost().describeReplicas())
+            .orElse(List.of())) {
+      LOG.info("{}: {}", this, TextFormat.printer().emittingSingleLine(true).printToString(status));
+    }
+  }
+
+  public void startIfStopped() {
+    if (machine.isProcessRunning() || !cluster.getBrokers().contains(this)) {
+      return;
+    }
+    broker = null;
+    SimulatedProcess process = cluster.startProcess(machine);
+    Broker.start(process, machine.getDisk(), settings, this::handleStartup);
+  }
+
+  public void restartProcess() {
+    machine.killProcess();
+    startIfStopped();
+  }
+
+  /** States whether the disk is full or returns I/O errors. */
+  public void setDiskFailing(boolean failing) {
+    diskFailing = failing;
+  }
+
+  public void markDiskCorrupted() {
+    diskCorrupted = true;
+  }
+
+  /** Returns whether the disk may hold flipped bits, which can stay undetected for any time. */
+  public boolean isDiskCorrupted() {
+    return diskCorrupted;
+  }
+
+  /** Stops the process and empties the disk. */
+  public void wipeDisk() {
+    machine.killProcess();
+    machine.getDisk().wipeContents();
+    diskCorrupted = false;
+  }
+
+  @Override
+  public String toString() {
+    return machine.getHostName();
+  }
+
+  private void handleStartup(Result<Broker> result) {
+    if (result.isSuccess()) {
+      broker = result.getValue();
+      return;
+    }
+    LOG.info("startup failed: {}", result);
+    boolean expected =
+        result.hasErrorCode(ErrorCode.STORAGE_FAILED)
+            ? diskFailing || diskCorrupted
+            : result.hasErrorCode(ErrorCode.DATA_DAMAGED) && diskCorrupted;
+    if (!expected) {
+      cluster
+          .getHistory()
+          .addViolation(Violation.Kind.UNEXPECTED_FAILURE, this + " cannot start: " + result);
+      return;
+    }
+    machine.killProcess();
+    if (!diskFailing) {
+      cluster.countEvent("corrupted_disk_replacements");
+      wipeDisk();
+    }
+    cluster.getSimulator().schedule(RESTART_DELAY, this::startIfStopped);
+  }
+}

@@ -1,0 +1,150 @@
+package io.seglog.simulation.cluster;
+
+import io.seglog.client.common.ClientConfig;
+import io.seglog.client.common.ClientContext;
+import io.seglog.history.History;
+import io.seglog.runtime.Address;
+import io.seglog.runtime.config.Settings;
+import io.seglog.runtime.metrics.Metrics;
+import io.seglog.runtime.simulated.SimulatedMachine;
+import io.seglog.runtime.simulated.SimulatedProcess;
+import io.seglog.runtime.simulated.Simulator;
+import io.seglog.server.BrokerSettings;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Optional;
+import java.util.TreeMap;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+
+/** The brokers of one simulation, and the history against which they are checked. */
+public final class SimulatedCluster {
+  private static final int PORT = 9093;
+  private static final int MAX_SEED_COUNT = 12;
+
+  private final Simulator simulator;
+  private final Sampler sampler;
+  private final ClusterProfile profile;
+  private final History history = new History();
+  private final List<SimulatedBroker> brokers = new ArrayList<>();
+  private final List<SimulatedMachine> machines = new ArrayList<>();
+  private final List<Metrics> processMetrics = new ArrayList<>();
+  private final Map<String, Long> eventCounts = new TreeMap<>();
+  private final List<Address> seeds;
+  private int nextBrokerId;
+
+  public SimulatedCluster(Simulator simulator, ClusterProfile profile) {
+    this.simulator = simulator;
+    this.profile = profile;
+    sampler = new Sampler(simulator.getRandom());
+    seeds =
+        IntStream.range(0, Math.min(profile.brokerCount(), MAX_SEED_COUNT))
+            .mapToObj(brokerId -> new Address(getHostName(brokerId), PORT))
+            .toList();
+  }
+
+  /** Starts a broker with a new id on a new machine. */
+  public SimulatedBroker addBroker() {
+    int brokerId = nextBrokerId++;
+    Settings settings =
+        profile
+            .settings()
+            .withValue(BrokerSettings.BROKER_ID, brokerId)
+            .withValue(BrokerSettings.ADVERTISED_HOST, getHostName(brokerId))
+            .withValue(BrokerSettings.PORT, PORT)
+            .withValue(
+                BrokerSettings.SEEDS,
+                seeds.stream().map(Address::toString).collect(Collectors.joining(",")))
+            .withValue(BrokerSettings.DATACENTER, "dc" + brokerId % profile.datacenterCount())
+            .withValue(
+                BrokerSettings.RACK,
+                "r" + brokerId / profile.datacenterCount() % profile.racksPerDatacenter())
+            .withValue(BrokerSettings.CORE_COUNT, sampler.drawInteger(1, 2))
+            .withValue(BrokerSettings.DATA_LOOP_COUNT, sampler.drawElement(List.of(1, 1, 2, 3)));
+    var broker = new SimulatedBroker(this, addMachine(getHostName(brokerId)), settings);
+    brokers.add(broker);
+    broker.startIfStopped();
+    return broker;
+  }
+
+  /** Starts a client process on a new machine. {@code timeout} limits its admin operations. */
+  public ClientContext addClient(Duration timeout) {
+    SimulatedProcess process = startProcess(addMachine("client-" + machines.size()));
+    return new ClientContext(
+        process.createEnvironment("main"), ClientConfig.of(seeds).withTimeout(timeout));
+  }
+
+  /** Powers a broker off for good. */
+  public void removeBroker(SimulatedBroker broker) {
+    brokers.remove(broker);
+    broker.getMachine().cutPower();
+  }
+
+  /** Returns the brokers that have not been removed, whether or not they are running. */
+  public List<SimulatedBroker> getBrokers() {
+    return Collections.unmodifiableList(brokers);
+  }
+
+  public Optional<SimulatedBroker> findBroker(int brokerId) {
+    return brokers.stream().filter(broker -> broker.getId() == brokerId).findFirst();
+  }
+
+  /** Returns the machines of all brokers and clients. */
+  public List<SimulatedMachine> getMachines() {
+    return Collections.unmodifiableList(machines);
+  }
+
+  public Simulator getSimulator() {
+    return simulator;
+  }
+
+  public Sampler getSampler() {
+    return sampler;
+  }
+
+  public ClusterProfile getProfile() {
+    return profile;
+  }
+
+  public History getHistory() {
+    return history;
+  }
+
+  /** Counts an event of the simulation itself for the coverage report. */
+  public void countEvent(String name) {
+    eventCounts.merge("simulation_" + name.toLowerCase(Locale.ROOT), 1L, Long::sum);
+  }
+
+  /** Sums the counted events and each counter of every process that has ever run. */
+  public Map<String, Long> sumCounters() {
+    Map<String, Long> totals = new TreeMap<>(eventCounts);
+    for (Metrics metrics : processMetrics) {
+      for (Metrics.Metric metric : metrics.getMetrics()) {
+        if (metric instanceof Metrics.Counter counter) {
+          totals.merge(counter.name(), counter.value().sum(), Long::sum);
+        }
+      }
+    }
+    return totals;
+  }
+
+  SimulatedProcess startProcess(SimulatedMachine machine) {
+    SimulatedProcess process = machine.startProcess();
+    processMetrics.add(process.getMetrics());
+    return process;
+  }
+
+  private SimulatedMachine addMachine(String hostName) {
+    SimulatedMachine machine = simulator.addMachine(hostName);
+    machines.add(machine);
+    return machine;
+  }
+
+  private static String getHostName(int brokerId) {
+    return "broker-" + brokerId;
+  }
+}

@@ -1,0 +1,111 @@
+package io.seglog.simulation.fault;
+
+import io.seglog.runtime.simulated.SimulatedMachine;
+import io.seglog.runtime.simulated.Simulator;
+import io.seglog.simulation.cluster.Sampler;
+import io.seglog.simulation.cluster.SimulatedBroker;
+import io.seglog.simulation.cluster.SimulatedCluster;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Starts overlapping faults at random times, and reverts each after a random duration. */
+public final class FaultInjector {
+  private static final Logger LOG = LoggerFactory.getLogger(FaultInjector.class);
+
+  private final SimulatedCluster cluster;
+  private final Sampler sampler;
+  private final ProcessFaults processFaults;
+  private final NetworkFaults networkFaults;
+  private final DiskFaults diskFaults;
+  private final DataLossFaults dataLossFaults;
+  private final List<Fault> activeFaults = new ArrayList<>();
+
+  /** Creates the injector for one round. The cluster must have healed from earlier rounds. */
+  public FaultInjector(SimulatedCluster cluster) {
+    this.cluster = cluster;
+    sampler = cluster.getSampler();
+    processFaults = new ProcessFaults(cluster, sampler);
+    networkFaults = new NetworkFaults(cluster, sampler, cluster.getSimulator().getNetwork());
+    diskFaults = new DiskFaults(sampler);
+    dataLossFaults = new DataLossFaults(cluster);
+  }
+
+  /** Runs the simulation for about {@code duration} with faults, and then reverts all of them. */
+  public void runWithFaults(List<FaultType> types, Duration duration) {
+    Simulator simulator = cluster.getSimulator();
+    long endNanos = simulator.getNanoTime() + duration.toNanos();
+    long maxGapMillis = sampler.drawLogUniform(1500, 8000);
+    long maxFaultMillis = sampler.drawLogUniform(1000, 20_000);
+    while (simulator.getNanoTime() < endNanos && !cluster.getHistory().hasViolations()) {
+      Fault fault =
+          injectFault(
+              sampler.drawElement(types),
+              sampler.drawElement(cluster.getBrokers()),
+              sampler.drawElement(cluster.getMachines()));
+      simulator.schedule(
+          sampler.drawDuration(maxFaultMillis / 200.0, (double) maxFaultMillis),
+          () -> revertFault(fault));
+      // A short gap hits the reaction to the previous fault.
+      double minGapMillis = sampler.drawBoolean(0.3) ? 0.2 : 100;
+      simulator.tryRunUntil(
+          cluster.getHistory()::hasViolations,
+          sampler.drawDuration(minGapMillis, (double) maxGapMillis));
+    }
+    List.copyOf(activeFaults).forEach(this::revertFault);
+  }
+
+  /** Runs the simulation for a while, and then for {@code duration} with one faulty broker. */
+  public void runWithBrokerFault(FaultType type, Duration duration) {
+    cluster.getSimulator().runFor(sampler.drawDuration(1000, 8000));
+    SimulatedBroker broker = sampler.drawElement(cluster.getBrokers());
+    Fault fault = injectFault(type, broker, broker.getMachine());
+    cluster.getSimulator().runFor(duration);
+    revertFault(fault);
+  }
+
+  /** A fault that also applies to clients hits {@code machine}, and any other, {@code broker}. */
+  private Fault injectFault(FaultType type, SimulatedBroker broker, SimulatedMachine machine) {
+    Fault fault =
+        switch (type) {
+          case KILL -> processFaults.killProcess(broker);
+          case POWER_LOSS -> processFaults.cutPower(List.of(broker));
+          case CRASH_DURING_WRITE -> processFaults.crashDuringWrite(broker);
+          case CORRELATED_POWER_LOSS -> processFaults.cutPowerAround(broker);
+          case PAUSE -> processFaults.pauseProcess(machine);
+          case CLOCK_JUMP -> processFaults.shiftClock(machine);
+          case ISOLATION -> networkFaults.isolateMachines(List.of(machine));
+          case PARTITION -> networkFaults.partitionMachines();
+          case ONE_WAY_PARTITION -> networkFaults.blockOneWayLinks(machine);
+          case NETWORK_DELAY -> networkFaults.delayPackets(machine);
+          case CONNECTION_RESET -> networkFaults.resetConnections(machine);
+          case UNRELIABLE_DATAGRAMS -> networkFaults.disturbDatagrams();
+          case SLOW_DISK -> diskFaults.slowDisk(broker);
+          case HUNG_DISK -> diskFaults.hangDisk(broker);
+          case FULL_DISK -> diskFaults.fillDisk(broker);
+          case IO_ERROR -> diskFaults.injectErrors(broker);
+          case BIT_FLIP -> dataLossFaults.flipBits();
+          case DISK_ROLLBACK -> dataLossFaults.rollBackDisk();
+          case DISK_WIPE -> dataLossFaults.wipeDisk();
+          case JOIN ->
+              cluster.getBrokers().size() < cluster.getProfile().brokerCount() + 3
+                  ? Fault.ofIrreversible(cluster.addBroker())
+                  : Fault.SKIPPED;
+        };
+    if (!fault.equals(Fault.SKIPPED)) {
+      LOG.info("injected {}: {}", type, fault.description());
+      cluster.countEvent("fault_" + type);
+      activeFaults.add(fault);
+    }
+    return fault;
+  }
+
+  private void revertFault(Fault fault) {
+    if (activeFaults.remove(fault)) {
+      LOG.info("reverting: {}", fault.description());
+      fault.reversal().run();
+    }
+  }
+}

@@ -1,0 +1,29 @@
+package io.seglog.simulation.fault;
+
+/** The faults that a {@link FaultInjector} can inject. */
+public enum FaultType {
+  KILL,
+  POWER_LOSS,
+  /** A kill or power loss between two disk operations of a worker task or of the startup. */
+  CRASH_DURING_WRITE,
+  /** A power loss in a rack, a data center or the whole cluster. */
+  CORRELATED_POWER_LOSS,
+  PAUSE,
+  CLOCK_JUMP,
+  ISOLATION,
+  PARTITION,
+  /** Blocks random links in one direction each, so reachability is not even transitive. */
+  ONE_WAY_PARTITION,
+  NETWORK_DELAY,
+  CONNECTION_RESET,
+  /** Loses, duplicates and reorders datagrams. */
+  UNRELIABLE_DATAGRAMS,
+  SLOW_DISK,
+  HUNG_DISK,
+  FULL_DISK,
+  IO_ERROR,
+  BIT_FLIP,
+  DISK_ROLLBACK,
+  DISK_WIPE,
+  JOIN
+}

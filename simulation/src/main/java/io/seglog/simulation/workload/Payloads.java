@@ -1,0 +1,27 @@
+package io.seglog.simulation.workload;
+
+import io.seglog.protocol.record.RecordCursor;
+import io.seglog.simulation.cluster.Sampler;
+import java.nio.ByteBuffer;
+import java.util.Arrays;
+import java.util.SplittableRandom;
+
+/** Record values that are a function of the record id, so a reader can verify every byte. */
+public record Payloads(int maxSizeBytes) {
+  byte[] createValue(long recordId) {
+    var random = new SplittableRandom(recordId);
+    var value = new byte[(int) new Sampler(random).drawLogUniform(Long.BYTES, maxSizeBytes)];
+    if (random.nextBoolean()) {
+      random.nextBytes(value);
+    }
+    return ByteBuffer.wrap(value).putLong(recordId).array();
+  }
+
+  /** Returns the id of {@code record}, or 0 if its value is not the value of that id. */
+  public long verifyRecord(RecordCursor record) {
+    byte[] value = record.copyValue();
+    long recordId =
+        value == null || value.length < Long.BYTES ? 0 : ByteBuffer.wrap(value).getLong();
+    return Arrays.equals(value, createValue(recordId)) ? recordId : 0;
+  }
+}

@@ -1,0 +1,154 @@
+package io.seglog.simulation.workload;
+
+import io.seglog.client.common.ClientContext;
+import io.seglog.client.common.TopicRange;
+import io.seglog.client.consumer.StartPosition;
+import io.seglog.simulation.cluster.Sampler;
+import io.seglog.simulation.cluster.SimulatedCluster;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.TimeUnit;
+import java.util.function.BiConsumer;
+
+/** The topics and clients of one simulation. */
+public final class Workload {
+  private static final Duration LONG_TIMEOUT = Duration.ofMinutes(1);
+
+  final SimulatedCluster cluster;
+  final Sampler sampler;
+  private final OperationMonitor monitor;
+  private final List<WorkloadTopic> topics = new ArrayList<>();
+  private final List<ProducerDriver> producers = new ArrayList<>();
+  private final List<ConsumerDriver> consumers = new ArrayList<>();
+  private final ClientContext verifierClient;
+  private final AdminDriver verifierAdmin;
+  private boolean running;
+  private boolean wallClocksReliable = true;
+
+  public Workload(SimulatedCluster cluster) {
+    this.cluster = cluster;
+    sampler = cluster.getSampler();
+    monitor = new OperationMonitor(cluster);
+    topics.add(new WorkloadTopic(cluster, 0, WorkloadTopic.Lifecycle.PERMANENT));
+    for (int index = sampler.drawInteger(1, 5); index > 0; index--) {
+      var lifecycle =
+          sampler.drawBoolean(0.2)
+              ? WorkloadTopic.Lifecycle.RECREATED
+              : sampler.drawElement(List.of(WorkloadTopic.Lifecycle.values()));
+      topics.add(new WorkloadTopic(cluster, index, lifecycle));
+    }
+    Collections.shuffle(topics, sampler.random());
+    verifierClient = cluster.addClient(LONG_TIMEOUT);
+    verifierAdmin = new AdminDriver(this, verifierClient);
+  }
+
+  public List<WorkloadTopic> getTopics() {
+    return topics;
+  }
+
+  public OperationMonitor getMonitor() {
+    return monitor;
+  }
+
+  /** Returns a client with a long timeout that runs no random operations. */
+  public ClientContext getVerifierClient() {
+    return verifierClient;
+  }
+
+  public void createTopics() {
+    topics.forEach(verifierAdmin::createTopic);
+  }
+
+  public void lookUpTopics() {
+    topics.forEach(verifierAdmin::lookUpTopic);
+  }
+
+  /** Starts the clients. With {@code shortTimeouts}, faults cause unknown outcomes. */
+  public void startClients(boolean shortTimeouts) {
+    for (int i = sampler.drawInteger(2, 3); i > 0; i--) {
+      Duration timeout = shortTimeouts ? sampler.drawDuration(300, 60_000) : LONG_TIMEOUT;
+      ClientContext client = cluster.addClient(timeout);
+      var producer = new ProducerDriver(this, client, timeout);
+      var consumer = new ConsumerDriver(this, client);
+      producers.add(producer);
+      consumers.add(consumer);
+      repeatAction(client, sampler.drawLogUniform(30, 500), producer::sendRecords);
+      repeatAction(client, sampler.drawLogUniform(500, 4000), consumer::changeAssignment);
+      repeatAction(
+          client, sampler.drawLogUniform(100, 1500), new AdminDriver(this, client)::runOperation);
+    }
+  }
+
+  /** Starts or stops new random operations. */
+  public void setRunning(boolean running) {
+    this.running = running;
+    consumers.forEach(ConsumerDriver::resumeDelivery);
+  }
+
+  /** Stops checking time-based retention, which a clock jump may legitimately trigger early. */
+  public void expectClockJumps() {
+    wallClocksReliable = false;
+  }
+
+  /** Makes {@link #probeProducers} require a new answer for every producer and range. */
+  public void resetProgress() {
+    producers.forEach(producer -> forEachRange(producer::requireAnswer));
+  }
+
+  /** Appends wherever an answer is still required, and describes one such range. */
+  public Optional<String> probeProducers() {
+    return producers.stream().flatMap(producer -> producer.probeRanges().stream()).toList().stream()
+        .findFirst()
+        .map(range -> "no append to " + range + " succeeds");
+  }
+
+  /** Starts a new consumer at the earliest offset of every range. */
+  public void readAllRanges() {
+    var consumer = new ConsumerDriver(this, verifierClient);
+    consumers.add(consumer);
+    forEachRange((topic, range) -> consumer.assignRange(topic, range, StartPosition.EARLIEST));
+  }
+
+  /** Describes an assignment that has not yet received all records known to be committed. */
+  public Optional<String> findLaggingReader() {
+    return consumers.stream().flatMap(ConsumerDriver::describeLaggingReaders).findFirst();
+  }
+
+  /** Prefers the first topics, so that some ranges are busy and others mostly idle. */
+  WorkloadTopic drawSkewedTopic() {
+    return topics.get(sampler.drawInteger(0, sampler.drawInteger(0, topics.size() - 1)));
+  }
+
+  boolean areWallClocksReliable() {
+    return wallClocksReliable;
+  }
+
+  private void forEachRange(BiConsumer<WorkloadTopic, TopicRange> action) {
+    for (WorkloadTopic topic : topics) {
+      for (int index = 0; index < topic.getRangeCount(); index++) {
+        action.accept(topic, new TopicRange(topic.getName(), index));
+      }
+    }
+  }
+
+  private void repeatAction(ClientContext client, long maxGapMillis, Runnable action) {
+    long gapNanos =
+        sampler
+            .random()
+            .nextLong(TimeUnit.MILLISECONDS.toNanos(sampler.drawBoolean(0.5) ? 2 : maxGapMillis));
+    client
+        .getEnvironment()
+        .eventLoop()
+        .schedule(
+            gapNanos,
+            () -> {
+              if (running) {
+                action.run();
+              }
+              repeatAction(client, maxGapMillis, action);
+            });
+  }
+}

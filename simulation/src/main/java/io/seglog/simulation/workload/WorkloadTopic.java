@@ -1,0 +1,125 @@
+package io.seglog.simulation.workload;
+
+import static java.util.Objects.requireNonNull;
+
+import io.seglog.client.common.TopicRange;
+import io.seglog.history.RangeHistory;
+import io.seglog.history.TopicHistory;
+import io.seglog.protocol.TopicId;
+import io.seglog.simulation.cluster.Sampler;
+import io.seglog.simulation.cluster.SimulatedCluster;
+import java.time.Duration;
+import java.util.Locale;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/** A topic name, how the workload uses it, and how much of its data may disappear. */
+public final class WorkloadTopic {
+  /** How data leaves the topic. */
+  enum Lifecycle {
+    PERMANENT,
+    TRIMMED,
+    SIZE_RETENTION,
+    TIME_RETENTION,
+    /** All clients delete and recreate the name concurrently. */
+    RECREATED
+  }
+
+  private static final int MAX_BATCH_OVERHEAD_BYTES = 100;
+
+  private final SimulatedCluster cluster;
+  private final String name;
+  private final Lifecycle lifecycle;
+  private final Payloads payloads;
+  private final long[] sentRecordCounts;
+  private final int retainedRecordCount;
+  private final Duration retention;
+  private @Nullable TopicId lastKnownId;
+
+  WorkloadTopic(SimulatedCluster cluster, int index, Lifecycle lifecycle) {
+    this.cluster = cluster;
+    this.lifecycle = lifecycle;
+    Sampler sampler = cluster.getSampler();
+    name =
+        "%s-%d-%d"
+            .formatted(
+                lifecycle.name().toLowerCase(Locale.ROOT), index, sampler.drawInteger(0, 99));
+    payloads = new Payloads((int) sampler.drawLogUniform(16, 16 << 10));
+    sentRecordCounts = new long[(int) sampler.drawLogUniform(1, 4)];
+    retainedRecordCount = sampler.drawInteger(1, 20);
+    retention = Duration.ofMillis(sampler.drawLogUniform(500, 15_000));
+  }
+
+  public String getName() {
+    return name;
+  }
+
+  public Payloads getPayloads() {
+    return payloads;
+  }
+
+  public TopicHistory getHistory() {
+    return cluster.getHistory().getTopic(name);
+  }
+
+  Lifecycle getLifecycle() {
+    return lifecycle;
+  }
+
+  int getRangeCount() {
+    return sentRecordCounts.length;
+  }
+
+  TopicRange drawRange() {
+    return new TopicRange(name, cluster.getSampler().drawInteger(0, getRangeCount() - 1));
+  }
+
+  boolean hasFixedId() {
+    return lifecycle != Lifecycle.RECREATED;
+  }
+
+  TopicId getLastKnownId() {
+    return requireNonNull(lastKnownId);
+  }
+
+  void setLastKnownId(TopicId topicId) {
+    lastKnownId = topicId;
+  }
+
+  long getCommittedEndOffset(int rangeIndex) {
+    return getHistory().getRange(rangeIndex).getCommittedEndOffset(getLastKnownId());
+  }
+
+  long drawCommittedOffset(int rangeIndex) {
+    return cluster.getSampler().random().nextLong(getCommittedEndOffset(rangeIndex) + 1);
+  }
+
+  /** Draws new segment limits. The retention is the same in each call. */
+  Map<String, String> drawConfig() {
+    Sampler sampler = cluster.getSampler();
+    long maxRecordBytes = (long) payloads.maxSizeBytes() + MAX_BATCH_OVERHEAD_BYTES;
+    return Map.of(
+        "segment.bytes", String.valueOf(maxRecordBytes * sampler.drawLogUniform(1, 300)),
+        "segment.ms", String.valueOf(sampler.drawLogUniform(300, 600_000)),
+        "retention.bytes",
+            String.valueOf(
+                lifecycle == Lifecycle.SIZE_RETENTION ? maxRecordBytes * retainedRecordCount : -1),
+        "retention.ms",
+            String.valueOf(lifecycle == Lifecycle.TIME_RETENTION ? retention.toMillis() : -1));
+  }
+
+  /** Tells the history what retention may delete because one more record is being sent. */
+  void countSentRecord(int rangeIndex, boolean wallClocksReliable) {
+    long sentCount = ++sentRecordCounts[rangeIndex];
+    RangeHistory range = getHistory().getRange(rangeIndex);
+    if (lifecycle == Lifecycle.SIZE_RETENTION) {
+      range.permitTrim(sentCount - retainedRecordCount);
+    } else if (lifecycle == Lifecycle.TIME_RETENTION) {
+      cluster
+          .getSimulator()
+          .schedule(
+              wallClocksReliable ? retention.minusMillis(1) : Duration.ZERO,
+              () -> range.permitTrim(sentCount));
+    }
+  }
+}
