@@ -128,11 +128,19 @@ final class FailureDetector {
 
   /** A member that is not ALIVE also gets its own record, so that it can refute it. */
   void sendPing(MemberEntry target) {
-    GossipDatagram.Builder ping = GossipDatagram.newBuilder().setKind(Kind.PING);
-    if (!target.isAlive()) {
-      ping.setState(GossipState.newBuilder().addMembers(target.toRecord()));
+    if (target.isAlive()) {
+      sender.sendDatagram(target.getAddress(), GossipDatagram.newBuilder().setKind(Kind.PING));
+    } else {
+      sendPingWithRecord(target);
     }
-    sender.sendDatagram(target.getAddress(), ping);
+  }
+
+  void sendPingWithRecord(MemberEntry target) {
+    sender.sendDatagram(
+        target.getAddress(),
+        GossipDatagram.newBuilder()
+            .setKind(Kind.PING)
+            .setState(GossipState.newBuilder().addMembers(target.toRecord())));
   }
 
   void mergeSuspicion(MemberSuspicion suspicion) {

@@ -92,8 +92,7 @@ public final class MembershipService implements Membership {
     suspicionTimer = new SuspicionTimer(table, detector, health, environment);
     conflictResolver =
         new IdentityConflictResolver(local, table, disseminator, rpcNode, this::joinIfAdmitted);
-    merger =
-        new StateMerger(local, table, shards, disseminator, detector, conflictResolver, sender);
+    merger = new StateMerger(local, table, shards, disseminator, detector, conflictResolver);
     synchronizer = new StateSynchronizer(local, digest, merger, rpcNode);
     discovery =
         new ClusterDiscovery(

@@ -8,13 +8,18 @@ import java.util.List;
 import java.util.random.RandomGenerator;
 
 /**
- * Chooses one probe target per tick. Even ticks probe the next ALIVE broker on a ring, which bounds
- * the detection time of a single failure. Odd ticks cycle through the placement peers, which
- * detects correlated failures and refreshes the peers' load.
+ * Chooses the probe targets. Even ticks probe the next ALIVE broker on a ring, which bounds the
+ * detection time of a single failure. Odd ticks cycle through the placement peers, which detects
+ * correlated failures and refreshes the peers' load; an idle broker does so less often.
  */
 final class ProbeScheduler {
   private static final int ESCALATED_SUCCESSOR_COUNT = 6;
   private static final int RECONNECT_INTERVAL_TICKS = 3;
+
+  /**
+   * Thread wakeups dominate idle CPU time. The value is even, to share a successor probe's tick.
+   */
+  private static final int IDLE_PEER_INTERVAL_TICKS = 16;
 
   /** Limits the pings that one unreachable member gets from the whole cluster per interval. */
   private static final int RECONNECT_PINGS_PER_MEMBER = 4;
@@ -51,7 +56,9 @@ final class ProbeScheduler {
       probeSuccessors(ESCALATED_SUCCESSOR_COUNT);
     } else if (tickCount % 2 == 0) {
       probeSuccessors(1);
-    } else {
+    }
+    boolean idle = table.getEntry(localId).member().load().getWriteBytesPerSecond() == 0;
+    if (idle ? tickCount % IDLE_PEER_INTERVAL_TICKS == 0 : tickCount % 2 == 1) {
       probeNextPeer();
     }
     if (tickCount % RECONNECT_INTERVAL_TICKS == 0) {

@@ -6,6 +6,7 @@ import io.seglog.protocol.message.GossipState;
 import io.seglog.protocol.message.Liveness;
 import io.seglog.protocol.message.LostStorage;
 import io.seglog.protocol.message.MemberRecord;
+import io.seglog.runtime.rpc.Endpoint;
 
 /**
  * The rules by which received state replaces local state. Another broker's DEAD verdict on a known
@@ -18,7 +19,6 @@ final class StateMerger {
   private final Disseminator disseminator;
   private final FailureDetector detector;
   private final IdentityConflictResolver conflictResolver;
-  private final GossipSender sender;
 
   StateMerger(
       LocalMember local,
@@ -26,15 +26,13 @@ final class StateMerger {
       ShardTable shards,
       Disseminator disseminator,
       FailureDetector detector,
-      IdentityConflictResolver conflictResolver,
-      GossipSender sender) {
+      IdentityConflictResolver conflictResolver) {
     this.local = local;
     this.table = table;
     this.shards = shards;
     this.disseminator = disseminator;
     this.detector = detector;
     this.conflictResolver = conflictResolver;
-    this.sender = sender;
   }
 
   /** Merges a datagram's rumors and sender, and gossips whatever is new. */
@@ -95,6 +93,11 @@ final class StateMerger {
       }
     } else if (known == null) {
       storeRecord(record, isRumor, /* urgent= */ false);
+    } else if (hasStorageConflict(known, record)) {
+      // Answering a datagram with a datagram could loop; an ACK already reports the conflict.
+      if (!isRumor) {
+        detector.sendPingWithRecord(known);
+      }
     } else if (isNewer(record, known) || isLost(known)) {
       replaceEntry(known, record, isRumor);
     } else if (!isRumor
@@ -136,14 +139,17 @@ final class StateMerger {
       Liveness liveness = known.member().isDead() ? Liveness.DEAD : Liveness.SUSPECT;
       table.putRecord(record.toBuilder().setLiveness(liveness).build());
     }
-    BrokerIdentity replaced = known.member().identity();
-    if (replaced.getStorageId() != record.getIdentity().getStorageId() && !table.isLost(replaced)) {
-      // Only the successor can declare the replaced storage lost, and it may not know of it.
-      sender.sendDatagram(
-          table.getEntry(known.getBrokerId()).getAddress(),
-          GossipDatagram.newBuilder()
-              .setState(GossipState.newBuilder().addMembers(known.toRecord())));
-    }
+  }
+
+  /**
+   * Returns whether {@code record} has another storage id at the address of {@code known}. The
+   * known record is then kept until the process at that address declares one of the two lost: if it
+   * were replaced first, a crash of that process would leave no trace of the old storage id.
+   */
+  private boolean hasStorageConflict(MemberEntry known, MemberRecord record) {
+    return known.member().identity().getStorageId() != record.getIdentity().getStorageId()
+        && known.getAddress().equals(Endpoint.ofControlLoop(record.getInfo()).address())
+        && !isLost(known);
   }
 
   private void storeRecord(MemberRecord record, boolean isRumor, boolean urgent) {

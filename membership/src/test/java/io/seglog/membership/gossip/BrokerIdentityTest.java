@@ -10,7 +10,6 @@ import io.seglog.protocol.message.ShardInfo;
 import io.seglog.runtime.simulated.SimulatedDisk;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -87,13 +86,17 @@ class BrokerIdentityTest {
   }
 
   @Test
-  void declaresWipedStorageLostIfItsBrokerHasNoSeed() {
+  void declaresWipedStorageLostIfSuccessorAnnouncesItselfFirstAndCrashes() {
     subject.wipeDisk();
     subject.seeds = List.of();
     subject.startProcess();
     // Gives the new record a higher version than the one that it replaces.
-    Arrays.stream(new BrokerState[] {BrokerState.DRAINING, BrokerState.ACTIVE})
-        .forEach(subject.getService()::setLocalState);
+    List.of(BrokerState.DRAINING, BrokerState.ACTIVE).forEach(subject.getService()::setLocalState);
+    cluster.simulator.runUntil(
+        () -> subject.getMetric("gossip_sent_datagrams") > 0, Duration.ofSeconds(5));
+    subject.machine.killProcess();
+    cluster.runSeconds(10);
+    subject.startProcess();
 
     cluster.awaitConvergence();
     cluster.awaitAll(node -> node.getService().isLost(original));
