@@ -8,6 +8,7 @@ import io.seglog.protocol.RpcMethod;
 import io.seglog.protocol.SegmentId;
 import io.seglog.protocol.message.Empty;
 import io.seglog.protocol.message.RecoverRequest;
+import io.seglog.protocol.message.Route;
 import io.seglog.protocol.message.SegmentDescription;
 import io.seglog.protocol.message.SegmentInfo;
 import io.seglog.replication.follower.FollowerReplicas;
@@ -18,6 +19,7 @@ import io.seglog.replication.recovery.Recoveries;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The write path of one data loop: leaders, followers and recovery. The constructor registers its
@@ -131,7 +133,7 @@ public final class Replication {
   /** The requester may rely on gossip, so the leader's own heartbeats take precedence. */
   private void recoverUnlessFollowing(SegmentId segmentId) {
     RangeId rangeId = segmentId.rangeId();
-    if (context.loop().ownsRange(rangeId) && followers.findFollowedSegment(rangeId) == null) {
+    if (context.loop().ownsRange(rangeId) && followers.findFollowedRoute(rangeId) == null) {
       leaders.recoverSegment(segmentId);
     }
   }
@@ -176,8 +178,8 @@ public final class Replication {
     }
 
     @Override
-    public void onSegmentEnd(SegmentId segmentId) {
-      leaders.onSegmentEnd(segmentId);
+    public void onSegmentEnd(SegmentId segmentId, @Nullable Route nextRoute) {
+      leaders.onSegmentEnd(segmentId, nextRoute);
     }
   }
 }

@@ -1,12 +1,14 @@
 package io.seglog.replication.follower;
 
+import com.google.protobuf.InvalidProtocolBufferException;
 import io.seglog.protocol.BatchView;
 import io.seglog.protocol.Hashes;
 import io.seglog.protocol.MalformedDataException;
 import io.seglog.protocol.RangeId;
 import io.seglog.protocol.SegmentId;
-import io.seglog.protocol.message.BrokerIdentity;
-import io.seglog.protocol.message.SegmentInfo;
+import io.seglog.protocol.message.RangeState;
+import io.seglog.protocol.message.Route;
+import io.seglog.replication.peer.Routes;
 import io.seglog.replication.producer.ProducerSnapshots;
 import io.seglog.replication.producer.ProducerTable;
 import io.seglog.storage.StoredSegment;
@@ -14,7 +16,7 @@ import io.seglog.storage.StoredSegment;
 /** The in-memory state of an active segment that this incarnation follows. */
 final class FollowerReplica {
   final SegmentId segmentId;
-  final SegmentInfo info;
+  final Route route;
   final StoredSegment stored;
   final LeaderStream stream;
   final int slot;
@@ -28,15 +30,31 @@ final class FollowerReplica {
   /** Set once no further batch is accepted from the leader. */
   boolean fenced;
 
+  /** Set if the leader's process is gone, or both followers have lost contact with it. */
+  boolean failureConfirmed;
+
+  /** Encoded, because only a recovery reads it, and the parsed form is several times larger. */
+  private final byte[] encodedState;
+
   FollowerReplica(
-      SegmentInfo info, StoredSegment stored, LeaderStream stream, int slot, int nowSeconds) {
-    this.info = info;
+      RangeState state, StoredSegment stored, LeaderStream stream, int slot, int nowSeconds) {
     this.stored = stored;
     this.stream = stream;
     this.slot = slot;
     segmentId = stored.getSegmentId();
     openedAtSeconds = nowSeconds;
-    publishedCommitOffset = info.getBaseOffset();
+    publishedCommitOffset = stored.getBaseOffset();
+    route = Routes.createRoute(state);
+    encodedState = state.toByteArray();
+  }
+
+  /** Returns the state of the range when this segment opened. */
+  RangeState decodeState() {
+    try {
+      return RangeState.parseFrom(encodedState);
+    } catch (InvalidProtocolBufferException e) {
+      throw new AssertionError("state of segmentId=" + segmentId + " is malformed", e);
+    }
   }
 
   /** Stores the next batch, and returns its write sequence. */
@@ -63,9 +81,9 @@ final class FollowerReplica {
   }
 
   /** Returns the follower that recovers first, so that the followers split a leader's segments. */
-  BrokerIdentity getPreferredRecoverer() {
+  int getPreferredRecovererId() {
     RangeId rangeId = segmentId.rangeId();
     long hash = Hashes.mixBits(rangeId.topicHigh() + rangeId.index());
-    return info.getReplicas(1 + Math.floorMod(hash, info.getReplicasCount() - 1));
+    return route.getFollowerIds(Math.floorMod(hash, route.getFollowerIdsCount()));
   }
 }

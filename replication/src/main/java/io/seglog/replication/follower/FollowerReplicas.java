@@ -11,7 +11,7 @@ import io.seglog.protocol.message.BrokerIdentity;
 import io.seglog.protocol.message.ProbeLeaderRequest;
 import io.seglog.protocol.message.ProbeLeaderResponse;
 import io.seglog.protocol.message.RangeState;
-import io.seglog.protocol.message.SegmentInfo;
+import io.seglog.protocol.message.Route;
 import io.seglog.replication.DataLoopContext;
 import io.seglog.replication.peer.PeerContext;
 import io.seglog.replication.peer.PeerRequests;
@@ -41,8 +41,8 @@ public final class FollowerReplicas {
     /** A replica has no leader. Repeated until the replica is released. */
     void onRecoveryDue(SegmentId segmentId);
 
-    /** The shard has sealed or deleted a segment. */
-    void onSegmentEnd(SegmentId segmentId);
+    /** The shard has sealed or deleted a segment. {@code nextRoute} is null if unknown. */
+    void onSegmentEnd(SegmentId segmentId, @Nullable Route nextRoute);
   }
 
   private final PeerContext context;
@@ -100,10 +100,16 @@ public final class FollowerReplicas {
     return replica == null ? -1 : replica.publishedCommitOffset;
   }
 
-  /** Returns the range's active segment, if its leader currently replicates it to this broker. */
-  public @Nullable SegmentInfo findFollowedSegment(RangeId rangeId) {
+  /** Returns the route of a range whose leader currently replicates it to this broker. */
+  public @Nullable Route findFollowedRoute(RangeId rangeId) {
     FollowerReplica replica = replicasByRange.get(rangeId);
-    return replica != null && replica.isFollowing() ? replica.info : null;
+    return replica != null && replica.isFollowing() ? replica.route : null;
+  }
+
+  /** Returns the state with which a segment opened, if the failure of its leader is confirmed. */
+  public @Nullable RangeState findFailedSegmentState(SegmentId segmentId) {
+    FollowerReplica replica = findReplica(segmentId);
+    return replica != null && replica.failureConfirmed ? replica.decodeState() : null;
   }
 
   /** Returns whether a recovery of the range is expected soon, and if so gives it priority. */
@@ -120,17 +126,15 @@ public final class FollowerReplicas {
     return true;
   }
 
-  /**
-   * Returns the producer state at the end of the local replica of the active segment of {@code
-   * state}, or null if this incarnation has not followed it.
-   */
-  public @Nullable ProducerTable computeProducerState(SegmentId segmentId, RangeState state) {
+  /** Returns the producer state at the end of a replica that this incarnation has followed. */
+  public @Nullable ProducerTable computeProducerState(SegmentId segmentId) {
     FollowerReplica replica = findReplica(segmentId);
     if (replica == null) {
       return null;
     }
     int nowSeconds = context.ticker().getSeconds();
-    ProducerTable table = ProducerSnapshots.restoreTable(state, replica.openedAtSeconds);
+    ProducerTable table =
+        ProducerSnapshots.restoreTable(replica.decodeState(), replica.openedAtSeconds);
     ProducerSnapshots.applySnapshot(
         table, ProducerSnapshots.createSnapshot(replica.producers, nowSeconds), nowSeconds);
     return table;
@@ -185,13 +189,13 @@ public final class FollowerReplicas {
         reportUnresolved(segmentId);
       }
     }
-    listener.onSegmentEnd(segmentId);
+    listener.onSegmentEnd(segmentId, seal.getRoute());
   }
 
   /** Drops a replica whose seal or deletion the caller handles. */
   public void releaseSegment(SegmentId segmentId) {
     dropReplica(findReplica(segmentId));
-    listener.onSegmentEnd(segmentId);
+    listener.onSegmentEnd(segmentId, null);
   }
 
   /** Drops the range's replica if it is older than {@code epoch}, which the shard has reached. */
@@ -210,13 +214,14 @@ public final class FollowerReplicas {
 
   /** Returns null if the segment is fenced. */
   @Nullable FollowerReplica openReplica(
-      SegmentId segmentId, SegmentInfo info, LeaderStream stream, int slot) {
+      SegmentId segmentId, RangeState state, LeaderStream stream, int slot) {
     if (!checkOpenAllowed(segmentId)) {
       return null;
     }
     releaseOlderSegment(segmentId.rangeId(), segmentId.epoch());
-    StoredSegment stored = context.loop().store().createSegment(segmentId, info.getBaseOffset());
-    var replica = new FollowerReplica(info, stored, stream, slot, context.ticker().getSeconds());
+    StoredSegment stored =
+        context.loop().store().createSegment(segmentId, state.getSealedEndOffset());
+    var replica = new FollowerReplica(state, stored, stream, slot, context.ticker().getSeconds());
     replicasByRange.put(segmentId.rangeId(), replica);
     return replica;
   }

@@ -1,7 +1,6 @@
 package io.seglog.replication.follower;
 
 import io.seglog.protocol.Result;
-import io.seglog.protocol.message.BrokerIdentity;
 import io.seglog.protocol.message.ErrorCode;
 import io.seglog.protocol.message.ProbeLeaderRequest;
 import io.seglog.protocol.message.ProbeLeaderResponse;
@@ -10,9 +9,9 @@ import io.seglog.replication.peer.PeerRequests;
 import io.seglog.replication.peer.Timeouts;
 import io.seglog.runtime.rpc.Endpoint;
 import java.util.ArrayList;
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
@@ -38,7 +37,7 @@ final class LeaderMonitor {
   private long unresponsiveTicks;
 
   private boolean respondedToProbe;
-  private boolean leaderGone;
+  private boolean failed;
   private int fastRetryCount;
 
   LeaderMonitor(
@@ -65,7 +64,7 @@ final class LeaderMonitor {
   void onTick() {
     unresponsiveTicks = Math.min(unresponsiveTicks + 1, stream.getSilentTicks());
     Timeouts timeouts = context.timeouts();
-    if (leaderGone || (stream.isOpen() && stream.getSilentTicks() < timeouts.getSuspicionTicks())) {
+    if (failed || (stream.isOpen() && stream.getSilentTicks() < timeouts.getSuspicionTicks())) {
       return;
     }
     if (!respondedToProbe || unresponsiveTicks >= timeouts.getLeaderHeartbeatTicks()) {
@@ -75,8 +74,7 @@ final class LeaderMonitor {
       context.health().reportSilence(stream.getLeader());
     }
     if (stream.getSilentTicks() >= timeouts.getUnconfirmedFailureTicks()) {
-      stream.close();
-      stream.streamReplicas().forEach(schedule::addFailedReplica);
+      failAllReplicas(/* confirmed= */ false);
     } else if (unresponsiveTicks >= failureTimeout.getTicks()) {
       consultOtherFollowers();
     }
@@ -86,7 +84,8 @@ final class LeaderMonitor {
     stream
         .streamReplicas()
         .findFirst()
-        .ifPresent(replica -> sendProbe(stream.getLeader(), replica, this::onLeaderProbeResult));
+        .ifPresent(replica ->
+            sendProbe(stream.getLeader().getBrokerId(), replica, this::onLeaderProbeResult));
   }
 
   private void onLeaderProbeResult(Result<ProbeLeaderResponse> result) {
@@ -95,49 +94,48 @@ final class LeaderMonitor {
     if (respondedToProbe) {
       unresponsiveTicks = 0;
     } else if (result.isSuccess() || result.hasErrorCode(ErrorCode.CONNECTION_REFUSED)) {
-      leaderGone = true;
-      stream.close();
       context.health().reportFailure(stream.getLeader());
-      stream.streamReplicas().forEach(schedule::addFailedReplica);
+      failAllReplicas(/* confirmed= */ true);
     } else if (!stream.isOpen() && fastRetryCount++ < FAST_RETRY_COUNT) {
       context.getEventLoop().schedule(FAST_RETRY_DELAY_NANOS, this::probeLeader);
     }
   }
 
-  private void consultOtherFollowers() {
-    var replicasByFollower = new LinkedHashMap<BrokerIdentity, List<FollowerReplica>>();
-    for (FollowerReplica replica : stream.streamReplicas().toList()) {
-      List<BrokerIdentity> brokers = replica.info.getReplicasList();
-      if (brokers.size() == 2) {
-        schedule.addFailedReplica(replica);
-      } else if (!schedule.containsReplica(replica)) {
-        BrokerIdentity other =
-            brokers.get(context.isLocalBroker(brokers.get(1).getBrokerId()) ? 2 : 1);
-        replicasByFollower.computeIfAbsent(other, _ -> new ArrayList<>()).add(replica);
-      }
-    }
-    replicasByFollower.forEach((follower, shared) ->
-        sendProbe(
-            follower,
-            shared.getFirst(),
-            result -> {
-              if (result.isSuccess()
-                  && !result.getValue().getReceivesFromLeader()
-                  && !stream.isReceiving()
-                  && !isLeaderResponding()) {
-                context.health().reportFailure(stream.getLeader());
-                shared.forEach(schedule::addFailedReplica);
-              }
-            }));
+  private void failAllReplicas(boolean confirmed) {
+    failed = true;
+    stream.close();
+    stream.streamReplicas().forEach(replica -> schedule.addFailedReplica(replica, confirmed));
   }
 
-  /** Probes the loop of {@code broker} that owns the replica's range, unless a probe is pending. */
+  private void consultOtherFollowers() {
+    var replicasByFollowerId = new TreeMap<Integer, List<FollowerReplica>>();
+    for (FollowerReplica replica : stream.streamReplicas().toList()) {
+      List<Integer> followerIds = replica.route.getFollowerIdsList();
+      if (followerIds.size() == 1) {
+        schedule.addFailedReplica(replica, /* confirmed= */ false);
+      } else if (!schedule.containsReplica(replica)) {
+        int otherId = followerIds.get(context.isLocalBroker(followerIds.getFirst()) ? 1 : 0);
+        replicasByFollowerId.computeIfAbsent(otherId, _ -> new ArrayList<>()).add(replica);
+      }
+    }
+    replicasByFollowerId.forEach((followerId, shared) ->
+        sendProbe(followerId, shared.getFirst(), result -> onFollowerProbeResult(shared, result)));
+  }
+
+  private void onFollowerProbeResult(
+      List<FollowerReplica> sharedReplicas, Result<ProbeLeaderResponse> result) {
+    boolean agreed = result.isSuccess() && !result.getValue().getReceivesFromLeader();
+    if (agreed && !stream.isReceiving() && !isLeaderResponding()) {
+      context.health().reportFailure(stream.getLeader());
+      sharedReplicas.forEach(replica -> schedule.addFailedReplica(replica, /* confirmed= */ true));
+    }
+  }
+
+  /** Probes the loop of a broker that owns the replica's range, unless a probe is pending. */
   private void sendProbe(
-      BrokerIdentity broker,
-      FollowerReplica replica,
-      Consumer<Result<ProbeLeaderResponse>> callback) {
-    Endpoint endpoint = context.requests().findEndpoint(broker, replica.segmentId.rangeId());
-    if (endpoint == null || !probedBrokerIds.add(broker.getBrokerId())) {
+      int brokerId, FollowerReplica replica, Consumer<Result<ProbeLeaderResponse>> callback) {
+    Endpoint endpoint = context.requests().findEndpoint(brokerId, replica.segmentId.rangeId());
+    if (endpoint == null || !probedBrokerIds.add(brokerId)) {
       return;
     }
     var request = ProbeLeaderRequest.newBuilder().setLeader(stream.getLeader()).build();
@@ -150,7 +148,7 @@ final class LeaderMonitor {
             request,
             PROBE_TIMEOUT_NANOS,
             result -> {
-              probedBrokerIds.remove(broker.getBrokerId());
+              probedBrokerIds.remove(brokerId);
               callback.accept(result);
             });
   }

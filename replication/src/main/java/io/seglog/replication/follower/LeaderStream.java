@@ -9,7 +9,7 @@ import io.seglog.protocol.RangeId;
 import io.seglog.protocol.SegmentId;
 import io.seglog.protocol.message.AppliedSeal;
 import io.seglog.protocol.message.BrokerIdentity;
-import io.seglog.protocol.message.SegmentDescription;
+import io.seglog.protocol.message.OpenReplica;
 import io.seglog.protocol.message.SegmentInfo;
 import io.seglog.replication.peer.PeerContext;
 import io.seglog.replication.peer.ReplicationFrames;
@@ -152,7 +152,7 @@ final class LeaderStream {
     switch (type) {
       case ReplicationFrames.BATCH -> storeBatch(findReplica(slot), payload);
       case ReplicationFrames.OPEN ->
-          openSlot(slot, Frames.readMessage(payload, SegmentDescription.parser()));
+          openSlot(slot, Frames.readMessage(payload, OpenReplica.parser()));
       case ReplicationFrames.SEAL -> {
         AppliedSeal seal = Frames.readMessage(payload, AppliedSeal.parser());
         closeSlot(slot);
@@ -180,8 +180,8 @@ final class LeaderStream {
     receivedBatchCount++;
   }
 
-  private void openSlot(int slot, SegmentDescription description) {
-    SegmentInfo info = description.getSegment();
+  private void openSlot(int slot, OpenReplica request) {
+    SegmentInfo info = request.getState().getActiveSegment();
     if (info.getReplicasList().indexOf(context.loop().identity()) < 1
         || !info.getReplicas(0).equals(leader)) {
       // The leader addresses another incarnation, for every segment of this connection.
@@ -196,8 +196,8 @@ final class LeaderStream {
     }
     usedSlotCount++;
     context.ticker().requestTick();
-    var segmentId = new SegmentId(RangeId.fromKey(description.getRange()), info.getEpoch());
-    FollowerReplica replica = replicas.openReplica(segmentId, info, this, slot);
+    var segmentId = new SegmentId(RangeId.fromKey(request.getRange()), info.getEpoch());
+    FollowerReplica replica = replicas.openReplica(segmentId, request.getState(), this, slot);
     replicasBySlot.set(slot, replica);
     if (replica == null) {
       rejectSegment(segmentId);

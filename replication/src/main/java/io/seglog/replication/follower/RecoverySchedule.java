@@ -1,7 +1,6 @@
 package io.seglog.replication.follower;
 
 import io.seglog.protocol.SegmentId;
-import io.seglog.protocol.message.BrokerIdentity;
 import io.seglog.replication.peer.PeerContext;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
@@ -40,16 +39,20 @@ final class RecoverySchedule {
   }
 
   /** Adds a replica whose leader has failed. The preferred follower starts without delay. */
-  void addFailedReplica(FollowerReplica replica) {
+  void addFailedReplica(FollowerReplica replica, boolean confirmed) {
     if (replica.fenced || containsReplica(replica)) {
       return;
     }
     addDelayedReplica(replica);
-    BrokerIdentity recoverer = replica.getPreferredRecoverer();
-    if (context.isLocalBroker(recoverer.getBrokerId())) {
+    replica.failureConfirmed = confirmed;
+    int recovererId = replica.getPreferredRecovererId();
+    if (context.isLocalBroker(recovererId)) {
       markDue(replica);
     } else if (context.ticker().getSeconds() - replica.openedAtSeconds <= NEW_SEGMENT_SECONDS) {
-      context.requests().requestRecovery(recoverer, replica.segmentId.rangeId(), replica.info);
+      context
+          .requests()
+          .requestRecovery(
+              recovererId, replica.segmentId.rangeId(), replica.decodeState().getActiveSegment());
     }
   }
 
@@ -67,6 +70,7 @@ final class RecoverySchedule {
   }
 
   void removeReplica(FollowerReplica replica) {
+    replica.failureConfirmed = false;
     startTicks.remove(replica);
     dueReplicas.remove(replica);
     prioritizedReplicas.remove(replica);

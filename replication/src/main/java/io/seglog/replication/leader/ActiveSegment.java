@@ -9,9 +9,9 @@ import io.seglog.protocol.SegmentId;
 import io.seglog.protocol.message.AppliedSeal;
 import io.seglog.protocol.message.ErrorCode;
 import io.seglog.protocol.message.Failure;
+import io.seglog.protocol.message.OpenReplica;
 import io.seglog.protocol.message.RangeState;
 import io.seglog.protocol.message.Seal;
-import io.seglog.protocol.message.SegmentDescription;
 import io.seglog.protocol.message.SegmentInfo;
 import io.seglog.protocol.message.TopicConfig;
 import io.seglog.replication.AppendListener;
@@ -75,12 +75,11 @@ final class ActiveSegment {
     openedAtNanos = context.getNanoTime();
     liveReplicaMask = (1 << info.getReplicasCount()) - 1;
     applyConfig(state.getConfig());
-    var description =
-        SegmentDescription.newBuilder().setRange(rangeId.toKey()).setSegment(info).build();
+    var request = OpenReplica.newBuilder().setRange(rangeId.toKey()).setState(state).build();
     firstLink = links.getFirst();
-    firstSlot = firstLink.openSlot(this, description);
+    firstSlot = firstLink.openSlot(this, request);
     secondLink = links.size() > 1 ? links.getLast() : null;
-    secondSlot = secondLink == null ? -1 : secondLink.openSlot(this, description);
+    secondSlot = secondLink == null ? -1 : secondLink.openSlot(this, request);
   }
 
   SegmentId getSegmentId() {

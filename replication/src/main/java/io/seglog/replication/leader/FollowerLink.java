@@ -9,7 +9,7 @@ import io.seglog.protocol.MessageType;
 import io.seglog.protocol.SegmentId;
 import io.seglog.protocol.message.AppliedSeal;
 import io.seglog.protocol.message.BrokerIdentity;
-import io.seglog.protocol.message.SegmentDescription;
+import io.seglog.protocol.message.OpenReplica;
 import io.seglog.protocol.message.SegmentKey;
 import io.seglog.replication.peer.PeerContext;
 import io.seglog.replication.peer.ReplicationFrames;
@@ -80,10 +80,10 @@ final class FollowerLink {
   }
 
   /** Opens a segment on the follower, and returns the slot that names it on this link. */
-  int openSlot(ActiveSegment segment, SegmentDescription description) {
+  int openSlot(ActiveSegment segment, OpenReplica request) {
     int slot = freeSlots.isEmpty() ? segmentsById.size() : freeSlots.remove();
     segmentsById.put(segment.getSegmentId(), segment);
-    writeMessageEntry(ReplicationFrames.OPEN, slot, description);
+    writeMessageEntry(ReplicationFrames.OPEN, slot, request);
     return slot;
   }
 

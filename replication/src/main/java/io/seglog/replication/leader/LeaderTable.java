@@ -8,7 +8,7 @@ import io.seglog.protocol.SegmentId;
 import io.seglog.protocol.message.Empty;
 import io.seglog.protocol.message.ErrorCode;
 import io.seglog.protocol.message.Failure;
-import io.seglog.protocol.message.SegmentInfo;
+import io.seglog.protocol.message.Route;
 import io.seglog.replication.AppendListener;
 import io.seglog.replication.DataLoopContext;
 import io.seglog.replication.LeaderRange;
@@ -18,6 +18,7 @@ import io.seglog.replication.ReplicationSettings;
 import io.seglog.replication.RollTarget;
 import io.seglog.replication.follower.FollowerReplicas;
 import io.seglog.replication.peer.PeerContext;
+import io.seglog.replication.peer.Routes;
 import io.seglog.replication.recovery.Recoveries;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
@@ -53,7 +54,7 @@ public final class LeaderTable implements RangeLeaders {
     sweeper = new RangeSweeper(context);
     peers.ticker().addTask(pipeline::onTick);
     peers.ticker().addTask(this::onTick);
-    loop.membership().addListener(peers.getEventLoop(), _ -> requestSweep());
+    loop.membership().addListener(peers.getEventLoop(), _ -> sweeper.requestSweep());
     loop.environment()
         .metrics()
         .registerGauge(
@@ -143,12 +144,12 @@ public final class LeaderTable implements RangeLeaders {
   }
 
   /** Reacts to the news that the shard has sealed or deleted a segment. */
-  public void onSegmentEnd(SegmentId segmentId) {
+  public void onSegmentEnd(SegmentId segmentId, @Nullable Route nextRoute) {
     fenceSegment(segmentId);
     LedRange range = rangesById.get(segmentId.rangeId());
     RangeAcquisition acquisition = range == null ? null : range.getAcquisition();
     if (acquisition != null) {
-      acquisition.skipDelay();
+      acquisition.onSegmentEnd(nextRoute);
     }
   }
 
@@ -201,8 +202,8 @@ public final class LeaderTable implements RangeLeaders {
     rangesById.remove(range.getRangeId());
   }
 
-  void requestSweep() {
-    sweeper.requestSweep();
+  void postponeRolls() {
+    sweeper.postponeRolls();
   }
 
   /** Returns the answer for a range that is not loaded, if it is known without the shard. */
@@ -213,8 +214,8 @@ public final class LeaderTable implements RangeLeaders {
           "rangeId=%s does not belong to loopIndex=%d"
               .formatted(rangeId, context.getLoop().loopIndex()));
     }
-    SegmentInfo followed = context.followers().findFollowedSegment(rangeId);
-    return followed == null ? null : Routes.createRedirect(Routes.createRoute(followed));
+    Route followed = context.followers().findFollowedRoute(rangeId);
+    return followed == null ? null : Routes.createRedirect(followed);
   }
 
   private @Nullable LedRange findWriter(SegmentId segmentId) {

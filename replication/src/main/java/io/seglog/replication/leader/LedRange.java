@@ -16,6 +16,7 @@ import io.seglog.replication.AppendListener;
 import io.seglog.replication.LeaderRange;
 import io.seglog.replication.RangeLoad;
 import io.seglog.replication.RollTarget;
+import io.seglog.replication.peer.Routes;
 import io.seglog.replication.recovery.SegmentEnd;
 import io.seglog.storage.StoredSegment;
 import java.util.ArrayList;
@@ -27,9 +28,10 @@ import org.jspecify.annotations.Nullable;
 /**
  * One range, from its load or recovery until this broker stops leading it.
  *
- * <p>An instance starts with a linearizable read and is then the loop's only proposer for the
- * range. An active segment of a later epoch that names this incarnation as leader has therefore
- * never been written, which lets the instance open it, also if the reply to its proposal was lost.
+ * <p>An instance is the loop's only proposer for the range, and it ends only after the shard has
+ * sealed each segment that it wrote. A newer active segment that names this incarnation as leader
+ * has therefore never been written, so the instance may open it, also if the reply to its proposal
+ * was lost.
  */
 final class LedRange implements LeaderRange {
   private static final int RETAINED_SEGMENT_COUNT = 4;
@@ -260,7 +262,7 @@ final class LedRange implements LeaderRange {
     if (segment != null && !segment.canCommit()) {
       sealSegment();
     } else {
-      context.table().requestSweep();
+      context.table().postponeRolls();
     }
   }
 

@@ -3,9 +3,12 @@ package io.seglog.replication.leader;
 import io.seglog.protocol.Failures;
 import io.seglog.protocol.RangeId;
 import io.seglog.protocol.Result;
+import io.seglog.protocol.SegmentId;
 import io.seglog.protocol.message.ErrorCode;
 import io.seglog.protocol.message.Failure;
 import io.seglog.protocol.message.RangeState;
+import io.seglog.protocol.message.Route;
+import io.seglog.replication.peer.Routes;
 import io.seglog.replication.recovery.SegmentEnd;
 import io.seglog.runtime.Cancellable;
 import org.jspecify.annotations.Nullable;
@@ -13,7 +16,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * The first phase of a {@link LedRange}. It reads the range from its shard and, if the active
  * segment has no live writer, runs recovery attempts until one finds an end or the segment is
- * sealed elsewhere. Each attempt starts with a read, so nothing is fenced while the shard is down.
+ * sealed elsewhere. Unless the failure of the leader is confirmed, an attempt starts with a read,
+ * so that no working segment is fenced while its shard is down.
  */
 final class RangeAcquisition {
   private static final int NO_EPOCH = -1;
@@ -61,13 +65,29 @@ final class RangeAcquisition {
       uncleanEpoch = epoch;
       skipDelay();
     }
-    if (!started) {
+    if (started) {
+      return;
+    }
+    RangeState state = context.followers().findFailedSegmentState(new SegmentId(rangeId, epoch));
+    if (state == null) {
       readRange();
+    } else {
+      started = true;
+      deferred = false;
+      startAttempt(state);
+    }
+  }
+
+  void onSegmentEnd(@Nullable Route nextRoute) {
+    if (deferred && nextRoute != null && !context.peers().isLocalBroker(nextRoute.getLeaderId())) {
+      range.endLeadership(Routes.createRedirect(nextRoute));
+    } else {
+      skipDelay();
     }
   }
 
   /** Reads the range now, if it is waiting to do so. */
-  void skipDelay() {
+  private void skipDelay() {
     if (retryTimer != null) {
       retryTimer.cancel();
       readRange();
@@ -107,15 +127,19 @@ final class RangeAcquisition {
     // This instance has not opened the segment, so one that names this broker has no writer.
     if (state.hasActiveSegment()
         && (epoch == recoveryEpoch || context.peers().isLocalBroker(state.getLeaderId()))) {
-      recoveryEpoch = epoch;
-      boolean uncleanAllowed = epoch == uncleanEpoch;
-      context
-          .recoveries()
-          .findSegmentEnd(
-              rangeId, state, uncleanAllowed, end -> onAttemptResult(state, uncleanAllowed, end));
+      startAttempt(state);
     } else {
       range.adoptState(state);
     }
+  }
+
+  private void startAttempt(RangeState state) {
+    recoveryEpoch = state.getEpoch();
+    boolean uncleanAllowed = recoveryEpoch == uncleanEpoch;
+    context
+        .recoveries()
+        .findSegmentEnd(
+            rangeId, state, uncleanAllowed, end -> onAttemptResult(state, uncleanAllowed, end));
   }
 
   private void onAttemptResult(

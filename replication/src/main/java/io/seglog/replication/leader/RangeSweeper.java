@@ -32,6 +32,7 @@ final class RangeSweeper {
   private final Membership membership;
   private long lastSampleNanos;
   private boolean sweepRequested;
+  private long postponementEndTick = Long.MIN_VALUE;
 
   RangeSweeper(LeaderContext context) {
     this.context = context;
@@ -43,6 +44,18 @@ final class RangeSweeper {
     sweepRequested = true;
   }
 
+  /**
+   * Requests a sweep after the loss of a replica, but starts no roll for one failure timeout. The
+   * failed broker also led ranges, whose clients are waiting for the same CPUs and shards.
+   */
+  void postponeRolls() {
+    long delayTicks = context.peers().timeouts().failureTicks();
+    if (context.getTick() > postponementEndTick + delayTicks) {
+      postponementEndTick = context.getTick() + delayTicks;
+    }
+    requestSweep();
+  }
+
   /** Starts a new sample interval, after a time in which no range was loaded. */
   void resetSampleTime() {
     lastSampleNanos = context.getNanoTime();
@@ -50,15 +63,15 @@ final class RangeSweeper {
 
   void onTick(Collection<LedRange> loadedRanges) {
     boolean newSecond = context.getTick() % Ticker.TICKS_PER_SECOND == 0;
-    if (loadedRanges.isEmpty() || !(newSecond || sweepRequested)) {
-      return;
-    }
-    List<LedRange> ranges = List.copyOf(loadedRanges);
     if (newSecond) {
-      maintainRanges(ranges);
+      maintainRanges(List.copyOf(loadedRanges));
+      requestSweep();
     }
-    sweepRequested = false;
-    new RollPass(newSecond ? MAX_SPREADING_ROLLS_PER_SECOND : 0).startRolls(ranges);
+    if (sweepRequested && !loadedRanges.isEmpty() && context.getTick() >= postponementEndTick) {
+      sweepRequested = false;
+      new RollPass(newSecond ? MAX_SPREADING_ROLLS_PER_SECOND : 0)
+          .startRolls(List.copyOf(loadedRanges));
+    }
   }
 
   private void maintainRanges(List<LedRange> ranges) {

@@ -10,6 +10,7 @@ import io.seglog.protocol.message.RangeState;
 import io.seglog.protocol.message.Seal;
 import io.seglog.protocol.message.SealAndOpen;
 import io.seglog.protocol.message.SegmentInfo;
+import io.seglog.replication.peer.Routes;
 import io.seglog.replication.producer.ProducerSnapshots;
 import io.seglog.replication.producer.ProducerTable;
 import io.seglog.replication.recovery.SegmentEnd;
@@ -94,20 +95,23 @@ final class SealProposal {
     var notice =
         AppliedSeal.newBuilder()
             .setSegment(segmentId.toKey())
-            .setEndOffset(state.getAppliedEndOffset());
+            .setEndOffset(state.getAppliedEndOffset())
+            .setRoute(Routes.createRoute(state));
     for (int i = 0; i < replicas.size(); i++) {
       AppliedSeal applied = notice.setListedAsComplete((completeMask & (1 << i)) != 0).build();
-      if (context.peers().isLocalBroker(replicas.get(i).getBrokerId())) {
+      int brokerId = replicas.get(i).getBrokerId();
+      if (context.peers().isLocalBroker(brokerId)) {
         context.followers().applySeal(applied);
       } else if (writer == null || !writer.trySendSeal(i, applied)) {
-        context.peers().requests().announceSeal(replicas.get(i), applied);
+        context.peers().requests().announceSeal(brokerId, applied);
       }
     }
     if (seal.hasAddedReplica()) {
       context
           .peers()
           .requests()
-          .announceSeal(seal.getAddedReplica(), notice.clearListedAsComplete().build());
+          .announceSeal(
+              seal.getAddedReplica().getBrokerId(), notice.clearListedAsComplete().build());
     }
   }
 

@@ -102,7 +102,7 @@ final class WritePipeline {
     var links = new ArrayList<FollowerLink>(2);
     for (int i = 1; i < segment.getReplicasCount(); i++) {
       BrokerIdentity follower = segment.getReplicas(i);
-      Endpoint endpoint = context.requests().findEndpoint(follower, rangeId);
+      Endpoint endpoint = context.requests().findEndpoint(follower.getBrokerId(), rangeId);
       if (endpoint == null) {
         return List.of();
       }

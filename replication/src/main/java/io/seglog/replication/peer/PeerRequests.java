@@ -69,32 +69,32 @@ public final class PeerRequests {
   }
 
   /** Returns the data loop of a broker that owns {@code rangeId}, if gossip has its address. */
-  public @Nullable Endpoint findEndpoint(BrokerIdentity broker, RangeId rangeId) {
-    Member member = loop.membership().findMember(broker.getBrokerId());
+  public @Nullable Endpoint findEndpoint(int brokerId, RangeId rangeId) {
+    Member member = loop.membership().findMember(brokerId);
     return member == null ? null : Endpoint.ofRange(member.info(), rangeId);
   }
 
   public void fenceReplica(
-      BrokerIdentity replica, SegmentId segmentId, Consumer<Result<FenceReply>> callback) {
-    Endpoint endpoint = findEndpoint(replica, segmentId.rangeId());
+      int brokerId, SegmentId segmentId, Consumer<Result<FenceReply>> callback) {
+    Endpoint endpoint = findEndpoint(brokerId, segmentId.rangeId());
     if (endpoint == null) {
-      reportUnknownAddress(replica, callback);
+      reportUnknownAddress(brokerId, callback);
     } else {
       fences.addItem(endpoint, new PendingFence(segmentId, callback));
     }
   }
 
   /** Tells a replica about an applied seal. Delivery is not guaranteed. */
-  public void announceSeal(BrokerIdentity replica, AppliedSeal seal) {
-    Endpoint endpoint = findEndpoint(replica, RangeId.fromKey(seal.getSegment().getRange()));
+  public void announceSeal(int brokerId, AppliedSeal seal) {
+    Endpoint endpoint = findEndpoint(brokerId, RangeId.fromKey(seal.getSegment().getRange()));
     if (endpoint != null) {
       seals.addItem(endpoint, seal);
     }
   }
 
   /** Asks a replica to recover a segment. Delivery is not guaranteed. */
-  public void requestRecovery(BrokerIdentity replica, RangeId rangeId, SegmentInfo segment) {
-    Endpoint endpoint = findEndpoint(replica, rangeId);
+  public void requestRecovery(int brokerId, RangeId rangeId, SegmentInfo segment) {
+    Endpoint endpoint = findEndpoint(brokerId, rangeId);
     if (endpoint != null) {
       recoveries.addItem(
           endpoint,
@@ -104,16 +104,16 @@ public final class PeerRequests {
 
   /** Makes a call whose request or response carries batches, and which is therefore sent alone. */
   public <Q extends MessageLite, R extends MessageLite> void callReplica(
-      BrokerIdentity replica,
+      int brokerId,
       RangeId rangeId,
       RpcMethod<Q, R> method,
       Q request,
       ByteBuf attachment,
       BiConsumer<Result<R>, ByteBuf> callback) {
-    Endpoint endpoint = findEndpoint(replica, rangeId);
+    Endpoint endpoint = findEndpoint(brokerId, rangeId);
     if (endpoint == null) {
       this.<R>reportUnknownAddress(
-          replica, result -> callback.accept(result, Unpooled.EMPTY_BUFFER));
+          brokerId, result -> callback.accept(result, Unpooled.EMPTY_BUFFER));
     } else {
       loop.rpc()
           .getPooledChannel(endpoint)
@@ -121,10 +121,9 @@ public final class PeerRequests {
     }
   }
 
-  private <R> void reportUnknownAddress(BrokerIdentity replica, Consumer<Result<R>> callback) {
+  private <R> void reportUnknownAddress(int brokerId, Consumer<Result<R>> callback) {
     Result<R> result =
-        Result.ofFailure(
-            ErrorCode.UNREACHABLE, "brokerId=" + replica.getBrokerId() + " has no known address");
+        Result.ofFailure(ErrorCode.UNREACHABLE, "brokerId=" + brokerId + " has no known address");
     loop.environment().eventLoop().execute(() -> callback.accept(result));
   }
 

@@ -10,7 +10,7 @@ import io.seglog.protocol.MalformedDataException;
  *
  * <pre>
  * REPLICATE: any number of entries; none is a heartbeat
- *   OPEN    u8 1 | i32 slot | SegmentDescription
+ *   OPEN    u8 1 | i32 slot | OpenReplica
  *   BATCH   u8 2 | i32 slot | i64 commitOffset | batch
  *   SEAL    u8 3 | i32 slot | AppliedSeal
  *   DETACH  u8 4 | i32 slot

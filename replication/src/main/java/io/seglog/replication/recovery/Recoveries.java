@@ -117,7 +117,7 @@ public final class Recoveries {
   private void delegateRecovery(RangeId rangeId, SegmentInfo segment) {
     for (BrokerIdentity replica : segment.getReplicasList()) {
       if (!context.isLocalBroker(replica.getBrokerId())) {
-        context.requests().requestRecovery(replica, rangeId, segment);
+        context.requests().requestRecovery(replica.getBrokerId(), rangeId, segment);
       }
     }
   }

@@ -73,7 +73,9 @@ final class RecoveryAttempt {
         quorum.recordReply(index, recoveries.tails.describeReplica(segmentId));
       } else {
         pendingFenceCount++;
-        context.requests().fenceReplica(replica, segmentId, result -> onFenceResult(index, result));
+        context
+            .requests()
+            .fenceReplica(replica.getBrokerId(), segmentId, result -> onFenceResult(index, result));
       }
     }
     checkQuorum();
@@ -145,7 +147,7 @@ final class RecoveryAttempt {
             .setSizeBytes(stored.getSizeBytes())
             .setMaxTimestamp(stored.getMaxTimestamp())
             .setUnclean(unclean);
-    ProducerTable followedState = recoveries.followers.computeProducerState(segmentId, state);
+    ProducerTable followedState = recoveries.followers.computeProducerState(segmentId);
     if (followedState != null) {
       syncLocalReplica(seal, followedState);
       return;

@@ -39,7 +39,7 @@ final class TailCopier {
     context
         .requests()
         .callReplica(
-            source,
+            source.getBrokerId(),
             segmentId.rangeId(),
             PeerRequests.READ_TAIL,
             request,
@@ -80,7 +80,7 @@ final class TailCopier {
     context
         .requests()
         .callReplica(
-            target,
+            target.getBrokerId(),
             segmentId.rangeId(),
             PeerRequests.WRITE_TAIL,
             request,
