@@ -77,7 +77,10 @@ In that run of 30, a SIGKILL was SUSPECT everywhere in 36 ms and a SIGSTOP in 52
 - **A wiped disk was never declared lost** (1 of 4,000 runs of random faults). The successor can join through a
   broker that does not know its predecessor. Others then replaced the old record and sent it once to the
   successor; if that was lost or the successor crashed, nobody remembered the old storage id. They now keep the
-  old record until one of the two is lost. `BrokerIdentityTest` scripts the case.
+  old record until one of the two is lost. `BrokerIdentityTest` scripts the case, and 6,000 further runs passed.
+- **A storage id that no table remembered** (whole-broker simulation). A wiped broker became a Raft voter, all brokers
+  lost power before any hint write, and it was wiped again. The shard waited forever for the second disk. Now an
+  `isLost` query about a storage id that gossip never saw is reported to that broker after 32 ticks, and it declares the id lost.
 - The starvation test required evidence of timeouts even for 300 ms pauses, which are shorter than the probe
   timeout. It now requires refutations for the longer pauses only. Its check for healthy brokers is unchanged.
 
@@ -87,4 +90,6 @@ In that run of 30, a SIGKILL was SUSPECT everywhere in 36 ms and a SIGSTOP in 52
 - The load of a broker that is not a peer is N ticks old on average after a large change.
 - A new disk at a new address that joins through a broker with an empty table replaces the old record without
   making it lost.
+- An unknown storage id has no address to check. If a duplicate joins through an empty table while the real broker
+  is unreachable, a broker that never saw the real record can get its storage id declared lost.
 - A `declare-lost` is forgotten if its broker crashes before it has gossiped or written it, a few milliseconds later.

@@ -20,7 +20,9 @@ public interface Membership {
 
   /**
    * Returns whether the storage id of {@code broker} is excluded for good, because an operator
-   * declared it lost or its broker returned with a new one. Once true, it stays true.
+   * declared it lost or its broker returned with a new one. Once true, it stays true. Asking about
+   * a storage id that gossip never saw makes it lost within seconds, if its broker is running on
+   * another one.
    */
   boolean isLost(BrokerIdentity broker);
 

@@ -54,6 +54,7 @@ public final class MembershipService implements Membership {
   private final ProbeScheduler probeScheduler;
   private final SuspicionTimer suspicionTimer;
   private final IdentityConflictResolver conflictResolver;
+  private final UnknownStorageReporter unknownStorageReporter;
   private final StateMerger merger;
   private final StateSynchronizer synchronizer;
   private final ClusterDiscovery discovery;
@@ -92,6 +93,7 @@ public final class MembershipService implements Membership {
     suspicionTimer = new SuspicionTimer(table, detector, health, environment);
     conflictResolver =
         new IdentityConflictResolver(local, table, disseminator, rpcNode, this::joinIfAdmitted);
+    unknownStorageReporter = new UnknownStorageReporter(localId, table, detector, conflictResolver);
     merger = new StateMerger(local, table, shards, disseminator, detector, conflictResolver);
     synchronizer = new StateSynchronizer(local, digest, merger, rpcNode);
     discovery =
@@ -171,7 +173,11 @@ public final class MembershipService implements Membership {
 
   @Override
   public boolean isLost(BrokerIdentity broker) {
-    return table.isLost(broker);
+    boolean lost = table.isLost(broker);
+    if (!lost) {
+      unknownStorageReporter.checkStorage(broker);
+    }
+    return lost;
   }
 
   @Override
@@ -246,6 +252,7 @@ public final class MembershipService implements Membership {
       detector.handleTick();
       probeScheduler.handleTick();
       suspicionTimer.handleTick();
+      unknownStorageReporter.handleTick();
       disseminator.handleTick();
       synchronizer.handleTick();
       hints.handleTick();

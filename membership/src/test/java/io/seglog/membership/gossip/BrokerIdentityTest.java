@@ -14,6 +14,7 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Restarts, old and empty disks, duplicate broker ids and lost storage ids. */
 class BrokerIdentityTest {
@@ -101,6 +102,18 @@ class BrokerIdentityTest {
     cluster.awaitConvergence();
     cluster.awaitAll(node -> node.getService().isLost(original));
     assertThat(subject.refusal).isNull();
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {3, 4})
+  void declaresQueriedStorageLostIfNoTableHasIt(int queryingBrokerId) {
+    BrokerIdentity unknown = original.toBuilder().setStorageId(123).clearIncarnation().build();
+    assertThat(cluster.nodes.get(queryingBrokerId).getService().isLost(unknown)).isFalse();
+
+    cluster.runSeconds(7);
+
+    assertThat(cluster.nodes).allMatch(node -> node.getService().isLost(unknown));
+    assertOriginalIsNotLost();
   }
 
   @ParameterizedTest
