@@ -19,6 +19,12 @@ public record Member(
     BrokerState state,
     BrokerLoad load) {
 
+  /** Compares the parts of two loads whose changes every broker must learn at once. */
+  public static boolean hasSameDiskState(BrokerLoad first, BrokerLoad second) {
+    return first.getRefusesSegments() == second.getRefusesSegments()
+        && first.getStorageFailed() == second.getStorageFailed();
+  }
+
   public int getBrokerId() {
     return identity.getBrokerId();
   }

@@ -28,7 +28,7 @@ public interface Membership {
 
   /**
    * Runs {@code listener} on {@code eventLoop} when a member joins, is declared lost, or changes
-   * its identity, liveness, state or {@code refuses_segments}. Other load changes are not reported.
+   * its identity, liveness, state or disk state. Other load changes are not reported.
    */
   void addListener(EventLoop eventLoop, Consumer<Member> listener);
 

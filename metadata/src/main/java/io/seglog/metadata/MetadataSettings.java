@@ -31,8 +31,17 @@ public final class MetadataSettings {
           "1KiB",
           "Memory for committed offsets beyond which a shard refuses additional ones.");
 
+  public static final Setting<Long> REPAIR_GRACE_PERIOD =
+      Setting.ofNanos(
+          "repair.grace.period",
+          "5m",
+          "0s",
+          "Time that a broker or its disk must be down before its sealed segments are copied to"
+              + " other brokers.");
+
   public static final List<Setting<?>> ALL =
-      List.of(QUEUE_BYTES, CACHE_BYTES, SHARD_MAX_RANGES, SHARD_MAX_OFFSET_BYTES);
+      List.of(
+          REPAIR_GRACE_PERIOD, QUEUE_BYTES, CACHE_BYTES, SHARD_MAX_RANGES, SHARD_MAX_OFFSET_BYTES);
 
   private MetadataSettings() {}
 }

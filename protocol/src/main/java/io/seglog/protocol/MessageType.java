@@ -13,6 +13,10 @@ public enum MessageType {
   METADATA(10),
   DESCRIBE_CLUSTER(11),
   INITIALIZE_CLUSTER(12),
+  GET_CLUSTER_HEALTH(13),
+  GET_BROKER_STATUS(14),
+  MANAGE_BROKER(15),
+  SEAL_UNCLEANLY(16),
   DESCRIBE_SHARD_REPLICAS(25),
 
   // Appends and reads.
@@ -50,6 +54,9 @@ public enum MessageType {
 
   // Replica maintenance.
   DELETE_REPLICAS(190),
+  REPAIR(191),
+  SET_BROKER_STATE(192),
+  SEAL_LOCAL_REPLICA(193),
 
   // Between group coordinators: 220 to 239.
   ;

@@ -6,6 +6,7 @@ import io.seglog.protocol.message.FenceRequest;
 import io.seglog.protocol.message.FenceResponse;
 import io.seglog.protocol.message.RangeChangeNotice;
 import io.seglog.protocol.message.RecoverRequest;
+import io.seglog.protocol.message.RepairRequest;
 
 /** The methods that shard leaders and replicas call on the data loops of other brokers. */
 public final class ReplicaMethods {
@@ -20,6 +21,9 @@ public final class ReplicaMethods {
 
   public static final RpcMethod<DeleteReplicasRequest, Empty> DELETE_REPLICAS =
       new RpcMethod<>(MessageType.DELETE_REPLICAS, DeleteReplicasRequest.parser(), Empty.parser());
+
+  public static final RpcMethod<RepairRequest, Empty> REPAIR =
+      new RpcMethod<>(MessageType.REPAIR, RepairRequest.parser(), Empty.parser());
 
   private ReplicaMethods() {}
 }

@@ -1,10 +1,8 @@
 package io.seglog.replication;
 
-import com.google.protobuf.MessageLite;
 import io.seglog.protocol.RangeId;
 import io.seglog.protocol.ReplicaMethods;
 import io.seglog.protocol.Result;
-import io.seglog.protocol.RpcMethod;
 import io.seglog.protocol.SegmentId;
 import io.seglog.protocol.message.Empty;
 import io.seglog.protocol.message.RecoverRequest;
@@ -40,13 +38,16 @@ public final class Replication {
     followers = new FollowerReplicas(context, localReplicas);
     recoveries = new Recoveries(context, followers, this::fenceSegment);
     leaders = new LeaderTable(context, followers, recoveries);
-    registerNotice(ReplicaMethods.RECOVER, this::handleRecoverRequest);
-    registerNotice(
-        ReplicaMethods.RANGE_CHANGE,
-        notice ->
-            notice.getRangesList().forEach(key -> leaders.refreshRange(RangeId.fromKey(key))));
-    registerNotice(
-        PeerRequests.SEAL_NOTICE, notice -> notice.getSealsList().forEach(followers::applySeal));
+    loop.rpc().registerNotice(ReplicaMethods.RECOVER, this::handleRecoverRequest);
+    loop.rpc()
+        .registerNotice(
+            ReplicaMethods.RANGE_CHANGE,
+            notice ->
+                notice.getRangesList().forEach(key -> leaders.refreshRange(RangeId.fromKey(key))));
+    loop.rpc()
+        .registerNotice(
+            PeerRequests.SEAL_NOTICE,
+            notice -> notice.getSealsList().forEach(followers::applySeal));
   }
 
   public RangeLeaders getRangeLeaders() {
@@ -107,19 +108,6 @@ public final class Replication {
     if (!leaders.fenceSegment(segmentId)) {
       followers.fenceSegment(segmentId);
     }
-  }
-
-  private <Q extends MessageLite> void registerNotice(
-      RpcMethod<Q, Empty> method, Consumer<Q> handler) {
-    context
-        .loop()
-        .rpc()
-        .registerMethod(
-            method,
-            call -> {
-              handler.accept(call.getRequest());
-              call.sendResult(Result.DONE);
-            });
   }
 
   private void handleRecoverRequest(RecoverRequest request) {

@@ -2,9 +2,12 @@ package io.seglog.server;
 
 import io.seglog.protocol.Result;
 import io.seglog.runtime.Disk;
+import io.seglog.runtime.EventLoop;
+import io.seglog.runtime.FanOut;
 import io.seglog.runtime.Host;
 import io.seglog.runtime.config.Settings;
 import java.util.List;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 
 /** A running broker, on a real or a simulated host. Call its methods on the control loop. */
@@ -21,5 +24,24 @@ public record Broker(BrokerContext context, ControlLoop controlLoop, List<DataLo
     return controlLoop.membership().isReady()
         && !controlLoop.membership().getShardMap().listShards().isEmpty()
         && controlLoop.shardHost().isCaughtUp();
+  }
+
+  /** Returns the control loop's event loop. Thread-safe. */
+  public EventLoop getEventLoop() {
+    return controlLoop.environment().eventLoop();
+  }
+
+  /**
+   * Runs {@code query} on each data loop, and passes the values to {@code callback} on the control
+   * loop.
+   */
+  public <T> void queryDataLoops(
+      BiConsumer<DataLoop, Consumer<T>> query, Consumer<List<T>> callback) {
+    FanOut.<DataLoop, T>collectValues(
+        dataLoops,
+        (loop, done) ->
+            loop.getEventLoop()
+                .execute(() -> query.accept(loop, getEventLoop().bindCallback(done))),
+        callback);
   }
 }

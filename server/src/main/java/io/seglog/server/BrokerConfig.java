@@ -5,6 +5,7 @@ import io.seglog.metadata.MetadataSettings;
 import io.seglog.metadata.hosting.HostingSettings;
 import io.seglog.protocol.message.BrokerInfo;
 import io.seglog.replication.ReplicationSettings;
+import io.seglog.replication.maintenance.MaintenanceSettings;
 import io.seglog.runtime.Address;
 import io.seglog.runtime.config.Setting;
 import io.seglog.runtime.config.Settings;
@@ -25,6 +26,7 @@ public final class BrokerConfig {
               BrokerSettings.ALL,
               StorageSettings.ALL,
               ReplicationSettings.ALL,
+              MaintenanceSettings.ALL,
               MetadataSettings.ALL,
               HostingSettings.ALL,
               MembershipSettings.ALL)

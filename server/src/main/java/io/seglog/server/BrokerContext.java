@@ -19,18 +19,20 @@ public record BrokerContext(
     Settings settings,
     String clusterId,
     BrokerIdentity identity,
-    BrokerInfo info) {
+    BrokerInfo info,
+    boolean isNewStorage) {
 
   /** Opens or formats the data directory, which blocks, and starts a new incarnation. */
   static BrokerContext createIncarnation(
       Host host, Disk disk, Settings settings, RandomGenerator random) throws IOException {
+    long newStorageId = random.nextLong(1, Long.MAX_VALUE);
     StorageIdentity storage =
         IdentityFile.loadIdentity(
             disk,
             StorageIdentity.newBuilder()
                 .setClusterId(settings.getValue(BrokerSettings.CLUSTER_ID))
                 .setBrokerId(settings.getValue(BrokerSettings.BROKER_ID))
-                .setStorageId(random.nextLong(1, Long.MAX_VALUE))
+                .setStorageId(newStorageId)
                 .setDataLoopCount(BrokerConfig.getDataLoopCount(settings))
                 .build());
     BrokerIdentity identity =
@@ -45,7 +47,8 @@ public record BrokerContext(
         settings,
         storage.getClusterId(),
         identity,
-        BrokerConfig.createBrokerInfo(settings, storage.getDataLoopCount()));
+        BrokerConfig.createBrokerInfo(settings, storage.getDataLoopCount()),
+        storage.getStorageId() == newStorageId);
   }
 
   RpcNode createRpcNode(Environment environment) {

@@ -5,10 +5,12 @@ import io.seglog.protocol.Result;
 import io.seglog.runtime.config.Settings;
 import io.seglog.runtime.system.FileSystemDisk;
 import io.seglog.runtime.system.SystemHost;
+import io.seglog.server.operations.GracefulShutdown;
 import java.io.IOException;
 import java.nio.file.FileSystemException;
 import java.nio.file.Path;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -16,6 +18,7 @@ import org.slf4j.LoggerFactory;
 public final class BrokerMain {
   private static final Logger LOG = LoggerFactory.getLogger(BrokerMain.class);
   private static final int EXIT_FAILURE = 1;
+  private static final long SHUTDOWN_TIMEOUT_SECONDS = 60;
 
   private BrokerMain() {}
 
@@ -43,6 +46,8 @@ public final class BrokerMain {
             context.identity().getBrokerId(),
             context.clusterId(),
             BrokerConfig.getListenAddress(settings, BrokerSettings.PORT));
+        Runtime.getRuntime()
+            .addShutdownHook(new Thread(() -> stopBroker(result.getValue()), "shutdown"));
         new CompletableFuture<Void>().join();
       }
     } catch (FileSystemException e) {
@@ -50,6 +55,18 @@ public final class BrokerMain {
     } catch (IOException | IllegalArgumentException e) {
       haltWithMessage(String.valueOf(e.getMessage()));
     }
+  }
+
+  private static void stopBroker(Broker broker) {
+    var exitStatus = new CompletableFuture<Integer>();
+    broker
+        .getEventLoop()
+        .execute(() -> GracefulShutdown.stopBroker(broker, () -> exitStatus.complete(0)));
+    Runtime.getRuntime()
+        .halt(
+            exitStatus
+                .completeOnTimeout(EXIT_FAILURE, SHUTDOWN_TIMEOUT_SECONDS, TimeUnit.SECONDS)
+                .join());
   }
 
   private static void haltAfterError(Throwable cause) {

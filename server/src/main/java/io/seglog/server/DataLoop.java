@@ -4,16 +4,22 @@ import io.seglog.protocol.Result;
 import io.seglog.replication.DataLoopContext;
 import io.seglog.replication.RangeReader;
 import io.seglog.replication.Replication;
+import io.seglog.replication.maintenance.ReplicaMaintenance;
 import io.seglog.replication.read.LeaderReader;
 import io.seglog.replication.read.ReplicaChecker;
 import io.seglog.replication.read.SegmentReader;
 import io.seglog.runtime.Environment;
+import io.seglog.runtime.EventLoop;
 import io.seglog.server.listener.NativeDataService;
 import io.seglog.storage.SegmentStores;
 import java.util.function.Consumer;
 
 /** The services of one data loop: storage, replication and reads for its share of the ranges. */
-public record DataLoop(DataLoopContext context, Replication replication, RangeReader reader) {
+public record DataLoop(
+    DataLoopContext context,
+    Replication replication,
+    RangeReader reader,
+    ReplicaMaintenance maintenance) {
 
   /**
    * Recovers the loop's store, then starts its services. Runs on the loop of {@code environment}.
@@ -47,15 +53,28 @@ public record DataLoop(DataLoopContext context, Replication replication, RangeRe
                             control.router().createLoopService(environment.eventLoop()),
                             control.membership(),
                             control.membership().getPlacement()))
-                    .map(DataLoop::createServices)));
+                    .map(context -> createServices(broker, control, context))));
   }
 
-  private static DataLoop createServices(DataLoopContext context) {
+  public EventLoop getEventLoop() {
+    return context.environment().eventLoop();
+  }
+
+  private static DataLoop createServices(
+      BrokerContext broker, ControlLoop control, DataLoopContext context) {
     var replication = new Replication(context);
     var checker = new ReplicaChecker(context, replication.getActiveReplicas());
     var segmentReader = new SegmentReader(context, replication.getActiveReplicas(), checker);
     var reader = new LeaderReader(context, replication.getRangeLeaders(), segmentReader);
     var _ = new NativeDataService(context, replication.getRangeLeaders(), reader);
-    return new DataLoop(context, replication, reader);
+    var maintenance =
+        new ReplicaMaintenance(
+            context,
+            control.membership().getShardMap(),
+            replication.getActiveReplicas(),
+            checker,
+            segmentReader,
+            broker.isNewStorage());
+    return new DataLoop(context, replication, reader, maintenance);
   }
 }

@@ -25,7 +25,11 @@ public interface SegmentStore {
     /** A group commit has been running for too long. It may still complete. */
     HUNG,
     /** An I/O error occurred. No later write becomes durable. */
-    FAILED
+    FAILED;
+
+    public boolean acceptsBatches() {
+      return this == HEALTHY || this == NEARLY_FULL;
+    }
   }
 
   @Nullable StoredSegment findSegment(SegmentId segmentId);

@@ -1,5 +1,6 @@
 package io.seglog.membership.gossip;
 
+import io.seglog.membership.Member;
 import io.seglog.protocol.message.BrokerIdentity;
 import io.seglog.protocol.message.BrokerLoad;
 import io.seglog.protocol.message.BrokerState;
@@ -99,7 +100,7 @@ final class LocalMember {
 
   void setLoad(BrokerLoad load) {
     MemberRecord.Builder record = getEntry().toRecordBuilder().setLoad(load);
-    if (load.getRefusesSegments() != announcedLoad.getRefusesSegments()) {
+    if (!Member.hasSameDiskState(load, announcedLoad)) {
       announceRecord(record, /* urgent= */ true);
     } else {
       table.putRecord(record.build());

@@ -166,7 +166,7 @@ final class MemberTable {
   static boolean isReportedChange(MemberEntry entry, MemberRecord record) {
     return !hasSameLiveness(entry, record)
         || entry.member().state() != record.getState()
-        || entry.member().load().getRefusesSegments() != record.getLoad().getRefusesSegments();
+        || !Member.hasSameDiskState(entry.member().load(), record.getLoad());
   }
 
   void setLiveness(MemberEntry entry, Liveness liveness) {

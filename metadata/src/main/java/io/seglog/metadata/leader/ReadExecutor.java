@@ -1,6 +1,8 @@
 package io.seglog.metadata.leader;
 
 import com.google.protobuf.ByteString;
+import io.seglog.metadata.health.ReplicaClassifier;
+import io.seglog.metadata.health.ShardHealthScanner;
 import io.seglog.metadata.hosting.ShardGroup;
 import io.seglog.metadata.operation.OperationClass;
 import io.seglog.metadata.operation.Operations;
@@ -11,6 +13,7 @@ import io.seglog.protocol.message.LookupTopic;
 import io.seglog.protocol.message.Operation;
 import io.seglog.protocol.message.OperationResult;
 import io.seglog.protocol.message.RangeKey;
+import io.seglog.protocol.message.ShardHealth;
 import java.util.List;
 import java.util.concurrent.atomic.LongAdder;
 
@@ -23,6 +26,7 @@ final class ReadExecutor {
   }
 
   private final EncodedTopicCache encodedTopics;
+  private final ReplicaClassifier classifier;
   private final ShardGroup<?> group;
   private final ShardState state;
   private final RangeLeaderAssigner assigner;
@@ -35,6 +39,7 @@ final class ReadExecutor {
     this.group = group;
     this.state = state;
     this.assigner = assigner;
+    classifier = context.replicaClassifier();
     encodedTopics = context.encodedTopics();
     readCount =
         context.registerCounter(
@@ -110,6 +115,11 @@ final class ReadExecutor {
       LookupTopic lookup = read.operation().getLookupTopic();
       read.complete(
           state.getTopics().resolveTopic(lookup).map(topic -> encodeLookup(lookup, topic)));
+    } else if (read.operation().hasGetShardHealth()) {
+      ShardHealth health = ShardHealthScanner.scanShard(state.getTopics(), classifier);
+      read.complete(
+          Result.ofValue(
+              OperationResult.newBuilder().setShardHealth(health).build().toByteString()));
     } else {
       read.complete(state.executeRead(read.operation()).map(OperationResult::toByteString));
     }

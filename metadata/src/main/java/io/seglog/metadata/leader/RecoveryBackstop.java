@@ -1,7 +1,6 @@
 package io.seglog.metadata.leader;
 
-import io.seglog.membership.Member;
-import io.seglog.membership.Membership;
+import io.seglog.metadata.health.ReplicaClassifier;
 import io.seglog.metadata.state.TopicTable;
 import io.seglog.protocol.RangeId;
 import io.seglog.protocol.ReplicaMethods;
@@ -10,7 +9,6 @@ import io.seglog.protocol.message.RecoverRequest;
 import io.seglog.protocol.message.SegmentDescription;
 import java.util.List;
 import java.util.concurrent.atomic.LongAdder;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Requests the recovery of active segments whose leader is gone and that no follower has recovered.
@@ -20,7 +18,7 @@ final class RecoveryBackstop {
   /** Lets the followers go first, and lets gossip deliver a new incarnation. */
   private static final int SCAN_DELAY_TICKS = 3;
 
-  private final Membership membership;
+  private final ReplicaClassifier classifier;
   private final TopicTable topics;
   private final ReplicaBatcher<SegmentDescription> recoverRequests;
   private final LongAdder requestCount;
@@ -32,7 +30,7 @@ final class RecoveryBackstop {
 
   RecoveryBackstop(ShardContext context, TopicTable topics) {
     this.topics = topics;
-    membership = context.membership();
+    classifier = context.replicaClassifier();
     recoverRequests =
         ReplicaBatcher.ofNotices(
             context,
@@ -52,7 +50,7 @@ final class RecoveryBackstop {
 
   /** Covers a segment whose opening commits after the scan that followed its leader's death. */
   void checkLeader(BrokerIdentity leader) {
-    if (isGone(leader)) {
+    if (!classifier.isRunning(leader)) {
       scheduleScan();
     }
   }
@@ -66,12 +64,11 @@ final class RecoveryBackstop {
 
   private void checkSegment(SegmentDescription description) {
     List<BrokerIdentity> replicas = description.getSegment().getReplicasList();
-    if (!isGone(replicas.getFirst())) {
+    if (classifier.isRunning(replicas.getFirst())) {
       return;
     }
     scheduleScan();
-    List<BrokerIdentity> candidates =
-        replicas.stream().filter(replica -> findLiveMember(replica) != null).toList();
+    List<BrokerIdentity> candidates = replicas.stream().filter(classifier::isLive).toList();
     if (!candidates.isEmpty()) {
       // Each scan asks another replica, in case the last one could not reach its peers.
       BrokerIdentity target =
@@ -81,15 +78,5 @@ final class RecoveryBackstop {
           target.getBrokerId(), RangeId.fromKey(description.getRange()), description);
       requestCount.increment();
     }
-  }
-
-  private boolean isGone(BrokerIdentity leader) {
-    Member member = findLiveMember(leader);
-    return member == null || member.identity().getIncarnation() != leader.getIncarnation();
-  }
-
-  private @Nullable Member findLiveMember(BrokerIdentity replica) {
-    Member member = membership.findMember(replica.getBrokerId());
-    return member == null || member.isDead() || membership.isLost(replica) ? null : member;
   }
 }

@@ -4,6 +4,7 @@ import com.google.protobuf.MessageLite;
 import io.seglog.membership.Membership;
 import io.seglog.membership.Placement;
 import io.seglog.metadata.MetadataSettings;
+import io.seglog.metadata.health.ReplicaClassifier;
 import io.seglog.protocol.Result;
 import io.seglog.protocol.RpcMethod;
 import io.seglog.runtime.EventLoop;
@@ -19,6 +20,7 @@ record ShardContext(
     RpcNode rpc,
     Membership membership,
     Placement placement,
+    ReplicaClassifier replicaClassifier,
     EncodedTopicCache encodedTopics,
     long maxQueueBytes,
     long maxRangeCount,
@@ -30,6 +32,7 @@ record ShardContext(
         rpc,
         membership,
         placement,
+        new ReplicaClassifier(membership, rpc.getEnvironment().clock(), settings),
         new EncodedTopicCache(settings.getValue(MetadataSettings.CACHE_BYTES)),
         settings.getValue(MetadataSettings.QUEUE_BYTES),
         settings.getValue(MetadataSettings.SHARD_MAX_RANGES),

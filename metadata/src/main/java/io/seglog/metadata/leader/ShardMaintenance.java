@@ -28,6 +28,7 @@ final class ShardMaintenance implements ShardListener {
   private final TopicDeleter deleter;
   private final RetentionScheduler retention;
   private final RecoveryBackstop backstop;
+  private final RepairPlanner repairPlanner;
   private final Cancellable timer;
 
   ShardMaintenance(ShardContext context, ShardState state, CommandProposer proposer) {
@@ -44,6 +45,7 @@ final class ShardMaintenance implements ShardListener {
     deleter = new TopicDeleter(context, proposer);
     retention = new RetentionScheduler(context, proposer);
     backstop = new RecoveryBackstop(context, state.getTopics());
+    repairPlanner = new RepairPlanner(context, state.getTopics());
     for (Topic topic : state.getTopics().listTopics()) {
       retention.scheduleTopic(topic.getId(), state.computeExpiryMillis(topic));
       if (topic.isDeleting()) {
@@ -56,6 +58,11 @@ final class ShardMaintenance implements ShardListener {
   @Override
   public void onSegmentOpened(BrokerIdentity leader) {
     backstop.checkLeader(leader);
+  }
+
+  @Override
+  public void onSegmentIncomplete() {
+    repairPlanner.scheduleScan();
   }
 
   @Override
@@ -89,6 +96,7 @@ final class ShardMaintenance implements ShardListener {
 
   void onMemberChange() {
     backstop.scheduleScan();
+    repairPlanner.scheduleScan();
   }
 
   void close() {
@@ -99,5 +107,6 @@ final class ShardMaintenance implements ShardListener {
     deleter.retryDeletions();
     retention.proposeDueTopics();
     backstop.runTick();
+    repairPlanner.runTick();
   }
 }

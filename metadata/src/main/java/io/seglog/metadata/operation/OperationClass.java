@@ -12,6 +12,7 @@ public enum OperationClass {
   TOPIC_CHANGE(true, 4),
   LOOKUP(false, 4),
   OFFSET_CHANGE(true, 1),
+  REPLICA_CHANGE(true, 1),
   SCAN(false, 1);
 
   private final boolean isWrite;
@@ -29,7 +30,14 @@ public enum OperationClass {
       case CREATE_TOPIC, DELETE_TOPIC, ALTER_TOPIC, TRIM_RANGE -> TOPIC_CHANGE;
       case LOOKUP_TOPIC, LIST_SEGMENTS, FETCH_OFFSETS, CHECK_GROUP_EPOCH -> LOOKUP;
       case ADVANCE_GROUP_EPOCH, COMMIT_OFFSETS, DELETE_GROUP_OFFSETS -> OFFSET_CHANGE;
-      case LIST_TOPICS, LIST_GROUP_TOPICS, CHECK_REPLICA, KIND_NOT_SET -> SCAN;
+      case UPDATE_REPLICA -> REPLICA_CHANGE;
+      case LIST_TOPICS,
+          LIST_GROUP_TOPICS,
+          CHECK_REPLICA,
+          LIST_REPLICAS,
+          GET_SHARD_HEALTH,
+          KIND_NOT_SET ->
+          SCAN;
     };
   }
 

@@ -41,6 +41,8 @@ public final class Operations {
     return switch (operation.getKindCase()) {
       case LIST_TOPICS -> OptionalInt.of(operation.getListTopics().getShardId());
       case LIST_GROUP_TOPICS -> OptionalInt.of(operation.getListGroupTopics().getShardId());
+      case LIST_REPLICAS -> OptionalInt.of(operation.getListReplicas().getShardId());
+      case GET_SHARD_HEALTH -> OptionalInt.of(operation.getGetShardHealth().getShardId());
       default -> OptionalInt.empty();
     };
   }
@@ -65,7 +67,9 @@ public final class Operations {
       case COMMIT_OFFSETS -> getNameHash(operation.getCommitOffsets().getWriter().getKey());
       case DELETE_GROUP_OFFSETS -> getNameHash(operation.getDeleteGroupOffsets().getKey());
       case FETCH_OFFSETS -> getNameHash(operation.getFetchOffsets());
-      case LIST_TOPICS, LIST_GROUP_TOPICS, KIND_NOT_SET -> 0;
+      case UPDATE_REPLICA ->
+          getNameHash(operation.getUpdateReplica().getReplica().getSegment().getRange());
+      case LIST_TOPICS, LIST_GROUP_TOPICS, LIST_REPLICAS, GET_SHARD_HEALTH, KIND_NOT_SET -> 0;
     };
   }
 

@@ -73,6 +73,10 @@ public final class Range {
         : Optional.ofNullable(chain).map(segments -> segments.findSegment(segmentEpoch));
   }
 
+  @Nullable SegmentChain getChain() {
+    return chain;
+  }
+
   long getStartOffset() {
     return startOffset;
   }

@@ -8,7 +8,10 @@ import io.seglog.protocol.message.OperationResult;
 import io.seglog.protocol.message.RangeState;
 import io.seglog.protocol.message.Seal;
 import io.seglog.protocol.message.SealAndOpen;
+import io.seglog.protocol.message.SegmentInfo;
+import io.seglog.protocol.message.SegmentKey;
 import io.seglog.protocol.message.TrimRange;
+import io.seglog.protocol.message.UpdateReplica;
 import io.seglog.protocol.message.shard.MoveLeaders;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -44,6 +47,7 @@ final class RangeCommands {
           request.getSeal(),
           context.timeMillis(),
           context.createDeletionReporter(rangeId));
+      reportIfIncomplete(request.getSeal().getCompleteReplicaMask(), context);
     } else if (openError != null) {
       return Result.ofFailure(ErrorCode.RANGE_UNAVAILABLE, "range " + rangeId + ": " + openError);
     }
@@ -91,6 +95,17 @@ final class RangeCommands {
     return Reply.EMPTY;
   }
 
+  static void updateReplica(Topic topic, UpdateReplica update, CommandContext context) {
+    SegmentKey key = update.getReplica().getSegment();
+    SegmentChain chain = topic.getRange(key.getRange().getIndex()).getChain();
+    SegmentInfo segment = chain == null ? null : chain.findSegment(key.getEpoch());
+    if (chain != null && segment != null) {
+      ReplicaSet replicaSet = ReplicaSet.fromSegment(segment).applyUpdate(update);
+      chain.setReplicaSet(key.getEpoch(), replicaSet);
+      reportIfIncomplete(replicaSet.completeMask(), context);
+    }
+  }
+
   static void applyRetention(Topic topic, CommandContext context) {
     for (int index = 0; index < topic.getRangeCount(); index++) {
       Range range = topic.getRange(index);
@@ -102,6 +117,12 @@ final class RangeCommands {
       if (range.getStartOffset() != oldStartOffset) {
         context.reportRangeChange(topic, index);
       }
+    }
+  }
+
+  private static void reportIfIncomplete(int completeMask, CommandContext context) {
+    if (completeMask != ReplicaSet.FULL_MASK) {
+      context.listener().onSegmentIncomplete();
     }
   }
 

@@ -31,7 +31,6 @@ final class SegmentChain {
   private static final int WORDS_PER_SEGMENT = 6;
   private static final int WORDS_PER_PAGE = 32 * WORDS_PER_SEGMENT;
   private static final long UNCLEAN_FLAG = Long.MIN_VALUE;
-  private static final long ALL_REPLICAS_MASK = 0b111;
 
   private final StorageTable storages;
   private final List<long[]> pages = new ArrayList<>(1);
@@ -69,6 +68,7 @@ final class SegmentChain {
 
   SegmentInfo getSegment(int index) {
     long flagsAndReplicas = getWord(index, FLAGS_AND_REPLICAS);
+    ReplicaSet replicaSet = storages.unpackReplicaSet(flagsAndReplicas);
     int durationMillis = (int) getWord(index, EPOCH_AND_DURATION);
     return SegmentInfo.newBuilder()
         .setEpoch(getEpoch(index))
@@ -77,11 +77,23 @@ final class SegmentChain {
         .setSizeBytes(getWord(index, SIZE_BYTES))
         .setMaxTimestamp(getMaxTimestamp(index))
         .setOpenedAtMillis(getWord(index, SEALED_AT_MILLIS) - durationMillis)
-        .addAllReplicas(storages.unpackReplicas(flagsAndReplicas))
-        .setCompleteReplicaMask(
-            (int) ((flagsAndReplicas >>> StorageTable.PACKED_BIT_COUNT) & ALL_REPLICAS_MASK))
+        .addAllReplicas(replicaSet.replicas())
+        .setCompleteReplicaMask(replicaSet.completeMask())
         .setUnclean((flagsAndReplicas & UNCLEAN_FLAG) != 0)
         .build();
+  }
+
+  /** Returns the argument for {@link StorageTable#unpackReplicaSet}. */
+  long getPackedReplicaSet(int index) {
+    return getWord(index, FLAGS_AND_REPLICAS) & ~UNCLEAN_FLAG;
+  }
+
+  /** Changes the replicas of the segment with {@code epoch}, which must exist. */
+  void setReplicaSet(int epoch, ReplicaSet replicaSet) {
+    int wordIndex = (countSegmentsThrough(epoch) - 1) * WORDS_PER_SEGMENT + FLAGS_AND_REPLICAS;
+    long[] page = getPage(wordIndex);
+    int indexInPage = getIndexInPage(wordIndex);
+    page[indexInPage] = (page[indexInPage] & UNCLEAN_FLAG) | storages.packReplicaSet(replicaSet);
   }
 
   long getMaxTimestamp(int index) {
@@ -136,8 +148,7 @@ final class SegmentChain {
     words[SEALED_AT_MILLIS] = sealedAtMillis;
     words[FLAGS_AND_REPLICAS] =
         (seal.getUnclean() ? UNCLEAN_FLAG : 0)
-            | ((seal.getCompleteReplicaMask() & ALL_REPLICAS_MASK) << StorageTable.PACKED_BIT_COUNT)
-            | storages.packReplicas(replicas);
+            | storages.packReplicaSet(new ReplicaSet(replicas, seal.getCompleteReplicaMask()));
     appendWords(words);
   }
 
@@ -166,18 +177,23 @@ final class SegmentChain {
     sizeBytes += words[SIZE_BYTES];
   }
 
-  private int getEpoch(int index) {
+  int getEpoch(int index) {
     return (int) (getWord(index, EPOCH_AND_DURATION) >>> Integer.SIZE);
   }
 
   private long getWord(int index, int field) {
-    long[] firstPage = pages.getFirst();
     int wordIndex = index * WORDS_PER_SEGMENT + field;
-    if (wordIndex < firstPage.length) {
-      return firstPage[wordIndex];
-    }
-    wordIndex -= firstPage.length;
-    return pages.get(1 + wordIndex / WORDS_PER_PAGE)[wordIndex % WORDS_PER_PAGE];
+    return getPage(wordIndex)[getIndexInPage(wordIndex)];
+  }
+
+  private long[] getPage(int wordIndex) {
+    int firstLength = pages.getFirst().length;
+    return pages.get(wordIndex < firstLength ? 0 : 1 + (wordIndex - firstLength) / WORDS_PER_PAGE);
+  }
+
+  private int getIndexInPage(int wordIndex) {
+    int firstLength = pages.getFirst().length;
+    return wordIndex < firstLength ? wordIndex : (wordIndex - firstLength) % WORDS_PER_PAGE;
   }
 
   private int countSegmentsThrough(int epoch) {

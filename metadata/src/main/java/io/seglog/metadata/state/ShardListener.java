@@ -12,6 +12,9 @@ public interface ShardListener {
 
   default void onSegmentOpened(BrokerIdentity leader) {}
 
+  /** A sealed segment is now listed with fewer than three complete replicas. */
+  default void onSegmentIncomplete() {}
+
   default void onSegmentDeleted(RangeId rangeId, SegmentInfo segment) {}
 
   /** The range changed in a way that {@code leaderId}, which led it, did not request. */

@@ -23,6 +23,7 @@ import io.seglog.protocol.message.SegmentInfo;
 import io.seglog.protocol.message.SegmentKey;
 import io.seglog.protocol.message.SegmentPage;
 import io.seglog.protocol.message.TrimRange;
+import io.seglog.protocol.message.UpdateReplica;
 import io.seglog.protocol.message.shard.Command;
 import io.seglog.protocol.message.shard.CommandBatch;
 import io.seglog.protocol.message.shard.ShardRecord;
@@ -91,6 +92,11 @@ public final class ShardState {
           }
           case CHECK_REPLICA ->
               Result.ofValue(builder.setReplicaStatus(checkReplica(operation.getCheckReplica())));
+          case LIST_REPLICAS ->
+              Result.ofValue(
+                  builder.setReplicaPage(
+                      new SealedSegments(topics)
+                          .listReplicas(operation.getListReplicas(), MAX_PAGE_SIZE)));
           case FETCH_OFFSETS -> {
             GroupTopic key = operation.getFetchOffsets();
             yield topics
@@ -178,6 +184,17 @@ public final class ShardState {
             .flatMap(topic ->
                 RangeCommands.sealAndOpen(topic, request, isLost, topics.getStorages(), context));
       }
+      case UPDATE_REPLICA -> {
+        UpdateReplica update = operation.getUpdateReplica();
+        Result<Topic> topic = topics.resolveTopic(update.getReplica().getSegment().getRange());
+        if (topic.isSuccess()) {
+          RangeCommands.updateReplica(topic.getValue(), update, context);
+        }
+        yield Result.ofValue(() ->
+            OperationResult.newBuilder()
+                .setReplicaStatus(checkReplica(update.getReplica()))
+                .build());
+      }
       case ADVANCE_GROUP_EPOCH -> {
         AdvanceGroupEpoch advance = operation.getAdvanceGroupEpoch();
         yield topics
@@ -232,12 +249,13 @@ public final class ShardState {
       return status.setDeletable(key.getEpoch() <= range.getEpoch()).build();
     }
     long storageId = request.getBroker().getStorageId();
-    // A recovery may be copying an active segment to a broker that it does not name yet.
+    ReplicaSet replicaSet = ReplicaSet.fromSegment(segment.get());
+    // An unlisted copy may be the one that a recovery or a repair is about to list.
     boolean isReplaced =
         segment.get().hasEndOffset()
             && storageId != 0
-            && segment.get().getReplicasList().stream()
-                .noneMatch(replica -> replica.getStorageId() == storageId);
+            && replicaSet.completeMask() == ReplicaSet.FULL_MASK
+            && replicaSet.findIndex(storageId) < 0;
     return status.setDeletable(isReplaced).setSegment(segment.get()).build();
   }
 

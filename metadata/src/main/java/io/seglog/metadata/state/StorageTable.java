@@ -11,7 +11,7 @@ import java.util.Map;
  * into the low 60 bits of a word. The number 0 is a vacant replica.
  */
 final class StorageTable {
-  static final int PACKED_BIT_COUNT = 60;
+  private static final int PACKED_BIT_COUNT = 60;
   private static final int BITS_PER_REPLICA = 20;
   private static final int MAX_NUMBER = (1 << BITS_PER_REPLICA) - 1;
 
@@ -44,6 +44,17 @@ final class StorageTable {
       replicas.add(storages.get((int) (rest & MAX_NUMBER) - 1));
     }
     return replicas;
+  }
+
+  /** Packs the complete replica mask above the replicas, and leaves the top bit free. */
+  long packReplicaSet(ReplicaSet replicaSet) {
+    long completeMask = replicaSet.completeMask() & ReplicaSet.FULL_MASK;
+    return (completeMask << PACKED_BIT_COUNT) | packReplicas(replicaSet.replicas());
+  }
+
+  ReplicaSet unpackReplicaSet(long word) {
+    return new ReplicaSet(
+        unpackReplicas(word), (int) (word >>> PACKED_BIT_COUNT) & ReplicaSet.FULL_MASK);
   }
 
   private int assignNumber(BrokerIdentity replica) {

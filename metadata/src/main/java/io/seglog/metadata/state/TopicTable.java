@@ -54,6 +54,11 @@ public final class TopicTable {
     return Collections.unmodifiableCollection(topicsByName.values());
   }
 
+  /** Returns a view of the topics from {@code firstName} on, in name order. */
+  Collection<Topic> listTopicsFrom(String firstName) {
+    return topicsByName.tailMap(firstName).values();
+  }
+
   public long getRangeCount() {
     return rangeCount;
   }

@@ -7,6 +7,7 @@ import io.seglog.protocol.Frames;
 import io.seglog.protocol.MessageType;
 import io.seglog.protocol.Result;
 import io.seglog.protocol.RpcMethod;
+import io.seglog.protocol.message.Empty;
 import io.seglog.protocol.message.Hello;
 import io.seglog.runtime.Cancellable;
 import io.seglog.runtime.Environment;
@@ -72,6 +73,17 @@ public final class RpcNode {
         (channel, header, payload) -> {
           Q request = Frames.readMessage(payload, method.requestParser());
           handler.accept(new RpcCall<>(channel, header, request, payload));
+        });
+  }
+
+  /** Handles a method that succeeds as soon as {@code handler} returns. */
+  public <Q extends MessageLite> void registerNotice(
+      RpcMethod<Q, Empty> method, Consumer<Q> handler) {
+    registerMethod(
+        method,
+        call -> {
+          handler.accept(call.getRequest());
+          call.sendResult(Result.DONE);
         });
   }
 

@@ -1,0 +1,67 @@
+package io.seglog.metadata.health;
+
+import io.seglog.metadata.state.ReplicaSet;
+import io.seglog.protocol.message.BrokerIdentity;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+
+/** Decides the next step that brings a replica set closer to three sound copies. */
+public final class RepairPolicy {
+  /** One step of a repair. */
+  public sealed interface Step {}
+
+  /** A listed replica copies what it lacks. */
+  public record Complete(int brokerId) implements Step {}
+
+  /** A broker other than {@code holderIds} copies the segment and replaces a replica. */
+  public record Replace(long replacedStorageId, List<Integer> holderIds) implements Step {}
+
+  /** A replica is down, and may return before a copy is worthwhile or possible. */
+  public record Wait() implements Step {}
+
+  private final ReplicaClassifier classifier;
+  private final Set<String> failedDatacenters;
+
+  /** Creates a policy for the current member table. */
+  public RepairPolicy(ReplicaClassifier classifier) {
+    this.classifier = classifier;
+    failedDatacenters = classifier.findFailedDatacenters();
+  }
+
+  /** Returns nothing if {@code replicaSet} needs no repair. */
+  public Optional<Step> selectStep(ReplicaSet replicaSet) {
+    List<BrokerIdentity> replicas = replicaSet.replicas();
+    for (BrokerIdentity replica : replicas) {
+      if (!replicaSet.isComplete(replica) && classifier.isWritable(replica)) {
+        return Optional.of(new Complete(replica.getBrokerId()));
+      }
+    }
+    if (replicas.stream().noneMatch(classifier::isLive)) {
+      return Optional.of(new Wait());
+    }
+    boolean hasSpareCopy = classifier.listReadableCopies(replicaSet).size() > 1;
+    List<BrokerIdentity> unsoundReplicas =
+        replicas.stream().filter(replica -> !classifier.isSound(replica, replicaSet)).toList();
+    Optional<Long> replacedStorageId =
+        unsoundReplicas.stream()
+            .filter(classifier.membership()::isLost)
+            .map(BrokerIdentity::getStorageId)
+            .findFirst()
+            .or(() ->
+                Optional.of(ReplicaSet.VACANT_STORAGE_ID)
+                    .filter(_ -> replicas.size() < ReplicaSet.FULL_SIZE))
+            .or(() ->
+                unsoundReplicas.stream()
+                    .filter(replica ->
+                        !hasSpareCopy || !classifier.isExpectedToReturn(replica, failedDatacenters))
+                    .min(Comparator.comparing(classifier::isReadable))
+                    .map(BrokerIdentity::getStorageId));
+    if (replacedStorageId.isPresent()) {
+      return replacedStorageId.map(
+          storageId -> new Replace(storageId, replicaSet.listOtherBrokerIds(storageId)));
+    }
+    return unsoundReplicas.isEmpty() ? Optional.empty() : Optional.of(new Wait());
+  }
+}

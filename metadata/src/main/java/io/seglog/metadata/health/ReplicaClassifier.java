@@ -1,0 +1,93 @@
+package io.seglog.metadata.health;
+
+import io.seglog.membership.Member;
+import io.seglog.membership.Membership;
+import io.seglog.metadata.MetadataSettings;
+import io.seglog.metadata.state.ReplicaSet;
+import io.seglog.protocol.message.BrokerIdentity;
+import io.seglog.protocol.message.BrokerState;
+import io.seglog.runtime.Clock;
+import io.seglog.runtime.config.Settings;
+import java.util.List;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.function.Predicate;
+import java.util.stream.Collectors;
+
+/** Judges a replica by what gossip says about its broker. Thread-safe. */
+public record ReplicaClassifier(Membership membership, Clock clock, long gracePeriodNanos) {
+  public ReplicaClassifier(Membership membership, Clock clock, Settings settings) {
+    this(membership, clock, settings.getValue(MetadataSettings.REPAIR_GRACE_PERIOD));
+  }
+
+  /** Returns whether any incarnation runs on the replica's data directory. */
+  public boolean isLive(BrokerIdentity replica) {
+    return matchesMember(replica, member -> !member.isDead());
+  }
+
+  /** Returns whether the incarnation that an active segment names still runs. */
+  public boolean isRunning(BrokerIdentity replica) {
+    return matchesMember(
+        replica,
+        member ->
+            !member.isDead() && member.identity().getIncarnation() == replica.getIncarnation());
+  }
+
+  public boolean isReadable(BrokerIdentity replica) {
+    return matchesMember(replica, member -> !member.isDead() && !member.load().getStorageFailed());
+  }
+
+  /** Returns whether the replica can copy what it lacks. */
+  boolean isWritable(BrokerIdentity replica) {
+    return matchesMember(replica, member -> !member.isDead() && !member.load().getRefusesSegments())
+        && !isLeaving(replica);
+  }
+
+  private boolean isLeaving(BrokerIdentity replica) {
+    return matchesMember(replica, member -> member.state() == BrokerState.DECOMMISSIONING);
+  }
+
+  /** Returns whether the replica holds a usable copy, or will make one, and keeps it. */
+  public boolean isSound(BrokerIdentity replica, ReplicaSet replicaSet) {
+    return replicaSet.isComplete(replica)
+        ? isReadable(replica) && !isLeaving(replica)
+        : isWritable(replica);
+  }
+
+  /** Returns whether the broker is down, and either only recently or with its whole data center. */
+  boolean isExpectedToReturn(BrokerIdentity replica, Set<String> failedDatacenters) {
+    return !isLeaving(replica)
+        && matchesMember(
+            replica,
+            member ->
+                member.isDead()
+                    && (clock.getNanoTime() - member.livenessSinceNanos() < gracePeriodNanos
+                        || failedDatacenters.contains(member.info().getDatacenter())));
+  }
+
+  /** Returns the data centers that have several brokers, all of which are down. */
+  public Set<String> findFailedDatacenters() {
+    var failedDatacenters = new TreeSet<String>();
+    membership.listMembers().stream()
+        .filter(member -> !membership.isLost(member.identity()))
+        .collect(Collectors.groupingBy(member -> member.info().getDatacenter()))
+        .forEach((datacenter, members) -> {
+          if (members.size() > 1 && members.stream().allMatch(Member::isDead)) {
+            failedDatacenters.add(datacenter);
+          }
+        });
+    return failedDatacenters;
+  }
+
+  /** Returns the replicas that can serve the whole sealed segment now. */
+  List<BrokerIdentity> listReadableCopies(ReplicaSet replicaSet) {
+    return replicaSet.replicas().stream()
+        .filter(replica -> replicaSet.isComplete(replica) && isReadable(replica))
+        .toList();
+  }
+
+  private boolean matchesMember(BrokerIdentity replica, Predicate<Member> predicate) {
+    Member member = membership.findMember(replica.getBrokerId());
+    return member != null && !membership.isLost(replica) && predicate.test(member);
+  }
+}

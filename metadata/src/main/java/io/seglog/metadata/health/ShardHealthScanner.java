@@ -1,0 +1,91 @@
+package io.seglog.metadata.health;
+
+import io.seglog.metadata.state.ReplicaSet;
+import io.seglog.metadata.state.SealedSegments;
+import io.seglog.metadata.state.Topic;
+import io.seglog.metadata.state.TopicTable;
+import io.seglog.protocol.message.BrokerIdentity;
+import io.seglog.protocol.message.SegmentCounts;
+import io.seglog.protocol.message.SegmentDescription;
+import io.seglog.protocol.message.ShardHealth;
+import io.seglog.protocol.message.StalledRange;
+import java.util.List;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.function.Predicate;
+
+/** Counts the segments of one shard that are stalled, under-replicated or unreadable. */
+public final class ShardHealthScanner {
+  public static final int MAX_STALLED_RANGE_COUNT = 10;
+
+  private final ReplicaClassifier classifier;
+  private final ShardHealth.Builder health = ShardHealth.newBuilder();
+  private final SegmentCounts.Builder counts = health.getCountsBuilder();
+  private final Set<Integer> criticalBrokerIds = new TreeSet<>();
+
+  private ShardHealthScanner(ReplicaClassifier classifier) {
+    this.classifier = classifier;
+  }
+
+  public static ShardHealth scanShard(TopicTable topics, ReplicaClassifier classifier) {
+    var scanner = new ShardHealthScanner(classifier);
+    scanner.health.setLeaderId(classifier.membership().getLocalMember().getBrokerId());
+    scanner.counts.setTopicCount(topics.listTopics().size()).setRangeCount(topics.getRangeCount());
+    for (Topic topic : topics.listTopics()) {
+      topic.listActiveSegments().forEach(segment -> scanner.addActiveSegment(topic, segment));
+    }
+    new SealedSegments(topics).countSegmentsByReplicaSet().forEach(scanner::addSealedSegments);
+    return scanner.health.addAllCriticalBrokerIds(scanner.criticalBrokerIds).build();
+  }
+
+  private void addActiveSegment(Topic topic, SegmentDescription description) {
+    List<BrokerIdentity> replicas = description.getSegment().getReplicasList();
+    counts.setActiveCount(counts.getActiveCount() + 1);
+    countReplicas(replicas, 1);
+    List<Integer> runningIds = listBrokerIds(replicas, classifier::isRunning);
+    if (runningIds.size() < ReplicaSet.FULL_SIZE) {
+      criticalBrokerIds.addAll(runningIds);
+    }
+    if (classifier.isRunning(replicas.getFirst())) {
+      return;
+    }
+    counts.setStalledCount(counts.getStalledCount() + 1);
+    if (health.getStalledRangesCount() < MAX_STALLED_RANGE_COUNT) {
+      Predicate<BrokerIdentity> isLost = classifier.membership()::isLost;
+      health.addStalledRanges(
+          StalledRange.newBuilder()
+              .setTopicName(topic.getName())
+              .setRangeIndex(description.getRange().getIndex())
+              .addAllLostBrokerIds(listBrokerIds(replicas, isLost))
+              .addAllAwaitedBrokerIds(
+                  listBrokerIds(replicas, isLost.or(classifier::isLive).negate())));
+    }
+  }
+
+  private void addSealedSegments(ReplicaSet replicaSet, long segmentCount) {
+    counts.setSealedCount(counts.getSealedCount() + segmentCount);
+    countReplicas(replicaSet.replicas(), segmentCount);
+    List<BrokerIdentity> copies = classifier.listReadableCopies(replicaSet);
+    if (copies.isEmpty()) {
+      counts.setUnreadableCount(counts.getUnreadableCount() + segmentCount);
+    } else if (copies.size() < ReplicaSet.FULL_SIZE) {
+      counts.setUnderReplicatedCount(counts.getUnderReplicatedCount() + segmentCount);
+    }
+    if (copies.size() == 1) {
+      criticalBrokerIds.add(copies.getFirst().getBrokerId());
+    }
+  }
+
+  private void countReplicas(List<BrokerIdentity> replicas, long segmentCount) {
+    for (int brokerId :
+        listBrokerIds(replicas, replica -> !classifier.membership().isLost(replica))) {
+      health.putSegmentCountsByBroker(
+          brokerId, health.getSegmentCountsByBrokerOrDefault(brokerId, 0) + segmentCount);
+    }
+  }
+
+  private static List<Integer> listBrokerIds(
+      List<BrokerIdentity> replicas, Predicate<BrokerIdentity> predicate) {
+    return replicas.stream().filter(predicate).map(BrokerIdentity::getBrokerId).toList();
+  }
+}

@@ -1,0 +1,32 @@
+package io.seglog.protocol;
+
+import io.seglog.protocol.message.BrokerStatus;
+import io.seglog.protocol.message.BrokerStatusRequest;
+import io.seglog.protocol.message.ClusterHealth;
+import io.seglog.protocol.message.Empty;
+import io.seglog.protocol.message.ManageBrokerRequest;
+import io.seglog.protocol.message.ManageBrokerResponse;
+import io.seglog.protocol.message.RangeKey;
+
+/** The methods that inspect and manage a cluster. The control loop of any broker serves them. */
+public final class OperatorMethods {
+  /** Asks every shard, so it costs more than {@link ClientMethods#DESCRIBE_CLUSTER}. */
+  public static final RpcMethod<Empty, ClusterHealth> GET_CLUSTER_HEALTH =
+      new RpcMethod<>(MessageType.GET_CLUSTER_HEALTH, Empty.parser(), ClusterHealth.parser());
+
+  /** Forwarded to the broker that the request names. */
+  public static final RpcMethod<BrokerStatusRequest, BrokerStatus> GET_BROKER_STATUS =
+      new RpcMethod<>(
+          MessageType.GET_BROKER_STATUS, BrokerStatusRequest.parser(), BrokerStatus.parser());
+
+  /** Idempotent. Repeat the request until the response has no remaining work. */
+  public static final RpcMethod<ManageBrokerRequest, ManageBrokerResponse> MANAGE_BROKER =
+      new RpcMethod<>(
+          MessageType.MANAGE_BROKER, ManageBrokerRequest.parser(), ManageBrokerResponse.parser());
+
+  /** Seals an active segment with two lost replicas, which may lose acknowledged records. */
+  public static final RpcMethod<RangeKey, Empty> SEAL_UNCLEANLY =
+      new RpcMethod<>(MessageType.SEAL_UNCLEANLY, RangeKey.parser(), Empty.parser());
+
+  private OperatorMethods() {}
+}

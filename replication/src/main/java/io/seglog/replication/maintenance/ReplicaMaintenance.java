@@ -1,0 +1,58 @@
+package io.seglog.replication.maintenance;
+
+import io.seglog.membership.ShardMap;
+import io.seglog.protocol.RangeId;
+import io.seglog.protocol.ReplicaMethods;
+import io.seglog.protocol.SegmentId;
+import io.seglog.replication.ActiveReplicas;
+import io.seglog.replication.DataLoopContext;
+import io.seglog.replication.read.ReplicaChecker;
+import io.seglog.replication.read.SegmentReader;
+
+/** Starts the maintenance of one data loop, and feeds it every event that may concern a replica. */
+public final class ReplicaMaintenance {
+  private final ReconciliationQueue queue;
+
+  /** {@code isNewStorage} says that this process formatted the disk, so no shard lists it yet. */
+  public ReplicaMaintenance(
+      DataLoopContext context,
+      ShardMap shardMap,
+      ActiveReplicas activeReplicas,
+      ReplicaChecker checker,
+      SegmentReader reader,
+      boolean isNewStorage) {
+    var reconciler = new ReplicaReconciler(context, activeReplicas, checker, reader);
+    queue = new ReconciliationQueue(context.environment(), reconciler);
+    activeReplicas.setUnresolvedReplicaListener(queue::addSegment);
+    context.store().addDamageListener(segment -> queue.addSegment(segment.getSegmentId()));
+    context
+        .rpc()
+        .registerNotice(
+            ReplicaMethods.REPAIR,
+            request ->
+                request.getOrdersList().stream()
+                    .filter(
+                        order -> context.ownsRange(RangeId.fromKey(order.getSegment().getRange())))
+                    .forEach(queue::addOrder));
+    context
+        .rpc()
+        .registerNotice(
+            ReplicaMethods.DELETE_REPLICAS,
+            request ->
+                request
+                    .getSegmentsList()
+                    .forEach(key -> reconciler.deleteReplica(SegmentId.fromKey(key))));
+    var audit = new InventoryAudit(context, shardMap, queue);
+    if (isNewStorage) {
+      audit.scheduleAudit();
+    } else {
+      audit.startAudit();
+    }
+    new Scrubber(context).scheduleFirstScrub();
+  }
+
+  /** Returns how many replicas are being checked against their shard, or copied. */
+  public int getPendingReplicaCount() {
+    return queue.getSize();
+  }
+}

@@ -1,0 +1,206 @@
+package io.seglog.replication.maintenance;
+
+import io.seglog.metadata.health.ReplicaClassifier;
+import io.seglog.metadata.state.ReplicaSet;
+import io.seglog.protocol.Result;
+import io.seglog.protocol.SegmentId;
+import io.seglog.protocol.message.Empty;
+import io.seglog.protocol.message.Operation;
+import io.seglog.protocol.message.OperationResult;
+import io.seglog.protocol.message.RepairOrder;
+import io.seglog.protocol.message.ReplicaStatus;
+import io.seglog.protocol.message.SegmentInfo;
+import io.seglog.protocol.message.UpdateReplica;
+import io.seglog.replication.ActiveReplicas;
+import io.seglog.replication.DataLoopContext;
+import io.seglog.replication.read.ReplicaChecker;
+import io.seglog.replication.read.SegmentReader;
+import io.seglog.runtime.ConcurrencyLimiter;
+import io.seglog.runtime.metrics.Metrics;
+import io.seglog.storage.SegmentStore;
+import io.seglog.storage.StoredSegment;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.LongAdder;
+import java.util.function.Consumer;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Takes one step that brings a local replica and its shard's record of it into agreement. */
+final class ReplicaReconciler {
+  private static final Logger LOG = LoggerFactory.getLogger(ReplicaReconciler.class);
+  private static final long UPDATE_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(5);
+  private static final int MAX_SHARD_REQUEST_COUNT = 256;
+
+  /** What remains after a step. */
+  enum Outcome {
+    RECONCILED,
+    CONTINUE,
+    RETRY_LATER
+  }
+
+  private final DataLoopContext context;
+  private final SegmentStore store;
+  private final ActiveReplicas activeReplicas;
+  private final ReplicaChecker checker;
+  private final SegmentCopier copier;
+  private final ReplicaClassifier classifier;
+  private final ConcurrencyLimiter shardRequests;
+  private final LongAdder deletionCount;
+  private final LongAdder replacementCount;
+  private final LongAdder failedStepCount;
+
+  ReplicaReconciler(
+      DataLoopContext context,
+      ActiveReplicas activeReplicas,
+      ReplicaChecker checker,
+      SegmentReader reader) {
+    this.context = context;
+    this.activeReplicas = activeReplicas;
+    this.checker = checker;
+    store = context.store();
+    copier = new SegmentCopier(context, reader);
+    classifier =
+        new ReplicaClassifier(
+            context.membership(), context.environment().clock(), context.settings());
+    shardRequests =
+        new ConcurrencyLimiter(context.environment().eventLoop(), MAX_SHARD_REQUEST_COUNT);
+    Metrics metrics = context.environment().metrics();
+    deletionCount =
+        metrics.registerCounter(
+            "replicas_deleted", "Replicas deleted on the answer of their shard.");
+    replacementCount =
+        metrics.registerCounter(
+            "repair_replacements",
+            "Sealed segments copied to this broker to replace another broker's replica.");
+    failedStepCount =
+        metrics.registerCounter(
+            "repair_retries", "Copies and shard updates that failed or were cancelled.");
+  }
+
+  /** Deletes a replica. Only an explicit answer of the owning shard justifies this call. */
+  void deleteReplica(SegmentId segmentId) {
+    activeReplicas.releaseSegment(segmentId);
+    StoredSegment replica = store.findSegment(segmentId);
+    if (replica != null) {
+      store.deleteSegment(replica);
+      deletionCount.increment();
+    }
+  }
+
+  /** Runs a step. The caller must not run two steps for one segment at a time. */
+  void runStep(RepairOrder order, Consumer<Outcome> callback) {
+    SegmentId segmentId = SegmentId.fromKey(order.getSegment());
+    shardRequests.<Result<ReplicaStatus>>submitTask(
+        done -> checker.checkReplica(segmentId, done),
+        result -> {
+          if (result.isSuccess()) {
+            applyStatus(segmentId, order, result.getValue(), callback);
+          } else {
+            callback.accept(Outcome.RETRY_LATER);
+          }
+        });
+  }
+
+  private void applyStatus(
+      SegmentId segmentId, RepairOrder order, ReplicaStatus status, Consumer<Outcome> callback) {
+    SegmentInfo segment = status.getSegment();
+    int localIndex = ReplicaSet.fromSegment(segment).findIndex(context.identity().getStorageId());
+    StoredSegment replica = store.findSegment(segmentId);
+    if (segment.hasEndOffset() && localIndex >= 0) {
+      completeListedReplica(segmentId, segment, callback);
+    } else if (segment.hasEndOffset() && isReplacementNeeded(order, segment)) {
+      replaceOtherReplica(segmentId, order, segment, callback);
+    } else if (status.getDeletable()) {
+      deleteReplica(segmentId);
+      callback.accept(Outcome.RECONCILED);
+    } else if (replica == null) {
+      callback.accept(Outcome.RECONCILED);
+    } else if (activeReplicas.isActive(segmentId)) {
+      callback.accept(replica.isDamaged() ? Outcome.RETRY_LATER : Outcome.RECONCILED);
+    } else {
+      // A former follower leaves the seal to the leader, whose roll is cheaper than a recovery.
+      if (localIndex == 0) {
+        activeReplicas.recoverSegment(segmentId.rangeId(), segment);
+      }
+      callback.accept(Outcome.RETRY_LATER);
+    }
+  }
+
+  private void completeListedReplica(
+      SegmentId segmentId, SegmentInfo segment, Consumer<Outcome> callback) {
+    boolean isComplete = SegmentCopier.isComplete(store.findSegment(segmentId), segment);
+    if (isComplete != ReplicaSet.fromSegment(segment).isComplete(context.identity())) {
+      sendUpdate(
+          segmentId,
+          UpdateReplica.newBuilder().setComplete(isComplete),
+          createStepCallback(
+              segmentId, isComplete ? Outcome.RECONCILED : Outcome.CONTINUE, callback));
+    } else if (isComplete) {
+      callback.accept(Outcome.RECONCILED);
+    } else {
+      copier.copySegment(
+          segmentId,
+          segment,
+          () -> true,
+          createStepCallback(segmentId, Outcome.CONTINUE, callback));
+    }
+  }
+
+  /** Copies first, so that the replaced replica stays listed until this one can serve. */
+  private void replaceOtherReplica(
+      SegmentId segmentId, RepairOrder order, SegmentInfo segment, Consumer<Outcome> callback) {
+    Consumer<Result<Empty>> stepCallback =
+        createStepCallback(segmentId, Outcome.CONTINUE, callback);
+    if (!SegmentCopier.isComplete(store.findSegment(segmentId), segment)) {
+      copier.copySegment(
+          segmentId, segment, () -> isReplacementNeeded(order, segment), stepCallback);
+      return;
+    }
+    if (order.getReplacedStorageId() != ReplicaSet.VACANT_STORAGE_ID) {
+      replacementCount.increment();
+    }
+    sendUpdate(
+        segmentId,
+        UpdateReplica.newBuilder().setReplacedStorageId(order.getReplacedStorageId()),
+        stepCallback);
+  }
+
+  /** Returns false once the replica to replace has returned, or another broker has replaced it. */
+  private boolean isReplacementNeeded(RepairOrder order, SegmentInfo segment) {
+    ReplicaSet replicaSet = ReplicaSet.fromSegment(segment);
+    int index =
+        order.hasReplacedStorageId() ? replicaSet.findIndex(order.getReplacedStorageId()) : -1;
+    return index >= 0
+        && context.membership().getLocalMember().acceptsSegments()
+        && !replicaSet
+            .listOtherBrokerIds(order.getReplacedStorageId())
+            .contains(context.identity().getBrokerId())
+        && (index == segment.getReplicasCount()
+            || !classifier.isSound(segment.getReplicas(index), replicaSet));
+  }
+
+  private void sendUpdate(
+      SegmentId segmentId, UpdateReplica.Builder update, Consumer<Result<Empty>> callback) {
+    update.getReplicaBuilder().setSegment(segmentId.toKey()).setBroker(context.identity());
+    Operation operation = Operation.newBuilder().setUpdateReplica(update).build();
+    store.awaitDurability(
+        Result.forwardFailure(
+            callback,
+            _ ->
+                shardRequests.<Result<OperationResult>>submitTask(
+                    done ->
+                        context.metadata().submitOperation(operation, UPDATE_TIMEOUT_NANOS, done),
+                    Result.forwardFailure(callback, _ -> callback.accept(Result.DONE)))));
+  }
+
+  private Consumer<Result<Empty>> createStepCallback(
+      SegmentId segmentId, Outcome successOutcome, Consumer<Outcome> callback) {
+    return result -> {
+      if (result.isFailure()) {
+        failedStepCount.increment();
+        LOG.debug("repair of segment={} is postponed: {}", segmentId, result);
+      }
+      callback.accept(result.isSuccess() ? successOutcome : Outcome.RETRY_LATER);
+    };
+  }
+}

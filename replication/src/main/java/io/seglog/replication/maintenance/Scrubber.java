@@ -1,0 +1,98 @@
+package io.seglog.replication.maintenance;
+
+import io.netty.buffer.ByteBuf;
+import io.seglog.protocol.BatchView;
+import io.seglog.protocol.message.ErrorCode;
+import io.seglog.replication.DataLoopContext;
+import io.seglog.runtime.Disk;
+import io.seglog.runtime.Environment;
+import io.seglog.runtime.RateLimiter;
+import io.seglog.storage.SegmentStore;
+import io.seglog.storage.StoredSegment;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.concurrent.atomic.LongAdder;
+
+/** Slowly reads every sealed replica. The store verifies what it reads, and reports damage. */
+final class Scrubber {
+  private static final int CHUNK_BYTES = 256 << 10;
+
+  private final SegmentStore store;
+  private final Environment environment;
+  private final RateLimiter rateLimiter;
+  private final long intervalNanos;
+  private final LongAdder scrubbedBytes;
+  private final BatchView batch = new BatchView();
+  private final List<StoredSegment> remainingSegments = new ArrayList<>();
+
+  Scrubber(DataLoopContext context) {
+    store = context.store();
+    environment = context.environment();
+    rateLimiter = MaintenanceSettings.createRateLimiter(context, MaintenanceSettings.SCRUB_RATE);
+    intervalNanos = context.settings().getValue(MaintenanceSettings.SCRUB_INTERVAL);
+    scrubbedBytes =
+        environment.metrics().registerCounter("scrub_bytes", "Bytes verified by the scrubber.");
+  }
+
+  void scheduleFirstScrub() {
+    environment
+        .eventLoop()
+        .schedule(environment.random().nextLong(intervalNanos), this::startScrub);
+  }
+
+  private void startScrub() {
+    remainingSegments.addAll(store.listSegments());
+    remainingSegments.removeIf(segment -> segment.getSealedEndOffset() == StoredSegment.NOT_SEALED);
+    // With a fixed order, a broker that restarts often would never reach the last segments.
+    Collections.shuffle(remainingSegments, environment.random());
+    scrubNextSegment();
+  }
+
+  private void scrubNextSegment() {
+    if (remainingSegments.isEmpty()) {
+      environment.eventLoop().schedule(intervalNanos, this::startScrub);
+    } else {
+      StoredSegment segment = remainingSegments.removeLast();
+      scheduleRead(segment, segment.getBaseOffset(), Disk.BLOCK_SIZE_BYTES);
+    }
+  }
+
+  private void scheduleRead(StoredSegment segment, long offset, int chargedBytes) {
+    environment
+        .eventLoop()
+        .schedule(rateLimiter.takeTokens(chargedBytes), () -> readChunk(segment, offset));
+  }
+
+  private void readChunk(StoredSegment segment, long offset) {
+    long limitOffset = Math.min(segment.getEndOffset(), segment.getSealedEndOffset());
+    if (offset >= limitOffset || segment.isDeleted()) {
+      scrubNextSegment();
+      return;
+    }
+    segment.readBatches(
+        offset,
+        limitOffset,
+        CHUNK_BYTES,
+        result -> {
+          if (result.isSuccess()) {
+            ByteBuf batches = result.getValue();
+            scrubbedBytes.add(batches.readableBytes());
+            scheduleRead(segment, findEndOffset(batches), batches.readableBytes());
+          } else if (result.hasErrorCode(ErrorCode.OVERLOADED)) {
+            scheduleRead(segment, offset, CHUNK_BYTES);
+          } else {
+            scrubNextSegment();
+          }
+        });
+  }
+
+  private long findEndOffset(ByteBuf batches) {
+    for (int index = batches.readerIndex();
+        index < batches.writerIndex();
+        index += batch.getSizeBytes()) {
+      batch.wrapBuffer(batches, index);
+    }
+    return batch.getEndOffset();
+  }
+}

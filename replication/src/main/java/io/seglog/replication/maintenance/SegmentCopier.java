@@ -1,0 +1,179 @@
+package io.seglog.replication.maintenance;
+
+import io.netty.buffer.ByteBuf;
+import io.seglog.protocol.BatchView;
+import io.seglog.protocol.Failures;
+import io.seglog.protocol.MalformedDataException;
+import io.seglog.protocol.Result;
+import io.seglog.protocol.SegmentId;
+import io.seglog.protocol.message.BrokerIdentity;
+import io.seglog.protocol.message.Empty;
+import io.seglog.protocol.message.ErrorCode;
+import io.seglog.protocol.message.Failure;
+import io.seglog.protocol.message.ReadSegmentRequest;
+import io.seglog.protocol.message.SegmentInfo;
+import io.seglog.replication.DataLoopContext;
+import io.seglog.replication.peer.ReplicationFrames;
+import io.seglog.replication.read.SegmentReader;
+import io.seglog.runtime.ConcurrencyLimiter;
+import io.seglog.runtime.EventLoop;
+import io.seglog.runtime.RateLimiter;
+import io.seglog.storage.SegmentStore;
+import io.seglog.storage.StoredSegment;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.LongAdder;
+import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** Makes the local replica of a sealed segment complete and intact, at a limited rate. */
+final class SegmentCopier {
+  private static final int CHUNK_BYTES = 256 << 10;
+  private static final int MAX_COPY_COUNT = 4;
+  private static final int MAX_COMPLETION_COUNT = 8;
+  private static final long BACKLOG_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(20);
+
+  private final DataLoopContext context;
+  private final SegmentStore store;
+  private final EventLoop eventLoop;
+  private final SegmentReader reader;
+  private final RateLimiter rateLimiter;
+  private final ConcurrencyLimiter copies;
+
+  /** A replica that lacks only a tail does not queue behind whole segments. */
+  private final ConcurrencyLimiter completions;
+
+  private final BatchView batch = new BatchView();
+  private final LongAdder copiedBytes;
+
+  SegmentCopier(DataLoopContext context, SegmentReader reader) {
+    this.context = context;
+    this.reader = reader;
+    store = context.store();
+    eventLoop = context.environment().eventLoop();
+    rateLimiter = MaintenanceSettings.createRateLimiter(context, MaintenanceSettings.REPAIR_RATE);
+    copies = new ConcurrencyLimiter(eventLoop, MAX_COPY_COUNT);
+    completions = new ConcurrencyLimiter(eventLoop, MAX_COMPLETION_COUNT);
+    copiedBytes =
+        context
+            .environment()
+            .metrics()
+            .registerCounter(
+                "repair_copied_bytes",
+                "Bytes of sealed segments copied to this broker, including the tails of replicas"
+                    + " that lagged at the seal.");
+  }
+
+  static boolean isComplete(@Nullable StoredSegment replica, SegmentInfo segment) {
+    return replica != null
+        && !replica.isDamaged()
+        && replica.getEndOffset() >= segment.getEndOffset();
+  }
+
+  /** Copies what the local replica lacks, for as long as {@code isNeeded} holds. */
+  void copySegment(
+      SegmentId segmentId,
+      SegmentInfo segment,
+      BooleanSupplier isNeeded,
+      Consumer<Result<Empty>> callback) {
+    StoredSegment replica = store.findSegment(segmentId);
+    (replica == null || replica.isDamaged() ? copies : completions)
+        .submitTask(done -> new Copy(segmentId, segment, isNeeded, done).copyNextChunk(), callback);
+  }
+
+  private final class Copy {
+    private final SegmentId segmentId;
+    private final SegmentInfo segment;
+    private final BooleanSupplier isNeeded;
+    private final Consumer<Result<Empty>> callback;
+    private final boolean replacesDamagedReplica;
+    private final StoredSegment target;
+
+    Copy(
+        SegmentId segmentId,
+        SegmentInfo segment,
+        BooleanSupplier isNeeded,
+        Consumer<Result<Empty>> callback) {
+      this.segmentId = segmentId;
+      this.segment = segment;
+      this.isNeeded = isNeeded;
+      this.callback = callback;
+      StoredSegment replica = store.findSegment(segmentId);
+      replacesDamagedReplica = replica != null && replica.isDamaged();
+      if (replica == null) {
+        target = store.createSegment(segmentId, segment.getBaseOffset());
+      } else {
+        target =
+            replacesDamagedReplica
+                ? store.createReplacement(segmentId, segment.getBaseOffset())
+                : replica;
+      }
+      if (target.getSealedEndOffset() == StoredSegment.NOT_SEALED) {
+        target.markSealed(segment.getEndOffset());
+      }
+    }
+
+    void copyNextChunk() {
+      if (target.isDeleted() || !isNeeded.getAsBoolean()) {
+        failCopy(Failures.create(ErrorCode.REPLICA_UNAVAILABLE, "the copy is no longer needed"));
+      } else if (target.getEndOffset() >= segment.getEndOffset()) {
+        if (replacesDamagedReplica) {
+          store.publishReplacement(target);
+        }
+        callback.accept(Result.DONE);
+      } else if (!store.getHealth().acceptsBatches()) {
+        failCopy(Failures.create(ErrorCode.STORAGE_FAILED, "storage is " + store.getHealth()));
+      } else if (store.isBacklogged()) {
+        eventLoop.schedule(BACKLOG_DELAY_NANOS, this::copyNextChunk);
+      } else {
+        var request =
+            ReadSegmentRequest.newBuilder()
+                .setSegment(segmentId.toKey())
+                .setOffset(target.getEndOffset())
+                .setMaxBytes(CHUNK_BYTES);
+        reader.readBatches(request.build(), listSources(), this::handleChunk);
+      }
+    }
+
+    /** A damaged replica is a source too: it may hold the only good copy of its other batches. */
+    private List<BrokerIdentity> listSources() {
+      return segment.getReplicasList().stream()
+          .filter(replica ->
+              replacesDamagedReplica || replica.getBrokerId() != context.identity().getBrokerId())
+          .toList();
+    }
+
+    private void handleChunk(Result<ByteBuf> result) {
+      if (result.isFailure()) {
+        failCopy(result.getFailure());
+        return;
+      }
+      long delayNanos = rateLimiter.takeTokens(result.getValue().readableBytes());
+      try {
+        appendBatches(result.getValue());
+        eventLoop.schedule(delayNanos, this::copyNextChunk);
+      } catch (MalformedDataException e) {
+        failCopy(Failures.create(ErrorCode.DATA_DAMAGED, String.valueOf(e.getMessage())));
+      }
+    }
+
+    private void appendBatches(ByteBuf batches) {
+      while (batches.isReadable()) {
+        ReplicationFrames.readBatch(batches, batch);
+        // A recovery may have appended some of the same batches meanwhile.
+        if (batch.getBaseOffset() == target.getEndOffset()) {
+          target.appendBatch(batch);
+          copiedBytes.add(batch.getSizeBytes());
+        }
+      }
+    }
+
+    private void failCopy(Failure failure) {
+      if (replacesDamagedReplica && !target.isDeleted()) {
+        store.deleteSegment(target);
+      }
+      callback.accept(Result.ofFailure(failure));
+    }
+  }
+}

@@ -1,0 +1,43 @@
+package io.seglog.runtime;
+
+import java.util.ArrayDeque;
+import java.util.Queue;
+import java.util.function.Consumer;
+
+/** Runs a limited number of asynchronous tasks at a time, in submission order. */
+public final class ConcurrencyLimiter {
+  private final EventLoop eventLoop;
+  private final Queue<Consumer<Runnable>> waitingTasks = new ArrayDeque<>();
+  private int freeSlotCount;
+
+  public ConcurrencyLimiter(EventLoop eventLoop, int maxRunningCount) {
+    this.eventLoop = eventLoop;
+    freeSlotCount = maxRunningCount;
+  }
+
+  /**
+   * Starts {@code task} later, never inline, and passes the value that it reports to {@code
+   * callback}.
+   */
+  public <T> void submitTask(Consumer<Consumer<T>> task, Consumer<T> callback) {
+    waitingTasks.add(releaseSlot ->
+        task.accept(value -> {
+          releaseSlot.run();
+          callback.accept(value);
+        }));
+    startNextTask();
+  }
+
+  private void startNextTask() {
+    if (freeSlotCount > 0 && !waitingTasks.isEmpty()) {
+      freeSlotCount--;
+      Consumer<Runnable> task = waitingTasks.remove();
+      eventLoop.execute(() -> task.accept(this::releaseSlot));
+    }
+  }
+
+  private void releaseSlot() {
+    freeSlotCount++;
+    startNextTask();
+  }
+}

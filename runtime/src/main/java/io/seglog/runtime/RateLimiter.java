@@ -1,0 +1,29 @@
+package io.seglog.runtime;
+
+import java.util.concurrent.TimeUnit;
+
+/** A token bucket that lets its user overdraw, and then wait. Thread-safe. */
+public final class RateLimiter {
+  private final Clock clock;
+  private final double nanosPerToken;
+  private final long burstNanos;
+  private long emptyAtNanos;
+
+  /** Creates a full bucket that holds the tokens of {@code burstNanos}. */
+  public RateLimiter(Clock clock, double tokensPerSecond, long burstNanos) {
+    this.clock = clock;
+    this.burstNanos = burstNanos;
+    nanosPerToken = TimeUnit.SECONDS.toNanos(1) / tokensPerSecond;
+    emptyAtNanos = clock.getNanoTime() - burstNanos;
+  }
+
+  /** Takes {@code tokenCount} tokens, and returns the nanoseconds until any overdraft is repaid. */
+  public synchronized long takeTokens(long tokenCount) {
+    long nowNanos = clock.getNanoTime();
+    long delayNanos =
+        Math.max(emptyAtNanos - nowNanos, -burstNanos)
+            + (long) (nanosPerToken * (double) tokenCount);
+    emptyAtNanos = nowNanos + delayNanos;
+    return Math.max(0, delayNanos);
+  }
+}

@@ -1,0 +1,88 @@
+package io.seglog.server.operations;
+
+import io.seglog.metadata.health.ShardHealthScanner;
+import io.seglog.protocol.MessageType;
+import io.seglog.protocol.OperatorMethods;
+import io.seglog.protocol.Result;
+import io.seglog.protocol.RpcMethod;
+import io.seglog.protocol.message.BrokerStatus;
+import io.seglog.protocol.message.BrokerStatusRequest;
+import io.seglog.protocol.message.ErrorCode;
+import io.seglog.protocol.message.SetBrokerStateRequest;
+import io.seglog.protocol.message.StalledRange;
+import io.seglog.protocol.message.raft.ShardReplicaStatus;
+import io.seglog.replication.BlockedRecovery;
+import io.seglog.server.Broker;
+import java.util.List;
+import java.util.function.Consumer;
+
+/** Reports the status of a broker, and sets the state of the local one. */
+record BrokerStatusService(Broker broker, BrokerCaller caller) {
+  static final RpcMethod<SetBrokerStateRequest, BrokerStatus> SET_BROKER_STATE =
+      new RpcMethod<>(
+          MessageType.SET_BROKER_STATE, SetBrokerStateRequest.parser(), BrokerStatus.parser());
+
+  void getStatus(BrokerStatusRequest request, Consumer<Result<BrokerStatus>> callback) {
+    if (caller.isLocal(request.getBrokerId())) {
+      getLocalStatus(callback);
+    } else {
+      caller.callBroker(
+          request.getBrokerId(), OperatorMethods.GET_BROKER_STATUS, request, callback);
+    }
+  }
+
+  void setState(SetBrokerStateRequest request, Consumer<Result<BrokerStatus>> callback) {
+    if (!caller.isLocal(request.getBrokerId())) {
+      callback.accept(
+          Result.ofFailure(
+              ErrorCode.UNREACHABLE,
+              "another broker now has the address of broker " + request.getBrokerId()));
+      return;
+    }
+    caller.membership().setLocalState(request.getState());
+    getLocalStatus(callback);
+  }
+
+  private void getLocalStatus(Consumer<Result<BrokerStatus>> callback) {
+    LoopStatus.collectStatuses(
+        broker,
+        statuses ->
+            broker.<List<BlockedRecovery>>queryDataLoops(
+                (loop, done) -> done.accept(loop.replication().listBlockedRecoveries()),
+                recoveries -> callback.accept(Result.ofValue(buildStatus(statuses, recoveries)))));
+  }
+
+  private BrokerStatus buildStatus(
+      List<LoopStatus> statuses, List<List<BlockedRecovery>> recoveries) {
+    List<ShardReplicaStatus> shardReplicas = broker.controlLoop().shardHost().describeReplicas();
+    return BrokerStatus.newBuilder()
+        .setState(caller.membership().getLocalMember().state())
+        .setReady(broker.isReady())
+        .setStorageHealth(LoopStatus.findWorstHealth(statuses).name())
+        .setActiveReplicaCount(LoopStatus.sumActiveReplicas(statuses))
+        .setPendingReplicaCount(statuses.stream().mapToInt(LoopStatus::pendingReplicaCount).sum())
+        .setHostedShardCount(shardReplicas.size())
+        .setLedShardCount(
+            (int)
+                shardReplicas.stream()
+                    .filter(
+                        replica -> replica.hasLeaderId() && caller.isLocal(replica.getLeaderId()))
+                    .count())
+        .addAllStalledRanges(
+            recoveries.stream()
+                .flatMap(List::stream)
+                .limit(ShardHealthScanner.MAX_STALLED_RANGE_COUNT)
+                .map(BrokerStatusService::describeRecovery)
+                .toList())
+        .build();
+  }
+
+  private static StalledRange describeRecovery(BlockedRecovery recovery) {
+    return StalledRange.newBuilder()
+        .setTopicName(recovery.topicName())
+        .setRangeIndex(recovery.segmentId().rangeId().index())
+        .addAllAwaitedBrokerIds(recovery.awaitedBrokerIds())
+        .addAllLostBrokerIds(recovery.lostBrokerIds())
+        .build();
+  }
+}

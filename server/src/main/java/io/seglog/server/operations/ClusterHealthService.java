@@ -1,0 +1,80 @@
+package io.seglog.server.operations;
+
+import io.seglog.metadata.operation.Operations;
+import io.seglog.protocol.ClientMethods;
+import io.seglog.protocol.Result;
+import io.seglog.protocol.message.ClusterHealth;
+import io.seglog.protocol.message.Empty;
+import io.seglog.protocol.message.GetShardHealth;
+import io.seglog.protocol.message.Operation;
+import io.seglog.protocol.message.ShardHealth;
+import io.seglog.protocol.message.ShardInfo;
+import io.seglog.protocol.message.raft.DescribeShardReplicasResponse;
+import io.seglog.protocol.message.raft.ShardMemberStatus;
+import io.seglog.runtime.FanOut;
+import io.seglog.server.ControlLoop;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+
+/** Asks every shard for the state of its segments and of its Raft group. */
+public final class ClusterHealthService {
+  private static final long SHARD_TIMEOUT_NANOS = TimeUnit.MILLISECONDS.toNanos(1500);
+
+  private final ControlLoop control;
+  private final BrokerCaller caller;
+
+  public ClusterHealthService(ControlLoop control) {
+    this.control = control;
+    caller = new BrokerCaller(control.rpc(), control.membership());
+  }
+
+  public void getHealth(Consumer<Result<ClusterHealth>> callback) {
+    List<ShardInfo> shards = control.membership().getShardMap().listShards();
+    if (shards.isEmpty()) {
+      callback.accept(Result.ofFailure(Operations.SHARD_MAP_INCOMPLETE));
+      return;
+    }
+    var report = new HealthReport(control.membership());
+    FanOut.<ShardInfo, Boolean>collectValues(
+        shards,
+        (shard, done) -> inspectShard(shard, report, () -> done.accept(true)),
+        _ -> callback.accept(Result.ofValue(report.buildHealth())));
+  }
+
+  private void inspectShard(ShardInfo shard, HealthReport report, Runnable callback) {
+    var request = GetShardHealth.newBuilder().setShardId(shard.getShardId());
+    control
+        .router()
+        .submitOperation(
+            Operation.newBuilder().setGetShardHealth(request).build(),
+            SHARD_TIMEOUT_NANOS,
+            result -> {
+              if (result.isFailure()) {
+                report.addUnavailableShard(shard);
+                callback.run();
+                return;
+              }
+              ShardHealth health = result.getValue().getShardHealth();
+              caller.callBroker(
+                  health.getLeaderId(),
+                  ClientMethods.DESCRIBE_SHARD_REPLICAS,
+                  Empty.getDefaultInstance(),
+                  replicas -> {
+                    report.addShard(
+                        shard,
+                        health,
+                        replicas.isSuccess() ? listMembers(shard, replicas.getValue()) : List.of());
+                    callback.run();
+                  });
+            });
+  }
+
+  private static List<ShardMemberStatus> listMembers(
+      ShardInfo shard, DescribeShardReplicasResponse response) {
+    return response.getReplicasList().stream()
+        .filter(replica -> replica.getShardId() == shard.getShardId())
+        .flatMap(replica -> replica.getMembersList().stream())
+        .toList();
+  }
+}

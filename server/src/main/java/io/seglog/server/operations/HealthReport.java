@@ -1,0 +1,207 @@
+package io.seglog.server.operations;
+
+import io.seglog.membership.Member;
+import io.seglog.membership.Membership;
+import io.seglog.metadata.health.ShardHealthScanner;
+import io.seglog.metadata.state.ReplicaSet;
+import io.seglog.protocol.message.ClusterHealth;
+import io.seglog.protocol.message.Liveness;
+import io.seglog.protocol.message.Problem;
+import io.seglog.protocol.message.SegmentCounts;
+import io.seglog.protocol.message.ShardHealth;
+import io.seglog.protocol.message.ShardInfo;
+import io.seglog.protocol.message.StalledRange;
+import io.seglog.protocol.message.raft.RecoveryState;
+import io.seglog.protocol.message.raft.ShardMemberStatus;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.List;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.function.Predicate;
+import java.util.stream.Collectors;
+
+/** Turns the member table and the shards' answers into problems, remedies and stop blockers. */
+final class HealthReport {
+  private static final int MAX_LISTED_ID_COUNT = 12;
+
+  private final Membership membership;
+  private final ClusterHealth.Builder health = ClusterHealth.newBuilder();
+  private final Set<Integer> unavailableShardIds = new TreeSet<>();
+  private final Set<Integer> awaitedVoterIds = new TreeSet<>();
+  private final List<StalledRange> stalledRanges = new ArrayList<>();
+
+  HealthReport(Membership membership) {
+    this.membership = membership;
+  }
+
+  void addUnavailableShard(ShardInfo shard) {
+    unavailableShardIds.add(shard.getShardId());
+    blockStops(
+        shard.getVoterIdsList(),
+        "it votes in shard %d, which has no quorum".formatted(shard.getShardId()));
+    awaitedVoterIds.addAll(
+        listBrokerIds(member ->
+            member.liveness() != Liveness.ALIVE
+                && shard.getVoterIdsList().contains(member.getBrokerId())));
+  }
+
+  /**
+   * Adds a shard that answered. {@code members} is its leader's view, or empty if that is unknown.
+   */
+  void addShard(ShardInfo shard, ShardHealth shardHealth, List<ShardMemberStatus> members) {
+    SegmentCounts.Builder total = health.getCountsBuilder();
+    SegmentCounts counts = shardHealth.getCounts();
+    total
+        .setTopicCount(total.getTopicCount() + counts.getTopicCount())
+        .setRangeCount(total.getRangeCount() + counts.getRangeCount())
+        .setActiveCount(total.getActiveCount() + counts.getActiveCount())
+        .setSealedCount(total.getSealedCount() + counts.getSealedCount())
+        .setStalledCount(total.getStalledCount() + counts.getStalledCount())
+        .setUnderReplicatedCount(total.getUnderReplicatedCount() + counts.getUnderReplicatedCount())
+        .setUnreadableCount(total.getUnreadableCount() + counts.getUnreadableCount());
+    shardHealth
+        .getSegmentCountsByBrokerMap()
+        .forEach((brokerId, count) ->
+            health.putSegmentCountsByBroker(
+                brokerId, health.getSegmentCountsByBrokerOrDefault(brokerId, 0) + count));
+    stalledRanges.addAll(shardHealth.getStalledRangesList());
+    blockStops(
+        shardHealth.getCriticalBrokerIdsList(), "a segment on it has too few other live replicas");
+
+    List<ShardMemberStatus> voters = members.stream().filter(ShardMemberStatus::getVoter).toList();
+    List<Integer> currentVoterIds =
+        voters.stream()
+            .filter(voter ->
+                voter.getReachable()
+                    && !voter.getLost()
+                    && voter.getRecoveryState() == RecoveryState.RECOVERED)
+            .map(voter -> voter.getMember().getBrokerId())
+            .toList();
+    if (currentVoterIds.size() - 1 <= voters.size() / 2) {
+      boolean hasMajority = currentVoterIds.size() > voters.size() / 2;
+      blockStops(
+          hasMajority ? currentVoterIds : shard.getVoterIdsList(),
+          "shard %d would lose its quorum".formatted(shard.getShardId()));
+    }
+  }
+
+  ClusterHealth buildHealth() {
+    List<Integer> acceptingIds = listBrokerIds(Member::acceptsSegments);
+    if (acceptingIds.size() < ReplicaSet.FULL_SIZE) {
+      blockStops(acceptingIds, "fewer than two other brokers accept segments");
+      addProblem(
+          acceptingIds.size() < 2,
+          "only %d brokers accept new segments".formatted(acceptingIds.size()),
+          "start, activate or add brokers");
+    }
+    addShardProblems();
+    stalledRanges.stream()
+        .limit(ShardHealthScanner.MAX_STALLED_RANGE_COUNT)
+        .forEach(this::addRangeProblem);
+    addSegmentProblems(health.getCounts());
+    addBrokerProblem(
+        member -> member.liveness() != Liveness.ALIVE,
+        "unreachable brokers: ",
+        "restart each; if its disk is gone for good, run: seglog broker declare-lost ID");
+    addBrokerProblem(
+        member -> !member.isDead() && member.load().getRefusesSegments(),
+        "brokers with a nearly full, hung or failed disk: ",
+        "run: seglog broker status ID; then free space, or replace the disk and restart the"
+            + " broker");
+    return health.addAllUnavailableShardIds(unavailableShardIds).build();
+  }
+
+  private void addShardProblems() {
+    if (!unavailableShardIds.isEmpty()) {
+      addProblem(
+          true,
+          "shards without a quorum, whose topics refuse lookups and rolls: "
+              + formatIds(unavailableShardIds),
+          awaitedVoterIds.isEmpty()
+              ? "wait for the election; if this persists, read the logs of the voters in: seglog"
+                  + " shard list"
+              : describeAwaitedBrokers(awaitedVoterIds));
+    }
+  }
+
+  private void addRangeProblem(StalledRange range) {
+    String description =
+        "range %d of topic %s takes no appends until its last segment is recovered"
+            .formatted(range.getRangeIndex(), range.getTopicName());
+    if (range.getAwaitedBrokerIdsCount() > 0) {
+      addProblem(true, description, describeAwaitedBrokers(range.getAwaitedBrokerIdsList()));
+    } else if (range.getLostBrokerIdsCount() > 1) {
+      addProblem(
+          true,
+          description
+              + ", and its replicas on brokers %s are lost"
+                  .formatted(formatIds(range.getLostBrokerIdsList())),
+          "to accept the loss of its newest records, run: seglog topic seal-unclean %s --range %d --accept-data-loss"
+              .formatted(range.getTopicName(), range.getRangeIndex()));
+    } else {
+      addProblem(
+          true,
+          description,
+          "wait for the recovery; if this persists, run for each replica: seglog broker status ID");
+    }
+  }
+
+  private void addSegmentProblems(SegmentCounts counts) {
+    if (counts.getUnreadableCount() > 0) {
+      addProblem(
+          true,
+          counts.getUnreadableCount() + " sealed segments have no complete copy on a live broker",
+          "restart the unreachable brokers on their old disks");
+    }
+    if (counts.getUnderReplicatedCount() > 0) {
+      addProblem(
+          false,
+          counts.getUnderReplicatedCount() + " sealed segments have fewer than three live copies",
+          "wait for repair, which needs a spare broker and starts after repair.grace.period");
+    }
+  }
+
+  private void addBrokerProblem(Predicate<Member> isAffected, String description, String remedy) {
+    List<Integer> brokerIds = listBrokerIds(isAffected);
+    if (!brokerIds.isEmpty()) {
+      addProblem(false, description + formatIds(brokerIds), remedy);
+    }
+  }
+
+  private void addProblem(boolean unavailable, String description, String remedy) {
+    health.addProblems(
+        Problem.newBuilder()
+            .setUnavailable(unavailable)
+            .setDescription(description)
+            .setRemedy(remedy));
+  }
+
+  private void blockStops(List<Integer> brokerIds, String reason) {
+    brokerIds.forEach(brokerId -> health.putStopBlockers(brokerId, reason));
+  }
+
+  private List<Integer> listBrokerIds(Predicate<Member> predicate) {
+    return membership.listMembers().stream()
+        .filter(predicate)
+        .filter(member -> !membership.isLost(member.identity()))
+        .map(Member::getBrokerId)
+        .toList();
+  }
+
+  private static String describeAwaitedBrokers(Collection<Integer> brokerIds) {
+    return "restart brokers %s; for each whose disk is gone for good, run: seglog broker declare-lost ID"
+        .formatted(formatIds(brokerIds));
+  }
+
+  private static String formatIds(Collection<Integer> ids) {
+    String text =
+        ids.stream()
+            .limit(MAX_LISTED_ID_COUNT)
+            .map(String::valueOf)
+            .collect(Collectors.joining(", "));
+    return ids.size() > MAX_LISTED_ID_COUNT
+        ? text + " and " + (ids.size() - MAX_LISTED_ID_COUNT) + " more"
+        : text;
+  }
+}

@@ -1,0 +1,81 @@
+package io.seglog.server.operations;
+
+import io.seglog.metadata.MetadataSettings;
+import io.seglog.protocol.message.BrokerLoad;
+import io.seglog.runtime.Clock;
+import io.seglog.server.Broker;
+import io.seglog.storage.SegmentStore;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+
+/** Publishes the broker's write rates and disk state through gossip. */
+final class LoadReporter {
+  private static final long INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
+
+  /** Weight of the newest sample in the smoothed rates. */
+  private static final double SAMPLE_WEIGHT = 0.25;
+
+  private final Broker broker;
+  private final Clock clock;
+  private final long gracePeriodNanos;
+  private final SmoothedRate leaderRate = new SmoothedRate();
+  private final SmoothedRate followerRate = new SmoothedRate();
+  private long lastSampleNanos;
+  private long storageDownNanos;
+
+  LoadReporter(Broker broker) {
+    this.broker = broker;
+    clock = broker.controlLoop().environment().clock();
+    gracePeriodNanos = broker.context().settings().getValue(MetadataSettings.REPAIR_GRACE_PERIOD);
+    lastSampleNanos = clock.getNanoTime() - INTERVAL_NANOS;
+  }
+
+  void sampleLoad() {
+    LoopStatus.collectStatuses(broker, this::publishLoad);
+  }
+
+  private void publishLoad(List<LoopStatus> statuses) {
+    long nowNanos = clock.getNanoTime();
+    long elapsedNanos = nowNanos - lastSampleNanos;
+    lastSampleNanos = nowNanos;
+    long leaderBytesPerSecond =
+        leaderRate.addSample(
+            statuses.stream().mapToLong(LoopStatus::leaderBytes).sum(), elapsedNanos);
+    long followerBytesPerSecond =
+        followerRate.addSample(
+            statuses.stream().mapToLong(LoopStatus::followerBytes).sum(), elapsedNanos);
+    SegmentStore.Health health = LoopStatus.findWorstHealth(statuses);
+    boolean isStorageDown =
+        health == SegmentStore.Health.HUNG || health == SegmentStore.Health.FAILED;
+    storageDownNanos = isStorageDown ? storageDownNanos + INTERVAL_NANOS : 0;
+    broker
+        .controlLoop()
+        .membership()
+        .setLocalLoad(
+            BrokerLoad.newBuilder()
+                .setWriteBytesPerSecond(leaderBytesPerSecond + followerBytesPerSecond)
+                .setLeaderBytesPerSecond(leaderBytesPerSecond)
+                .setActiveReplicaCount(LoopStatus.sumActiveReplicas(statuses))
+                .setFreeDiskBytes(
+                    statuses.stream().mapToLong(LoopStatus::freeBytes).min().orElseThrow())
+                .setTotalDiskBytes(statuses.getFirst().totalBytes())
+                .setRefusesSegments(
+                    health != SegmentStore.Health.HEALTHY
+                        || !broker.controlLoop().shardHost().isStorageHealthy())
+                .setStorageFailed(storageDownNanos > gracePeriodNanos)
+                .build());
+    broker.getEventLoop().schedule(INTERVAL_NANOS, this::sampleLoad);
+  }
+
+  private static final class SmoothedRate {
+    private long lastTotal;
+    private double perSecond;
+
+    long addSample(long total, long elapsedNanos) {
+      double samplePerSecond = (double) (total - lastTotal) / (double) elapsedNanos * 1e9;
+      lastTotal = total;
+      perSecond += SAMPLE_WEIGHT * (samplePerSecond - perSecond);
+      return Math.round(perSecond);
+    }
+  }
+}

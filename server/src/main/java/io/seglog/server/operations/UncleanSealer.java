@@ -1,0 +1,63 @@
+package io.seglog.server.operations;
+
+import io.seglog.protocol.MessageType;
+import io.seglog.protocol.Result;
+import io.seglog.protocol.RpcMethod;
+import io.seglog.protocol.SegmentId;
+import io.seglog.protocol.message.BrokerIdentity;
+import io.seglog.protocol.message.Empty;
+import io.seglog.protocol.message.GetRange;
+import io.seglog.protocol.message.Operation;
+import io.seglog.protocol.message.RangeKey;
+import io.seglog.protocol.message.RangeState;
+import io.seglog.protocol.message.SegmentInfo;
+import io.seglog.protocol.message.SegmentKey;
+import io.seglog.server.Broker;
+import io.seglog.server.DataLoop;
+import java.util.function.Consumer;
+
+/** Routes an operator's unclean seal to the broker with the surviving replica. */
+record UncleanSealer(Broker broker, BrokerCaller caller) {
+  static final RpcMethod<SegmentKey, Empty> SEAL_LOCAL_REPLICA =
+      new RpcMethod<>(MessageType.SEAL_LOCAL_REPLICA, SegmentKey.parser(), Empty.parser());
+
+  void sealRange(RangeKey range, Consumer<Result<Empty>> callback) {
+    Operation operation =
+        Operation.newBuilder().setGetRange(GetRange.newBuilder().setRange(range)).build();
+    broker
+        .controlLoop()
+        .router()
+        .submitOperation(
+            operation,
+            BrokerCaller.TIMEOUT_NANOS,
+            Result.forwardFailure(
+                callback, result -> sealActiveSegment(range, result.getRange(), callback)));
+  }
+
+  void sealLocalReplica(SegmentKey key, Consumer<Result<Empty>> callback) {
+    SegmentId segmentId = SegmentId.fromKey(key);
+    DataLoop loop =
+        broker.dataLoops().get(segmentId.rangeId().getLoopIndex(broker.dataLoops().size()));
+    Consumer<Result<Empty>> boundCallback = broker.getEventLoop().bindCallback(callback);
+    loop.getEventLoop().execute(() -> loop.replication().sealUncleanly(segmentId, boundCallback));
+  }
+
+  private void sealActiveSegment(
+      RangeKey range, RangeState state, Consumer<Result<Empty>> callback) {
+    if (!state.hasActiveSegment()) {
+      callback.accept(Result.DONE);
+      return;
+    }
+    SegmentInfo segment = state.getActiveSegment();
+    BrokerIdentity survivor =
+        segment.getReplicasList().stream()
+            .filter(replica -> !caller.membership().isLost(replica))
+            .findFirst()
+            .orElse(broker.context().identity());
+    caller.callBroker(
+        survivor.getBrokerId(),
+        SEAL_LOCAL_REPLICA,
+        SegmentKey.newBuilder().setRange(range).setEpoch(segment.getEpoch()).build(),
+        callback);
+  }
+}
