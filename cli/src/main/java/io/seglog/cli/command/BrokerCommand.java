@@ -1,15 +1,21 @@
 package io.seglog.cli.command;
 
+import io.seglog.cli.launcher.Polling;
 import io.seglog.cli.output.Terminal;
+import io.seglog.client.SeglogClient;
 import io.seglog.client.admin.Admin;
 import io.seglog.protocol.message.BrokerDescription;
 import io.seglog.protocol.message.BrokerInfo;
 import io.seglog.protocol.message.BrokerState;
 import io.seglog.protocol.message.DescribeClusterResponse;
 import io.seglog.protocol.message.Liveness;
+import io.seglog.protocol.message.ManageBrokerRequest;
 import io.seglog.runtime.Address;
+import java.time.Duration;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
+import java.util.concurrent.atomic.AtomicReference;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 
@@ -28,6 +34,15 @@ public final class BrokerCommand {
       long writeBytesPerSecond,
       long freeDiskBytes) {}
 
+  /** The broker to which a subcommand applies. */
+  static final class Target {
+    @Parameters(paramLabel = "ID", converter = Converters.Index.class, description = "Broker id.")
+    int brokerId;
+  }
+
+  private static final Duration POLL_INTERVAL = Duration.ofMillis(500);
+  private static final Duration NO_TIMEOUT = Duration.ofNanos(Long.MAX_VALUE);
+
   private final Terminal terminal;
 
   public BrokerCommand(Terminal terminal) {
@@ -40,6 +55,86 @@ public final class BrokerCommand {
       footer = "  seglog broker list --json")
   void listBrokers(@Mixin ClientOptions options) {
     terminal.printRows(options.json, createRows(options.callAdmin(Admin::describeCluster)));
+  }
+
+  @Command(
+      name = "status",
+      description = {
+        "Reports a running broker's storage and work, and whether it is safe to stop.",
+        "Exits with 75 if it is not."
+      },
+      footer = "  seglog broker status 3 && systemctl restart seglog")
+  void printStatus(@Mixin Target target, @Mixin ClientOptions options) {
+    BrokerReport.printReport(target.brokerId, options, terminal);
+  }
+
+  @Command(
+      name = "drain",
+      description = {
+        "Moves a broker's active segments and shard leadership to other brokers.",
+        "It keeps serving its sealed segments, and takes no new ones until it is activated."
+      },
+      footer = "  seglog broker drain 3")
+  void drainBroker(@Mixin Target target, @Mixin ClientOptions options) {
+    runAction(target.brokerId, ManageBrokerRequest.Action.DRAIN, "is drained", options);
+  }
+
+  @Command(
+      name = "activate",
+      description = {"Ends a drain or a decommission."},
+      footer = "  seglog broker activate 3")
+  void activateBroker(@Mixin Target target, @Mixin ClientOptions options) {
+    runAction(target.brokerId, ManageBrokerRequest.Action.ACTIVATE, "is active", options);
+  }
+
+  @Command(
+      name = "decommission",
+      description = {
+        "Drains a broker, copies its data to other brokers, and removes it for good.",
+        "Returns when it can be switched off. After an interruption, run it again."
+      },
+      footer = "  seglog broker decommission 3")
+  void decommissionBroker(@Mixin Target target, @Mixin ClientOptions options) {
+    runAction(
+        target.brokerId,
+        ManageBrokerRequest.Action.DECOMMISSION,
+        "is removed and can be switched off",
+        options);
+  }
+
+  @Command(
+      name = "declare-lost",
+      description = {
+        "Excludes a failed broker's disk for good, so that nothing waits for it.",
+        "This asserts that the other brokers run on their current disks, not on older copies."
+      },
+      footer = "  seglog broker declare-lost 3")
+  void declareLost(@Mixin Target target, @Mixin ClientOptions options) {
+    runAction(
+        target.brokerId,
+        ManageBrokerRequest.Action.DECLARE_LOST,
+        "is declared lost; it can rejoin only with an empty data directory",
+        options);
+  }
+
+  private void runAction(
+      int brokerId, ManageBrokerRequest.Action action, String outcome, ClientOptions options) {
+    try (SeglogClient client = options.connectClient()) {
+      var lastWork = new AtomicReference<>("");
+      Polling.waitUntil(
+          NO_TIMEOUT,
+          POLL_INTERVAL,
+          () -> {
+            String work =
+                client.getAdmin().manageBroker(brokerId, action).join().getRemainingWork();
+            if (!work.isEmpty() && !work.equals(lastWork.getAndSet(work))) {
+              terminal.printMessage("Broker %d: %s".formatted(brokerId, work));
+            }
+            return work.isEmpty();
+          });
+    }
+    terminal.printResult(
+        options.json, Map.of("id", brokerId), "Broker %d %s.".formatted(brokerId, outcome));
   }
 
   static List<BrokerRow> createRows(DescribeClusterResponse cluster) {

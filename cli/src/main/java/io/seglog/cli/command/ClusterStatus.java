@@ -6,23 +6,43 @@ import io.seglog.cli.launcher.ClusterState;
 import io.seglog.cli.launcher.LocalBroker;
 import io.seglog.cli.output.Terminal;
 import io.seglog.client.SeglogClient;
+import io.seglog.protocol.message.ClusterHealth;
 import io.seglog.protocol.message.DescribeClusterResponse;
 import io.seglog.protocol.message.Liveness;
+import io.seglog.protocol.message.Problem;
+import io.seglog.protocol.message.SegmentCounts;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
 
 /**
  * The result of {@code seglog cluster status}.
  *
  * @param problems each with the step that resolves it
+ * @param unsafeToStop the reason, by broker id
  */
 record ClusterStatus(
     String clusterId,
     boolean healthy,
     int shardCount,
     List<Integer> unavailableShards,
+    long topicCount,
+    Segments segments,
     List<String> problems,
+    Map<Integer, String> unsafeToStop,
     List<BrokerRow> brokers) {
+
+  record Segments(long active, long sealed, long stalled, long underReplicated, long unreadable) {
+    Segments(SegmentCounts counts) {
+      this(
+          counts.getActiveCount(),
+          counts.getSealedCount(),
+          counts.getStalledCount(),
+          counts.getUnderReplicatedCount(),
+          counts.getUnreadableCount());
+    }
+  }
 
   static void printStatus(ClientOptions options, Terminal terminal) {
     ClusterStatus status = queryStatus(options, findStoppedProcesses(options));
@@ -59,39 +79,33 @@ record ClusterStatus(
   private static ClusterStatus queryStatus(ClientOptions options, List<String> processProblems) {
     try (SeglogClient client = options.connectClient()) {
       DescribeClusterResponse cluster = client.getAdmin().describeCluster().join();
-      List<BrokerRow> brokers = BrokerCommand.createRows(cluster);
       var problems = new ArrayList<>(processProblems);
-      List<Integer> deadIds =
-          brokers.stream()
-              .filter(broker -> broker.liveness() == Liveness.DEAD && !broker.lost())
-              .map(BrokerRow::id)
-              .toList();
-      if (!deadIds.isEmpty()) {
-        problems.add(
-            "Brokers " + deadIds + " do not answer their peers; restart or reconnect them.");
-      }
-      List<Integer> unavailableShards = List.of();
+      ClusterHealth health = ClusterHealth.getDefaultInstance();
       if (cluster.getShardsCount() == 0) {
         problems.add("The cluster has no shards; if it is new, run: seglog cluster init");
       } else {
-        // The prefix keeps the listing empty; only its list of silent shards is used.
-        unavailableShards =
-            client.getAdmin().listTopics(cluster.getClusterId()).join().unavailableShardIds();
-      }
-      if (!unavailableShards.isEmpty()) {
-        problems.add(
-            "Shards "
-                + unavailableShards
-                + " do not answer; restart their voters, see: seglog shard list");
+        health = client.getAdmin().getClusterHealth().join();
+        health.getProblemsList().forEach(problem -> problems.add(formatProblem(problem)));
       }
       return new ClusterStatus(
           cluster.getClusterId(),
           problems.isEmpty(),
           cluster.getShardsCount(),
-          unavailableShards,
+          health.getUnavailableShardIdsList(),
+          health.getCounts().getTopicCount(),
+          new Segments(health.getCounts()),
           problems,
-          brokers);
+          new TreeMap<>(health.getStopBlockersMap()),
+          BrokerCommand.createRows(cluster));
     }
+  }
+
+  private static String formatProblem(Problem problem) {
+    return "%s: %s. Remedy: %s"
+        .formatted(
+            problem.getUnavailable() ? "Unavailable" : "Degraded",
+            problem.getDescription(),
+            problem.getRemedy());
   }
 
   private void printText(Terminal terminal) {
@@ -105,6 +119,13 @@ record ClusterStatus(
                 shardCount - unavailableShards.size(),
                 shardCount));
     terminal.printRows(false, brokers);
+    terminal.printLine("\nSegments of " + topicCount + " topics:");
+    terminal.printRows(false, List.of(segments));
+    terminal.printLine(
+        unsafeToStop.isEmpty()
+            ? "\nAny one broker is safe to stop."
+            : "\nNot safe to stop: brokers %s; see: seglog broker status ID"
+                .formatted(unsafeToStop.keySet()));
     if (!healthy) {
       terminal.printLine("\n" + String.join("\n", problems));
     }

@@ -234,6 +234,36 @@ public final class TopicCommand {
         "Range %d of %s starts at offset %d".formatted(rangeIndex, name, startOffset));
   }
 
+  @Command(
+      name = "seal-unclean",
+      description = {
+        "Makes a range writable again after two replicas of its active segment were lost.",
+        "Records that only they held are lost, and their offsets are reused."
+      },
+      footer = "  seglog topic seal-unclean clicks --range 0 --accept-data-loss")
+  void sealUncleanly(
+      @Parameters(paramLabel = "NAME", description = NAME_DESCRIPTION) String name,
+      @Option(
+              names = "--range",
+              paramLabel = "INDEX",
+              required = true,
+              converter = Converters.Index.class,
+              description = "Range to seal.")
+          int rangeIndex,
+      @Option(
+              names = "--accept-data-loss",
+              arity = "0",
+              required = true,
+              description = "Confirms the seal.")
+          boolean unusedConfirmation,
+      @Mixin ClientOptions options) {
+    options.callAdmin(admin -> admin.sealUncleanly(new TopicRange(name, rangeIndex)));
+    terminal.printResult(
+        options.json,
+        Map.of("sealed", true),
+        "Range %d of %s is sealed".formatted(rangeIndex, name));
+  }
+
   private void printTopic(ClientOptions options, String verb, TopicInfo topic) {
     terminal.printResult(
         options.json,

@@ -8,9 +8,13 @@ import io.seglog.client.common.SeglogException;
 import io.seglog.client.common.TopicRange;
 import io.seglog.protocol.ClientMethods;
 import io.seglog.protocol.TopicId;
+import io.seglog.protocol.message.BrokerStatus;
+import io.seglog.protocol.message.ClusterHealth;
 import io.seglog.protocol.message.DescribeClusterResponse;
 import io.seglog.protocol.message.Empty;
 import io.seglog.protocol.message.FindOffsetResponse;
+import io.seglog.protocol.message.ManageBrokerRequest;
+import io.seglog.protocol.message.ManageBrokerResponse;
 import io.seglog.protocol.message.TopicInfo;
 import java.util.Map;
 import java.util.Set;
@@ -94,6 +98,31 @@ public final class Admin {
    */
   public CompletableFuture<FindOffsetResponse> findOffset(TopicRange range, long timestamp) {
     return loop.submitOperation(callback -> getCore().findOffset(range, timestamp, callback));
+  }
+
+  /** Asks every shard what is unavailable or under-replicated, and which brokers must not stop. */
+  public CompletableFuture<ClusterHealth> getClusterHealth() {
+    return loop.submitOperation(callback -> getCore().getClusterHealth(callback));
+  }
+
+  /** Returns a running broker's own report of its state, storage and remaining work. */
+  public CompletableFuture<BrokerStatus> getBrokerStatus(int brokerId) {
+    return loop.submitOperation(callback -> getCore().getBrokerStatus(brokerId, callback));
+  }
+
+  /** Starts or advances an operator action. Repeat the call until no work remains. */
+  public CompletableFuture<ManageBrokerResponse> manageBroker(
+      int brokerId, ManageBrokerRequest.Action action) {
+    return loop.submitOperation(callback -> getCore().manageBroker(brokerId, action, callback));
+  }
+
+  /**
+   * Seals a range's active segment after two of its replicas were declared lost. Acknowledged
+   * records that only they held are lost, and their offsets are reused. The segment stays marked as
+   * unclean.
+   */
+  public CompletableFuture<Empty> sealUncleanly(TopicRange range) {
+    return loop.submitOperation(callback -> getCore().sealUncleanly(range, callback));
   }
 
   /** Returns one broker's view of the brokers and shards, which may be slightly out of date. */

@@ -7,9 +7,13 @@ import io.seglog.client.common.TopicRange;
 import io.seglog.client.common.TopicRoutes;
 import io.seglog.protocol.ClientMethods;
 import io.seglog.protocol.Failures;
+import io.seglog.protocol.OperatorMethods;
 import io.seglog.protocol.Result;
 import io.seglog.protocol.TopicId;
 import io.seglog.protocol.message.AlterTopic;
+import io.seglog.protocol.message.BrokerStatus;
+import io.seglog.protocol.message.BrokerStatusRequest;
+import io.seglog.protocol.message.ClusterHealth;
 import io.seglog.protocol.message.ConfigEntry;
 import io.seglog.protocol.message.CreateTopic;
 import io.seglog.protocol.message.DeleteTopic;
@@ -20,6 +24,8 @@ import io.seglog.protocol.message.FindOffsetResponse;
 import io.seglog.protocol.message.InitializeClusterRequest;
 import io.seglog.protocol.message.Liveness;
 import io.seglog.protocol.message.LookupTopic;
+import io.seglog.protocol.message.ManageBrokerRequest;
+import io.seglog.protocol.message.ManageBrokerResponse;
 import io.seglog.protocol.message.Operation;
 import io.seglog.protocol.message.OperationResult;
 import io.seglog.protocol.message.TopicInfo;
@@ -168,6 +174,43 @@ public final class AdminCore {
           }
           callback.accept(result);
         });
+  }
+
+  public void getClusterHealth(Consumer<Result<ClusterHealth>> callback) {
+    control.call(
+        OperatorMethods.GET_CLUSTER_HEALTH, Empty.getDefaultInstance(), timeoutNanos, callback);
+  }
+
+  public void getBrokerStatus(int brokerId, Consumer<Result<BrokerStatus>> callback) {
+    control.call(
+        OperatorMethods.GET_BROKER_STATUS,
+        BrokerStatusRequest.newBuilder().setBrokerId(brokerId).build(),
+        timeoutNanos,
+        callback);
+  }
+
+  public void manageBroker(
+      int brokerId,
+      ManageBrokerRequest.Action action,
+      Consumer<Result<ManageBrokerResponse>> callback) {
+    control.call(
+        OperatorMethods.MANAGE_BROKER,
+        ManageBrokerRequest.newBuilder().setBrokerId(brokerId).setAction(action).build(),
+        timeoutNanos,
+        callback);
+  }
+
+  public void sealUncleanly(TopicRange range, Consumer<Result<Empty>> callback) {
+    lookupTopic(
+        range.topic(),
+        Result.forwardFailure(
+            callback,
+            topic ->
+                control.call(
+                    OperatorMethods.SEAL_UNCLEANLY,
+                    TopicId.fromKey(topic.getTopicId()).getRangeId(range.index()).toKey(),
+                    timeoutNanos,
+                    callback)));
   }
 
   public void initializeCluster(
