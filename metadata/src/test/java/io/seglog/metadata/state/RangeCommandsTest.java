@@ -19,11 +19,13 @@ import io.seglog.protocol.message.ErrorCode;
 import io.seglog.protocol.message.ListSegments;
 import io.seglog.protocol.message.Operation;
 import io.seglog.protocol.message.RangeState;
+import io.seglog.protocol.message.ReplicaStatus;
 import io.seglog.protocol.message.Route;
 import io.seglog.protocol.message.Seal;
 import io.seglog.protocol.message.SegmentInfo;
 import io.seglog.protocol.message.SegmentPage;
 import io.seglog.protocol.message.TopicInfo;
+import io.seglog.protocol.message.UpdateReplica;
 import io.seglog.protocol.message.shard.Command;
 import io.seglog.protocol.message.shard.MoveLeaders;
 import java.util.Arrays;
@@ -226,10 +228,47 @@ class RangeCommandsTest {
     assertThat(topic.getVersion()).isGreaterThan(oldVersion);
   }
 
+  @Test
+  void keepsReplacedReplicaUntilItsReplacementIsComplete() {
+    var segmentId = new SegmentId(shard.createRange(2), 2);
+    assertThat(
+            updateReplica(segmentId, 3, UpdateReplica.newBuilder().setComplete(true))
+                .getSegment()
+                .getCompleteReplicaMask())
+        .isEqualTo(0b111);
+    var replacement =
+        UpdateReplica.newBuilder()
+            .setReplacedStorageId(createReplicas(2).getFirst().getStorageId());
+
+    SegmentInfo replaced = updateReplica(segmentId, 4, replacement).getSegment();
+    assertThat(replaced.getReplicasList())
+        .extracting(BrokerIdentity::getBrokerId)
+        .containsExactly(1, 4, 3);
+    assertThat(replaced.getCompleteReplicaMask()).isEqualTo(0b101);
+    assertThat(updateReplica(segmentId, 5, replacement).getSegment()).isEqualTo(replaced);
+
+    var completion = UpdateReplica.newBuilder().setComplete(true);
+    assertThat(updateReplica(segmentId, 2, completion).getDeletable()).isFalse();
+    assertThat(updateReplica(segmentId, 4, completion).getDeletable()).isFalse();
+    assertThat(updateReplica(segmentId, 2, completion).getDeletable()).isTrue();
+  }
+
+  private ReplicaStatus updateReplica(
+      SegmentId segmentId, int brokerId, UpdateReplica.Builder update) {
+    update
+        .getReplicaBuilder()
+        .setSegment(segmentId.toKey())
+        .setBroker(createReplicas(brokerId).getFirst());
+    return shard
+        .executeOperation(Operation.newBuilder().setUpdateReplica(update).build())
+        .getValue()
+        .getReplicaStatus();
+  }
+
   /** D5: garbage collection deletes a live segment that a listing did not show. */
   @ParameterizedTest
-  @CsvSource({"1,1,true", "2,1,false", "2,4,true", "3,1,false", "3,4,false", "4,1,false"})
-  void reportsReplicaDeletableOnlyIfRemovedOrNotNamedBySeal(
+  @CsvSource({"1,1,true", "2,1,false", "2,4,false", "3,1,false", "3,4,false", "4,1,false"})
+  void reportsReplicaOfIncompleteSegmentDeletableOnlyIfRemoved(
       int epoch, int brokerId, boolean expectedDeletable) {
     RangeId rangeId = shard.createRange(2);
     shard.executeOperation(buildTrim(rangeId, 10));
