@@ -156,11 +156,15 @@ public final class FollowerReplicas {
   /** Ensures that this incarnation accepts no further batch from the segment's leader. */
   public void fenceSegment(SegmentId segmentId) {
     FollowerReplica replica = findReplica(segmentId);
-    if (replica == null) {
-      fencedEpochsByRange.merge(segmentId.rangeId(), segmentId.epoch(), Math::max);
-    } else {
+    if (replica != null) {
       replica.stream.fenceReplica(replica);
       schedule.addDelayedReplica(replica);
+      return;
+    }
+    // Whatever allowed an applied seal, a frozen leader or earlier fences, still prevents commits.
+    StoredSegment stored = context.loop().store().findSegment(segmentId);
+    if (stored == null || stored.getSealedEndOffset() == StoredSegment.NOT_SEALED) {
+      fencedEpochsByRange.merge(segmentId.rangeId(), segmentId.epoch(), Math::max);
     }
   }
 
