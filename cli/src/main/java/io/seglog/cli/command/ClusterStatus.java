@@ -56,30 +56,36 @@ record ClusterStatus(
     }
   }
 
-  private static List<String> findStoppedProcesses(ClientOptions options) {
+  private static List<LocalBroker> findStoppedProcesses(ClientOptions options) {
     List<LocalBroker> localBrokers =
         options.findLocalCluster().map(ClusterState::brokers).orElse(List.of());
-    List<String> problems =
+    List<LocalBroker> stoppedBrokers =
         localBrokers.stream()
             .filter(broker -> BrokerProcesses.findProcess(broker).isEmpty())
-            .map(broker ->
-                "Broker %d is not running; see %s, and run: seglog cluster restart --dir %s --broker %d"
-                    .formatted(
-                        broker.id(), broker.logFile(), options.clusterDirectory, broker.id()))
             .toList();
-    if (!problems.isEmpty() && problems.size() == localBrokers.size()) {
+    if (!stoppedBrokers.isEmpty() && stoppedBrokers.size() == localBrokers.size()) {
       throw new CommandException(
           CommandException.RETRYABLE_STATUS,
           "the cluster is stopped; start it with: seglog cluster start --dir "
               + options.clusterDirectory);
     }
-    return problems;
+    return stoppedBrokers;
   }
 
-  private static ClusterStatus queryStatus(ClientOptions options, List<String> processProblems) {
+  private static ClusterStatus queryStatus(
+      ClientOptions options, List<LocalBroker> stoppedBrokers) {
     try (SeglogClient client = options.connectClient()) {
       DescribeClusterResponse cluster = client.getAdmin().describeCluster().join();
-      var problems = new ArrayList<>(processProblems);
+      var problems = new ArrayList<String>();
+      for (LocalBroker broker : stoppedBrokers) {
+        if (cluster.getBrokersList().stream()
+            .anyMatch(
+                member -> member.getInfo().getBrokerId() == broker.id() && !member.getLost())) {
+          problems.add(
+              "Broker %d is not running; see %s, and run: seglog cluster restart --dir %s --broker %d"
+                  .formatted(broker.id(), broker.logFile(), options.clusterDirectory, broker.id()));
+        }
+      }
       ClusterHealth health = ClusterHealth.getDefaultInstance();
       if (cluster.getShardsCount() == 0) {
         problems.add("The cluster has no shards; if it is new, run: seglog cluster init");
