@@ -23,6 +23,7 @@ final class CleaningPolicy {
   private final Inventory inventory;
   private final DiskSpace space;
   private final int smallExtentBytes;
+  private final boolean rewritesLog;
 
   private final class Selection {
     final List<Extent> extents = new ArrayList<>();
@@ -42,7 +43,8 @@ final class CleaningPolicy {
     }
   }
 
-  CleaningPolicy(StoreLimits limits, Inventory inventory, DiskSpace space) {
+  CleaningPolicy(StoreLimits limits, Inventory inventory, DiskSpace space, boolean rewritesLog) {
+    this.rewritesLog = rewritesLog;
     this.limits = limits;
     this.inventory = inventory;
     this.space = space;
@@ -56,7 +58,7 @@ final class CleaningPolicy {
     if (extents.isEmpty() && exceedsExtentBudget(FileType.PACK)) {
       extents = selectSmallExtents();
     }
-    return extents.isEmpty() ? selectLogFiles(_ -> true) : extents;
+    return extents.isEmpty() ? selectLogFiles(_ -> rewritesLog) : extents;
   }
 
   /** Returns whether the log exceeds its size limit. */

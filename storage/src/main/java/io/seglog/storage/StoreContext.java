@@ -10,7 +10,8 @@ record StoreContext(
     Environment environment,
     StoreDirectory directory,
     StoreLimits limits,
-    StoreMetrics metrics) {
+    StoreMetrics metrics,
+    boolean rewritesLog) {
 
   DiskWorker createWorker(String role) {
     return new DiskWorker(
