@@ -39,7 +39,7 @@ final class Cleaner {
     this.errorHandler = errorHandler;
     this.backlogListener = backlogListener;
     this.damageHandler = damageHandler;
-    policy = new CleaningPolicy(context.limits(), inventory, space, context.rewritesLog());
+    policy = new CleaningPolicy(context.limits(), inventory, space);
     worker = context.createWorker("cleaner");
   }
 

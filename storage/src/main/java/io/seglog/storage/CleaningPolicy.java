@@ -23,7 +23,6 @@ final class CleaningPolicy {
   private final Inventory inventory;
   private final DiskSpace space;
   private final int smallExtentBytes;
-  private final boolean rewritesLog;
 
   private final class Selection {
     final List<Extent> extents = new ArrayList<>();
@@ -43,8 +42,7 @@ final class CleaningPolicy {
     }
   }
 
-  CleaningPolicy(StoreLimits limits, Inventory inventory, DiskSpace space, boolean rewritesLog) {
-    this.rewritesLog = rewritesLog;
+  CleaningPolicy(StoreLimits limits, Inventory inventory, DiskSpace space) {
     this.limits = limits;
     this.inventory = inventory;
     this.space = space;
@@ -58,7 +56,7 @@ final class CleaningPolicy {
     if (extents.isEmpty() && exceedsExtentBudget(FileType.PACK)) {
       extents = selectSmallExtents();
     }
-    return extents.isEmpty() ? selectLogFiles(_ -> rewritesLog) : extents;
+    return extents.isEmpty() ? selectLogFiles(_ -> true) : extents;
   }
 
   /** Returns whether the log exceeds its size limit. */

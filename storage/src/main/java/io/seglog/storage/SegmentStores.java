@@ -9,8 +9,6 @@ import io.seglog.runtime.Host;
 import io.seglog.runtime.config.Settings;
 import io.seglog.storage.format.StoreDirectory;
 import java.io.IOException;
-import java.util.ArrayList;
-import java.util.List;
 import java.util.function.Consumer;
 
 /** Opens segment stores. */
@@ -33,47 +31,14 @@ public final class SegmentStores {
       int loopIndex,
       int loopCount,
       Consumer<Result<SegmentStore>> callback) {
-    List<StoreContext> contexts = new ArrayList<>();
-    for (int i = 0; i <= BypassStore.DEDICATED_LOG_COUNT; i++) {
-      boolean shared = i == 0;
-      var directory =
-          new StoreDirectory(disk, "segments-" + loopIndex + (shared ? "" : "-hot-" + i));
-      var limits =
-          StoreLimits.fromSettings(
-              settings, loopCount * (shared ? 1 : BypassStore.DEDICATED_LOG_COUNT));
-      contexts.add(
-          new StoreContext(
-              host,
-              environment,
-              directory,
-              limits,
-              new StoreMetrics(environment.metrics()),
-              shared));
-    }
-    openLogs(contexts, new ArrayList<>(), callback);
-  }
-
-  private static void openLogs(
-      List<StoreContext> contexts,
-      List<SegmentStore> stores,
-      Consumer<Result<SegmentStore>> callback) {
-    if (stores.size() == contexts.size()) {
-      callback.accept(Result.ofValue(new BypassStore(stores)));
-      return;
-    }
-    openLog(
-        contexts.get(stores.size()),
-        Result.forwardFailure(
-            callback,
-            store -> {
-              stores.add(store);
-              openLogs(contexts, stores, callback);
-            }));
-  }
-
-  static void openLog(StoreContext context, Consumer<Result<SegmentStore>> callback) {
-    Environment environment = context.environment();
-    StoreDirectory directory = context.directory();
+    var directory = new StoreDirectory(disk, "segments-" + loopIndex);
+    var context =
+        new StoreContext(
+            host,
+            environment,
+            directory,
+            StoreLimits.fromSettings(settings, loopCount),
+            new StoreMetrics(environment.metrics()));
     long newSalt = environment.random().nextLong();
     DiskWorker worker = context.createWorker("maintenance");
     worker.submitQuery(

@@ -10,8 +10,7 @@ record StoreContext(
     Environment environment,
     StoreDirectory directory,
     StoreLimits limits,
-    StoreMetrics metrics,
-    boolean rewritesLog) {
+    StoreMetrics metrics) {
 
   DiskWorker createWorker(String role) {
     return new DiskWorker(

@@ -16,7 +16,6 @@ import io.seglog.runtime.simulated.SimulatedDisk;
 import io.seglog.runtime.simulated.SimulatedMachine;
 import io.seglog.runtime.simulated.SimulatedProcess;
 import io.seglog.runtime.simulated.Simulator;
-import io.seglog.storage.format.StoreDirectory;
 import java.io.ByteArrayOutputStream;
 import java.time.Duration;
 import java.util.HashMap;
@@ -80,15 +79,8 @@ final class StoreFixture {
 
   void startOpening(Consumer<Result<SegmentStore>> callback) {
     SimulatedProcess process = machine.startProcess();
-    SegmentStores.openLog(
-        new StoreContext(
-            process,
-            process.createEnvironment("data"),
-            new StoreDirectory(disk, "segments-0"),
-            StoreLimits.fromSettings(settings, 1),
-            new StoreMetrics(process.getMetrics()),
-            true),
-        callback);
+    SegmentStores.openStore(
+        process, process.createEnvironment("data"), disk, settings, 0, 1, callback);
   }
 
   StoreFixture openStore() {
