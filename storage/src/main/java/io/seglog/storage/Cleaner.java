@@ -43,7 +43,9 @@ final class Cleaner {
     worker = context.createWorker("cleaner");
   }
 
-  void handleTick() {
+  /** {@code appendedBytes} is the payload that the log took since the previous tick. */
+  void handleTick(long appendedBytes) {
+    policy.handleTick(appendedBytes);
     if (remainingRetryTicks > 0) {
       remainingRetryTicks--;
     } else {

@@ -7,22 +7,32 @@ import java.util.List;
 import java.util.function.Predicate;
 
 /**
- * Chooses the extents of the next pack file. The log is a write-ahead log: every checkpointed log
- * file is rewritten at once.
+ * Chooses the extents of the next pack file. Batches stay in the log, written once, unless:
+ *
+ * <ol>
+ *   <li>deleted data takes too much of the free space;
+ *   <li>the in-memory index exceeds its budget;
+ *   <li>an old file has so little live data that moving it costs almost nothing; or
+ *   <li>appends leave background bandwidth, which sorts old log files for faster catch-up reads.
+ * </ol>
  */
 final class CleaningPolicy {
   /** Bounds the time for which one pass occupies the event loop. */
   private static final int MAX_EXTENTS_PER_PASS = 32_768;
 
-  private static final int MAX_LOG_FILE_COUNT = 8;
+  /** 30 seconds. Optional work waits this long, so that short-lived data expires uncopied. */
+  private static final int MIN_AGE_TICKS = 120;
+
   private static final int EXTENT_ALLOWANCE_PER_REPLICA = 8;
   private static final double URGENT_GARBAGE_RATIO = 0.125;
   private static final double BACKGROUND_GARBAGE_RATIO = 0.5;
+  private static final double CHEAP_GARBAGE_RATIO = 0.98;
 
   private final StoreLimits limits;
   private final Inventory inventory;
   private final DiskSpace space;
   private final int smallExtentBytes;
+  private long backgroundCreditBytes;
 
   private final class Selection {
     final List<Extent> extents = new ArrayList<>();
@@ -30,7 +40,7 @@ final class CleaningPolicy {
 
     /** Adds all of {@code group}, or returns false if that would exceed the limits of a pass. */
     boolean tryAddExtents(List<Extent> group) {
-      long groupBytes = group.stream().mapToLong(extent -> extent.sizeBytes).sum();
+      long groupBytes = sumSizeBytes(group);
       if (!extents.isEmpty()
           && (sizeBytes + groupBytes > limits.fileBytes()
               || extents.size() + group.size() > MAX_EXTENTS_PER_PASS)) {
@@ -49,22 +59,47 @@ final class CleaningPolicy {
     smallExtentBytes = Math.min(Extent.MAX_SIZE_BYTES / 8, limits.fileBytes() / 4);
   }
 
-  /** Returns the extents for the next pack file, or none if no work is due. */
-  List<Extent> selectExtents() {
-    List<Extent> extents =
-        selectGarbageFiles(needsSpace() ? URGENT_GARBAGE_RATIO : BACKGROUND_GARBAGE_RATIO);
-    if (extents.isEmpty() && exceedsExtentBudget(FileType.PACK)) {
-      extents = selectSmallExtents();
-    }
-    return extents.isEmpty() ? selectLogFiles(_ -> true) : extents;
+  void handleTick(long appendedBytes) {
+    inventory.checkpointedFiles.forEach(file -> file.ageTicks++);
+    long allowanceBytes = limits.backgroundBytesPerTick() - appendedBytes;
+    backgroundCreditBytes =
+        Math.clamp(
+            backgroundCreditBytes + allowanceBytes,
+            -2L * limits.fileBytes(),
+            limits.backgroundBytesPerTick());
   }
 
-  /** Returns whether the log exceeds its size limit. */
+  /** Returns the extents for the next pack file, or none if no work is due. */
+  List<Extent> selectExtents() {
+    List<Extent> extents = needsSpace() ? selectGarbageFiles(URGENT_GARBAGE_RATIO, 0) : List.of();
+    if (extents.isEmpty() && getExtentBudgetUsage(FileType.PACK) > 1) {
+      extents = selectSmallExtents();
+    }
+    if (extents.isEmpty() && getExtentBudgetUsage(FileType.LOG) > 1) {
+      extents = selectLogFiles(0);
+    }
+    if (extents.isEmpty()) {
+      extents = selectGarbageFiles(CHEAP_GARBAGE_RATIO, MIN_AGE_TICKS);
+    }
+    return extents.isEmpty() && backgroundCreditBytes > 0 ? selectBackgroundWork() : extents;
+  }
+
+  /** Returns whether appends add extents faster than the cleaner merges them. */
   boolean isBacklogged() {
-    return inventory.checkpointedFiles.stream()
-            .filter(file -> file.type == FileType.LOG && file.getLiveBytes() > 0)
-            .count()
-        > MAX_LOG_FILE_COUNT;
+    return getExtentBudgetUsage(FileType.LOG) > 2;
+  }
+
+  private List<Extent> selectBackgroundWork() {
+    List<Extent> extents = selectGarbageFiles(BACKGROUND_GARBAGE_RATIO, MIN_AGE_TICKS);
+    if (extents.isEmpty()) {
+      extents = selectLogFiles(MIN_AGE_TICKS);
+    }
+    backgroundCreditBytes -= sumSizeBytes(extents);
+    return extents;
+  }
+
+  private static long sumSizeBytes(List<Extent> extents) {
+    return extents.stream().mapToLong(extent -> extent.sizeBytes).sum();
   }
 
   private boolean needsSpace() {
@@ -73,7 +108,7 @@ final class CleaningPolicy {
     return space.isLow() || garbageBytes > space.getFreeBytes() / 4;
   }
 
-  private boolean exceedsExtentBudget(FileType type) {
+  private double getExtentBudgetUsage(FileType type) {
     long extentCount = 0;
     for (DataFile file : inventory.checkpointedFiles) {
       if (file.type == type) {
@@ -82,20 +117,19 @@ final class CleaningPolicy {
             Math.max(0, file.getLiveExtentCount() - file.getLiveBytes() / smallExtentBytes);
       }
     }
-    return extentCount
-        > limits.getExtentBudget()
-            + (long) EXTENT_ALLOWANCE_PER_REPLICA * inventory.getReplicas().size();
+    long allowance = (long) EXTENT_ALLOWANCE_PER_REPLICA * inventory.getReplicas().size();
+    return (double) extentCount / (limits.getExtentBudget() + allowance + 1);
   }
 
-  private List<Extent> selectGarbageFiles(double minGarbageRatio) {
+  private List<Extent> selectGarbageFiles(double minGarbageRatio, int minAgeTicks) {
     return selectFiles(
-        file -> file.getGarbageRatio() >= minGarbageRatio,
+        file -> file.ageTicks >= minAgeTicks && file.getGarbageRatio() >= minGarbageRatio,
         Comparator.comparingDouble(file -> -file.getGarbageRatio()));
   }
 
-  private List<Extent> selectLogFiles(Predicate<DataFile> filter) {
+  private List<Extent> selectLogFiles(int minAgeTicks) {
     return selectFiles(
-        filter.and(file -> file.type == FileType.LOG),
+        file -> file.ageTicks >= minAgeTicks && file.type == FileType.LOG,
         Comparator.comparingLong(file -> file.number));
   }
 

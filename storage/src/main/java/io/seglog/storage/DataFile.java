@@ -21,6 +21,9 @@ final class DataFile {
   /** Reads and cleaner passes in progress, which keep the file from being reclaimed. */
   int readerCount;
 
+  /** Ticks since the file was checkpointed or recovered. */
+  long ageTicks;
+
   private final ArrayList<Extent> extents = new ArrayList<>();
   private @Nullable ChunkList chunkList = new ChunkList();
   private int liveExtentCount;

@@ -8,7 +8,6 @@ import java.util.List;
 
 /** Tracks free space, and recycles or deletes the data files that have no live extent. */
 final class DiskSpace {
-  private static final int TICKS_PER_READING = 4;
 
   /** Makes {@link #recentFileCount} the number of log files of about the last 10 seconds. */
   private static final double DECAY_PER_TICK = 0.975;
@@ -76,7 +75,7 @@ final class DiskSpace {
     recentFileCount *= DECAY_PER_TICK;
     reclaimFiles();
     deleteSurplusSpareFiles();
-    if (++tickCount % TICKS_PER_READING == 0) {
+    if (++tickCount % StoreLimits.TICKS_PER_SECOND == 0) {
       measureDisk();
     }
   }

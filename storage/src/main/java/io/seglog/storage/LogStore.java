@@ -197,7 +197,7 @@ final class LogStore implements SegmentStore, SharedLog.Listener {
     if (!log.isStopped()) {
       log.handleTick();
       space.handleTick();
-      cleaner.handleTick();
+      cleaner.handleTick(log.takeAppendedBytes());
     }
   }
 

@@ -63,6 +63,7 @@ final class SharedLog {
   private @Nullable DataFile openFile;
   private int nextPosition;
   private long closedFrameBytes;
+  private long appendedBytes;
   private long lastSequence;
   private long durableSequence;
   private boolean writing;
@@ -111,6 +112,13 @@ final class SharedLog {
     } else {
       waiters.add(new Waiter(lastSequence, callback));
     }
+  }
+
+  /** Returns the payload that became durable since the previous call. */
+  long takeAppendedBytes() {
+    long takenBytes = appendedBytes;
+    appendedBytes = 0;
+    return takenBytes;
   }
 
   boolean isBacklogged() {
@@ -236,6 +244,7 @@ final class SharedLog {
         .commitDuration
         .recordNanos(context.environment().clock().getNanoTime() - startNanos);
     context.metrics().appendedBytes.add(commit.frame.getPayloadBytes());
+    appendedBytes += commit.frame.getPayloadBytes();
     writing = false;
     ticksSinceProgress = 0;
     needsConfirmation = !commit.frame.isEmpty();

@@ -26,6 +26,14 @@ public final class StorageSettings {
           "16KiB",
           "Free disk space kept for metadata, deletes and the cleaner. A broker takes no new"
               + " segments below twice this value, and no appends below it.");
+  public static final Setting<Long> BACKGROUND_BYTES_PER_SECOND =
+      Setting.ofBytes(
+          "storage.background.bytes.per.second",
+          "64MiB",
+          "0",
+          "While appends use less than this rate, the cleaner uses the rest to sort old log files"
+              + " by segment, which speeds up catch-up reads. Cleaning that is needed for disk"
+              + " space or memory is not limited.");
   public static final Setting<Integer> READ_THREADS =
       Setting.ofInteger(
           "storage.read.threads",
@@ -42,7 +50,13 @@ public final class StorageSettings {
               + " move to other brokers.");
 
   public static final List<Setting<?>> ALL =
-      List.of(CACHE_BYTES, FILE_BYTES, RESERVED_BYTES, READ_THREADS, HUNG_TIMEOUT);
+      List.of(
+          CACHE_BYTES,
+          FILE_BYTES,
+          RESERVED_BYTES,
+          BACKGROUND_BYTES_PER_SECOND,
+          READ_THREADS,
+          HUNG_TIMEOUT);
 
   private StorageSettings() {}
 }

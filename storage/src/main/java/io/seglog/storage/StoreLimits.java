@@ -4,9 +4,16 @@ import io.seglog.runtime.config.Settings;
 
 /** The sizes and timeouts of one store, derived from {@link StorageSettings}. */
 record StoreLimits(
-    long cacheBytes, int fileBytes, long reservedBytes, int readThreadCount, long hungTickCount) {
+    long cacheBytes,
+    int fileBytes,
+    long reservedBytes,
+    int readThreadCount,
+    long hungTickCount,
+    long backgroundBytesPerTick) {
+  static final int TICKS_PER_SECOND = 4;
+
   /** Period of the store's only timer. */
-  static final long TICK_NANOS = 250_000_000;
+  static final long TICK_NANOS = 1_000_000_000 / TICKS_PER_SECOND;
 
   static StoreLimits fromSettings(Settings settings, int loopCount) {
     return new StoreLimits(
@@ -14,7 +21,10 @@ record StoreLimits(
         (int) Math.min(settings.getValue(StorageSettings.FILE_BYTES), 1 << 30),
         settings.getValue(StorageSettings.RESERVED_BYTES),
         Math.ceilDiv(settings.getValue(StorageSettings.READ_THREADS), loopCount),
-        Math.ceilDiv(settings.getValue(StorageSettings.HUNG_TIMEOUT), TICK_NANOS));
+        Math.ceilDiv(settings.getValue(StorageSettings.HUNG_TIMEOUT), TICK_NANOS),
+        settings.getValue(StorageSettings.BACKGROUND_BYTES_PER_SECOND)
+            / TICKS_PER_SECOND
+            / loopCount);
   }
 
   /**
