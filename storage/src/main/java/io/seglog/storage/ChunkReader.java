@@ -21,7 +21,7 @@ import java.util.Set;
  */
 final class ChunkReader {
   /** Reading a gap of this size costs an SSD about as much as one more request. */
-  private static final int MAX_GAP_BYTES = 32 << 10;
+  static final int REQUEST_COST_BYTES = 32 << 10;
 
   /** A request to copy the payload of {@code source} to {@code destinationIndex}. */
   record Transfer(Location source, int destinationIndex) {
@@ -59,13 +59,17 @@ final class ChunkReader {
     return locations;
   }
 
-  /** Performs {@code transfers}, which are in position order, with one read for nearby chunks. */
-  void copyChunks(
+  /**
+   * Performs {@code transfers}, which are in position order, with one read for nearby chunks.
+   * Returns the number of reads.
+   */
+  int copyChunks(
       DataFile dataFile,
       List<Transfer> transfers,
       ByteBuffer destination,
       Disk.OpenOption... options)
       throws IOException {
+    int requestCount = 0;
     try (DiskFile file = context.directory().openFile(dataFile.number, dataFile.type, options);
         AlignedBuffer buffer = context.createBuffer()) {
       int startIndex = 0;
@@ -73,11 +77,13 @@ final class ChunkReader {
         int endIndex = findRegionEnd(transfers, startIndex);
         copyRegion(file, buffer, transfers.subList(startIndex, endIndex), destination);
         startIndex = endIndex;
+        requestCount++;
       }
     } catch (NoSuchFileException e) {
       transfers.forEach(
           transfer -> damagedSegmentNumbers.add(transfer.source.extent().segmentNumber));
     }
+    return requestCount;
   }
 
   private int findRegionEnd(List<Transfer> transfers, int startIndex) {
@@ -87,7 +93,7 @@ final class ChunkReader {
     while (index < transfers.size()
         && transfers.get(index).getEndPosition() <= limitPosition
         && transfers.get(index).source.position() - transfers.get(index - 1).getEndPosition()
-            <= MAX_GAP_BYTES) {
+            <= REQUEST_COST_BYTES) {
       index++;
     }
     return index;

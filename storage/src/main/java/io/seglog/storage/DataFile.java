@@ -24,6 +24,10 @@ final class DataFile {
   /** Ticks since the file was checkpointed or recovered. */
   long ageTicks;
 
+  // The state of FilePrefetcher.
+  int requestCount;
+  long requestPeriodStartTicks;
+
   private final ArrayList<Extent> extents = new ArrayList<>();
   private @Nullable ChunkList chunkList = new ChunkList();
   private int liveExtentCount;

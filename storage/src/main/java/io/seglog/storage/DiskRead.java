@@ -19,8 +19,17 @@ final class DiskRead {
   private static final int MAX_CHUNK_COUNT = 1024;
 
   /** An extent to read, with its chunks if its file has no index file yet. */
-  private record Source(
-      Extent extent, @Nullable List<Location> locations, List<Transfer> transfers) {}
+  private static final class Source {
+    final Extent extent;
+    final @Nullable List<Location> locations;
+    final List<Transfer> transfers = new ArrayList<>();
+    int bufferedRequestCount;
+
+    Source(Extent extent) {
+      this.extent = extent;
+      locations = extent.file.hasIndexFile() ? null : extent.file.listDurableChunks(extent);
+    }
+  }
 
   private final StoreContext context;
   private final long offset;
@@ -40,13 +49,8 @@ final class DiskRead {
       if (extent.baseOffset > nextOffset) {
         break;
       }
-      DataFile file = extent.file;
-      file.readerCount++;
-      sources.add(
-          new Source(
-              extent,
-              file.hasIndexFile() ? null : file.listDurableChunks(extent),
-              new ArrayList<>()));
+      extent.file.readerCount++;
+      sources.add(new Source(extent));
       nextOffset = extent.getEndOffset();
       plannedBytes += extent.baseOffset < offset ? 0 : extent.sizeBytes;
       if (nextOffset >= limitOffset
@@ -57,8 +61,11 @@ final class DiskRead {
     }
   }
 
-  void releaseFiles() {
-    sources.forEach(source -> source.extent.file.readerCount--);
+  void releaseFiles(FilePrefetcher prefetcher) {
+    for (Source source : sources) {
+      prefetcher.recordRequests(source.extent.file, source.bufferedRequestCount);
+      source.extent.file.readerCount--;
+    }
   }
 
   /** Returns the batches, which the caller must release, or nothing if they are damaged. Blocks. */
@@ -115,7 +122,8 @@ final class DiskRead {
     }
     if (source.locations == null) {
       // The page cache shares each block among the readers of all segments that have chunks in it.
-      reader.copyChunks(source.extent.file, source.transfers, destination);
+      source.bufferedRequestCount =
+          reader.copyChunks(source.extent.file, source.transfers, destination);
     } else {
       // The file may still get direct writes, which must not race with buffered read-ahead.
       reader.copyChunks(source.extent.file, source.transfers, destination, Disk.OpenOption.DIRECT);

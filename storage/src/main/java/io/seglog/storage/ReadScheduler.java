@@ -35,6 +35,7 @@ final class ReadScheduler {
   private final StoreContext context;
   private final Consumer<Replica> damageHandler;
   private final Consumer<IOException> errorHandler;
+  private final FilePrefetcher prefetcher;
   private final Deque<Request> requests = new ArrayDeque<>();
 
   /** A stack, so that a light load keeps only one thread alive. */
@@ -48,6 +49,7 @@ final class ReadScheduler {
     this.context = context;
     this.damageHandler = damageHandler;
     this.errorHandler = errorHandler;
+    prefetcher = new FilePrefetcher(context, errorHandler);
     for (int i = 0; i < context.limits().readThreadCount(); i++) {
       idleWorkers.add(context.createWorker("read-" + i));
     }
@@ -79,7 +81,7 @@ final class ReadScheduler {
       startRead(requests.remove(), idleWorkers.pop());
     }
     if (closeCallback != null && idleWorkers.size() == context.limits().readThreadCount()) {
-      context.environment().eventLoop().execute(closeCallback);
+      prefetcher.close(closeCallback);
       closeCallback = null;
     }
   }
@@ -104,7 +106,7 @@ final class ReadScheduler {
   }
 
   private void finishRead(DiskRead read, DiskWorker worker) {
-    read.releaseFiles();
+    read.releaseFiles(prefetcher);
     idleWorkers.push(worker);
     dispatchReads();
   }

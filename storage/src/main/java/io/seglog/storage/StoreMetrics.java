@@ -12,6 +12,7 @@ final class StoreMetrics {
   final LongAdder readBytes;
   final LongAdder diskReads;
   final LongAdder rejectedReads;
+  final LongAdder prefetchedFiles;
   final LongAdder checkpoints;
   final LongAdder cleanerPasses;
   final LongAdder reclaimedFiles;
@@ -34,6 +35,9 @@ final class StoreMetrics {
     diskReads = metrics.registerCounter("storage_disk_reads", "Reads that missed the tail cache.");
     rejectedReads =
         metrics.registerCounter("storage_rejected_reads", "Reads refused by a full queue.");
+    prefetchedFiles =
+        metrics.registerCounter(
+            "storage_prefetched_files", "Data files loaded into the page cache.");
     checkpoints = metrics.registerCounter("storage_checkpoints", "Catalogs written.");
     cleanerPasses = metrics.registerCounter("storage_cleaner_passes", "Pack files written.");
     reclaimedFiles = metrics.registerCounter("storage_reclaimed_files", "Data files removed.");

@@ -79,6 +79,17 @@ final class SegmentStoreTest {
   }
 
   @Test
+  void prefetchesFileOnceForManyReads() {
+    fixture.appendRounds(100, 5, 200);
+
+    for (int rangeIndex = 0; rangeIndex < 5; rangeIndex++) {
+      fixture.readBatches(fixture.getSegment(rangeIndex), 0, 1, 1);
+    }
+
+    assertThat(fixture.getMetric("prefetched_files")).isOne();
+  }
+
+  @Test
   void storesBatchLargerThanCacheAndFile() {
     fixture.appendRounds(2, 1, 5 << 20);
     fixture.appendRounds(1, 1, 10);
