@@ -71,9 +71,7 @@ public final class StorageBenchmark implements Callable<Integer> {
     }
     measureAppends(openStores(settings));
     List<SegmentStore> stores = measureRestart(settings);
-    if (batchesPerSecondDuringRead > 0) {
-      measureAppendsDuringReads(stores);
-    } else if (readTopicCount > 0) {
+    if (readTopicCount > 0) {
       measureReads(stores);
     }
     return 0;
@@ -107,15 +105,6 @@ public final class StorageBenchmark implements Callable<Integer> {
     return stores;
   }
 
-  private void measureAppendsDuringReads(List<SegmentStore> stores) {
-    appendOptions.batchesPerSecond = batchesPerSecondDuringRead;
-    appendOptions.warmupSeconds = 0;
-    List<AppendLoad> loads = startAppends(stores);
-    long startNanos = System.nanoTime();
-    measureReads(stores);
-    stopAppends(loads, (System.nanoTime() - startNanos) / 1e9);
-  }
-
   private List<AppendLoad> startAppends(List<SegmentStore> stores) {
     return runOnLoops((i, callback) -> {
       var load = new AppendLoad(environments.get(i), stores.get(i), appendOptions);
@@ -136,21 +125,19 @@ public final class StorageBenchmark implements Callable<Integer> {
         latency.getMaxValue() / 1e6);
   }
 
-  private void measureReads(List<SegmentStore> stores) {
-    long startNanos = System.nanoTime();
-    long readBytes =
-        sumOnLoops((i, callback) ->
-            new ReadLoad(
-                    stores.get(i).listSegments().stream()
-                        .filter(this::isSelectedForReading)
-                        .toList(),
-                    callback)
-                .startLoad());
-    double seconds = (System.nanoTime() - startNanos) / 1e9;
-    System.out.printf(
-        "read: %.0f MB/s, %.0f MB in %.2f s%n",
-        readBytes / 1e6 / seconds, readBytes / 1e6, seconds);
-  }
+private void measureReads(List<SegmentStore> stores) {
+List<List<StoredSegment>> segments = runOnLoops((i, callback) -> callback.accept(stores.get(i).listSegments().stream().filter(this::isSelectedForReading).toList()));
+appendOptions.batchesPerSecond = batchesPerSecondDuringRead;
+appendOptions.warmupSeconds = 0;
+List<AppendLoad> appendLoads = batchesPerSecondDuringRead > 0 ? startAppends(stores) : List.of();
+long startNanos = System.nanoTime();
+long readBytes = sumOnLoops((i, callback) -> new ReadLoad(segments.get(i), callback).startLoad());
+double seconds = (System.nanoTime() - startNanos) / 1e9;
+System.out.printf("read: %.0f MB/s, %.0f MB in %.2f s%n", readBytes / 1e6 / seconds, readBytes / 1e6, seconds);
+if (!appendLoads.isEmpty()) {
+stopAppends(appendLoads, seconds);
+}
+}
 
   private boolean isSelectedForReading(StoredSegment segment) {
     long rank = AppendLoad.getTopicRank(segment);
