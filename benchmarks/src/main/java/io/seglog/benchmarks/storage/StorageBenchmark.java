@@ -125,19 +125,26 @@ public final class StorageBenchmark implements Callable<Integer> {
         latency.getMaxValue() / 1e6);
   }
 
-private void measureReads(List<SegmentStore> stores) {
-List<List<StoredSegment>> segments = runOnLoops((i, callback) -> callback.accept(stores.get(i).listSegments().stream().filter(this::isSelectedForReading).toList()));
-appendOptions.batchesPerSecond = batchesPerSecondDuringRead;
-appendOptions.warmupSeconds = 0;
-List<AppendLoad> appendLoads = batchesPerSecondDuringRead > 0 ? startAppends(stores) : List.of();
-long startNanos = System.nanoTime();
-long readBytes = sumOnLoops((i, callback) -> new ReadLoad(segments.get(i), callback).startLoad());
-double seconds = (System.nanoTime() - startNanos) / 1e9;
-System.out.printf("read: %.0f MB/s, %.0f MB in %.2f s%n", readBytes / 1e6 / seconds, readBytes / 1e6, seconds);
-if (!appendLoads.isEmpty()) {
-stopAppends(appendLoads, seconds);
-}
-}
+  private void measureReads(List<SegmentStore> stores) {
+    List<List<StoredSegment>> segments =
+        runOnLoops((i, callback) ->
+            callback.accept(
+                stores.get(i).listSegments().stream().filter(this::isSelectedForReading).toList()));
+    appendOptions.batchesPerSecond = batchesPerSecondDuringRead;
+    appendOptions.warmupSeconds = 0;
+    List<AppendLoad> appendLoads =
+        batchesPerSecondDuringRead > 0 ? startAppends(stores) : List.of();
+    long startNanos = System.nanoTime();
+    long readBytes =
+        sumOnLoops((i, callback) -> new ReadLoad(segments.get(i), callback).startLoad());
+    double seconds = (System.nanoTime() - startNanos) / 1e9;
+    System.out.printf(
+        "read: %.0f MB/s, %.0f MB in %.2f s%n",
+        readBytes / 1e6 / seconds, readBytes / 1e6, seconds);
+    if (!appendLoads.isEmpty()) {
+      stopAppends(appendLoads, seconds);
+    }
+  }
 
   private boolean isSelectedForReading(StoredSegment segment) {
     long rank = AppendLoad.getTopicRank(segment);

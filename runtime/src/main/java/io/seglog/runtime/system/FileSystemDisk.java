@@ -24,12 +24,15 @@ public final class FileSystemDisk implements Disk, Closeable {
   private static final java.nio.file.OpenOption DIRECT_OPTION = loadDirectOption();
 
   private final Path root;
+  private final boolean supportsDirectAccess;
   private final FileChannel lockFile;
 
   /** Creates {@code directory} if it is absent, and locks it. */
   public FileSystemDisk(Path directory) throws IOException {
     root = directory.toAbsolutePath();
     createDurableDirectory(root);
+    // Before locking, because closing any descriptor of a file releases its lock.
+    supportsDirectAccess = probeDirectAccess(root.resolve(LOCK_FILE_NAME));
     lockFile =
         FileChannel.open(
             root.resolve(LOCK_FILE_NAME), StandardOpenOption.CREATE, StandardOpenOption.WRITE);
@@ -50,6 +53,9 @@ public final class FileSystemDisk implements Disk, Closeable {
             case DIRECT -> DIRECT_OPTION;
             case SYNC_WRITES -> StandardOpenOption.DSYNC;
           });
+    }
+    if (!supportsDirectAccess) {
+      fileOptions.remove(DIRECT_OPTION);
     }
     return new ChannelFile(FileChannel.open(root.resolve(path), fileOptions));
   }
@@ -119,6 +125,20 @@ public final class FileSystemDisk implements Disk, Closeable {
           Class.forName("com.sun.nio.file.ExtendedOpenOption").getField("DIRECT").get(null);
     } catch (ReflectiveOperationException e) {
       throw new LinkageError("the Java runtime lacks the module jdk.unsupported", e);
+    }
+  }
+
+  /**
+   * Some file systems refuse {@code O_DIRECT}, and the JDK aligns to the block size, which is 128
+   * KiB on ZFS.
+   */
+  private static boolean probeDirectAccess(Path file) {
+    try {
+      FileChannel.open(file, StandardOpenOption.CREATE, StandardOpenOption.WRITE, DIRECT_OPTION)
+          .close();
+      return Files.getFileStore(file).getBlockSize() <= BLOCK_SIZE_BYTES;
+    } catch (IOException | UnsupportedOperationException e) {
+      return false;
     }
   }
 
