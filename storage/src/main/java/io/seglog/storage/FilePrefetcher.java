@@ -2,6 +2,8 @@ package io.seglog.storage;
 
 import io.seglog.runtime.DiskFile;
 import java.io.IOException;
+import java.util.ArrayDeque;
+import java.util.Deque;
 import java.util.function.Consumer;
 
 /**
@@ -15,12 +17,17 @@ final class FilePrefetcher {
 
   private final StoreContext context;
   private final Consumer<IOException> errorHandler;
+  private final ReadThrottle throttle;
   private final DiskWorker worker;
-  private volatile boolean closed;
+  private final int readBytes;
+  private final Deque<DataFile> files = new ArrayDeque<>();
+  private boolean closed;
 
-  FilePrefetcher(StoreContext context, Consumer<IOException> errorHandler) {
+  FilePrefetcher(StoreContext context, ReadThrottle throttle, Consumer<IOException> errorHandler) {
+    this.throttle = throttle;
     this.context = context;
     this.errorHandler = errorHandler;
+    readBytes = context.limits().getMaxReadBytes();
     worker = context.createWorker("prefetch");
   }
 
@@ -34,7 +41,7 @@ final class FilePrefetcher {
     if (file.requestCount < thresholdCount) {
       file.requestCount += requestCount;
       if (file.requestCount >= thresholdCount) {
-        startPrefetch(file);
+        enqueueFile(file);
       }
     }
   }
@@ -44,32 +51,47 @@ final class FilePrefetcher {
     worker.awaitTasks(callback);
   }
 
-  private void startPrefetch(DataFile file) {
+  private void enqueueFile(DataFile file) {
     context.metrics().prefetchedFiles.increment();
     file.readerCount++;
-    worker.submitTask(
-        () -> readFile(file),
-        () -> file.readerCount--,
-        error -> {
-          file.readerCount--;
-          errorHandler.accept(error);
-        });
+    files.add(file);
+    if (files.size() == 1) {
+      readBackward(file.sizeBytes);
+    }
   }
 
   /**
-   * Reads backward. Reading forward starts the kernel's read-ahead, which can queue many MiB in
-   * front of a group commit.
+   * Reads the first queued file from {@code endPosition} to its start. Reading forward starts the
+   * kernel's read-ahead, which can queue many MiB in front of a group commit.
    */
-  private void readFile(DataFile dataFile) throws IOException {
-    int readBytes = context.limits().getMaxReadBytes();
+  private void readBackward(int endPosition) {
+    if (endPosition == 0) {
+      finishFile();
+    } else if (!closed) {
+      DataFile file = files.element();
+      int position = (endPosition - 1) / readBytes * readBytes;
+      long startNanos = context.environment().clock().getNanoTime();
+      worker.submitTask(
+          () -> readRegion(file, position),
+          () -> throttle.awaitNextRead(startNanos, () -> readBackward(position)),
+          error -> {
+            finishFile();
+            errorHandler.accept(error);
+          });
+    }
+  }
+
+  private void finishFile() {
+    files.remove().readerCount--;
+    if (!files.isEmpty()) {
+      readBackward(files.element().sizeBytes);
+    }
+  }
+
+  private void readRegion(DataFile dataFile, int position) throws IOException {
     try (DiskFile file = context.directory().openFile(dataFile.number, dataFile.type);
         AlignedBuffer buffer = context.createBuffer()) {
-      for (int i = (dataFile.sizeBytes - 1) / readBytes; i >= 0 && !closed; i--) {
-        context
-            .metrics()
-            .readBytes
-            .add(file.read(buffer.reserveBytes(readBytes), (long) i * readBytes));
-      }
+      context.metrics().readBytes.add(file.read(buffer.reserveBytes(readBytes), position));
     }
   }
 }

@@ -47,7 +47,9 @@ final class LogStore implements SegmentStore, SharedLog.Listener {
     this.maintenanceWorker = maintenanceWorker;
     cache = new TailCache(context.environment().allocator(), context.limits());
     log = new SharedLog(context, inventory, cache, this);
-    reads = new ReadScheduler(context, this::markDamaged, this::handleReadError);
+    reads =
+        new ReadScheduler(
+            context, new ReadThrottle(context, log), this::markDamaged, this::handleReadError);
     checkpointer = new Checkpointer(context, inventory, maintenanceWorker, log::failLog);
     space =
         new DiskSpace(context, inventory, log, maintenanceWorker, reading, this::handleProgress);

@@ -35,6 +35,7 @@ final class ReadScheduler {
   private final StoreContext context;
   private final Consumer<Replica> damageHandler;
   private final Consumer<IOException> errorHandler;
+  private final ReadThrottle throttle;
   private final FilePrefetcher prefetcher;
   private final Deque<Request> requests = new ArrayDeque<>();
 
@@ -45,11 +46,15 @@ final class ReadScheduler {
   private @Nullable Runnable closeCallback;
 
   ReadScheduler(
-      StoreContext context, Consumer<Replica> damageHandler, Consumer<IOException> errorHandler) {
+      StoreContext context,
+      ReadThrottle throttle,
+      Consumer<Replica> damageHandler,
+      Consumer<IOException> errorHandler) {
     this.context = context;
     this.damageHandler = damageHandler;
     this.errorHandler = errorHandler;
-    prefetcher = new FilePrefetcher(context, errorHandler);
+    this.throttle = throttle;
+    prefetcher = new FilePrefetcher(context, throttle, errorHandler);
     for (int i = 0; i < context.limits().readThreadCount(); i++) {
       idleWorkers.add(context.createWorker("read-" + i));
     }
@@ -91,24 +96,29 @@ final class ReadScheduler {
     var read =
         new DiskRead(
             context, request.replica, request.offset, request.limitOffset, request.maxBytes);
+    long startNanos = context.environment().clock().getNanoTime();
     worker.submitQuery(
         read::readBatches,
         batches -> {
-          finishRead(read, worker);
+          finishRead(read, worker, startNanos);
           deliverResult(request, batches);
           batches.ifPresent(ByteBuf::release);
         },
         error -> {
-          finishRead(read, worker);
+          finishRead(read, worker, startNanos);
           errorHandler.accept(error);
           request.failRead(ErrorCode.STORAGE_FAILED, error.toString());
         });
   }
 
-  private void finishRead(DiskRead read, DiskWorker worker) {
+  private void finishRead(DiskRead read, DiskWorker worker, long startNanos) {
     read.releaseFiles(prefetcher);
-    idleWorkers.push(worker);
-    dispatchReads();
+    throttle.awaitNextRead(
+        startNanos,
+        () -> {
+          idleWorkers.push(worker);
+          dispatchReads();
+        });
   }
 
   private void deliverResult(Request request, Optional<ByteBuf> batches) {

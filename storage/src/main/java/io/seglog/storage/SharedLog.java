@@ -23,6 +23,7 @@ import org.slf4j.LoggerFactory;
 final class SharedLog {
   private static final Logger LOGGER = LoggerFactory.getLogger(SharedLog.class);
   private static final int CONFIRMATION_TICK_COUNT = 2;
+  private static final int AVERAGED_COMMIT_COUNT = 8;
 
   /** Receives the log's progress. */
   interface Listener {
@@ -64,6 +65,7 @@ final class SharedLog {
   private int nextPosition;
   private long closedFrameBytes;
   private long appendedBytes;
+  private long averageCommitNanos;
   private long lastSequence;
   private long durableSequence;
   private boolean writing;
@@ -119,6 +121,11 @@ final class SharedLog {
     long takenBytes = appendedBytes;
     appendedBytes = 0;
     return takenBytes;
+  }
+
+  /** Returns a moving average of the duration of a group commit, or 0 if the log is idle. */
+  long getRecentCommitNanos() {
+    return ticksSinceProgress > 1 ? 0 : averageCommitNanos;
   }
 
   boolean isBacklogged() {
@@ -239,10 +246,9 @@ final class SharedLog {
       return;
     }
     Commit commit = commits.remove();
-    context
-        .metrics()
-        .commitDuration
-        .recordNanos(context.environment().clock().getNanoTime() - startNanos);
+    long commitNanos = context.environment().clock().getNanoTime() - startNanos;
+    averageCommitNanos += (commitNanos - averageCommitNanos) / AVERAGED_COMMIT_COUNT;
+    context.metrics().commitDuration.recordNanos(commitNanos);
     context.metrics().appendedBytes.add(commit.frame.getPayloadBytes());
     appendedBytes += commit.frame.getPayloadBytes();
     writing = false;

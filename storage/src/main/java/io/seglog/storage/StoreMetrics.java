@@ -13,6 +13,7 @@ final class StoreMetrics {
   final LongAdder diskReads;
   final LongAdder rejectedReads;
   final LongAdder prefetchedFiles;
+  final LongAdder throttledReads;
   final LongAdder checkpoints;
   final LongAdder cleanerPasses;
   final LongAdder reclaimedFiles;
@@ -38,6 +39,9 @@ final class StoreMetrics {
     prefetchedFiles =
         metrics.registerCounter(
             "storage_prefetched_files", "Data files loaded into the page cache.");
+    throttledReads =
+        metrics.registerCounter(
+            "storage_throttled_reads", "Disk reads delayed because group commits were slow.");
     checkpoints = metrics.registerCounter("storage_checkpoints", "Catalogs written.");
     cleanerPasses = metrics.registerCounter("storage_cleaner_passes", "Pack files written.");
     reclaimedFiles = metrics.registerCounter("storage_reclaimed_files", "Data files removed.");

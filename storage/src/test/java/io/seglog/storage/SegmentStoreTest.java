@@ -90,6 +90,19 @@ final class SegmentStoreTest {
   }
 
   @Test
+  void throttlesDiskReadsOnlyWhileCommitsAreSlow() {
+    fixture.appendRounds(100, 1, 500);
+    fixture.assertContents(0, 100);
+    assertThat(fixture.getMetric("throttled_reads")).isZero();
+
+    fixture.disk.setLatency(Duration.ofMillis(20), Duration.ofMillis(20));
+    fixture.appendRounds(10, 1, 500);
+
+    fixture.assertContents(0, 110);
+    assertThat(fixture.getMetric("throttled_reads")).isPositive();
+  }
+
+  @Test
   void storesBatchLargerThanCacheAndFile() {
     fixture.appendRounds(2, 1, 5 << 20);
     fixture.appendRounds(1, 1, 10);
