@@ -64,6 +64,11 @@ final class IndexFile {
       extent.recordCount = list.getInt();
       extent.sizeBytes = list.getInt();
       extent.chunkCount = list.getInt();
+      checkIntegrity(
+          extent.recordCount > 0
+              && extent.chunkCount > 0
+              && extent.chunkCount <= Extent.MAX_CHUNK_COUNT,
+          dataFile);
       extent.tablePosition = tablePosition;
       tablePosition += getTableBytes(extent) + Integer.BYTES;
       extents.add(extent);

@@ -1,0 +1,93 @@
+package io.seglog.storage;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.code_intelligence.jazzer.junit.FuzzTest;
+import io.seglog.protocol.MalformedDataException;
+import io.seglog.runtime.Disk;
+import io.seglog.runtime.DiskFile;
+import io.seglog.storage.format.Catalog;
+import io.seglog.storage.format.Checksums;
+import io.seglog.storage.format.Frame;
+import io.seglog.storage.format.StoreDirectory.FileType;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.util.Arrays;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+/**
+ * Malformed files. Header checksums are recomputed, so that the input reaches the code behind them.
+ */
+final class FileParsersTest {
+  private static final int MIN_INPUT_BYTES = 40;
+  private static final int MUTATED_PREFIX_BYTES = 300;
+
+  @Test
+  void parsesOrRejectsTruncatedAndModifiedFiles() throws IOException {
+    StoreFixture fixture = new StoreFixture(1).openStore();
+    fixture.appendRounds(2, 2, 20);
+    fixture.restartAfterPowerLoss();
+
+    for (String path : fixture.disk.listFiles()) {
+      try (DiskFile file = fixture.disk.openFile(path)) {
+        byte[] contents = new byte[(int) file.getSizeBytes()];
+        file.read(ByteBuffer.wrap(contents), 0);
+        for (int index = 0; index < Math.min(contents.length, MUTATED_PREFIX_BYTES); index++) {
+          parsesOrRejectsInput(Arrays.copyOf(contents, index));
+          for (int value : List.of(0x00, 0x7f, 0xff)) {
+            parsesOrRejectsInput(
+                ByteBuffer.wrap(contents.clone()).put(index, (byte) value).array());
+          }
+        }
+      }
+    }
+  }
+
+  @FuzzTest(maxDuration = "60s")
+  void parsesOrRejectsInput(byte[] input) throws IOException {
+    ByteBuffer contents =
+        ByteBuffer.wrap(Arrays.copyOf(input, Math.max(input.length, MIN_INPUT_BYTES)));
+    List<DiskWorker.Task> parsers =
+        List.of(
+            () ->
+                assertThat(Catalog.parsePayload(input).segments())
+                    .hasSize(input.length / Catalog.ENTRY_BYTES),
+            () -> parseDataFile(contents),
+            () -> parseIndexFile(contents));
+    for (DiskWorker.Task parser : parsers) {
+      try {
+        parser.run();
+      } catch (MalformedDataException e) {
+        assertThat(e.getMessage()).isNotBlank();
+      }
+    }
+  }
+
+  private static void parseDataFile(ByteBuffer contents) {
+    long eventCount = (long) contents.getInt(28) + contents.getInt(32);
+    updateChecksum(contents, 40 + 41 * eventCount + 17L * contents.getInt(36));
+    for (Frame frame : Frame.parseFrames(contents, contents.getLong(12))) {
+      assertThat(frame.chunks())
+          .filteredOn(Frame.Chunk::intact)
+          .allMatch(chunk -> chunk.position() + chunk.payloadBytes() < contents.limit());
+    }
+  }
+
+  private static void parseIndexFile(ByteBuffer contents) throws IOException {
+    updateChecksum(contents, 28 + 36L * contents.getInt(24));
+    try (DiskFile file = new StoreFixture(1).disk.openFile("index", Disk.OpenOption.CREATE)) {
+      file.write(contents.duplicate(), 0);
+      for (Extent extent :
+          IndexFile.readExtents(file, new DataFile(contents.getLong(12), FileType.LOG))) {
+        assertThat(IndexFile.readChunkTable(file, extent)).hasSize(extent.chunkCount);
+      }
+    }
+  }
+
+  private static void updateChecksum(ByteBuffer contents, long headerBytes) {
+    if (headerBytes >= 8 && headerBytes <= contents.limit()) {
+      contents.putInt(4, new Checksums(contents).computeChecksum(8, (int) headerBytes - 8));
+    }
+  }
+}
