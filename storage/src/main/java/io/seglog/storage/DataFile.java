@@ -26,6 +26,7 @@ final class DataFile {
 
   // The state of FilePrefetcher.
   int requestCount;
+  boolean prefetched;
   long requestPeriodStartTicks;
 
   private final ArrayList<Extent> extents = new ArrayList<>();

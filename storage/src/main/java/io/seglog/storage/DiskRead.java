@@ -23,11 +23,16 @@ final class DiskRead {
     final Extent extent;
     final @Nullable List<Location> locations;
     final List<Transfer> transfers = new ArrayList<>();
-    int bufferedRequestCount;
+    final Disk.OpenOption[] openOptions;
+    int requestCount;
 
     Source(Extent extent) {
       this.extent = extent;
       locations = extent.file.hasIndexFile() ? null : extent.file.listDurableChunks(extent);
+      openOptions =
+          FilePrefetcher.isPrefetched(extent.file)
+              ? new Disk.OpenOption[0]
+              : new Disk.OpenOption[] {Disk.OpenOption.DIRECT};
     }
   }
 
@@ -63,7 +68,7 @@ final class DiskRead {
 
   void releaseFiles(FilePrefetcher prefetcher) {
     for (Source source : sources) {
-      prefetcher.recordRequests(source.extent.file, source.bufferedRequestCount);
+      prefetcher.recordRequests(source.extent.file, source.requestCount);
       source.extent.file.readerCount--;
     }
   }
@@ -79,7 +84,11 @@ final class DiskRead {
     try {
       ByteBuffer destination = batches.nioBuffer().slice();
       for (Source source : sources) {
-        copyChunks(reader, source, destination);
+        if (!source.transfers.isEmpty()) {
+          source.requestCount =
+              reader.copyChunks(
+                  source.extent.file, source.transfers, destination, source.openOptions);
+        }
       }
       return reader.getDamagedSegmentNumbers().isEmpty()
           ? Optional.of(trimBatches(batches).retain())
@@ -113,21 +122,6 @@ final class DiskRead {
       }
     }
     return sizeBytes;
-  }
-
-  private static void copyChunks(ChunkReader reader, Source source, ByteBuffer destination)
-      throws IOException {
-    if (source.transfers.isEmpty()) {
-      return;
-    }
-    if (source.locations == null) {
-      // The page cache shares each block among the readers of all segments that have chunks in it.
-      source.bufferedRequestCount =
-          reader.copyChunks(source.extent.file, source.transfers, destination);
-    } else {
-      // The file may still get direct writes, which must not race with buffered read-ahead.
-      reader.copyChunks(source.extent.file, source.transfers, destination, Disk.OpenOption.DIRECT);
-    }
   }
 
   /** Returns the slice of whole chunks that the request covers. */

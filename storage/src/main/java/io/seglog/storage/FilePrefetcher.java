@@ -31,9 +31,27 @@ final class FilePrefetcher {
     worker = context.createWorker("prefetch");
   }
 
-  /** Accounts for {@code requestCount} buffered reads of {@code file}. */
+  /**
+   * Returns whether to read {@code file} through the page cache. Other files get direct reads,
+   * because a cache miss can start the kernel's read-ahead, which queues many MiB in front of a
+   * group commit.
+   */
+  static boolean isPrefetched(DataFile file) {
+    return file.prefetched && !hasPeriodEnded(file);
+  }
+
+  private static boolean hasPeriodEnded(DataFile file) {
+    return file.ageTicks - file.requestPeriodStartTicks >= PERIOD_TICKS;
+  }
+
+  /** Accounts for {@code requestCount} reads of {@code file}. */
   void recordRequests(DataFile file, int requestCount) {
-    if (file.ageTicks - file.requestPeriodStartTicks >= PERIOD_TICKS) {
+    if (!file.hasIndexFile()) {
+      // The file may still get direct writes, which must not race with buffered reads.
+      return;
+    }
+    if (hasPeriodEnded(file)) {
+      file.prefetched = false;
       file.requestPeriodStartTicks = file.ageTicks;
       file.requestCount = 0;
     }
@@ -61,11 +79,12 @@ final class FilePrefetcher {
   }
 
   /**
-   * Reads the first queued file from {@code endPosition} to its start. Reading forward starts the
-   * kernel's read-ahead, which can queue many MiB in front of a group commit.
+   * Reads the first queued file from {@code endPosition} to its start, which avoids the kernel's
+   * read-ahead.
    */
   private void readBackward(int endPosition) {
     if (endPosition == 0) {
+      files.element().prefetched = true;
       finishFile();
     } else if (!closed) {
       DataFile file = files.element();
