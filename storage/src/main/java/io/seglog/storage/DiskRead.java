@@ -16,23 +16,26 @@ import org.jspecify.annotations.Nullable;
 final class DiskRead {
   // These two limits bound the time for which a read of a sparse segment occupies a worker.
   private static final int MAX_EXTENT_COUNT = 64;
-  private static final int MAX_CHUNK_COUNT = 1024;
+  private static final int MAX_COST = 2048;
+
+  /** The cost of a chunk that is read from the device. One from the page cache costs 1. */
+  private static final int DIRECT_CHUNK_COST = 32;
+
+  private static final Disk.OpenOption[] BUFFERED_OPTIONS = {};
+  private static final Disk.OpenOption[] DIRECT_OPTIONS = {Disk.OpenOption.DIRECT};
 
   /** An extent to read, with its chunks if its file has no index file yet. */
   private static final class Source {
     final Extent extent;
     final @Nullable List<Location> locations;
     final List<Transfer> transfers = new ArrayList<>();
-    final Disk.OpenOption[] openOptions;
+    final boolean prefetched;
     int requestCount;
 
     Source(Extent extent) {
       this.extent = extent;
       locations = extent.file.hasIndexFile() ? null : extent.file.listDurableChunks(extent);
-      openOptions =
-          FilePrefetcher.isPrefetched(extent.file)
-              ? new Disk.OpenOption[0]
-              : new Disk.OpenOption[] {Disk.OpenOption.DIRECT};
+      prefetched = FilePrefetcher.isPrefetched(extent.file);
     }
   }
 
@@ -87,7 +90,10 @@ final class DiskRead {
         if (!source.transfers.isEmpty()) {
           source.requestCount =
               reader.copyChunks(
-                  source.extent.file, source.transfers, destination, source.openOptions);
+                  source.extent.file,
+                  source.transfers,
+                  destination,
+                  source.prefetched ? BUFFERED_OPTIONS : DIRECT_OPTIONS);
         }
       }
       return reader.getDamagedSegmentNumbers().isEmpty()
@@ -102,7 +108,7 @@ final class DiskRead {
   private int planTransfers(ChunkReader reader) throws IOException {
     int sizeBytes = 0;
     int skippedBytes = 0;
-    int chunkCount = 0;
+    int cost = 0;
     for (Source source : sources) {
       List<Location> locations =
           source.locations != null
@@ -112,10 +118,11 @@ final class DiskRead {
         if (location.getEndOffset() > offset) {
           source.transfers.add(new Transfer(location, sizeBytes));
           sizeBytes += location.payloadBytes();
+          cost += source.prefetched ? 1 : DIRECT_CHUNK_COST;
           skippedBytes += location.baseOffset() < offset ? location.payloadBytes() : 0;
           if (location.getEndOffset() >= limitOffset
               || sizeBytes - skippedBytes >= maxBytes
-              || ++chunkCount == MAX_CHUNK_COUNT) {
+              || cost >= MAX_COST) {
             return sizeBytes;
           }
         }

@@ -9,7 +9,7 @@ import io.seglog.runtime.Environment;
 final class ReadThrottle {
   private static final long SLOW_COMMIT_NANOS = 3_000_000;
   private static final int IDLE_TIME_FACTOR = 7;
-  private static final long MAX_IDLE_NANOS = 200_000_000;
+  private static final long MAX_IDLE_NANOS = 500_000_000;
 
   private final StoreContext context;
   private final SharedLog log;
