@@ -30,6 +30,9 @@ import picocli.CommandLine.Parameters;
 /** Measures appends, then a restart, then cold reads, on several stores that share one disk. */
 @Command(name = "storage-benchmark", mixinStandardHelpOptions = true, showDefaultValues = true)
 public final class StorageBenchmark implements Callable<Integer> {
+  /** The code is already compiled after the restart, but the tail cache is allocated again. */
+  private static final double SECOND_WARMUP_SECONDS = 2;
+
   @Parameters(description = "Directory to create for the data. It is not deleted afterward.")
   private Path directory = Path.of("");
 
@@ -79,7 +82,7 @@ public final class StorageBenchmark implements Callable<Integer> {
 
   private void measureAppends(List<SegmentStore> stores) throws InterruptedException {
     List<AppendLoad> loads = startAppends(stores);
-    Thread.sleep((long) (1000 * (appendOptions.warmupSeconds + appendOptions.measuredSeconds)));
+    Thread.sleep((long) (1000 * appendOptions.measuredSeconds));
     stopAppends(loads, appendOptions.measuredSeconds);
     double appendedBytes = (double) getMetric("appended_bytes");
     long cpuNanos = ProcessHandle.current().info().totalCpuDuration().orElseThrow().toNanos();
@@ -105,12 +108,15 @@ public final class StorageBenchmark implements Callable<Integer> {
     return stores;
   }
 
-  private List<AppendLoad> startAppends(List<SegmentStore> stores) {
-    return runOnLoops((i, callback) -> {
-      var load = new AppendLoad(environments.get(i), stores.get(i), appendOptions);
-      load.startLoad();
-      callback.accept(load);
-    });
+  private List<AppendLoad> startAppends(List<SegmentStore> stores) throws InterruptedException {
+    List<AppendLoad> loads =
+        runOnLoops((i, callback) -> {
+          var load = new AppendLoad(environments.get(i), stores.get(i), appendOptions);
+          load.startLoad();
+          callback.accept(load);
+        });
+    Thread.sleep((long) (1000 * appendOptions.warmupSeconds));
+    return loads;
   }
 
   private void stopAppends(List<AppendLoad> loads, double seconds) {
@@ -125,13 +131,13 @@ public final class StorageBenchmark implements Callable<Integer> {
         latency.getMaxValue() / 1e6);
   }
 
-  private void measureReads(List<SegmentStore> stores) {
+  private void measureReads(List<SegmentStore> stores) throws InterruptedException {
     List<List<StoredSegment>> segments =
         runOnLoops((i, callback) ->
             callback.accept(
                 stores.get(i).listSegments().stream().filter(this::isSelectedForReading).toList()));
     appendOptions.batchesPerSecond = batchesPerSecondDuringRead;
-    appendOptions.warmupSeconds = 0;
+    appendOptions.warmupSeconds = SECOND_WARMUP_SECONDS;
     List<AppendLoad> appendLoads =
         batchesPerSecondDuringRead > 0 ? startAppends(stores) : List.of();
     long startNanos = System.nanoTime();
