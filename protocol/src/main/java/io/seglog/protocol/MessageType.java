@@ -57,6 +57,7 @@ public enum MessageType {
   REPAIR(191),
   SET_BROKER_STATE(192),
   SEAL_LOCAL_REPLICA(193),
+  MOVE_LOAD(194),
 
   // Between group coordinators: 220 to 239.
   ;

@@ -10,6 +10,7 @@ import io.seglog.runtime.Host;
 import io.seglog.runtime.config.Settings;
 import io.seglog.runtime.rpc.RpcAcceptor;
 import io.seglog.runtime.rpc.RpcNode;
+import io.seglog.server.balancing.LoadBalancer;
 import io.seglog.server.operations.OperatorServices;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -74,6 +75,7 @@ final class BrokerStartup {
 
   private void bindListeners(Broker broker) {
     OperatorServices.startServices(broker);
+    LoadBalancer.startBalancing(broker);
     var nodesByService = new ArrayList<RpcNode>(List.of(broker.controlLoop().rpc()));
     broker.dataLoops().forEach(dataLoop -> nodesByService.add(dataLoop.context().rpc()));
     var acceptor =

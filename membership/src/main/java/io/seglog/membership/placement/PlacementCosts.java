@@ -7,7 +7,7 @@ import java.util.List;
 import java.util.random.RandomGenerator;
 
 /** Compares candidates by shared failure domains and by load. */
-final class PlacementCosts {
+public final class PlacementCosts {
   /** Exceeds any replica count, so that a shared data center outweighs all shared racks. */
   private static final int DATACENTER_OVERLAP = 1000;
 
@@ -22,7 +22,7 @@ final class PlacementCosts {
   private PlacementCosts() {}
 
   /** Returns 0 if {@code candidate} shares no data center, and so no rack, with any holder. */
-  static int computeOverlap(List<BrokerInfo> holders, BrokerInfo candidate) {
+  public static int computeOverlap(List<BrokerInfo> holders, BrokerInfo candidate) {
     int overlap = 0;
     for (BrokerInfo holder : holders) {
       if (holder.getDatacenter().equals(candidate.getDatacenter())) {

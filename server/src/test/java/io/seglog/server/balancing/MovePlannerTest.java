@@ -1,0 +1,86 @@
+package io.seglog.server.balancing;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.seglog.membership.Member;
+import io.seglog.protocol.RangeId;
+import io.seglog.protocol.message.BrokerIdentity;
+import io.seglog.protocol.message.BrokerInfo;
+import io.seglog.protocol.message.BrokerLoad;
+import io.seglog.protocol.message.BrokerState;
+import io.seglog.protocol.message.Liveness;
+import io.seglog.protocol.message.MoveLoadRequest;
+import io.seglog.protocol.message.MoveLoadRequest.Role;
+import io.seglog.protocol.message.Route;
+import io.seglog.replication.RangeLoad;
+import io.seglog.replication.RollTarget;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+/** Broker i is in data center i % 3. Broker 0 leads every range, with followers 1 and 2. */
+class MovePlannerTest {
+  @Test
+  void handsHottestRangesThatFitToNewBroker() {
+    assertThat(planMoves(Role.LEADER, 3, 300, List.of(1300, 0, 0, 0), 700, 100, 200, 50, 250))
+        .extracting(MovePlanner.Move::bytesPerSecond)
+        .containsExactly(250L, 50L);
+  }
+
+  @Test
+  void keepsRangeWhoseMoveWouldOnlySwapTheLoads() {
+    assertThat(planMoves(Role.LEADER, 3, 900, List.of(1000, 0, 0, 0), 1000)).isEmpty();
+  }
+
+  @Test
+  void replacesFollowerOfSameDatacenterEvenIfAnotherIsBusier() {
+    assertThat(planMoves(Role.FOLLOWER, 4, 100, List.of(500, 500, 900, 0, 0), 100))
+        .extracting(MovePlanner.Move::target)
+        .containsExactly(new RollTarget(0, List.of(4, 2)));
+  }
+
+  @Test
+  void shedsOverloadedFollowerUntilItsSubstituteIsAsBusy() {
+    assertThat(
+            planMoves(
+                Role.FOLLOWER, 2, -900, List.of(500, 500, 900, 0, 0, 500), 100, 100, 100, 100))
+        .extracting(MovePlanner.Move::target)
+        .hasSize(2)
+        .containsOnly(new RollTarget(0, List.of(1, 5)));
+  }
+
+  private static List<MovePlanner.Move> planMoves(
+      Role role, int requesterId, long change, List<Integer> loads, long... rangeRates) {
+    var request =
+        MoveLoadRequest.newBuilder()
+            .setRole(role)
+            .setRequesterId(requesterId)
+            .setRequesterBytesPerSecond(loads.get(requesterId))
+            .setChangeBytesPerSecond(change);
+    Route route = Route.newBuilder().addFollowerIds(1).addFollowerIds(2).build();
+    return new MovePlanner(
+            request.build(),
+            IntStream.range(0, loads.size())
+                .mapToObj(id -> createMember(id, loads.get(id)))
+                .toList())
+        .planMoves(
+            IntStream.range(0, rangeRates.length)
+                .mapToObj(
+                    index -> new RangeLoad(new RangeId(1, 1, index), route, rangeRates[index]))
+                .toList());
+  }
+
+  private static Member createMember(int brokerId, long load) {
+    return new Member(
+        BrokerIdentity.newBuilder().setBrokerId(brokerId).build(),
+        BrokerInfo.newBuilder()
+            .setBrokerId(brokerId)
+            .setDatacenter("dc" + brokerId % 3)
+            .setRack("r" + brokerId)
+            .build(),
+        Liveness.ALIVE,
+        0,
+        BrokerState.ACTIVE,
+        BrokerLoad.newBuilder().setLeaderBytesPerSecond(load).setWriteBytesPerSecond(load).build());
+  }
+}
