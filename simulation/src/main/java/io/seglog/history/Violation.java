@@ -28,6 +28,11 @@ public record Violation(Kind kind, String message) {
     UNEXPECTED_FAILURE
   }
 
+  /** Returns the first line of {@link #toString}. */
+  public String getSummary() {
+    return toString().lines().findFirst().orElseThrow();
+  }
+
   @Override
   public String toString() {
     return kind + ": " + message;

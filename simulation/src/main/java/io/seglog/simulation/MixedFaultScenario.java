@@ -5,7 +5,6 @@ import io.seglog.simulation.cluster.SimulatedCluster;
 import io.seglog.simulation.fault.FaultInjector;
 import io.seglog.simulation.fault.FaultType;
 import io.seglog.simulation.workload.Workload;
-import java.time.Duration;
 import java.util.List;
 
 /**
@@ -27,7 +26,7 @@ final class MixedFaultScenario implements Scenario {
     if (types.contains(FaultType.CLOCK_JUMP)) {
       workload.expectClockJumps();
     }
-    workload.getMonitor().requireAvailability(_ -> false, Duration.ZERO);
+
     new FaultInjector(cluster).runWithFaults(types, sampler.drawDuration(8000, 40_000));
   }
 }

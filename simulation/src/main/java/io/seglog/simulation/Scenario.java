@@ -11,12 +11,13 @@ interface Scenario {
     return switch (sampler.drawInteger(0, 19)) {
       case 0, 1 -> new SingleFailureScenario();
       case 2 -> new ShardOutageScenario();
+      case 3, 4 -> new RollbackScenario();
       default -> new MixedFaultScenario();
     };
   }
 
   default ClusterProfile drawProfile(Sampler sampler) {
-    return ClusterProfile.drawProfile(sampler, 3);
+    return ClusterProfile.drawProfile(sampler, 3, 12);
   }
 
   /** Returns whether operations are expected to succeed, so clients need long timeouts. */

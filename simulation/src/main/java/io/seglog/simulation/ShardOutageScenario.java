@@ -28,7 +28,7 @@ final class ShardOutageScenario implements Scenario {
 
   @Override
   public ClusterProfile drawProfile(Sampler sampler) {
-    ClusterProfile profile = ClusterProfile.drawProfile(sampler, 8);
+    ClusterProfile profile = ClusterProfile.drawProfile(sampler, 8, 12);
     return new ClusterProfile(
             profile.brokerCount(),
             profile.datacenterCount(),
@@ -43,7 +43,7 @@ final class ShardOutageScenario implements Scenario {
   public void runRound(SimulatedCluster cluster, Workload workload) {
     Sampler sampler = cluster.getSampler();
     ShardInfo shard = sampler.drawElement(getShardMap(cluster).listShards());
-    workload.getMonitor().requireAvailability(_ -> false, Duration.ZERO);
+
     for (int brokerId :
         sampler.drawElements(shard.getVoterIdsList(), shard.getVoterIdsCount() / 2 + 1)) {
       LOG.info("killing broker {} of shard {}", brokerId, shard.getShardId());

@@ -1,17 +1,24 @@
 package io.seglog.simulation;
 
 import io.seglog.runtime.simulated.Simulator;
+import io.seglog.simulation.mutation.MutantClassLoader;
+import io.seglog.simulation.mutation.Mutation;
+import java.io.IOException;
 import java.io.PrintStream;
 import java.nio.charset.StandardCharsets;
-import java.time.Duration;
+import java.nio.file.Path;
 import java.util.ArrayDeque;
+import java.util.List;
+import java.util.Optional;
 import java.util.Queue;
 import java.util.concurrent.Callable;
-import java.util.concurrent.ExecutionException;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
-import java.util.concurrent.Future;
+import java.util.function.LongFunction;
 import java.util.stream.LongStream;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
@@ -36,7 +43,7 @@ public final class SimulateCommand implements Callable<Integer> {
   long firstSeed = 1;
 
   @Option(names = "--seeds", description = "The number of consecutive seeds.")
-  int seedCount = 100;
+  int seedCount = 1000;
 
   @Option(names = "--threads", description = "The number of seeds that run at once.")
   int threadCount = Runtime.getRuntime().availableProcessors();
@@ -50,41 +57,43 @@ public final class SimulateCommand implements Callable<Integer> {
   }
 
   @Override
-  public Integer call() throws InterruptedException, ExecutionException {
-    if (seedCount < 1 || threadCount < 1) {
-      throw new CommandLine.ParameterException(
-          new CommandLine(this),
-          "--seeds=%d and --threads=%d must be positive".formatted(seedCount, threadCount));
-    }
-    var coverage = new CoverageReport();
-    int failureCount = 0;
-    Duration virtualTime = Duration.ZERO;
-    try (ExecutorService executor = Executors.newFixedThreadPool(threadCount)) {
-      Queue<Future<SimulationResult>> results = new ArrayDeque<>();
-      LongStream.range(firstSeed, firstSeed + seedCount)
-          .forEach(
-              seed -> results.add(executor.submit(() -> new Simulation(seed).runSimulation())));
-      while (!results.isEmpty()) {
-        SimulationResult result = results.remove().get();
-        coverage.addResult(result);
-        virtualTime = virtualTime.plus(result.virtualTime());
-        if (!result.violations().isEmpty()) {
-          failureCount++;
-          System.out.printf(
-              "seed %d (%s): %s%n",
-              result.seed(),
-              result.description(),
-              result.violations().getFirst().toString().lines().findFirst().orElseThrow());
-        }
-      }
+  public Integer call() {
+    var report = new RunReport(System.out);
+    try (Stream<SimulationResult> results =
+        runSeeds(seed -> new Simulation(seed).runSimulation())) {
+      results.forEach(report::addResult);
     }
     if (coverageRequested) {
-      coverage.printTable(System.out);
+      report.printCoverage();
     }
-    System.out.printf(
-        "%d of %d seeds failed, in %d s of virtual time%n",
-        failureCount, seedCount, virtualTime.toSeconds());
-    return Integer.signum(failureCount);
+    report.printSummary();
+    return report.hasFailures() ? 1 : 0;
+  }
+
+  @Command(
+      name = "mutations",
+      description = "Plants each bug, and searches the seeds for a wrong answer that it causes.")
+  int checkMutations(
+      @Parameters(
+              paramLabel = "MUTATION",
+              description = "Default: all of ${COMPLETION-CANDIDATES}.")
+          @Nullable List<Mutation> mutations)
+      throws IOException, ReflectiveOperationException {
+    boolean allDetected = true;
+    for (Mutation mutation : mutations == null ? List.of(Mutation.values()) : mutations) {
+      try (var classLoader =
+              new MutantClassLoader(Path.of(System.getProperty("seglog.home")), mutation);
+          Stream<Optional<String>> results =
+              runSeeds(WrongAnswerFinder.loadInstance(classLoader))) {
+        Optional<String> wrongAnswer = results.flatMap(Optional::stream).findFirst();
+        System.out.println(
+            mutation
+                + ": "
+                + wrongAnswer.map(text -> "detected by " + text).orElse("NOT DETECTED"));
+        allDetected &= wrongAnswer.isPresent();
+      }
+    }
+    return allDetected ? 0 : 1;
   }
 
   @Command(name = "replay", description = "Runs one seed, and logs with virtual time and thread.")
@@ -122,5 +131,25 @@ public final class SimulateCommand implements Callable<Integer> {
         result.virtualTime(),
         result.traceHash());
     return result.violations().isEmpty() ? 0 : 1;
+  }
+
+  /** Runs the seeds in parallel, and returns results in seed order. Closing cancels the rest. */
+  private <T> Stream<T> runSeeds(LongFunction<T> runner) {
+    if (seedCount < 1 || threadCount < 1) {
+      throw new CommandLine.ParameterException(
+          new CommandLine(this),
+          "--seeds=%d and --threads=%d must be positive".formatted(seedCount, threadCount));
+    }
+    ExecutorService executor = Executors.newFixedThreadPool(threadCount);
+    Queue<CompletableFuture<T>> results = new ArrayDeque<>();
+    LongStream.range(firstSeed, firstSeed + seedCount)
+        .forEach(
+            seed -> results.add(CompletableFuture.supplyAsync(() -> runner.apply(seed), executor)));
+    return Stream.generate(() -> results.remove().join())
+        .limit(results.size())
+        .onClose(() -> {
+          executor.shutdownNow();
+          executor.close();
+        });
   }
 }

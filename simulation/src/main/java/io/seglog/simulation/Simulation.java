@@ -54,6 +54,7 @@ public final class Simulation {
     try {
       startCluster();
       do {
+        workload.getMonitor().requireAvailability(_ -> false, Duration.ZERO);
         workload.setRunning(true);
         scenario.runRound(cluster, workload);
         awaitHealing();

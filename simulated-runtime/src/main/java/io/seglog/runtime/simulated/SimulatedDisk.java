@@ -218,6 +218,11 @@ public final class SimulatedDisk implements Disk {
     tree = new DirectoryTree();
   }
 
+  @Override
+  public String toString() {
+    return "simulated-disk";
+  }
+
   boolean isHung() {
     return hung;
   }

@@ -17,7 +17,8 @@ public record ClusterProfile(
     Settings settings) {
 
   /** Draws limits that are small enough for a short run to reach them. */
-  public static ClusterProfile drawProfile(Sampler sampler, int minBrokerCount) {
+  public static ClusterProfile drawProfile(
+      Sampler sampler, int minBrokerCount, int maxBrokerCount) {
     Settings settings =
         Settings.DEFAULTS
             .withValue(StorageSettings.CACHE_BYTES, sampler.drawLogUniform(8 << 10, 512 << 10))
@@ -33,7 +34,7 @@ public record ClusterProfile(
             .withValue(
                 ReplicationSettings.LEADER_RANGE_BYTES, sampler.drawLogUniform(4 << 10, 4 << 20));
     return new ClusterProfile(
-        (int) sampler.drawLogUniform(minBrokerCount, 12),
+        (int) sampler.drawLogUniform(minBrokerCount, maxBrokerCount),
         sampler.drawElement(List.of(1, 2, 3, 3)),
         sampler.drawInteger(1, 3),
         sampler.drawInteger(1, 4),

@@ -27,6 +27,10 @@ final class DataLossFaults {
     takeSnapshot();
   }
 
+  SimulatedBroker getBroker() {
+    return broker;
+  }
+
   Fault flipBits() {
     List<String> positions = new ArrayList<>();
     for (String path : sampler.drawElements(disk.listFiles(), sampler.drawInteger(1, 3))) {

@@ -66,6 +66,38 @@ public final class FaultInjector {
     revertFault(fault);
   }
 
+  /**
+   * Cuts off some brokers, so that the others need one particular broker for their quorums. Then
+   * rolls that broker back and moves it to the stale side, which must not form a quorum with it.
+   */
+  public void runWithStaleMajority() {
+    Simulator simulator = cluster.getSimulator();
+    SimulatedBroker victim = dataLossFaults.getBroker();
+    List<SimulatedMachine> others =
+        sampler.drawElements(
+            cluster.getBrokers().stream()
+                .filter(broker -> !broker.equals(victim))
+                .map(SimulatedBroker::getMachine)
+                .toList(),
+            Integer.MAX_VALUE);
+    int staleCount = others.size() / 2;
+    simulator.runFor(sampler.drawDuration(500, 4000));
+    Fault partition =
+        activateFault(
+            FaultType.PARTITION, networkFaults.isolateMachines(others.subList(0, staleCount)));
+    simulator.runFor(sampler.drawDuration(1, 2000));
+    Fault rollback = activateFault(FaultType.DISK_ROLLBACK, dataLossFaults.rollBackDisk());
+    simulator.runFor(sampler.drawDuration(100, 4000));
+    revertFault(partition);
+    partition =
+        activateFault(
+            FaultType.PARTITION,
+            networkFaults.isolateMachines(others.subList(staleCount, others.size())));
+    revertFault(rollback);
+    simulator.runFor(sampler.drawDuration(2000, 12_000));
+    revertFault(partition);
+  }
+
   /** A fault that also applies to clients hits {@code machine}, and any other, {@code broker}. */
   private Fault injectFault(FaultType type, SimulatedBroker broker, SimulatedMachine machine) {
     Fault fault =
@@ -94,6 +126,10 @@ public final class FaultInjector {
                   ? Fault.ofIrreversible(cluster.addBroker())
                   : Fault.SKIPPED;
         };
+    return activateFault(type, fault);
+  }
+
+  private Fault activateFault(FaultType type, Fault fault) {
     if (!fault.equals(Fault.SKIPPED)) {
       LOG.info("injected {}: {}", type, fault.description());
       cluster.countEvent("fault_" + type);

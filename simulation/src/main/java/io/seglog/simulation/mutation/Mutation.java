@@ -1,0 +1,77 @@
+package io.seglog.simulation.mutation;
+
+import java.nio.file.Path;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import java.util.stream.Collectors;
+
+/** A bug, as a replacement of one code fragment in one production class. */
+public enum Mutation {
+  ACKNOWLEDGE_BEFORE_FSYNC("storage", "LogFileWriter", ", OpenOption.SYNC_WRITES", ""),
+  ACKNOWLEDGE_ON_ONE_REPLICA(
+      "replication",
+      "leader/ActiveSegment",
+      "Integer.bitCount(append.durableReplicaMask) == QUORUM_SIZE",
+      "Integer.bitCount(append.durableReplicaMask) == 1"),
+  SKIP_FENCE(
+      "replication",
+      "follower/FollowerReplicas",
+      "public void fenceSegment(SegmentId segmentId) {",
+      "public void fenceSegment(SegmentId segmentId) { if (true) return;"),
+  DROP_PRODUCER_STATE_AT_ROLL(
+      "replication",
+      "producer/ProducerSnapshots",
+      "restoreTable(RangeState state, int nowSeconds) {",
+      "restoreTable(RangeState state, int nowSeconds) { state ="
+          + " state.toBuilder().clearProducerState().build();"),
+  ANSWER_LOOKUP_FROM_CACHE(
+      "metadata",
+      "routing/LookupCoalescer",
+      "completeWaiter(waiter, result)",
+      "completeWaiter(waiter, cached == null ? result : Result.ofValue(cached))"),
+  COUNT_RECOVERING_VOTER(
+      "raft",
+      "Quorum",
+      "hasMajority(replies, RecoveryState.RECOVERED)",
+      "hasMajority(replies, RecoveryState.RECOVERING)"),
+  COUNT_RESTARTED_REPLICA(
+      "replication",
+      "recovery/FenceQuorum",
+      "lost ? Reply.LOST : Reply.RESTARTED",
+      "lost ? Reply.LOST : Reply.ORIGINAL");
+
+  private static final Pattern TOKEN = Pattern.compile("\\w+|\\S");
+
+  private final String sourcePath;
+  private final String original;
+  private final String replacement;
+
+  Mutation(String module, String classPath, String original, String replacement) {
+    sourcePath = "%s/src/main/java/io/seglog/%s/%s.java".formatted(module, module, classPath);
+    this.original = original;
+    this.replacement = replacement;
+  }
+
+  /** Returns the path of the patched file, relative to the root of the repository. */
+  Path getSourcePath() {
+    return Path.of(sourcePath);
+  }
+
+  /** Replaces the one occurrence of the original fragment, in which white space is ignored. */
+  String patchSource(String source) {
+    String expression =
+        TOKEN
+            .matcher(original)
+            .results()
+            .map(token -> Pattern.quote(token.group()))
+            .collect(Collectors.joining("\\s*"));
+    Matcher matcher = Pattern.compile(expression).matcher(source);
+    long matchCount = matcher.results().count();
+    if (matchCount != 1) {
+      throw new IllegalStateException(
+          "mutation=%s is out of date: %s contains \"%s\" %d times; expected once"
+              .formatted(this, sourcePath, original, matchCount));
+    }
+    return matcher.replaceFirst(Matcher.quoteReplacement(replacement));
+  }
+}
