@@ -12,6 +12,7 @@ interface Scenario {
       case 0, 1 -> new SingleFailureScenario();
       case 2 -> new ShardOutageScenario();
       case 3, 4 -> new RollbackScenario();
+      case 5 -> new ElasticityScenario();
       default -> new MixedFaultScenario();
     };
   }

@@ -107,11 +107,13 @@ public final class Simulation {
     workload.setRunning(false);
     awaitAbsence(this::findUnreadyBroker);
 
+    awaitAbsence(cluster.getOperator()::completeActions);
     workload.resetProgress();
     awaitAbsence(workload::probeProducers);
     awaitAbsence(workload.getMonitor()::findRunningOperation);
     workload.getMonitor().requireAvailability(_ -> true, PROGRESS_TIMEOUT);
     runOperations(workload::lookUpTopics);
+    awaitAbsence(new ReplicaAuditor(cluster, workload)::findProblem);
     awaitAbsence(workload::findLaggingReader);
   }
 

@@ -3,6 +3,7 @@ package io.seglog.simulation.cluster;
 import io.seglog.metadata.MetadataSettings;
 import io.seglog.metadata.hosting.HostingSettings;
 import io.seglog.replication.ReplicationSettings;
+import io.seglog.replication.maintenance.MaintenanceSettings;
 import io.seglog.runtime.config.Setting;
 import io.seglog.runtime.config.Settings;
 import io.seglog.storage.StorageSettings;
@@ -28,6 +29,10 @@ public record ClusterProfile(
             .withValue(
                 HostingSettings.MIN_COMPACTION_BYTES, sampler.drawLogUniform(1 << 10, 64 << 10))
             .withValue(HostingSettings.REPLACEMENT_DELAY, sampler.drawLogUniform(1, 20) + "s")
+            .withValue(MaintenanceSettings.REPAIR_RATE, sampler.drawLogUniform(1 << 20, 32 << 20))
+            .withValue(MaintenanceSettings.SCRUB_INTERVAL, sampler.drawLogUniform(5, 3600) + "s")
+            .withValue(MaintenanceSettings.RECONCILE_INTERVAL, sampler.drawLogUniform(5, 60) + "s")
+            .withValue(MetadataSettings.REPAIR_GRACE_PERIOD, sampler.drawLogUniform(1, 30) + "s")
             .withValue(MetadataSettings.QUEUE_BYTES, sampler.drawLogUniform(16 << 10, 1 << 20))
             .withValue(MetadataSettings.CACHE_BYTES, sampler.drawLogUniform(256, 1 << 20))
             .withValue(ReplicationSettings.BUFFER_BYTES, sampler.drawLogUniform(64 << 10, 4 << 20))

@@ -2,6 +2,8 @@ package io.seglog.simulation.cluster;
 
 import com.google.protobuf.TextFormat;
 import io.seglog.history.Violation;
+import io.seglog.membership.Membership;
+import io.seglog.membership.gossip.MembershipRefusedException;
 import io.seglog.protocol.Result;
 import io.seglog.protocol.message.ErrorCode;
 import io.seglog.runtime.config.Settings;
@@ -32,6 +34,8 @@ public final class SimulatedBroker {
   private @Nullable Broker broker;
   private boolean diskFailing;
   private boolean diskCorrupted;
+  private boolean stopping;
+  private boolean removalExpected;
 
   SimulatedBroker(SimulatedCluster cluster, SimulatedMachine machine, Settings settings) {
     this.cluster = cluster;
@@ -57,6 +61,10 @@ public final class SimulatedBroker {
     return Optional.ofNullable(machine.isProcessRunning() ? broker : null);
   }
 
+  public Optional<Membership> findMembership() {
+    return findInstance().map(instance -> instance.controlLoop().membership());
+  }
+
   public boolean isReady() {
     return findInstance().filter(Broker::isReady).isPresent();
   }
@@ -75,7 +83,9 @@ public final class SimulatedBroker {
       return;
     }
     broker = null;
+    stopping = false;
     SimulatedProcess process = cluster.startProcess(machine);
+    process.setFailureHandler(this::handleProcessFailure);
     Broker.start(process, machine.getDisk(), settings, this::handleStartup);
   }
 
@@ -98,6 +108,17 @@ public final class SimulatedBroker {
     return diskCorrupted;
   }
 
+  /** Notes a graceful stop. Returns false if this process has already been asked to stop. */
+  public boolean markStopping() {
+    boolean first = !stopping;
+    stopping = true;
+    return first;
+  }
+
+  public boolean isRemovalExpected() {
+    return removalExpected;
+  }
+
   /** Stops the process and empties the disk. */
   public void wipeDisk() {
     machine.killProcess();
@@ -108,6 +129,17 @@ public final class SimulatedBroker {
   @Override
   public String toString() {
     return machine.getHostName();
+  }
+
+  void expectRemoval() {
+    removalExpected = true;
+  }
+
+  private void handleProcessFailure(Throwable cause) {
+    if (!removalExpected || !(cause instanceof MembershipRefusedException)) {
+      throw new AssertionError(this + " failed: " + cause, cause);
+    }
+    cluster.removeBroker(this);
   }
 
   private void handleStartup(Result<Broker> result) {

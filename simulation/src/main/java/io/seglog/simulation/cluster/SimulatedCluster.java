@@ -35,6 +35,7 @@ public final class SimulatedCluster {
   private final List<Metrics> processMetrics = new ArrayList<>();
   private final Map<String, Long> eventCounts = new TreeMap<>();
   private final List<Address> seeds;
+  private final Operator operator;
   private int nextBrokerId;
 
   public SimulatedCluster(Simulator simulator, ClusterProfile profile) {
@@ -45,6 +46,7 @@ public final class SimulatedCluster {
         IntStream.range(0, Math.min(profile.brokerCount(), MAX_SEED_COUNT))
             .mapToObj(brokerId -> new Address(getHostName(brokerId), PORT))
             .toList();
+    operator = new Operator(this);
   }
 
   /** Starts a broker with a new id on a new machine. */
@@ -108,6 +110,10 @@ public final class SimulatedCluster {
 
   public ClusterProfile getProfile() {
     return profile;
+  }
+
+  public Operator getOperator() {
+    return operator;
   }
 
   public History getHistory() {

@@ -21,6 +21,7 @@ public final class FaultInjector {
   private final NetworkFaults networkFaults;
   private final DiskFaults diskFaults;
   private final DataLossFaults dataLossFaults;
+  private final MembershipChanges membershipChanges;
   private final List<Fault> activeFaults = new ArrayList<>();
 
   /** Creates the injector for one round. The cluster must have healed from earlier rounds. */
@@ -31,6 +32,7 @@ public final class FaultInjector {
     networkFaults = new NetworkFaults(cluster, sampler, cluster.getSimulator().getNetwork());
     diskFaults = new DiskFaults(sampler);
     dataLossFaults = new DataLossFaults(cluster);
+    membershipChanges = new MembershipChanges(cluster);
   }
 
   /** Runs the simulation for about {@code duration} with faults, and then reverts all of them. */
@@ -121,10 +123,11 @@ public final class FaultInjector {
           case BIT_FLIP -> dataLossFaults.flipBits();
           case DISK_ROLLBACK -> dataLossFaults.rollBackDisk();
           case DISK_WIPE -> dataLossFaults.wipeDisk();
-          case JOIN ->
-              cluster.getBrokers().size() < cluster.getProfile().brokerCount() + 3
-                  ? Fault.ofIrreversible(cluster.addBroker())
-                  : Fault.SKIPPED;
+          case JOIN -> membershipChanges.addBroker();
+          case GRACEFUL_STOP -> membershipChanges.stopGracefully(broker);
+          case DRAIN -> membershipChanges.drainBroker(broker);
+          case DECOMMISSION -> membershipChanges.decommissionBroker(broker);
+          case PERMANENT_LOSS -> membershipChanges.destroyBroker(dataLossFaults.getBroker());
         };
     return activateFault(type, fault);
   }

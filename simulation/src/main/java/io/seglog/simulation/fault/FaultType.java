@@ -25,5 +25,10 @@ public enum FaultType {
   BIT_FLIP,
   DISK_ROLLBACK,
   DISK_WIPE,
-  JOIN
+  JOIN,
+  GRACEFUL_STOP,
+  DRAIN,
+  DECOMMISSION,
+  /** A broker never returns, and the operator declares it lost. */
+  PERMANENT_LOSS
 }

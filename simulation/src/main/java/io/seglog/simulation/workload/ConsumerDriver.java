@@ -7,6 +7,7 @@ import io.seglog.client.consumer.ConsumerCore;
 import io.seglog.client.consumer.RecordHandler;
 import io.seglog.client.consumer.StartPosition;
 import io.seglog.protocol.RangeId;
+import io.seglog.protocol.message.ErrorCode;
 import io.seglog.protocol.message.Failure;
 import io.seglog.protocol.record.RecordCursor;
 import io.seglog.simulation.cluster.Sampler;
@@ -75,8 +76,12 @@ final class ConsumerDriver {
 
     @Override
     public void onFailure(TopicRange range, Failure failure) {
-      getReader(range).recordFailure(failure, workload.getMonitor());
+      RecordingReader reader = getReader(range);
+      reader.recordFailure(failure, workload.getMonitor());
       readersByRange.remove(range);
+      if (failure.getCode() == ErrorCode.OFFSET_OUT_OF_RANGE) {
+        assignRange(reader.getTopic(), range, StartPosition.EARLIEST);
+      }
     }
 
     private RecordingReader getReader(TopicRange range) {

@@ -35,6 +35,10 @@ final class RecordingReader {
     }
   }
 
+  WorkloadTopic getTopic() {
+    return topic;
+  }
+
   void recordStart(TopicId topicId, long offset) {
     this.topicId = topicId;
     startOffsetCheck.accept(offset);

@@ -1,0 +1,97 @@
+package io.seglog.simulation.cluster;
+
+import io.seglog.client.admin.AdminCore;
+import io.seglog.protocol.Result;
+import io.seglog.protocol.message.BrokerState;
+import io.seglog.protocol.message.ErrorCode;
+import io.seglog.protocol.message.ManageBrokerRequest;
+import io.seglog.protocol.message.ManageBrokerResponse;
+import java.time.Duration;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.Optional;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Repeats operator actions until they are complete, as the command line does. */
+public final class Operator {
+  private static final Logger LOG = LoggerFactory.getLogger(Operator.class);
+  private static final Duration REQUEST_TIMEOUT = Duration.ofSeconds(10);
+  private static final Duration POLL_INTERVAL = Duration.ofMillis(500);
+
+  private final SimulatedCluster cluster;
+  private final AdminCore admin;
+  private final Map<SimulatedBroker, String> remainingWorkByBroker = new LinkedHashMap<>();
+
+  Operator(SimulatedCluster cluster) {
+    this.cluster = cluster;
+    admin = new AdminCore(cluster.addClient(REQUEST_TIMEOUT));
+  }
+
+  /** Starts {@code action}. Returns false if the broker is removed or has another action. */
+  public boolean startAction(SimulatedBroker broker, ManageBrokerRequest.Action action) {
+    if (!cluster.getBrokers().contains(broker)
+        || remainingWorkByBroker.putIfAbsent(broker, action + " has started") != null) {
+      return false;
+    }
+    if (action == ManageBrokerRequest.Action.DECOMMISSION) {
+      broker.expectRemoval();
+    }
+    sendRequest(broker, action);
+    return true;
+  }
+
+  /** Reactivates every drained broker, and describes an action that is incomplete. */
+  public Optional<String> completeActions() {
+    for (SimulatedBroker broker : cluster.getBrokers()) {
+      if (broker
+          .findMembership()
+          .filter(view -> view.getLocalMember().state() != BrokerState.ACTIVE)
+          .isPresent()) {
+        startAction(broker, ManageBrokerRequest.Action.ACTIVATE);
+      }
+    }
+    return remainingWorkByBroker.entrySet().stream().map(Object::toString).findFirst();
+  }
+
+  private void sendRequest(SimulatedBroker broker, ManageBrokerRequest.Action action) {
+    admin.manageBroker(
+        broker.getId(),
+        action,
+        result -> {
+          if (isFinalResult(broker, action, result)) {
+            LOG.info("{} of {} has ended", action, broker);
+            remainingWorkByBroker.remove(broker);
+            if (action == ManageBrokerRequest.Action.DECOMMISSION) {
+              cluster.removeBroker(broker);
+            }
+          } else {
+            remainingWorkByBroker.put(
+                broker, action + ": " + result.map(ManageBrokerResponse::getRemainingWork));
+            cluster.getSimulator().schedule(POLL_INTERVAL, () -> sendRequest(broker, action));
+          }
+        });
+  }
+
+  private boolean isFinalResult(
+      SimulatedBroker broker,
+      ManageBrokerRequest.Action action,
+      Result<ManageBrokerResponse> result) {
+    if (result.isSuccess()) {
+      return result.getValue().getRemainingWork().isEmpty();
+    }
+    if (result.hasErrorCode(ErrorCode.UNKNOWN_BROKER)) {
+      // The reply to the request that removed the broker was lost, or the broker never joined.
+      return cluster.getBrokers().stream()
+          .filter(other -> !other.equals(broker) || other.getMachine().isProcessRunning())
+          .allMatch(other ->
+              other
+                  .findMembership()
+                  .filter(view -> view.findMember(broker.getId()) == null)
+                  .isPresent());
+    }
+    // A drain is refused while too few other brokers accept segments.
+    return action == ManageBrokerRequest.Action.DRAIN
+        && result.hasErrorCode(ErrorCode.INVALID_REQUEST);
+  }
+}
