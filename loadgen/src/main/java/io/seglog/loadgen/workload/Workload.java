@@ -61,6 +61,9 @@ public record Workload(
             BUILT_IN_NAMES.contains(nameOrPath)
                 ? readBuiltInValues(nameOrPath)
                 : SettingsFile.readValues(Path.of(nameOrPath)));
+    if (valuesByKey.isEmpty()) {
+      throw new IllegalArgumentException("workload file " + nameOrPath + " sets no key");
+    }
     valuesByKey.putAll(overrides);
     return fromValues(valuesByKey);
   }

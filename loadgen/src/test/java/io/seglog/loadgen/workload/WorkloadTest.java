@@ -7,6 +7,8 @@ import static org.assertj.core.api.Assertions.withinPercentage;
 
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -15,6 +17,7 @@ import java.util.function.BooleanSupplier;
 import java.util.stream.IntStream;
 import java.util.zip.DeflaterOutputStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -121,6 +124,15 @@ class WorkloadTest {
     assertThatIllegalArgumentException()
         .isThrownBy(() -> Workload.fromValues(Map.of(key, value)))
         .withMessageContaining(key);
+  }
+
+  @Test
+  void rejectsEmptyFile(@TempDir Path directory) throws IOException {
+    Path file = Files.createFile(directory.resolve("empty.properties"));
+
+    assertThatIllegalArgumentException()
+        .isThrownBy(() -> Workload.load(file.toString(), Map.of()))
+        .withMessageContaining("sets no key");
   }
 
   private static TrafficSampler createSampler(Workload workload) {
