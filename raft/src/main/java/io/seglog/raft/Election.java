@@ -38,6 +38,7 @@ final class Election {
   private int preVotesSinceLeader;
   private int electionsSinceLeader;
   private boolean voteResponseDue;
+  private boolean refusedPreVote;
 
   Election(LocalMember local, RandomGenerator random) {
     this.local = local;
@@ -58,10 +59,15 @@ final class Election {
     return rank;
   }
 
+  boolean isCampaigning() {
+    return phase != Phase.IDLE;
+  }
+
   void onLeaderContact(MemberId leader) {
     lastLeader = leader;
     preVotesSinceLeader = 0;
     electionsSinceLeader = 0;
+    refusedPreVote = false;
     stopCampaign();
   }
 
@@ -99,19 +105,19 @@ final class Election {
   }
 
   /**
-   * A voter whose removal is uncommitted still campaigns, because it may have the only log that can
-   * win. Its own vote does not count, since {@link Quorum} considers only current voters.
+   * A learner or a removed member campaigns only after it has refused a pre-vote: it is a voter in
+   * that candidate's configuration, and may have the only log that can win. Its own vote does not
+   * count, and it steps down after its first commit.
    */
   boolean canCampaign() {
-    long configurationIndex = local.log.getConfigurationIndex();
-    boolean removalUncommitted =
-        configurationIndex > local.getCommitIndex()
-            && Configurations.isVoter(
-                local.log.getConfigurationAt(configurationIndex - 1), local.id);
-    return (local.isVoter() || removalUncommitted) && isUpToDate(local.log.getLastPosition());
+    return (local.isVoter() || refusedPreVote) && hasElectableLog();
   }
 
-  /** Handles a pre-vote request of any term. */
+  boolean hasElectableLog() {
+    return local.log.getLastIndex() > 0 && isUpToDate(local.log.getLastPosition());
+  }
+
+  /** Handles a pre-vote request of any term. A refusal may start a campaign. */
   void handlePreVoteRequest(MemberId candidate, RaftMessage request, boolean hasLiveLeader) {
     boolean granted =
         !hasLiveLeader
@@ -194,6 +200,7 @@ final class Election {
       }
       return true;
     }
+    refusedPreVote = true;
     if (isFirstPreVote && canCampaign()) {
       // The candidate may have refused the earlier request while it still had a leader.
       sendVoteRequest(candidate);

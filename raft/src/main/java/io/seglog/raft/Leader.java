@@ -157,7 +157,7 @@ public final class Leader {
   }
 
   boolean isRemoved() {
-    return log.getConfigurationIndex() <= local.getCommitIndex() && !local.isVoter();
+    return !local.isVoter() && isReady() && log.getConfigurationIndex() <= local.getCommitIndex();
   }
 
   /** Implements check-quorum. */

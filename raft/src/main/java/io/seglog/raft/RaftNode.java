@@ -82,7 +82,7 @@ public final class RaftNode {
     return local.isQuorumReachable();
   }
 
-  /** Returns false for a learner, and for a voter that knows of commits beyond its log. */
+  /** Returns false if this member knows of commits beyond its log, and usually for a learner. */
   public boolean canCampaign() {
     return election.canCampaign();
   }
@@ -165,6 +165,9 @@ public final class RaftNode {
     }
     if (message.getVoteRequest().getPreVote()) {
       election.handlePreVoteRequest(sender, message, hasLiveLeader());
+      if (election.isCampaigning()) {
+        follower = null;
+      }
       return;
     }
     if (message.getTerm() > getTerm()) {
@@ -184,7 +187,7 @@ public final class RaftNode {
         }
       }
       case TIMEOUT_NOW -> {
-        if (isCurrentTerm && election.canCampaign()) {
+        if (isCurrentTerm && leader == null && election.hasElectableLog()) {
           follower = null;
           election.startElection();
         }

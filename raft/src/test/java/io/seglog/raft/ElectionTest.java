@@ -82,6 +82,18 @@ class ElectionTest {
   }
 
   @Test
+  void voterThatCampaignsBeforeItsTimeoutStopsFollowingOldLeader() {
+    group.commitCommands('A', "AC", 1);
+    group.runTicks("C", RaftTimeouts.LEADER_STICKINESS_TICKS);
+
+    reportStoppedLeader('B');
+    group.exchangeMessages("BC", message -> message.getTerm() == 2);
+
+    assertThat(group.getNode('C').getTerm()).isEqualTo(3);
+    assertThat(group.getNode('C').findLeaderId()).isNull();
+  }
+
+  @Test
   void transfersLeadershipToLaggingVoterAfterItCatchesUp() {
     group.commitCommands('A', "AB", 10);
 

@@ -35,6 +35,10 @@ final class RaftSimulation {
   private final double faultProbability;
   private final double restartProbability;
   private final double changeProbability;
+  private final double tickProbability;
+  private final double writeProbability;
+  private final double damageProbability;
+  private final boolean unreliableMembersBridgePartitions;
   private int commandCount;
 
   RaftSimulation(long seed) {
@@ -48,9 +52,14 @@ final class RaftSimulation {
       oldDisksByUnreliableMember.put(member, new ArrayList<>(List.of(member.disk)));
     }
     messageFaultProbability = random.nextDouble(0.15);
-    faultProbability = random.nextDouble(0.02, 0.2);
+    faultProbability = random.nextDouble(0.05, 0.4);
+    // Rare ticks let a deposed leader outlive check-quorum, as in a paused process.
+    tickProbability = random.nextInt(3) == 0 ? 0.3 : 0.03;
+    writeProbability = random.nextDouble(0.2, 0.9);
+    damageProbability = random.nextInt(3) == 0 ? 0.15 : 0;
+    unreliableMembersBridgePartitions = random.nextBoolean();
     restartProbability = random.nextBoolean() ? 0 : random.nextDouble(0.03);
-    changeProbability = random.nextInt(3) == 0 ? 0 : random.nextDouble(0.2);
+    changeProbability = random.nextBoolean() ? 0 : random.nextDouble(0.3);
   }
 
   /** Checks safety during the faults and progress after them, and returns the paths reached. */
@@ -60,7 +69,10 @@ final class RaftSimulation {
         injectFault();
       }
       if (drawEvent(restartProbability)) {
-        selectRandom(runningMembers).restartNode();
+        double restartedFraction = random.nextDouble();
+        runningMembers.stream()
+            .filter(_ -> drawEvent(restartedFraction))
+            .forEach(TestMember::restartNode);
       }
       runningMembers.forEach(this::runMember);
       deliverMessages();
@@ -74,10 +86,10 @@ final class RaftSimulation {
   }
 
   private void runMember(TestMember member) {
-    if (drawEvent(0.3)) {
+    if (drawEvent(tickProbability)) {
       member.node.onTick(random.nextInt(3));
     }
-    while (drawEvent(0.6) && member.completeWrite()) {
+    while (drawEvent(writeProbability) && member.completeWrite()) {
       member.flushOutput();
     }
     Leader leader = member.node.findReadyLeader();
@@ -152,16 +164,19 @@ final class RaftSimulation {
   }
 
   private boolean isConnected(TestMember sender, TestMember receiver) {
-    return partitionSide.contains(sender) == partitionSide.contains(receiver);
+    boolean isBridged =
+        unreliableMembersBridgePartitions
+            && (oldDisksByUnreliableMember.containsKey(sender)
+                || oldDisksByUnreliableMember.containsKey(receiver));
+    return isBridged || partitionSide.contains(sender) == partitionSide.contains(receiver);
   }
 
   private void injectFault() {
     TestMember member = selectRandom(runningMembers);
     switch (random.nextInt(10)) {
       case 0, 1, 2 -> switchPartitionSide(member);
-      case 3 -> partitionSide.clear();
-      case 4, 5 -> member.forceElection();
-      case 6 -> member.deleteLogIfRemoved(selectRandom(runningMembers));
+      case 3, 4, 5, 6, 7 -> member.forceElection();
+      case 8 -> member.deleteLogIfRemoved(selectRandom(runningMembers));
       default -> injectDiskFault(selectRandom(List.copyOf(oldDisksByUnreliableMember.keySet())));
     }
   }
@@ -169,16 +184,15 @@ final class RaftSimulation {
   private void injectDiskFault(TestMember member) {
     List<TestDisk> oldDisks = oldDisksByUnreliableMember.get(member);
     oldDisks.add(member.disk);
-    switch (random.nextInt(8)) {
-      case 0 ->
-          member.restartOn(
-              member.disk.withDamagedRecord(random.nextInt(member.disk.records().size())));
-      case 1 -> member.restartOn(member.disk.withSnapshot(RaftSnapshot.EMPTY));
-      default -> member.restartOn(selectRandom(oldDisks));
+    if (drawEvent(damageProbability)) {
+      member.restartOn(member.disk.withDamagedRecord(random.nextInt(member.disk.records().size())));
+    } else if (drawEvent(damageProbability)) {
+      member.restartOn(member.disk.withSnapshot(RaftSnapshot.EMPTY));
+    } else {
+      member.restartOn(
+          random.nextBoolean() ? selectRandom(oldDisks) : oldDisks.get(oldDisks.size() - 2));
     }
-    if (!partitionSide.isEmpty()) {
-      switchPartitionSide(member);
-    }
+    switchPartitionSide(member);
     if (drawEvent(0.01)) {
       // A wiped disk never returns, and its broker joins as another member. A member that an
       // operator declared lost may keep running.

@@ -249,6 +249,21 @@ class RestartRulesTest {
         .isEqualTo(group.getNode('E').getConfiguration());
   }
 
+  /** A needs the vote of D, whose log is newer, and B and C need the vote of A. */
+  @Test
+  void learnerWithNewestLogLeadsWhenUncommittedPromotionBlocksAllVoters() {
+    var group = new TestGroup("ABC");
+    group.changeConfiguration('A', "ABCD", Configurations::addLearner, 'D');
+    group.changeConfiguration('A', "A", Configurations::promoteLearner, 'D');
+    assertThat(group.runElection('C', "BC")).isTrue();
+    group.sendHeartbeats('C', "CD");
+
+    group.rollBackMember('C');
+
+    group.assertConvergence("ABCD");
+    assertThat(group.getMember('D').isLeader()).isFalse();
+  }
+
   /** Only A has the last committed entry. */
   private static TestGroup rollBackAfterCommitWithoutB() {
     var group = new TestGroup("ABC");
