@@ -198,13 +198,8 @@ public final class RaftNode {
 
   /** Applies committed entries, writes one record, and sends the pending messages. */
   public void flushOutput() {
-    long previousTerm = getTerm();
     if (election.advanceElection()) {
       leader = new Leader(local);
-    }
-    if (getTerm() != previousTerm) {
-      // A pre-vote that another member's request started can succeed before the leader's timeout.
-      follower = null;
     }
     if (leader != null) {
       leader.countAcknowledgements();
