@@ -17,10 +17,13 @@ final class LatencyRecorder {
     return new Histogram(MAX_LATENCY_MICROS, SIGNIFICANT_DIGIT_COUNT);
   }
 
-  void recordSince(long intendedNanos) {
-    long latencyMicros = TimeUnit.NANOSECONDS.toMicros(System.nanoTime() - intendedNanos);
-    recorder.recordValue(Math.clamp(latencyMicros, 0, MAX_LATENCY_MICROS));
+  /** Records the time since {@code intendedNanos}, and returns it in nanoseconds. */
+  long recordSince(long intendedNanos) {
+    long latencyNanos = System.nanoTime() - intendedNanos;
+    recorder.recordValue(
+        Math.clamp(TimeUnit.NANOSECONDS.toMicros(latencyNanos), 0, MAX_LATENCY_MICROS));
     totalCount.increment();
+    return latencyNanos;
   }
 
   long getTotalCount() {

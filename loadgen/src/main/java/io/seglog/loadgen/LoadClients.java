@@ -8,6 +8,9 @@ import io.seglog.loadgen.workload.TopicSet;
 import io.seglog.loadgen.workload.Workload;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.LongSupplier;
 import java.util.function.ToLongFunction;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -15,13 +18,14 @@ import java.util.stream.IntStream;
 /** The producers and consumers of a run, and their combined counts. */
 final class LoadClients {
   final List<LoadProducer> producers = new ArrayList<>();
+  final RangeStalls stalls;
 
-  private final List<LoadConsumer> consumers = new ArrayList<>();
+  private final List<LoadConsumer> consumers = new CopyOnWriteArrayList<>();
   private final List<SendHistory> histories;
   private final Driver driver;
   private final TopicSet topics;
   private final Violations violations;
-  private int readerCount;
+  private final AtomicInteger readerCount = new AtomicInteger();
   private boolean closed;
 
   LoadClients(Driver driver, TopicSet topics, Violations violations) {
@@ -29,21 +33,26 @@ final class LoadClients {
     this.driver = driver;
     this.topics = topics;
     this.violations = violations;
+    stalls = new RangeStalls(topics.getSlotCount());
     long startNanos = System.nanoTime();
     for (int index = 0; index < workload.producerCount(); index++) {
-      producers.add(new LoadProducer(index, topics, driver.openProducer(workload), startNanos));
+      producers.add(
+          new LoadProducer(index, topics, driver.openProducer(workload), stalls, startNanos));
     }
     histories = producers.stream().map(producer -> producer.history).toList();
-    while (readerCount < workload.readerCount()) {
+    while (readerCount.get() < workload.readerCount()) {
       addReader();
     }
   }
 
-  /** Starts one more reader of every range at offset 0. Call it while no producer sends. */
-  void addReader() {
-    for (List<RangeVerifier> verifiers : divideRanges(readerCount++)) {
-      consumers.add(new LoadConsumer(driver, verifiers));
+  /** Starts one more reader of every range at offset 0. The result counts its reads. */
+  LongSupplier addReader() {
+    var addedConsumers = new ArrayList<LoadConsumer>();
+    for (List<RangeVerifier> verifiers : divideRanges(readerCount.getAndIncrement())) {
+      addedConsumers.add(new LoadConsumer(driver, verifiers));
     }
+    consumers.addAll(addedConsumers);
+    return () -> countReads(addedConsumers);
   }
 
   long getAcknowledgedCount() {
@@ -55,15 +64,15 @@ final class LoadClients {
   }
 
   long getReadCount() {
-    return sumCounts(consumers, consumer -> consumer.reads.getTotalCount());
+    return countReads(consumers);
   }
 
   /** Estimates the records that are unacknowledged or unread, in time independent of the ranges. */
   long estimateBacklogCount() {
     long completedCount =
-        readerCount == 0
+        readerCount.get() == 0
             ? getAcknowledgedCount()
-            : Math.min(getAcknowledgedCount(), getReadCount() / readerCount);
+            : Math.min(getAcknowledgedCount(), getReadCount() / readerCount.get());
     return sumCounts(producers, LoadProducer::getSentCount) - getFailedCount() - completedCount;
   }
 
@@ -112,6 +121,10 @@ final class LoadClients {
                         new RangeVerifier(range, readerIndex, workload.producerCount(), violations),
                     Collectors.toList())))
         .values();
+  }
+
+  private static long countReads(List<LoadConsumer> consumers) {
+    return sumCounts(consumers, consumer -> consumer.reads.getTotalCount());
   }
 
   private static <T> long sumCounts(List<T> clients, ToLongFunction<T> getCount) {

@@ -3,9 +3,11 @@ package io.seglog.loadgen;
 import io.seglog.loadgen.driver.Driver;
 import io.seglog.loadgen.verification.Violations;
 import io.seglog.loadgen.workload.TopicSet;
+import io.seglog.loadgen.workload.Workload;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
@@ -14,17 +16,22 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import java.util.function.LongSupplier;
 import java.util.function.Supplier;
+import java.util.stream.IntStream;
 
 /**
  * Runs phases of load on the empty topics of a {@link TopicSet}, and then verifies all of their
- * records. Call its methods from one thread at a time.
+ * records. Call its methods from one thread at a time, unless they state otherwise.
  */
 public final class LoadGenerator implements AutoCloseable {
   private static final long SAMPLE_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(1);
   private static final long DRAIN_POLL_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(10);
 
+  private final Driver driver;
+  private final TopicSet topics;
   private final LoadClients clients;
+  private final List<TopicSet> extraTopicSets = new ArrayList<>();
   private final Optional<TopicChurn> churn;
   private final Violations violations = new Violations();
   private final double trafficShare;
@@ -47,6 +54,8 @@ public final class LoadGenerator implements AutoCloseable {
       TopicSet topics,
       Duration drainTimeout,
       Supplier<List<ProcessHandle>> brokerProcesses) {
+    this.driver = driver;
+    this.topics = topics;
     this.drainTimeout = drainTimeout;
     trafficShare = topics.getTrafficShare();
     brokerCpu = new CpuMeter(brokerProcesses);
@@ -60,6 +69,7 @@ public final class LoadGenerator implements AutoCloseable {
   /** Offers the load of {@code phase}, and waits for its records. A violation ends it early. */
   public PhaseResult runPhase(Phase phase, Consumer<TimelineEntry> timelineListener) {
     takeMeasurement();
+    clients.stalls.clearStalls();
     var statistics = new PhaseStatistics();
     Schedule schedule = createSchedule(phase);
     List<CompletableFuture<Long>> unsentCounts =
@@ -95,6 +105,51 @@ public final class LoadGenerator implements AutoCloseable {
   public void rereadTopics() {
     clients.addReader();
     sampleDrain(() -> clients.countPendingRecords() == 0, this::takeMeasurement);
+  }
+
+  /**
+   * Adds a reader that starts at offset 0, and returns the time until it has read as many records
+   * as are acknowledged now. It may run during a phase, and ends early after a violation.
+   */
+  public Duration readBacklog() {
+    long backlogCount = getAcknowledgedCount();
+    long startNanos = System.nanoTime();
+    LongSupplier readCount = clients.addReader();
+    while (readCount.getAsLong() < backlogCount && !hasViolations()) {
+      LockSupport.parkNanos(DRAIN_POLL_INTERVAL_NANOS);
+    }
+    return Duration.ofNanos(System.nanoTime() - startNanos);
+  }
+
+  /**
+   * Creates {@code topicCount} more topics at once, and returns the time until each has an
+   * acknowledged record. It may run during a phase.
+   */
+  public Duration createExtraTopics(int topicCount) {
+    String namePrefix =
+        "%sextra-%d-%d-".formatted(topics.namePrefix(), topics.partIndex(), extraTopicSets.size());
+    var extraTopics =
+        new TopicSet(Workload.fromValues(Map.of("topics", String.valueOf(topicCount))), namePrefix);
+    extraTopicSets.add(extraTopics);
+    try (var creator = new TopicCreator(driver, topics.workload(), violations)) {
+      long startNanos = System.nanoTime();
+      IntStream.range(0, topicCount)
+          .mapToObj(extraTopics::getTopicName)
+          .map(creator::createAndAppend)
+          .toList()
+          .forEach(CompletableFuture::join);
+      return Duration.ofNanos(System.nanoTime() - startNanos);
+    }
+  }
+
+  /** Returns the topics of each call of {@link #createExtraTopics}. */
+  public List<TopicSet> getExtraTopicSets() {
+    return List.copyOf(extraTopicSets);
+  }
+
+  /** Returns the stalls of the running or last phase. Thread-safe. */
+  public RangeStalls getStalls() {
+    return clients.stalls;
   }
 
   /** Returns the number of acknowledged records so far. Thread-safe. */

@@ -29,6 +29,7 @@ final class LoadProducer {
 
   private final int producerIndex;
   private final Sender sender;
+  private final RangeStalls stalls;
   private final TrafficSampler sampler;
   private final String[] topicNames;
   private final int rangesPerTopic;
@@ -37,9 +38,11 @@ final class LoadProducer {
   private int uncheckedRecordCount;
   private volatile @Nullable String lastFailure;
 
-  LoadProducer(int producerIndex, TopicSet topics, Sender sender, long runStartNanos) {
+  LoadProducer(
+      int producerIndex, TopicSet topics, Sender sender, RangeStalls stalls, long runStartNanos) {
     this.producerIndex = producerIndex;
     this.sender = sender;
+    this.stalls = stalls;
     this.runStartNanos = runStartNanos;
     history = new SendHistory(topics.getSlotCount());
     sampler = new TrafficSampler(topics, new SplittableRandom());
@@ -143,14 +146,14 @@ final class LoadProducer {
     @Override
     public void onAcknowledged(long offset) {
       history.addAcknowledgement(slot, sequence, offset);
-      acknowledgements.recordSince(intendedNanos);
+      stalls.recordWait(slot, acknowledgements.recordSince(intendedNanos));
     }
 
     @Override
     public void onFailed(String description, boolean outcomeUnknown) {
       lastFailure = description;
       history.addFailure(slot, sequence, outcomeUnknown);
-      failures.recordSince(intendedNanos);
+      stalls.recordWait(slot, failures.recordSince(intendedNanos));
     }
   }
 }

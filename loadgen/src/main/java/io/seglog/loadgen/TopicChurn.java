@@ -1,14 +1,11 @@
 package io.seglog.loadgen;
 
 import io.seglog.loadgen.driver.Driver;
-import io.seglog.loadgen.driver.Driver.SendListener;
-import io.seglog.loadgen.driver.Driver.Sender;
 import io.seglog.loadgen.verification.Violations;
 import io.seglog.loadgen.workload.TopicSet;
 import io.seglog.loadgen.workload.Workload;
 import java.time.Duration;
 import java.util.Optional;
-import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
@@ -25,8 +22,7 @@ final class TopicChurn {
   private final Driver driver;
   private final Workload workload;
   private final String namePrefix;
-  private final Violations violations;
-  private final Sender sender;
+  private final TopicCreator creator;
   private final ScheduledExecutorService timer =
       Executors.newSingleThreadScheduledExecutor(
           Thread.ofPlatform().name("loadgen-churn").daemon().factory());
@@ -38,10 +34,10 @@ final class TopicChurn {
 
   TopicChurn(Driver driver, TopicSet topics, Violations violations) {
     this.driver = driver;
-    this.violations = violations;
+
     workload = topics.workload();
     namePrefix = topics.namePrefix() + "churn-" + topics.partIndex() + "-";
-    sender = driver.openProducer(workload);
+    creator = new TopicCreator(driver, workload, violations);
     long periodNanos = (long) (1e9 * topics.partCount() / workload.churnTopicsPerSecond());
     var _ = timer.scheduleAtFixedRate(this::startLifecycle, 0, periodNanos, TimeUnit.NANOSECONDS);
   }
@@ -59,7 +55,7 @@ final class TopicChurn {
     if (!timer.isShutdown()) {
       timer.close();
       lifecycles.close();
-      sender.close();
+      creator.close();
     }
   }
 
@@ -72,13 +68,10 @@ final class TopicChurn {
 
   private void runLifecycle(String topicName) {
     try {
-      driver.createTopic(topicName, workload.rangesPerTopic(), workload.topicConfigs()).get();
-      boolean acknowledged = appendFirstRecord(topicName).get();
+      creator.createAndAppend(topicName).get();
       Thread.sleep(Duration.ofNanos(workload.churnLifetimeNanos()));
       driver.deleteTopic(topicName).get();
-      if (acknowledged) {
-        completedCount.increment();
-      }
+      completedCount.increment();
     } catch (ExecutionException e) {
       lastFailure = "topic=" + topicName + ": " + e.getCause();
     } catch (InterruptedException e) {
@@ -86,28 +79,5 @@ final class TopicChurn {
     } finally {
       liveTopicPermits.release();
     }
-  }
-
-  private CompletableFuture<Boolean> appendFirstRecord(String topicName) {
-    var acknowledged = new CompletableFuture<Boolean>();
-    var listener =
-        new SendListener() {
-          @Override
-          public void onAcknowledged(long offset) {
-            if (offset != 0) {
-              violations.addViolation(
-                  "topic=%s: the first record has offset=%d".formatted(topicName, offset));
-            }
-            acknowledged.complete(true);
-          }
-
-          @Override
-          public void onFailed(String description, boolean outcomeUnknown) {
-            lastFailure = "topic=" + topicName + ": " + description;
-            acknowledged.complete(false);
-          }
-        };
-    sender.sendRecord(topicName, 0, 0, new byte[(int) workload.meanValueSizeBytes()], listener);
-    return acknowledged;
   }
 }

@@ -6,12 +6,14 @@ import io.seglog.cli.launcher.BrokerProcesses;
 import io.seglog.cli.launcher.ClusterOptions;
 import io.seglog.cli.launcher.ClusterState;
 import io.seglog.cli.launcher.CpuAffinity;
+import io.seglog.cli.launcher.LocalBroker;
 import io.seglog.cli.launcher.LocalCluster;
 import io.seglog.cli.launcher.Ports;
 import io.seglog.cli.launcher.TemporaryCluster;
 import io.seglog.cli.output.Terminal;
 import io.seglog.client.common.ClientConfig;
 import io.seglog.loadgen.driver.NativeDriver;
+import io.seglog.loadgen.workload.TopicSet;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -20,6 +22,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.Callable;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.ArgGroup;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -65,6 +69,9 @@ public final class BenchCommand implements Callable<Integer> {
       description = "With --bootstrap, local processes whose CPU time is reported.")
   List<Long> brokerPids = new ArrayList<>();
 
+  @ArgGroup(heading = "Halfway through each measurement at a --rate:%n")
+  @Nullable EventOptions eventOptions;
+
   @Mixin ClientOptions options;
 
   private final Terminal terminal;
@@ -75,23 +82,26 @@ public final class BenchCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws IOException {
-    var benchmark = new Benchmark(load, load.createTopicSet(), terminal, options.json);
+    TopicSet topics = load.createTopicSet();
+    LoadOptions.requireUsage(
+        eventOptions == null || !load.rates.isEmpty(),
+        "--rack-fault, --create-topics and --catch-up require --rate");
     if (launch.brokerCount != null) {
       LoadOptions.requireUsage(
           !options.hasOption("--bootstrap") && !options.hasOption("--dir"),
           "--brokers starts a temporary cluster, so it excludes --bootstrap and --dir");
-      runOnTemporaryCluster(benchmark, launch.brokerCount);
+      runOnTemporaryCluster(topics, launch.brokerCount);
     } else {
       ClusterOptions defaults = ClusterOptions.createDefault(0);
       LoadOptions.requireUsage(
           launch.applyTo(defaults, brokerSettings).equals(defaults),
           "the options of a temporary cluster require --brokers");
-      runNative(benchmark, options.createConfig(), this::findBrokerProcesses);
+      runNative(topics, options.createConfig(), List.of(), this::findBrokerProcesses);
     }
     return 0;
   }
 
-  private void runOnTemporaryCluster(Benchmark benchmark, int brokerCount) {
+  private void runOnTemporaryCluster(TopicSet topics, int brokerCount) {
     int basePort = options.hasOption("--base-port") ? 0 : Ports.findFreeBasePort(brokerCount);
     ClusterOptions clusterOptions =
         launch.applyTo(ClusterOptions.createDefault(basePort), brokerSettings);
@@ -103,11 +113,16 @@ public final class BenchCommand implements Callable<Integer> {
         pinGenerator(brokerCount * clusterOptions.pinnedCoreCount());
       }
       runNative(
-          benchmark,
+          topics,
           options.createConfig(state.bootstrap()),
+          state.brokers(),
           () -> BrokerProcesses.findProcesses(cluster.readState().brokers()));
+      boolean killsRack = eventOptions != null && eventOptions.rackSignal == RackFault.Signal.KILL;
+      int killedCount = killsRack ? RackFault.selectRack(state.brokers()).size() : 0;
       int exitedCount =
-          brokerCount - BrokerProcesses.findProcesses(cluster.readState().brokers()).size();
+          brokerCount
+              - killedCount
+              - BrokerProcesses.findProcesses(cluster.readState().brokers()).size();
       if (exitedCount > 0) {
         terminal.printMessage("Warning: " + exitedCount + " brokers exited during the run");
       }
@@ -133,8 +148,15 @@ public final class BenchCommand implements Callable<Integer> {
             () -> brokerPids.stream().flatMap(pid -> ProcessHandle.of(pid).stream()).toList());
   }
 
-  private static void runNative(
-      Benchmark benchmark, ClientConfig config, Supplier<List<ProcessHandle>> brokerProcesses) {
+  private void runNative(
+      TopicSet topics,
+      ClientConfig config,
+      List<LocalBroker> temporaryBrokers,
+      Supplier<List<ProcessHandle>> brokerProcesses) {
+    var benchmark = new Benchmark(load, topics, terminal, options.json);
+    if (eventOptions != null) {
+      benchmark.setEvent(eventOptions.createEvent(config, topics, temporaryBrokers));
+    }
     try (var driver = new NativeDriver(config)) {
       benchmark.runBenchmark(driver, brokerProcesses);
     }

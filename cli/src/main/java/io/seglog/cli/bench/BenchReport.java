@@ -16,6 +16,7 @@ import java.util.Locale;
  * @param withinLimits whether {@code result} is complete and meets the latency limits
  * @param result the last phase
  * @param phases all phases in order, including the warm-up
+ * @param eventFigures the results of the event of each measurement
  */
 record BenchReport(
     String workloadName,
@@ -25,7 +26,8 @@ record BenchReport(
     boolean withinLimits,
     VerificationResult verification,
     PhaseResult result,
-    List<PhaseResult> phases) {
+    List<PhaseResult> phases,
+    List<BenchEvent.Figure> eventFigures) {
   static final String TIMELINE_HEADER =
       "  second     acks/s    reads/s  failed  ack p50  ack p99  ack max  e2e p99  broker CPU "
           + " generator CPU";
@@ -61,11 +63,13 @@ record BenchReport(
   static String formatPhase(PhaseResult phase) {
     return String.format(
         Locale.ROOT,
-        "%d records/s for %.0f s, ack p99 %.1f ms, end-to-end p99 %.1f ms, broker CPU %.1f,"
-            + " generator CPU %.1f%s",
+        "%d records/s for %.0f s, ack p99 %.1f ms (p50 %.1f, max %.0f), end-to-end p99 %.1f ms,"
+            + " broker CPU %.1f, generator CPU %.1f%s",
         phase.acknowledgedPerSecond(),
         phase.durationSeconds(),
         phase.acknowledgementMillis().p99(),
+        phase.acknowledgementMillis().p50(),
+        phase.acknowledgementMillis().max(),
         phase.endToEndMillis().p99(),
         phase.brokerCpuCores(),
         phase.generatorCpuCores(),
@@ -106,6 +110,12 @@ record BenchReport(
         lines,
         "Longest stall:",
         String.format(Locale.ROOT, "%.1f ms", result.longestStallMillis()));
+    for (BenchEvent.Figure figure : eventFigures) {
+      addField(
+          lines,
+          figure.name() + ": ",
+          String.format(Locale.ROOT, "%.1f %s", figure.value(), figure.unit()));
+    }
     addField(
         lines,
         "Broker CPU:",

@@ -1,5 +1,6 @@
 package io.seglog.cli.bench;
 
+import io.seglog.cli.bench.BenchEvent.Figure;
 import io.seglog.cli.bench.BenchReport.Mode;
 import io.seglog.cli.command.CommandException;
 import io.seglog.cli.output.Terminal;
@@ -14,8 +15,10 @@ import io.seglog.loadgen.workload.TopicSet;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
+import java.util.concurrent.Executor;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
 
 /** One benchmark through any driver: topic creation, the phases, verification and the report. */
@@ -27,6 +30,8 @@ public final class Benchmark {
   private final Terminal terminal;
   private final boolean json;
   private final List<PhaseResult> phases = new ArrayList<>();
+  private final List<Figure> eventFigures = new ArrayList<>();
+  private BenchEvent event = BenchEvent.NONE;
 
   public Benchmark(LoadOptions options, TopicSet topics, Terminal terminal, boolean json) {
     this.options = options;
@@ -35,42 +40,45 @@ public final class Benchmark {
     this.json = json;
   }
 
+  /** Makes {@code event} start halfway through each measurement at a fixed rate. */
+  public void setEvent(BenchEvent event) {
+    this.event = event;
+  }
+
   /** Prints the report. Throws {@link CommandException} after a violation or a failed append. */
   public void runBenchmark(Driver driver, Supplier<List<ProcessHandle>> brokerProcesses) {
     terminal.printMessage(
         "Creating %d topics named %s*".formatted(topics.getTopicCount(), topics.namePrefix()));
     TopicSetup.createTopics(driver, topics);
+    var topicSets = new ArrayList<>(List.of(topics));
     try (var generator = new LoadGenerator(driver, topics, DRAIN_TIMEOUT, brokerProcesses)) {
       BenchReport report = runPhases(generator);
+      topicSets.addAll(generator.getExtraTopicSets());
       terminal.printResult(json, report, report.formatText());
       requireSuccess(report);
     } finally {
       if (!options.topicsKept) {
-        deleteTopics(driver);
+        topicSets.forEach(topicSet -> deleteTopics(driver, topicSet));
       }
     }
   }
 
   private BenchReport runPhases(LoadGenerator generator) {
-    Long fixedRate = options.recordsPerSecond;
     if (options.warmUpDuration.isPositive()) {
-      runPhase(
-          generator,
-          Phase.createWarmUp(
-              options.warmUpDuration, Objects.requireNonNullElse(fixedRate, Phase.UNLIMITED)));
+      long maxRate = options.rates.stream().max(Long::compare).orElse(Phase.UNLIMITED);
+      runPhase(generator, Phase.createWarmUp(options.warmUpDuration, maxRate));
     }
     Mode mode =
-        fixedRate != null ? Mode.FIXED_RATE : options.saturating ? Mode.SATURATION : Mode.SUSTAINED;
-    Phase phase =
-        fixedRate != null
-            ? Phase.createOpenLoop("measurement", options.duration, fixedRate)
-            : Phase.createSaturation(
-                options.saturating ? options.duration : options.trialDuration,
-                topics.workload().saturationBacklogCount());
-    long rate = runPhase(generator, phase).acknowledgedPerSecond();
-    if (mode == Mode.SUSTAINED) {
-      rate = findSustainedRate(generator, rate);
-    }
+        !options.rates.isEmpty()
+            ? Mode.FIXED_RATE
+            : options.saturating ? Mode.SATURATION : Mode.SUSTAINED;
+    long rate =
+        switch (mode) {
+          case FIXED_RATE -> measureFixedRates(generator);
+          case SATURATION -> measureSaturation(generator, options.duration);
+          case SUSTAINED ->
+              findSustainedRate(generator, measureSaturation(generator, options.trialDuration));
+        };
     VerificationResult verification = generator.finishVerification();
     return new BenchReport(
         options.workloadName,
@@ -80,7 +88,32 @@ public final class Benchmark {
         options.getLimits().isMetBy(phases.getLast()),
         verification,
         phases.getLast(),
-        phases);
+        phases,
+        eventFigures);
+  }
+
+  private long measureFixedRates(LoadGenerator generator) {
+    for (long rate : options.rates) {
+      Executor delayedThread =
+          CompletableFuture.delayedExecutor(
+              options.duration.toNanos() / 2,
+              TimeUnit.NANOSECONDS,
+              Thread.ofPlatform().name("bench-event").daemon()::start);
+      var figures = CompletableFuture.supplyAsync(() -> event.runEvent(generator), delayedThread);
+      runPhase(generator, Phase.createOpenLoop("measurement", options.duration, rate));
+      if (generator.hasViolations()) {
+        figures.cancel(false);
+        break;
+      }
+      eventFigures.addAll(figures.join().get());
+    }
+    return phases.getLast().acknowledgedPerSecond();
+  }
+
+  private long measureSaturation(LoadGenerator generator, Duration duration) {
+    return runPhase(
+            generator, Phase.createSaturation(duration, topics.workload().saturationBacklogCount()))
+        .acknowledgedPerSecond();
   }
 
   private long findSustainedRate(LoadGenerator generator, long saturationRate) {
@@ -140,12 +173,12 @@ public final class Benchmark {
   }
 
   /** A failure here is only reported, so that it cannot hide the outcome of the run. */
-  private void deleteTopics(Driver driver) {
+  private void deleteTopics(Driver driver, TopicSet topicSet) {
     try {
-      TopicSetup.deleteTopics(driver, topics);
+      TopicSetup.deleteTopics(driver, topicSet);
     } catch (CompletionException e) {
       terminal.printMessage(
-          "Topics named %s* remain: %s".formatted(topics.namePrefix(), e.getMessage()));
+          "Topics named %s* remain: %s".formatted(topicSet.namePrefix(), e.getMessage()));
     }
   }
 }

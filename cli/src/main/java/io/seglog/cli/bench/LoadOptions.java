@@ -6,7 +6,9 @@ import io.seglog.loadgen.workload.TopicSet;
 import io.seglog.loadgen.workload.Workload;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.ThreadLocalRandom;
@@ -34,9 +36,11 @@ public final class LoadOptions {
   @Option(
       names = "--rate",
       paramLabel = "N",
+      split = ",",
       converter = Converters.Rate.class,
-      description = "Offers N records/s instead of searching.")
-  @Nullable Long recordsPerSecond;
+      description =
+          "Offers N records/s instead of searching. Each of several rates gets one measurement.")
+  List<Long> rates = new ArrayList<>();
 
   @Option(
       names = "--saturate",
@@ -102,11 +106,9 @@ public final class LoadOptions {
     Matcher partMatcher = PART.matcher(part);
     requireUsage(partMatcher.matches(), "--part must have the form I/N, such as 0/4");
     int partCount = Integer.parseInt(partMatcher.group(2));
+    requireUsage(rates.isEmpty() || !saturating, "--rate and --saturate exclude each other");
     requireUsage(
-        recordsPerSecond == null || !saturating, "--rate and --saturate exclude each other");
-    requireUsage(
-        partCount == 1 || recordsPerSecond != null || saturating,
-        "--part requires --rate or --saturate");
+        partCount == 1 || !rates.isEmpty() || saturating, "--part requires --rate or --saturate");
     requireUsage(
         duration.toSeconds() >= 1 && trialDuration.toSeconds() >= 1,
         "--duration and --trial-duration must be at least 1s");
