@@ -1,14 +1,20 @@
 package io.seglog.membership.gossip;
 
 import io.seglog.protocol.MalformedDataException;
+import io.seglog.protocol.Result;
+import io.seglog.protocol.message.Empty;
+import io.seglog.protocol.message.ErrorCode;
 import io.seglog.protocol.message.MembershipHints;
 import io.seglog.runtime.AtomicFile;
 import io.seglog.runtime.Disk;
 import io.seglog.runtime.Environment;
 import io.seglog.runtime.EventLoop;
 import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.LongAdder;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -35,6 +41,8 @@ final class HintStore {
   private final LocalMember local;
   private final StateDigest digest;
   private final LongAdder failureCount;
+  private List<Consumer<Result<Empty>>> nextWriteCallbacks = new ArrayList<>();
+  private List<Consumer<Result<Empty>>> currentWriteCallbacks = List.of();
   private long savedVersion = UNSAVED_VERSION;
   private int remainingIntervalTicks;
   private boolean writing;
@@ -82,6 +90,12 @@ final class HintStore {
     saveIfDue();
   }
 
+  /** Reports the result of a write that starts after this call. */
+  void awaitDurability(Consumer<Result<Empty>> callback) {
+    nextWriteCallbacks.add(callback);
+    saveImmediately();
+  }
+
   private void saveIfDue() {
     long version =
         digest.table().getTopologyVersion()
@@ -91,6 +105,8 @@ final class HintStore {
       return;
     }
     writing = true;
+    currentWriteCallbacks = nextWriteCallbacks;
+    nextWriteCallbacks = new ArrayList<>();
     savedVersion = version;
     remainingIntervalTicks =
         MIN_INTERVAL_TICKS + digest.table().getSize() / MEMBERS_PER_INTERVAL_TICK;
@@ -122,6 +138,12 @@ final class HintStore {
       }
     }
     lastWriteFailed = failure != null;
+    Result<Empty> result =
+        failure == null
+            ? Result.DONE
+            : Result.ofFailure(
+                ErrorCode.OUTCOME_UNKNOWN, "cannot write " + PATH + ": " + failure.getMessage());
+    currentWriteCallbacks.forEach(callback -> callback.accept(result));
     saveIfDue();
   }
 }

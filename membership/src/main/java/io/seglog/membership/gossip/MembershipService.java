@@ -155,6 +155,11 @@ public final class MembershipService implements Membership {
     return excludeStorage(brokerId, /* removed= */ true);
   }
 
+  /** Succeeds once a power loss cannot undo the earlier exclusions. Control loop only. */
+  public void awaitDurability(Consumer<Result<Empty>> callback) {
+    environment.eventLoop().execute(() -> hints.awaitDurability(callback));
+  }
+
   @Override
   public Member getLocalMember() {
     return local.getEntry().member();

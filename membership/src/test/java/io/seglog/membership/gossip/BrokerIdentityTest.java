@@ -3,11 +3,14 @@ package io.seglog.membership.gossip;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.seglog.membership.Member;
+import io.seglog.protocol.Result;
 import io.seglog.protocol.message.BrokerIdentity;
 import io.seglog.protocol.message.BrokerState;
+import io.seglog.protocol.message.Empty;
 import io.seglog.protocol.message.ErrorCode;
 import io.seglog.protocol.message.ShardInfo;
 import io.seglog.runtime.simulated.SimulatedDisk;
+import io.seglog.runtime.simulated.UnsyncedDataPolicy;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -55,6 +58,19 @@ class BrokerIdentityTest {
     assertThat(subject.getService().isLost(cluster.nodes.get(0).getIdentity())).isTrue();
     cluster.awaitConvergence();
     assertThat(observer.getMember(subject).state()).isEqualTo(BrokerState.DECOMMISSIONING);
+  }
+
+  @Test
+  void durableExclusionSurvivesImmediatePowerLoss() {
+    BrokerIdentity lostIdentity = subject.getIdentity();
+    subject.machine.cutPower();
+    observer.getService().declareLost(lostIdentity.getBrokerId());
+    Result<Empty> result = cluster.simulator.awaitResult(observer.getService()::awaitDurability);
+    cluster.nodes.forEach(node -> node.machine.cutPower(UnsyncedDataPolicy.DROP_ALL));
+    observer.startProcess();
+
+    assertThat(result.isSuccess()).isTrue();
+    assertThat(observer.getService().isLost(lostIdentity)).isTrue();
   }
 
   @Test

@@ -39,13 +39,25 @@ record BrokerManager(
               BrokerState.ACTIVE,
               Result.forwardFailure(callback, _ -> callback.accept(COMPLETE)));
       case DRAIN -> drainBroker(brokerId, callback);
-      case DECOMMISSION -> decommissionBroker(request, member, callback);
-      case DECLARE_LOST -> callback.accept(declareLost(member));
+      case DECOMMISSION -> decommissionBroker(request, member, deferUntilDurable(callback));
+      case DECLARE_LOST -> deferUntilDurable(callback).accept(declareLost(member));
       case ACTION_UNSPECIFIED, UNRECOGNIZED ->
           callback.accept(
               Result.ofFailure(
                   ErrorCode.UNSUPPORTED, "action=" + request.getActionValue() + " is unknown"));
     }
+  }
+
+  /** Reports completion only after the exclusion is on disk, since nobody repeats it afterwards. */
+  private Consumer<Result<ManageBrokerResponse>> deferUntilDurable(
+      Consumer<Result<ManageBrokerResponse>> callback) {
+    return result -> {
+      if (result.equals(COMPLETE)) {
+        membership.awaitDurability(saved -> callback.accept(saved.flatMap(_ -> COMPLETE)));
+      } else {
+        callback.accept(result);
+      }
+    };
   }
 
   private void drainBroker(int brokerId, Consumer<Result<ManageBrokerResponse>> callback) {
