@@ -62,6 +62,13 @@ public final class RangeHistory {
     }
   }
 
+  /** Returns the id of the record at {@code offset}, or 0 if no client has seen it. */
+  public long findRecordId(TopicId topicId, long offset) {
+    synchronized (topic) {
+      return getLog(topicId).findRecordId(offset);
+    }
+  }
+
   /** Allows records below {@code offset} to disappear. Call it before a trim or retention can. */
   public void permitTrim(long offset) {
     synchronized (topic) {

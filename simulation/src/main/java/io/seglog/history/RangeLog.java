@@ -44,6 +44,11 @@ final class RangeLog {
     return previousRecordId;
   }
 
+  long findRecordId(long offset) {
+    long[] page = recordIdsByPageIndex.get(offset / PAGE_LENGTH);
+    return page == null ? 0 : page[(int) (offset % PAGE_LENGTH)];
+  }
+
   long getEndOffset() {
     return endOffset;
   }

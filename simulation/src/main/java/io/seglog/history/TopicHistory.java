@@ -63,6 +63,12 @@ public final class TopicHistory {
     if (observedId != null && !isDeleted(observedId)) {
       observedIds.add(observedId);
     }
+    if (observedId != null
+        && operation.getType() == TopicOperation.Type.LOOKUP
+        && getDeletionIndex(observedId) < operation.getDeletionCountAtStart()) {
+      addViolation(Violation.Kind.NOT_LINEARIZABLE, "lookup found deleted topicId=" + observedId);
+      return;
+    }
     for (TopicId deletedId : operation.listProvenDeletions()) {
       observedIds.remove(deletedId);
       deletionIndexesById.putIfAbsent(deletedId, deletionIndexesById.size());

@@ -28,6 +28,7 @@ public final class TopicOperation {
   private final TopicHistory topic;
   private final Type type;
   private final List<TopicId> idsObservedBeforeStart;
+  private final int deletionCountAtStart;
   private @Nullable TopicId topicId;
   private Outcome outcome = Outcome.UNKNOWN;
 
@@ -40,6 +41,7 @@ public final class TopicOperation {
     this.type = type;
     this.topicId = topicId;
     this.idsObservedBeforeStart = idsObservedBeforeStart;
+    deletionCountAtStart = topic.getDeletionCount();
   }
 
   /** Records the id that was created, found or deleted. Only a delete by name may pass null. */
@@ -70,6 +72,10 @@ public final class TopicOperation {
 
   Type getType() {
     return type;
+  }
+
+  int getDeletionCountAtStart() {
+    return deletionCountAtStart;
   }
 
   Outcome getOutcome() {

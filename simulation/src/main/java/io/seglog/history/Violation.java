@@ -18,6 +18,8 @@ public record Violation(Kind kind, String message) {
     UNEXPECTED_RECORD,
     /** G2, G6: a latest offset is below an offset that was known to be committed. */
     STALE_LATEST_OFFSET,
+    /** G2: a search by time did not find the first record with at least that timestamp. */
+    WRONG_OFFSET_FOR_TIME,
     /** G3: a topic stored an append that started after the topic's deletion had completed. */
     APPEND_AFTER_DELETE,
     /** G3: the creates, deletes and lookups of one name have no valid sequential order. */

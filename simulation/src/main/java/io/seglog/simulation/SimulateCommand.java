@@ -84,7 +84,7 @@ public final class SimulateCommand implements Callable<Integer> {
       try (var classLoader =
               new MutantClassLoader(Path.of(System.getProperty("seglog.home")), mutation);
           Stream<Optional<String>> results =
-              runSeeds(WrongAnswerFinder.loadInstance(classLoader))) {
+              runSeeds(WrongAnswerFinder.createMutantFinder(classLoader))) {
         Optional<String> wrongAnswer = results.flatMap(Optional::stream).findFirst();
         System.out.println(
             mutation

@@ -1,14 +1,14 @@
 package io.seglog.simulation;
 
-import io.seglog.client.admin.AdminCore;
 import io.seglog.history.History;
 import io.seglog.history.Violation;
-import io.seglog.protocol.Result;
 import io.seglog.runtime.simulated.Simulator;
 import io.seglog.simulation.cluster.ClusterProfile;
 import io.seglog.simulation.cluster.Sampler;
 import io.seglog.simulation.cluster.SimulatedBroker;
 import io.seglog.simulation.cluster.SimulatedCluster;
+import io.seglog.simulation.fault.FaultInjector;
+import io.seglog.simulation.fault.FaultType;
 import io.seglog.simulation.workload.Workload;
 import java.io.PrintWriter;
 import java.io.StringWriter;
@@ -93,8 +93,15 @@ public final class Simulation {
     for (int i = 0; i < profile.brokerCount(); i++) {
       cluster.addBroker();
     }
-    var admin = new AdminCore(workload.getVerifierClient());
-    admin.initializeCluster(profile.shardCount(), profile.brokerCount(), Result::getValue);
+    cluster.getOperator().initializeCluster();
+    Sampler sampler = cluster.getSampler();
+    if (!scenario.requiresAvailability() && sampler.drawBoolean(0.15)) {
+      simulator.runFor(sampler.drawDuration(10, 1000));
+      new FaultInjector(cluster)
+          .runWithFaults(
+              sampler.drawElements(FaultType.listTransientTypes(), 4),
+              sampler.drawDuration(500, 5000));
+    }
     awaitAbsence(this::findUnreadyBroker);
     workload.getMonitor().requireAvailability(_ -> true, PROGRESS_TIMEOUT);
     runOperations(workload::createTopics);

@@ -19,14 +19,16 @@ public final class WrongAnswerFinder implements LongFunction<Optional<String>> {
             .map(violation -> "seed " + seed + ": " + violation.getSummary());
   }
 
-  /** Returns an instance that simulates the classes of {@code classLoader}. */
+  /** Finds the wrong answers of {@code classLoader}'s code on seeds that the real code passes. */
   @SuppressWarnings("unchecked") // It is a copy of this class.
-  static LongFunction<Optional<String>> loadInstance(ClassLoader classLoader)
+  static LongFunction<Optional<String>> createMutantFinder(ClassLoader classLoader)
       throws ReflectiveOperationException {
-    return classLoader
-        .loadClass(WrongAnswerFinder.class.getName())
-        .asSubclass(LongFunction.class)
-        .getConstructor()
-        .newInstance();
+    LongFunction<Optional<String>> mutant =
+        classLoader
+            .loadClass(WrongAnswerFinder.class.getName())
+            .asSubclass(LongFunction.class)
+            .getConstructor()
+            .newInstance();
+    return seed -> mutant.apply(seed).filter(_ -> new WrongAnswerFinder().apply(seed).isEmpty());
   }
 }

@@ -113,6 +113,6 @@ class LinearizabilityCheckerTest {
     lastOperation.run();
     assertThat(history.checkHistory())
         .extracting(Violation::kind)
-        .containsExactly(Violation.Kind.NOT_LINEARIZABLE);
+        .containsOnly(Violation.Kind.NOT_LINEARIZABLE);
   }
 }

@@ -30,7 +30,7 @@ class MutationTest {
         new MutantClassLoader(REPOSITORY_ROOT, Mutation.ANSWER_LOOKUP_FROM_CACHE)) {
       Optional<String> wrongAnswer =
           LongStream.rangeClosed(1, 50)
-              .mapToObj(WrongAnswerFinder.loadInstance(classLoader))
+              .mapToObj(WrongAnswerFinder.createMutantFinder(classLoader))
               .flatMap(Optional::stream)
               .findFirst();
       assertThat(wrongAnswer.orElseThrow()).contains("NOT_LINEARIZABLE");

@@ -28,6 +28,17 @@ public final class Operator {
     admin = new AdminCore(cluster.addClient(REQUEST_TIMEOUT));
   }
 
+  public void initializeCluster() {
+    admin.initializeCluster(
+        cluster.getProfile().shardCount(),
+        cluster.getProfile().brokerCount(),
+        result -> {
+          if (result.isFailure()) {
+            cluster.getSimulator().schedule(POLL_INTERVAL, this::initializeCluster);
+          }
+        });
+  }
+
   /** Starts {@code action}. Returns false if the broker is removed or has another action. */
   public boolean startAction(SimulatedBroker broker, ManageBrokerRequest.Action action) {
     if (!cluster.getBrokers().contains(broker)

@@ -8,6 +8,7 @@ import io.seglog.simulation.cluster.SimulatedCluster;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -41,20 +42,28 @@ public final class FaultInjector {
     long endNanos = simulator.getNanoTime() + duration.toNanos();
     long maxGapMillis = sampler.drawLogUniform(1500, 8000);
     long maxFaultMillis = sampler.drawLogUniform(1000, 20_000);
+    double triggerProbability = sampler.drawElement(List.of(0.0, 0.3, 0.7));
+    Optional<SimulatedBroker> target = Optional.empty();
     while (simulator.getNanoTime() < endNanos && !cluster.getHistory().hasViolations()) {
       Fault fault =
           injectFault(
               sampler.drawElement(types),
-              sampler.drawElement(cluster.getBrokers()),
-              sampler.drawElement(cluster.getMachines()));
+              target.orElse(sampler.drawElement(cluster.getBrokers())),
+              target
+                  .map(SimulatedBroker::getMachine)
+                  .orElse(sampler.drawElement(cluster.getMachines())));
       simulator.schedule(
           sampler.drawDuration(maxFaultMillis / 200.0, (double) maxFaultMillis),
           () -> revertFault(fault));
       // A short gap hits the reaction to the previous fault.
       double minGapMillis = sampler.drawBoolean(0.3) ? 0.2 : 100;
-      simulator.tryRunUntil(
-          cluster.getHistory()::hasViolations,
-          sampler.drawDuration(minGapMillis, (double) maxGapMillis));
+      Duration gap = sampler.drawDuration(minGapMillis, (double) maxGapMillis);
+      if (sampler.drawBoolean(triggerProbability)) {
+        target = new RarePathTrigger(cluster).awaitBroker(gap);
+      } else {
+        target = Optional.empty();
+        simulator.tryRunUntil(cluster.getHistory()::hasViolations, gap);
+      }
     }
     List.copyOf(activeFaults).forEach(this::revertFault);
   }

@@ -1,5 +1,8 @@
 package io.seglog.simulation.fault;
 
+import java.util.EnumSet;
+import java.util.List;
+
 /** The faults that a {@link FaultInjector} can inject. */
 public enum FaultType {
   KILL,
@@ -30,5 +33,10 @@ public enum FaultType {
   DRAIN,
   DECOMMISSION,
   /** A broker never returns, and the operator declares it lost. */
-  PERMANENT_LOSS
+  PERMANENT_LOSS;
+
+  /** Returns the faults that leave every broker and all synced data in place. */
+  public static List<FaultType> listTransientTypes() {
+    return List.copyOf(EnumSet.range(KILL, IO_ERROR));
+  }
 }

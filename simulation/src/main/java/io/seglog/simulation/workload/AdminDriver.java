@@ -5,10 +5,12 @@ import io.seglog.client.common.ClientContext;
 import io.seglog.client.common.TopicRange;
 import io.seglog.history.RangeHistory;
 import io.seglog.history.TopicOperation;
+import io.seglog.history.Violation;
 import io.seglog.protocol.ClientMethods;
 import io.seglog.protocol.Result;
 import io.seglog.protocol.TopicId;
 import io.seglog.protocol.message.Failure;
+import io.seglog.protocol.message.FindOffsetResponse;
 import io.seglog.protocol.message.TopicInfo;
 import java.util.List;
 import java.util.Set;
@@ -27,21 +29,25 @@ final class AdminDriver {
   void runOperation() {
     WorkloadTopic topic = workload.sampler.drawElement(workload.getTopics());
     List<Consumer<WorkloadTopic>> operations =
-        topic.hasFixedId()
-            ? List.of(
-                this::lookUpTopic,
-                this::findLatestOffset,
-                this::findLatestOffset,
-                this::findLatestOffset,
-                topic.getLifecycle() == WorkloadTopic.Lifecycle.TRIMMED
-                    ? this::trimRange
-                    : this::alterTopic)
-            : List.of(
-                this::lookUpTopic,
-                this::lookUpTopic,
-                this::createTopic,
-                this::createTopic,
-                this::deleteTopic);
+        switch (topic.getLifecycle()) {
+          case PERMANENT ->
+              List.of(
+                  this::lookUpTopic,
+                  this::findLatestOffset,
+                  this::findLatestOffset,
+                  this::findOffsetByTime,
+                  this::alterTopic);
+          case TRIMMED -> List.of(this::lookUpTopic, this::findLatestOffset, this::trimRange);
+          case SIZE_RETENTION, TIME_RETENTION ->
+              List.of(this::findLatestOffset, this::findLatestOffset, this::alterTopic);
+          case RECREATED ->
+              List.of(
+                  this::lookUpTopic,
+                  this::lookUpTopic,
+                  this::createTopic,
+                  this::createTopic,
+                  this::deleteTopic);
+        };
     workload.sampler.drawElement(operations).accept(topic);
   }
 
@@ -94,6 +100,44 @@ final class AdminDriver {
         ClientMethods.LATEST_TIMESTAMP,
         monitorResult(
             "find_offset", topic, response -> query.recordResult(response.getOffset()), _ -> {}));
+  }
+
+  private void findOffsetByTime(WorkloadTopic topic) {
+    TopicRange range = topic.drawRange();
+    RangeHistory history = topic.getHistory().getRange(range.index());
+    TopicId topicId = topic.getLastKnownId();
+    long endOffset = history.getCommittedEndOffset(topicId);
+    long timestamp =
+        Payloads.getTimestamp(
+            history.findRecordId(topicId, topic.drawCommittedOffset(range.index())));
+    Consumer<FindOffsetResponse> check =
+        response -> {
+          // A record that was committed after the search may be at the returned end offset.
+          long lastOffset =
+              response.getTimestamp() < 0
+                  ? Math.max(endOffset, response.getOffset()) - 1
+                  : response.getOffset();
+          for (long offset = 0; offset <= lastOffset; offset++) {
+            long recordId = history.findRecordId(topicId, offset);
+            if (recordId != 0
+                && (Payloads.getTimestamp(recordId) >= timestamp)
+                    != (offset == response.getOffset())) {
+              workload
+                  .cluster
+                  .getHistory()
+                  .addViolation(
+                      Violation.Kind.WRONG_OFFSET_FOR_TIME,
+                      "range=%s: timestamp=%d found offset=%d, but offset=%d has timestamp=%d"
+                          .formatted(
+                              range,
+                              timestamp,
+                              response.getOffset(),
+                              offset,
+                              Payloads.getTimestamp(recordId)));
+            }
+          }
+        };
+    admin.findOffset(range, timestamp, monitorResult("find_time", topic, check, _ -> {}));
   }
 
   private Consumer<Result<TopicInfo>> recordTopicResult(

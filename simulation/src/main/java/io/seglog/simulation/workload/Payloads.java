@@ -1,5 +1,6 @@
 package io.seglog.simulation.workload;
 
+import io.seglog.protocol.Hashes;
 import io.seglog.protocol.record.RecordCursor;
 import io.seglog.simulation.cluster.Sampler;
 import java.nio.ByteBuffer;
@@ -8,6 +9,11 @@ import java.util.SplittableRandom;
 
 /** Record values that are a function of the record id, so a reader can verify every byte. */
 public record Payloads(int maxSizeBytes) {
+  /** Returns a timestamp that grows with the sequence in the low bits, but not monotonically. */
+  static long getTimestamp(long recordId) {
+    return 10L * (int) recordId + Math.floorMod(Hashes.mixBits(recordId), 200);
+  }
+
   byte[] createValue(long recordId) {
     var random = new SplittableRandom(recordId);
     var value = new byte[(int) new Sampler(random).drawLogUniform(Long.BYTES, maxSizeBytes)];
@@ -17,11 +23,14 @@ public record Payloads(int maxSizeBytes) {
     return ByteBuffer.wrap(value).putLong(recordId).array();
   }
 
-  /** Returns the id of {@code record}, or 0 if its value is not the value of that id. */
+  /** Returns the id of {@code record}, or 0 if its value or timestamp is not that of the id. */
   public long verifyRecord(RecordCursor record) {
     byte[] value = record.copyValue();
     long recordId =
         value == null || value.length < Long.BYTES ? 0 : ByteBuffer.wrap(value).getLong();
-    return Arrays.equals(value, createValue(recordId)) ? recordId : 0;
+    return Arrays.equals(value, createValue(recordId))
+            && record.getTimestamp() == getTimestamp(recordId)
+        ? recordId
+        : 0;
   }
 }

@@ -65,7 +65,8 @@ final class ProducerDriver {
     OperationMonitor.Completion completion = workload.getMonitor().beginOperation("append", topic);
     producer.send(
         ProducerRecord.of(range.topic(), topic.getPayloads().createValue(recordId))
-            .withRangeIndex(range.index()),
+            .withRangeIndex(range.index())
+            .withTimestamp(Payloads.getTimestamp(recordId)),
         new SendCallback() {
           @Override
           public void onAcknowledged(RangeId rangeId, long offset) {
