@@ -14,6 +14,7 @@ import java.util.function.LongSupplier;
 import java.util.function.ToLongFunction;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /** The producers and consumers of a run, and their combined counts. */
 final class LoadClients {
@@ -34,10 +35,16 @@ final class LoadClients {
     this.topics = topics;
     this.violations = violations;
     stalls = new RangeStalls(topics.getSlotCount());
+    List<String> topicNames =
+        IntStream.range(0, topics.getTopicCount()).mapToObj(topics::getTopicName).toList();
+    List<Driver.Sender> senders =
+        Stream.generate(() -> driver.openProducer(workload))
+            .limit(workload.producerCount())
+            .toList();
+    senders.forEach(sender -> sender.prepareTopics(topicNames));
     long startNanos = System.nanoTime();
     for (int index = 0; index < workload.producerCount(); index++) {
-      producers.add(
-          new LoadProducer(index, topics, driver.openProducer(workload), stalls, startNanos));
+      producers.add(new LoadProducer(index, topics, senders.get(index), stalls, startNanos));
     }
     histories = producers.stream().map(producer -> producer.history).toList();
     while (readerCount.get() < workload.readerCount()) {

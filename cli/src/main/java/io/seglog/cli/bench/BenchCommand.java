@@ -11,9 +11,13 @@ import io.seglog.cli.launcher.LocalCluster;
 import io.seglog.cli.launcher.Ports;
 import io.seglog.cli.launcher.TemporaryCluster;
 import io.seglog.cli.output.Terminal;
+import io.seglog.client.SeglogClient;
 import io.seglog.client.common.ClientConfig;
+import io.seglog.loadgen.driver.Driver;
+import io.seglog.loadgen.driver.KafkaDriver;
 import io.seglog.loadgen.driver.NativeDriver;
 import io.seglog.loadgen.workload.TopicSet;
+import io.seglog.runtime.Address;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -22,6 +26,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.Callable;
 import java.util.function.Supplier;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.ArgGroup;
 import picocli.CommandLine.Command;
@@ -72,6 +77,19 @@ public final class BenchCommand implements Callable<Integer> {
   @ArgGroup(heading = "Halfway through each measurement at a --rate:%n")
   @Nullable EventOptions eventOptions;
 
+  @Option(
+      names = "--kafka",
+      order = 93,
+      description = "Uses Kafka's Java client instead of the native one.")
+  boolean usesKafkaClient;
+
+  @Option(
+      names = "--kafka-property",
+      order = 94,
+      paramLabel = "KEY=VALUE",
+      description = "With --kafka, a property of every client. Repeatable.")
+  Map<String, String> kafkaProperties = new LinkedHashMap<>();
+
   @Mixin ClientOptions options;
 
   private final Terminal terminal;
@@ -96,7 +114,7 @@ public final class BenchCommand implements Callable<Integer> {
       LoadOptions.requireUsage(
           launch.applyTo(defaults, brokerSettings).equals(defaults),
           "the options of a temporary cluster require --brokers");
-      runNative(topics, options.createConfig(), List.of(), this::findBrokerProcesses);
+      runWithDriver(topics, options.createConfig(), List.of(), this::findBrokerProcesses);
     }
     return 0;
   }
@@ -112,7 +130,7 @@ public final class BenchCommand implements Callable<Integer> {
       if (clusterOptions.pinnedCoreCount() > 0) {
         pinGenerator(brokerCount * clusterOptions.pinnedCoreCount());
       }
-      runNative(
+      runWithDriver(
           topics,
           options.createConfig(state.bootstrap()),
           state.brokers(),
@@ -148,7 +166,7 @@ public final class BenchCommand implements Callable<Integer> {
             () -> brokerPids.stream().flatMap(pid -> ProcessHandle.of(pid).stream()).toList());
   }
 
-  private void runNative(
+  private void runWithDriver(
       TopicSet topics,
       ClientConfig config,
       List<LocalBroker> temporaryBrokers,
@@ -157,8 +175,20 @@ public final class BenchCommand implements Callable<Integer> {
     if (eventOptions != null) {
       benchmark.setEvent(eventOptions.createEvent(config, topics, temporaryBrokers));
     }
-    try (var driver = new NativeDriver(config)) {
+    try (Driver driver =
+        usesKafkaClient
+            ? new KafkaDriver(findKafkaBootstrap(config), kafkaProperties)
+            : new NativeDriver(config)) {
       benchmark.runBenchmark(driver, brokerProcesses);
+    }
+  }
+
+  private static String findKafkaBootstrap(ClientConfig config) {
+    try (SeglogClient client = SeglogClient.connect(config)) {
+      return client.getAdmin().describeCluster().join().getBrokersList().stream()
+          .map(broker ->
+              new Address(broker.getInfo().getHost(), broker.getInfo().getKafkaPort()).toString())
+          .collect(Collectors.joining(","));
     }
   }
 }

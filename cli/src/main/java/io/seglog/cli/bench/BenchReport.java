@@ -18,7 +18,7 @@ import java.util.Locale;
  * @param phases all phases in order, including the warm-up
  * @param eventFigures the results of the event of each measurement
  */
-record BenchReport(
+public record BenchReport(
     String workloadName,
     Workload workload,
     Mode mode,

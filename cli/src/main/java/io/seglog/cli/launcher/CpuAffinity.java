@@ -30,7 +30,7 @@ public final class CpuAffinity {
   }
 
   /** Returns the command prefix that pins a broker. Brokers share cores if there are too few. */
-  static List<String> createCommandPrefix(int brokerId, int coreCount) {
+  public static List<String> createCommandPrefix(int brokerId, int coreCount) {
     List<Integer> allowedCores = readAllowedCores();
     Stream<Integer> cores =
         IntStream.range(brokerId * coreCount, (brokerId + 1) * coreCount)

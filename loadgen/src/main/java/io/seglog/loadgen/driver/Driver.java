@@ -27,6 +27,9 @@ public interface Driver extends AutoCloseable {
 
   /** A thread-safe producer. */
   interface Sender extends AutoCloseable {
+    /** Does the work for which the first send to each topic would otherwise block. */
+    default void prepareTopics(List<String> topicNames) {}
+
     /** Takes ownership of {@code value}. Blocks while the producer's buffer is full. */
     void sendRecord(
         String topicName, int rangeIndex, long key, byte[] value, SendListener listener);
@@ -44,6 +47,7 @@ public interface Driver extends AutoCloseable {
 
   /** Receives exactly one outcome of a send, on any thread. */
   interface SendListener {
+    /** {@code offset} is -1 if the system does not report offsets to producers. */
     void onAcknowledged(long offset);
 
     void onFailed(String description, boolean outcomeUnknown);

@@ -60,11 +60,12 @@ public final class RangeVerifier {
 
   /** Returns how many offsets up to the highest acknowledged one are unread. Thread-safe. */
   public long countUnreadRecords(List<SendHistory> histories) {
-    long unreadCount = 0;
+    long endOffset = 0;
     for (SendHistory history : histories) {
-      unreadCount = Math.max(unreadCount, history.getEndOffset(slot) - nextOffset);
+      endOffset =
+          Math.max(endOffset + history.getCountWithoutOffset(slot), history.getEndOffset(slot));
     }
-    return unreadCount;
+    return Math.max(0, endOffset - nextOffset);
   }
 
   /** Compares what was read with each producer's history. Call it once, after all have stopped. */
@@ -96,7 +97,9 @@ public final class RangeVerifier {
             sequence -> reportSequence(producerIndex, sequence, "was rejected and yet stored"));
     // The digests are comparable only if no record with an unknown outcome was stored.
     boolean readExactlyAcknowledged = missing.getCount() == failedSends.failed().getCount();
-    if (readExactlyAcknowledged && offsetDigests[producerIndex] != history.getOffsetDigest(slot)) {
+    if (readExactlyAcknowledged
+        && history.getEndOffset(slot) > 0
+        && offsetDigests[producerIndex] != history.getOffsetDigest(slot)) {
       reportViolation(
           "producer=%d was acknowledged other offsets than were read".formatted(producerIndex));
     }

@@ -3,6 +3,7 @@ package io.seglog.loadgen.verification;
 import io.seglog.protocol.Hashes;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.concurrent.atomic.AtomicIntegerArray;
 import java.util.concurrent.atomic.AtomicLongArray;
 
 /** What one producer sent to each slot. One thread assigns sequences; any thread adds outcomes. */
@@ -21,12 +22,14 @@ public final class SendHistory {
   private final long[] sentCounts;
   private final AtomicLongArray offsetDigests;
   private final AtomicLongArray endOffsets;
+  private final AtomicIntegerArray countsWithoutOffset;
   private final Map<Integer, FailedSends> failedSendsBySlot = new HashMap<>();
 
   public SendHistory(int slotCount) {
     sentCounts = new long[slotCount];
     offsetDigests = new AtomicLongArray(slotCount);
     endOffsets = new AtomicLongArray(slotCount);
+    countsWithoutOffset = new AtomicIntegerArray(slotCount);
   }
 
   public long assignSequence(int slot) {
@@ -34,6 +37,10 @@ public final class SendHistory {
   }
 
   public void addAcknowledgement(int slot, long sequence, long offset) {
+    if (offset < 0) {
+      countsWithoutOffset.incrementAndGet(slot);
+      return;
+    }
     offsetDigests.addAndGet(slot, hashOffset(sequence, offset));
     endOffsets.accumulateAndGet(slot, offset + 1, Math::max);
   }
@@ -53,6 +60,11 @@ public final class SendHistory {
   /** Returns the offset after the highest one that was acknowledged. */
   long getEndOffset(int slot) {
     return endOffsets.get(slot);
+  }
+
+  /** Returns how many records were acknowledged without an offset. */
+  int getCountWithoutOffset(int slot) {
+    return countsWithoutOffset.get(slot);
   }
 
   /** Returns the sum of {@link #hashOffset} over the acknowledged records. */

@@ -1,0 +1,116 @@
+package io.seglog.benchmarks.comparison;
+
+import io.seglog.loadgen.workload.Workload;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.concurrent.Callable;
+import picocli.CommandLine;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+/** Runs each system in turn, each time in new processes with new random records. */
+@Command(
+    name = "compare",
+    mixinStandardHelpOptions = true,
+    showDefaultValues = true,
+    description =
+        "Measures systems alternately on 6 nodes of 2 cores, and writes results.md and one plot per"
+            + " workload.",
+    footer = "  bin/compare --workloads main --systems seglog,pulsar -- --duration 20s")
+public final class CompareCommand implements Callable<Integer> {
+  @Option(
+      names = "--systems",
+      split = ",",
+      paramLabel = "NAME",
+      description = "Systems to measure.")
+  List<Contender> contenders = List.of(Contender.values());
+
+  @Option(
+      names = "--workloads",
+      split = ",",
+      paramLabel = "NAME",
+      description = "Built-in workloads or workload files.")
+  List<String> workloads = Workload.BUILT_IN_NAMES;
+
+  @Option(
+      names = "--rounds",
+      paramLabel = "N",
+      description = "Runs of each system on each workload.")
+  int roundCount = 3;
+
+  @Option(
+      names = "--output",
+      paramLabel = "D",
+      description = "Directory of the results. Results already in it are included in the report.")
+  Path outputDirectory = PeerProcesses.HOME.resolve("target/comparison");
+
+  @Parameters(
+      paramLabel = "BENCH_OPTION",
+      description = "After --, options of seglog bench for every run.")
+  List<String> benchOptions = new ArrayList<>();
+
+  public static void main(String[] arguments) {
+    System.exit(new CommandLine(new CompareCommand()).execute(arguments));
+  }
+
+  @Override
+  public Integer call() throws IOException {
+    Files.createDirectories(outputDirectory);
+    boolean succeeded = true;
+    for (int round = 0; round < roundCount; round++) {
+      for (String workload : workloads) {
+        for (Contender contender : contenders) {
+          succeeded &= runBenchmark(contender, workload);
+        }
+      }
+    }
+    System.out.println(ComparisonReport.writeReport(outputDirectory));
+    return succeeded ? 0 : 1;
+  }
+
+  private boolean runBenchmark(Contender contender, String workload) throws IOException {
+    System.err.println("== " + contender + " on " + workload);
+    List<String> command = createCommand(contender);
+    Collections.addAll(command, "--workload", workload, "--keep-topics");
+    command.addAll(benchOptions);
+    Path resultFile = Files.createTempFile(outputDirectory, contender + ".", ".json");
+    Process process =
+        new ProcessBuilder(command).inheritIO().redirectOutput(resultFile.toFile()).start();
+    Runtime.getRuntime().addShutdownHook(new Thread(process::destroy));
+    return process.onExit().join().exitValue() == 0;
+  }
+
+  private static List<String> createCommand(Contender contender) {
+    var command = new ArrayList<String>();
+    if (contender == Contender.SEGLOG || contender == Contender.SEGLOG_KAFKA_CLIENT) {
+      Collections.addAll(
+          command,
+          PeerProcesses.HOME.resolve("bin/seglog").toString(),
+          "bench",
+          "--json",
+          "--brokers=" + PeerProcesses.NODE_COUNT,
+          "--cores-per-broker=" + PeerProcesses.CORES_PER_NODE,
+          "--kafka=" + (contender == Contender.SEGLOG_KAFKA_CLIENT));
+    } else {
+      Collections.addAll(
+          command,
+          PeerProcesses.JAVA,
+          "-XX:+UseZGC",
+          "--enable-native-access=ALL-UNNAMED",
+          "--sun-misc-unsafe-memory-access=allow");
+      command.addAll(PulsarDriver.JVM_OPTIONS);
+      Collections.addAll(
+          command,
+          "-cp",
+          System.getProperty("java.class.path"),
+          PeerBenchCommand.class.getName(),
+          contender.toString());
+    }
+    return command;
+  }
+}

@@ -1,0 +1,66 @@
+package io.seglog.benchmarks.comparison;
+
+import static io.seglog.benchmarks.comparison.PeerProcesses.HOST;
+import static io.seglog.benchmarks.comparison.PeerProcesses.NODE_COUNT;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+
+/** Starts Kafka brokers in three racks. */
+final class KafkaCluster {
+  private static final int CONTROLLER_COUNT = 3;
+  private static final String CLUSTER_ID = "c2VnbG9nLWNvbXBhcmUtMQ";
+
+  private KafkaCluster() {}
+
+  /** Returns the bootstrap servers. With {@code syncsEachWrite}, every append is synced. */
+  static String startCluster(PeerProcesses processes, boolean syncsEachWrite) throws IOException {
+    List<Integer> ports = Stream.generate(processes::allocatePort).limit(NODE_COUNT).toList();
+    List<Integer> controllerPorts =
+        Stream.generate(processes::allocatePort).limit(CONTROLLER_COUNT).toList();
+    String voters =
+        IntStream.range(0, CONTROLLER_COUNT)
+            .mapToObj(id -> id + "@" + HOST + ":" + controllerPorts.get(id))
+            .collect(Collectors.joining(","));
+    for (int id = 0; id < NODE_COUNT; id++) {
+      boolean isController = id < CONTROLLER_COUNT;
+      Path dataDirectory = Files.createDirectories(processes.getDataDirectory("broker-" + id));
+      Files.writeString(
+          dataDirectory.resolve("meta.properties"),
+          "version=1\ncluster.id=%s\nnode.id=%d\n".formatted(CLUSTER_ID, id));
+      String config =
+          processes.writeConfig(
+              "server.properties",
+              Map.of(
+                  "node.id",
+                  id,
+                  "broker.rack",
+                  "r" + id % 3,
+                  "process.roles",
+                  isController ? "broker,controller" : "broker",
+                  "controller.quorum.voters",
+                  voters,
+                  "listeners",
+                  "PLAINTEXT://"
+                      + HOST
+                      + ":"
+                      + ports.get(id)
+                      + (isController
+                          ? ",CONTROLLER://" + HOST + ":" + controllerPorts.get(id)
+                          : ""),
+                  "log.dirs",
+                  dataDirectory,
+                  "log.flush.interval.messages",
+                  syncsEachWrite ? 1 : Long.MAX_VALUE));
+      processes.startJava("broker", id, "3g", "kafka.Kafka", config);
+    }
+    ports.forEach(processes::waitForPort);
+    return ports.stream().map(port -> HOST + ":" + port).collect(Collectors.joining(","));
+  }
+}
