@@ -47,9 +47,10 @@ public final class BrokerConfig {
         throw new IllegalArgumentException(file + " must set " + setting.key());
       }
     }
-    return settings.withValue(
-        BrokerSettings.DATA_DIRECTORY,
-        file.toAbsolutePath().resolveSibling(settings.getValue(BrokerSettings.DATA_DIRECTORY)));
+    return MemoryBudgets.applyDefaults(settings, Runtime.getRuntime().maxMemory())
+        .withValue(
+            BrokerSettings.DATA_DIRECTORY,
+            file.toAbsolutePath().resolveSibling(settings.getValue(BrokerSettings.DATA_DIRECTORY)));
   }
 
   /** Throws {@link IllegalArgumentException} for an unknown key or an invalid value. */

@@ -185,6 +185,7 @@ public class TestCluster implements AutoCloseable {
         BROKER_MEMORY_BYTES,
         brokerSettings,
         // Two cores give separate control and data threads, whatever the host has.
-        List.of("-XX:TieredStopAtLevel=1", "-XX:ActiveProcessorCount=2"));
+        List.of("-XX:TieredStopAtLevel=1", "-XX:ActiveProcessorCount=2"),
+        null);
   }
 }

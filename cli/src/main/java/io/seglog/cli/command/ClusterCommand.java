@@ -2,13 +2,17 @@ package io.seglog.cli.command;
 
 import io.seglog.cli.launcher.ClusterOptions;
 import io.seglog.cli.launcher.ClusterState;
+import io.seglog.cli.launcher.HostShare;
 import io.seglog.cli.launcher.LocalCluster;
 import io.seglog.cli.output.Terminal;
+import java.io.IOException;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.ArgGroup;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -33,6 +37,25 @@ public final class ClusterCommand {
     }
   }
 
+  /** Selects one host's share of a multi-host cluster. */
+  static final class TopologyOptions {
+    @Option(
+        names = "--topology",
+        required = true,
+        paramLabel = "FILE",
+        description =
+            "Properties with cluster.id, seeds, and for each host: host.NAME=DATACENTER RACK"
+                + " FIRST_ID-LAST_ID")
+    Path file;
+
+    @Option(
+        names = "--host",
+        required = true,
+        paramLabel = "NAME",
+        description = "This host's name in the topology, at which the others reach it.")
+    String host;
+  }
+
   private final Terminal terminal;
 
   public ClusterCommand(Terminal terminal) {
@@ -48,22 +71,36 @@ public final class ClusterCommand {
       },
       footer = {
         "  seglog cluster start",
-        "  seglog cluster start --dir /tmp/large --brokers 12 --racks 6 --base-port 19092"
+        "  seglog cluster start --dir /tmp/large --brokers 12 --racks 6 --base-port 19092",
+        "  seglog cluster start --topology hosts.properties --host host7.example.com"
       })
   void startCluster(
       @Mixin LaunchOptions launch,
+      @ArgGroup(exclusive = false) @Nullable TopologyOptions topology,
       @Option(
               names = "--set",
               paramLabel = "KEY=VALUE",
               description = "Broker setting; an empty value restores the default. Repeatable.")
           @Nullable Map<String, String> settings,
-      @Mixin LocalOptions options) {
+      @Mixin LocalOptions options)
+      throws IOException {
     int brokerCount = LaunchOptions.DEFAULT_BROKER_COUNT;
     ClusterOptions baseOptions = ClusterOptions.createDefault(ClusterOptions.DEFAULT_BASE_PORT);
     if (ClusterState.existsIn(options.clusterDirectory)) {
       ClusterState previousState = ClusterState.readFrom(options.clusterDirectory);
       brokerCount = previousState.brokers().size();
       baseOptions = previousState.options();
+    }
+    if (topology != null) {
+      baseOptions = baseOptions.withHostShare(HostShare.readFrom(topology.file, topology.host));
+    }
+    HostShare share = baseOptions.hostShare();
+    if (share != null) {
+      if (launch.brokerCount != null || launch.rackCount != null || launch.shardCount != null) {
+        throw new IllegalArgumentException(
+            "a topology excludes --brokers and --racks; pass --shards to: seglog cluster init");
+      }
+      brokerCount = share.getBrokerCount();
     }
     ClusterState state =
         openCluster(options)
@@ -74,16 +111,19 @@ public final class ClusterCommand {
         options.json,
         state,
         """
-        The cluster is ready, with %d brokers.
+        %s, with %d brokers.
           Native: %s
           Kafka:  %s
           HTTP:   http://%s/\
         """
             .formatted(
+                share == null
+                    ? "The cluster is ready"
+                    : "This host listens (a new cluster also needs: seglog cluster init)",
                 state.brokers().size(),
                 state.bootstrap(),
                 state.kafkaBootstrap(),
-                state.getBroker(0).httpAddress()));
+                state.brokers().getFirst().httpAddress()));
   }
 
   @Command(

@@ -77,6 +77,7 @@ public final class LaunchOptions {
         mergedSettings,
         requireNonNullElse(jvmOptions, base.jvmOptions()).stream()
             .filter(option -> !option.isEmpty())
-            .toList());
+            .toList(),
+        base.hostShare());
   }
 }

@@ -36,12 +36,21 @@ final class BrokerConfigFiles {
     settings.put("http.port", formatPort(broker.httpAddress()));
     settings.put("datacenter", broker.datacenter());
     settings.put("rack", broker.rack());
-    settings.put("seeds", state.bootstrap());
+    HostShare share = state.options().hostShare();
+    settings.put("seeds", share == null ? state.bootstrap() : share.seeds());
     for (Map.Entry<String, String> entry : state.options().settings().entrySet()) {
       if (settings.put(entry.getKey(), entry.getValue()) != null) {
         throw new IllegalArgumentException(
             "the launcher assigns " + entry.getKey() + "; it cannot be changed with --set");
       }
+    }
+    if (share != null) {
+      settings.putIfAbsent("listen.host", share.host());
+      settings.putIfAbsent("advertised.host", share.host());
+    }
+    if (JvmSizing.detectHost().isSmallNode(state.options(), state.brokers().size())) {
+      // Unlike the other budgets, the cache is always full.
+      settings.putIfAbsent("storage.cache.bytes", "8MiB");
     }
     BrokerConfig.validateSettings(settings);
     return settings;

@@ -68,10 +68,13 @@ public final class BrokerProcesses {
       command.add(isOnPath("setsid") ? "setsid" : "nohup");
     }
     if (options.pinnedCoreCount() > 0) {
-      command.addAll(CpuAffinity.createCommandPrefix(broker.id(), options.pinnedCoreCount()));
+      command.addAll(
+          CpuAffinity.createCommandPrefix(
+              options.getLocalIndex(broker.id()), options.pinnedCoreCount()));
     }
     command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
     command.add(createMarkerOption(broker));
+    command.addAll(new AotCache(Path.of(broker.configFile()).resolveSibling(".")).getJvmOptions());
     command.addAll(JvmSizing.detectHost().createJvmOptions(options, state.brokers().size()));
     command.addAll(List.of(BrokerMain.class.getName(), broker.configFile()));
     var builder =

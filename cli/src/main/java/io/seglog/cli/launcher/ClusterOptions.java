@@ -2,6 +2,7 @@ package io.seglog.cli.launcher;
 
 import java.util.List;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The options of a local cluster.
@@ -12,6 +13,7 @@ import java.util.Map;
  * @param memoryBytes maximum heap plus direct memory of each broker; 0 derives it from the host
  * @param settings broker settings, in addition to those that the launcher assigns
  * @param jvmOptions options that follow, and so override, those that the launcher chooses
+ * @param hostShare null if the whole cluster runs on this host
  */
 public record ClusterOptions(
     int shardCount,
@@ -20,11 +22,26 @@ public record ClusterOptions(
     int pinnedCoreCount,
     long memoryBytes,
     Map<String, String> settings,
-    List<String> jvmOptions) {
+    List<String> jvmOptions,
+    @Nullable HostShare hostShare) {
   public static final int DEFAULT_BASE_PORT = 9092;
   private static final int DEFAULT_RACK_COUNT = 3;
 
   public static ClusterOptions createDefault(int basePort) {
-    return new ClusterOptions(0, DEFAULT_RACK_COUNT, basePort, 0, 0, Map.of(), List.of());
+    return new ClusterOptions(0, DEFAULT_RACK_COUNT, basePort, 0, 0, Map.of(), List.of(), null);
+  }
+
+  public ClusterOptions withHostShare(HostShare share) {
+    return new ClusterOptions(
+        shardCount, rackCount, basePort, pinnedCoreCount, memoryBytes, settings, jvmOptions, share);
+  }
+
+  int getFirstBrokerId() {
+    return hostShare == null ? 0 : hostShare.firstBrokerId();
+  }
+
+  /** Returns the position of a broker among those of this host. */
+  int getLocalIndex(int brokerId) {
+    return brokerId - getFirstBrokerId();
   }
 }

@@ -19,7 +19,7 @@ import java.util.stream.Stream;
  * The content of {@code cluster.json}.
  *
  * @param initialized whether the metadata shards have been created
- * @param brokers indexed by broker id
+ * @param brokers in the order of their consecutive ids
  */
 public record ClusterState(
     int version,
@@ -70,16 +70,18 @@ public record ClusterState(
   }
 
   public LocalBroker getBroker(int brokerId) {
-    if (brokerId < 0 || brokerId >= brokers.size()) {
+    int index = options.getLocalIndex(brokerId);
+    if (index < 0 || index >= brokers.size()) {
       throw new LauncherException(
-          "broker %d does not exist; the ids are 0 to %d".formatted(brokerId, brokers.size() - 1));
+          "broker %d does not exist; the ids are %d to %d"
+              .formatted(brokerId, brokers.getFirst().id(), brokers.getLast().id()));
     }
-    return brokers.get(brokerId);
+    return brokers.get(index);
   }
 
   ClusterState withBroker(LocalBroker broker) {
     var updatedBrokers = new ArrayList<>(brokers);
-    updatedBrokers.set(broker.id(), broker);
+    updatedBrokers.set(options.getLocalIndex(broker.id()), broker);
     return withBrokers(updatedBrokers);
   }
 

@@ -11,6 +11,14 @@ record JvmSizing(int hostCoreCount, long hostMemoryBytes) {
   private static final long MIN_MEMORY_BYTES = 96 * MIB;
   private static final long MAX_MEMORY_BYTES = 4096 * MIB;
   private static final long SMALL_MEMORY_BYTES = 512 * MIB;
+  private static final long SMALL_NODE_MEMORY_BYTES = 256 * MIB;
+  private static final List<String> SMALL_NODE_OPTIONS =
+      List.of(
+          "-XX:TieredStopAtLevel=1",
+          "-Xmn8m",
+          "-XX:MinHeapFreeRatio=20",
+          "-XX:MaxHeapFreeRatio=40",
+          "-XX:TrimNativeHeapInterval=10000");
   private static final int MAX_CORE_COUNT = 4;
   // With more brokers per core, the optimizing compiler uses more CPU and memory than it saves.
   private static final int MAX_OPTIMIZED_BROKERS_PER_CORE = 2;
@@ -21,16 +29,32 @@ record JvmSizing(int hostCoreCount, long hostMemoryBytes) {
         ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class).getTotalMemorySize());
   }
 
+  /** Returns whether the brokers get the profile that minimizes memory and compiler CPU. */
+  boolean isSmallNode(ClusterOptions options, int brokerCount) {
+    return getMemoryBytes(options, brokerCount) <= SMALL_NODE_MEMORY_BYTES;
+  }
+
+  private long getMemoryBytes(ClusterOptions options, int brokerCount) {
+    if (options.memoryBytes() > 0) {
+      return options.memoryBytes();
+    }
+    boolean oversubscribed = brokerCount > hostCoreCount * MAX_OPTIMIZED_BROKERS_PER_CORE;
+    return Math.clamp(
+        hostMemoryBytes / 2 / brokerCount,
+        MIN_MEMORY_BYTES,
+        oversubscribed ? SMALL_NODE_MEMORY_BYTES : MAX_MEMORY_BYTES);
+  }
+
   /** Gives half of the host to the brokers, and leaves half to clients and the page cache. */
   List<String> createJvmOptions(ClusterOptions options, int brokerCount) {
     int coreCount =
         options.pinnedCoreCount() > 0
             ? options.pinnedCoreCount()
-            : Math.clamp(hostCoreCount / 2 / brokerCount, 1, MAX_CORE_COUNT);
-    long memoryBytes =
-        options.memoryBytes() > 0
-            ? options.memoryBytes()
-            : Math.clamp(hostMemoryBytes / 2 / brokerCount, MIN_MEMORY_BYTES, MAX_MEMORY_BYTES);
+            : Math.clamp(
+                hostCoreCount / 2 / brokerCount,
+                1,
+                isSmallNode(options, brokerCount) ? 1 : MAX_CORE_COUNT);
+    long memoryBytes = getMemoryBytes(options, brokerCount);
     long heapMib = memoryBytes / 2 / MIB;
     boolean small = memoryBytes <= SMALL_MEMORY_BYTES;
     var jvmOptions =
@@ -51,8 +75,8 @@ record JvmSizing(int hostCoreCount, long hostMemoryBytes) {
     if (options.jvmOptions().stream().noneMatch(option -> option.matches("-XX:\\+Use\\w+GC"))) {
       jvmOptions.add(small || coreCount == 1 ? "-XX:+UseSerialGC" : "-XX:+UseG1GC");
     }
-    if (brokerCount > hostCoreCount * MAX_OPTIMIZED_BROKERS_PER_CORE) {
-      jvmOptions.add("-XX:TieredStopAtLevel=1");
+    if (isSmallNode(options, brokerCount)) {
+      jvmOptions.addAll(SMALL_NODE_OPTIONS);
     }
     jvmOptions.addAll(options.jvmOptions());
     return jvmOptions;

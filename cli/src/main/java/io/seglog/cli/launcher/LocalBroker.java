@@ -23,20 +23,22 @@ public record LocalBroker(
 
   static LocalBroker create(Path clusterDirectory, ClusterOptions options, int id) {
     int rackIndex = id % options.rackCount();
-    int firstPort = Ports.getFirstPort(options.basePort(), id);
+    int firstPort = Ports.getFirstPort(options, id);
+    HostShare share = options.hostShare();
+    String host = share == null ? Ports.HOST : share.host();
     // The config and log files are outside the data directory, so that they survive its removal.
     String dataDirectory = clusterDirectory.resolve("broker-" + id).toString();
     return new LocalBroker(
         id,
         null,
-        "dc" + rackIndex % DATACENTER_COUNT,
-        "r" + rackIndex,
+        share == null ? "dc" + rackIndex % DATACENTER_COUNT : share.datacenter(),
+        share == null ? "r" + rackIndex : share.rack(),
         dataDirectory,
         dataDirectory + ".properties",
         dataDirectory + ".log",
-        Ports.HOST + ":" + (firstPort + 1),
-        Ports.HOST + ":" + firstPort,
-        Ports.HOST + ":" + (firstPort + 2));
+        host + ":" + (firstPort + 1),
+        host + ":" + firstPort,
+        host + ":" + (firstPort + 2));
   }
 
   LocalBroker withPid(@Nullable Long newPid) {

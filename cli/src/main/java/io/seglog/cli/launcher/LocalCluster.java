@@ -56,7 +56,8 @@ public final class LocalCluster {
 
   /**
    * Creates the cluster unless it exists, starts each broker that is not running with {@code
-   * options}, and waits until every shard has a leader.
+   * options}, and waits until every shard has a leader. A host's share of a larger cluster waits
+   * only until its brokers listen.
    */
   public ClusterState startCluster(int brokerCount, ClusterOptions options) {
     try {
@@ -68,7 +69,8 @@ public final class LocalCluster {
       ClusterState state = prepareState(brokerCount, options);
       List<LocalBroker> stoppedBrokers =
           state.brokers().stream().filter(broker -> broker.pid() == null).toList();
-      startProcesses(state, stoppedBrokers, this::waitForCluster);
+      startProcesses(
+          state, stoppedBrokers, options.hostShare() == null ? this::waitForCluster : _ -> {});
     });
   }
 
@@ -76,6 +78,10 @@ public final class LocalCluster {
   public ClusterState addBrokers(int addedCount) {
     return changeExistingState(() -> {
       ClusterState state = readState();
+      if (state.options().hostShare() != null) {
+        throw new LauncherException(
+            "a topology assigns this cluster's broker ids; add a host to it, and start that host");
+      }
       if (findRunningBrokers(state).isEmpty()) {
         throw new LauncherException(
             "the cluster is stopped; first run: seglog cluster start --dir " + directory);
@@ -108,12 +114,16 @@ public final class LocalCluster {
 
   /** Returns the state to start, in which exactly the running brokers have a pid. */
   private ClusterState prepareState(int brokerCount, ClusterOptions options) throws IOException {
-    var brokers = new ArrayList<>(createBrokers(options, 0, brokerCount));
+    var brokers = new ArrayList<>(createBrokers(options, options.getFirstBrokerId(), brokerCount));
+    HostShare share = options.hostShare();
     if (!ClusterState.existsIn(directory)) {
-      return ClusterState.create("local-" + UUID.randomUUID(), false, options, brokers);
+      String clusterId = share == null ? "local-" + UUID.randomUUID() : share.clusterId();
+      return ClusterState.create(clusterId, false, options, brokers);
     }
     ClusterState state = readState();
     List<LocalBroker> runningBrokers = findRunningBrokers(state);
+    requireUnchanged(
+        "the first broker id", state.options().getFirstBrokerId(), options.getFirstBrokerId());
     if (state.initialized() || !runningBrokers.isEmpty()) {
       requireUnchanged("--brokers", state.brokers().size(), brokerCount);
       requireUnchanged("--shards", state.options().shardCount(), options.shardCount());
@@ -124,7 +134,7 @@ public final class LocalCluster {
           "the cluster is running with other options; first run: seglog cluster stop --dir "
               + directory);
     }
-    runningBrokers.forEach(broker -> brokers.set(broker.id(), broker));
+    runningBrokers.forEach(broker -> brokers.set(options.getLocalIndex(broker.id()), broker));
     return ClusterState.create(state.clusterId(), state.initialized(), options, brokers);
   }
 
@@ -147,8 +157,10 @@ public final class LocalCluster {
   private void startProcesses(
       ClusterState state, List<LocalBroker> brokers, ReadinessCheck readiness) throws IOException {
     // Validate everything before the first change, so that a rejected command has no effect.
-    BrokerConfigFiles.createSettings(state, state.getBroker(0));
-    brokers.forEach(broker -> Ports.requireFreePorts(state.options().basePort(), broker.id()));
+    BrokerConfigFiles.createSettings(state, state.brokers().getFirst());
+    brokers.forEach(broker -> Ports.requireFreePorts(state.options(), broker.id()));
+    HostCapacity.detectHost().requireCapacity(brokers.size());
+    new AotCache(directory).prepareCache(brokers.size(), progress);
     progress.accept(
         "Starting %d of %d brokers in %s"
             .formatted(brokers.size(), state.brokers().size(), directory));

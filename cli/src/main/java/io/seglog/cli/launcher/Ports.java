@@ -36,12 +36,12 @@ public final class Ports {
         "found no %d consecutive free ports; choose them with --base-port".formatted(portCount));
   }
 
-  static int getFirstPort(int basePort, int brokerId) {
-    return basePort + brokerId * PORTS_PER_BROKER;
+  static int getFirstPort(ClusterOptions options, int brokerId) {
+    return options.basePort() + options.getLocalIndex(brokerId) * PORTS_PER_BROKER;
   }
 
-  static void requireFreePorts(int basePort, int brokerId) {
-    int firstPort = getFirstPort(basePort, brokerId);
+  static void requireFreePorts(ClusterOptions options, int brokerId) {
+    int firstPort = getFirstPort(options, brokerId);
     if (firstPort + PORTS_PER_BROKER - 1 > MAX_PORT) {
       throw new LauncherException(
           "broker %d needs a port above %d; use a lower --base-port".formatted(brokerId, MAX_PORT));

@@ -51,11 +51,69 @@ class LauncherTest {
 
   @Test
   void keepsEachRackInOneDatacenter() {
-    var options = new ClusterOptions(0, 4, 1000, 0, 0, Map.of(), List.of());
+    var options = new ClusterOptions(0, 4, 1000, 0, 0, Map.of(), List.of(), null);
 
     assertThat(IntStream.range(0, 6).mapToObj(id -> LocalBroker.create(directory, options, id)))
         .extracting(broker -> broker.datacenter() + "/" + broker.rack())
         .containsExactly("dc0/r0", "dc1/r1", "dc2/r2", "dc0/r3", "dc0/r0", "dc1/r1");
+  }
+
+  @Test
+  void placesBrokersOfHostShare() throws IOException {
+    HostShare share = readShare("host.a = dc0 r0 0-19\r\n\r\nHOST.B = dc1  r7 20 - 29\r\n");
+    ClusterOptions options = OPTIONS.withHostShare(share);
+    var state =
+        ClusterState.create(
+            share.clusterId(), false, options, List.of(LocalBroker.create(directory, options, 20)));
+
+    assertThat(share.getBrokerCount()).isEqualTo(10);
+    assertThat(BrokerConfigFiles.createSettings(state, state.getBroker(20)))
+        .containsAllEntriesOf(
+            Map.of(
+                "advertised.host",
+                "b",
+                "port",
+                "9093",
+                "rack",
+                "r7",
+                "seeds",
+                "a:9093",
+                "cluster.id",
+                "test"));
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "host.a=dc0 r0 0-9",
+        "host.b=dc0 r0 9-0",
+        "host.b=dc0 0-9",
+        "b=dc0 r0 0-9",
+        "host.a=dc0 r0 0-9\nhost.b=dc1 r1 9-12"
+      })
+  void rejectsInvalidTopology(String hostLines) {
+    assertThatThrownBy(() -> readShare(hostLines))
+        .isInstanceOf(IllegalArgumentException.class)
+        .hasMessageContaining("topology");
+  }
+
+  @Test
+  void refusesBrokersBeyondHostCapacity() {
+    new HostCapacity(1L << 30, 1024, 10_240).requireCapacity(10);
+
+    assertThatThrownBy(() -> new HostCapacity(1L << 30, 1024, 99_999).requireCapacity(11))
+        .hasMessageContainingAll("1100 MiB", "1024 MiB");
+    assertThatThrownBy(() -> new HostCapacity(1L << 30, 256, 99_999).requireCapacity(1))
+        .hasMessageContainingAll("256", "ulimit");
+    assertThatThrownBy(() -> new HostCapacity(1L << 30, 1024, 5000).requireCapacity(5))
+        .hasMessageContainingAll("5120", "5000");
+  }
+
+  private HostShare readShare(String hostLines) throws IOException {
+    return HostShare.readFrom(
+        Files.writeString(
+            directory.resolve("hosts"), "cluster.id=test\nseeds=a:9093\n" + hostLines),
+        "b");
   }
 
   @Test
@@ -70,7 +128,8 @@ class LauncherTest {
 
   @Test
   void omitsOwnCollectorIfOptionSelectsOne() {
-    var options = new ClusterOptions(0, 3, 1000, 0, 0, Map.of(), List.of("-XX:+UseEpsilonGC"));
+    var options =
+        new ClusterOptions(0, 3, 1000, 0, 0, Map.of(), List.of("-XX:+UseEpsilonGC"), null);
 
     assertThat(SIZING.createJvmOptions(options, 3))
         .filteredOn(option -> option.endsWith("GC"))
