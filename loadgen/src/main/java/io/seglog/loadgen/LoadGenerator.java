@@ -25,6 +25,7 @@ import java.util.stream.IntStream;
  * records. Call its methods from one thread at a time, unless they state otherwise.
  */
 public final class LoadGenerator implements AutoCloseable {
+  private static final int MAX_PENDING_FILL_COUNT = 2000;
   private static final long SAMPLE_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(1);
   private static final long DRAIN_POLL_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(10);
 
@@ -34,6 +35,7 @@ public final class LoadGenerator implements AutoCloseable {
   private final List<TopicSet> extraTopicSets = new ArrayList<>();
   private final Optional<TopicChurn> churn;
   private final Violations violations = new Violations();
+  private final int topicCount;
   private final double trafficShare;
   private final Duration drainTimeout;
   private final CpuMeter brokerCpu;
@@ -57,6 +59,7 @@ public final class LoadGenerator implements AutoCloseable {
     this.driver = driver;
     this.topics = topics;
     this.drainTimeout = drainTimeout;
+    topicCount = topics.getTopicCount();
     trafficShare = topics.getTrafficShare();
     brokerCpu = new CpuMeter(brokerProcesses);
     clients = new LoadClients(driver, topics, violations);
@@ -99,6 +102,17 @@ public final class LoadGenerator implements AutoCloseable {
             ? null
             : Math.round(phase.recordsPerSecond() * trafficShare);
     return statistics.createResult(phase.name(), offeredPerSecond, unsentCount, pendingCount);
+  }
+
+  /** Gives every range an active segment with one record, and waits until the readers have it. */
+  public void fillRanges() {
+    for (int topicIndex = 0; topicIndex < topicCount; topicIndex++) {
+      clients
+          .producers
+          .get(topicIndex % clients.producers.size())
+          .fillTopic(topicIndex, MAX_PENDING_FILL_COUNT);
+    }
+    sampleDrain(() -> clients.countPendingRecords() == 0, this::takeMeasurement);
   }
 
   /** Adds a reader that starts at offset 0, and waits until it has caught up. */

@@ -68,6 +68,17 @@ final class LoadProducer {
     return 0;
   }
 
+  /** Sends one record to each range of a topic, once fewer than {@code maxPendingCount} wait. */
+  void fillTopic(int topicIndex, int maxPendingCount) {
+    while (getSentCount() - acknowledgements.getTotalCount() - failures.getTotalCount()
+        >= maxPendingCount) {
+      LockSupport.parkNanos(BACKLOG_WAIT_NANOS);
+    }
+    for (int rangeIndex = 0; rangeIndex < rangesPerTopic; rangeIndex++) {
+      sendRecord(System.nanoTime(), topicIndex, rangeIndex, sampler.drawKey());
+    }
+  }
+
   long getSentCount() {
     return sentCount.sum();
   }
@@ -118,7 +129,10 @@ final class LoadProducer {
   private void sendRecord(long intendedNanos) {
     int topicIndex = sampler.drawTopicIndex(intendedNanos - runStartNanos);
     long key = sampler.drawKey();
-    int rangeIndex = sampler.getRangeIndex(key);
+    sendRecord(intendedNanos, topicIndex, sampler.getRangeIndex(key), key);
+  }
+
+  private void sendRecord(long intendedNanos, int topicIndex, int rangeIndex, long key) {
     int slot = topicIndex * rangesPerTopic + rangeIndex;
     long sequence = history.assignSequence(slot);
     byte[] value = sampler.drawValue(RecordFormat.HEADER_SIZE_BYTES);

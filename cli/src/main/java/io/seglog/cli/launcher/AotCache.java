@@ -8,7 +8,10 @@ import io.seglog.loadgen.driver.NativeDriver;
 import io.seglog.loadgen.workload.TopicSet;
 import io.seglog.loadgen.workload.Workload;
 import java.io.File;
+import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
@@ -69,12 +72,12 @@ final class AotCache {
     progress.accept("Creating the brokers' class cache with a training run");
     try (var trainingCluster = new TemporaryCluster(file.resolveSibling("."), _ -> {})) {
       runTraining(trainingCluster.getCluster());
-    } catch (LauncherException | CompletionException e) {
-      progress.accept("Warning: starting without a class cache: " + e.getMessage());
+    } catch (IOException | LauncherException | CompletionException e) {
+      progress.accept("Warning: starting without a class cache: " + e);
     }
   }
 
-  private void runTraining(LocalCluster cluster) {
+  private void runTraining(LocalCluster cluster) throws IOException {
     var options =
         new ClusterOptions(
             0,
@@ -83,11 +86,11 @@ final class AotCache {
             0,
             TRAINING_MEMORY_BYTES,
             Map.of(),
-            List.of("-XX:AOTCacheOutput=" + file),
+            List.of("-XX:AOTCacheOutput=" + cluster.getDirectory().resolve("%p.aot")),
             null);
-    String bootstrap = cluster.startCluster(TRAINING_BROKER_COUNT, options).bootstrap();
+    ClusterState state = cluster.startCluster(TRAINING_BROKER_COUNT, options);
     var topics = new TopicSet(Workload.fromValues(TRAINING_WORKLOAD), "training-");
-    try (var driver = new NativeDriver(ClientConfig.of(bootstrap))) {
+    try (var driver = new NativeDriver(ClientConfig.of(state.bootstrap()))) {
       TopicSetup.createTopics(driver, topics);
       try (var generator = new LoadGenerator(driver, topics, TIMEOUT, List::of)) {
         generator.runPhase(TRAINING_PHASE, _ -> {});
@@ -98,6 +101,10 @@ final class AotCache {
     }
     // A JVM writes the cache when it exits normally, and only this one does.
     cluster.stopBrokers(List.of(2), TIMEOUT);
+    Files.move(
+        cluster.getDirectory().resolve(state.getBroker(2).pid() + ".aot"),
+        file,
+        StandardCopyOption.ATOMIC_MOVE);
   }
 
   private boolean isCurrent() {

@@ -42,6 +42,11 @@ public final class ShardHealthScanner {
     List<BrokerIdentity> replicas = description.getSegment().getReplicasList();
     counts.setActiveCount(counts.getActiveCount() + 1);
     countReplicas(replicas, 1);
+    for (BrokerIdentity replica : replicas) {
+      health.putActiveCountsByBroker(
+          replica.getBrokerId(),
+          health.getActiveCountsByBrokerOrDefault(replica.getBrokerId(), 0) + 1);
+    }
     List<Integer> runningIds = listBrokerIds(replicas, classifier::isRunning);
     if (runningIds.size() < ReplicaSet.FULL_SIZE) {
       criticalBrokerIds.addAll(runningIds);

@@ -24,7 +24,7 @@ record BrokerStatusService(Broker broker, BrokerCaller caller) {
 
   void getStatus(BrokerStatusRequest request, Consumer<Result<BrokerStatus>> callback) {
     if (caller.isLocal(request.getBrokerId())) {
-      getLocalStatus(callback);
+      getLocalStatus(request.getMetricNamesList(), callback);
     } else {
       caller.callBroker(
           request.getBrokerId(), OperatorMethods.GET_BROKER_STATUS, request, callback);
@@ -40,24 +40,30 @@ record BrokerStatusService(Broker broker, BrokerCaller caller) {
       return;
     }
     caller.membership().setLocalState(request.getState());
-    getLocalStatus(callback);
+    getLocalStatus(List.of(), callback);
   }
 
-  private void getLocalStatus(Consumer<Result<BrokerStatus>> callback) {
+  private void getLocalStatus(List<String> metricNames, Consumer<Result<BrokerStatus>> callback) {
     LoopStatus.collectStatuses(
         broker,
         statuses ->
             broker.<List<BlockedRecovery>>queryDataLoops(
                 (loop, done) -> done.accept(loop.replication().listBlockedRecoveries()),
-                recoveries -> callback.accept(Result.ofValue(buildStatus(statuses, recoveries)))));
+                recoveries ->
+                    callback.accept(
+                        Result.ofValue(buildStatus(statuses, recoveries, metricNames)))));
   }
 
   private BrokerStatus buildStatus(
-      List<LoopStatus> statuses, List<List<BlockedRecovery>> recoveries) {
+      List<LoopStatus> statuses, List<List<BlockedRecovery>> recoveries, List<String> metricNames) {
     List<ShardReplicaStatus> shardReplicas = broker.controlLoop().shardHost().describeReplicas();
     return BrokerStatus.newBuilder()
         .setState(caller.membership().getLocalMember().state())
         .setReady(broker.isReady())
+        .addAllMetricValues(
+            metricNames.stream()
+                .map(broker.controlLoop().environment().metrics()::getValue)
+                .toList())
         .setStorageHealth(LoopStatus.findWorstHealth(statuses).name())
         .setActiveReplicaCount(LoopStatus.sumActiveReplicas(statuses))
         .setPendingReplicaCount(statuses.stream().mapToInt(LoopStatus::pendingReplicaCount).sum())

@@ -65,6 +65,11 @@ final class HealthReport {
         .forEach((brokerId, count) ->
             health.putSegmentCountsByBroker(
                 brokerId, health.getSegmentCountsByBrokerOrDefault(brokerId, 0) + count));
+    shardHealth
+        .getActiveCountsByBrokerMap()
+        .forEach((brokerId, count) ->
+            health.putActiveCountsByBroker(
+                brokerId, health.getActiveCountsByBrokerOrDefault(brokerId, 0) + count));
     stalledRanges.addAll(shardHealth.getStalledRangesList());
     blockStops(
         shardHealth.getCriticalBrokerIdsList(), "a segment on it has too few other live replicas");
