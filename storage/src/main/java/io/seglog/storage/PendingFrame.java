@@ -30,6 +30,7 @@ final class PendingFrame {
     long maxTimestamp = -1;
     int payloadBytes;
     int recordCount;
+    int sortKey;
 
     PendingChunk(Replica replica, long firstAddress, long baseOffset) {
       this.replica = replica;
@@ -117,6 +118,7 @@ final class PendingFrame {
     if (!chunks.isEmpty()) {
       pages = cache.pinPages(chunks.getFirst().firstAddress);
     }
+    sortChunks();
     int position = framePosition + FrameEncoder.getFirstChunkIndex(getEventCount(), chunks.size());
     for (PendingChunk chunk : chunks) {
       if (!chunk.replica.deleted) {
@@ -135,6 +137,19 @@ final class PendingFrame {
       encoder.finishChunk(chunk.segmentNumber, chunk.payloadBytes, chunk.recordCount, false);
     }
     return encoder.finishFrame();
+  }
+
+  /**
+   * Makes the chunks of slow segments adjacent, also across each pair of frames. They outlive those
+   * of fast segments, so the cleaner then reads a few regions instead of the whole file. The sort
+   * is stable, which keeps each segment's chunks in offset order.
+   */
+  private void sortChunks() {
+    int direction = sequence % 2 == 0 ? 1 : -1;
+    for (PendingChunk chunk : chunks) {
+      chunk.sortKey = direction * chunk.replica.estimateRateClass(sequence);
+    }
+    chunks.sort((first, second) -> Integer.compare(first.sortKey, second.sortKey));
   }
 
   private int getEventCount() {

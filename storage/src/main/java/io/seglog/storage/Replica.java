@@ -9,6 +9,9 @@ import org.jspecify.annotations.Nullable;
 
 /** The recoverable state of one segment replica: its attributes and its extents in offset order. */
 final class Replica {
+  /** Keeps the first batch of a slow segment from counting as a high rate. */
+  private static final int MIN_AGE_FRAMES = 16;
+
   final long number;
   final SegmentId segmentId;
   final long baseOffset;
@@ -25,6 +28,9 @@ final class Replica {
 
   /** The extent that took the last chunk, referenced directly to avoid two cache misses. */
   private @Nullable Extent openExtent;
+
+  /** The first frame of this process that has a chunk of the replica, or -1. */
+  private long firstFrameSequence = -1;
 
   Replica(long number, SegmentId segmentId, long baseOffset) {
     this.number = number;
@@ -62,6 +68,15 @@ final class Replica {
     endOffset = newEndOffset;
     sizeBytes += addedBytes;
     maxTimestamp = Math.max(maxTimestamp, addedMaxTimestamp);
+  }
+
+  /** Returns the binary logarithm of the mean bytes per frame. */
+  int estimateRateClass(long frameSequence) {
+    if (firstFrameSequence < 0) {
+      firstFrameSequence = frameSequence;
+    }
+    return Math.getExponent(
+        (double) sizeBytes / (double) (frameSequence - firstFrameSequence + MIN_AGE_FRAMES));
   }
 
   /** Records the location in a log file of the batches that follow the last extent. */
