@@ -13,6 +13,7 @@
     <module>runtime</module>
     <module>simulated-runtime</module>
     <module>client</module>
+    <module>security</module>
     <module>storage</module>
     <module>membership</module>
     <module>raft</module>

@@ -10,6 +10,7 @@ import io.seglog.runtime.Address;
 import io.seglog.runtime.config.Setting;
 import io.seglog.runtime.config.Settings;
 import io.seglog.runtime.config.SettingsFile;
+import io.seglog.security.SecuritySettings;
 import io.seglog.storage.StorageSettings;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -24,6 +25,7 @@ public final class BrokerConfig {
   public static final List<Setting<?>> ALL_SETTINGS =
       Stream.of(
               BrokerSettings.ALL,
+              SecuritySettings.ALL,
               StorageSettings.ALL,
               ReplicationSettings.ALL,
               MaintenanceSettings.ALL,
