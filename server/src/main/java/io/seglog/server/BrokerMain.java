@@ -5,6 +5,7 @@ import io.seglog.protocol.Result;
 import io.seglog.runtime.config.Settings;
 import io.seglog.runtime.system.FileSystemDisk;
 import io.seglog.runtime.system.SystemHost;
+import io.seglog.server.http.HttpListener;
 import io.seglog.server.operations.GracefulShutdown;
 import java.io.IOException;
 import java.nio.file.FileSystemException;
@@ -40,6 +41,7 @@ public final class BrokerMain {
         if (result.isFailure()) {
           haltWithMessage(result.getFailure().getMessage());
         }
+        HttpListener.startListener(result.getValue());
         BrokerContext context = result.getValue().context();
         LOG.info(
             "broker {} of cluster {} listens on {}",

@@ -101,6 +101,7 @@ public final class CompareCommand implements Callable<Integer> {
           command,
           PeerProcesses.JAVA,
           "-XX:+UseZGC",
+          "-Dseglog.home=" + PeerProcesses.HOME,
           "--enable-native-access=ALL-UNNAMED",
           "--sun-misc-unsafe-memory-access=allow");
       command.addAll(PulsarDriver.JVM_OPTIONS);

@@ -12,6 +12,8 @@ import io.seglog.protocol.message.BrokerIdentity;
 import io.seglog.protocol.message.BrokerInfo;
 import io.seglog.protocol.message.BrokerLoad;
 import io.seglog.protocol.message.BrokerState;
+import io.seglog.protocol.message.DescribeClusterRequest;
+import io.seglog.protocol.message.DescribeClusterResponse;
 import io.seglog.protocol.message.Empty;
 import io.seglog.protocol.message.ErrorCode;
 import io.seglog.protocol.message.GossipDatagram;
@@ -58,6 +60,7 @@ public final class MembershipService implements Membership {
   private final StateMerger merger;
   private final StateSynchronizer synchronizer;
   private final ClusterDiscovery discovery;
+  private final ClusterDescriber describer;
   private final HintStore hints;
   private final Set<Integer> idsReportedInTick = ConcurrentHashMap.newKeySet();
   private final List<Runnable> readyListeners = new ArrayList<>();
@@ -102,7 +105,7 @@ public final class MembershipService implements Membership {
     hints = new HintStore(disk, host.createWorker("membership-hints"), environment, local, digest);
     hints.loadHints();
 
-    var describer = new ClusterDescriber(clusterId, this, shards);
+    describer = new ClusterDescriber(clusterId, this, shards);
     rpcNode.registerMethod(
         ClientMethods.DESCRIBE_CLUSTER,
         call -> call.sendResponse(describer.describeCluster(call.getRequest())));
@@ -115,6 +118,10 @@ public final class MembershipService implements Membership {
     lastTickNanos = environment.clock().getNanoTime();
     environment.eventLoop().scheduleRepeating(tickIntervalNanos, this::handleTick);
     environment.eventLoop().execute(discovery::startAttempt);
+  }
+
+  public DescribeClusterResponse describeCluster(DescribeClusterRequest request) {
+    return describer.describeCluster(request);
   }
 
   public ShardMap getShardMap() {

@@ -13,6 +13,7 @@ import io.seglog.protocol.message.RepairRequest;
 import io.seglog.protocol.message.SegmentCursor;
 import java.util.HashMap;
 import java.util.Optional;
+import java.util.concurrent.atomic.LongAdder;
 
 /**
  * Sends repair orders for sealed segments. It scans after a change, and then for as long as a
@@ -35,12 +36,17 @@ final class RepairPlanner {
   private final ShardContext context;
   private final SealedSegments segments;
   private final ReplicaBatcher<RepairOrder> orders;
+  private final LongAdder degradedSetCount;
   private Optional<SegmentCursor> cursor = Optional.empty();
   private boolean scanRequested = true;
   private int ticksUntilScan = SCAN_DELAY_TICKS;
 
   RepairPlanner(ShardContext context, TopicTable topics) {
     this.context = context;
+    degradedSetCount =
+        context.registerCounter(
+            "repair_degraded_sets",
+            "Replica sets without three sound copies, counted in each scan of a shard leader.");
     segments = new SealedSegments(topics);
     orders =
         ReplicaBatcher.ofNotices(
@@ -70,7 +76,10 @@ final class RepairPlanner {
             MAX_ORDERS_PER_TICK,
             replicaSet -> {
               Optional<RepairPolicy.Step> step = policy.selectStep(replicaSet);
-              scanRequested |= step.isPresent();
+              if (step.isPresent()) {
+                scanRequested = true;
+                degradedSetCount.increment();
+              }
               return step.filter(value -> !(value instanceof RepairPolicy.Wait));
             });
     var destinations = new HashMap<DestinationKey, Optional<Member>>();

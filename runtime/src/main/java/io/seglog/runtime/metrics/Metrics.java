@@ -42,7 +42,10 @@ public final class Metrics {
         .value();
   }
 
-  /** Adds a source to a gauge. Other threads call it, so it should only read fields or sizes. */
+  /**
+   * Adds a source to a gauge. A broker calls it on the control loop, so other loops should only
+   * expose fields or sizes.
+   */
   public void registerGauge(String name, String help, LongSupplier source) {
     ((Gauge)
             metricsByName.computeIfAbsent(

@@ -1,8 +1,11 @@
 package io.seglog.server.operations;
 
 import io.seglog.protocol.OperatorMethods;
+import io.seglog.protocol.message.BrokerLoad;
+import io.seglog.runtime.metrics.Metrics;
 import io.seglog.runtime.rpc.RpcNode;
 import io.seglog.server.Broker;
+import java.util.function.Supplier;
 
 /** Starts load reporting, and registers the handlers of {@link OperatorMethods}. */
 public final class OperatorServices {
@@ -33,5 +36,33 @@ public final class OperatorServices {
         UncleanSealer.SEAL_LOCAL_REPLICA,
         call -> sealer.sealLocalReplica(call.getRequest(), call::sendResult));
     new LoadReporter(broker).sampleLoad();
+    registerGauges(broker, rpc.getEnvironment().metrics());
+  }
+
+  private static void registerGauges(Broker broker, Metrics metrics) {
+    Supplier<BrokerLoad> load = () -> broker.controlLoop().membership().getLocalMember().load();
+    metrics.registerGauge(
+        "ready",
+        "1 if the broker has joined and its shard replicas have caught up.",
+        () -> broker.isReady() ? 1 : 0);
+    metrics.registerGauge(
+        "refuses_segments",
+        "1 if the disk is nearly full, hung or failed.",
+        () -> load.get().getRefusesSegments() ? 1 : 0);
+    metrics.registerGauge(
+        "disk_free_bytes",
+        "Free and reusable space for the data directory.",
+        () -> load.get().getFreeDiskBytes());
+    metrics.registerGauge(
+        "disk_size_bytes",
+        "Size of the data directory's file system.",
+        () -> load.get().getTotalDiskBytes());
+    metrics.registerGauge(
+        "shard_leaderless_replicas",
+        "Local shard replicas that know no leader.",
+        () ->
+            broker.controlLoop().shardHost().describeReplicas().stream()
+                .filter(replica -> !replica.hasLeaderId())
+                .count());
   }
 }

@@ -1,0 +1,101 @@
+package io.seglog.server.http;
+
+import io.seglog.metadata.operation.Operations;
+import io.seglog.protocol.Failures;
+import io.seglog.protocol.Result;
+import io.seglog.protocol.TopicId;
+import io.seglog.protocol.message.DescribeClusterRequest;
+import io.seglog.protocol.message.ErrorCode;
+import io.seglog.protocol.message.ListSegments;
+import io.seglog.protocol.message.Operation;
+import io.seglog.protocol.message.OperationResult;
+import io.seglog.protocol.message.TopicInfo;
+import io.seglog.runtime.config.Units;
+import io.seglog.server.ControlLoop;
+import io.seglog.server.operations.ClusterHealthService;
+import java.util.Map;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+
+/** Answers the console's queries. Confined to the control loop. */
+final class ConsoleApi {
+  static final String PATH_PREFIX = "/api/";
+  private static final long TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(3);
+  private static final int MAX_TOPIC_COUNT = 50;
+  private static final int MAX_SEGMENT_COUNT = 100;
+
+  private final ControlLoop control;
+
+  ConsoleApi(ControlLoop control) {
+    this.control = control;
+  }
+
+  void answerQuery(String path, Map<String, String> parameters, Consumer<Result<Object>> callback) {
+    String name = parameters.getOrDefault("name", "");
+    switch (path.substring(PATH_PREFIX.length())) {
+      case "cluster" ->
+          callback.accept(
+              Result.ofValue(
+                  control
+                      .membership()
+                      .describeCluster(DescribeClusterRequest.getDefaultInstance())));
+      case "health" -> new ClusterHealthService(control).getHealth(widenCallback(callback));
+      case "topics" ->
+          control
+              .topicAdmin()
+              .listTopics(name, "", MAX_TOPIC_COUNT, TIMEOUT_NANOS, widenCallback(callback));
+      case "topic" -> lookupTopic(name, widenCallback(callback));
+      case "segments" -> listSegments(name, parameters, callback);
+      default ->
+          callback.accept(
+              Result.ofFailure(
+                  ErrorCode.INVALID_REQUEST, "unknown query " + Failures.quoteText(path)));
+    }
+  }
+
+  private void lookupTopic(String name, Consumer<Result<TopicInfo>> callback) {
+    control
+        .topicAdmin()
+        .executeOperation(
+            Operations.createLookup(name),
+            TIMEOUT_NANOS,
+            result -> callback.accept(result.map(OperationResult::getTopic)));
+  }
+
+  private void listSegments(
+      String name, Map<String, String> parameters, Consumer<Result<Object>> callback) {
+    int rangeIndex;
+    long fromOffset;
+    try {
+      rangeIndex =
+          (int) Units.parseInteger(parameters.getOrDefault("range", "0"), 0, Integer.MAX_VALUE);
+      fromOffset = Units.parseInteger(parameters.getOrDefault("from", "0"), 0, Long.MAX_VALUE);
+    } catch (IllegalArgumentException e) {
+      callback.accept(
+          Result.ofFailure(
+              ErrorCode.INVALID_REQUEST, "parameter range or from is invalid: " + e.getMessage()));
+      return;
+    }
+    lookupTopic(
+        name,
+        Result.forwardFailure(
+            callback,
+            topic -> {
+              var request =
+                  ListSegments.newBuilder()
+                      .setRange(TopicId.fromKey(topic.getTopicId()).getRangeId(rangeIndex).toKey())
+                      .setFromOffset(fromOffset)
+                      .setLimit(MAX_SEGMENT_COUNT);
+              control
+                  .topicAdmin()
+                  .executeOperation(
+                      Operation.newBuilder().setListSegments(request).build(),
+                      TIMEOUT_NANOS,
+                      result -> callback.accept(result.map(OperationResult::getSegmentPage)));
+            }));
+  }
+
+  private static <T> Consumer<Result<T>> widenCallback(Consumer<Result<Object>> callback) {
+    return result -> callback.accept(result.map(value -> value));
+  }
+}

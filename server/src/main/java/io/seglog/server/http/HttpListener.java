@@ -1,0 +1,159 @@
+package io.seglog.server.http;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.sun.net.httpserver.Headers;
+import com.sun.net.httpserver.HttpExchange;
+import com.sun.net.httpserver.HttpServer;
+import io.seglog.protocol.Result;
+import io.seglog.protocol.message.ErrorCode;
+import io.seglog.runtime.Address;
+import io.seglog.server.Broker;
+import io.seglog.server.BrokerConfig;
+import io.seglog.server.BrokerSettings;
+import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.net.URLDecoder;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+
+/** The broker's HTTP server. */
+public final class HttpListener {
+  private static final long CONTROL_LOOP_TIMEOUT_SECONDS = 8;
+  private static final String CONTENT_SECURITY_POLICY =
+      "default-src 'self'; frame-ancestors 'none'";
+
+  /** The JDK's server takes its limits only from system properties. Times are in seconds. */
+  private static final Map<String, String> SERVER_LIMITS =
+      Map.of(
+          "jdk.httpserver.maxConnections",
+          "128",
+          "sun.net.httpserver.maxReqTime",
+          "10",
+          "sun.net.httpserver.maxRspTime",
+          "30",
+          "sun.net.httpserver.maxReqHeaderSize",
+          "16384");
+
+  private final Broker broker;
+  private final ConsoleApi consoleApi;
+
+  private HttpListener(Broker broker) {
+    this.broker = broker;
+    consoleApi = new ConsoleApi(broker.controlLoop());
+  }
+
+  public static void startListener(Broker broker) throws IOException {
+    SERVER_LIMITS.forEach(System.getProperties()::putIfAbsent);
+    Address address =
+        BrokerConfig.getListenAddress(broker.context().settings(), BrokerSettings.HTTP_PORT);
+    HttpServer server;
+    try {
+      server = HttpServer.create(new InetSocketAddress(address.host(), address.port()), 0);
+    } catch (IOException e) {
+      throw new IOException("cannot listen on HTTP address " + address + ": " + e.getMessage(), e);
+    }
+    server.createContext("/", new HttpListener(broker)::handleExchange);
+    server.setExecutor(Thread::startVirtualThread);
+    server.start();
+  }
+
+  private void handleExchange(HttpExchange exchange) throws IOException {
+    try (exchange) {
+      boolean isHead = exchange.getRequestMethod().equals("HEAD");
+      HttpResponse response =
+          isHead || exchange.getRequestMethod().equals("GET")
+              ? routeRequest(exchange)
+              : HttpResponse.ofText(405, "only GET and HEAD are supported");
+      Headers headers = exchange.getResponseHeaders();
+      headers.set("Allow", "GET, HEAD");
+      headers.set("Cache-Control", "no-store");
+      headers.set("Content-Security-Policy", CONTENT_SECURITY_POLICY);
+      headers.set("Content-Type", response.contentType());
+      headers.set("X-Content-Type-Options", "nosniff");
+      exchange.sendResponseHeaders(response.status(), isHead ? -1 : response.body().size());
+      if (!isHead) {
+        response.body().writeTo(exchange.getResponseBody());
+      }
+    }
+  }
+
+  private HttpResponse routeRequest(HttpExchange exchange) throws IOException {
+    String path = exchange.getRequestURI().getPath();
+    return switch (path) {
+      case "/healthz" ->
+          this.<Boolean>queryControlLoop(this::checkLoops, _ -> HttpResponse.ofText(200, "ok"));
+      case "/readyz" ->
+          this.<Boolean>queryControlLoop(
+              callback -> callback.accept(Result.ofValue(broker.isReady())),
+              ready ->
+                  ready
+                      ? HttpResponse.ofText(200, "ready")
+                      : HttpResponse.ofText(503, "joining, catching up, or not initialized"));
+      case "/metrics" ->
+          this.<MetricsPage>queryControlLoop(
+              callback ->
+                  callback.accept(
+                      Result.ofValue(
+                          MetricsPage.captureMetrics(
+                              broker.controlLoop().environment().metrics()))),
+              MetricsPage::formatResponse);
+      case "/" -> readAsset("index.html", "text/html; charset=utf-8");
+      case "/console.js" -> readAsset("console.js", "text/javascript; charset=utf-8");
+      case "/console.css" -> readAsset("console.css", "text/css; charset=utf-8");
+      default ->
+          path.startsWith(ConsoleApi.PATH_PREFIX)
+              ? queryConsole(path, exchange)
+              : HttpResponse.ofText(404, "unknown path");
+    };
+  }
+
+  private HttpResponse queryConsole(String path, HttpExchange exchange) throws IOException {
+    Map<String, String> parameters = new HashMap<>();
+    Objects.requireNonNullElse(exchange.getRequestURI().getRawQuery(), "")
+        .replace('&', '\n')
+        .lines()
+        .map(parameter -> parameter.split("=", 2))
+        .filter(parts -> parts.length == 2)
+        .forEach(parts -> parameters.put(parts[0], URLDecoder.decode(parts[1], UTF_8)));
+    return this.<Object>queryControlLoop(
+        callback -> consoleApi.answerQuery(path, parameters, callback),
+        ConsoleJson::formatResponse);
+  }
+
+  private void checkLoops(Consumer<Result<Boolean>> callback) {
+    broker.<Boolean>queryDataLoops(
+        (_, done) -> done.accept(true), _ -> callback.accept(Result.ofValue(true)));
+  }
+
+  private static HttpResponse readAsset(String name, String contentType) throws IOException {
+    try (var stream = Objects.requireNonNull(HttpListener.class.getResourceAsStream(name))) {
+      return new HttpResponse(200, contentType, ByteString.readFrom(stream));
+    }
+  }
+
+  private interface Formatter<T> {
+    HttpResponse formatResponse(T value) throws IOException;
+  }
+
+  /** Runs {@code query} on the control loop, and formats its value on the calling thread. */
+  private <T> HttpResponse queryControlLoop(
+      Consumer<Consumer<Result<T>>> query, Formatter<T> formatter) throws IOException {
+    var future = new CompletableFuture<Result<T>>();
+    broker.getEventLoop().execute(() -> query.accept(future::complete));
+    Result<T> result =
+        future
+            .completeOnTimeout(
+                Result.ofFailure(ErrorCode.TIMEOUT, "an event loop does not respond"),
+                CONTROL_LOOP_TIMEOUT_SECONDS,
+                TimeUnit.SECONDS)
+            .join();
+    return result.isSuccess()
+        ? formatter.formatResponse(result.getValue())
+        : HttpResponse.ofFailure(result.getFailure());
+  }
+}
