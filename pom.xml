@@ -8,6 +8,12 @@
   <packaging>pom</packaging>
   <description>A streaming log with independently replicated segments and sharded Raft metadata.</description>
 
+  <licenses>
+    <license>
+      <name>Apache-2.0</name>
+    </license>
+  </licenses>
+
   <modules>
     <module>protocol</module>
     <module>runtime</module>
@@ -24,6 +30,7 @@
     <module>server</module>
     <module>loadgen</module>
     <module>cli</module>
+    <module>distribution</module>
     <module>simulation</module>
     <module>system-tests</module>
     <module>benchmarks</module>

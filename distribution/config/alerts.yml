@@ -1,0 +1,48 @@
+# Prometheus alert rules for a scrape job named "seglog". docs/monitoring.md says what to do for each.
+groups:
+  - name: seglog
+    rules:
+      - alert: SeglogBrokerDown
+        expr: up{job="seglog"} == 0
+        for: 2m
+        labels: {severity: warning}
+        annotations: {summary: "{{ $labels.instance }} does not answer."}
+      - alert: SeglogBrokerNotReady
+        expr: seglog_ready == 0
+        for: 5m
+        labels: {severity: warning}
+        annotations: {summary: "{{ $labels.instance }} has not joined or caught up."}
+      - alert: SeglogShardWithoutLeader
+        expr: seglog_shard_leaderless_replicas > 0
+        for: 1m
+        labels: {severity: critical}
+        annotations: {summary: "{{ $value }} shards on {{ $labels.instance }} have no leader."}
+      - alert: SeglogRecoveryBlocked
+        expr: seglog_replication_blocked_recoveries > 0
+        for: 1m
+        labels: {severity: critical}
+        annotations: {summary: "{{ $value }} ranges on {{ $labels.instance }} wait for a replica."}
+      - alert: SeglogUnderReplicated
+        expr: sum(rate(seglog_repair_degraded_sets_total[2m])) > 0.2
+        for: 30m
+        labels: {severity: warning}
+        annotations: {summary: "Sealed segments have fewer than three copies."}
+      - alert: SeglogDiskFilling
+        expr: seglog_disk_free_bytes / seglog_disk_size_bytes < 0.15
+        for: 10m
+        labels: {severity: warning}
+        annotations: {summary: "{{ $labels.instance }} has less than 15% free disk space."}
+      - alert: SeglogDiskUnusable
+        expr: seglog_refuses_segments == 1
+        for: 2m
+        labels: {severity: critical}
+        annotations: {summary: "The disk of {{ $labels.instance }} is nearly full, hung or failed."}
+      - alert: SeglogDataDamaged
+        expr: seglog_storage_damaged_segments_total + seglog_raft_damaged_files_total > 0
+        labels: {severity: warning}
+        annotations: {summary: "{{ $labels.instance }} has found damaged data since it started."}
+      - alert: SeglogSlowDisk
+        expr: histogram_quantile(0.99, rate(seglog_storage_commit_duration_seconds_bucket[5m])) > 0.025
+        for: 10m
+        labels: {severity: warning}
+        annotations: {summary: "The p99 of synced writes on {{ $labels.instance }} exceeds 25 ms."}

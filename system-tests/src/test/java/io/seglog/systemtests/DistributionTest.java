@@ -1,0 +1,46 @@
+package io.seglog.systemtests;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.seglog.cli.launcher.Ports;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Uses the distribution archive as an operator would: unpacked elsewhere, through its script. */
+class DistributionTest {
+  @TempDir Path directory;
+
+  @Test
+  void runsClusterFromPathWithSpace() throws IOException {
+    Path home = Files.createDirectory(directory.resolve("seglog home"));
+    try (var archives =
+        Files.newDirectoryStream(Programs.HOME.resolve("distribution/target"), "*.tar.gz")) {
+      runScript(home, "tar --strip-components=1 -xzf \"$0\"", archives.iterator().next());
+    }
+    try {
+      runScript(
+          home,
+          "bin/seglog cluster start --memory-per-broker 512MiB --timeout 2m --base-port \"$0\"",
+          Ports.findFreeBasePort(3));
+      runScript(
+          home,
+          "bin/seglog topic create \"$0\" --ranges 1 && seq 3 | bin/seglog produce \"$0\"",
+          "numbers");
+      assertThat(
+              runScript(home, "bin/seglog consume \"$0\" --from-beginning --until-end", "numbers"))
+          .isEqualTo("1\n2\n3\n");
+    } finally {
+      runScript(home, "bin/seglog cluster stop", "");
+    }
+  }
+
+  private static String runScript(Path home, String script, Object argument) {
+    var builder =
+        new ProcessBuilder("bash", "-c", script, argument.toString()).directory(home.toFile());
+    builder.environment().put("HOME", home.toString());
+    return Programs.runProgram(builder, "").requireSuccess();
+  }
+}

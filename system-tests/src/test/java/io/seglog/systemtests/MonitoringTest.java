@@ -1,0 +1,148 @@
+package io.seglog.systemtests;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.seglog.cli.launcher.Ports;
+import java.io.IOException;
+import java.net.URI;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.regex.Pattern;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.extension.RegisterExtension;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Reads the HTTP endpoints with an HTTP client, a real Prometheus and a real browser. */
+class MonitoringTest {
+  private static final Path ALERT_RULES = Programs.HOME.resolve("distribution/config/alerts.yml");
+
+  @RegisterExtension static final ClusterExtension CLUSTER = new ClusterExtension(3);
+
+  @TempDir Path directory;
+
+  @BeforeAll
+  static void produceRecords() {
+    CLUSTER.runCommand("topic create clicks --ranges 1").requireSuccess();
+    CLUSTER.runCommand("produce clicks", "a\nb\n").requireSuccess();
+  }
+
+  @Test
+  void reportsHealthAndRefusesInvalidQueries() {
+    assertThat(fetchPage(getUrl("/healthz"))).isEqualTo("200 ok\n");
+    TestCluster.waitUntil(
+        "the broker is ready", () -> fetchPage(getUrl("/readyz")).startsWith("200"));
+    assertThat(fetchPage(getUrl("/api/topic?name=absent"))).startsWith("404");
+    assertThat(fetchPage(getUrl("/api/segments?name=clicks&range=x"))).startsWith("400");
+    assertThat(fetchPage(getUrl("/api/segments?name=clicks&range=7"))).startsWith("404");
+    assertThat(fetchPage(getUrl("/HttpListener.class"))).startsWith("404");
+  }
+
+  @Test
+  void exportsEveryMetricThatAnAlertUses() throws IOException {
+    List<String> names =
+        Pattern.compile("seglog_\\w+")
+            .matcher(Files.readString(ALERT_RULES))
+            .results()
+            .map(match -> "\n" + match.group())
+            .toList();
+    assertThat(fetchPage(getUrl("/metrics"))).contains(names).doesNotContain("clicks");
+  }
+
+  @Test
+  void prometheusScrapesBrokerAndAlertsOnStoppedOne() throws IOException {
+    int port = Ports.findFreeBasePort(1);
+    String stoppedAddress = "127.0.0.1:" + (port + 1);
+    Path config =
+        Files.writeString(
+            directory.resolve("prometheus.yml"),
+            """
+            global: {scrape_interval: 2s, evaluation_interval: 1s}
+            rule_files: ["%s"]
+            scrape_configs: [{job_name: seglog, static_configs: [{targets: ["%s", "%s"]}]}]
+            """
+                .formatted(ALERT_RULES, getAddress(), stoppedAddress));
+    Process prometheus =
+        new ProcessBuilder(
+                "prometheus",
+                "--config.file=" + config,
+                "--storage.tsdb.path=" + directory.resolve("data"),
+                "--web.listen-address=127.0.0.1:" + port)
+            .redirectErrorStream(true)
+            .redirectOutput(directory.resolve("log").toFile())
+            .start();
+    try {
+      String api = "http://127.0.0.1:" + port + "/api/v1/";
+      TestCluster.waitUntil(
+          "Prometheus has a sample",
+          () -> fetchPage(api + "query?query=seglog_ready").contains(getAddress()));
+      TestCluster.waitUntil(
+          "an alert names the stopped target",
+          () -> fetchPage(api + "alerts").contains(stoppedAddress + " does not answer"));
+      assertThat(fetchPage(api + "rules"))
+          .contains("\"health\":\"ok\"")
+          .doesNotContain("\"health\":\"err\"");
+    } finally {
+      prometheus.destroyForcibly().onExit().join();
+    }
+  }
+
+  @Test
+  void consoleDrawsClusterAndShowsNamesAsText() {
+    assertThat(renderPage("/#topic=clicks"))
+        .contains(
+            "title=\"Broker 2 at",
+            "title=\"Shard 0 is",
+            "clicks: 1 ranges",
+            "Active from offset 0, leader",
+            "sealed segments have three copies");
+    assertThat(renderPage("/#topic=%3Cimg%3E")).contains("&lt;img&gt;").doesNotContain("<img>");
+  }
+
+  private String renderPage(String path) {
+    var command =
+        new ArrayList<>(
+            List.of(
+                "chromium",
+                "--headless",
+                "--disable-gpu",
+                "--disable-quic",
+                "--no-first-run",
+                "--disable-background-networking",
+                "--disable-component-update",
+                "--disable-sync",
+                "--user-data-dir=" + directory,
+                "--virtual-time-budget=3000",
+                "--dump-dom",
+                getUrl(path)));
+    if (System.getProperty("user.name").equals("root")) {
+      command.add(1, "--no-sandbox");
+    }
+    return Programs.runProgram(new ProcessBuilder(command), "").requireSuccess();
+  }
+
+  private static String getAddress() {
+    return CLUSTER.readState().brokers().getFirst().httpAddress();
+  }
+
+  private static String getUrl(String path) {
+    return "http://" + getAddress() + path;
+  }
+
+  /** Returns the status and the body, or the connection error. */
+  private static String fetchPage(String url) {
+    try (HttpClient client = HttpClient.newHttpClient()) {
+      return client
+          .sendAsync(
+              HttpRequest.newBuilder(URI.create(url)).build(), HttpResponse.BodyHandlers.ofString())
+          .handle((response, error) ->
+              error == null ? response.statusCode() + " " + response.body() : error.toString())
+          .join();
+    }
+  }
+}
