@@ -5,6 +5,7 @@ import io.seglog.cli.command.BrokerCommand;
 import io.seglog.cli.command.ClusterCommand;
 import io.seglog.cli.command.CompletionCommand;
 import io.seglog.cli.command.ConsumeCommand;
+import io.seglog.cli.command.GroupCommand;
 import io.seglog.cli.command.ProduceCommand;
 import io.seglog.cli.command.ServerCommand;
 import io.seglog.cli.command.ShardCommand;
@@ -40,6 +41,7 @@ public final class Main {
           "cluster",
           "server",
           "topic",
+          "group",
           "produce",
           "consume",
           "broker",
@@ -88,6 +90,7 @@ public final class Main {
     return switch (name) {
       case "cluster" -> new ClusterCommand(terminal);
       case "server" -> new ServerCommand();
+      case "group" -> new GroupCommand(terminal);
       case "topic" -> new TopicCommand(terminal);
       case "produce" -> new ProduceCommand(terminal);
       case "consume" -> new ConsumeCommand(terminal);

@@ -5,9 +5,13 @@ import io.seglog.client.common.ClientConfig;
 import io.seglog.client.common.ClientLoop;
 import io.seglog.client.consumer.Consumer;
 import io.seglog.client.consumer.ConsumerConfig;
+import io.seglog.client.group.GroupAdmin;
+import io.seglog.client.group.GroupConsumer;
+import io.seglog.client.group.GroupConsumerConfig;
 import io.seglog.client.producer.Producer;
 import io.seglog.client.producer.ProducerConfig;
 import io.seglog.runtime.Environment;
+import java.util.List;
 
 /**
  * Creates the producers, consumers and admin client of one cluster, which all run on one event
@@ -59,6 +63,18 @@ public final class SeglogClient implements AutoCloseable {
 
   public Consumer createConsumer(ConsumerConfig config) {
     return new Consumer(loop, config);
+  }
+
+  public GroupConsumer createGroupConsumer(String group, String... topics) {
+    return createGroupConsumer(GroupConsumerConfig.of(group, List.of(topics)));
+  }
+
+  public GroupConsumer createGroupConsumer(GroupConsumerConfig config) {
+    return new GroupConsumer(loop, config);
+  }
+
+  public GroupAdmin getGroupAdmin() {
+    return new GroupAdmin(loop);
   }
 
   public Admin getAdmin() {

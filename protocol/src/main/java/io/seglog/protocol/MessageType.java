@@ -28,7 +28,13 @@ public enum MessageType {
   PUSH(53),
   BROKER_INFO(54),
 
-  // Consumer groups: 70 to 99.
+  // Consumer groups.
+  GROUP_HEARTBEAT(70),
+  COMMIT_GROUP_OFFSETS(71),
+  FETCH_GROUP_OFFSETS(72),
+  DESCRIBE_GROUP(73),
+  LIST_GROUPS(74),
+  DELETE_GROUP(75),
 
   // Membership: 100 to 119.
   SYNC_GOSSIP_STATE(100),
@@ -59,7 +65,12 @@ public enum MessageType {
   SEAL_LOCAL_REPLICA(193),
   MOVE_LOAD(194),
 
-  // Between group coordinators: 220 to 239.
+  // Requests to group coordinators.
+  COORDINATOR_HEARTBEAT(220),
+  COORDINATOR_COMMIT(221),
+  COORDINATOR_DESCRIBE(222),
+  COORDINATOR_LIST(223),
+  COORDINATOR_DELETE(224),
   ;
 
   private static final int FIRST_BROKER_CODE = 100;

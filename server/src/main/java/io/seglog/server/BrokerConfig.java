@@ -1,5 +1,6 @@
 package io.seglog.server;
 
+import io.seglog.groups.coordinator.GroupSettings;
 import io.seglog.membership.MembershipSettings;
 import io.seglog.metadata.MetadataSettings;
 import io.seglog.metadata.hosting.HostingSettings;
@@ -30,6 +31,7 @@ public final class BrokerConfig {
               ReplicationSettings.ALL,
               MaintenanceSettings.ALL,
               MetadataSettings.ALL,
+              GroupSettings.ALL,
               HostingSettings.ALL,
               MembershipSettings.ALL)
           .flatMap(List::stream)

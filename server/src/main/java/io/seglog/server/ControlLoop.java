@@ -1,5 +1,9 @@
 package io.seglog.server;
 
+import io.seglog.groups.GroupHandler;
+import io.seglog.groups.GroupService;
+import io.seglog.groups.coordinator.CoordinatorLocator;
+import io.seglog.groups.query.ShardAccess;
 import io.seglog.membership.gossip.MembershipService;
 import io.seglog.metadata.admin.MetadataHandler;
 import io.seglog.metadata.admin.TopicAdmin;
@@ -11,14 +15,15 @@ import io.seglog.runtime.config.Settings;
 import io.seglog.runtime.rpc.RpcNode;
 import java.io.IOException;
 
-/** The services of a broker's control loop: membership and metadata. */
+/** The services of a broker's control loop: membership, metadata and consumer groups. */
 public record ControlLoop(
     Environment environment,
     RpcNode rpc,
     MembershipService membership,
     ShardHost shardHost,
     ShardRouter router,
-    TopicAdmin topicAdmin) {
+    TopicAdmin topicAdmin,
+    GroupService groups) {
 
   static ControlLoop startServices(BrokerContext broker, Environment environment)
       throws IOException {
@@ -48,6 +53,13 @@ public record ControlLoop(
     var router = new ShardRouter(rpc, membership, membership.getShardMap(), settings);
     var topicAdmin = new TopicAdmin(rpc, router, membership, membership.getShardMap());
     MetadataHandler.register(rpc, topicAdmin, membership);
-    return new ControlLoop(environment, rpc, membership, shardHost, router, topicAdmin);
+    var groups =
+        new GroupService(
+            rpc,
+            new ShardAccess(environment, router, topicAdmin),
+            new CoordinatorLocator(membership, membership::isReady),
+            settings);
+    GroupHandler.registerMethods(rpc, groups);
+    return new ControlLoop(environment, rpc, membership, shardHost, router, topicAdmin, groups);
   }
 }

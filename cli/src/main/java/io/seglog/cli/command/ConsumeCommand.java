@@ -35,6 +35,7 @@ import picocli.CommandLine.Parameters;
     footer = {
       "  seglog consume clicks --from-beginning --until-end",
       "  seglog consume clicks --from-time 10m --print-key",
+      "  seglog consume clicks --group billing --from-beginning",
       "  seglog consume clicks --range 2 --from-offset 1000 --max-records 5 --json"
     })
 public final class ConsumeCommand implements Callable<Integer> {
@@ -86,6 +87,14 @@ public final class ConsumeCommand implements Callable<Integer> {
       description = "Ranges to read. Default: all.")
   List<Integer> rangeIndexes = new ArrayList<>();
 
+  @Option(
+      names = "--group",
+      paramLabel = "GROUP",
+      description =
+          "Shares the ranges with the other members of GROUP, and resumes at its committed offsets."
+              + " The --from options apply to ranges that have none.")
+  @Nullable String group;
+
   @Mixin RecordFormatOptions format;
   @Mixin ClientOptions options;
 
@@ -101,16 +110,52 @@ public final class ConsumeCommand implements Callable<Integer> {
   @Override
   public Integer call() throws IOException {
     var output = new BufferedOutputStream(terminal.output(), OUTPUT_BUFFER_SIZE_BYTES);
+    if (group == null) {
+      printRanges(output);
+    } else {
+      printAsMember(group, output);
+    }
+    return 0;
+  }
+
+  static CommandException createIncompleteOutputException(int rangeCount) {
+    return new CommandException(
+        CommandException.RETRYABLE_STATUS,
+        "the output is incomplete, because %d ranges delivered no record within --timeout; see: seglog cluster status"
+            .formatted(rangeCount));
+  }
+
+  void writeRecord(ConsumerRecord record, OutputStream output) throws IOException {
+    if (options.json) {
+      RecordFormatOptions.writeJson(record, output);
+    } else {
+      format.writeText(record, output);
+    }
+  }
+
+  private void printAsMember(String groupName, OutputStream output) throws IOException {
+    if (!rangeIndexes.isEmpty()) {
+      throw new CommandException(
+          CommandException.USAGE_STATUS,
+          "--range cannot be combined with --group, which assigns the ranges");
+    }
+    StartPosition initialPosition =
+        start.offset == null
+            ? new StartPosition.AtTimestamp(getStartTimestamp())
+            : StartPosition.ofOffset(start.offset);
+    try (SeglogClient client = options.connectClient()) {
+      new GroupReader(this, client, groupName).printRecords(initialPosition, output);
+    }
+  }
+
+  private void printRanges(OutputStream output) throws IOException {
     try (SeglogClient client = options.connectClient();
         Consumer consumer = client.createConsumer()) {
       assignRanges(client.getAdmin(), consumer);
       while (unfinishedRangeCount > 0 && printedCount < maxRecordCount) {
         List<ConsumerRecord> records = consumer.poll(options.timeout);
         if (records.isEmpty() && untilEnd) {
-          throw new CommandException(
-              CommandException.RETRYABLE_STATUS,
-              "the output is incomplete, because %d ranges delivered no record within --timeout; see: seglog cluster status"
-                  .formatted(unfinishedRangeCount));
+          throw createIncompleteOutputException(unfinishedRangeCount);
         }
         for (ConsumerRecord record : records) {
           printRecord(record, consumer, output);
@@ -118,7 +163,6 @@ public final class ConsumeCommand implements Callable<Integer> {
         output.flush();
       }
     }
-    return 0;
   }
 
   private void assignRanges(Admin admin, Consumer consumer) {
@@ -139,10 +183,13 @@ public final class ConsumeCommand implements Callable<Integer> {
     if (start.offset != null) {
       return Collections.nCopies(ranges.size(), start.offset);
     }
+    return TopicRanges.findOffsets(admin, ranges, getStartTimestamp());
+  }
+
+  private long getStartTimestamp() {
     long defaultTimestamp =
         start.fromBeginning ? ClientMethods.EARLIEST_TIMESTAMP : ClientMethods.LATEST_TIMESTAMP;
-    return TopicRanges.findOffsets(
-        admin, ranges, Objects.requireNonNullElse(start.timestamp, defaultTimestamp));
+    return Objects.requireNonNullElse(start.timestamp, defaultTimestamp);
   }
 
   private void assignRange(Consumer consumer, TopicRange range, long startOffset, long endOffset) {
@@ -169,11 +216,7 @@ public final class ConsumeCommand implements Callable<Integer> {
     long endOffset = endOffsetsByRange[record.range().index()];
     if (record.offset() < endOffset && printedCount < maxRecordCount) {
       printedCount++;
-      if (options.json) {
-        RecordFormatOptions.writeJson(record, output);
-      } else {
-        format.writeText(record, output);
-      }
+      writeRecord(record, output);
     }
     if (endOffset > 0 && record.offset() + 1 >= endOffset) {
       endOffsetsByRange[record.range().index()] = 0;

@@ -49,7 +49,8 @@ public final class Tables {
       case JsonNull _ -> "-";
       case JsonArray array when array.isEmpty() -> "-";
       case JsonArray array -> array.asList().stream().map(Tables::formatCell).collect(joining(","));
-      default -> value.getAsString();
+      // Group names and client ids are arbitrary text, which must not control the terminal.
+      default -> value.getAsString().replaceAll("\\p{Cc}", "?");
     };
   }
 }

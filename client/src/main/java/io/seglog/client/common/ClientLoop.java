@@ -89,9 +89,16 @@ public final class ClientLoop implements AutoCloseable {
   /** Starts {@code operation} on the loop, and waits until it runs the task that it is given. */
   public void awaitOperation(Consumer<Runnable> operation) {
     requireOtherThread();
+    awaitFuture(
+        this.<Empty>submitOperation(
+            callback -> operation.accept(() -> callback.accept(Result.DONE))));
+  }
+
+  /** Waits for a future of {@link #submitOperation}, and throws its {@link SeglogException}. */
+  public <T> T awaitFuture(CompletableFuture<T> future) {
+    requireOtherThread();
     try {
-      this.<Empty>submitOperation(callback -> operation.accept(() -> callback.accept(Result.DONE)))
-          .get();
+      return future.get();
     } catch (InterruptedException e) {
       throw SeglogException.fromInterruption(e);
     } catch (ExecutionException e) {

@@ -168,7 +168,8 @@ public final class TopicAdmin {
             }));
   }
 
-  private void findCommitOffset(
+  /** Asks the leader of {@code range} for its commit offset, in one attempt. */
+  public void findCommitOffset(
       RangeKey range, long timeoutNanos, Consumer<Result<FindOffsetResponse>> callback) {
     var request =
         FindOffsetRequest.newBuilder()

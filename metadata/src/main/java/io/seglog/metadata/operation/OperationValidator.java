@@ -23,7 +23,7 @@ public final class OperationValidator {
   public static final int MAX_UNREACHABLE_BROKER_COUNT = 64;
   private static final int MAX_OPERATION_BYTES = 3 << 20;
   private static final int MAX_GROUP_LENGTH = 255;
-  private static final int MAX_OFFSET_METADATA_LENGTH = 4096;
+  public static final int MAX_OFFSET_METADATA_LENGTH = 4096;
 
   private OperationValidator() {}
 

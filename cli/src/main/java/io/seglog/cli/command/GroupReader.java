@@ -1,0 +1,116 @@
+package io.seglog.cli.command;
+
+import io.seglog.client.SeglogClient;
+import io.seglog.client.common.TopicRange;
+import io.seglog.client.consumer.ConsumerRecord;
+import io.seglog.client.consumer.StartPosition;
+import io.seglog.client.group.GroupConsumer;
+import io.seglog.client.group.GroupConsumerConfig;
+import io.seglog.protocol.ClientMethods;
+import io.seglog.protocol.message.TopicInfo;
+import java.io.IOException;
+import java.io.OutputStream;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+
+/** Prints the records of one topic as a member of a group, for {@code seglog consume --group}. */
+final class GroupReader {
+  private static final Duration POLL_TIMEOUT = Duration.ofMillis(500);
+
+  private final ConsumeCommand command;
+  private final SeglogClient client;
+  private final String group;
+
+  /**
+   * The offsets that the group must reach for {@code --until-end}, in the ranges that have records.
+   */
+  private final Map<TopicRange, Long> endOffsets = new HashMap<>();
+
+  private Map<TopicRange, Long> committedOffsets = Map.of();
+  private long lastProgressNanos = System.nanoTime();
+  private long remainingRecordCount;
+
+  GroupReader(ConsumeCommand command, SeglogClient client, String group) {
+    this.command = command;
+    this.client = client;
+    this.group = group;
+    remainingRecordCount = command.maxRecordCount;
+  }
+
+  void printRecords(StartPosition initialPosition, OutputStream output) throws IOException {
+    TopicInfo topic = client.getAdmin().lookupTopic(command.topicName).join();
+    if (command.untilEnd) {
+      findEndOffsets(TopicRanges.selectRanges(topic, List.of()));
+    }
+    var config =
+        GroupConsumerConfig.of(group, List.of(topic.getName()))
+            .withInitialPosition(initialPosition);
+    try (GroupConsumer consumer = client.createGroupConsumer(config)) {
+      // Without a leave on Ctrl-C, the ranges would stay assigned for the session timeout.
+      Runtime.getRuntime().addShutdownHook(new Thread(consumer::close, "leave-group"));
+      boolean isFinished = false;
+      while (!isFinished && remainingRecordCount > 0) {
+        List<ConsumerRecord> records = consumer.poll(POLL_TIMEOUT);
+        printBatch(records, consumer, output);
+        isFinished =
+            command.untilEnd && remainingRecordCount > 0 && hasReachedEnd(records, consumer);
+      }
+    }
+  }
+
+  private void findEndOffsets(List<TopicRange> ranges) {
+    List<Long> starts =
+        TopicRanges.findOffsets(client.getAdmin(), ranges, ClientMethods.EARLIEST_TIMESTAMP);
+    List<Long> ends =
+        TopicRanges.findOffsets(client.getAdmin(), ranges, ClientMethods.LATEST_TIMESTAMP);
+    for (int index = 0; index < ranges.size(); index++) {
+      if (starts.get(index) < ends.get(index)) {
+        endOffsets.put(ranges.get(index), ends.get(index));
+      }
+    }
+  }
+
+  /** Flushes before the next poll or commit, so a committed record has been written. */
+  private void printBatch(List<ConsumerRecord> records, GroupConsumer consumer, OutputStream output)
+      throws IOException {
+    var printedOffsets = new HashMap<TopicRange, Long>();
+    for (ConsumerRecord record :
+        records.subList(0, (int) Math.min(records.size(), remainingRecordCount))) {
+      command.writeRecord(record, output);
+      printedOffsets.put(record.range(), record.offset() + 1);
+      remainingRecordCount--;
+    }
+    output.flush();
+    if (!records.isEmpty()) {
+      lastProgressNanos = System.nanoTime();
+    }
+    if (remainingRecordCount == 0) {
+      consumer.commit(printedOffsets);
+    }
+  }
+
+  /** Compares the committed offsets, because other members may read some of the ranges. */
+  private boolean hasReachedEnd(List<ConsumerRecord> records, GroupConsumer consumer) {
+    if (!records.isEmpty()
+        && records.stream()
+            .allMatch(
+                record -> record.offset() + 1 < endOffsets.getOrDefault(record.range(), 0L))) {
+      return false;
+    }
+    consumer.commit();
+    Map<TopicRange, Long> offsets =
+        client.getGroupAdmin().fetchOffsets(group, command.topicName).join();
+    if (!offsets.equals(committedOffsets)) {
+      committedOffsets = offsets;
+      lastProgressNanos = System.nanoTime();
+    }
+    endOffsets.entrySet().removeIf(end -> offsets.getOrDefault(end.getKey(), 0L) >= end.getValue());
+    if (!endOffsets.isEmpty()
+        && System.nanoTime() - lastProgressNanos > command.options.timeout.toNanos()) {
+      throw ConsumeCommand.createIncompleteOutputException(endOffsets.size());
+    }
+    return endOffsets.isEmpty();
+  }
+}

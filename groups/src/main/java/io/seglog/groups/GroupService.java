@@ -1,0 +1,170 @@
+package io.seglog.groups;
+
+import io.seglog.groups.coordinator.CoordinatorLocator;
+import io.seglog.groups.coordinator.GroupCoordinator;
+import io.seglog.groups.query.GroupLister;
+import io.seglog.groups.query.LagReader;
+import io.seglog.groups.query.OffsetReader;
+import io.seglog.groups.query.ShardAccess;
+import io.seglog.membership.Member;
+import io.seglog.protocol.GroupMethods;
+import io.seglog.protocol.MessageType;
+import io.seglog.protocol.Result;
+import io.seglog.protocol.message.Empty;
+import io.seglog.protocol.message.GroupCommitRequest;
+import io.seglog.protocol.message.GroupDescription;
+import io.seglog.protocol.message.GroupFetchRequest;
+import io.seglog.protocol.message.GroupHeartbeatRequest;
+import io.seglog.protocol.message.GroupHeartbeatResponse;
+import io.seglog.protocol.message.GroupListing;
+import io.seglog.protocol.message.GroupName;
+import io.seglog.protocol.message.GroupOffsetsResponse;
+import io.seglog.protocol.message.GroupSummary;
+import io.seglog.runtime.ConcurrencyLimiter;
+import io.seglog.runtime.EventLoop;
+import io.seglog.runtime.FanOut;
+import io.seglog.runtime.config.Settings;
+import io.seglog.runtime.rpc.RpcNode;
+import java.util.List;
+import java.util.function.Consumer;
+
+/**
+ * The group operations that any broker offers, whichever broker is the coordinator. Callers
+ * authorize a request before they pass it in. Call it on the control loop; callbacks may run
+ * inline.
+ */
+public final class GroupService {
+  /** A listing holds up to several megabytes, so few run at a time. */
+  private static final int MAX_CONCURRENT_LISTING_COUNT = 2;
+
+  private final ShardAccess shards;
+  private final CoordinatorLocator locator;
+  private final GroupCoordinator coordinator;
+  private final ConcurrencyLimiter listingLimiter;
+  private final CoordinatorMethod<GroupHeartbeatRequest, GroupHeartbeatResponse> heartbeatMethod;
+  private final CoordinatorMethod<GroupCommitRequest, GroupOffsetsResponse> commitMethod;
+  private final CoordinatorMethod<GroupName, GroupDescription> describeMethod;
+  private final CoordinatorMethod<Empty, GroupListing> listMethod;
+  private final CoordinatorMethod<GroupName, Empty> deleteMethod;
+
+  /** Registers the broker-only methods of the local coordinator with {@code rpc}. */
+  public GroupService(
+      RpcNode rpc, ShardAccess shards, CoordinatorLocator locator, Settings settings) {
+    this.shards = shards;
+    this.locator = locator;
+    coordinator = new GroupCoordinator(shards, locator, settings);
+    listingLimiter = new ConcurrencyLimiter(getEventLoop(), MAX_CONCURRENT_LISTING_COUNT);
+    heartbeatMethod =
+        new CoordinatorMethod<>(
+            rpc,
+            locator,
+            MessageType.COORDINATOR_HEARTBEAT,
+            GroupMethods.HEARTBEAT,
+            (request, callback) -> callback.accept(coordinator.handleHeartbeat(request)));
+    commitMethod =
+        new CoordinatorMethod<>(
+            rpc,
+            locator,
+            MessageType.COORDINATOR_COMMIT,
+            GroupMethods.COMMIT_OFFSETS,
+            coordinator::commitOffsets);
+    describeMethod =
+        new CoordinatorMethod<>(
+            rpc,
+            locator,
+            MessageType.COORDINATOR_DESCRIBE,
+            GroupMethods.DESCRIBE_GROUP,
+            (request, callback) ->
+                callback.accept(coordinator.describeMembers(request.getGroup())));
+    listMethod =
+        new CoordinatorMethod<>(
+            rpc,
+            locator,
+            MessageType.COORDINATOR_LIST,
+            GroupMethods.LIST_GROUPS,
+            (_, callback) -> callback.accept(Result.ofValue(coordinator.listGroups())));
+    deleteMethod =
+        new CoordinatorMethod<>(
+            rpc,
+            locator,
+            MessageType.COORDINATOR_DELETE,
+            GroupMethods.DELETE_GROUP,
+            (request, callback) -> coordinator.deleteGroup(request.getGroup(), callback));
+  }
+
+  /** Returns the control loop. Thread-safe. */
+  public EventLoop getEventLoop() {
+    return shards.environment().eventLoop();
+  }
+
+  public CoordinatorLocator getLocator() {
+    return locator;
+  }
+
+  /** Returns this broker's coordinator, for Kafka clients, which connect to it directly. */
+  public GroupCoordinator getLocalCoordinator() {
+    return coordinator;
+  }
+
+  public void sendHeartbeat(
+      GroupHeartbeatRequest request, Consumer<Result<GroupHeartbeatResponse>> callback) {
+    heartbeatMethod.callCoordinator(request.getGroup(), request, callback);
+  }
+
+  public void commitOffsets(
+      GroupCommitRequest request, Consumer<Result<GroupOffsetsResponse>> callback) {
+    commitMethod.callCoordinator(request.getGroup(), request, callback);
+  }
+
+  public void fetchOffsets(
+      GroupFetchRequest request, Consumer<Result<GroupOffsetsResponse>> callback) {
+    new OffsetReader(shards).fetchOffsets(request, callback);
+  }
+
+  /**
+   * Returns the members, and the offsets and lag of each range that is assigned or has a commit.
+   */
+  public void describeGroup(String group, Consumer<Result<GroupDescription>> callback) {
+    describeMethod.callCoordinator(
+        group,
+        GroupName.newBuilder().setGroup(group).build(),
+        Result.forwardFailure(
+            callback, members -> LagReader.addLag(shards, group, members, callback)));
+  }
+
+  /** Describes a group that is not in its coordinator's memory, if it has committed offsets. */
+  public void findStoredGroup(String group, Consumer<Result<GroupSummary>> callback) {
+    new GroupLister(shards).findStoredGroup(group, callback);
+  }
+
+  public void deleteGroup(String group, Consumer<Result<Empty>> callback) {
+    deleteMethod.callCoordinator(group, GroupName.newBuilder().setGroup(group).build(), callback);
+  }
+
+  /** Lists the groups of the whole cluster that have members or committed offsets. */
+  public void listGroups(Consumer<Result<GroupListing>> callback) {
+    listingLimiter.submitTask(
+        done ->
+            FanOut.collectValues(
+                locator.membership().listMembers().stream()
+                    .filter(member -> !member.isDead())
+                    .toList(),
+                this::listGroupsOfBroker,
+                (List<GroupListing> listings) ->
+                    new GroupLister(shards).addStoredGroups(listings, done)),
+        callback);
+  }
+
+  private void listGroupsOfBroker(Member broker, Consumer<GroupListing> callback) {
+    listMethod.callBroker(
+        broker,
+        Empty.getDefaultInstance(),
+        result ->
+            callback.accept(
+                result.isSuccess()
+                    ? result.getValue()
+                    : GroupListing.newBuilder()
+                        .addProblems("broker " + broker.getBrokerId() + " did not answer")
+                        .build()));
+  }
+}

@@ -1,0 +1,176 @@
+package io.seglog.groups.coordinator;
+
+import static java.util.Objects.requireNonNullElse;
+
+import io.seglog.groups.coordinator.GroupMembers.Subscription;
+import io.seglog.groups.statemachine.MemberClient;
+import io.seglog.runtime.EventLoop;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import org.apache.kafka.common.message.HeartbeatRequestData;
+import org.apache.kafka.common.message.HeartbeatResponseData;
+import org.apache.kafka.common.message.JoinGroupRequestData;
+import org.apache.kafka.common.message.JoinGroupResponseData;
+import org.apache.kafka.common.message.SyncGroupRequestData;
+import org.apache.kafka.common.message.SyncGroupResponseData;
+import org.apache.kafka.common.protocol.Errors;
+
+/**
+ * Kafka's classic protocol for one group. A refused request throws an {@link ApiException}.
+ *
+ * <p>A member computes the assignment, possibly from metadata that predates a shard outage. The
+ * coordinator removes the withheld topics from each member's part, and makes the member join again
+ * when that set changes.
+ */
+public final class ClassicMembership {
+  private static final int RESERVED_ID_SIZE_BYTES = 512;
+
+  private final EventLoop eventLoop;
+  private final HostedGroup group;
+  private final MemoryAccount assignmentMemory;
+
+  /**
+   * Fails each join or sync that waits for other members. The key is its member id, if it has one.
+   */
+  private final Map<Object, Consumer<Errors>> waitingRequests = new LinkedHashMap<>();
+
+  ClassicMembership(EventLoop eventLoop, HostedGroup group) {
+    this.eventLoop = eventLoop;
+    this.group = group;
+    assignmentMemory = group.getMemory().openChild(0);
+  }
+
+  public void joinGroup(
+      MemberClient client, JoinGroupRequestData request, Consumer<JoinGroupResponseData> callback) {
+    long opaqueBytes =
+        2L
+                * (client.clientId().length()
+                    + requireNonNullElse(request.groupInstanceId(), "").length())
+            + request.protocolType().length()
+            + request.protocols().stream()
+                .mapToLong(protocol -> 64L + protocol.name().length() + protocol.metadata().length)
+                .sum();
+    var subscription =
+        Subscription.estimateSubscription(
+            ClassicPayloads.readSubscribedTopics(request), "", opaqueBytes);
+    group.getMembers().checkCapacity(request.memberId(), subscription);
+    var future = new CompletableFuture<JoinGroupResponseData>();
+    group.getStateMachine().applyClassicJoin(client, request, future);
+    MemoryAccount requestMemory =
+        group
+            .getMemory()
+            .openChild(
+                Math.max(
+                    0,
+                    subscription.sizeBytes()
+                        - group.getMembers().getSubscription(request.memberId()).sizeBytes()));
+    awaitResponse(
+        request.memberId(),
+        future,
+        new JoinGroupResponseData()::setErrorCode,
+        response -> {
+          if (response.errorCode() == Errors.MEMBER_ID_REQUIRED.code()) {
+            // The state machine keeps the new id for a session timeout, even if it is never used.
+            requestMemory.setSizeBytes(RESERVED_ID_SIZE_BYTES + 4L * response.memberId().length());
+            eventLoop.schedule(
+                TimeUnit.MILLISECONDS.toNanos(request.sessionTimeoutMs()), requestMemory::close);
+          } else {
+            requestMemory.close();
+          }
+          if (response.errorCode() == Errors.NONE.code()) {
+            group.getMembers().setSubscription(response.memberId(), subscription);
+          }
+          callback.accept(response);
+        });
+  }
+
+  public void syncGroup(
+      MemberClient client, SyncGroupRequestData request, Consumer<SyncGroupResponseData> callback) {
+    long assignmentBytes =
+        request.assignments().stream().mapToLong(member -> member.assignment().length).sum();
+    group.checkCapacity(assignmentBytes - assignmentMemory.getTotalBytes());
+    var future = new CompletableFuture<SyncGroupResponseData>();
+    group.getStateMachine().applyClassicSync(client, request, future);
+    awaitResponse(
+        request.memberId(),
+        future,
+        new SyncGroupResponseData()::setErrorCode,
+        response -> {
+          if (response.errorCode() == Errors.NONE.code()) {
+            assignmentMemory.setSizeBytes(
+                Math.max(assignmentBytes, assignmentMemory.getTotalBytes()));
+            releaseAssignment(request.memberId(), response, callback);
+          } else {
+            callback.accept(response);
+          }
+        });
+  }
+
+  public HeartbeatResponseData handleHeartbeat(MemberClient client, HeartbeatRequestData request) {
+    HeartbeatResponseData response = group.getStateMachine().applyClassicHeartbeat(client, request);
+    if (response.errorCode() == Errors.NONE.code()
+        && !selectWithheldTopics(request.memberId())
+            .equals(group.getMembers().getMember(request.memberId()).withheldTopics)) {
+      response.setErrorCode(Errors.REBALANCE_IN_PROGRESS.code());
+    }
+    return response;
+  }
+
+  private void releaseAssignment(
+      String memberId, SyncGroupResponseData response, Consumer<SyncGroupResponseData> callback) {
+    group
+        .getTopics()
+        .awaitTopics(
+            group.getMembers().getSubscription(memberId).topics(),
+            () -> {
+              if (group.isDiscarded()) {
+                callback.accept(
+                    new SyncGroupResponseData().setErrorCode(Errors.NOT_COORDINATOR.code()));
+              } else {
+                Set<String> withheldTopics = selectWithheldTopics(memberId);
+                group.getMembers().getMember(memberId).withheldTopics = withheldTopics;
+                callback.accept(
+                    response.setAssignment(
+                        ClassicPayloads.removeTopics(response.assignment(), withheldTopics)));
+              }
+            });
+  }
+
+  void close() {
+    waitingRequests.values().forEach(request -> request.accept(Errors.NOT_COORDINATOR));
+  }
+
+  private Set<String> selectWithheldTopics(String memberId) {
+    return group
+        .getTopics()
+        .selectWithheldTopics(group.getMembers().getSubscription(memberId).topics());
+  }
+
+  /**
+   * Runs {@code callback} outside the state machine. The library drops a request that its member
+   * repeats, so this fails it.
+   */
+  private <R> void awaitResponse(
+      String memberId,
+      CompletableFuture<R> future,
+      Function<Short, R> errorFactory,
+      Consumer<R> callback) {
+    Object key = memberId.isEmpty() || future.isDone() ? future : memberId;
+    Consumer<Errors> failRequest = error -> future.complete(errorFactory.apply(error.code()));
+    Consumer<Errors> repeatedRequest = waitingRequests.put(key, failRequest);
+    if (repeatedRequest != null) {
+      repeatedRequest.accept(Errors.REBALANCE_IN_PROGRESS);
+    }
+    var _ =
+        future.thenAccept(
+            eventLoop.bindCallback(response -> {
+              waitingRequests.remove(key, failRequest);
+              callback.accept(response);
+            }));
+  }
+}

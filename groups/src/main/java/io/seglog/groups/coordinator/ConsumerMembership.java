@@ -1,0 +1,96 @@
+package io.seglog.groups.coordinator;
+
+import static java.util.Objects.requireNonNullElse;
+
+import io.seglog.groups.coordinator.GroupMembers.Subscription;
+import io.seglog.groups.statemachine.AssignableTopic;
+import io.seglog.groups.statemachine.GroupErrors;
+import io.seglog.groups.statemachine.GroupStateMachine;
+import io.seglog.groups.statemachine.MemberClient;
+import io.seglog.protocol.GroupMethods;
+import io.seglog.protocol.Result;
+import io.seglog.protocol.TopicId;
+import io.seglog.protocol.message.GroupHeartbeatRequest;
+import io.seglog.protocol.message.GroupHeartbeatResponse;
+import org.apache.kafka.common.errors.ApiException;
+import org.apache.kafka.common.message.ConsumerGroupHeartbeatRequestData;
+import org.apache.kafka.common.message.ConsumerGroupHeartbeatResponseData;
+
+/**
+ * The KIP-848 protocol for one group, in which the coordinator assigns. Native members use it too.
+ */
+public record ConsumerMembership(HostedGroup group) {
+  private static final String NATIVE_CLIENT_ID = "seglog";
+
+  /** The first version in which the client chooses its member id. */
+  private static final int NATIVE_REQUEST_VERSION = 1;
+
+  private static final int LOADING_HEARTBEAT_INTERVAL_MILLIS = 100;
+
+  /** Throws an {@link ApiException} if the request is refused. */
+  public ConsumerGroupHeartbeatResponseData handleHeartbeat(
+      MemberClient client, ConsumerGroupHeartbeatRequestData request) {
+    if (request.memberEpoch() < GroupMethods.JOIN_EPOCH) {
+      return group.getStateMachine().applyHeartbeat(client, request);
+    }
+    // A null field means that its value has not changed.
+    Subscription previous = group.getMembers().getSubscription(request.memberId());
+    var subscription =
+        Subscription.estimateSubscription(
+            requireNonNullElse(request.subscribedTopicNames(), previous.topics()),
+            requireNonNullElse(request.subscribedTopicRegex(), previous.pattern()),
+            client.clientId().length());
+    group.getMembers().checkCapacity(request.memberId(), subscription);
+    ConsumerGroupHeartbeatResponseData response =
+        group.getStateMachine().applyHeartbeat(client, request);
+    group.getMembers().setSubscription(response.memberId(), subscription);
+    if (group.getTopics().isAnyLoading(subscription.topics())) {
+      response.setHeartbeatIntervalMs(LOADING_HEARTBEAT_INTERVAL_MILLIS);
+    }
+    return response;
+  }
+
+  Result<GroupHeartbeatResponse> handleNativeHeartbeat(GroupHeartbeatRequest request) {
+    var kafkaRequest =
+        new ConsumerGroupHeartbeatRequestData()
+            .setGroupId(request.getGroup())
+            .setMemberId(request.getMemberId())
+            .setMemberEpoch(request.getEpoch())
+            .setRebalanceTimeoutMs(Math.max(0, request.getRebalanceTimeoutMillis()))
+            .setSubscribedTopicNames(request.getTopicsList())
+            .setTopicPartitions(
+                request.getOwnedRangesList().stream()
+                    .map(topic ->
+                        new ConsumerGroupHeartbeatRequestData.TopicPartitions()
+                            .setTopicId(AssignableTopic.toUuid(TopicId.fromKey(topic.getTopicId())))
+                            .setPartitions(topic.getRangeIndexesList()))
+                    .toList());
+    var client =
+        new MemberClient(NATIVE_CLIENT_ID, request.getClientHost(), NATIVE_REQUEST_VERSION);
+    try {
+      return Result.ofValue(toNativeResponse(handleHeartbeat(client, kafkaRequest)));
+    } catch (ApiException e) {
+      return Result.ofFailure(GroupErrors.toFailure(e));
+    }
+  }
+
+  private GroupHeartbeatResponse toNativeResponse(
+      ConsumerGroupHeartbeatResponseData kafkaResponse) {
+    GroupStateMachine stateMachine = group.getStateMachine();
+    var response =
+        GroupHeartbeatResponse.newBuilder()
+            .setEpoch(kafkaResponse.memberEpoch())
+            .setHeartbeatIntervalMillis(kafkaResponse.heartbeatIntervalMs())
+            .setSessionTimeoutMillis(stateMachine.getSessionTimeoutMillis());
+    if (kafkaResponse.assignment() != null) {
+      for (var topic : kafkaResponse.assignment().topicPartitions()) {
+        stateMachine
+            .findTopicName(topic.topicId())
+            .ifPresent(name ->
+                response.addAssignment(
+                    GroupDescriptions.createAssignment(name, topic.topicId(), topic.partitions())));
+      }
+    }
+    return response.build();
+  }
+}

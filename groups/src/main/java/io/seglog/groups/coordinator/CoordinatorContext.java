@@ -1,0 +1,64 @@
+package io.seglog.groups.coordinator;
+
+import io.seglog.groups.query.ShardAccess;
+import io.seglog.metadata.offsets.OffsetSession;
+import io.seglog.protocol.Result;
+import io.seglog.protocol.message.GroupTopic;
+import io.seglog.runtime.EventLoop;
+import io.seglog.runtime.config.Settings;
+import io.seglog.runtime.metrics.Metrics;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.LongAdder;
+import java.util.function.Consumer;
+
+/** What the groups of one coordinator share. */
+record CoordinatorContext(
+    ShardAccess shards,
+    CoordinatorLocator locator,
+    long retentionMillis,
+    MemoryAccount memory,
+    LongAdder committedOffsetCount,
+    LongAdder refusedCommitCount,
+    LongAdder fencedGroupCount,
+    LongAdder failedGroupCount,
+    LongAdder withheldTopicCount) {
+
+  static CoordinatorContext createContext(
+      ShardAccess shards, CoordinatorLocator locator, Settings settings) {
+    Metrics metrics = shards.environment().metrics();
+    var memory = new MemoryAccount(settings.getValue(GroupSettings.MEMORY_BYTES));
+    metrics.registerGauge(
+        "group_memory_bytes", "Estimated heap of the coordinated groups.", memory::getTotalBytes);
+    return new CoordinatorContext(
+        shards,
+        locator,
+        TimeUnit.NANOSECONDS.toMillis(settings.getValue(GroupSettings.OFFSET_RETENTION)),
+        memory,
+        metrics.registerCounter(
+            "group_committed_offsets", "Range offsets in acknowledged commits."),
+        metrics.registerCounter(
+            "group_refused_commits", "Commits whose sender was not a current member or owner."),
+        metrics.registerCounter(
+            "group_coordinator_fences",
+            "Groups discarded because another coordinator advanced an epoch."),
+        metrics.registerCounter(
+            "group_state_failures", "Groups discarded after an unexpected exception."),
+        metrics.registerCounter(
+            "group_withheld_topics",
+            "Topics withheld from a group's assignments after repeated failures."));
+  }
+
+  EventLoop getEventLoop() {
+    return shards.environment().eventLoop();
+  }
+
+  void openSession(GroupTopic key, Consumer<Result<OffsetSession>> callback) {
+    OffsetSession.openSession(
+        shards.environment(),
+        shards.metadata(),
+        key,
+        retentionMillis,
+        ShardAccess.TIMEOUT_NANOS,
+        callback);
+  }
+}

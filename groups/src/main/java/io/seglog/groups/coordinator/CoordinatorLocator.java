@@ -1,0 +1,66 @@
+package io.seglog.groups.coordinator;
+
+import io.seglog.membership.Member;
+import io.seglog.membership.Membership;
+import io.seglog.metadata.operation.OperationValidator;
+import io.seglog.protocol.Failures;
+import io.seglog.protocol.Hashes;
+import io.seglog.protocol.Result;
+import io.seglog.protocol.TopicNames;
+import io.seglog.protocol.message.BrokerState;
+import io.seglog.protocol.message.Empty;
+import io.seglog.protocol.message.ErrorCode;
+import io.seglog.protocol.message.Failure;
+import java.util.function.BooleanSupplier;
+
+/**
+ * Chooses each group's coordinator by rendezvous hashing over the member table. Brokers may
+ * disagree for a while, so no guarantee depends on the choice.
+ *
+ * @param isJoined whether the member table is complete; before that, this broker would win every
+ *     group
+ */
+public record CoordinatorLocator(Membership membership, BooleanSupplier isJoined) {
+  public Result<Member> findCoordinator(String group) {
+    Failure invalidName = OperationValidator.validateGroup(group);
+    if (invalidName != null) {
+      return Result.ofFailure(invalidName);
+    }
+    if (!isJoined.getAsBoolean()) {
+      return Result.ofFailure(ErrorCode.NOT_COORDINATOR, "the broker is joining the cluster");
+    }
+    long groupHash = Hashes.mixBits(TopicNames.hashName(group));
+    Member coordinator = membership.getLocalMember();
+    long highestScore = Long.MIN_VALUE;
+    for (Member member : membership.listMembers()) {
+      long score = computeScore(groupHash, member);
+      if (!member.isDead() && score > highestScore) {
+        coordinator = member;
+        highestScore = score;
+      }
+    }
+    return Result.ofValue(coordinator);
+  }
+
+  /** Succeeds if this broker is the coordinator of {@code group}. */
+  Result<Empty> checkLocalCoordinator(String group) {
+    return findCoordinator(group)
+        .flatMap(coordinator ->
+            isLocal(coordinator)
+                ? Result.DONE
+                : Result.ofFailure(
+                    ErrorCode.NOT_COORDINATOR,
+                    "broker %d coordinates group %s"
+                        .formatted(coordinator.getBrokerId(), Failures.quoteText(group))));
+  }
+
+  public boolean isLocal(Member member) {
+    return member.getBrokerId() == membership.getLocalMember().getBrokerId();
+  }
+
+  /** A broker that is stopping or draining has a negative score, so it wins only if all are. */
+  private static long computeScore(long groupHash, Member member) {
+    long score = Hashes.mixBits(groupHash + member.getBrokerId()) >>> 1;
+    return member.state() == BrokerState.ACTIVE ? score : -score;
+  }
+}

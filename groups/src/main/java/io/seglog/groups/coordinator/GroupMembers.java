@@ -1,0 +1,108 @@
+package io.seglog.groups.coordinator;
+
+import static java.util.Objects.requireNonNull;
+
+import java.util.Collection;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.stream.Collectors;
+
+/** What the coordinator knows about each member in addition to the state machine. */
+final class GroupMembers {
+  private static final int MEMBER_SIZE_BYTES = 2048;
+  private static final int SUBSCRIBED_TOPIC_SIZE_BYTES = 256;
+
+  /**
+   * The topics that a member requests.
+   *
+   * @param pattern an RE2 expression, or empty
+   * @param sizeBytes the estimated heap of a member with this subscription
+   */
+  record Subscription(Set<String> topics, String pattern, long sizeBytes) {
+    static final Subscription NONE = new Subscription(Set.of(), "", 0);
+
+    /** {@code opaqueBytes} is the size of the ids and metadata that the state machine keeps. */
+    static Subscription estimateSubscription(
+        Collection<String> topics, String pattern, long opaqueBytes) {
+      long topicBytes =
+          topics.stream().mapToLong(name -> SUBSCRIBED_TOPIC_SIZE_BYTES + 2L * name.length()).sum();
+      return new Subscription(
+          new TreeSet<>(topics),
+          pattern,
+          MEMBER_SIZE_BYTES + topicBytes + 2 * (pattern.length() + opaqueBytes));
+    }
+  }
+
+  /** The mutable state of one member. */
+  static final class MemberState {
+    private final MemoryAccount memory;
+    private Subscription subscription = Subscription.NONE;
+
+    /** The subscribed topics that a classic member's last assignment had to omit. */
+    Set<String> withheldTopics = Set.of();
+
+    long lastCommitSequence;
+
+    private MemberState(MemoryAccount memory) {
+      this.memory = memory;
+    }
+  }
+
+  private final HostedGroup group;
+  private final Map<String, MemberState> membersById = new LinkedHashMap<>();
+
+  GroupMembers(HostedGroup group) {
+    this.group = group;
+  }
+
+  /** Call this only for a member id that the state machine has accepted. */
+  MemberState getMember(String memberId) {
+    return membersById.computeIfAbsent(
+        memberId, _ -> new MemberState(group.getMemory().openChild(0)));
+  }
+
+  Subscription getSubscription(String memberId) {
+    MemberState member = membersById.get(memberId);
+    return member == null ? Subscription.NONE : member.subscription;
+  }
+
+  /** Throws an {@link ApiException} if the member would grow beyond the memory limit. */
+  void checkCapacity(String memberId, Subscription subscription) {
+    group.checkCapacity(
+        subscription.sizeBytes()
+            - getSubscription(memberId).sizeBytes()
+            + group.getTopics().estimateGrowthBytes(subscription.topics()));
+  }
+
+  void setSubscription(String memberId, Subscription subscription) {
+    MemberState member = getMember(memberId);
+    member.subscription = subscription;
+    member.memory.setSizeBytes(subscription.sizeBytes());
+    subscription.topics().forEach(group.getTopics()::trackTopic);
+  }
+
+  void retainMembers(Set<String> memberIds) {
+    for (String memberId : List.copyOf(membersById.keySet())) {
+      if (!memberIds.contains(memberId)) {
+        requireNonNull(membersById.remove(memberId)).memory.close();
+      }
+    }
+  }
+
+  Set<String> listSubscribedTopics() {
+    return membersById.values().stream()
+        .flatMap(member -> member.subscription.topics().stream())
+        .collect(Collectors.toSet());
+  }
+
+  List<String> listPatterns() {
+    return membersById.values().stream()
+        .map(member -> member.subscription.pattern())
+        .filter(pattern -> !pattern.isEmpty())
+        .distinct()
+        .toList();
+  }
+}

@@ -1,0 +1,147 @@
+package io.seglog.groups.coordinator;
+
+import io.seglog.groups.statemachine.GroupErrors;
+import io.seglog.groups.statemachine.GroupStateMachine;
+import io.seglog.groups.statemachine.StateMachineFactory;
+import io.seglog.protocol.Failures;
+import io.seglog.protocol.message.ErrorCode;
+import io.seglog.protocol.message.Failure;
+import io.seglog.runtime.Cancellable;
+import java.util.Set;
+import java.util.concurrent.TimeUnit;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * One group on its coordinator. All of it is soft state: the remedy for a moved coordinator, a
+ * fenced session or a defect is to discard the group, after which its members join again.
+ */
+public final class HostedGroup implements GroupStateMachine.Owner {
+  static final Failure DISCARDED =
+      Failures.create(ErrorCode.NOT_COORDINATOR, "the broker has stopped coordinating the group");
+
+  /** Estimated heap of a group with no members and no topics. */
+  static final int BASE_SIZE_BYTES = 8192;
+
+  /** An unused group or topic is closed after this many ticks. */
+  static final int MAX_IDLE_TICKS = 12;
+
+  private static final Logger LOG = LoggerFactory.getLogger(HostedGroup.class);
+  private static final long TICK_NANOS = TimeUnit.SECONDS.toNanos(5);
+
+  private final CoordinatorContext context;
+  private final String name;
+  private final Runnable discardListener;
+  private final MemoryAccount memory;
+  private final GroupStateMachine stateMachine;
+  private final GroupTopics topics;
+  private final GroupMembers members;
+  private final ClassicMembership classicMembership;
+  private final Cancellable tickTimer;
+  private int idleTickCount;
+  private boolean isDiscarded;
+
+  HostedGroup(
+      CoordinatorContext context,
+      StateMachineFactory factory,
+      String name,
+      Runnable discardListener) {
+    this.context = context;
+    this.name = name;
+    this.discardListener = discardListener;
+    memory = context.memory().openChild(BASE_SIZE_BYTES);
+    stateMachine = new GroupStateMachine(name, factory, context.getEventLoop(), this);
+    topics = new GroupTopics(context, this);
+    members = new GroupMembers(this);
+    classicMembership = new ClassicMembership(context.getEventLoop(), this);
+    tickTimer = context.getEventLoop().scheduleRepeating(TICK_NANOS, this::maintainGroup);
+  }
+
+  public ClassicMembership getClassicMembership() {
+    return classicMembership;
+  }
+
+  public ConsumerMembership getConsumerMembership() {
+    return new ConsumerMembership(this);
+  }
+
+  public GroupStateMachine getStateMachine() {
+    return stateMachine;
+  }
+
+  @Override
+  public void loadMatchingTopics(Runnable callback) {
+    topics.loadMatchingTopics(callback);
+  }
+
+  @Override
+  public void onUnexpectedException(RuntimeException exception) {
+    context.failedGroupCount().increment();
+    LOG.error(
+        "group {} is reset after an unexpected exception", Failures.quoteText(name), exception);
+    discardGroup();
+  }
+
+  String getName() {
+    return name;
+  }
+
+  MemoryAccount getMemory() {
+    return memory;
+  }
+
+  GroupTopics getTopics() {
+    return topics;
+  }
+
+  GroupMembers getMembers() {
+    return members;
+  }
+
+  boolean hasMembers() {
+    return stateMachine.getTimerCount() > 0
+        && !GroupDescriptions.listMemberIds(stateMachine).isEmpty();
+  }
+
+  boolean isDiscarded() {
+    return isDiscarded;
+  }
+
+  void checkCapacity(long growthBytes) {
+    if (!memory.hasCapacity(growthBytes)) {
+      throw GroupErrors.toException(MemoryAccount.EXHAUSTED);
+    }
+  }
+
+  void recordUse() {
+    idleTickCount = 0;
+  }
+
+  /** Forgets the members that have left or expired, and returns the topics of the others. */
+  Set<String> listSubscribedTopics() {
+    members.retainMembers(GroupDescriptions.listMemberIds(stateMachine));
+    return members.listSubscribedTopics();
+  }
+
+  void discardGroup() {
+    if (!isDiscarded) {
+      isDiscarded = true;
+      discardListener.run();
+      tickTimer.cancel();
+      memory.close();
+      stateMachine.close();
+      classicMembership.close();
+      topics.close();
+    }
+  }
+
+  private void maintainGroup() {
+    idleTickCount = stateMachine.getTimerCount() > 0 ? 0 : idleTickCount + 1;
+    if (idleTickCount >= MAX_IDLE_TICKS
+        || context.locator().checkLocalCoordinator(name).isFailure()) {
+      discardGroup();
+    } else {
+      topics.maintainTopics(listSubscribedTopics());
+    }
+  }
+}

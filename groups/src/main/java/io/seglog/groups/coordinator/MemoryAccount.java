@@ -1,0 +1,61 @@
+package io.seglog.groups.coordinator;
+
+import io.seglog.protocol.Failures;
+import io.seglog.protocol.message.Failure;
+import org.jspecify.annotations.Nullable;
+
+/** The estimated heap of one object, as a part of its parent's. The root has the limit. */
+final class MemoryAccount {
+  static final Failure EXHAUSTED =
+      Failures.createOverloaded("the coordinator's groups would exceed group.memory.bytes", 1000);
+
+  private final @Nullable MemoryAccount parent;
+  private final long limitBytes;
+  private long ownBytes;
+  private long totalBytes;
+  private boolean isClosed;
+
+  MemoryAccount(long limitBytes) {
+    this(null, limitBytes);
+  }
+
+  private MemoryAccount(@Nullable MemoryAccount parent, long limitBytes) {
+    this.parent = parent;
+    this.limitBytes = limitBytes;
+  }
+
+  MemoryAccount openChild(long sizeBytes) {
+    var child = new MemoryAccount(this, limitBytes);
+    child.setSizeBytes(sizeBytes);
+    return child;
+  }
+
+  boolean hasCapacity(long growthBytes) {
+    return parent == null
+        ? growthBytes <= Math.max(0, limitBytes - totalBytes)
+        : parent.hasCapacity(growthBytes);
+  }
+
+  /** Returns the size including all children. */
+  long getTotalBytes() {
+    return totalBytes;
+  }
+
+  /** Sets the size excluding children, even beyond the limit. */
+  void setSizeBytes(long sizeBytes) {
+    addBytes(sizeBytes - ownBytes);
+    ownBytes = sizeBytes;
+  }
+
+  /** Releases this account and its children, whose later changes have no effect. */
+  void close() {
+    addBytes(-totalBytes);
+    isClosed = true;
+  }
+
+  private void addBytes(long growthBytes) {
+    for (var account = this; account != null && !account.isClosed; account = account.parent) {
+      account.totalBytes += growthBytes;
+    }
+  }
+}

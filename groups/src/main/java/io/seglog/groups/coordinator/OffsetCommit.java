@@ -1,0 +1,122 @@
+package io.seglog.groups.coordinator;
+
+import io.seglog.groups.statemachine.AssignableTopic;
+import io.seglog.groups.statemachine.GroupErrors;
+import io.seglog.protocol.Failures;
+import io.seglog.protocol.Result;
+import io.seglog.protocol.TopicId;
+import io.seglog.protocol.message.CommittedOffset;
+import io.seglog.protocol.message.CommittingMember;
+import io.seglog.protocol.message.Empty;
+import io.seglog.protocol.message.ErrorCode;
+import io.seglog.protocol.message.GroupCommitRequest;
+import io.seglog.protocol.message.GroupOffsetsResponse;
+import io.seglog.protocol.message.TopicOffsets;
+import io.seglog.runtime.FanOut;
+import java.util.function.Consumer;
+import org.apache.kafka.common.errors.ApiException;
+import org.apache.kafka.common.protocol.Errors;
+
+/** Executes one commit request. Its topics succeed or fail independently. */
+record OffsetCommit(CoordinatorContext context, HostedGroup group, GroupCommitRequest request) {
+  void commitOffsets(Consumer<Result<GroupOffsetsResponse>> callback) {
+    // Checked before any session opens, so that a removed member cannot fence another coordinator.
+    Result<Empty> admission = runCheck(this::checkRequest);
+    if (admission.isFailure()) {
+      callback.accept(Result.ofFailure(admission.getFailure()));
+      return;
+    }
+    FanOut.<TopicOffsets, TopicOffsets>collectValues(
+        request.getTopicsList(),
+        (offsets, done) -> {
+          TrackedTopic topic = group.getTopics().trackTopic(offsets.getTopic());
+          topic.awaitResolution(() ->
+              commitTopic(topic, offsets, result -> done.accept(completeTopic(offsets, result))));
+        },
+        topics ->
+            callback.accept(
+                Result.ofValue(GroupOffsetsResponse.newBuilder().addAllTopics(topics).build())));
+  }
+
+  private void checkRequest() {
+    if (request.hasMember()) {
+      CommittingMember sender = request.getMember();
+      group.getStateMachine().checkMember(sender);
+      GroupMembers.MemberState member = group.getMembers().getMember(sender.getMemberId());
+      if (sender.getSequence() < member.lastCommitSequence) {
+        throw Errors.INVALID_REQUEST.exception(
+            "commit sequence=%d must be at least %d"
+                .formatted(sender.getSequence(), member.lastCommitSequence));
+      }
+      member.lastCommitSequence = sender.getSequence();
+    }
+    group.checkCapacity(
+        group
+            .getTopics()
+            .estimateGrowthBytes(
+                request.getTopicsList().stream().map(TopicOffsets::getTopic).toList()));
+  }
+
+  private void commitTopic(
+      TrackedTopic topic, TopicOffsets offsets, Consumer<Result<Empty>> callback) {
+    // The member is checked again, because a rebalance may have happened while the topic loaded.
+    Result<TrackedTopic.OpenTopic> result =
+        topic
+            .getOpenTopic()
+            .flatMap(open -> runCheck(() -> checkTopic(open.topic(), offsets)).map(_ -> open));
+    if (result.isSuccess()) {
+      topic.commitOffsets(result.getValue().session(), offsets.getOffsetsList(), callback);
+    } else if (request.hasMember()
+        && !topic.isAssignable()
+        && !group.isDiscarded()
+        && Failures.isRetryable(result.getFailure())) {
+      // A Kafka consumer retries any other refusal before it rebalances, which would stall the
+      // group.
+      callback.accept(
+          Result.ofFailure(
+              ErrorCode.REBALANCE_IN_PROGRESS,
+              "topic %s is withheld from the group: %s"
+                  .formatted(
+                      Failures.quoteText(offsets.getTopic()), result.getFailure().getMessage())));
+    } else {
+      callback.accept(Result.ofFailure(result.getFailure()));
+    }
+  }
+
+  private void checkTopic(AssignableTopic topic, TopicOffsets offsets) {
+    if (offsets.hasTopicId() && !TopicId.fromKey(offsets.getTopicId()).equals(topic.topicId())) {
+      throw Errors.UNKNOWN_TOPIC_OR_PARTITION.exception(
+          "topic " + topic.name() + " has been deleted and created again");
+    }
+    if (request.hasMember()) {
+      group.getStateMachine().checkCommit(request.getMember(), topic, offsets.getOffsetsList());
+    } else if (group.hasMembers()) {
+      if (offsets.getOffsetsList().stream().anyMatch(CommittedOffset::hasOffset)) {
+        throw GroupErrors.toException(GroupCoordinator.createNotEmptyFailure(group.getName()));
+      }
+      if (group.listSubscribedTopics().contains(topic.name())) {
+        throw Errors.GROUP_SUBSCRIBED_TO_TOPIC.exception();
+      }
+    }
+  }
+
+  private Result<Empty> runCheck(Runnable check) {
+    try {
+      check.run();
+      return Result.DONE;
+    } catch (ApiException e) {
+      context.refusedCommitCount().increment();
+      return Result.ofFailure(GroupErrors.toFailure(e));
+    }
+  }
+
+  private TopicOffsets completeTopic(TopicOffsets offsets, Result<Empty> result) {
+    var response = TopicOffsets.newBuilder().setTopic(offsets.getTopic());
+    if (result.isSuccess()) {
+      context.committedOffsetCount().add(offsets.getOffsetsCount());
+    } else {
+      response.setFailure(result.getFailure());
+    }
+    return response.build();
+  }
+}

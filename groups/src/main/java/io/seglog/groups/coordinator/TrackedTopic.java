@@ -1,0 +1,252 @@
+package io.seglog.groups.coordinator;
+
+import static java.util.Objects.requireNonNull;
+
+import io.seglog.groups.query.ShardAccess;
+import io.seglog.groups.statemachine.AssignableTopic;
+import io.seglog.metadata.offsets.OffsetSession;
+import io.seglog.protocol.Failures;
+import io.seglog.protocol.Result;
+import io.seglog.protocol.TopicId;
+import io.seglog.protocol.message.CommittedOffset;
+import io.seglog.protocol.message.Empty;
+import io.seglog.protocol.message.ErrorCode;
+import io.seglog.protocol.message.Failure;
+import io.seglog.protocol.message.GroupTopic;
+import io.seglog.protocol.message.LookupTopic;
+import io.seglog.protocol.message.Operation;
+import io.seglog.protocol.message.OperationResult;
+import io.seglog.protocol.message.TopicInfo;
+import io.seglog.runtime.Cancellable;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * One topic name that a group uses: its current id, its offset session and its availability.
+ *
+ * <p>The topic becomes assignable only once the session is open, so every earlier coordinator is
+ * fenced before a member reads its start offset. A fenced session is never reopened: the members
+ * that relied on it may have been replaced, so the whole group is discarded.
+ *
+ * <p>A Kafka consumer waits for the offsets of all its new partitions together. A topic whose shard
+ * stays unavailable is therefore withheld from assignments, which lets the other topics proceed.
+ */
+final class TrackedTopic {
+  /** Estimated heap of a topic, excluding its ranges. */
+  static final int BASE_SIZE_BYTES = 2048;
+
+  private static final Logger LOG = LoggerFactory.getLogger(TrackedTopic.class);
+  private static final int RANGE_SIZE_BYTES = 384;
+  private static final int FAILURES_BEFORE_WITHHOLDING = 2;
+  private static final long RETRY_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
+
+  /** One creation of the topic. */
+  record OpenTopic(AssignableTopic topic, long version, OffsetSession session) {}
+
+  private final CoordinatorContext context;
+  private final HostedGroup group;
+  private final String name;
+  private final MemoryAccount memory;
+  private final List<Runnable> waiters = new ArrayList<>();
+  private @Nullable OpenTopic openTopic;
+
+  /** Why the last refresh failed, or null if it succeeded. */
+  private @Nullable Failure failure;
+
+  private Cancellable retryTimer = Cancellable.NONE;
+  private int failedRefreshCount;
+  private int unusedTickCount;
+  private boolean isRefreshing;
+  private boolean isClosed;
+
+  TrackedTopic(CoordinatorContext context, HostedGroup group, String name) {
+    this.context = context;
+    this.group = group;
+    this.name = name;
+    memory = group.getMemory().openChild(BASE_SIZE_BYTES);
+  }
+
+  boolean isAssignable() {
+    return openTopic != null && failedRefreshCount < FAILURES_BEFORE_WITHHOLDING;
+  }
+
+  boolean isLoading() {
+    return openTopic == null && failure == null;
+  }
+
+  /**
+   * Runs {@code callback} once {@link #getOpenTopic} has a result, in call order. It does not wait
+   * for a shard that is known to be unavailable.
+   */
+  void awaitResolution(Runnable callback) {
+    unusedTickCount = 0;
+    if (isClosed || (failure == null ? openTopic != null : Failures.isRetryable(failure))) {
+      callback.run();
+    } else {
+      waiters.add(callback);
+      refreshTopic();
+    }
+  }
+
+  Result<OpenTopic> getOpenTopic() {
+    return failure == null ? Result.ofValue(requireNonNull(openTopic)) : Result.ofFailure(failure);
+  }
+
+  /** Returns for how many consecutive ticks the topic has been unused. */
+  int countUnusedTicks(boolean isSubscribed) {
+    unusedTickCount = isSubscribed ? 0 : unusedTickCount + 1;
+    return unusedTickCount;
+  }
+
+  /** Commits through {@code session}, and reacts to what a failure reveals. */
+  void commitOffsets(
+      OffsetSession session, List<CommittedOffset> offsets, Consumer<Result<Empty>> callback) {
+    session.commitOffsets(
+        offsets,
+        result -> {
+          if (result.hasErrorCode(ErrorCode.STALE_EPOCH)) {
+            if (!isClosed) {
+              context.fencedGroupCount().increment();
+              group.discardGroup();
+            }
+            callback.accept(Result.ofFailure(HostedGroup.DISCARDED));
+            return;
+          }
+          if (result.isFailure()) {
+            refreshTopic();
+          }
+          callback.accept(result);
+        });
+  }
+
+  /** Detects creation, deletion, added ranges, a shard outage and another coordinator. */
+  void refreshTopic() {
+    if (isRefreshing || isClosed) {
+      return;
+    }
+    isRefreshing = true;
+    retryTimer.cancel();
+    int earlierWaiterCount = waiters.size();
+    Consumer<Result<OpenTopic>> callback = result -> completeRefresh(result, earlierWaiterCount);
+    var lookup = LookupTopic.newBuilder().setName(name);
+    if (openTopic != null) {
+      lookup.setTopicId(openTopic.topic().topicId().toKey()).setKnownVersion(openTopic.version());
+    }
+    context
+        .shards()
+        .metadata()
+        .submitOperation(
+            Operation.newBuilder().setLookupTopic(lookup).build(),
+            ShardAccess.TIMEOUT_NANOS,
+            Result.forwardFailure(callback, result -> handleLookup(result, callback)));
+  }
+
+  void close() {
+    isClosed = true;
+    failure = HostedGroup.DISCARDED;
+    retryTimer.cancel();
+    closeSession();
+    memory.close();
+    runWaiters(waiters.size());
+  }
+
+  private void handleLookup(OperationResult lookup, Consumer<Result<OpenTopic>> callback) {
+    if (isClosed) {
+      return;
+    }
+    if (!lookup.hasTopic()) {
+      confirmSession(requireNonNull(openTopic), callback);
+      return;
+    }
+    TopicInfo info = lookup.getTopic();
+    var topic =
+        new AssignableTopic(name, TopicId.fromKey(info.getTopicId()), info.getRoutesCount());
+    long sizeBytes = BASE_SIZE_BYTES + (long) RANGE_SIZE_BYTES * topic.partitionCount();
+    if (!memory.hasCapacity(sizeBytes - memory.getTotalBytes())) {
+      callback.accept(Result.ofFailure(MemoryAccount.EXHAUSTED));
+      return;
+    }
+    memory.setSizeBytes(sizeBytes);
+    long version = info.getVersion();
+    if (openTopic != null && openTopic.topic().topicId().equals(topic.topicId())) {
+      confirmSession(new OpenTopic(topic, version, openTopic.session()), callback);
+    } else {
+      context.openSession(
+          GroupTopic.newBuilder().setGroup(group.getName()).setTopicId(info.getTopicId()).build(),
+          result -> callback.accept(result.map(session -> new OpenTopic(topic, version, session))));
+    }
+  }
+
+  private void confirmSession(OpenTopic topic, Consumer<Result<OpenTopic>> callback) {
+    commitOffsets(topic.session(), List.of(), result -> callback.accept(result.map(_ -> topic)));
+  }
+
+  private void completeRefresh(Result<OpenTopic> result, int earlierWaiterCount) {
+    isRefreshing = false;
+    if (isClosed) {
+      if (result.isSuccess()) {
+        result.getValue().session().close();
+      }
+      return;
+    }
+    if (result.isSuccess()) {
+      recordSuccess(result.getValue());
+    } else {
+      recordFailure(result.getFailure());
+    }
+    group
+        .getStateMachine()
+        .setTopic(name, isAssignable() ? requireNonNull(openTopic).topic() : null);
+    // The topic may have been created after the lookup and before a later waiter arrived.
+    runWaiters(result.hasErrorCode(ErrorCode.UNKNOWN_TOPIC) ? earlierWaiterCount : waiters.size());
+    if (!waiters.isEmpty()) {
+      refreshTopic();
+    }
+  }
+
+  private void recordSuccess(OpenTopic current) {
+    if (openTopic != null && !openTopic.session().equals(current.session())) {
+      closeSession();
+    }
+    openTopic = current;
+    failure = null;
+    failedRefreshCount = 0;
+  }
+
+  private void recordFailure(Failure cause) {
+    failure = cause;
+    if (cause.getCode() == ErrorCode.UNKNOWN_TOPIC) {
+      closeSession();
+      return;
+    }
+    if (Failures.isRetryable(cause)) {
+      retryTimer = context.getEventLoop().schedule(RETRY_DELAY_NANOS, this::refreshTopic);
+    }
+    if (++failedRefreshCount == FAILURES_BEFORE_WITHHOLDING) {
+      context.withheldTopicCount().increment();
+      LOG.warn(
+          "topic {} is withheld from group {}: {}",
+          Failures.quoteText(name),
+          Failures.quoteText(group.getName()),
+          Failures.formatFailure(cause));
+    }
+  }
+
+  private void closeSession() {
+    if (openTopic != null) {
+      openTopic.session().close();
+      openTopic = null;
+    }
+  }
+
+  private void runWaiters(int count) {
+    List<Runnable> dueWaiters = List.copyOf(waiters.subList(0, count));
+    waiters.subList(0, count).clear();
+    dueWaiters.forEach(Runnable::run);
+  }
+}

@@ -1,0 +1,147 @@
+package io.seglog.groups.query;
+
+import static java.util.Objects.requireNonNull;
+
+import io.seglog.metadata.admin.Listing;
+import io.seglog.protocol.Failures;
+import io.seglog.protocol.RangeId;
+import io.seglog.protocol.Result;
+import io.seglog.protocol.TopicId;
+import io.seglog.protocol.message.CommittedOffset;
+import io.seglog.protocol.message.GroupDescription;
+import io.seglog.protocol.message.GroupMember;
+import io.seglog.protocol.message.GroupSummary;
+import io.seglog.protocol.message.GroupTopicSummary;
+import io.seglog.protocol.message.RangeLag;
+import io.seglog.protocol.message.TopicAssignment;
+import io.seglog.protocol.message.TopicOffsets;
+import io.seglog.runtime.ConcurrencyLimiter;
+import io.seglog.runtime.FanOut;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.function.Consumer;
+
+/** Adds committed offsets, end offsets and lag to a coordinator's description of a group. */
+public final class LagReader {
+  private static final int MAX_CONCURRENT_RANGE_COUNT = 512;
+
+  private final ShardAccess shards;
+  private final GroupDescription.Builder description;
+  private final Map<String, Map<Integer, RangeLag.Builder>> rangesByTopic = new TreeMap<>();
+  private final Map<String, TopicId> topicIdsByName = new HashMap<>();
+
+  private LagReader(ShardAccess shards, GroupDescription members) {
+    this.shards = shards;
+    description = members.toBuilder();
+  }
+
+  /** {@code members} has no summary if the coordinator does not know {@code group}. */
+  public static void addLag(
+      ShardAccess shards,
+      String group,
+      GroupDescription members,
+      Consumer<Result<GroupDescription>> callback) {
+    shards.listEntries(
+        group,
+        Result.forwardFailure(
+            callback,
+            listing -> new LagReader(shards, members).readOffsets(group, listing, callback)));
+  }
+
+  private void readOffsets(
+      String group,
+      Listing<GroupTopicSummary> listing,
+      Consumer<Result<GroupDescription>> callback) {
+    if (!description.hasSummary()) {
+      Result<GroupSummary> summary = GroupLister.summarizeStoredGroup(group, listing);
+      if (summary.isFailure()) {
+        callback.accept(Result.ofFailure(summary.getFailure()));
+        return;
+      }
+      description.setSummary(summary.getValue());
+    }
+    description.addAllProblems(ShardAccess.describeGaps(listing));
+    description.getMembersList().forEach(this::addAssignment);
+    var topicNames = new TreeSet<>(rangesByTopic.keySet());
+    topicNames.addAll(ShardAccess.selectTopicNames(listing.items()));
+    // End offsets are read last, so that a concurrent commit cannot be beyond them.
+    new OffsetReader(shards)
+        .fetchTopics(
+            group,
+            List.copyOf(topicNames),
+            topics -> {
+              topics.forEach(this::addCommittedOffsets);
+              readEndOffsets(callback);
+            });
+  }
+
+  private void addAssignment(GroupMember member) {
+    for (TopicAssignment topic : member.getAssignmentList()) {
+      topic
+          .getRangeIndexesList()
+          .forEach(index -> getRange(topic.getTopic(), index).setMemberId(member.getMemberId()));
+    }
+  }
+
+  private void addCommittedOffsets(TopicOffsets topic) {
+    if (topic.hasFailure()) {
+      // Its rows would read as "no committed offset".
+      rangesByTopic.remove(topic.getTopic());
+      if (Failures.isRetryable(topic.getFailure())) {
+        description.addProblems(
+            "the offsets of topic %s are unavailable"
+                .formatted(Failures.quoteText(topic.getTopic())));
+      }
+    }
+    for (CommittedOffset offset : topic.getOffsetsList()) {
+      if (offset.getOffset() >= 0) {
+        getRange(topic.getTopic(), offset.getRangeIndex()).setCommittedOffset(offset.getOffset());
+      }
+    }
+    topicIdsByName.put(topic.getTopic(), TopicId.fromKey(topic.getTopicId()));
+  }
+
+  private void readEndOffsets(Consumer<Result<GroupDescription>> callback) {
+    var limiter =
+        new ConcurrencyLimiter(shards.environment().eventLoop(), MAX_CONCURRENT_RANGE_COUNT);
+    FanOut.<RangeLag.Builder, RangeLag>collectValues(
+        rangesByTopic.values().stream().flatMap(ranges -> ranges.values().stream()).toList(),
+        (range, rangeCallback) ->
+            limiter.submitTask(done -> readEndOffset(range, done), rangeCallback),
+        ranges -> {
+          long failedCount = ranges.stream().filter(range -> !range.hasEndOffset()).count();
+          if (failedCount > 0) {
+            description.addProblems("the leaders of " + failedCount + " ranges did not answer");
+          }
+          callback.accept(Result.ofValue(description.addAllRanges(ranges).build()));
+        });
+  }
+
+  private void readEndOffset(RangeLag.Builder range, Consumer<RangeLag> callback) {
+    RangeId rangeId =
+        requireNonNull(topicIdsByName.get(range.getTopic())).getRangeId(range.getRangeIndex());
+    shards
+        .topicAdmin()
+        .findCommitOffset(
+            rangeId.toKey(),
+            ShardAccess.TIMEOUT_NANOS,
+            result -> {
+              if (result.isSuccess()) {
+                range.setEndOffset(result.getValue().getOffset());
+                if (range.hasCommittedOffset()) {
+                  range.setLag(Math.max(0, range.getEndOffset() - range.getCommittedOffset()));
+                }
+              }
+              callback.accept(range.build());
+            });
+  }
+
+  private RangeLag.Builder getRange(String topic, int index) {
+    return rangesByTopic
+        .computeIfAbsent(topic, _ -> new TreeMap<>())
+        .computeIfAbsent(index, _ -> RangeLag.newBuilder().setTopic(topic).setRangeIndex(index));
+  }
+}

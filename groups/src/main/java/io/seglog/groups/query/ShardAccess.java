@@ -1,0 +1,66 @@
+package io.seglog.groups.query;
+
+import io.seglog.metadata.MetadataService;
+import io.seglog.metadata.admin.Listing;
+import io.seglog.metadata.admin.TopicAdmin;
+import io.seglog.protocol.Result;
+import io.seglog.protocol.message.ErrorCode;
+import io.seglog.protocol.message.GroupTopicSummary;
+import io.seglog.runtime.Environment;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+
+/** How the group services reach the shards. */
+public record ShardAccess(
+    Environment environment, MetadataService metadata, TopicAdmin topicAdmin) {
+  /** Longer than an election, and short enough that a dead shard delays a mixed request little. */
+  public static final long TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(2);
+
+  /** The number of (group, topic) entries that one listing reads. */
+  static final int MAX_LISTED_ENTRY_COUNT = 50_000;
+
+  /** Lists the offset entries of {@code group}, or of all groups if it is empty. */
+  void listEntries(String group, Consumer<Result<Listing<GroupTopicSummary>>> callback) {
+    topicAdmin.listGroupTopics(group, MAX_LISTED_ENTRY_COUNT, TIMEOUT_NANOS, callback);
+  }
+
+  /** Lists the offset entries of {@code group}, and fails if any may be missing. */
+  public void listAllEntries(String group, Consumer<Result<List<GroupTopicSummary>>> callback) {
+    listEntries(
+        group,
+        Result.forwardFailure(
+            callback,
+            listing -> {
+              List<String> problems = describeGaps(listing);
+              callback.accept(
+                  problems.isEmpty()
+                      ? Result.ofValue(listing.items())
+                      : Result.ofFailure(
+                          listing.hasMore() ? ErrorCode.UNSUPPORTED : ErrorCode.SHARD_UNAVAILABLE,
+                          String.join("; ", problems)));
+            }));
+  }
+
+  static List<String> describeGaps(Listing<?> listing) {
+    var problems = new ArrayList<String>();
+    if (!listing.unavailableShardIds().isEmpty()) {
+      problems.add("shards " + listing.unavailableShardIds() + " did not answer");
+    }
+    if (listing.hasMore()) {
+      problems.add(
+          "more than " + MAX_LISTED_ENTRY_COUNT + " pairs of group and topic have offsets");
+    }
+    return problems;
+  }
+
+  /** Returns the topics in which an offset is committed; other entries hold only an epoch. */
+  static List<String> selectTopicNames(List<GroupTopicSummary> entries) {
+    return entries.stream()
+        .filter(entry -> entry.getOffsetCount() > 0)
+        .map(GroupTopicSummary::getTopicName)
+        .sorted()
+        .toList();
+  }
+}

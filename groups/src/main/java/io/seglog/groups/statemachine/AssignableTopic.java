@@ -1,0 +1,26 @@
+package io.seglog.groups.statemachine;
+
+import io.seglog.protocol.TopicId;
+import java.util.ArrayList;
+import java.util.List;
+import org.apache.kafka.common.Uuid;
+import org.apache.kafka.coordinator.common.runtime.CoordinatorMetadataImage;
+
+/** A topic whose ranges the state machine may assign. */
+public record AssignableTopic(String name, TopicId topicId, int partitionCount)
+    implements CoordinatorMetadataImage.TopicMetadata {
+  public static Uuid toUuid(TopicId topicId) {
+    return new Uuid(topicId.high(), topicId.low());
+  }
+
+  @Override
+  public Uuid id() {
+    return toUuid(topicId);
+  }
+
+  /** A range has no fixed racks, because each segment has its own replicas. */
+  @Override
+  public List<String> partitionRacks(int partitionId) {
+    return new ArrayList<>(); // The library sorts the list in place.
+  }
+}

@@ -1,0 +1,247 @@
+package io.seglog.groups.statemachine;
+
+import io.seglog.protocol.GroupMethods;
+import io.seglog.protocol.message.CommittedOffset;
+import io.seglog.protocol.message.CommittingMember;
+import io.seglog.runtime.EventLoop;
+import java.util.List;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
+import org.apache.kafka.common.Uuid;
+import org.apache.kafka.common.errors.ApiException;
+import org.apache.kafka.common.errors.GroupIdNotFoundException;
+import org.apache.kafka.common.errors.UnknownMemberIdException;
+import org.apache.kafka.common.errors.UnknownServerException;
+import org.apache.kafka.common.message.ConsumerGroupDescribeResponseData;
+import org.apache.kafka.common.message.ConsumerGroupHeartbeatRequestData;
+import org.apache.kafka.common.message.ConsumerGroupHeartbeatResponseData;
+import org.apache.kafka.common.message.DescribeGroupsResponseData;
+import org.apache.kafka.common.message.HeartbeatRequestData;
+import org.apache.kafka.common.message.HeartbeatResponseData;
+import org.apache.kafka.common.message.JoinGroupRequestData;
+import org.apache.kafka.common.message.JoinGroupResponseData;
+import org.apache.kafka.common.message.LeaveGroupRequestData;
+import org.apache.kafka.common.message.LeaveGroupResponseData;
+import org.apache.kafka.common.message.ListGroupsResponseData;
+import org.apache.kafka.common.message.OffsetCommitRequestData;
+import org.apache.kafka.common.message.OffsetCommitRequestData.OffsetCommitRequestPartition;
+import org.apache.kafka.common.message.OffsetCommitRequestData.OffsetCommitRequestTopic;
+import org.apache.kafka.common.message.SyncGroupRequestData;
+import org.apache.kafka.common.message.SyncGroupResponseData;
+import org.apache.kafka.common.protocol.Errors;
+import org.apache.kafka.common.record.internal.RecordBatch;
+import org.apache.kafka.coordinator.common.runtime.CoordinatorMetadataImage;
+import org.apache.kafka.coordinator.common.runtime.CoordinatorRecord;
+import org.apache.kafka.coordinator.common.runtime.CoordinatorResult;
+import org.apache.kafka.coordinator.common.runtime.CoordinatorTimer;
+import org.apache.kafka.coordinator.group.GroupCoordinatorConfig;
+import org.apache.kafka.coordinator.group.GroupCoordinatorShard;
+import org.apache.kafka.timeline.SnapshotRegistry;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The members, epochs and assignments of one group, in both Kafka protocols. A refused request
+ * throws an {@link ApiException}.
+ *
+ * <p>Each group has its own instance of the library, so discarding a group needs no cooperation
+ * from it, and an unexpected exception affects only that group.
+ */
+public final class GroupStateMachine {
+  /** The version of OffsetCommit that members of both protocols may use. */
+  private static final MemberClient COMMIT_CLIENT = new MemberClient("", "", 9);
+
+  /** The first version of DescribeGroups that reports an unknown group as an error. */
+  private static final MemberClient DESCRIBE_CLIENT = new MemberClient("", "", 6);
+
+  /** What the state machine needs from the group that contains it. */
+  public interface Owner {
+    /**
+     * Sets the topics that match the subscribed patterns, then runs {@code callback}, never inline.
+     */
+    void loadMatchingTopics(Runnable callback);
+
+    /** The state may be inconsistent, so the group must be discarded. */
+    void onUnexpectedException(RuntimeException exception);
+  }
+
+  private final String group;
+  private final Owner owner;
+  private final GroupCoordinatorConfig config;
+  private final LoopTimer timer;
+  private final GroupCoordinatorShard shard;
+  private final TopicImage image = new TopicImage();
+  private long recordCount;
+  private boolean isClosed;
+
+  public GroupStateMachine(
+      String group, StateMachineFactory factory, EventLoop eventLoop, Owner owner) {
+    this.group = group;
+    this.owner = owner;
+    config = factory.getConfig();
+    timer = new LoopTimer(eventLoop, this::runDeferredOperation);
+    shard = factory.createShard(timer, new PatternExecutor(owner, this::runDeferredOperation));
+    shard.onMetadataUpdate(image.emptyDelta(), image);
+  }
+
+  /** Makes a topic assignable, or revokes its ranges if {@code topic} is null. */
+  public void setTopic(String name, @Nullable AssignableTopic topic) {
+    if (!Objects.equals(topic, image.topicMetadata(name).orElse(null))) {
+      shard.onMetadataUpdate(image.setTopic(name, topic), image);
+    }
+  }
+
+  public Optional<String> findTopicName(Uuid topicId) {
+    return image.topicMetadata(topicId).map(CoordinatorMetadataImage.TopicMetadata::name);
+  }
+
+  public ConsumerGroupHeartbeatResponseData applyHeartbeat(
+      MemberClient client, ConsumerGroupHeartbeatRequestData request) {
+    RequestChecks.checkHeartbeat(request, client.requestVersion(), config);
+    Supplier<ConsumerGroupHeartbeatResponseData> operation =
+        () -> applyResult(shard.consumerGroupHeartbeat(client, request));
+    return request.memberEpoch() == GroupMethods.JOIN_EPOCH
+        ? runOperation(operation)
+        : runMemberOperation(operation);
+  }
+
+  public void applyClassicJoin(
+      MemberClient client,
+      JoinGroupRequestData request,
+      CompletableFuture<JoinGroupResponseData> response) {
+    RequestChecks.checkJoin(request, config);
+    runOperation(() -> applyResult(shard.classicGroupJoin(client, request, response, true)));
+  }
+
+  public void applyClassicSync(
+      MemberClient client,
+      SyncGroupRequestData request,
+      CompletableFuture<SyncGroupResponseData> response) {
+    runMemberOperation(() -> applyResult(shard.classicGroupSync(client, request, response)));
+  }
+
+  public HeartbeatResponseData applyClassicHeartbeat(
+      MemberClient client, HeartbeatRequestData request) {
+    return runMemberOperation(() -> applyResult(shard.classicGroupHeartbeat(client, request)));
+  }
+
+  public LeaveGroupResponseData applyClassicLeave(
+      MemberClient client, LeaveGroupRequestData request) {
+    return runMemberOperation(() -> applyResult(shard.classicGroupLeave(client, request)));
+  }
+
+  /** Throws unless {@code member} may commit {@code offsets} now. The library stores no offset. */
+  public void checkCommit(
+      CommittingMember member, AssignableTopic topic, List<CommittedOffset> offsets) {
+    var requestTopic = new OffsetCommitRequestTopic().setName(topic.name()).setTopicId(topic.id());
+    for (CommittedOffset offset : offsets) {
+      requestTopic
+          .partitions()
+          .add(new OffsetCommitRequestPartition().setPartitionIndex(offset.getRangeIndex()));
+    }
+    checkCommitTopics(member, List.of(requestTopic));
+  }
+
+  /** The part of {@link #checkCommit} that needs no topic. */
+  public void checkMember(CommittingMember member) {
+    checkCommitTopics(member, List.of());
+  }
+
+  /** Returns nothing until a member has tried to join. */
+  public Optional<ListGroupsResponseData.ListedGroup> findListing() {
+    return shard.listGroups(List.of(), List.of(), SnapshotRegistry.LATEST_EPOCH).stream()
+        .findFirst();
+  }
+
+  /** The result has an error code and no members unless the group is of the classic type. */
+  public DescribeGroupsResponseData.DescribedGroup describeClassicGroup() {
+    return shard
+        .describeGroups(DESCRIBE_CLIENT, List.of(group), SnapshotRegistry.LATEST_EPOCH)
+        .getFirst();
+  }
+
+  /** The result has an error code and no members unless the group is of the consumer type. */
+  public ConsumerGroupDescribeResponseData.DescribedGroup describeConsumerGroup() {
+    return shard.consumerGroupDescribe(List.of(group), SnapshotRegistry.LATEST_EPOCH).getFirst();
+  }
+
+  public int getSessionTimeoutMillis() {
+    return config.consumerGroupSessionTimeoutMs();
+  }
+
+  /**
+   * Every member, and every member id that awaits its join, has a timer or awaits a rebalance that
+   * has one.
+   */
+  public int getTimerCount() {
+    return timer.getTimerCount();
+  }
+
+  public void close() {
+    isClosed = true;
+    timer.cancelTimers();
+  }
+
+  private void checkCommitTopics(CommittingMember member, List<OffsetCommitRequestTopic> topics) {
+    var request =
+        new OffsetCommitRequestData()
+            .setGroupId(group)
+            .setMemberId(member.getMemberId())
+            // The library accepts a negative epoch from anybody while the group is empty.
+            .setGenerationIdOrMemberEpoch(Math.max(0, member.getEpoch()))
+            .setGroupInstanceId(member.hasInstanceId() ? member.getInstanceId() : null)
+            .setTopics(topics);
+    runMemberOperation(() -> shard.commitOffset(COMMIT_CLIENT, request));
+  }
+
+  private void runDeferredOperation(
+      CoordinatorTimer.TimeoutOperation<CoordinatorRecord> operation) {
+    try {
+      if (!isClosed) {
+        applyResult(operation.generateRecords());
+      }
+    } catch (RuntimeException e) {
+      owner.onUnexpectedException(e);
+    }
+  }
+
+  /**
+   * A new coordinator knows no group. Clients treat that error as fatal, but rejoin after this one.
+   */
+  private <T> T runMemberOperation(Supplier<T> operation) {
+    try {
+      return runOperation(operation);
+    } catch (GroupIdNotFoundException e) {
+      throw new UnknownMemberIdException("the member has not joined on this coordinator", e);
+    }
+  }
+
+  private <T> T runOperation(Supplier<T> operation) {
+    if (isClosed) {
+      throw Errors.NOT_COORDINATOR.exception();
+    }
+    try {
+      return operation.get();
+    } catch (ApiException e) {
+      throw e;
+    } catch (RuntimeException e) {
+      owner.onUnexpectedException(e);
+      throw new UnknownServerException("the request failed, and the group was reset", e);
+    }
+  }
+
+  /** Applies the records as if they had been written to Kafka's log. */
+  private <T> T applyResult(CoordinatorResult<T, CoordinatorRecord> result) {
+    if (result.replayRecords()) {
+      for (CoordinatorRecord record : result.records()) {
+        shard.replay(
+            recordCount++, RecordBatch.NO_PRODUCER_ID, RecordBatch.NO_PRODUCER_EPOCH, record);
+      }
+    }
+    if (result.appendFuture() != null) {
+      result.appendFuture().complete(null);
+    }
+    return result.response();
+  }
+}

@@ -1,0 +1,52 @@
+package io.seglog.groups.statemachine;
+
+import io.netty.util.NetUtil;
+import java.net.InetAddress;
+import org.apache.kafka.common.security.auth.KafkaPrincipal;
+import org.apache.kafka.common.security.auth.SecurityProtocol;
+import org.apache.kafka.server.authorizer.AuthorizableRequestContext;
+
+/**
+ * The sender of a membership request.
+ *
+ * @param host an IP address, or any other text if it is unknown
+ * @param requestVersion the version of the Kafka request
+ */
+public record MemberClient(String clientId, String host, int requestVersion)
+    implements AuthorizableRequestContext {
+  @Override
+  public InetAddress clientAddress() {
+    return InetAddress.ofLiteral(
+        NetUtil.isValidIpV4Address(host)
+                || (NetUtil.isValidIpV6Address(host) && !host.contains("%"))
+            ? host
+            : "0.0.0.0");
+  }
+
+  // The library reads the remaining values only for Kafka's authorizer, which is not installed.
+
+  @Override
+  public String listenerName() {
+    return "";
+  }
+
+  @Override
+  public SecurityProtocol securityProtocol() {
+    return SecurityProtocol.PLAINTEXT;
+  }
+
+  @Override
+  public KafkaPrincipal principal() {
+    return KafkaPrincipal.ANONYMOUS;
+  }
+
+  @Override
+  public int requestType() {
+    return -1;
+  }
+
+  @Override
+  public int correlationId() {
+    return -1;
+  }
+}

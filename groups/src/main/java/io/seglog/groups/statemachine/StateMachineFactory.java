@@ -1,0 +1,112 @@
+package io.seglog.groups.statemachine;
+
+import static org.apache.kafka.coordinator.group.GroupCoordinatorConfig.CONSUMER_GROUP_ASSIGNMENT_INTERVAL_MS_CONFIG;
+import static org.apache.kafka.coordinator.group.GroupCoordinatorConfig.CONSUMER_GROUP_ASSIGNOR_OFFLOAD_ENABLE_CONFIG;
+import static org.apache.kafka.coordinator.group.GroupCoordinatorConfig.CONSUMER_GROUP_HEARTBEAT_INTERVAL_MS_CONFIG;
+import static org.apache.kafka.coordinator.group.GroupCoordinatorConfig.CONSUMER_GROUP_MAX_SESSION_TIMEOUT_MS_CONFIG;
+import static org.apache.kafka.coordinator.group.GroupCoordinatorConfig.CONSUMER_GROUP_MIN_HEARTBEAT_INTERVAL_MS_CONFIG;
+import static org.apache.kafka.coordinator.group.GroupCoordinatorConfig.CONSUMER_GROUP_MIN_SESSION_TIMEOUT_MS_CONFIG;
+import static org.apache.kafka.coordinator.group.GroupCoordinatorConfig.CONSUMER_GROUP_REGEX_REFRESH_INTERVAL_MS_CONFIG;
+import static org.apache.kafka.coordinator.group.GroupCoordinatorConfig.CONSUMER_GROUP_SESSION_TIMEOUT_MS_CONFIG;
+import static org.apache.kafka.coordinator.group.GroupCoordinatorConfig.GROUP_INITIAL_REBALANCE_DELAY_MS_CONFIG;
+
+import com.yammer.metrics.core.MetricsRegistry;
+import io.seglog.runtime.Clock;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.TimeUnit;
+import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.config.AbstractConfig;
+import org.apache.kafka.common.metrics.Metrics;
+import org.apache.kafka.common.utils.Time;
+import org.apache.kafka.common.utils.internals.LogContext;
+import org.apache.kafka.coordinator.group.GroupConfigManager;
+import org.apache.kafka.coordinator.group.GroupCoordinatorConfig;
+import org.apache.kafka.coordinator.group.GroupCoordinatorShard;
+import org.apache.kafka.coordinator.group.metrics.GroupCoordinatorMetrics;
+import org.apache.kafka.coordinator.group.modern.share.ShareGroupConfig;
+import org.apache.kafka.timeline.SnapshotRegistry;
+import org.slf4j.Logger;
+import org.slf4j.helpers.NOPLogger;
+
+/** The library objects that all groups of a broker share. Creating it loads the library. */
+public final class StateMachineFactory {
+  /** A member learns of a rebalance only by a heartbeat, so this is below Kafka's 5 seconds. */
+  private static final int HEARTBEAT_INTERVAL_MILLIS = 1000;
+
+  private static final int PATTERN_REFRESH_INTERVAL_MILLIS = 30_000;
+
+  /** Monotonic, and far from 0, which the library reads as "never". */
+  private record MonotonicTime(Clock clock, long originNanos) implements Time {
+    @Override
+    public long milliseconds() {
+      return Integer.MAX_VALUE + TimeUnit.NANOSECONDS.toMillis(nanoseconds());
+    }
+
+    @Override
+    public long nanoseconds() {
+      return clock.getNanoTime() - originNanos;
+    }
+
+    @Override
+    public void sleep(long durationMillis) {
+      throw new UnsupportedOperationException("an event loop must not sleep");
+    }
+  }
+
+  /** The library logs several lines per join, and does not escape the clients' text in them. */
+  private static final class DisabledLogContext extends LogContext {
+    @Override
+    public Logger logger(Class<?> source) {
+      return NOPLogger.NOP_LOGGER;
+    }
+  }
+
+  private final Time time;
+  private final GroupCoordinatorConfig config;
+  private final GroupConfigManager configManager;
+  private final GroupCoordinatorMetrics metrics;
+
+  public StateMachineFactory(
+      Clock clock, long sessionTimeoutNanos, long initialRebalanceDelayNanos) {
+    time = new MonotonicTime(clock, clock.getNanoTime());
+    int sessionTimeoutMillis = toBoundedMillis(sessionTimeoutNanos);
+    Map<String, Object> properties =
+        Map.of(
+            CONSUMER_GROUP_SESSION_TIMEOUT_MS_CONFIG, sessionTimeoutMillis,
+            CONSUMER_GROUP_MIN_SESSION_TIMEOUT_MS_CONFIG, sessionTimeoutMillis,
+            CONSUMER_GROUP_MAX_SESSION_TIMEOUT_MS_CONFIG, sessionTimeoutMillis,
+            CONSUMER_GROUP_HEARTBEAT_INTERVAL_MS_CONFIG, HEARTBEAT_INTERVAL_MILLIS,
+            CONSUMER_GROUP_MIN_HEARTBEAT_INTERVAL_MS_CONFIG, HEARTBEAT_INTERVAL_MILLIS,
+            CONSUMER_GROUP_ASSIGNMENT_INTERVAL_MS_CONFIG, 0,
+            CONSUMER_GROUP_ASSIGNOR_OFFLOAD_ENABLE_CONFIG, false,
+            CONSUMER_GROUP_REGEX_REFRESH_INTERVAL_MS_CONFIG, PATTERN_REFRESH_INTERVAL_MILLIS,
+            GROUP_INITIAL_REBALANCE_DELAY_MS_CONFIG, toBoundedMillis(initialRebalanceDelayNanos));
+    config =
+        new GroupCoordinatorConfig(
+            new AbstractConfig(GroupCoordinatorConfig.CONFIG_DEF, properties, /* doLog= */ false));
+    configManager = new GroupConfigManager(config, ShareGroupConfig.fromProps(Map.of()));
+    metrics = new GroupCoordinatorMetrics(new MetricsRegistry(), new Metrics(time));
+  }
+
+  GroupCoordinatorConfig getConfig() {
+    return config;
+  }
+
+  GroupCoordinatorShard createShard(LoopTimer timer, PatternExecutor executor) {
+    return new GroupCoordinatorShard.Builder(config, configManager)
+        .withAuthorizerPlugin(Optional.empty())
+        .withLogContext(new DisabledLogContext())
+        .withSnapshotRegistry(new SnapshotRegistry(new DisabledLogContext()))
+        .withTime(time)
+        .withTimer(timer)
+        .withExecutor(executor)
+        .withCoordinatorMetrics(metrics)
+        .withTopicPartition(new TopicPartition("", 0))
+        .build();
+  }
+
+  private static int toBoundedMillis(long durationNanos) {
+    return Math.clamp(TimeUnit.NANOSECONDS.toMillis(durationNanos), 0, Integer.MAX_VALUE);
+  }
+}
