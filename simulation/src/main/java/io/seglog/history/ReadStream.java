@@ -25,12 +25,20 @@ public final class ReadStream {
   /** Records a received record. Pass a {@code recordId} of 0 if its contents are wrong. */
   public void recordRead(long offset, long recordId) {
     synchronized (range.topic) {
+      recordOffset(offset);
+      range.recordPosition(recordId, log, offset);
+    }
+  }
+
+  /** Records only the offset of a received record, whose append is in another process's history. */
+  public void recordOffset(long offset) {
+    synchronized (range.topic) {
       if (offset != nextOffset) {
         range.addViolation(
             Violation.Kind.READ_GAP,
             "read offset=%d; expected offset=%d".formatted(offset, nextOffset));
       }
-      range.recordPosition(recordId, log, offset);
+
       nextOffset = offset + 1;
       if (finalRead) {
         log.extendFinalRead(nextOffset);

@@ -1,0 +1,87 @@
+package io.seglog.systemtests.scale;
+
+import com.google.gson.JsonElement;
+import io.seglog.cli.command.CommandException;
+import io.seglog.cli.launcher.Polling;
+import io.seglog.cli.output.Json;
+import io.seglog.client.SeglogClient;
+import io.seglog.client.common.SeglogException;
+import io.seglog.client.common.TopicRange;
+import io.seglog.client.consumer.ConsumerRecord;
+import io.seglog.client.consumer.StartPosition;
+import io.seglog.client.producer.Producer;
+import io.seglog.client.producer.ProducerRecord;
+import io.seglog.loadgen.workload.TopicSet;
+import io.seglog.protocol.message.ErrorCode;
+import java.nio.charset.StandardCharsets;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.concurrent.CompletionException;
+
+/** Synchronizes the parts of a run and exchanges their values, through a topic of the cluster. */
+final class PartExchange {
+  private static final Duration TIMEOUT = Duration.ofMinutes(10);
+
+  private record Message(int round, int partIndex, JsonElement value) {}
+
+  private final TopicSet topics;
+  private final String topicName;
+  private final Producer producer;
+  private final io.seglog.client.consumer.Consumer consumer;
+  private final Map<Integer, Map<Integer, JsonElement>> valuesByRound = new HashMap<>();
+  private int round;
+
+  PartExchange(SeglogClient client, TopicSet topics) {
+    this.topics = topics;
+    topicName = topics.namePrefix() + "exchange";
+    try {
+      client.getAdmin().createTopic(topicName, 1, Map.of()).join();
+    } catch (CompletionException e) {
+      if (!(e.getCause() instanceof SeglogException cause)
+          || cause.getFailure().getCode() != ErrorCode.TOPIC_EXISTS) {
+        throw e;
+      }
+    }
+    producer = client.createProducer();
+    consumer = client.createConsumer();
+    consumer.assign(new TopicRange(topicName, 0), StartPosition.EARLIEST);
+  }
+
+  void waitForParts() {
+    var _ = exchangeValues(true, Boolean.class);
+  }
+
+  /** Blocks until every part has made this call, and returns their values in part order. */
+  <T> List<T> exchangeValues(T value, Class<T> type) {
+    var message = new Message(++round, topics.partIndex(), Json.GSON.toJsonTree(value));
+    producer
+        .send(
+            ProducerRecord.of(
+                topicName, new byte[0], Json.GSON.toJson(message).getBytes(StandardCharsets.UTF_8)))
+        .join();
+    if (!Polling.waitUntil(TIMEOUT, () -> receiveMessages() == topics.partCount())) {
+      throw new CommandException(
+          CommandException.RETRYABLE_STATUS,
+          "only parts %s of %d reached step %d"
+              .formatted(getValues(round).keySet(), topics.partCount(), round));
+    }
+    return getValues(round).values().stream().map(json -> Json.GSON.fromJson(json, type)).toList();
+  }
+
+  /** Returns the number of parts that have reached the current round. */
+  private int receiveMessages() {
+    for (ConsumerRecord record : consumer.poll(Duration.ZERO)) {
+      Message message =
+          Json.GSON.fromJson(new String(record.value(), StandardCharsets.UTF_8), Message.class);
+      getValues(message.round).put(message.partIndex, message.value);
+    }
+    return getValues(round).size();
+  }
+
+  private Map<Integer, JsonElement> getValues(int valueRound) {
+    return valuesByRound.computeIfAbsent(valueRound, _ -> new TreeMap<>());
+  }
+}

@@ -1,0 +1,39 @@
+package io.seglog.systemtests.scale;
+
+import java.util.List;
+import java.util.function.Predicate;
+
+/** One fault under load. The runner calls the methods in the order of their declaration. */
+interface Scenario {
+  /** Selects the fault, without its times. Only the coordinator calls this. */
+  FaultPlan planFault();
+
+  /** Prepares this part's clients. Returns the topics that the fault may stop for this part. */
+  default Predicate<String> preparePart(FaultPlan plan) {
+    return _ -> false;
+  }
+
+  /**
+   * Completes a plan whose brokers may change during the preparation. Only the coordinator calls
+   * this.
+   */
+  default FaultPlan selectBrokers(FaultPlan plan) {
+    return plan;
+  }
+
+  /** Runs this part's clients beside the load. The call starts before the fault. */
+  default void runClients(FaultPlan plan) {}
+
+  /**
+   * Observes the cluster, concurrently with {@link #runClients}. Only the coordinator calls this.
+   */
+  default List<Figure> observeCluster(FaultPlan plan) {
+    return List.of();
+  }
+
+  /** Verifies this part's clients, after those of all parts have finished. */
+  default void finishPart() {}
+
+  /** Evaluates the merged timeline of all parts. Only the coordinator calls this. */
+  List<Figure> evaluateTimeline(FaultPlan plan, Timeline timeline, double baselineP99Millis);
+}

@@ -1,0 +1,184 @@
+package io.seglog.systemtests.scale;
+
+import io.seglog.cli.CommandRunner;
+import io.seglog.cli.command.CommandException;
+import io.seglog.cli.command.Converters;
+import io.seglog.cli.launcher.ClusterOptions;
+import io.seglog.cli.launcher.Ports;
+import io.seglog.cli.output.Terminal;
+import io.seglog.client.common.ClientConfig;
+import io.seglog.loadgen.workload.TopicSet;
+import io.seglog.systemtests.TestCluster;
+import io.seglog.systemtests.scale.Figure.Verdict;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.TreeMap;
+import java.util.concurrent.Callable;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+/** {@code bin/scenario}. */
+@Command(
+    name = "scenario",
+    mixinStandardHelpOptions = true,
+    sortOptions = false,
+    description = {
+      "Runs failure scenarios under verified load, and reports each figure against its target.",
+      "Without --bootstrap, starts a local cluster and injects the faults. With it, prints a FAULT"
+          + " line ahead of each fault, for the operator to apply."
+    },
+    footer = "  bin/scenario rack-loss --brokers 48")
+public final class ScenarioCommand implements Callable<Integer> {
+  private static final Duration OPERATION_TIMEOUT_MARGIN = Duration.ofMinutes(1);
+  private static final int MAX_RACK_SIZE = 40;
+  private static final int MIN_RACK_COUNT = 6;
+  private static final long BROKER_MEMORY_BYTES = 256L << 20;
+  private static final Map<String, Function<ScenarioContext, Scenario>> SCENARIOS_BY_NAME =
+      new TreeMap<>(
+          Map.of(
+              "rack-loss",
+              RackLossScenario::new,
+              "elasticity",
+              ElasticityScenario::new,
+              "stampede",
+              context -> new StampedeScenario(context, false),
+              "kafka-stampede",
+              context -> new StampedeScenario(context, true),
+              "shard-loss",
+              ShardLossScenario::new,
+              "datacenter-loss",
+              DatacenterLossScenario::new,
+              "steady",
+              context -> new SteadyScenario(context, false),
+              "starvation",
+              context -> new SteadyScenario(context, true)));
+
+  @Parameters(
+      arity = "1..*",
+      paramLabel = "SCENARIO",
+      description =
+          "rack-loss, elasticity, stampede, kafka-stampede, shard-loss, datacenter-loss, steady or"
+              + " starvation. Several run in order.")
+  List<String> scenarioNames = new ArrayList<>();
+
+  @Mixin ScenarioOptions options = new ScenarioOptions();
+
+  @Option(
+      names = "--bootstrap",
+      paramLabel = "HOST:PORT[,...]",
+      description = "Brokers of an external cluster.")
+  @Nullable String bootstrap;
+
+  @Option(
+      names = "--shards",
+      paramLabel = "S",
+      converter = Converters.Count.class,
+      description = "Shards of the local cluster.")
+  int shardCount;
+
+  @Option(
+      names = "--base-port",
+      paramLabel = "P",
+      converter = Converters.Count.class,
+      description = "First port of the local cluster. Default: any free ports")
+  int basePort;
+
+  @Option(
+      names = "--set",
+      paramLabel = "KEY=VALUE",
+      description = "Broker setting of the local cluster. Default: repair.grace.period=10s")
+  Map<String, String> brokerSettings = new HashMap<>();
+
+  @Option(
+      names = "--ignore-misses",
+      description = "Exits with 0 if only performance targets are missed.")
+  boolean missesIgnored;
+
+  private final Terminal terminal;
+
+  private ScenarioCommand(Terminal terminal) {
+    this.terminal = terminal;
+  }
+
+  public static void main(String[] arguments) {
+    System.exit(runCommand(Terminal.createStandard(), arguments));
+  }
+
+  static int runCommand(Terminal terminal, String... arguments) {
+    return CommandRunner.executeCommand(
+        new CommandLine(new ScenarioCommand(terminal)), terminal, arguments);
+  }
+
+  @Override
+  public Integer call() throws IOException {
+    if (!SCENARIOS_BY_NAME.keySet().containsAll(scenarioNames)) {
+      throw new IllegalArgumentException(
+          "scenarios %s must be among %s".formatted(scenarioNames, SCENARIOS_BY_NAME.keySet()));
+    }
+    TopicSet topics = options.resolveDefaults();
+    if (bootstrap != null) {
+      return runScenarios(topics, bootstrap, _ -> {});
+    }
+    if (options.partCount > 1) {
+      throw new IllegalArgumentException("--parts requires --bootstrap");
+    }
+    try (var cluster = new TestCluster(options.brokerCount, createClusterOptions())) {
+      cluster.startCluster();
+      int exitStatus = CommandException.FAILURE_STATUS;
+      try {
+        exitStatus =
+            runScenarios(
+                topics, cluster.readState().bootstrap(), new LocalFaults(cluster)::applyFault);
+        return exitStatus;
+      } finally {
+        if (exitStatus != 0) {
+          cluster.retainLogs();
+        }
+      }
+    }
+  }
+
+  private ClusterOptions createClusterOptions() {
+    brokerSettings.putIfAbsent("repair.grace.period", "10s");
+    return new ClusterOptions(
+        shardCount,
+        Math.max(MIN_RACK_COUNT, Math.ceilDiv(options.brokerCount, MAX_RACK_SIZE)),
+        basePort > 0 ? basePort : Ports.findFreeBasePort(2 * options.brokerCount),
+        0,
+        BROKER_MEMORY_BYTES,
+        brokerSettings,
+        List.of(),
+        null);
+  }
+
+  private int runScenarios(TopicSet topics, String addresses, Consumer<FaultPlan> faultInjector)
+      throws IOException {
+    ClientConfig config =
+        ClientConfig.of(addresses)
+            .withTimeout(options.faultDuration.plus(OPERATION_TIMEOUT_MARGIN));
+    try (var context = new ScenarioContext(options, topics, config);
+        var runner = new ScenarioRunner(context, terminal, faultInjector)) {
+      for (String name : scenarioNames) {
+        runner.runScenario(
+            name, Objects.requireNonNull(SCENARIOS_BY_NAME.get(name)).apply(context));
+      }
+      Verdict verdict = Collections.max(runner.finishRun().stream().map(Figure::verdict).toList());
+      terminal.printLine("Result: " + verdict);
+      return verdict == Verdict.PASS || (verdict == Verdict.MISS && missesIgnored)
+          ? 0
+          : CommandException.FAILURE_STATUS;
+    }
+  }
+}

@@ -1,0 +1,239 @@
+package io.seglog.systemtests.scale;
+
+import io.seglog.cli.output.Json;
+import io.seglog.cli.output.Tables;
+import io.seglog.cli.output.Terminal;
+import io.seglog.loadgen.LoadGenerator;
+import io.seglog.loadgen.Phase;
+import io.seglog.loadgen.TopicSetup;
+import io.seglog.loadgen.VerificationResult;
+import io.seglog.loadgen.driver.Driver;
+import io.seglog.loadgen.driver.NativeDriver;
+import io.seglog.systemtests.scale.FaultPlan.Action;
+import io.seglog.systemtests.scale.Timeline.Series;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import java.util.function.Predicate;
+import java.util.function.Supplier;
+import java.util.function.ToLongFunction;
+import java.util.stream.Stream;
+
+/** Runs scenarios one after another on the same topics, in step with the other parts. */
+final class ScenarioRunner implements AutoCloseable {
+  private static final Executor AFTER_CHURN_LIFETIME =
+      CompletableFuture.delayedExecutor(2, TimeUnit.SECONDS);
+
+  private record PartResult(
+      VerificationResult load, long failureCount, List<String> historyViolations) {}
+
+  private final ScenarioContext context;
+  private final ScenarioOptions options;
+  private final Terminal terminal;
+  private final Consumer<FaultPlan> faultInjector;
+  private final PartExchange exchange;
+  private final Driver driver;
+  private final LoadGenerator generator;
+  private final ExecutorService threads =
+      Executors.newCachedThreadPool(Thread.ofPlatform().daemon().factory());
+  private final List<Figure> allFigures = new ArrayList<>();
+
+  /** Creates the topics, and gives each range an active segment. */
+  ScenarioRunner(ScenarioContext context, Terminal terminal, Consumer<FaultPlan> faultInjector) {
+    this.context = context;
+    this.terminal = terminal;
+    this.faultInjector = faultInjector;
+    options = context.options;
+    exchange = new PartExchange(context.client, context.topics);
+    driver = new TimelineDriver(new NativeDriver(context.config), context);
+    runSetupStep("Created the topics", () -> TopicSetup.createTopics(driver, context.topics));
+    generator = new LoadGenerator(driver, context.topics, context.config.timeout(), List::of);
+    runSetupStep("Wrote and read a record in every range", generator::fillRanges);
+  }
+
+  void runScenario(String name, Scenario scenario) throws IOException {
+    FaultPlan draft = sharePlan(scenario::planFault);
+    Predicate<String> isolatedTopics = scenario.preparePart(draft);
+    exchange.waitForParts();
+    FaultPlan plan =
+        sharePlan(() ->
+            scenario
+                .selectBrokers(draft)
+                .withTimes(
+                    System.currentTimeMillis() + options.warmUp.plus(options.baseline).toMillis(),
+                    options.faultDuration));
+    terminal.printMessage(plan.formatInstruction());
+    Timeline timeline = context.startTimeline(plan, isolatedTopics);
+    List<Figure> observations = runUnderLoad(scenario, plan);
+    var mergedTimeline = new Timeline(0);
+    exchange
+        .exchangeValues(timeline.encodeBuckets(), Timeline.Bucket[].class)
+        .forEach(mergedTimeline::addBuckets);
+    scenario.finishPart();
+    if (context.isCoordinator()) {
+      reportScenario(name, scenario, plan, mergedTimeline, observations);
+    }
+  }
+
+  /** Verifies the records and histories of all parts, and returns every figure of the run. */
+  List<Figure> finishRun() throws IOException {
+    generator.rereadTopics();
+    List<PartResult> results =
+        exchange.exchangeValues(
+            new PartResult(
+                generator.finishVerification(),
+                context.failureCount.get(),
+                context.history.checkHistory().stream().map(Object::toString).toList()),
+            PartResult.class);
+    results.stream()
+        .flatMap(result ->
+            Stream.of(result.load.violations(), result.load.failures(), result.historyViolations))
+        .flatMap(List::stream)
+        .forEach(terminal::printMessage);
+    ToLongFunction<ToLongFunction<PartResult>> sum =
+        getCount -> results.stream().mapToLong(getCount).sum();
+    reportFigures(
+        "verification",
+        List.of(
+            Figure.createInfo(
+                "records acknowledged",
+                (double) sum.applyAsLong(result -> result.load.acknowledgedCount())),
+            Figure.createInfo(
+                "reads verified",
+                (double) sum.applyAsLong(result -> result.load.verifiedReadCount())),
+            Figure.createRequiredZero(
+                "failed operations",
+                sum.applyAsLong(result -> result.load.failedCount() + result.failureCount)),
+            Figure.createRequiredZero(
+                "record violations", sum.applyAsLong(result -> result.load.violationCount())),
+            Figure.createRequiredZero(
+                "history violations", sum.applyAsLong(result -> result.historyViolations.size()))));
+    return allFigures;
+  }
+
+  @Override
+  public void close() {
+    threads.shutdownNow();
+    generator.close();
+    driver.close();
+  }
+
+  private void runSetupStep(String description, Runnable step) {
+    exchange.waitForParts();
+    long startNanos = System.nanoTime();
+    step.run();
+    exchange.waitForParts();
+    terminal.printMessage(
+        "%s in %.1f s".formatted(description, (System.nanoTime() - startNanos) / 1e9));
+  }
+
+  /** Returns the coordinator's plan on every part. */
+  private FaultPlan sharePlan(Supplier<FaultPlan> planner) {
+    return exchange
+        .exchangeValues(
+            context.isCoordinator() ? planner.get() : FaultPlan.create(Action.NONE, List.of(), ""),
+            FaultPlan.class)
+        .getFirst();
+  }
+
+  private List<Figure> runUnderLoad(Scenario scenario, FaultPlan plan) {
+    long endMillis = plan.getDurationMillis() + options.baseline.toMillis();
+    CompletableFuture<List<Figure>> observations =
+        CompletableFuture.supplyAsync(
+            () -> context.isCoordinator() ? scenario.observeCluster(plan) : List.of(), threads);
+    List<CompletableFuture<Void>> tasks =
+        Stream.<Runnable>of(
+                () -> faultInjector.accept(plan),
+                () -> scenario.runClients(plan),
+                () -> churnTopics(plan, endMillis))
+            .map(task -> CompletableFuture.runAsync(task, threads))
+            .toList();
+    generator.runPhase(
+        Phase.createOpenLoop(
+            "scenario",
+            Duration.ofMillis(endMillis - plan.getElapsedMillis()),
+            options.recordsPerSecond),
+        _ -> {});
+    tasks.forEach(CompletableFuture::join);
+    return observations.join();
+  }
+
+  /**
+   * Each topic is written before and after its lifetime, so some span the start and the end of the
+   * fault.
+   */
+  private void churnTopics(FaultPlan plan, long endMillis) {
+    double intervalMillis = 1000.0 * context.topics.partCount() / options.churnPerSecond;
+    var lifecycles = new ArrayList<CompletableFuture<?>>();
+    for (double dueMillis = (double) plan.getElapsedMillis();
+        dueMillis < (double) endMillis;
+        dueMillis += intervalMillis) {
+      plan.sleepUntil((long) dueMillis);
+      lifecycles.add(
+          context
+              .createWrittenTopic(Series.CHURN, System.nanoTime())
+              .thenComposeAsync(
+                  topic -> context.checkedClient.lookUpTopic(topic.getName()), AFTER_CHURN_LIFETIME)
+              .thenCompose(context.checkedClient::appendRecord)
+              .thenCompose(context::verifyAndDeleteTopic));
+    }
+    context.waitForOperations(lifecycles);
+  }
+
+  private void reportScenario(
+      String name, Scenario scenario, FaultPlan plan, Timeline timeline, List<Figure> observations)
+      throws IOException {
+    int baselineSeconds = (int) options.baseline.toSeconds();
+    int lastSecond = plan.getDurationSeconds() + baselineSeconds;
+    // The last second before the fault has operations that the fault delays.
+    double baselineP99Millis =
+        timeline.getPercentileMillis(Series.APPEND, -baselineSeconds, -1, 99);
+    var figures =
+        new ArrayList<>(
+            List.of(
+                Figure.createInfo(
+                    "acknowledged (records/s)",
+                    (double) timeline.countOperations(Series.APPEND, -baselineSeconds, lastSecond)
+                        / (baselineSeconds + lastSecond)),
+                Figure.createInfo(
+                    "baseline append p50 (ms)",
+                    timeline.getPercentileMillis(Series.APPEND, -baselineSeconds, -1, 50)),
+                Figure.createInfo("baseline append p99 (ms)", baselineP99Millis)));
+    figures.addAll(scenario.evaluateTimeline(plan, timeline, baselineP99Millis));
+    figures.addAll(observations);
+    figures.add(
+        Figure.createRequiredZero(
+            "failed appends",
+            timeline.countOperations(Series.FAILURE, Integer.MIN_VALUE, Timeline.END_SECOND)));
+    reportFigures(name, figures);
+    String title =
+        "%s: %d brokers, %d topics, %d records/s"
+            .formatted(
+                name,
+                options.brokerCount,
+                context.topics.workload().topicCount(),
+                options.recordsPerSecond);
+    Files.writeString(
+        options.outputDirectory.resolve(name + ".svg"),
+        new TimelinePlot(timeline, -baselineSeconds, lastSecond)
+            .drawImage(title, plan.getDurationSeconds()));
+  }
+
+  private void reportFigures(String name, List<Figure> figures) throws IOException {
+    allFigures.addAll(figures);
+    terminal.printLine("== " + name + "\n" + Tables.formatTable(figures));
+    if (context.isCoordinator()) {
+      Files.writeString(
+          Files.createDirectories(options.outputDirectory).resolve(name + ".json"),
+          Json.GSON.toJson(figures));
+    }
+  }
+}

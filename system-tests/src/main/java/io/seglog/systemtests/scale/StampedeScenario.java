@@ -1,0 +1,188 @@
+package io.seglog.systemtests.scale;
+
+import io.seglog.client.admin.Admin;
+import io.seglog.client.common.ClientConfig;
+import io.seglog.protocol.message.BrokerInfo;
+import io.seglog.protocol.message.ShardInfo;
+import io.seglog.protocol.message.TopicInfo;
+import io.seglog.runtime.Address;
+import io.seglog.systemtests.scale.FaultPlan.Action;
+import io.seglog.systemtests.scale.Timeline.Series;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.TimeUnit;
+import java.util.function.LongSupplier;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
+
+/**
+ * The leader of a hot topic and the leader of its shard go silent. Then many clients, each with its
+ * own connections and a stale route, refresh that topic at once.
+ */
+final class StampedeScenario implements Scenario {
+  /**
+   * Lets the fault take effect on hosts whose clocks differ slightly. It counts toward the result.
+   */
+  private static final long START_DELAY_MILLIS = 200;
+
+  private static final long LOOKUP_INTERVAL_MILLIS = 10;
+  private static final long LOOKUP_PERIOD_MILLIS = 3000;
+  private static final int BOOTSTRAP_BROKER_COUNT = 3;
+
+  private final ScenarioContext context;
+  private final boolean usesKafka;
+  private final List<CheckedClient> nativeClients = new ArrayList<>();
+  private final List<KafkaMetadataClient> kafkaClients = new ArrayList<>();
+  private TopicInfo hotTopic = TopicInfo.getDefaultInstance();
+  private ShardInfo shard = ShardInfo.getDefaultInstance();
+
+  StampedeScenario(ScenarioContext context, boolean usesKafka) {
+    this.context = context;
+    this.usesKafka = usesKafka;
+  }
+
+  @Override
+  public FaultPlan planFault() {
+    List<ShardInfo> shards = context.probe.listShards();
+    shard = shards.get(ThreadLocalRandom.current().nextInt(shards.size()));
+    CheckedClient client = context.checkedClient;
+    TopicInfo topic =
+        client
+            .createTopic(context.createTopicName(shard), 1)
+            .thenCompose(client::appendRecord)
+            .join();
+    return FaultPlan.create(Action.PAUSE, List.of(), topic.getName());
+  }
+
+  @Override
+  public Predicate<String> preparePart(FaultPlan plan) {
+    if (!context.isCoordinator()) {
+      // Another process has created the topic, so to this history its outcome is unknown.
+      var _ = context.history.getTopic(plan.subject()).beginCreate();
+    }
+    hotTopic = context.checkedClient.lookUpTopic(plan.subject()).join();
+    var brokers = new ArrayList<>(context.probe.listBrokers());
+    for (int index = 0; index < context.getShare(context.options.clientCount); index++) {
+      Collections.shuffle(brokers);
+      addClient(index, brokers.subList(0, BOOTSTRAP_BROKER_COUNT));
+    }
+    context.waitForOperations(refreshClients(List.of()));
+    return _ -> false;
+  }
+
+  @Override
+  public FaultPlan selectBrokers(FaultPlan plan) {
+    int rangeLeaderId =
+        context.checkedClient.lookUpTopic(plan.subject()).join().getRoutes(0).getLeaderId();
+    int shardLeaderId =
+        context.probe.listShards().stream()
+            .filter(candidate -> candidate.getShardId() == shard.getShardId())
+            .findFirst()
+            .orElseThrow()
+            .getLeaderId();
+    return FaultPlan.create(
+        Action.PAUSE, Stream.of(rangeLeaderId, shardLeaderId).distinct().toList(), plan.subject());
+  }
+
+  @Override
+  public void runClients(FaultPlan plan) {
+    plan.sleepUntil(START_DELAY_MILLIS);
+    context.waitForOperations(
+        refreshClients(plan.brokerIds()).stream()
+            .map(refresh ->
+                context.timeOperation(
+                    Series.BURST, plan.subject(), context.getFaultNanos(), refresh))
+            .toList());
+  }
+
+  @Override
+  public List<Figure> observeCluster(FaultPlan plan) {
+    Admin admin = context.client.getAdmin();
+    String otherName =
+        admin.createTopic(context.createTopicName(shard), 1, Map.of()).join().getName();
+    plan.sleepUntil(-START_DELAY_MILLIS);
+    LongSupplier shardReads =
+        context.probe.trackMetric(
+            broker ->
+                shard.getVoterIdsList().contains(broker.getBrokerId())
+                    && !plan.brokerIds().contains(broker.getBrokerId()),
+            "shard_reads");
+    plan.sleepUntil(START_DELAY_MILLIS);
+    admin.lookupTopic(otherName).join();
+    long leaderMillis = plan.getElapsedMillis();
+    var lookups = new ArrayList<CompletableFuture<?>>();
+    for (long dueMillis = leaderMillis;
+        dueMillis < leaderMillis + LOOKUP_PERIOD_MILLIS;
+        dueMillis += LOOKUP_INTERVAL_MILLIS) {
+      plan.sleepUntil(dueMillis);
+      lookups.add(
+          context.timeOperation(
+              Series.LOOKUP, otherName, System.nanoTime(), admin.lookupTopic(otherName)));
+    }
+    context.waitForOperations(lookups);
+    return List.of(
+        Figure.createInfo("shard answers again (ms)", (double) leaderMillis),
+        Figure.createInfo("reads served by the shard's voters", (double) shardReads.getAsLong()));
+  }
+
+  @Override
+  public void finishPart() {
+    if (!nativeClients.isEmpty()) {
+      context.waitForOperations(List.of(context.checkedClient.readRecords(hotTopic)));
+    }
+    nativeClients.forEach(CheckedClient::closeClient);
+    kafkaClients.forEach(KafkaMetadataClient::closeClient);
+  }
+
+  @Override
+  public List<Figure> evaluateTimeline(
+      FaultPlan plan, Timeline timeline, double baselineP99Millis) {
+    return List.of(
+        Figure.createInfo(
+            "clients refreshed", (double) timeline.countOperations(Series.BURST, 0, 1)),
+        Figure.createAtMost(
+            usesKafka ? "all clients know the new leader (ms)" : "all clients appending again (ms)",
+            timeline.getStallMillis(Series.BURST),
+            3000),
+        Figure.createAtMost(
+            "lookup p99 of another topic (ms)",
+            timeline.getPercentileMillis(Series.LOOKUP, 0, Timeline.END_SECOND, 99),
+            50),
+        Figure.createInfo("stall of other topics (ms)", timeline.getStallMillis(Series.APPEND)));
+  }
+
+  private void addClient(int index, List<BrokerInfo> bootstrapBrokers) {
+    List<Address> addresses =
+        bootstrapBrokers.stream()
+            .map(broker ->
+                new Address(broker.getHost(), usesKafka ? broker.getKafkaPort() : broker.getPort()))
+            .toList();
+    if (usesKafka) {
+      kafkaClients.add(
+          new KafkaMetadataClient(context.getEnvironment(index), addresses, hotTopic.getName()));
+    } else {
+      nativeClients.add(
+          context.connectClient(
+              index, ClientConfig.of(addresses).withTimeout(context.config.timeout())));
+    }
+  }
+
+  /** A native failover needs no lookup, so each client also makes one, as the worst case. */
+  private List<CompletableFuture<?>> refreshClients(List<Integer> failedBrokerIds) {
+    var refreshes = new ArrayList<CompletableFuture<?>>();
+    nativeClients.forEach(client ->
+        refreshes.add(
+            CompletableFuture.allOf(
+                client.lookUpTopic(hotTopic.getName()), client.appendRecord(hotTopic))));
+    kafkaClients.forEach(client ->
+        refreshes.add(
+            client
+                .findLeader(failedBrokerIds)
+                .orTimeout(context.config.timeout().toMillis(), TimeUnit.MILLISECONDS)));
+    return refreshes;
+  }
+}
