@@ -73,6 +73,7 @@ final class PeerProcesses implements AutoCloseable {
         "-Xms" + heapSize,
         "-Xmx" + heapSize,
         "-XX:+UseShenandoahGC",
+        "-Dslf4j.provider=org.slf4j.simple.SimpleServiceProvider",
         "--enable-native-access=ALL-UNNAMED",
         "--sun-misc-unsafe-memory-access=allow",
         "-cp",

@@ -10,6 +10,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.IntStream;
 import org.apache.pulsar.client.api.CompressionType;
@@ -22,7 +23,7 @@ import org.apache.pulsar.client.api.PulsarClientException;
 /**
  * Drives Pulsar with one topic per range, which is how Pulsar stores a partition. Topics are
  * created by their first producer. Pulsar has no dense offsets, so a record's offset is its count
- * in the range.
+ * in the range. The clients end with the process, because closing one takes seconds.
  */
 record PulsarDriver(String serviceUrl) implements Driver {
   /** The options with which Pulsar's own scripts give Netty and the checksums their fast paths. */
@@ -59,11 +60,16 @@ record PulsarDriver(String serviceUrl) implements Driver {
   @Override
   public Receiver openConsumer(List<? extends RangeListener> listeners) {
     PulsarClient client = createClient();
+    var closed = new AtomicBoolean();
     listeners.stream()
-        .map(listener -> startReader(client, listener))
+        .map(listener -> startReader(client, listener, closed))
         .toList()
         .forEach(CompletableFuture::join);
-    return () -> closeClient(client);
+    return () -> {
+      synchronized (closed) {
+        closed.set(true);
+      }
+    };
   }
 
   @Override
@@ -82,25 +88,23 @@ record PulsarDriver(String serviceUrl) implements Driver {
     }
   }
 
-  private static void closeClient(PulsarClient client) {
-    try {
-      client.shutdown();
-    } catch (PulsarClientException e) {
-      throw new UncheckedIOException(e);
-    }
-  }
-
-  private static CompletableFuture<?> startReader(PulsarClient client, RangeListener listener) {
+  private static CompletableFuture<?> startReader(
+      PulsarClient client, RangeListener listener, AtomicBoolean closed) {
     var nextOffset = new AtomicLong();
     return client
         .newReader()
         .topic(formatTopic(listener.getRange().topicName(), listener.getRange().rangeIndex()))
         .startMessageId(MessageId.earliest)
-        .readerListener((_, message) ->
-            listener.onRecord(
-                nextOffset.getAndIncrement(),
-                decodeKey(message),
-                ByteBuffer.wrap(message.getData())))
+        .readerListener((_, message) -> {
+          synchronized (closed) {
+            if (!closed.get()) {
+              listener.onRecord(
+                  nextOffset.getAndIncrement(),
+                  decodeKey(message),
+                  ByteBuffer.wrap(message.getData()));
+            }
+          }
+        })
         .createAsync();
   }
 
@@ -150,9 +154,7 @@ record PulsarDriver(String serviceUrl) implements Driver {
     }
 
     @Override
-    public void close() {
-      closeClient(client);
-    }
+    public void close() {}
 
     private CompletableFuture<Producer<byte[]>> createProducer(String topic) {
       return client
