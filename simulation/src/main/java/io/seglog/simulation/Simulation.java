@@ -120,7 +120,9 @@ public final class Simulation {
     awaitAbsence(workload.getMonitor()::findRunningOperation);
     workload.getMonitor().requireAvailability(_ -> true, PROGRESS_TIMEOUT);
     runOperations(workload::lookUpTopics);
-    awaitAbsence(new ReplicaAuditor(cluster, workload)::findProblem);
+    var auditor = new ReplicaAuditor(cluster, workload);
+    // A drain request that a partition delayed can arrive after the activation.
+    awaitAbsence(() -> cluster.getOperator().completeActions().or(auditor::findProblem));
     awaitAbsence(workload::findLaggingReader);
   }
 

@@ -25,7 +25,7 @@ public record ClusterProfile(
             .withValue(StorageSettings.CACHE_BYTES, sampler.drawLogUniform(8 << 10, 512 << 10))
             .withValue(StorageSettings.FILE_BYTES, sampler.drawLogUniform(32 << 10, 512 << 10))
             .withValue(StorageSettings.READ_THREADS, sampler.drawInteger(1, 2))
-            .withValue(StorageSettings.RESERVED_BYTES, "1MiB")
+            .withValue(StorageSettings.RESERVED_BYTES, "8MiB")
             .withValue(
                 HostingSettings.MIN_COMPACTION_BYTES, sampler.drawLogUniform(1 << 10, 64 << 10))
             .withValue(HostingSettings.REPLACEMENT_DELAY, sampler.drawLogUniform(1, 20) + "s")

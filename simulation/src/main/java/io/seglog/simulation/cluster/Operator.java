@@ -1,6 +1,7 @@
 package io.seglog.simulation.cluster;
 
 import io.seglog.client.admin.AdminCore;
+import io.seglog.membership.Member;
 import io.seglog.protocol.Result;
 import io.seglog.protocol.message.BrokerState;
 import io.seglog.protocol.message.ErrorCode;
@@ -8,8 +9,10 @@ import io.seglog.protocol.message.ManageBrokerRequest;
 import io.seglog.protocol.message.ManageBrokerResponse;
 import java.time.Duration;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -22,6 +25,8 @@ public final class Operator {
   private final SimulatedCluster cluster;
   private final AdminCore admin;
   private final Map<SimulatedBroker, String> remainingWorkByBroker = new LinkedHashMap<>();
+
+  private final Set<SimulatedBroker> removedBrokers = new LinkedHashSet<>();
 
   Operator(SimulatedCluster cluster) {
     this.cluster = cluster;
@@ -62,7 +67,28 @@ public final class Operator {
         startAction(broker, ManageBrokerRequest.Action.ACTIVATE);
       }
     }
+    removedBrokers.forEach(this::repeatExclusionIfListed);
     return remainingWorkByBroker.entrySet().stream().map(Object::toString).findFirst();
+  }
+
+  /**
+   * An exclusion names the disk that the answering broker knew, and is at first stored only there.
+   * It must be repeated if either disk was replaced at that time, as the health report then says.
+   */
+  private void repeatExclusionIfListed(SimulatedBroker broker) {
+    for (SimulatedBroker other : cluster.getBrokers()) {
+      other
+          .findMembership()
+          .ifPresent(view -> {
+            Member member = view.findMember(broker.getId());
+            if (member != null
+                && !view.isLost(member.identity())
+                && remainingWorkByBroker.putIfAbsent(broker, "is still listed") == null) {
+              cluster.countEvent("repeated_exclusions");
+              sendRequest(broker, ManageBrokerRequest.Action.DECLARE_LOST);
+            }
+          });
+    }
   }
 
   private void sendRequest(SimulatedBroker broker, ManageBrokerRequest.Action action) {
@@ -75,6 +101,9 @@ public final class Operator {
             remainingWorkByBroker.remove(broker);
             if (action == ManageBrokerRequest.Action.DECOMMISSION) {
               cluster.removeBroker(broker);
+            }
+            if (!cluster.getBrokers().contains(broker)) {
+              removedBrokers.add(broker);
             }
           } else {
             remainingWorkByBroker.put(
