@@ -14,23 +14,31 @@ import io.seglog.protocol.message.ErrorCode;
 import io.seglog.protocol.message.ReadSegmentRequest;
 import io.seglog.replication.ActiveReplicas;
 import io.seglog.replication.DataLoopContext;
+import io.seglog.runtime.Cancellable;
 import io.seglog.runtime.rpc.Endpoint;
 import io.seglog.runtime.rpc.RpcCall;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashSet;
 import java.util.Iterator;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Consumer;
 
 /** Serves {@code READ_SEGMENT}, and reads a segment from the nearest replica that can serve it. */
 public final class SegmentReader {
-  private static final long REMOTE_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(5);
+  private static final long READ_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(5);
+  private static final long TIMEOUT_PENALTY_NANOS = TimeUnit.SECONDS.toNanos(30);
 
   private final DataLoopContext context;
   private final LocalReplicaReader localReader;
   private final LongAdder failoverCounter;
+
+  /** Tried last, since gossip does not report a hung disk that nobody writes to. */
+  private final Set<Integer> timedOutBrokerIds = new HashSet<>();
 
   public SegmentReader(
       DataLoopContext context, ActiveReplicas activeReplicas, ReplicaChecker checker) {
@@ -59,7 +67,10 @@ public final class SegmentReader {
         sources.add(member);
       }
     }
-    sources.sort(Comparator.comparing(Member::liveness).thenComparingInt(this::computeDistance));
+    sources.sort(
+        Comparator.comparing(Member::liveness)
+            .thenComparing(member -> timedOutBrokerIds.contains(member.getBrokerId()))
+            .thenComparingInt(this::computeDistance));
     readNextSource(request, sources.iterator(), "no replica is a known member", callback);
   }
 
@@ -89,14 +100,18 @@ public final class SegmentReader {
                       request.getOffset(), SegmentId.fromKey(request.getSegment()), lastError)));
       return;
     }
+    Member source = sources.next();
     readSource(
         request,
-        sources.next(),
+        source,
         result -> {
           if (result.isSuccess()) {
             callback.accept(result);
           } else {
             failoverCounter.increment();
+            if (result.hasErrorCode(ErrorCode.TIMEOUT)) {
+              penalizeBroker(source.getBrokerId());
+            }
             readNextSource(request, sources, Failures.formatFailure(result.getFailure()), callback);
           }
         });
@@ -105,7 +120,7 @@ public final class SegmentReader {
   private void readSource(
       ReadSegmentRequest request, Member source, Consumer<Result<ByteBuf>> callback) {
     if (isLocal(source)) {
-      localReader.readBatches(request, callback);
+      readLocalReplica(request, callback);
       return;
     }
     Endpoint endpoint =
@@ -117,8 +132,43 @@ public final class SegmentReader {
             ClientMethods.READ_SEGMENT,
             request,
             Unpooled.EMPTY_BUFFER,
-            REMOTE_TIMEOUT_NANOS,
+            READ_TIMEOUT_NANOS,
             (result, batches) -> callback.accept(result.map(_ -> batches)));
+  }
+
+  private void readLocalReplica(ReadSegmentRequest request, Consumer<Result<ByteBuf>> callback) {
+    var completed = new AtomicBoolean();
+    Consumer<Result<ByteBuf>> firstResultCallback =
+        result -> {
+          if (!completed.getAndSet(true)) {
+            callback.accept(result);
+          }
+        };
+    Cancellable timer =
+        context
+            .environment()
+            .eventLoop()
+            .schedule(
+                READ_TIMEOUT_NANOS,
+                () ->
+                    firstResultCallback.accept(
+                        Result.ofFailure(
+                            ErrorCode.TIMEOUT, "the local disk did not complete the read")));
+    localReader.readBatches(
+        request,
+        result -> {
+          timer.cancel();
+          firstResultCallback.accept(result);
+        });
+  }
+
+  private void penalizeBroker(int brokerId) {
+    if (timedOutBrokerIds.add(brokerId)) {
+      context
+          .environment()
+          .eventLoop()
+          .schedule(TIMEOUT_PENALTY_NANOS, () -> timedOutBrokerIds.remove(brokerId));
+    }
   }
 
   private int computeDistance(Member member) {
