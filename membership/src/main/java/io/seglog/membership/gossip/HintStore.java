@@ -28,7 +28,7 @@ final class HintStore {
 
   private static final Logger LOG = LoggerFactory.getLogger(HintStore.class);
   private static final int VERSION = 1;
-  private static final int MIN_INTERVAL_TICKS = 8;
+  private static final int MIN_INTERVAL_TICKS = 1;
 
   /** The interval between writes grows with the table, which bounds the byte rate. */
   private static final int MEMBERS_PER_INTERVAL_TICK = 10;

@@ -184,13 +184,15 @@ final class ReplicaTable implements RaftStore.Owner {
 
   /**
    * A leader's request starts a learner. A vote request starts a voter whose state is missing,
-   * because the fallback quorum needs its reply, except while the plan may still be on its way.
+   * because the fallback quorum needs its reply, except while the plan may still be on its way. A
+   * log beyond the initial entry proves that the shard has had a leader.
    */
   private boolean startsReplica(ShardMessage message) {
     int shardId = message.getShardId();
     return message.getRaft().hasAppendRequest()
         || (message.getRaft().hasVoteRequest()
             && (tombstonesByShard.containsKey(shardId)
+                || message.getRaft().getVoteRequest().getLastPosition().getIndex() > 1
                 || context.shardMap().findShard(shardId) != null));
   }
 
