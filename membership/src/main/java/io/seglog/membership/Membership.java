@@ -26,6 +26,9 @@ public interface Membership {
    */
   boolean isLost(BrokerIdentity broker);
 
+  /** Returns false while the table holds only persisted hints, which may be of any age. */
+  boolean isReady();
+
   /**
    * Runs {@code listener} on {@code eventLoop} when a member joins, is declared lost, or changes
    * its identity, liveness, state or disk state. Other load changes are not reported.

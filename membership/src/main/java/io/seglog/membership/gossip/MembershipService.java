@@ -136,6 +136,7 @@ public final class MembershipService implements Membership {
    * Returns whether this broker has merged another broker's state (or knows of no other broker),
    * has found no conflict over its broker id or storage id, and has announced itself.
    */
+  @Override
   public boolean isReady() {
     return local.hasJoined();
   }

@@ -61,6 +61,11 @@ final class FixedMembership implements Membership {
   }
 
   @Override
+  public boolean isReady() {
+    return true;
+  }
+
+  @Override
   public boolean isLost(BrokerIdentity broker) {
     return false;
   }

@@ -1,6 +1,8 @@
 package io.seglog.metadata.leader;
 
 import com.google.protobuf.ByteString;
+import io.seglog.membership.Member;
+import io.seglog.membership.Membership;
 import io.seglog.metadata.hosting.ShardGroup;
 import io.seglog.metadata.operation.OperationClass;
 import io.seglog.metadata.operation.OperationValidator;
@@ -12,6 +14,7 @@ import io.seglog.protocol.Failures;
 import io.seglog.protocol.Result;
 import io.seglog.protocol.message.AlterTopic;
 import io.seglog.protocol.message.BrokerIdentity;
+import io.seglog.protocol.message.BrokerState;
 import io.seglog.protocol.message.ConfigEntry;
 import io.seglog.protocol.message.CreateTopic;
 import io.seglog.protocol.message.ErrorCode;
@@ -129,7 +132,7 @@ final class ShardLeader {
       case SEAL_AND_OPEN -> {
         List<BrokerIdentity> successor = operation.getSealAndOpen().getSuccessorReplicasList();
         yield Result.ofValue(
-            command.setSuccessorIsLost(successor.stream().anyMatch(context.membership()::isLost)));
+            command.setSuccessorIsLost(successor.stream().anyMatch(this::mayBeLost)));
       }
       default -> Result.ofValue(command);
     };
@@ -151,5 +154,17 @@ final class ShardLeader {
     return response.isFull()
         ? Result.ofFailure(PendingResponse.RESPONSE_FULL)
         : Result.ofValue(reply.buildResult().toByteString());
+  }
+
+  /**
+   * A segment that opens on two lost disks cannot be recovered. A decommission removes its broker
+   * as soon as no segment names it, and persisted hints may predate any number of removals.
+   */
+  private boolean mayBeLost(BrokerIdentity replica) {
+    Membership membership = context.membership();
+    Member member = membership.findMember(replica.getBrokerId());
+    return !membership.isReady()
+        || membership.isLost(replica)
+        || (member != null && member.state() == BrokerState.DECOMMISSIONING);
   }
 }

@@ -147,7 +147,7 @@ final class RangeCommands {
       return "the topic is being deleted";
     }
     if (successorIsLost) {
-      return "successor_replicas names a lost storage id";
+      return "successor_replicas names a storage id that may be lost or removed";
     }
     return range.getEpoch() < MAX_SEGMENT_EPOCH ? null : "epoch has reached " + MAX_SEGMENT_EPOCH;
   }

@@ -118,6 +118,7 @@ final class SuccessorPlanner {
         .filter(member -> !context.isLocalBroker(member.getBrokerId()) && !member.isDead())
         .filter(
             member -> !member.load().getRefusesSegments() && !membership.isLost(member.identity()))
+        .filter(member -> member.state() != BrokerState.DECOMMISSIONING)
         .limit(2)
         .toList();
   }

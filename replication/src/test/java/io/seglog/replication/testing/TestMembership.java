@@ -31,6 +31,11 @@ record TestMembership(TestCluster cluster, int localBrokerId) implements Members
   }
 
   @Override
+  public boolean isReady() {
+    return true;
+  }
+
+  @Override
   public boolean isLost(BrokerIdentity broker) {
     return cluster.getBroker(broker.getBrokerId()).isDeclaredLost();
   }
