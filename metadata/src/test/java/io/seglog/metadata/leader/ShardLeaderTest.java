@@ -106,6 +106,14 @@ class ShardLeaderTest {
   }
 
   @Test
+  void opensNoSegmentOnDecommissioningBroker() {
+    replicas.getLast().membership.setLocalState(BrokerState.DECOMMISSIONING);
+    cluster.runForSeconds(2);
+
+    assertFailure(cluster.rollRange(rangeId, 0, null, replicas), ErrorCode.RANGE_UNAVAILABLE);
+  }
+
+  @Test
   void opensNoSegmentOnLostStorage() {
     cluster.rollRange(rangeId, 0, null, replicas);
     declareLost(replicas.getLast());
