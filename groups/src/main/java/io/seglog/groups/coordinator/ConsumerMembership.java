@@ -10,6 +10,8 @@ import io.seglog.groups.statemachine.MemberClient;
 import io.seglog.protocol.GroupMethods;
 import io.seglog.protocol.Result;
 import io.seglog.protocol.TopicId;
+import io.seglog.protocol.TopicNames;
+import io.seglog.protocol.message.Failure;
 import io.seglog.protocol.message.GroupHeartbeatRequest;
 import io.seglog.protocol.message.GroupHeartbeatResponse;
 import org.apache.kafka.common.errors.ApiException;
@@ -51,6 +53,12 @@ public record ConsumerMembership(HostedGroup group) {
   }
 
   Result<GroupHeartbeatResponse> handleNativeHeartbeat(GroupHeartbeatRequest request) {
+    for (String topic : request.getTopicsList()) {
+      Failure illegalName = TopicNames.validateName(topic);
+      if (illegalName != null) {
+        return Result.ofFailure(illegalName);
+      }
+    }
     var kafkaRequest =
         new ConsumerGroupHeartbeatRequestData()
             .setGroupId(request.getGroup())

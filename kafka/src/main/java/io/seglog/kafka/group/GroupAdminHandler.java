@@ -1,0 +1,157 @@
+package io.seglog.kafka.group;
+
+import io.seglog.groups.GroupService;
+import io.seglog.groups.coordinator.HostedGroup;
+import io.seglog.groups.query.GroupLister;
+import io.seglog.groups.statemachine.GroupErrors;
+import io.seglog.groups.statemachine.GroupStateMachine;
+import io.seglog.protocol.Result;
+import io.seglog.protocol.message.ErrorCode;
+import io.seglog.protocol.message.Failure;
+import java.util.List;
+import java.util.function.Consumer;
+import org.apache.kafka.common.GroupState;
+import org.apache.kafka.common.message.ConsumerGroupDescribeResponseData;
+import org.apache.kafka.common.message.DeleteGroupsResponseData;
+import org.apache.kafka.common.message.DeleteGroupsResponseData.DeletableGroupResult;
+import org.apache.kafka.common.message.DescribeGroupsResponseData;
+import org.apache.kafka.common.message.DescribeGroupsResponseData.DescribedGroup;
+import org.apache.kafka.common.message.ListGroupsResponseData;
+import org.apache.kafka.common.message.ListGroupsResponseData.ListedGroup;
+import org.apache.kafka.common.protocol.ApiMessage;
+import org.apache.kafka.common.protocol.Errors;
+import org.apache.kafka.common.requests.ConsumerGroupDescribeRequest;
+import org.apache.kafka.common.requests.DeleteGroupsRequest;
+import org.apache.kafka.common.requests.DescribeGroupsRequest;
+import org.apache.kafka.common.requests.ListGroupsRequest;
+
+/** DescribeGroups, ConsumerGroupDescribe, ListGroups and DeleteGroups. */
+record GroupAdminHandler(GroupService groups) {
+  private static final int FIRST_VERSION_WITH_UNKNOWN_GROUP_ERROR = 6;
+
+  void describeClassicGroups(DescribeGroupsRequest request, Consumer<Result<ApiMessage>> callback) {
+    GroupBatches.<String, DescribedGroup>collectResponses(
+        groups,
+        request.data().groups(),
+        (name, done) ->
+            describeClassicGroup(
+                name,
+                result ->
+                    done.accept(
+                        result.isSuccess()
+                            ? result.getValue()
+                            : describeFailure(name, result.getFailure(), request.version()))),
+        new DescribeGroupsResponseData()::setGroups,
+        callback);
+  }
+
+  /** After {@code GROUP_ID_NOT_FOUND}, a client asks again with DescribeGroups. */
+  void describeConsumerGroups(
+      ConsumerGroupDescribeRequest request, Consumer<Result<ApiMessage>> callback) {
+    GroupBatches.<String, ConsumerGroupDescribeResponseData.DescribedGroup>collectResponses(
+        groups,
+        request.data().groupIds(),
+        (name, done) -> {
+          Result<GroupStateMachine> group = findStateMachine(name);
+          done.accept(
+              group.isSuccess()
+                  ? group.getValue().describeConsumerGroup()
+                  : new ConsumerGroupDescribeResponseData.DescribedGroup()
+                      .setGroupId(name)
+                      .setErrorCode(getErrorCode(group))
+                      .setErrorMessage(group.getFailure().getMessage()));
+        },
+        new ConsumerGroupDescribeResponseData()::setGroups,
+        callback);
+  }
+
+  /**
+   * Lists the whole cluster's groups, because a client of a large cluster knows only some brokers.
+   */
+  void listGroups(ListGroupsRequest request, Consumer<Result<ApiMessage>> callback) {
+    groups.listGroups(result ->
+        callback.accept(
+            result.map(listing ->
+                new ListGroupsResponseData()
+                    .setGroups(
+                        listing.getGroupsList().stream()
+                            .filter(group ->
+                                matchesFilter(request.data().statesFilter(), group.getState())
+                                    && matchesFilter(request.data().typesFilter(), group.getType()))
+                            .map(group ->
+                                new ListedGroup()
+                                    .setGroupId(group.getGroup())
+                                    .setGroupState(group.getState())
+                                    .setGroupType(group.getType())
+                                    .setProtocolType(group.getProtocolType()))
+                            .toList()))));
+  }
+
+  void deleteGroups(DeleteGroupsRequest request, Consumer<Result<ApiMessage>> callback) {
+    GroupBatches.<String, DeletableGroupResult>collectResponses(
+        groups,
+        request.data().groupsNames(),
+        (name, done) ->
+            groups
+                .getLocalCoordinator()
+                .deleteGroup(
+                    name,
+                    result ->
+                        done.accept(
+                            new DeletableGroupResult()
+                                .setGroupId(name)
+                                .setErrorCode(getErrorCode(result)))),
+        results -> {
+          var response = new DeleteGroupsResponseData();
+          response.results().addAll(results);
+          return response;
+        },
+        callback);
+  }
+
+  private void describeClassicGroup(String name, Consumer<Result<DescribedGroup>> callback) {
+    Result<GroupStateMachine> group = findStateMachine(name);
+    if (group.hasErrorCode(ErrorCode.UNKNOWN_GROUP)) {
+      groups.findStoredGroup(
+          name,
+          result ->
+              callback.accept(
+                  result.map(summary ->
+                      new DescribedGroup()
+                          .setGroupId(name)
+                          .setGroupState(summary.getState())
+                          .setProtocolType(summary.getProtocolType()))));
+    } else {
+      callback.accept(group.map(GroupStateMachine::describeClassicGroup));
+    }
+  }
+
+  private Result<GroupStateMachine> findStateMachine(String name) {
+    return groups
+        .getLocalCoordinator()
+        .findGroup(name)
+        .flatMap(hosted ->
+            hosted
+                .map(HostedGroup::getStateMachine)
+                .filter(stateMachine -> stateMachine.findListing().isPresent())
+                .map(Result::ofValue)
+                .orElseGet(() -> GroupLister.createUnknownGroupResult(name)));
+  }
+
+  private static DescribedGroup describeFailure(String name, Failure failure, short version) {
+    var group = new DescribedGroup().setGroupId(name).setGroupState(GroupState.DEAD.toString());
+    return failure.getCode() == ErrorCode.UNKNOWN_GROUP
+            && version < FIRST_VERSION_WITH_UNKNOWN_GROUP_ERROR
+        ? group
+        : group.setErrorCode(GroupErrors.toKafkaError(failure).code());
+  }
+
+  private static boolean matchesFilter(List<String> filter, String value) {
+    return filter.isEmpty() || filter.stream().anyMatch(value::equalsIgnoreCase);
+  }
+
+  private static short getErrorCode(Result<?> result) {
+    return (result.isSuccess() ? Errors.NONE : GroupErrors.toKafkaError(result.getFailure()))
+        .code();
+  }
+}

@@ -1,0 +1,140 @@
+package io.seglog.kafka.group;
+
+import static java.util.Objects.requireNonNullElse;
+
+import io.seglog.groups.coordinator.GroupCoordinator;
+import io.seglog.groups.statemachine.GroupErrors;
+import io.seglog.metadata.operation.OperationValidator;
+import io.seglog.protocol.Result;
+import io.seglog.protocol.message.CommittedOffset;
+import io.seglog.protocol.message.CommittingMember;
+import io.seglog.protocol.message.GroupCommitRequest;
+import io.seglog.protocol.message.GroupOffsetsResponse;
+import io.seglog.protocol.message.TopicOffsets;
+import java.util.Iterator;
+import java.util.Optional;
+import java.util.function.Consumer;
+import org.apache.kafka.common.message.OffsetCommitRequestData;
+import org.apache.kafka.common.message.OffsetCommitRequestData.OffsetCommitRequestPartition;
+import org.apache.kafka.common.message.OffsetCommitResponseData;
+import org.apache.kafka.common.message.OffsetCommitResponseData.OffsetCommitResponsePartition;
+import org.apache.kafka.common.message.OffsetCommitResponseData.OffsetCommitResponseTopic;
+import org.apache.kafka.common.message.OffsetDeleteRequestData;
+import org.apache.kafka.common.message.OffsetDeleteResponseData;
+import org.apache.kafka.common.message.OffsetDeleteResponseData.OffsetDeleteResponsePartition;
+import org.apache.kafka.common.message.OffsetDeleteResponseData.OffsetDeleteResponseTopic;
+import org.apache.kafka.common.protocol.ApiMessage;
+import org.apache.kafka.common.protocol.Errors;
+import org.apache.kafka.common.requests.OffsetCommitRequest;
+import org.apache.kafka.common.requests.OffsetDeleteRequest;
+
+/** OffsetCommit, and OffsetDelete, which is a commit of absent offsets. */
+record OffsetCommitHandler(GroupCoordinator coordinator) {
+  void commitOffsets(OffsetCommitRequest request, Consumer<Result<ApiMessage>> callback) {
+    OffsetCommitRequestData data = request.data();
+    var commit = GroupCommitRequest.newBuilder().setGroup(data.groupId());
+    if (data.generationIdOrMemberEpoch() >= 0) {
+      CommittingMember.Builder member =
+          commit
+              .getMemberBuilder()
+              .setMemberId(data.memberId())
+              .setEpoch(data.generationIdOrMemberEpoch());
+      Optional.ofNullable(data.groupInstanceId()).ifPresent(member::setInstanceId);
+    }
+    for (var topic : data.topics()) {
+      commit
+          .addTopicsBuilder()
+          .setTopic(topic.name())
+          .addAllOffsets(
+              topic.partitions().stream()
+                  .filter(OffsetCommitHandler::hasValidMetadata)
+                  .map(OffsetCommitHandler::toOffset)
+                  .toList());
+    }
+    coordinator.commitOffsets(
+        commit.build(),
+        result -> callback.accept(result.map(outcome -> createCommitResponse(data, outcome))));
+  }
+
+  void deleteOffsets(OffsetDeleteRequest request, Consumer<Result<ApiMessage>> callback) {
+    var commit = GroupCommitRequest.newBuilder().setGroup(request.data().groupId());
+    for (var topic : request.data().topics()) {
+      TopicOffsets.Builder offsets = commit.addTopicsBuilder().setTopic(topic.name());
+      topic
+          .partitions()
+          .forEach(
+              partition -> offsets.addOffsetsBuilder().setRangeIndex(partition.partitionIndex()));
+    }
+    coordinator.commitOffsets(
+        commit.build(),
+        result ->
+            callback.accept(result.map(outcome -> createDeleteResponse(request.data(), outcome))));
+  }
+
+  private static boolean hasValidMetadata(OffsetCommitRequestPartition partition) {
+    return requireNonNullElse(partition.committedMetadata(), "").length()
+        <= OperationValidator.MAX_OFFSET_METADATA_LENGTH;
+  }
+
+  private static CommittedOffset toOffset(OffsetCommitRequestPartition partition) {
+    var offset =
+        CommittedOffset.newBuilder()
+            .setRangeIndex(partition.partitionIndex())
+            .setOffset(partition.committedOffset())
+            .setMetadata(requireNonNullElse(partition.committedMetadata(), ""));
+    if (partition.committedLeaderEpoch() >= 0) {
+      offset.setLeaderEpoch(partition.committedLeaderEpoch());
+    }
+    return offset.build();
+  }
+
+  private static ApiMessage createCommitResponse(
+      OffsetCommitRequestData request, GroupOffsetsResponse outcome) {
+    var response = new OffsetCommitResponseData();
+    Iterator<TopicOffsets> outcomes = outcome.getTopicsList().iterator();
+    for (var topic : request.topics()) {
+      Errors error = getError(outcomes.next());
+      if (error == Errors.NON_EMPTY_GROUP) {
+        error =
+            Errors.UNKNOWN_MEMBER_ID; // Kafka's error for a commit from outside an active group.
+      }
+      var responseTopic = new OffsetCommitResponseTopic().setName(topic.name());
+      for (var partition : topic.partitions()) {
+        responseTopic
+            .partitions()
+            .add(
+                new OffsetCommitResponsePartition()
+                    .setPartitionIndex(partition.partitionIndex())
+                    .setErrorCode(
+                        (hasValidMetadata(partition) ? error : Errors.OFFSET_METADATA_TOO_LARGE)
+                            .code()));
+      }
+      response.topics().add(responseTopic);
+    }
+    return response;
+  }
+
+  private static ApiMessage createDeleteResponse(
+      OffsetDeleteRequestData request, GroupOffsetsResponse outcome) {
+    var response = new OffsetDeleteResponseData();
+    Iterator<TopicOffsets> outcomes = outcome.getTopicsList().iterator();
+    for (var topic : request.topics()) {
+      Errors error = getError(outcomes.next());
+      var responseTopic = new OffsetDeleteResponseTopic().setName(topic.name());
+      for (var partition : topic.partitions()) {
+        responseTopic
+            .partitions()
+            .add(
+                new OffsetDeleteResponsePartition()
+                    .setPartitionIndex(partition.partitionIndex())
+                    .setErrorCode(error.code()));
+      }
+      response.topics().add(responseTopic);
+    }
+    return response;
+  }
+
+  private static Errors getError(TopicOffsets outcome) {
+    return outcome.hasFailure() ? GroupErrors.toKafkaError(outcome.getFailure()) : Errors.NONE;
+  }
+}

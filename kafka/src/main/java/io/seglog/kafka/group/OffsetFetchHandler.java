@@ -1,0 +1,112 @@
+package io.seglog.kafka.group;
+
+import io.seglog.groups.GroupService;
+import io.seglog.groups.statemachine.GroupErrors;
+import io.seglog.protocol.Result;
+import io.seglog.protocol.message.CommittedOffset;
+import io.seglog.protocol.message.GroupFetchRequest;
+import io.seglog.protocol.message.GroupOffsetsResponse;
+import io.seglog.protocol.message.TopicOffsets;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.function.Consumer;
+import org.apache.kafka.common.message.OffsetFetchRequestData.OffsetFetchRequestGroup;
+import org.apache.kafka.common.message.OffsetFetchResponseData.OffsetFetchResponseGroup;
+import org.apache.kafka.common.message.OffsetFetchResponseData.OffsetFetchResponsePartitions;
+import org.apache.kafka.common.message.OffsetFetchResponseData.OffsetFetchResponseTopics;
+import org.apache.kafka.common.protocol.ApiMessage;
+import org.apache.kafka.common.protocol.Errors;
+import org.apache.kafka.common.requests.OffsetFetchRequest;
+import org.apache.kafka.common.requests.OffsetFetchResponse;
+import org.jspecify.annotations.Nullable;
+
+/** OffsetFetch. */
+record OffsetFetchHandler(GroupService groups) {
+  void fetchOffsets(OffsetFetchRequest request, Consumer<Result<ApiMessage>> callback) {
+    GroupBatches.<OffsetFetchRequestGroup, OffsetFetchResponseGroup>collectResponses(
+        groups,
+        request.groups(),
+        (group, done) -> fetchGroup(group, request.version(), done),
+        responses -> new OffsetFetchResponse.Builder(responses).build(request.version()).data(),
+        callback);
+  }
+
+  private void fetchGroup(
+      OffsetFetchRequestGroup group, short version, Consumer<OffsetFetchResponseGroup> callback) {
+    // Null selects all topics, and an empty list none.
+    var partitionsByTopic = new LinkedHashMap<String, Set<Integer>>();
+    if (group.topics() != null) {
+      group
+          .topics()
+          .forEach(topic ->
+              partitionsByTopic
+                  .computeIfAbsent(topic.name(), _ -> new LinkedHashSet<>())
+                  .addAll(topic.partitionIndexes()));
+      if (partitionsByTopic.isEmpty()) {
+        callback.accept(new OffsetFetchResponseGroup().setGroupId(group.groupId()));
+        return;
+      }
+    }
+    groups.fetchOffsets(
+        GroupFetchRequest.newBuilder()
+            .setGroup(group.groupId())
+            .addAllTopics(partitionsByTopic.keySet())
+            .build(),
+        result -> {
+          Result<OffsetFetchResponseGroup> response =
+              result.flatMap(offsets -> createGroupResponse(offsets, partitionsByTopic));
+          callback.accept(
+              response.isSuccess()
+                  ? response.getValue().setGroupId(group.groupId())
+                  : OffsetFetchResponse.groupError(
+                      group, GroupErrors.toKafkaError(response.getFailure()), version));
+        });
+  }
+
+  /**
+   * An unavailable shard fails the whole group: clients retry that, whereas some read a failed
+   * partition as "no committed offset" and reset it. An unknown topic has no offsets, as in Kafka.
+   */
+  private static Result<OffsetFetchResponseGroup> createGroupResponse(
+      GroupOffsetsResponse offsets, Map<String, Set<Integer>> partitionsByTopic) {
+    var response = new OffsetFetchResponseGroup();
+    for (TopicOffsets topic : offsets.getTopicsList()) {
+      if (topic.hasFailure()
+          && GroupErrors.toKafkaError(topic.getFailure()) != Errors.UNKNOWN_TOPIC_OR_PARTITION) {
+        return Result.ofFailure(topic.getFailure());
+      }
+      var offsetsByIndex = new TreeMap<Integer, CommittedOffset>();
+      topic.getOffsetsList().forEach(offset -> offsetsByIndex.put(offset.getRangeIndex(), offset));
+      response
+          .topics()
+          .add(
+              new OffsetFetchResponseTopics()
+                  .setName(topic.getTopic())
+                  .setPartitions(
+                      partitionsByTopic
+                          .getOrDefault(topic.getTopic(), offsetsByIndex.keySet())
+                          .stream()
+                          .map(index -> createPartition(index, offsetsByIndex.get(index)))
+                          .toList()));
+    }
+    return Result.ofValue(response);
+  }
+
+  private static OffsetFetchResponsePartitions createPartition(
+      int index, @Nullable CommittedOffset offset) {
+    var partition =
+        new OffsetFetchResponsePartitions()
+            .setPartitionIndex(index)
+            .setCommittedOffset(OffsetFetchResponse.INVALID_OFFSET);
+    if (offset != null) {
+      partition.setCommittedOffset(offset.getOffset()).setMetadata(offset.getMetadata());
+      if (offset.hasLeaderEpoch()) {
+        partition.setCommittedLeaderEpoch(offset.getLeaderEpoch());
+      }
+    }
+    return partition;
+  }
+}

@@ -1,0 +1,200 @@
+package io.seglog.simulation.groups;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.protobuf.MessageLite;
+import io.seglog.client.admin.AdminCore;
+import io.seglog.client.common.ClientContext;
+import io.seglog.client.common.TopicRange;
+import io.seglog.client.group.GroupConsumerConfig;
+import io.seglog.client.group.GroupSession;
+import io.seglog.groups.coordinator.GroupSettings;
+import io.seglog.metadata.hosting.HostingSettings;
+import io.seglog.protocol.GroupMethods;
+import io.seglog.protocol.Result;
+import io.seglog.protocol.RpcMethod;
+import io.seglog.protocol.message.CommittedOffset;
+import io.seglog.protocol.message.CommittingMember;
+import io.seglog.protocol.message.ErrorCode;
+import io.seglog.protocol.message.Failure;
+import io.seglog.protocol.message.GroupCommitRequest;
+import io.seglog.protocol.message.GroupFetchRequest;
+import io.seglog.protocol.message.GroupOffsetsResponse;
+import io.seglog.protocol.message.TopicInfo;
+import io.seglog.protocol.message.TopicOffsets;
+import io.seglog.runtime.config.Settings;
+import io.seglog.runtime.simulated.SimulatedMachine;
+import io.seglog.runtime.simulated.Simulator;
+import io.seglog.server.ControlLoop;
+import io.seglog.simulation.cluster.ClusterProfile;
+import io.seglog.simulation.cluster.Sampler;
+import io.seglog.simulation.cluster.SimulatedBroker;
+import io.seglog.simulation.cluster.SimulatedCluster;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.TimeUnit;
+import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+
+/** Complete simulated brokers, and the calls with which tests drive the group {@link #GROUP}. */
+final class GroupCluster {
+  static final String GROUP = "billing";
+  private static final Duration TIMEOUT = Duration.ofSeconds(90);
+
+  final Simulator simulator;
+  final SimulatedCluster brokers;
+  final AdminCore admin;
+  private final ClientContext client;
+
+  /**
+   * A native member on its own machine. It applies each assignment at once unless it is blocked.
+   */
+  final class TestMember {
+    final GroupSession session;
+    final SimulatedMachine machine;
+    GroupSession.Assignment assignment = new GroupSession.Assignment("", 0, Map.of());
+    @Nullable Failure refusal;
+    boolean isPolling = true;
+    boolean isBlocked;
+
+    TestMember(String... topics) {
+      session =
+          new GroupSession(
+              brokers.addClient(TIMEOUT),
+              GroupConsumerConfig.of(GROUP, List.of(topics)),
+              () -> isPolling,
+              this::handleUpdate);
+      machine = brokers.getMachines().getLast();
+    }
+
+    Set<TopicRange> getRanges() {
+      return assignment.topicIdsByRange().keySet();
+    }
+
+    void awaitRangeCount(int expectedCount) {
+      runUntil(() -> getRanges().size() == expectedCount);
+    }
+
+    /** Commits {@code offset} in every assigned range, in one attempt. */
+    Result<GroupOffsetsResponse> commitOffset(long offset) {
+      Map<TopicRange, Long> offsets =
+          getRanges().stream().collect(Collectors.toMap(range -> range, _ -> offset));
+      return simulator.awaitResult(
+          callback -> session.commitOffsets(assignment, offsets, 0, callback));
+    }
+
+    private void handleUpdate(Result<GroupSession.Assignment> update) {
+      if (update.isFailure()) {
+        refusal = update.getFailure();
+        return;
+      }
+      assignment = update.getValue();
+      if (!isBlocked) {
+        session.confirmAssignment(assignment);
+      }
+    }
+  }
+
+  GroupCluster(int brokerCount) {
+    this(1, brokerCount, "64MiB");
+  }
+
+  GroupCluster(long seed, int brokerCount, String groupMemoryBytes) {
+    simulator = new Simulator(seed);
+    Settings settings =
+        ClusterProfile.drawProfile(new Sampler(simulator.getRandom()), brokerCount, brokerCount)
+            .settings()
+            .withValue(HostingSettings.REPLACEMENT_DELAY, "1h")
+            .withValue(HostingSettings.REBALANCE_INTERVAL, "1h")
+            .withValue(GroupSettings.OFFSET_RETENTION, "2m")
+            .withValue(GroupSettings.MEMORY_BYTES, groupMemoryBytes);
+    brokers = new SimulatedCluster(simulator, new ClusterProfile(brokerCount, 3, 3, 4, settings));
+    for (int i = 0; i < brokerCount; i++) {
+      brokers.addBroker();
+    }
+    brokers.getOperator().initializeCluster();
+    runUntil(() -> brokers.getBrokers().stream().allMatch(SimulatedBroker::isReady));
+    client = brokers.addClient(TIMEOUT);
+    admin = new AdminCore(client);
+  }
+
+  TestMember addMember(String... topics) {
+    return new TestMember(topics);
+  }
+
+  void runUntil(BooleanSupplier condition) {
+    simulator.runUntil(condition, TIMEOUT);
+  }
+
+  <T> T awaitValue(Consumer<Consumer<Result<T>>> operation) {
+    return simulator.awaitResult(operation).getValue();
+  }
+
+  TopicInfo createTopic(String name, int rangeCount) {
+    return awaitValue(callback -> admin.createTopic(name, rangeCount, Map.of(), callback));
+  }
+
+  <Q extends MessageLite, R extends MessageLite> Result<R> callMethod(
+      RpcMethod<Q, R> method, Q request) {
+    return simulator.awaitResult(callback ->
+        client.getControlClient().call(method, request, TimeUnit.SECONDS.toNanos(20), callback));
+  }
+
+  /**
+   * Commits range 0 with a hand-built request, and returns the failure of the request or the topic.
+   */
+  Optional<ErrorCode> sendCommit(@Nullable CommittingMember member, String topic, long offset) {
+    var request = GroupCommitRequest.newBuilder().setGroup(GROUP);
+    Optional.ofNullable(member).ifPresent(request::setMember);
+    request.addTopicsBuilder().setTopic(topic).addOffsetsBuilder().setOffset(offset);
+    return findError(callMethod(GroupMethods.COMMIT_OFFSETS, request.build()));
+  }
+
+  static Optional<ErrorCode> findError(Result<GroupOffsetsResponse> result) {
+    return result.isFailure()
+        ? Optional.of(result.getFailure().getCode())
+        : result.getValue().getTopicsList().stream()
+            .filter(TopicOffsets::hasFailure)
+            .map(topic -> topic.getFailure().getCode())
+            .findFirst();
+  }
+
+  TopicOffsets fetchTopic(String topic) {
+    return callMethod(
+            GroupMethods.FETCH_OFFSETS,
+            GroupFetchRequest.newBuilder().setGroup(GROUP).addTopics(topic).build())
+        .getValue()
+        .getTopics(0);
+  }
+
+  List<Long> fetchOffsets(String topic) {
+    TopicOffsets offsets = fetchTopic(topic);
+    assertThat(offsets.hasFailure()).as("%s", offsets).isFalse();
+    return offsets.getOffsetsList().stream().map(CommittedOffset::getOffset).toList();
+  }
+
+  /** Returns the control loop of a running broker. */
+  ControlLoop getControlLoop() {
+    return brokers.getBrokers().stream()
+        .flatMap(broker -> broker.findInstance().stream())
+        .findFirst()
+        .orElseThrow()
+        .controlLoop();
+  }
+
+  SimulatedBroker getCoordinator() {
+    return brokers
+        .findBroker(
+            getControlLoop().groups().getLocator().findCoordinator(GROUP).getValue().getBrokerId())
+        .orElseThrow();
+  }
+
+  long getCoordinatorMetric(String name) {
+    return getCoordinator().getMachine().getProcess().getMetrics().getValue(name);
+  }
+}

@@ -1,0 +1,117 @@
+package io.seglog.systemtests.groups;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.seglog.client.common.TopicRange;
+import io.seglog.client.group.GroupConsumer;
+import io.seglog.protocol.ClientMethods;
+import io.seglog.systemtests.ClusterExtension;
+import io.seglog.systemtests.CommandResult;
+import io.seglog.systemtests.TestCluster;
+import java.time.Duration;
+import java.util.Map;
+import java.util.UUID;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.extension.RegisterExtension;
+
+/** The group commands and the clients' group APIs, on a cluster without faults. */
+class GroupClientsTest {
+  @RegisterExtension static final ClusterExtension cluster = new ClusterExtension(3);
+
+  /** The name of this test's group, and of its topic, which has the records a to d in one range. */
+  private final String name = UUID.randomUUID().toString();
+
+  private final TopicRange range = new TopicRange(name, 0);
+
+  @BeforeEach
+  void createTopic() {
+    runCommand("topic create NAME").requireSuccess();
+    cluster.runCommand("produce " + name, "a\nb\nc\nd\n").requireSuccess();
+  }
+
+  @Test
+  void resumesAfterLastPrintedRecordAndReportsLag() {
+    assertThat(
+            runCommand("consume NAME --group NAME --from-beginning --max-records 1")
+                .requireSuccess())
+        .isEqualTo("a\n");
+    assertThat(
+            runCommand("group describe NAME --json")
+                .parseJson()
+                .getAsJsonObject()
+                .get("total_lag")
+                .getAsLong())
+        .isEqualTo(3);
+    assertThat(runCommand("group list").requireSuccess()).contains(name);
+    assertThat(
+            runCommand("consume NAME --group NAME --from-beginning --until-end").requireSuccess())
+        .isEqualTo("b\nc\nd\n");
+    assertThat(
+            runCommand("consume NAME --group NAME --from-beginning --until-end").requireSuccess())
+        .isEmpty();
+  }
+
+  @Test
+  void commitsInitialPositionSoThatLaterRecordsAreNotSkipped() {
+    assertThat(runCommand("consume NAME --group NAME --until-end").requireSuccess()).isEmpty();
+    cluster.runCommand("produce " + name, "e\n").requireSuccess();
+    assertThat(runCommand("consume NAME --group NAME --until-end").requireSuccess())
+        .isEqualTo("e\n");
+  }
+
+  @Test
+  void resetsAndDeletesOffsets() {
+    runCommand("group reset NAME --topic NAME --to-offset 5").requireFailure(2, "[0, 4]");
+    runCommand("group reset NAME --topic NAME --to-offset 3").requireSuccess();
+    runCommand("group reset NAME --topic NAME --to-earliest --dry-run").requireSuccess();
+    assertThat(runCommand("consume NAME --group NAME --until-end").requireSuccess())
+        .isEqualTo("d\n");
+    runCommand("group delete NAME").requireSuccess();
+    assertThat(runCommand("group describe NAME").error()).contains("UNKNOWN_GROUP");
+  }
+
+  @Test
+  void commitsRecordsOnlyAfterNextPoll() {
+    try (GroupConsumer consumer = cluster.getClient().createGroupConsumer(name, name)) {
+      assertThat(consumer.poll(TestCluster.TIMEOUT)).isNotEmpty();
+    }
+    assertThat(fetchOffsets()).isEmpty();
+
+    long recordCount;
+    try (GroupConsumer consumer = cluster.getClient().createGroupConsumer(name, name)) {
+      recordCount = consumer.poll(TestCluster.TIMEOUT).size();
+      consumer.poll(Duration.ZERO);
+    }
+    assertThat(fetchOffsets()).isEqualTo(Map.of(range, recordCount));
+  }
+
+  @Test
+  void reportsTrimmedOffsetOnceAndContinuesAtEarliestRecord() {
+    runCommand("group reset NAME --topic NAME --to-earliest").requireSuccess();
+    cluster.getAdmin().trimRange(range, 3).join();
+    TestCluster.waitUntil(
+        "the leader applies the trim",
+        () ->
+            cluster
+                    .getAdmin()
+                    .findOffset(range, ClientMethods.EARLIEST_TIMESTAMP)
+                    .join()
+                    .getOffset()
+                == 3);
+    try (GroupConsumer consumer = cluster.getClient().createGroupConsumer(name, name)) {
+      assertThatThrownBy(() -> consumer.poll(TestCluster.TIMEOUT))
+          .hasMessageContaining("OFFSET_OUT_OF_RANGE");
+      assertThat(consumer.poll(TestCluster.TIMEOUT).getFirst().offset()).isEqualTo(3);
+    }
+  }
+
+  private Map<TopicRange, Long> fetchOffsets() {
+    return cluster.getClient().getGroupAdmin().fetchOffsets(name, name).join();
+  }
+
+  private CommandResult runCommand(String commandLine) {
+    return cluster.runCommand(commandLine.replace("NAME", name));
+  }
+}
