@@ -138,7 +138,8 @@ class GroupFailoverTest {
               range,
               producer
                       .send(
-                          ProducerRecord.of(topic, null, new byte[] {'x'}).withRange(range.index()))
+                          ProducerRecord.of(topic, null, new byte[] {'x'})
+                              .withRangeIndex(range.index()))
                       .join()
                       .offset()
                   + 1);

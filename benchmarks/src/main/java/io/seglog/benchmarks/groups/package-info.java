@@ -1,0 +1,2 @@
+/** Measures consumer groups on a running cluster. Depends on {@code client}. */
+package io.seglog.benchmarks.groups;
