@@ -94,7 +94,11 @@ class MonitoringTest {
 
   @Test
   void consoleDrawsClusterAndShowsNamesAsText() {
-    assertThat(renderPage("/#topic=clicks"))
+    CLUSTER.runCommand("consume clicks --from-beginning --until-end --group <hr>").requireSuccess();
+    CLUSTER.runCommand("produce clicks", "c\n").requireSuccess();
+    assertThat(renderPage("/#topic=clicks&group=%3Chr%3E"))
+        .contains("&lt;hr&gt;</button>", "<td>clicks</td><td>0</td><td>2</td><td>3</td><td>1</td>")
+        .doesNotContain("<hr>")
         .contains(
             "title=\"Broker 2 at",
             "title=\"Shard 0 is",

@@ -31,7 +31,7 @@ record PulsarDriver(String serviceUrl) implements Driver {
       List.of(
           "-Dio.netty.tryReflectionSetAccessible=true",
           "-Dorg.apache.pulsar.shade.io.netty.tryReflectionSetAccessible=true",
-          "-Dorg.slf4j.simpleLogger.defaultLogLevel=warn",
+          "-Dorg.slf4j.simpleLogger.defaultLogLevel=error",
           "--add-opens=java.base/java.io=ALL-UNNAMED",
           "--add-opens=java.base/java.nio=ALL-UNNAMED",
           "--add-opens=java.base/java.util.zip=ALL-UNNAMED",

@@ -45,6 +45,8 @@ final class ConsoleApi {
               .topicAdmin()
               .listTopics(name, "", MAX_TOPIC_COUNT, TIMEOUT_NANOS, widenCallback(callback));
       case "topic" -> lookupTopic(name, widenCallback(callback));
+      case "groups" -> control.groups().listGroups(widenCallback(callback));
+      case "group" -> control.groups().describeGroup(name, widenCallback(callback));
       case "segments" -> listSegments(name, parameters, callback);
       default ->
           callback.accept(

@@ -46,8 +46,8 @@ const getSelection = () => Object.fromEntries(new URLSearchParams(location.hash.
 
 /** @type {(label: string, changes: Record<string, string>, isCurrent?: boolean) => HTMLElement} */
 function createLink(label, changes, isCurrent = false) {
-  const href = `#${new URLSearchParams({ ...getSelection(), ...changes })}`;
-  return createElement("a", { className: "chip", href, ariaCurrent: String(isCurrent) }, label);
+  const onclick = () => (location.hash = String(new URLSearchParams({ ...getSelection(), ...changes })));
+  return createElement("button", { className: "chip", onclick, ariaCurrent: String(isCurrent) }, label);
 }
 
 /** @type {(query: string, parameters?: Record<string, string>) => Promise<Message>} */
@@ -201,11 +201,43 @@ async function loadTopics() {
   );
 }
 
+/** @type {(problems: string[]) => HTMLElement[]} */
+const renderProblems = (problems) => problems.map((problem) => createNote(problem, "error"));
+
+/** @type {() => Promise<Child[]>} */
+async function loadGroups() {
+  const { groups, problems } = await fetchJson("groups");
+  const links = renderListing({ items: groups, unavailableShardIds: [] }, ({ group }) =>
+    createLink(group, { group }),
+  );
+  return [...links, ...renderProblems(problems)];
+}
+
+/** @type {() => Promise<Child[]>} */
+async function loadGroup() {
+  const { group: name } = getSelection();
+  if (!name) return [];
+  const { summary, ranges, problems } = await fetchJson("group", { name });
+  const rows = /** @type {Message[]} */ (ranges)
+    .sort((first, second) => (second.lag ?? 0) - (first.lag ?? 0))
+    .slice(0, MAX_LINK_COUNT)
+    .map(({ topic, rangeIndex, committedOffset, endOffset, lag }) => [
+      topic,
+      ...[rangeIndex, committedOffset, endOffset, lag].map((value) => (value === undefined ? "-" : formatCount(value))),
+    ]);
+  return [
+    createElement("h3", {}, `${name}: ${summary.state}, ${summary.memberCount} members`),
+    createTable(["Topic", "Range", "Committed", "End", "Lag"], rows),
+    ...renderProblems(problems),
+  ];
+}
+
 /** @type {() => Promise<unknown>} */
 const refreshSelection = () =>
   Promise.all([
     updatePanel("topics", loadTopics()),
     updatePanel("topic", loadTopic()),
+    updatePanel("group", loadGroup()),
   ]);
 
 /** @type {() => Promise<unknown>} */
@@ -232,4 +264,6 @@ async function refreshRepeatedly() {
 
 searchInput.addEventListener("input", () => updatePanel("topics", loadTopics()));
 addEventListener("hashchange", refreshSelection);
+// Listing groups asks every broker, so it is not repeated.
+updatePanel("groups", loadGroups());
 refreshRepeatedly();
