@@ -1,6 +1,7 @@
 package io.seglog.server;
 
 import io.seglog.groups.coordinator.GroupSettings;
+import io.seglog.kafka.connection.KafkaSettings;
 import io.seglog.membership.MembershipSettings;
 import io.seglog.metadata.MetadataSettings;
 import io.seglog.metadata.hosting.HostingSettings;
@@ -32,6 +33,7 @@ public final class BrokerConfig {
               MaintenanceSettings.ALL,
               MetadataSettings.ALL,
               GroupSettings.ALL,
+              KafkaSettings.ALL,
               HostingSettings.ALL,
               MembershipSettings.ALL)
           .flatMap(List::stream)

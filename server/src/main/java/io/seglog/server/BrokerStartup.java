@@ -1,5 +1,8 @@
 package io.seglog.server;
 
+import io.seglog.kafka.KafkaListener;
+import io.seglog.kafka.cluster.BrokerServices;
+import io.seglog.kafka.cluster.RangeServices;
 import io.seglog.protocol.Result;
 import io.seglog.protocol.message.ErrorCode;
 import io.seglog.runtime.Address;
@@ -84,12 +87,34 @@ final class BrokerStartup {
     Address address = BrokerConfig.getListenAddress(settings, BrokerSettings.PORT);
     try {
       controlEnvironment.network().listen(address, acceptor::acceptConnection);
+      controlEnvironment
+          .network()
+          .listen(
+              BrokerConfig.getListenAddress(settings, BrokerSettings.KAFKA_PORT),
+              createKafkaListener(broker)::acceptConnection);
       broker.controlLoop().membership().startGossip(address);
     } catch (IOException e) {
       reportFailure(ErrorCode.INVALID_CONFIG, e);
       return;
     }
     callback.accept(Result.ofValue(broker));
+  }
+
+  private static KafkaListener createKafkaListener(Broker broker) {
+    ControlLoop control = broker.controlLoop();
+    List<RangeServices> dataLoops =
+        broker.dataLoops().stream()
+            .map(loop ->
+                new RangeServices(
+                    loop.context(), loop.replication().getRangeLeaders(), loop.reader()))
+            .toList();
+    return new KafkaListener(
+        new BrokerServices(
+            broker.context().clusterId(),
+            dataLoops,
+            control.membership().getShardMap(),
+            broker.getEventLoop(),
+            control.groups()));
   }
 
   private void reportFailure(ErrorCode code, IOException cause) {

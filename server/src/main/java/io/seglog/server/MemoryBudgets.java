@@ -1,6 +1,7 @@
 package io.seglog.server;
 
 import io.seglog.groups.coordinator.GroupSettings;
+import io.seglog.kafka.connection.KafkaSettings;
 import io.seglog.metadata.MetadataSettings;
 import io.seglog.replication.ReplicationSettings;
 import io.seglog.runtime.config.Setting;
@@ -20,6 +21,7 @@ final class MemoryBudgets {
           new Budget(ReplicationSettings.BUFFER_BYTES, 8),
           new Budget(ReplicationSettings.PRODUCER_STATE_BYTES, 8),
           new Budget(GroupSettings.MEMORY_BYTES, 8),
+          new Budget(KafkaSettings.MEMORY_BYTES, 8),
           new Budget(MetadataSettings.QUEUE_BYTES, 32),
           new Budget(MetadataSettings.CACHE_BYTES, 64));
 

@@ -1,0 +1,53 @@
+package io.seglog.kafka;
+
+import io.netty.buffer.ByteBuf;
+import io.seglog.kafka.cluster.BrokerServices;
+import io.seglog.protocol.message.Failure;
+import io.seglog.runtime.Connection;
+import io.seglog.runtime.ConnectionHandler;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Spreads accepted connections over the data loops. A loop creates its adapter for its first
+ * connection, so a broker without Kafka clients loads no Kafka class.
+ */
+public final class KafkaListener {
+  private final BrokerServices broker;
+
+  /** Element i is confined to data loop i. */
+  private final @Nullable KafkaAdapter[] adapters;
+
+  private int nextLoopIndex;
+
+  public KafkaListener(BrokerServices broker) {
+    this.broker = broker;
+    adapters = new KafkaAdapter[broker.dataLoops().size()];
+  }
+
+  /** Accepts a connection on the control loop. */
+  public ConnectionHandler acceptConnection(Connection connection) {
+    int loopIndex = nextLoopIndex;
+    nextLoopIndex = (loopIndex + 1) % adapters.length;
+    return new ConnectionHandler() {
+      @Override
+      public void onFrame(ByteBuf frame) {
+        ByteBuf firstFrame = frame.copy();
+        connection.transferTo(
+            broker.dataLoops().get(loopIndex).getEventLoop(),
+            moved -> getAdapter(loopIndex).adoptConnection(moved, firstFrame));
+      }
+
+      @Override
+      public void onClose(Failure cause) {}
+    };
+  }
+
+  private KafkaAdapter getAdapter(int loopIndex) {
+    KafkaAdapter adapter = adapters[loopIndex];
+    if (adapter == null) {
+      adapter = new KafkaAdapter(broker, broker.dataLoops().get(loopIndex));
+      adapters[loopIndex] = adapter;
+    }
+    return adapter;
+  }
+}

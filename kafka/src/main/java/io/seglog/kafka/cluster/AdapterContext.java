@@ -1,0 +1,67 @@
+package io.seglog.kafka.cluster;
+
+import io.seglog.membership.Membership;
+import io.seglog.metadata.MetadataService;
+import io.seglog.metadata.admin.TopicAdmin;
+import io.seglog.protocol.RangeId;
+import io.seglog.runtime.Environment;
+import io.seglog.runtime.EventLoop;
+import io.seglog.runtime.config.Settings;
+
+/** The broker as seen from {@code localLoop}, the data loop on which a handler runs. */
+public record AdapterContext(BrokerServices broker, RangeServices localLoop) {
+  public Environment getEnvironment() {
+    return localLoop.context().environment();
+  }
+
+  public EventLoop getEventLoop() {
+    return localLoop.getEventLoop();
+  }
+
+  public long getNanoTime() {
+    return getEnvironment().clock().getNanoTime();
+  }
+
+  public Settings getSettings() {
+    return localLoop.context().settings();
+  }
+
+  public Membership getMembership() {
+    return localLoop.context().membership();
+  }
+
+  public MetadataService getMetadata() {
+    return localLoop.context().metadata();
+  }
+
+  public TopicAdmin createTopicAdmin() {
+    return new TopicAdmin(
+        localLoop.context().rpc(), getMetadata(), getMembership(), broker.shardMap());
+  }
+
+  public RangeServices getOwnerLoop(RangeId rangeId) {
+    return broker.dataLoops().get(rangeId.getLoopIndex(broker.dataLoops().size()));
+  }
+
+  public boolean isLocal(RangeServices loop) {
+    return loop.context().loopIndex() == localLoop.context().loopIndex();
+  }
+
+  /** Runs {@code task} on {@code loop}: inline if that is the local loop. */
+  public void runOnLoop(RangeServices loop, Runnable task) {
+    if (isLocal(loop)) {
+      task.run();
+    } else {
+      loop.getEventLoop().execute(task);
+    }
+  }
+
+  /** Runs {@code task} on the local loop, for a caller that runs on {@code loop}. */
+  public void returnFromLoop(RangeServices loop, Runnable task) {
+    if (isLocal(loop)) {
+      task.run();
+    } else {
+      getEventLoop().execute(task);
+    }
+  }
+}

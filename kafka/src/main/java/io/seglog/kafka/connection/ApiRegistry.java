@@ -1,0 +1,72 @@
+package io.seglog.kafka.connection;
+
+import static java.util.Objects.requireNonNull;
+
+import java.util.EnumMap;
+import java.util.Map;
+import java.util.function.Consumer;
+import org.apache.kafka.common.message.ApiVersionsResponseData;
+import org.apache.kafka.common.protocol.ApiKeys;
+import org.apache.kafka.common.protocol.Errors;
+import org.apache.kafka.common.requests.AbstractRequest;
+import org.apache.kafka.common.requests.ApiVersionsRequest;
+import org.apache.kafka.common.requests.RequestHeader;
+
+/** The APIs that one loop serves. It answers ApiVersions with exactly the registered versions. */
+public final class ApiRegistry {
+  private record Api<R extends AbstractRequest>(
+      int maxVersion, Class<R> requestClass, Consumer<KafkaCall<R>> handler) {
+    void dispatchRequest(
+        KafkaConnection connection, RequestHeader header, AbstractRequest request, int sizeBytes) {
+      handler.accept(connection.beginCall(header, requestClass.cast(request), sizeBytes));
+    }
+  }
+
+  private final Map<ApiKeys, Api<?>> apisByKey = new EnumMap<>(ApiKeys.class);
+
+  public ApiRegistry() {
+    registerApi(
+        ApiKeys.API_VERSIONS,
+        4,
+        ApiVersionsRequest.class,
+        call ->
+            call.sendResponse(
+                listVersions(call.getRequest().isValid() ? Errors.NONE : Errors.INVALID_REQUEST)));
+  }
+
+  /**
+   * Serves {@code key} from the oldest version that the codec knows to {@code maxVersion}. {@code
+   * handler} runs on the connection's loop, and must complete each call there exactly once.
+   */
+  public <R extends AbstractRequest> void registerApi(
+      ApiKeys key, int maxVersion, Class<R> requestClass, Consumer<KafkaCall<R>> handler) {
+    apisByKey.put(key, new Api<>(maxVersion, requestClass, handler));
+  }
+
+  boolean isSupported(ApiKeys key, short version) {
+    Api<?> api = apisByKey.get(key);
+    return api != null && version >= key.oldestVersion() && version <= api.maxVersion();
+  }
+
+  void dispatchRequest(
+      KafkaConnection connection, RequestHeader header, AbstractRequest request, int sizeBytes) {
+    requireNonNull(apisByKey.get(header.apiKey()))
+        .dispatchRequest(connection, header, request, sizeBytes);
+  }
+
+  ApiVersionsResponseData listVersions(Errors error) {
+    var response = new ApiVersionsResponseData().setErrorCode(error.code());
+    apisByKey.forEach((key, api) -> {
+      // librdkafka disables gzip, snappy and lz4 unless Produce is advertised from version 0.
+      short minVersion = key == ApiKeys.PRODUCE ? 0 : key.oldestVersion();
+      response
+          .apiKeys()
+          .add(
+              new ApiVersionsResponseData.ApiVersion()
+                  .setApiKey(key.id)
+                  .setMinVersion(minVersion)
+                  .setMaxVersion((short) api.maxVersion()));
+    });
+    return response;
+  }
+}

@@ -1,0 +1,54 @@
+package io.seglog.kafka.connection;
+
+import org.apache.kafka.common.errors.ApiException;
+import org.apache.kafka.common.protocol.ApiMessage;
+import org.apache.kafka.common.requests.AbstractRequest;
+import org.apache.kafka.common.requests.RequestHeader;
+
+/** One request that awaits its response. Complete it on the loop of its connection. */
+public final class KafkaCall<R extends AbstractRequest> {
+  private final KafkaConnection connection;
+  private final RequestHeader header;
+  private final R request;
+  private final ResponseQueue.Slot slot;
+
+  KafkaCall(KafkaConnection connection, RequestHeader header, R request, ResponseQueue.Slot slot) {
+    this.connection = connection;
+    this.header = header;
+    this.request = request;
+    this.slot = slot;
+  }
+
+  /** Returns the request. Its record batches are valid only until the handler returns. */
+  public R getRequest() {
+    return request;
+  }
+
+  public RequestHeader getHeader() {
+    return header;
+  }
+
+  public short getVersion() {
+    return header.apiVersion();
+  }
+
+  public KafkaConnection getConnection() {
+    return connection;
+  }
+
+  /** Encodes {@code response} now, and sends it after the responses to all earlier requests. */
+  public void sendResponse(ApiMessage response) {
+    connection.completeCall(
+        slot, connection.encodeResponse(header.correlationId(), response, getVersion()));
+  }
+
+  /** Fails every item of the request with the error code of {@code exception}. */
+  public void sendError(ApiException exception) {
+    sendResponse(request.getErrorResponse(exception).data());
+  }
+
+  /** Completes a request to which the client expects no response. */
+  public void skipResponse() {
+    connection.completeCall(slot, null);
+  }
+}

@@ -1,0 +1,162 @@
+package io.seglog.kafka.connection;
+
+import static java.util.Objects.requireNonNullElse;
+
+import io.netty.buffer.ByteBuf;
+import io.seglog.protocol.Failures;
+import io.seglog.protocol.Frames;
+import io.seglog.protocol.MalformedDataException;
+import io.seglog.protocol.message.Failure;
+import io.seglog.runtime.Address;
+import io.seglog.runtime.Connection;
+import io.seglog.runtime.ConnectionHandler;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Function;
+import org.apache.kafka.common.message.RequestHeaderData;
+import org.apache.kafka.common.protocol.ApiKeys;
+import org.apache.kafka.common.protocol.ApiMessage;
+import org.apache.kafka.common.protocol.Errors;
+import org.apache.kafka.common.requests.AbstractRequest;
+import org.apache.kafka.common.requests.RequestHeader;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * One client's connection. Its requests run concurrently, and it stops reading while too many are
+ * in flight or the client does not read its responses. A request that cannot be decoded closes it.
+ */
+public final class KafkaConnection implements ConnectionHandler {
+  private static final Logger LOG = LoggerFactory.getLogger(KafkaConnection.class);
+
+  /** The API key, the version and the correlation id, which start every header version. */
+  private static final int HEADER_PREFIX_BYTES = 8;
+
+  private final Connection connection;
+  private final ApiRegistry registry;
+  private final long maxRequestHeapBytes;
+  private final ResponseQueue responses;
+  private final Map<Class<?>, Object> statesByClass = new LinkedHashMap<>(4);
+  private final List<Runnable> closeListeners = new ArrayList<>(0);
+  private int pauseCount;
+
+  public KafkaConnection(Connection connection, ApiRegistry registry, long maxRequestHeapBytes) {
+    this.connection = connection;
+    this.registry = registry;
+    this.maxRequestHeapBytes = maxRequestHeapBytes;
+    responses = new ResponseQueue(connection);
+  }
+
+  public Address getRemoteAddress() {
+    return connection.getRemoteAddress();
+  }
+
+  /** Returns what a handler keeps for this connection, which {@code factory} creates once. */
+  public <T> T getState(Class<T> stateClass, Function<KafkaConnection, T> factory) {
+    Object state = statesByClass.get(stateClass);
+    if (state == null) {
+      state = factory.apply(this);
+      statesByClass.put(stateClass, state);
+    }
+    return stateClass.cast(state);
+  }
+
+  /** Adds a listener. Call this before the handler of a request returns. */
+  public void addCloseListener(Runnable listener) {
+    closeListeners.add(listener);
+  }
+
+  /** Delivers no further request until each pause has had its {@link #resumeReading}. */
+  public void pauseReading() {
+    pauseCount++;
+    updateReading();
+  }
+
+  public void resumeReading() {
+    pauseCount--;
+    updateReading();
+  }
+
+  public void close() {
+    connection.close();
+  }
+
+  @Override
+  public void onFrame(ByteBuf frame) {
+    Frames.requireReadable(frame, HEADER_PREFIX_BYTES, "Kafka request header");
+    ByteBuffer buffer = frame.nioBuffer().slice();
+    short keyId = buffer.getShort(0);
+    short version = buffer.getShort(Short.BYTES);
+    if (ApiKeys.hasId(keyId) && registry.isSupported(ApiKeys.forId(keyId), version)) {
+      handleRequest(buffer);
+    } else if (keyId == ApiKeys.API_VERSIONS.id) {
+      // A newer client reads this refusal as version 0, and retries with a listed version.
+      ApiMessage refusal = registry.listVersions(Errors.UNSUPPORTED_VERSION);
+      completeCall(
+          responses.reserveSlot(0),
+          encodeResponse(buffer.getInt(Integer.BYTES), refusal, (short) 0));
+    } else {
+      throw new MalformedDataException(
+          "Kafka request with apiKey=%d, version=%d is not supported".formatted(keyId, version));
+    }
+    updateReading();
+  }
+
+  @Override
+  public void onWritable() {
+    updateReading();
+  }
+
+  @Override
+  public void onClose(Failure cause) {
+    closeListeners.forEach(Runnable::run);
+  }
+
+  <R extends AbstractRequest> KafkaCall<R> beginCall(
+      RequestHeader header, R request, int sizeBytes) {
+    return new KafkaCall<>(this, header, request, responses.reserveSlot(sizeBytes));
+  }
+
+  /** Returns the frame, or closes the connection if the version cannot express the response. */
+  @Nullable ByteBuf encodeResponse(int correlationId, ApiMessage response, short version) {
+    try {
+      return ResponseWriter.encodeResponse(connection, correlationId, response, version);
+    } catch (RuntimeException e) {
+      // Responses repeat the client's strings, so a client can cause this outside onFrame.
+      LOG.warn(
+          "closing the connection to {}: cannot encode a Kafka response", getRemoteAddress(), e);
+      connection.close();
+      return null;
+    }
+  }
+
+  void completeCall(ResponseQueue.Slot slot, @Nullable ByteBuf frame) {
+    responses.completeSlot(slot, frame);
+    updateReading();
+  }
+
+  private void handleRequest(ByteBuffer buffer) {
+    var reader = new RequestReader(buffer, maxRequestHeapBytes);
+    RequestHeader header;
+    AbstractRequest request;
+    try {
+      short headerVersion =
+          ApiKeys.forId(buffer.getShort(0)).requestHeaderVersion(buffer.getShort(Short.BYTES));
+      header = new RequestHeader(new RequestHeaderData(reader, headerVersion), headerVersion);
+      header.data().setClientId(requireNonNullElse(header.clientId(), ""));
+      request = AbstractRequest.parseRequest(header.apiKey(), header.apiVersion(), reader).request;
+    } catch (RuntimeException e) {
+      throw new MalformedDataException(
+          "malformed Kafka request: " + Failures.quoteText(e.toString()), e);
+    }
+    registry.dispatchRequest(this, header, request, buffer.limit() + reader.getHeapBytes());
+  }
+
+  private void updateReading() {
+    connection.setReadingPaused(pauseCount > 0 || responses.isFull() || !connection.isWritable());
+  }
+}
