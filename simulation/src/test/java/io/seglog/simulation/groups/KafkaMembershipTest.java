@@ -1,0 +1,175 @@
+package io.seglog.simulation.groups;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.seglog.groups.coordinator.ClassicMembership;
+import io.seglog.groups.coordinator.HostedGroup;
+import io.seglog.groups.statemachine.MemberClient;
+import io.seglog.protocol.message.BrokerState;
+import io.seglog.server.ControlLoop;
+import java.nio.ByteBuffer;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import org.apache.kafka.clients.consumer.ConsumerPartitionAssignor;
+import org.apache.kafka.clients.consumer.internals.ConsumerProtocol;
+import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.errors.InvalidRegularExpression;
+import org.apache.kafka.common.message.ConsumerGroupHeartbeatRequestData;
+import org.apache.kafka.common.message.HeartbeatRequestData;
+import org.apache.kafka.common.message.JoinGroupRequestData;
+import org.apache.kafka.common.message.JoinGroupRequestData.JoinGroupRequestProtocol;
+import org.apache.kafka.common.message.JoinGroupResponseData;
+import org.apache.kafka.common.message.SyncGroupRequestData;
+import org.apache.kafka.common.message.SyncGroupRequestData.SyncGroupRequestAssignment;
+import org.apache.kafka.common.message.SyncGroupResponseData;
+import org.apache.kafka.common.protocol.Errors;
+import org.apache.kafka.common.utils.Utils;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Passes Kafka's membership requests directly to the coordinator. */
+class KafkaMembershipTest {
+  private static final String GROUP = GroupCluster.GROUP;
+  private static final MemberClient CLIENT = new MemberClient("test", "192.0.2.1", 5);
+
+  private final GroupCluster cluster = new GroupCluster(3);
+  private final ControlLoop coordinator =
+      cluster.getCoordinator().findInstance().orElseThrow().controlLoop();
+  private final HostedGroup group =
+      coordinator.groups().getLocalCoordinator().acquireGroup(GROUP).getValue();
+  private final ClassicMembership classic = group.getClassicMembership();
+
+  @Test
+  void removesUnassignableTopicFromClassicAssignmentUntilItIsAvailable() {
+    cluster.createTopic("clicks", 1);
+    JoinGroupResponseData member = joinGroup(reserveMemberId());
+    var clicks = new TopicPartition("clicks", 0);
+    ByteBuffer payload =
+        ConsumerProtocol.serializeAssignment(
+            new ConsumerPartitionAssignor.Assignment(
+                List.of(clicks, new TopicPartition("views", 0))));
+    var sync =
+        new SyncGroupRequestData()
+            .setGroupId(GROUP)
+            .setMemberId(member.memberId())
+            .setGenerationId(member.generationId())
+            .setAssignments(
+                List.of(
+                    new SyncGroupRequestAssignment()
+                        .setMemberId(member.memberId())
+                        .setAssignment(Utils.toArray(payload))));
+    var heartbeat =
+        new HeartbeatRequestData()
+            .setGroupId(GROUP)
+            .setMemberId(member.memberId())
+            .setGenerationId(member.generationId());
+
+    SyncGroupResponseData response =
+        cluster.simulator.awaitResult(callback -> classic.syncGroup(CLIENT, sync, callback));
+    assertThat(
+            ConsumerProtocol.deserializeAssignment(ByteBuffer.wrap(response.assignment()))
+                .partitions())
+        .containsExactly(clicks);
+    assertThat(classic.handleHeartbeat(CLIENT, heartbeat).errorCode())
+        .isEqualTo(Errors.NONE.code());
+
+    cluster.createTopic("views", 1);
+    cluster.simulator.runFor(Duration.ofSeconds(6));
+    assertThat(classic.handleHeartbeat(CLIENT, heartbeat).errorCode())
+        .isEqualTo(Errors.REBALANCE_IN_PROGRESS.code());
+  }
+
+  @Test
+  void answersWaitingJoinWhenItIsRepeatedOrCoordinatorMoves() {
+    joinGroup(reserveMemberId());
+    JoinGroupRequestData request = createJoin(reserveMemberId());
+    var errors = new ArrayList<Errors>();
+    for (int i = 0; i < 2; i++) {
+      classic.joinGroup(
+          CLIENT, request, response -> errors.add(Errors.forCode(response.errorCode())));
+    }
+    coordinator.membership().setLocalState(BrokerState.STOPPING);
+
+    cluster.runUntil(() -> errors.size() == 2);
+    assertThat(errors).containsExactly(Errors.REBALANCE_IN_PROGRESS, Errors.NOT_COORDINATOR);
+    assertThat(coordinator.environment().metrics().getValue("group_memory_bytes")).isZero();
+  }
+
+  @Test
+  void assignsExistingAndLaterTopicsThatMatchPattern() {
+    cluster.createTopic("clicks-eu", 1);
+    cluster.createTopic("views", 1);
+    assertThat(listTopicsAfterHeartbeats(3)).containsExactly("clicks-eu");
+    cluster.createTopic("clicks-us", 1);
+    assertThat(listTopicsAfterHeartbeats(35)).containsExactlyInAnyOrder("clicks-eu", "clicks-us");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"(", "((a{1000}){1,1000}){1000,}"})
+  void refusesMalformedOrOversizedPattern(String pattern) {
+    assertThatThrownBy(() -> subscribeToPattern(pattern))
+        .isInstanceOf(InvalidRegularExpression.class);
+  }
+
+  private List<String> listTopicsAfterHeartbeats(int heartbeatCount) {
+    for (int i = 0; i < heartbeatCount; i++) {
+      subscribeToPattern("clicks-[a-z]{2}");
+      cluster.simulator.runFor(Duration.ofSeconds(1));
+    }
+    return group
+        .getStateMachine()
+        .describeConsumerGroup()
+        .members()
+        .getFirst()
+        .assignment()
+        .topicPartitions()
+        .stream()
+        .map(topic -> topic.topicName())
+        .toList();
+  }
+
+  private void subscribeToPattern(String pattern) {
+    group
+        .getConsumerMembership()
+        .handleHeartbeat(
+            CLIENT,
+            new ConsumerGroupHeartbeatRequestData()
+                .setGroupId(GROUP)
+                .setMemberId("m")
+                .setRebalanceTimeoutMs(60_000)
+                .setTopicPartitions(List.of())
+                .setSubscribedTopicRegex(pattern));
+  }
+
+  private String reserveMemberId() {
+    return joinGroup("").memberId();
+  }
+
+  private JoinGroupResponseData joinGroup(String memberId) {
+    return cluster.simulator.awaitResult(
+        callback -> classic.joinGroup(CLIENT, createJoin(memberId), callback));
+  }
+
+  private static JoinGroupRequestData createJoin(String memberId) {
+    var request =
+        new JoinGroupRequestData()
+            .setGroupId(GROUP)
+            .setMemberId(memberId)
+            .setProtocolType(ConsumerProtocol.PROTOCOL_TYPE)
+            .setSessionTimeoutMs(45_000)
+            .setRebalanceTimeoutMs(60_000);
+    ByteBuffer subscription =
+        ConsumerProtocol.serializeSubscription(
+            new ConsumerPartitionAssignor.Subscription(List.of("clicks", "views")));
+    request
+        .protocols()
+        .add(
+            new JoinGroupRequestProtocol()
+                .setName("range")
+                .setMetadata(Utils.toArray(subscription)));
+    return request;
+  }
+}
