@@ -85,6 +85,10 @@ public final class BrokerProcesses {
     builder.environment().put("CLASSPATH", System.getProperty("java.class.path"));
     // By default glibc creates up to 8 arenas per host core, each of which retains freed memory.
     builder.environment().putIfAbsent("MALLOC_ARENA_MAX", "2");
+    if (command.contains(JvmSizing.HUGE_PAGES_OPTION)) {
+      // The JVM option covers only the heap, not the tail cache and the other direct buffers.
+      builder.environment().putIfAbsent("GLIBC_TUNABLES", "glibc.malloc.hugetlb=1");
+    }
     return builder.start();
   }
 

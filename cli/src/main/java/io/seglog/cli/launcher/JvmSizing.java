@@ -7,6 +7,8 @@ import java.util.List;
 
 /** Chooses the JVM options of brokers that share a host with the given cores and memory. */
 record JvmSizing(int hostCoreCount, long hostMemoryBytes) {
+  static final String HUGE_PAGES_OPTION = "-XX:+UseTransparentHugePages";
+
   private static final long MIB = 1 << 20;
   private static final long MIN_MEMORY_BYTES = 96 * MIB;
   private static final long MAX_MEMORY_BYTES = 4096 * MIB;
@@ -19,6 +21,13 @@ record JvmSizing(int hostCoreCount, long hostMemoryBytes) {
           "-XX:MinHeapFreeRatio=20",
           "-XX:MaxHeapFreeRatio=40",
           "-XX:TrimNativeHeapInterval=10000");
+  // bin/seglog has the same options for "seglog server". journal/jvm-tuning.md has their effects.
+  private static final List<String> LARGE_NODE_OPTIONS =
+      List.of(
+          "-XX:MaxTenuringThreshold=1",
+          "-Dio.netty.allocator.type=pooled",
+          "-Dio.netty.buffer.checkAccessible=false");
+  private static final int YOUNG_MIB_PER_CORE = 24;
   private static final int MAX_CORE_COUNT = 4;
   // With more brokers per core, the optimizing compiler uses more CPU and memory than it saves.
   private static final int MAX_OPTIMIZED_BROKERS_PER_CORE = 2;
@@ -77,6 +86,12 @@ record JvmSizing(int hostCoreCount, long hostMemoryBytes) {
     }
     if (isSmallNode(options, brokerCount)) {
       jvmOptions.addAll(SMALL_NODE_OPTIONS);
+    } else if (!small) {
+      jvmOptions.addAll(LARGE_NODE_OPTIONS);
+      if (System.getProperty("os.name").equals("Linux")) {
+        jvmOptions.add(HUGE_PAGES_OPTION);
+      }
+      jvmOptions.add("-Xmn" + Math.min(heapMib / 8, (long) YOUNG_MIB_PER_CORE * coreCount) + "m");
     }
     jvmOptions.addAll(options.jvmOptions());
     return jvmOptions;

@@ -61,6 +61,10 @@ final class LedRange implements LeaderRange {
   private RangeState state = RangeState.getDefaultInstance();
 
   private Route route = Route.getDefaultInstance();
+
+  /** A copy, because each acknowledgement needs it, and reading {@code route} misses the cache. */
+  private int routeEpoch;
+
   private @Nullable RangeAcquisition acquisition;
   private @Nullable ActiveSegment segment;
 
@@ -97,7 +101,7 @@ final class LedRange implements LeaderRange {
 
   @Override
   public int getEpoch() {
-    return route.getEpoch();
+    return routeEpoch;
   }
 
   @Override
@@ -390,6 +394,7 @@ final class LedRange implements LeaderRange {
   private void setState(RangeState newState) {
     state = newState.toBuilder().clearProducerState().build();
     route = Routes.createRoute(newState);
+    routeEpoch = route.getEpoch();
     lastReadSeconds = context.getSeconds();
   }
 

@@ -16,7 +16,10 @@ import java.util.List;
  */
 final class RangeSweeper {
   /** Leaves the shards' capacity to the recoveries for which clients are waiting. */
-  private static final int MAX_ROLLS_PER_TICK = 32;
+  private static final int MAX_HANDOVERS_PER_TICK = 32;
+
+  /** Other rolls mostly follow a failure, when the remaining brokers have the least spare CPU. */
+  private static final int MAX_ROLLS_PER_TICK = 12;
 
   /** Limit on the rolls that only spread replicas over more data centers. */
   private static final int MAX_SPREADING_ROLLS_PER_SECOND = 32;
@@ -127,10 +130,11 @@ final class RangeSweeper {
     void startRolls(List<LedRange> ranges) {
       // A random start keeps the ranges of a failed shard from taking every turn.
       int startIndex = context.getLoop().environment().random().nextInt(ranges.size());
+      int maxRollCount = handingOver ? MAX_HANDOVERS_PER_TICK : MAX_ROLLS_PER_TICK;
       int rollCount = 0;
       for (int i = 0; i < ranges.size(); i++) {
         LedRange range = ranges.get((startIndex + i) % ranges.size());
-        if (needsRoll(range) && range.startPlannedRoll(null) && ++rollCount == MAX_ROLLS_PER_TICK) {
+        if (needsRoll(range) && range.startPlannedRoll(null) && ++rollCount == maxRollCount) {
           requestSweep();
           return;
         }
