@@ -8,14 +8,15 @@ import io.seglog.protocol.message.FindOffsetResponse;
 import io.seglog.protocol.message.InitializeClusterRequest;
 import io.seglog.protocol.message.Operation;
 import io.seglog.protocol.message.OperationResult;
+import io.seglog.protocol.message.PingResponse;
 import io.seglog.protocol.message.ReadSegmentRequest;
 import io.seglog.protocol.message.raft.DescribeShardReplicasResponse;
 
 /** The methods that clients call. */
 public final class ClientMethods {
   /** Answered at once by every loop. */
-  public static final RpcMethod<Empty, Empty> PING =
-      new RpcMethod<>(MessageType.PING, Empty.parser(), Empty.parser());
+  public static final RpcMethod<Empty, PingResponse> PING =
+      new RpcMethod<>(MessageType.PING, Empty.parser(), PingResponse.parser());
 
   /** Served by the control loop of any broker, which forwards the operation to its shard. */
   public static final RpcMethod<Operation, OperationResult> METADATA =

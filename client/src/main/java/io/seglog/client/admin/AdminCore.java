@@ -39,6 +39,7 @@ import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.LongFunction;
 
 /**
  * The single-threaded admin client, for code that runs on the client's event loop. {@link Admin} is
@@ -48,6 +49,7 @@ public final class AdminCore {
   private final ClientContext context;
   private final Environment environment;
   private final ControlClient control;
+  private final BrokerClock brokerClock;
   private final long timeoutNanos;
 
   /** Lets concurrent offset requests for one topic share a lookup. */
@@ -57,6 +59,7 @@ public final class AdminCore {
     this.context = context;
     environment = context.getEnvironment();
     control = context.getControlClient();
+    brokerClock = new BrokerClock(context);
     timeoutNanos = context.getConfig().timeout().toNanos();
   }
 
@@ -70,10 +73,11 @@ public final class AdminCore {
             .setName(name)
             .setTopicId(TopicId.generate(name, environment.random()).toKey())
             .setRangeCount(rangeCount)
-            .setIssuedAtMillis(environment.clock().getEpochMillis())
             .addAllConfigOverrides(encodeConfig(config));
-    executeOperation(
-        Operation.newBuilder().setCreateTopic(request), OperationResult::getTopic, callback);
+    changeTopic(
+        issuedAtMillis ->
+            Operation.newBuilder().setCreateTopic(request.setIssuedAtMillis(issuedAtMillis)),
+        callback);
   }
 
   public void deleteTopic(String name, Consumer<Result<Empty>> callback) {
@@ -114,7 +118,6 @@ public final class AdminCore {
         AlterTopic.newBuilder()
             .setRequestId(environment.random().nextLong())
             .setRangeCount(rangeCount)
-            .setIssuedAtMillis(environment.clock().getEpochMillis())
             .addAllConfigChanges(encodeConfig(configToSet));
     new TreeSet<>(keysToReset)
         .forEach(key -> request.addConfigChanges(ConfigEntry.newBuilder().setKey(key)));
@@ -122,9 +125,13 @@ public final class AdminCore {
         name,
         callback,
         topic ->
-            executeOperation(
-                Operation.newBuilder().setAlterTopic(request.setTopicId(topic.getTopicId())),
-                OperationResult::getTopic,
+            changeTopic(
+                issuedAtMillis ->
+                    Operation.newBuilder()
+                        .setAlterTopic(
+                            request
+                                .setTopicId(topic.getTopicId())
+                                .setIssuedAtMillis(issuedAtMillis)),
                 callback));
   }
 
@@ -231,6 +238,17 @@ public final class AdminCore {
             .map(entry ->
                 ConfigEntry.newBuilder().setKey(entry.getKey()).setValue(entry.getValue()).build())
             .toList();
+  }
+
+  /** Executes the operation that {@code operationFactory} builds for an issue time. */
+  private void changeTopic(
+      LongFunction<Operation.Builder> operationFactory, Consumer<Result<TopicInfo>> callback) {
+    brokerClock.readEpochMillis(
+        Result.forwardFailure(
+            callback,
+            issuedAtMillis ->
+                executeOperation(
+                    operationFactory.apply(issuedAtMillis), OperationResult::getTopic, callback)));
   }
 
   private <T> void executeOperation(

@@ -14,6 +14,7 @@ import io.seglog.protocol.RpcMethod;
 import io.seglog.protocol.message.Empty;
 import io.seglog.protocol.message.ErrorCode;
 import io.seglog.protocol.message.Failure;
+import io.seglog.protocol.message.PingResponse;
 import io.seglog.runtime.Backoff;
 import io.seglog.runtime.Cancellable;
 import io.seglog.runtime.Environment;
@@ -227,11 +228,11 @@ public class BrokerLink {
     }
   }
 
-  private static void sendPing(RpcChannel openChannel, Consumer<Result<Empty>> callback) {
+  private static void sendPing(RpcChannel openChannel, Consumer<Result<PingResponse>> callback) {
     openChannel.call(ClientMethods.PING, Empty.getDefaultInstance(), PING_TIMEOUT_NANOS, callback);
   }
 
-  private void handleProbeResult(Result<Empty> result) {
+  private void handleProbeResult(Result<PingResponse> result) {
     if (result.isFailure()) {
       // A connection that has closed ends the probe through failLink instead.
       probing &= channel == null || !channel.isOpen();

@@ -56,8 +56,13 @@ final class RetentionScheduler {
   }
 
   void proposeDueTopics() {
+    if (entriesByTime.isEmpty()) {
+      return;
+    }
+    context.clusterClock().sampleIfDue();
     long nowMillis = context.getEpochMillis();
-    while (pendingCommandCount < MAX_PENDING_COMMAND_COUNT
+    while (context.clusterClock().isConfirmed()
+        && pendingCommandCount < MAX_PENDING_COMMAND_COUNT
         && !entriesByTime.isEmpty()
         && entriesByTime.first().dueMillis() <= nowMillis) {
       DueTopic entry = entriesByTime.first();

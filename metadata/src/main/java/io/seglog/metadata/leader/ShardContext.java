@@ -22,6 +22,7 @@ record ShardContext(
     Placement placement,
     ReplicaClassifier replicaClassifier,
     EncodedTopicCache encodedTopics,
+    ClusterClock clusterClock,
     long maxQueueBytes,
     long maxRangeCount,
     long maxOffsetBytes) {
@@ -34,6 +35,7 @@ record ShardContext(
         placement,
         new ReplicaClassifier(membership, rpc.getEnvironment().clock(), settings),
         new EncodedTopicCache(settings.getValue(MetadataSettings.CACHE_BYTES)),
+        new ClusterClock(rpc, membership),
         settings.getValue(MetadataSettings.QUEUE_BYTES),
         settings.getValue(MetadataSettings.SHARD_MAX_RANGES),
         settings.getValue(MetadataSettings.SHARD_MAX_OFFSET_BYTES));
@@ -44,7 +46,7 @@ record ShardContext(
   }
 
   long getEpochMillis() {
-    return rpc.getEnvironment().clock().getEpochMillis();
+    return clusterClock.getEpochMillis();
   }
 
   LongAdder registerCounter(String name, String help) {

@@ -24,7 +24,7 @@ final class RequestHistory {
   /** Entries that are kept regardless of age, so that a quiet shard tolerates any clock skew. */
   static final int MIN_ENTRY_COUNT = 1024;
 
-  private static final int MAX_ENTRY_COUNT = 65_536;
+  static final int MAX_ENTRY_COUNT = 65_536;
   private static final long MAX_AGE_MILLIS = TimeUnit.MINUTES.toMillis(10);
 
   private record Entry(long issuedAtMillis, long key, ErrorCode code) {}
@@ -58,14 +58,20 @@ final class RequestHistory {
     return entry == null ? null : entry.code();
   }
 
-  /** Returns a failure if an absent request with this issue time may have been evicted. */
-  @Nullable Failure checkHorizon(long issuedAtMillis) {
-    return issuedAtMillis >= horizonMillis
+  /**
+   * Returns a failure if an absent request with this issue time may have been evicted. A history
+   * that is half full also refuses issue times in the future, because evicting one would raise the
+   * horizon above the requests of every other client.
+   */
+  @Nullable Failure checkIssueTime(long issuedAtMillis, long timeMillis) {
+    long maxMillis =
+        evictionQueue.size() < MAX_ENTRY_COUNT / 2 ? Long.MAX_VALUE : timeMillis + MAX_AGE_MILLIS;
+    return issuedAtMillis >= horizonMillis && issuedAtMillis <= maxMillis
         ? null
         : Failures.create(
             ErrorCode.OUTCOME_UNKNOWN,
-            "issued_at_millis=%d precedes the shard's request history, which starts at %d; check the requester's clock"
-                .formatted(issuedAtMillis, horizonMillis));
+            "issued_at_millis=%d is outside [%d, %d], the span of the shard's request history; check the brokers' clocks"
+                .formatted(issuedAtMillis, horizonMillis, maxMillis));
   }
 
   void recordOutcome(long key, long issuedAtMillis, ErrorCode code, long timeMillis) {

@@ -53,7 +53,8 @@ final class TopicCommands {
     if (firstOutcome != null) {
       return repeatCreateOutcome(create, firstOutcome, context);
     }
-    Failure horizonFailure = creates.checkHorizon(create.getIssuedAtMillis());
+    Failure horizonFailure =
+        creates.checkIssueTime(create.getIssuedAtMillis(), context.timeMillis());
     if (horizonFailure != null) {
       return Result.ofFailure(horizonFailure);
     }
@@ -130,7 +131,7 @@ final class TopicCommands {
   private Result<Reply> applyNewAlter(
       Topic topic, long key, Command command, CommandContext context) {
     AlterTopic alter = command.getOperation().getAlterTopic();
-    Failure horizonFailure = alters.checkHorizon(alter.getIssuedAtMillis());
+    Failure horizonFailure = alters.checkIssueTime(alter.getIssuedAtMillis(), context.timeMillis());
     if (horizonFailure != null) {
       return Result.ofFailure(horizonFailure);
     }

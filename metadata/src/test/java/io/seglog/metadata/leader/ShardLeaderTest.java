@@ -20,6 +20,7 @@ import io.seglog.protocol.message.Operation;
 import io.seglog.protocol.message.RangeState;
 import io.seglog.protocol.message.Route;
 import io.seglog.protocol.message.TopicInfo;
+import java.time.Duration;
 import java.util.List;
 import java.util.Set;
 import org.junit.jupiter.api.Test;
@@ -32,6 +33,30 @@ class ShardLeaderTest {
   private final TopicId topicId = cluster.createTopic("t", 12);
   private final RangeId rangeId = topicId.getRangeId(0);
   private final SegmentId firstSegmentId = new SegmentId(rangeId, 1);
+
+  @Test
+  void keepsSegmentWhenClockOfShardLeaderJumpsBeyondRetention() {
+    cluster.rollRange(rangeId, 0, null, replicas);
+    cluster.rollRange(rangeId, 1, buildSeal(5), replicas);
+
+    cluster.getShardLeader().machine.shiftWallClock(Duration.ofDays(30));
+    cluster.runForSeconds(90);
+
+    assertThat(replicas).allMatch(replica -> replica.deletedSegments.isEmpty());
+  }
+
+  @Test
+  void keepsSegmentThatWasSealedWhileClockOfShardLeaderWasBehind() {
+    cluster.getShardLeader().machine.shiftWallClock(Duration.ofDays(-30));
+    cluster.runForSeconds(90);
+    cluster.rollRange(rangeId, 0, null, replicas);
+    cluster.rollRange(rangeId, 1, buildSeal(5), replicas);
+
+    cluster.getShardLeader().machine.killProcess();
+    cluster.runForSeconds(20);
+
+    assertThat(replicas).allMatch(replica -> replica.deletedSegments.isEmpty());
+  }
 
   @Test
   void spreadsRangeLeadersEvenly() {

@@ -79,6 +79,19 @@ class TopicCommandsTest {
   }
 
   @Test
+  void churnWithFutureIssueTimesDoesNotBlockOtherRequesters() {
+    long futureMillis = shard.timeMillis + Duration.ofDays(365).toMillis();
+    for (int count = 0; count <= RequestHistory.MAX_ENTRY_COUNT; count++) {
+      TopicId churnedId = shard.generateId("other");
+      shard.executeOperation(buildCreate("other", churnedId, 1, futureMillis));
+      shard.removeTopic(churnedId);
+    }
+
+    assertThat(shard.executeOperation(buildCreate("t", topicId, 1, shard.timeMillis)).isSuccess())
+        .isTrue();
+  }
+
+  @Test
   void delayedAttemptOfRefusedCreateStaysRefused() {
     TopicId existingId = shard.createTopic("t", 1);
     assertFailure(shard.executeOperation(create), ErrorCode.TOPIC_EXISTS);

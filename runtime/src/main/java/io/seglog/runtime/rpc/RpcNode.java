@@ -9,6 +9,7 @@ import io.seglog.protocol.Result;
 import io.seglog.protocol.RpcMethod;
 import io.seglog.protocol.message.Empty;
 import io.seglog.protocol.message.Hello;
+import io.seglog.protocol.message.PingResponse;
 import io.seglog.runtime.Cancellable;
 import io.seglog.runtime.Environment;
 import java.util.EnumMap;
@@ -50,7 +51,13 @@ public final class RpcNode {
     this.localHello = localHello;
     sweepTimer =
         environment.eventLoop().scheduleRepeating(SWEEP_INTERVAL_NANOS, this::closeIdleChannels);
-    registerMethod(ClientMethods.PING, call -> call.sendResult(Result.DONE));
+    registerMethod(
+        ClientMethods.PING,
+        call ->
+            call.sendResponse(
+                PingResponse.newBuilder()
+                    .setEpochMillis(environment.clock().getEpochMillis())
+                    .build()));
     registerMessage(MessageType.HEARTBEAT, (_, _) -> {});
     // A gauge source is never removed, so short-lived clients must not add one each.
     if (localHello.hasBroker()) {

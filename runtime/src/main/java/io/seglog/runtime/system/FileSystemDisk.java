@@ -26,6 +26,7 @@ public final class FileSystemDisk implements Disk, Closeable {
   private final Path root;
   private final boolean supportsDirectAccess;
   private final FileChannel lockFile;
+  private final ExhaustionRetrier retrier;
 
   /** Creates {@code directory} if it is absent, and locks it. */
   public FileSystemDisk(Path directory) throws IOException {
@@ -40,6 +41,7 @@ public final class FileSystemDisk implements Disk, Closeable {
       lockFile.close();
       throw new IOException("data directory " + root + " is locked by another broker process");
     }
+    retrier = new ExhaustionRetrier(lockFile::isOpen);
   }
 
   @Override
@@ -57,7 +59,9 @@ public final class FileSystemDisk implements Disk, Closeable {
     if (!supportsDirectAccess) {
       fileOptions.remove(DIRECT_OPTION);
     }
-    return new ChannelFile(FileChannel.open(root.resolve(path), fileOptions));
+    FileChannel channel =
+        retrier.runOperation(path, () -> FileChannel.open(root.resolve(path), fileOptions));
+    return new ChannelFile(path, channel, retrier);
   }
 
   @Override
@@ -85,7 +89,13 @@ public final class FileSystemDisk implements Disk, Closeable {
 
   @Override
   public void renameFile(String sourcePath, String targetPath) throws IOException {
-    Files.move(root.resolve(sourcePath), root.resolve(targetPath), StandardCopyOption.ATOMIC_MOVE);
+    retrier.runOperation(
+        targetPath,
+        () ->
+            Files.move(
+                root.resolve(sourcePath),
+                root.resolve(targetPath),
+                StandardCopyOption.ATOMIC_MOVE));
   }
 
   @Override
@@ -95,7 +105,7 @@ public final class FileSystemDisk implements Disk, Closeable {
 
   @Override
   public void syncDirectory(String directory) throws IOException {
-    syncPath(root.resolve(directory));
+    syncAndClose(retrier.runOperation(directory, () -> FileChannel.open(root.resolve(directory))));
   }
 
   @Override
@@ -155,17 +165,18 @@ public final class FileSystemDisk implements Disk, Closeable {
     if (parent != null && !Files.isDirectory(directory)) {
       createDurableDirectory(parent);
       Files.createDirectories(directory);
-      syncPath(parent);
+      syncAndClose(FileChannel.open(parent));
     }
   }
 
-  private static void syncPath(Path path) throws IOException {
-    try (FileChannel channel = FileChannel.open(path, StandardOpenOption.READ)) {
+  private static void syncAndClose(FileChannel channel) throws IOException {
+    try (channel) {
       channel.force(true);
     }
   }
 
-  private record ChannelFile(FileChannel channel) implements DiskFile {
+  private record ChannelFile(String path, FileChannel channel, ExhaustionRetrier retrier)
+      implements DiskFile {
     @Override
     public int read(ByteBuffer destination, long position) throws IOException {
       int totalBytes = 0;
@@ -182,8 +193,9 @@ public final class FileSystemDisk implements Disk, Closeable {
 
     @Override
     public void write(ByteBuffer source, long position) throws IOException {
+      long endPosition = position + source.remaining();
       while (source.hasRemaining()) {
-        position += channel.write(source, position);
+        retrier.runOperation(path, () -> channel.write(source, endPosition - source.remaining()));
       }
     }
 

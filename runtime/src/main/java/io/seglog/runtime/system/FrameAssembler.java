@@ -54,6 +54,10 @@ final class FrameAssembler {
     return frame;
   }
 
+  int getBufferedBytes() {
+    return bufferedBytes;
+  }
+
   void discardChunks() {
     chunks.forEach(ByteBuf::release);
     chunks.clear();

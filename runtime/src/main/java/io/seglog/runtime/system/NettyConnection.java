@@ -23,6 +23,7 @@ import java.io.IOException;
 import java.net.ConnectException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -42,9 +43,10 @@ final class NettyConnection extends ChannelInboundHandlerAdapter implements Conn
   private final List<ByteBuf> framesBeforeConnect = new ArrayList<>(0);
   private final Runnable flushTask = this::flushFrames;
   private long bytesBeforeConnect;
-  private NettyEventLoop eventLoop;
+  private volatile NettyEventLoop eventLoop;
   private @Nullable Channel channel;
   private @Nullable ConnectionHandler handler;
+  private @Nullable MemoryAccount memoryAccount;
   private int maxFrameBytes = Frames.MAX_SIZE_BYTES;
   private boolean flushRequested;
   private boolean readingPaused;
@@ -58,6 +60,11 @@ final class NettyConnection extends ChannelInboundHandlerAdapter implements Conn
 
   void setHandler(ConnectionHandler handler) {
     this.handler = handler;
+  }
+
+  /** Counts the buffers of this connection toward the limit of {@code memory}. */
+  void limitMemory(ConnectionMemory memory) {
+    memoryAccount = new MemoryAccount(memory);
   }
 
   /** Starts using a registered, connected channel. */
@@ -113,6 +120,7 @@ final class NettyConnection extends ChannelInboundHandlerAdapter implements Conn
         flushRequested = true;
         eventLoop.execute(flushTask);
       }
+      reportMemoryUsage();
     }
   }
 
@@ -193,6 +201,7 @@ final class NettyConnection extends ChannelInboundHandlerAdapter implements Conn
     } else {
       assembler.addChunk((ByteBuf) message);
       deliverFrames();
+      reportMemoryUsage();
     }
   }
 
@@ -243,6 +252,7 @@ final class NettyConnection extends ChannelInboundHandlerAdapter implements Conn
   private void flushFrames() {
     flushRequested = false;
     requireNonNull(channel).flush();
+    reportMemoryUsage();
   }
 
   private void deliverFrames() {
@@ -268,6 +278,12 @@ final class NettyConnection extends ChannelInboundHandlerAdapter implements Conn
     }
   }
 
+  private void reportMemoryUsage() {
+    if (memoryAccount != null) {
+      memoryAccount.updateUsage();
+    }
+  }
+
   private void reportPeerClose() {
     reportClose(ErrorCode.OUTCOME_UNKNOWN, remoteAddress + " closed the connection");
   }
@@ -278,11 +294,67 @@ final class NettyConnection extends ChannelInboundHandlerAdapter implements Conn
     }
     closed = true;
     assembler.discardChunks();
+    reportMemoryUsage();
     framesBeforeConnect.forEach(ByteBuf::release);
     framesBeforeConnect.clear();
     if (channel != null) {
       channel.flush().close();
     }
     eventLoop.execute(() -> requireNonNull(handler).onClose(Failures.create(code, message)));
+  }
+
+  private final class MemoryAccount implements ConnectionMemory.Holder {
+    private static final long RECHECK_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
+
+    private final ConnectionMemory memory;
+    private long reportedBytes;
+    private boolean recheckScheduled;
+
+    MemoryAccount(ConnectionMemory memory) {
+      this.memory = memory;
+    }
+
+    void updateUsage() {
+      long usedBytes =
+          closed
+              ? 0
+              : (assembler.getBufferedBytes() + getUnsentBytes())
+                  & -ConnectionMemory.GRANULARITY_BYTES;
+      if (usedBytes != reportedBytes) {
+        reportedBytes = usedBytes;
+        memory.setUsedBytes(this, usedBytes);
+      }
+      // No event reports that the socket has taken the remainder of a flush.
+      if (reportedBytes > 0 && !recheckScheduled && !flushRequested && getUnsentBytes() > 0) {
+        recheckScheduled = true;
+        eventLoop.schedule(RECHECK_DELAY_NANOS, () -> runOnCurrentLoop(this::recheckUsage));
+      }
+    }
+
+    @Override
+    public void evictConnection() {
+      runOnCurrentLoop(() -> {
+        LOG.warn(
+            "closing the connection to {}: connection buffers are at their limit, and it holds the"
+                + " most, bufferedBytes={}",
+            remoteAddress,
+            reportedBytes);
+        close();
+      });
+    }
+
+    private void recheckUsage() {
+      recheckScheduled = false;
+      updateUsage();
+    }
+
+    /** Follows the connection if it moves to another loop before {@code task} runs. */
+    private void runOnCurrentLoop(Runnable task) {
+      if (eventLoop.getIoLoop().inEventLoop()) {
+        task.run();
+      } else {
+        eventLoop.execute(() -> runOnCurrentLoop(task));
+      }
+    }
   }
 }

@@ -30,10 +30,12 @@ final class NettyNetwork implements Network {
 
   private final NettyEventLoop eventLoop;
   private final HostResolver resolver;
+  private final ConnectionMemory connectionMemory;
 
-  NettyNetwork(NettyEventLoop eventLoop, HostResolver resolver) {
+  NettyNetwork(NettyEventLoop eventLoop, HostResolver resolver, ConnectionMemory connectionMemory) {
     this.eventLoop = eventLoop;
     this.resolver = resolver;
+    this.connectionMemory = connectionMemory;
   }
 
   @Override
@@ -123,6 +125,7 @@ final class NettyNetwork implements Network {
         new NettyConnection(eventLoop, toAddress((InetSocketAddress) channel.remoteAddress()));
     eventLoop.getIoLoop().register(channel);
     connection.attachChannel(channel);
+    connection.limitMemory(connectionMemory);
     connection.setHandler(acceptor.apply(connection));
   }
 

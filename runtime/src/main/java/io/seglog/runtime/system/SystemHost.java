@@ -2,6 +2,7 @@ package io.seglog.runtime.system;
 
 import io.netty.buffer.ByteBufAllocator;
 import io.netty.util.concurrent.DefaultThreadFactory;
+import io.seglog.protocol.Frames;
 import io.seglog.runtime.Environment;
 import io.seglog.runtime.Host;
 import io.seglog.runtime.metrics.Metrics;
@@ -27,9 +28,16 @@ public final class SystemHost implements Host, AutoCloseable {
   private final List<NettyEventLoop> eventLoops = new CopyOnWriteArrayList<>();
   private final List<ExecutorService> workers = new CopyOnWriteArrayList<>();
   private final HostResolver resolver;
+  private final ConnectionMemory connectionMemory;
 
   /** Creates a host that reports each uncaught exception to {@code fatalErrorHandler}. */
   public SystemHost(Consumer<Throwable> fatalErrorHandler) {
+    // The JVM's limit on direct memory defaults to the maximum heap size.
+    this(fatalErrorHandler, Math.max(Frames.MAX_SIZE_BYTES, Runtime.getRuntime().maxMemory() / 4));
+  }
+
+  SystemHost(Consumer<Throwable> fatalErrorHandler, long connectionMemoryBytes) {
+    connectionMemory = new ConnectionMemory(connectionMemoryBytes);
     this.fatalErrorHandler = fatalErrorHandler;
     resolver = new HostResolver(createWorker("seglog-resolver"));
   }
@@ -48,7 +56,7 @@ public final class SystemHost implements Host, AutoCloseable {
         eventLoop,
         new SystemClock(),
         RandomGeneratorFactory.of("L64X128MixRandom").create(seed),
-        new NettyNetwork(eventLoop, resolver),
+        new NettyNetwork(eventLoop, resolver, connectionMemory),
         ByteBufAllocator.DEFAULT,
         metrics);
   }

@@ -181,7 +181,7 @@ class RpcOverSocketsTest {
     return future.get();
   }
 
-  private static Address findFreeAddress() throws IOException {
+  static Address findFreeAddress() throws IOException {
     try (var socket = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
       return new Address(socket.getInetAddress().getHostAddress(), socket.getLocalPort());
     }

@@ -1,0 +1,48 @@
+package io.seglog.runtime.system;
+
+import java.io.IOException;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.LockSupport;
+import java.util.function.BooleanSupplier;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Repeats a file operation while it fails for lack of disk space or file descriptors. Callers see a
+ * hung disk, from which they recover by themselves, instead of an I/O error, which stops a log
+ * until a restart.
+ *
+ * <p>A write may be repeated, because it supplies its bytes again. An fsync must not be: after a
+ * failure Linux marks the pages as clean, so the next call succeeds without writing them.
+ */
+record ExhaustionRetrier(BooleanSupplier isDiskOpen) {
+  private static final Logger LOG = LoggerFactory.getLogger(ExhaustionRetrier.class);
+  private static final long RETRY_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
+
+  /** The JDK exposes ENOSPC, EDQUOT, EMFILE and ENFILE only as the text of strerror. */
+  private static final List<String> EXHAUSTION_MESSAGES =
+      List.of("No space left on device", "Disk quota exceeded", "Too many open files");
+
+  /** An operation that can be repeated after a failure. */
+  interface FileOperation<T> {
+    T call() throws IOException;
+  }
+
+  <T> T runOperation(String path, FileOperation<T> operation) throws IOException {
+    for (int retryCount = 0; ; retryCount++) {
+      try {
+        return operation.call();
+      } catch (IOException e) {
+        if (EXHAUSTION_MESSAGES.stream().noneMatch(String.valueOf(e.getMessage())::contains)
+            || !isDiskOpen.getAsBoolean()) {
+          throw e;
+        }
+        if (retryCount == 0) {
+          LOG.warn("retrying an operation on path={} until it succeeds: {}", path, e.getMessage());
+        }
+        LockSupport.parkNanos(RETRY_DELAY_NANOS);
+      }
+    }
+  }
+}

@@ -1,0 +1,113 @@
+package io.seglog.runtime.system;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.netty.buffer.ByteBuf;
+import io.seglog.protocol.message.Failure;
+import io.seglog.runtime.Address;
+import io.seglog.runtime.Connection;
+import io.seglog.runtime.ConnectionHandler;
+import io.seglog.runtime.Environment;
+import java.io.DataOutputStream;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.Socket;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.FutureTask;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+
+@Timeout(60)
+class ConnectionMemoryTest {
+  private static final int MIB = 1 << 20;
+
+  private final List<Throwable> fatalErrors = new CopyOnWriteArrayList<>();
+  private final SystemHost host = new SystemHost(fatalErrors::add, 4L * MIB);
+  private final CompletableFuture<Integer> firstClosedPort = new CompletableFuture<>();
+  private Address address;
+
+  /** Answers a frame that holds a count with that many frames of 1 MiB. */
+  private record Responder(Connection connection, CompletableFuture<Integer> closedPort)
+      implements ConnectionHandler {
+    @Override
+    public void onFrame(ByteBuf frame) {
+      for (int count = frame.readInt(); count > 0; count--) {
+        connection.sendFrame(connection.allocateFrame(MIB).writeZero(MIB - Integer.BYTES));
+      }
+    }
+
+    @Override
+    public void onClose(Failure cause) {
+      closedPort.complete(connection.getRemoteAddress().port());
+    }
+  }
+
+  @BeforeEach
+  void startListener() throws Exception {
+    address = RpcOverSocketsTest.findFreeAddress();
+    Environment environment = host.createEnvironment("server");
+    var task =
+        new FutureTask<>(() ->
+            environment
+                .network()
+                .listen(address, connection -> new Responder(connection, firstClosedPort)));
+    environment.eventLoop().execute(task);
+    task.get();
+  }
+
+  @AfterEach
+  void closeHost() {
+    host.close();
+    assertThat(fatalErrors).isEmpty();
+  }
+
+  @Test
+  void evictsPeerThatDoesNotReadItsResponses() throws Exception {
+    try (Socket socket = openSocket()) {
+      requestFrames(socket, 64);
+
+      assertThat(firstClosedPort.get()).isEqualTo(socket.getLocalPort());
+    }
+  }
+
+  @Test
+  void evictsPeerWithTheLargestIncompleteFrame() throws Exception {
+    try (Socket largeSender = openSocket();
+        Socket smallSender = openSocket()) {
+      sendIncompleteFrame(largeSender, 3 * MIB + MIB / 2);
+      sendIncompleteFrame(smallSender, MIB);
+
+      assertThat(firstClosedPort.get()).isEqualTo(largeSender.getLocalPort());
+    }
+  }
+
+  @Test
+  void keepsPeerThatReadsMoreThanTheLimitInTotal() throws Exception {
+    try (Socket socket = openSocket()) {
+      for (int count = 0; count < 16; count++) {
+        requestFrames(socket, 2);
+        assertThat(socket.getInputStream().readNBytes(2 * MIB)).hasSize(2 * MIB);
+      }
+    }
+  }
+
+  private Socket openSocket() throws IOException {
+    return new Socket(InetAddress.getLoopbackAddress(), address.port());
+  }
+
+  private static void requestFrames(Socket socket, int frameCount) throws IOException {
+    var output = new DataOutputStream(socket.getOutputStream());
+    output.writeInt(Integer.BYTES);
+    output.writeInt(frameCount);
+  }
+
+  private static void sendIncompleteFrame(Socket socket, int sizeBytes) throws IOException {
+    var output = new DataOutputStream(socket.getOutputStream());
+    output.writeInt(sizeBytes + 1);
+    output.write(new byte[sizeBytes]);
+  }
+}
