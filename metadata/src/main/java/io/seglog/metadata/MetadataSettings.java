@@ -17,6 +17,13 @@ public final class MetadataSettings {
           "2MiB",
           "0",
           "Memory for each of the two topic caches: the router's and the shard leaders'.");
+  public static final Setting<Long> STATE_BYTES =
+      Setting.ofBytes(
+          "metadata.state.bytes",
+          "8GiB",
+          "1KiB",
+          "Memory for topics and ranges, divided among the shards that a broker hosts. A shard"
+              + " refuses new ones beyond its share, and committed offsets beyond half of it.");
   public static final Setting<Integer> SHARD_MAX_RANGES =
       Setting.ofInteger(
           "metadata.shard.max.ranges",
@@ -41,7 +48,12 @@ public final class MetadataSettings {
 
   public static final List<Setting<?>> ALL =
       List.of(
-          REPAIR_GRACE_PERIOD, QUEUE_BYTES, CACHE_BYTES, SHARD_MAX_RANGES, SHARD_MAX_OFFSET_BYTES);
+          REPAIR_GRACE_PERIOD,
+          QUEUE_BYTES,
+          CACHE_BYTES,
+          STATE_BYTES,
+          SHARD_MAX_RANGES,
+          SHARD_MAX_OFFSET_BYTES);
 
   private MetadataSettings() {}
 }

@@ -44,9 +44,22 @@ public final class ReplicationSettings {
           "Limit, per data loop, on the deduplication state of led ranges. Each producer of each"
               + " range takes about 128 bytes. New producers are refused at the limit.");
 
+  public static final Setting<Long> RANGE_STATE_BYTES =
+      Setting.ofBytes(
+          "replication.range.state.bytes",
+          "8GiB",
+          "4KiB",
+          "Memory for the ranges that a broker leads, divided among the data loops. A range that is"
+              + " read or has an active segment takes about 4 KiB. More are refused at the limit.");
+
   public static final List<Setting<?>> ALL =
       List.of(
-          FAILURE_TIMEOUT, BUFFER_BYTES, LEADER_RANGE_BYTES, PRODUCER_EXPIRY, PRODUCER_STATE_BYTES);
+          FAILURE_TIMEOUT,
+          BUFFER_BYTES,
+          LEADER_RANGE_BYTES,
+          PRODUCER_EXPIRY,
+          PRODUCER_STATE_BYTES,
+          RANGE_STATE_BYTES);
 
   private ReplicationSettings() {}
 }

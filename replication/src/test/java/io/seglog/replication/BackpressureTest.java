@@ -8,6 +8,7 @@ import io.seglog.protocol.BatchView;
 import io.seglog.protocol.RangeId;
 import io.seglog.protocol.Result;
 import io.seglog.protocol.SegmentId;
+import io.seglog.protocol.message.ErrorCode;
 import io.seglog.replication.testing.TestBroker;
 import io.seglog.replication.testing.TestCluster;
 import java.time.Duration;
@@ -50,6 +51,23 @@ final class BackpressureTest {
     assertThat(leader.getStoredEndOffset(segmentId) - follower.getStoredEndOffset(segmentId))
         .isLessThan(100);
     assertThat(results).hasSizeGreaterThan(100).allMatch(Result::isSuccess);
+  }
+
+  @Test
+  void refusesAdditionalRangeAtTheMemoryLimitAndServesTheLoadedOne() {
+    var smallCluster =
+        new TestCluster(
+            1,
+            3,
+            TestCluster.DEFAULT_SETTINGS.withValue(ReplicationSettings.RANGE_STATE_BYTES, "4KiB"));
+    RangeId loadedId = smallCluster.createRange();
+    for (RangeId id : List.of(loadedId, smallCluster.createRange(), loadedId)) {
+      smallCluster.getBroker(0).submitAppend(id, batch, results::add);
+      smallCluster.runForMillis(200);
+    }
+
+    assertThat(results).map(Result::isSuccess).containsExactly(true, false, true);
+    assertThat(results.get(1).getFailure().getCode()).isEqualTo(ErrorCode.OVERLOADED);
   }
 
   private void appendContinuously() {

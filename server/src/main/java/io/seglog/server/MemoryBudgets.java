@@ -12,18 +12,29 @@ import java.util.List;
 /** Lowers the default memory budgets so that they fit a small heap. */
 final class MemoryBudgets {
   /** Limits a default to the maximum heap size divided by {@code heapDivisor}. */
-  private record Budget(Setting<Long> setting, int heapDivisor) {}
+  private record Budget(Setting<Long> setting, int heapDivisor, Kind kind) {}
+
+  private enum Kind {
+    /** Sizes buffers, and is rounded down to a power of two. */
+    BUFFERS,
+    /** The same, but each data loop takes the whole value. */
+    BUFFERS_PER_LOOP,
+    /** Limits the state that clients may create. */
+    STATE
+  }
 
   private static final List<Budget> BUDGETS =
       List.of(
-          new Budget(StorageSettings.CACHE_BYTES, 4),
-          new Budget(StorageSettings.FILE_BYTES, 8),
-          new Budget(ReplicationSettings.BUFFER_BYTES, 8),
-          new Budget(ReplicationSettings.PRODUCER_STATE_BYTES, 8),
-          new Budget(GroupSettings.MEMORY_BYTES, 8),
-          new Budget(KafkaSettings.MEMORY_BYTES, 8),
-          new Budget(MetadataSettings.QUEUE_BYTES, 32),
-          new Budget(MetadataSettings.CACHE_BYTES, 64));
+          new Budget(StorageSettings.CACHE_BYTES, 4, Kind.BUFFERS),
+          new Budget(StorageSettings.FILE_BYTES, 8, Kind.BUFFERS_PER_LOOP),
+          new Budget(ReplicationSettings.BUFFER_BYTES, 8, Kind.BUFFERS_PER_LOOP),
+          new Budget(ReplicationSettings.PRODUCER_STATE_BYTES, 8, Kind.BUFFERS_PER_LOOP),
+          new Budget(ReplicationSettings.RANGE_STATE_BYTES, 2, Kind.STATE),
+          new Budget(MetadataSettings.STATE_BYTES, 3, Kind.STATE),
+          new Budget(GroupSettings.MEMORY_BYTES, 8, Kind.STATE),
+          new Budget(KafkaSettings.MEMORY_BYTES, 8, Kind.BUFFERS),
+          new Budget(MetadataSettings.QUEUE_BYTES, 32, Kind.BUFFERS),
+          new Budget(MetadataSettings.CACHE_BYTES, 64, Kind.BUFFERS));
 
   private MemoryBudgets() {}
 
@@ -32,7 +43,14 @@ final class MemoryBudgets {
     Settings result = settings;
     for (Budget budget : BUDGETS) {
       if (!settings.valuesByKey().containsKey(budget.setting.key())) {
-        long limitBytes = Long.highestOneBit(maxHeapBytes / budget.heapDivisor);
+        long shareBytes = maxHeapBytes / budget.heapDivisor;
+        long limitBytes =
+            switch (budget.kind) {
+              case BUFFERS -> Long.highestOneBit(shareBytes);
+              case BUFFERS_PER_LOOP ->
+                  Long.highestOneBit(shareBytes / BrokerConfig.getDataLoopCount(settings));
+              case STATE -> shareBytes;
+            };
         result =
             result.withValue(
                 budget.setting, Math.min(settings.getValue(budget.setting), limitBytes));

@@ -5,6 +5,7 @@ import io.seglog.metadata.operation.OperationClass;
 import io.seglog.metadata.operation.Operations;
 import io.seglog.metadata.state.Reply;
 import io.seglog.metadata.state.ShardState;
+import io.seglog.metadata.state.TopicTable;
 import io.seglog.protocol.Result;
 import io.seglog.protocol.message.shard.Command;
 import io.seglog.protocol.message.shard.CommandBatch;
@@ -17,13 +18,15 @@ final class CommandProposer {
   private record Proposal(Command command, Consumer<Result<Reply>> callback) {}
 
   private final ShardContext context;
+  private final TopicTable topics;
   private final ShardGroup<List<Result<Reply>>> group;
   private final BatchScheduler<Proposal> scheduler;
   private final LongAdder commandCount;
 
-  CommandProposer(ShardContext context, ShardGroup<List<Result<Reply>>> group) {
+  CommandProposer(ShardContext context, ShardGroup<List<Result<Reply>>> group, TopicTable topics) {
     this.context = context;
     this.group = group;
+    this.topics = topics;
     commandCount =
         context.registerCounter(
             "shard_commands", "Commands proposed by the shard leaders on this broker.");
@@ -54,8 +57,8 @@ final class CommandProposer {
         CommandBatch.newBuilder()
             .setVersion(Math.clamp(group.getCommonCommandVersion(), 1, ShardState.COMMAND_VERSION))
             .setTimeMillis(context.getEpochMillis())
-            .setMaxRangeCount(context.maxRangeCount())
-            .setMaxOffsetBytes(context.maxOffsetBytes());
+            .setMaxRangeCount(context.capacity().computeMaxRangeCount(topics.listTopics().size()))
+            .setMaxOffsetBytes(context.capacity().computeMaxOffsetBytes());
     proposals.forEach(proposal -> batch.addCommands(proposal.command()));
     commandCount.add(proposals.size());
     group.proposeCommand(

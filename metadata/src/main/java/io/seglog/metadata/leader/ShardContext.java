@@ -24,11 +24,15 @@ record ShardContext(
     EncodedTopicCache encodedTopics,
     ClusterClock clusterClock,
     long maxQueueBytes,
-    long maxRangeCount,
-    long maxOffsetBytes) {
+    ShardCapacity capacity) {
   private static final long REPLICA_CALL_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(5);
 
-  ShardContext(RpcNode rpc, Membership membership, Placement placement, Settings settings) {
+  ShardContext(
+      RpcNode rpc,
+      Membership membership,
+      Placement placement,
+      Settings settings,
+      ShardCapacity capacity) {
     this(
         rpc,
         membership,
@@ -37,8 +41,7 @@ record ShardContext(
         new EncodedTopicCache(settings.getValue(MetadataSettings.CACHE_BYTES)),
         new ClusterClock(rpc, membership),
         settings.getValue(MetadataSettings.QUEUE_BYTES),
-        settings.getValue(MetadataSettings.SHARD_MAX_RANGES),
-        settings.getValue(MetadataSettings.SHARD_MAX_OFFSET_BYTES));
+        capacity);
   }
 
   EventLoop getEventLoop() {

@@ -43,7 +43,7 @@ final class ShardLeader {
   ShardLeader(ShardContext context, ShardGroup<List<Result<Reply>>> group, ShardState state) {
     this.context = context;
     this.group = group;
-    proposer = new CommandProposer(context, group);
+    proposer = new CommandProposer(context, group, state.getTopics());
     assigner = new RangeLeaderAssigner(context, proposer);
     reads = new ReadExecutor(context, group, state, assigner);
     maintenance = new ShardMaintenance(context, state, proposer);

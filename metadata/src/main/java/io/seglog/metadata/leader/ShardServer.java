@@ -23,7 +23,9 @@ public final class ShardServer implements ShardApplication.Factory<List<Result<R
   private final Map<Integer, HostedShard> shardsById = new TreeMap<>();
 
   public ShardServer(RpcNode rpc, Membership membership, Placement placement, Settings settings) {
-    context = new ShardContext(rpc, membership, placement, settings);
+    context =
+        new ShardContext(
+            rpc, membership, placement, settings, new ShardCapacity(settings, shardsById::size));
     rpc.registerMethod(Operations.SHARD_REQUEST, this::dispatchRequest);
     membership.addListener(
         context.getEventLoop(), _ -> shardsById.values().forEach(HostedShard::onMemberChange));

@@ -210,7 +210,7 @@ final class OffsetTable {
   private static Result<Reply> createCapacityFailure(CommandContext context) {
     return Result.ofFailure(
         ErrorCode.INVALID_REQUEST,
-        "committed offsets would exceed %d bytes for the group and topic, or metadata.shard.max.offset.bytes=%d"
+        "committed offsets would exceed %d bytes for the group and topic, or %d for the shard, which follows from metadata.shard.max.offset.bytes and metadata.state.bytes"
             .formatted(MAX_ENTRY_BYTES, context.maxOffsetBytes()));
   }
 }

@@ -195,7 +195,8 @@ final class TopicCommands {
   private static Result<Reply> createCapacityFailure(CommandContext context) {
     return Result.ofFailure(
         ErrorCode.INVALID_REQUEST,
-        "the topic's shard would exceed metadata.shard.max.ranges=" + context.maxRangeCount());
+        "the topic's shard would exceed maxRangeCount=%d, which follows from metadata.shard.max.ranges and metadata.state.bytes"
+            .formatted(context.maxRangeCount()));
   }
 
   private static long computeCreateKey(TopicId topicId) {

@@ -8,6 +8,7 @@ import static io.seglog.metadata.TestOperations.buildSeal;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.seglog.metadata.MetadataCluster;
+import io.seglog.metadata.MetadataSettings;
 import io.seglog.metadata.TestBroker;
 import io.seglog.protocol.RangeId;
 import io.seglog.protocol.Result;
@@ -20,6 +21,7 @@ import io.seglog.protocol.message.Operation;
 import io.seglog.protocol.message.RangeState;
 import io.seglog.protocol.message.Route;
 import io.seglog.protocol.message.TopicInfo;
+import io.seglog.runtime.config.Settings;
 import java.time.Duration;
 import java.util.List;
 import java.util.Set;
@@ -56,6 +58,23 @@ class ShardLeaderTest {
     cluster.runForSeconds(20);
 
     assertThat(replicas).allMatch(replica -> replica.deletedSegments.isEmpty());
+  }
+
+  @Test
+  void refusesRangesBeyondTheShareOfStateMemory() {
+    var smallCluster =
+        new MetadataCluster(
+            1, 3, 4, Settings.DEFAULTS.withValue(MetadataSettings.STATE_BYTES, "1MiB"));
+
+    assertThat(
+            smallCluster
+                .executeOperation(smallCluster.generateCreate("large", 4000))
+                .getFailure()
+                .getMessage())
+        .contains("metadata.state.bytes");
+    assertThat(
+            smallCluster.executeOperation(smallCluster.generateCreate("small", 2000)).isSuccess())
+        .isTrue();
   }
 
   @Test

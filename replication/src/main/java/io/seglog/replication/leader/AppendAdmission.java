@@ -13,13 +13,18 @@ import java.util.concurrent.atomic.LongAdder;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Decides which batches a leader refuses, and bounds the memory of waiting appends and producers.
+ * Decides which batches a leader refuses, and bounds the memory of waiting appends, ranges and
+ * producers.
  */
 final class AppendAdmission {
   private static final int OVERLOAD_RETRY_DELAY_MILLIS = 20;
-  private static final int PRODUCER_RETRY_DELAY_MILLIS = 1000;
+  private static final int CAPACITY_RETRY_DELAY_MILLIS = 1000;
+
+  /** Measured heap per led range, including the two replicas that a broker follows for each. */
+  private static final int BYTES_PER_RANGE = 4 << 10;
 
   private final WritePipeline pipeline;
+  private final long maxRangeCount;
   private final long maxProducerCount;
   private final LongAdder overloadCount;
   private final LongAdder throttledProducerCount;
@@ -28,6 +33,10 @@ final class AppendAdmission {
 
   AppendAdmission(PeerContext context, WritePipeline pipeline) {
     this.pipeline = pipeline;
+    maxRangeCount =
+        context.loop().settings().getValue(ReplicationSettings.RANGE_STATE_BYTES)
+            / context.loop().loopCount()
+            / BYTES_PER_RANGE;
     maxProducerCount =
         context.loop().settings().getValue(ReplicationSettings.PRODUCER_STATE_BYTES)
             / ProducerTable.BYTES_PER_PRODUCER;
@@ -70,6 +79,18 @@ final class AppendAdmission {
     return null;
   }
 
+  /** Returns why a client may not add a range to {@code rangeCount} loaded ones, or null. */
+  @Nullable Failure admitRange(int rangeCount) {
+    if (rangeCount < maxRangeCount) {
+      return null;
+    }
+    overloadCount.increment();
+    return Failures.createOverloaded(
+        "the leader has rangeCount=%d in use, the limit of replication.range.state.bytes"
+            .formatted(rangeCount),
+        CAPACITY_RETRY_DELAY_MILLIS);
+  }
+
   void releaseQueuedBytes(int sizeBytes) {
     queuedBytes -= sizeBytes;
   }
@@ -91,7 +112,7 @@ final class AppendAdmission {
       return Failures.createOverloaded(
           "no capacity for a new producer: the range has producerCount=%d, and its leader %d"
               .formatted(producers.getProducerCount(), producerCount),
-          PRODUCER_RETRY_DELAY_MILLIS);
+          CAPACITY_RETRY_DELAY_MILLIS);
     }
     producerCount++;
     return null;

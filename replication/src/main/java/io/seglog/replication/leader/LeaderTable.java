@@ -215,7 +215,9 @@ public final class LeaderTable implements RangeLeaders {
               .formatted(rangeId, context.getLoop().loopIndex()));
     }
     Route followed = context.followers().findFollowedRoute(rangeId);
-    return followed == null ? null : Routes.createRedirect(followed);
+    return followed == null
+        ? context.admission().admitRange(rangesById.size())
+        : Routes.createRedirect(followed);
   }
 
   private @Nullable LedRange findWriter(SegmentId segmentId) {

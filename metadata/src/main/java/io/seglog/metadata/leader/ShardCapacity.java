@@ -1,0 +1,42 @@
+package io.seglog.metadata.leader;
+
+import io.seglog.metadata.MetadataSettings;
+import io.seglog.runtime.config.Settings;
+import java.util.function.IntSupplier;
+
+/**
+ * The limits that a leader sets on the growth of its shard. Every member holds the same state, so a
+ * shard that outgrew the heap would stop all of them, again at each restart.
+ */
+final class ShardCapacity {
+  private static final long TOPIC_SIZE_BYTES = 512;
+  private static final long RANGE_SIZE_BYTES = 96;
+
+  /** Committed offsets may add this fraction of a shard's share to its topics and ranges. */
+  private static final int OFFSET_SHARE_DIVISOR = 2;
+
+  private final long stateBytes;
+  private final long maxRangeCount;
+  private final long maxOffsetBytes;
+  private final IntSupplier hostedShardCount;
+
+  ShardCapacity(Settings settings, IntSupplier hostedShardCount) {
+    stateBytes = settings.getValue(MetadataSettings.STATE_BYTES);
+    maxRangeCount = settings.getValue(MetadataSettings.SHARD_MAX_RANGES);
+    maxOffsetBytes = settings.getValue(MetadataSettings.SHARD_MAX_OFFSET_BYTES);
+    this.hostedShardCount = hostedShardCount;
+  }
+
+  long computeMaxRangeCount(int topicCount) {
+    return Math.clamp(
+        (computeShareBytes() - topicCount * TOPIC_SIZE_BYTES) / RANGE_SIZE_BYTES, 0, maxRangeCount);
+  }
+
+  long computeMaxOffsetBytes() {
+    return Math.min(computeShareBytes() / OFFSET_SHARE_DIVISOR, maxOffsetBytes);
+  }
+
+  private long computeShareBytes() {
+    return stateBytes / Math.max(1, hostedShardCount.getAsInt());
+  }
+}

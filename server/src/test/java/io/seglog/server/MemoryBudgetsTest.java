@@ -1,0 +1,33 @@
+package io.seglog.server;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.seglog.metadata.MetadataSettings;
+import io.seglog.replication.ReplicationSettings;
+import io.seglog.runtime.config.Settings;
+import org.junit.jupiter.api.Test;
+
+class MemoryBudgetsTest {
+  private static final long HEAP_BYTES = 1L << 30;
+
+  @Test
+  void dividesPerLoopBudgetsAmongTheDataLoops() {
+    Settings settings =
+        MemoryBudgets.applyDefaults(
+            Settings.DEFAULTS.withValue(BrokerSettings.DATA_LOOP_COUNT, 16), HEAP_BYTES);
+
+    assertThat(16 * settings.getValue(ReplicationSettings.PRODUCER_STATE_BYTES))
+        .isLessThan(HEAP_BYTES / 2);
+  }
+
+  @Test
+  void lowersOnlyTheBudgetsThatAreNotConfigured() {
+    Settings settings =
+        MemoryBudgets.applyDefaults(
+            Settings.DEFAULTS.withValue(ReplicationSettings.RANGE_STATE_BYTES, HEAP_BYTES),
+            HEAP_BYTES);
+
+    assertThat(settings.getValue(ReplicationSettings.RANGE_STATE_BYTES)).isEqualTo(HEAP_BYTES);
+    assertThat(settings.getValue(MetadataSettings.STATE_BYTES)).isLessThan(HEAP_BYTES / 2);
+  }
+}
