@@ -7,6 +7,7 @@ import io.seglog.kafka.cluster.RangeServices;
 import io.seglog.kafka.connection.ApiRegistry;
 import io.seglog.kafka.connection.KafkaConnection;
 import io.seglog.kafka.connection.KafkaSettings;
+import io.seglog.kafka.group.GroupApis;
 import io.seglog.runtime.Connection;
 import io.seglog.runtime.ConnectionHandler;
 import org.slf4j.Logger;
@@ -21,6 +22,7 @@ final class KafkaAdapter {
 
   KafkaAdapter(BrokerServices broker, RangeServices localLoop) {
     var context = new AdapterContext(broker, localLoop);
+    new GroupApis(registry, context.getEventLoop(), broker.groups()).registerApis();
     memoryBytes = context.getSettings().getValue(KafkaSettings.MEMORY_BYTES);
   }
 

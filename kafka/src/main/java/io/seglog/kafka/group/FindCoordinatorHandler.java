@@ -1,0 +1,61 @@
+package io.seglog.kafka.group;
+
+import io.seglog.groups.coordinator.CoordinatorLocator;
+import io.seglog.membership.Member;
+import io.seglog.protocol.Failures;
+import io.seglog.protocol.Result;
+import io.seglog.protocol.message.BrokerInfo;
+import java.util.function.Consumer;
+import org.apache.kafka.common.message.FindCoordinatorResponseData;
+import org.apache.kafka.common.protocol.ApiMessage;
+import org.apache.kafka.common.protocol.Errors;
+import org.apache.kafka.common.requests.FindCoordinatorRequest;
+
+/** FindCoordinator. */
+record FindCoordinatorHandler(CoordinatorLocator locator) {
+  void findCoordinators(FindCoordinatorRequest request, Consumer<Result<ApiMessage>> callback) {
+    var response = new FindCoordinatorResponseData();
+    byte keyType = request.data().keyType();
+    if (request.version() >= FindCoordinatorRequest.MIN_BATCHED_VERSION) {
+      response.setCoordinators(
+          request.data().coordinatorKeys().stream()
+              .map(key -> findCoordinator(keyType, key))
+              .toList());
+    } else {
+      var coordinator = findCoordinator(keyType, request.data().key());
+      response
+          .setErrorCode(coordinator.errorCode())
+          .setErrorMessage(coordinator.errorMessage())
+          .setNodeId(coordinator.nodeId())
+          .setHost(coordinator.host())
+          .setPort(coordinator.port());
+    }
+    callback.accept(Result.ofValue(response));
+  }
+
+  private FindCoordinatorResponseData.Coordinator findCoordinator(byte keyType, String key) {
+    var coordinator =
+        new FindCoordinatorResponseData.Coordinator().setKey(key).setNodeId(-1).setPort(-1);
+    if (keyType != FindCoordinatorRequest.CoordinatorType.GROUP.id()) {
+      // Transactional producers treat this error as fatal, and retry most others until a timeout.
+      return coordinator
+          .setErrorCode(Errors.TRANSACTIONAL_ID_AUTHORIZATION_FAILED.code())
+          .setErrorMessage("Seglog supports neither transactions nor share groups");
+    }
+    Result<Member> result = locator.findCoordinator(key);
+    if (result.isFailure()) {
+      Errors error =
+          Failures.isRetryable(result.getFailure())
+              ? Errors.COORDINATOR_NOT_AVAILABLE
+              : Errors.INVALID_GROUP_ID;
+      return coordinator
+          .setErrorCode(error.code())
+          .setErrorMessage(result.getFailure().getMessage());
+    }
+    BrokerInfo broker = result.getValue().info();
+    return coordinator
+        .setNodeId(broker.getBrokerId())
+        .setHost(broker.getHost())
+        .setPort(broker.getKafkaPort());
+  }
+}

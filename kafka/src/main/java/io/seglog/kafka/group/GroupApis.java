@@ -1,0 +1,197 @@
+package io.seglog.kafka.group;
+
+import io.seglog.groups.GroupService;
+import io.seglog.groups.coordinator.HostedGroup;
+import io.seglog.groups.statemachine.GroupErrors;
+import io.seglog.groups.statemachine.MemberClient;
+import io.seglog.kafka.connection.ApiRegistry;
+import io.seglog.kafka.connection.KafkaCall;
+import io.seglog.protocol.Result;
+import io.seglog.runtime.EventLoop;
+import java.util.function.BiConsumer;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import org.apache.kafka.common.errors.ApiException;
+import org.apache.kafka.common.message.LeaveGroupResponseData;
+import org.apache.kafka.common.protocol.ApiKeys;
+import org.apache.kafka.common.protocol.ApiMessage;
+import org.apache.kafka.common.requests.AbstractRequest;
+import org.apache.kafka.common.requests.ConsumerGroupDescribeRequest;
+import org.apache.kafka.common.requests.ConsumerGroupHeartbeatRequest;
+import org.apache.kafka.common.requests.DeleteGroupsRequest;
+import org.apache.kafka.common.requests.DescribeGroupsRequest;
+import org.apache.kafka.common.requests.FindCoordinatorRequest;
+import org.apache.kafka.common.requests.HeartbeatRequest;
+import org.apache.kafka.common.requests.JoinGroupRequest;
+import org.apache.kafka.common.requests.JoinGroupResponse;
+import org.apache.kafka.common.requests.LeaveGroupRequest;
+import org.apache.kafka.common.requests.LeaveGroupResponse;
+import org.apache.kafka.common.requests.ListGroupsRequest;
+import org.apache.kafka.common.requests.OffsetCommitRequest;
+import org.apache.kafka.common.requests.OffsetDeleteRequest;
+import org.apache.kafka.common.requests.OffsetFetchRequest;
+import org.apache.kafka.common.requests.SyncGroupRequest;
+
+/** Registers the group APIs, and runs their handlers on the control loop. */
+public record GroupApis(ApiRegistry registry, EventLoop connectionLoop, GroupService groups) {
+  /** May throw an {@link ApiException} instead of responding. */
+  private interface MembershipHandler<R> {
+    void handleRequest(
+        HostedGroup group, MemberClient client, R request, Consumer<ApiMessage> respond);
+  }
+
+  public void registerApis() {
+    registerApi(
+        ApiKeys.FIND_COORDINATOR,
+        6,
+        FindCoordinatorRequest.class,
+        new FindCoordinatorHandler(groups.getLocator())::findCoordinators);
+    registerMembershipApis();
+    // Version 10 of OffsetCommit and OffsetFetch replaces topic names with ids.
+    var commits = new OffsetCommitHandler(groups.getLocalCoordinator());
+    registerApi(ApiKeys.OFFSET_COMMIT, 9, OffsetCommitRequest.class, commits::commitOffsets);
+    registerApi(ApiKeys.OFFSET_DELETE, 0, OffsetDeleteRequest.class, commits::deleteOffsets);
+    registerApi(
+        ApiKeys.OFFSET_FETCH,
+        9,
+        OffsetFetchRequest.class,
+        new OffsetFetchHandler(groups)::fetchOffsets);
+    var admin = new GroupAdminHandler(groups);
+    registerApi(
+        ApiKeys.DESCRIBE_GROUPS, 6, DescribeGroupsRequest.class, admin::describeClassicGroups);
+    registerApi(
+        ApiKeys.CONSUMER_GROUP_DESCRIBE,
+        1,
+        ConsumerGroupDescribeRequest.class,
+        admin::describeConsumerGroups);
+    registerApi(ApiKeys.LIST_GROUPS, 5, ListGroupsRequest.class, admin::listGroups);
+    registerApi(ApiKeys.DELETE_GROUPS, 2, DeleteGroupsRequest.class, admin::deleteGroups);
+  }
+
+  private void registerMembershipApis() {
+    registerMembershipApi(
+        ApiKeys.JOIN_GROUP,
+        9,
+        JoinGroupRequest.class,
+        request -> request.data().groupId(),
+        (group, client, request, respond) ->
+            group
+                .getClassicMembership()
+                .joinGroup(
+                    client,
+                    request.data(),
+                    response ->
+                        respond.accept(new JoinGroupResponse(response, request.version()).data())));
+    registerMembershipApi(
+        ApiKeys.SYNC_GROUP,
+        5,
+        SyncGroupRequest.class,
+        request -> request.data().groupId(),
+        (group, client, request, respond) ->
+            group.getClassicMembership().syncGroup(client, request.data(), respond::accept));
+    registerMembershipApi(
+        ApiKeys.HEARTBEAT,
+        4,
+        HeartbeatRequest.class,
+        request -> request.data().groupId(),
+        (group, client, request, respond) ->
+            respond.accept(group.getClassicMembership().handleHeartbeat(client, request.data())));
+    registerMembershipApi(
+        ApiKeys.LEAVE_GROUP,
+        5,
+        LeaveGroupRequest.class,
+        request -> request.data().groupId(),
+        (group, client, request, respond) -> {
+          LeaveGroupResponseData response =
+              group.getStateMachine().applyClassicLeave(client, request.normalizedData());
+          respond.accept(new LeaveGroupResponse(response, request.version()).data());
+        });
+    registerMembershipApi(
+        ApiKeys.CONSUMER_GROUP_HEARTBEAT,
+        1,
+        ConsumerGroupHeartbeatRequest.class,
+        request -> request.data().groupId(),
+        (group, client, request, respond) ->
+            respond.accept(group.getConsumerMembership().handleHeartbeat(client, request.data())));
+  }
+
+  private <R extends AbstractRequest> void registerMembershipApi(
+      ApiKeys key,
+      int maxVersion,
+      Class<R> requestClass,
+      Function<R, String> groupName,
+      MembershipHandler<R> handler) {
+    registry.registerApi(
+        key,
+        maxVersion,
+        requestClass,
+        call -> {
+          var client =
+              new MemberClient(
+                  call.getHeader().clientId(),
+                  call.getConnection().getRemoteAddress().host(),
+                  call.getVersion());
+          dispatchCall(
+              call,
+              (request, callback) ->
+                  Result.<HostedGroup, ApiMessage>forwardFailure(
+                          callback,
+                          group ->
+                              handler.handleRequest(
+                                  group,
+                                  client,
+                                  request,
+                                  response -> callback.accept(Result.ofValue(response))))
+                      .accept(groups.getLocalCoordinator().acquireGroup(groupName.apply(request))));
+        });
+  }
+
+  private <R extends AbstractRequest> void registerApi(
+      ApiKeys key,
+      int maxVersion,
+      Class<R> requestClass,
+      BiConsumer<R, Consumer<Result<ApiMessage>>> handler) {
+    registry.registerApi(key, maxVersion, requestClass, call -> dispatchCall(call, handler));
+  }
+
+  private <R extends AbstractRequest> void dispatchCall(
+      KafkaCall<R> call, BiConsumer<R, Consumer<Result<ApiMessage>>> handler) {
+    CommitBarrier barrier = call.getConnection().getState(CommitBarrier.class, CommitBarrier::new);
+    if (call.getRequest() instanceof OffsetCommitRequest) {
+      barrier.beginCommit();
+      runHandler(
+          call.getRequest(),
+          handler,
+          response -> {
+            call.sendResponse(response);
+            barrier.endCommit();
+          });
+    } else {
+      barrier.runAfterCommits(() -> runHandler(call.getRequest(), handler, call::sendResponse));
+    }
+  }
+
+  private <R extends AbstractRequest> void runHandler(
+      R request,
+      BiConsumer<R, Consumer<Result<ApiMessage>>> handler,
+      Consumer<ApiMessage> callback) {
+    Consumer<ApiMessage> respond = connectionLoop.bindCallback(callback);
+    groups
+        .getEventLoop()
+        .execute(() -> {
+          try {
+            handler.accept(
+                request,
+                result ->
+                    respond.accept(
+                        result.isSuccess()
+                            ? result.getValue()
+                            : request
+                                .getErrorResponse(GroupErrors.toException(result.getFailure()))
+                                .data()));
+          } catch (ApiException e) {
+            respond.accept(request.getErrorResponse(e).data());
+          }
+        });
+  }
+}
