@@ -22,7 +22,7 @@ import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
 /** The brokers of one simulation, and the history against which they are checked. */
-public final class SimulatedCluster {
+public final class SimulatedCluster implements ClusterAccess {
   private static final int PORT = 9093;
   private static final int MAX_SEED_COUNT = 12;
 
@@ -74,6 +74,7 @@ public final class SimulatedCluster {
   }
 
   /** Starts a client process on a new machine. {@code timeout} limits its admin operations. */
+  @Override
   public ClientContext addClient(Duration timeout) {
     SimulatedProcess process = startProcess(addMachine("client-" + machines.size()));
     return new ClientContext(
@@ -104,8 +105,19 @@ public final class SimulatedCluster {
     return simulator;
   }
 
+  @Override
   public Sampler getSampler() {
     return sampler;
+  }
+
+  @Override
+  public long getNanoTime() {
+    return simulator.getNanoTime();
+  }
+
+  @Override
+  public void scheduleTask(Duration delay, Runnable task) {
+    simulator.schedule(delay, task);
   }
 
   public ClusterProfile getProfile() {
@@ -116,11 +128,13 @@ public final class SimulatedCluster {
     return operator;
   }
 
+  @Override
   public History getHistory() {
     return history;
   }
 
   /** Counts an event of the simulation itself for the coverage report. */
+  @Override
   public void countEvent(String name) {
     eventCounts.merge("simulation_" + name.toLowerCase(Locale.ROOT), 1L, Long::sum);
   }

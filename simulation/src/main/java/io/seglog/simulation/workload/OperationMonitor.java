@@ -4,7 +4,7 @@ import io.seglog.history.Violation;
 import io.seglog.protocol.Failures;
 import io.seglog.protocol.message.ErrorCode;
 import io.seglog.protocol.message.Failure;
-import io.seglog.simulation.cluster.SimulatedCluster;
+import io.seglog.simulation.cluster.ClusterAccess;
 import java.time.Duration;
 import java.util.LinkedHashMap;
 import java.util.Map;
@@ -23,14 +23,14 @@ public final class OperationMonitor {
     void recordOutcome(@Nullable Failure failure);
   }
 
-  private final SimulatedCluster cluster;
+  private final ClusterAccess cluster;
   private final Map<Long, String> runningOperations = new LinkedHashMap<>();
   private Predicate<String> availableTopics = _ -> false;
   private Duration maxLatency = Duration.ZERO;
   private long operationCount;
   private long firstCheckedOperationId;
 
-  OperationMonitor(SimulatedCluster cluster) {
+  OperationMonitor(ClusterAccess cluster) {
     this.cluster = cluster;
   }
 
@@ -47,14 +47,14 @@ public final class OperationMonitor {
 
   Completion beginOperation(String operationName, WorkloadTopic topic) {
     long operationId = operationCount++;
-    long startNanos = cluster.getSimulator().getNanoTime();
+    long startNanos = cluster.getNanoTime();
     String description = operationName + " on topic=" + topic.getName();
     runningOperations.put(operationId, description);
     return failure -> {
       if (runningOperations.remove(operationId) == null) {
         addViolation(Violation.Kind.UNEXPECTED_FAILURE, description + " completed twice");
       }
-      Duration latency = Duration.ofNanos(cluster.getSimulator().getNanoTime() - startNanos);
+      Duration latency = Duration.ofNanos(cluster.getNanoTime() - startNanos);
       String outcome = failure == null ? "success" : Failures.formatFailure(failure);
       LOG.debug("{} ended after {} with {}", description, latency, outcome);
       boolean answered = failure == null || !Failures.isRetryable(failure);

@@ -6,15 +6,16 @@ import io.seglog.simulation.cluster.Sampler;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.SplittableRandom;
+import org.jspecify.annotations.Nullable;
 
 /** Record values that are a function of the record id, so a reader can verify every byte. */
 public record Payloads(int maxSizeBytes) {
   /** Returns a timestamp that grows with the sequence in the low bits, but not monotonically. */
-  static long getTimestamp(long recordId) {
+  public static long getTimestamp(long recordId) {
     return 10L * (int) recordId + Math.floorMod(Hashes.mixBits(recordId), 200);
   }
 
-  byte[] createValue(long recordId) {
+  public byte[] createValue(long recordId) {
     var random = new SplittableRandom(recordId);
     var value = new byte[(int) new Sampler(random).drawLogUniform(Long.BYTES, maxSizeBytes)];
     if (random.nextBoolean()) {
@@ -25,11 +26,14 @@ public record Payloads(int maxSizeBytes) {
 
   /** Returns the id of {@code record}, or 0 if its value or timestamp is not that of the id. */
   public long verifyRecord(RecordCursor record) {
-    byte[] value = record.copyValue();
+    return verifyRecord(record.copyValue(), record.getTimestamp());
+  }
+
+  /** Verifies the fields of a record that another client has decoded. */
+  public long verifyRecord(byte @Nullable [] value, long timestamp) {
     long recordId =
         value == null || value.length < Long.BYTES ? 0 : ByteBuffer.wrap(value).getLong();
-    return Arrays.equals(value, createValue(recordId))
-            && record.getTimestamp() == getTimestamp(recordId)
+    return Arrays.equals(value, createValue(recordId)) && timestamp == getTimestamp(recordId)
         ? recordId
         : 0;
   }

@@ -3,8 +3,8 @@ package io.seglog.simulation.workload;
 import io.seglog.client.common.ClientContext;
 import io.seglog.client.common.TopicRange;
 import io.seglog.client.consumer.StartPosition;
+import io.seglog.simulation.cluster.ClusterAccess;
 import io.seglog.simulation.cluster.Sampler;
-import io.seglog.simulation.cluster.SimulatedCluster;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -17,7 +17,7 @@ import java.util.function.BiConsumer;
 public final class Workload {
   private static final Duration LONG_TIMEOUT = Duration.ofMinutes(1);
 
-  final SimulatedCluster cluster;
+  final ClusterAccess cluster;
   final Sampler sampler;
   private final OperationMonitor monitor;
   private final List<WorkloadTopic> topics = new ArrayList<>();
@@ -28,17 +28,22 @@ public final class Workload {
   private boolean running;
   private boolean wallClocksReliable = true;
 
-  public Workload(SimulatedCluster cluster) {
+  public Workload(ClusterAccess cluster) {
+    this(cluster, "");
+  }
+
+  /** Workloads that share a cluster need distinct values of {@code topicPrefix}. */
+  public Workload(ClusterAccess cluster, String topicPrefix) {
     this.cluster = cluster;
     sampler = cluster.getSampler();
     monitor = new OperationMonitor(cluster);
-    topics.add(new WorkloadTopic(cluster, 0, WorkloadTopic.Lifecycle.PERMANENT));
+    topics.add(new WorkloadTopic(cluster, topicPrefix, 0, WorkloadTopic.Lifecycle.PERMANENT));
     for (int index = sampler.drawInteger(1, 5); index > 0; index--) {
       var lifecycle =
           sampler.drawBoolean(0.2)
               ? WorkloadTopic.Lifecycle.RECREATED
               : sampler.drawElement(List.of(WorkloadTopic.Lifecycle.values()));
-      topics.add(new WorkloadTopic(cluster, index, lifecycle));
+      topics.add(new WorkloadTopic(cluster, topicPrefix, index, lifecycle));
     }
     Collections.shuffle(topics, sampler.random());
     verifierClient = cluster.addClient(LONG_TIMEOUT);

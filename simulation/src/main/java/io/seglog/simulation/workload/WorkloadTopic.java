@@ -6,8 +6,8 @@ import io.seglog.client.common.TopicRange;
 import io.seglog.history.RangeHistory;
 import io.seglog.history.TopicHistory;
 import io.seglog.protocol.TopicId;
+import io.seglog.simulation.cluster.ClusterAccess;
 import io.seglog.simulation.cluster.Sampler;
-import io.seglog.simulation.cluster.SimulatedCluster;
 import java.time.Duration;
 import java.util.Locale;
 import java.util.Map;
@@ -27,7 +27,7 @@ public final class WorkloadTopic {
 
   private static final int MAX_BATCH_OVERHEAD_BYTES = 100;
 
-  private final SimulatedCluster cluster;
+  private final ClusterAccess cluster;
   private final String name;
   private final Lifecycle lifecycle;
   private final Payloads payloads;
@@ -36,14 +36,15 @@ public final class WorkloadTopic {
   private final Duration retention;
   private @Nullable TopicId lastKnownId;
 
-  WorkloadTopic(SimulatedCluster cluster, int index, Lifecycle lifecycle) {
+  WorkloadTopic(ClusterAccess cluster, String namePrefix, int index, Lifecycle lifecycle) {
     this.cluster = cluster;
     this.lifecycle = lifecycle;
     Sampler sampler = cluster.getSampler();
     name =
-        "%s-%d-%d"
-            .formatted(
-                lifecycle.name().toLowerCase(Locale.ROOT), index, sampler.drawInteger(0, 99));
+        namePrefix
+            + "%s-%d-%d"
+                .formatted(
+                    lifecycle.name().toLowerCase(Locale.ROOT), index, sampler.drawInteger(0, 99));
     payloads = new Payloads((int) sampler.drawLogUniform(16, 16 << 10));
     sentRecordCounts = new long[(int) sampler.drawLogUniform(1, 4)];
     retainedRecordCount = sampler.drawInteger(1, 20);
@@ -115,11 +116,9 @@ public final class WorkloadTopic {
     if (lifecycle == Lifecycle.SIZE_RETENTION) {
       range.permitTrim(sentCount - retainedRecordCount);
     } else if (lifecycle == Lifecycle.TIME_RETENTION) {
-      cluster
-          .getSimulator()
-          .schedule(
-              wallClocksReliable ? retention.minusMillis(1) : Duration.ZERO,
-              () -> range.permitTrim(sentCount));
+      cluster.scheduleTask(
+          wallClocksReliable ? retention.minusMillis(1) : Duration.ZERO,
+          () -> range.permitTrim(sentCount));
     }
   }
 }
