@@ -1,5 +1,7 @@
 package io.seglog.history;
 
+import java.io.PrintWriter;
+import java.io.StringWriter;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -50,6 +52,13 @@ public final class History {
     if (violations.size() < MAX_VIOLATION_COUNT) {
       violations.add(new Violation(kind, message));
     }
+  }
+
+  /** Records an exception that no fault excuses, with its stack trace. */
+  public void addViolation(Throwable cause) {
+    var stackTrace = new StringWriter();
+    cause.printStackTrace(new PrintWriter(stackTrace));
+    addViolation(Violation.Kind.UNEXPECTED_FAILURE, stackTrace.toString());
   }
 
   int allocateStreamId() {

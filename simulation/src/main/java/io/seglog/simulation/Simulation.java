@@ -10,8 +10,6 @@ import io.seglog.simulation.cluster.SimulatedCluster;
 import io.seglog.simulation.fault.FaultInjector;
 import io.seglog.simulation.fault.FaultType;
 import io.seglog.simulation.workload.Workload;
-import java.io.PrintWriter;
-import java.io.StringWriter;
 import java.time.Duration;
 import java.util.Map;
 import java.util.Optional;
@@ -62,9 +60,7 @@ public final class Simulation {
       verifyRecords();
     } catch (AssertionError | RuntimeException e) {
       if (!history.hasViolations()) {
-        var stackTrace = new StringWriter();
-        e.printStackTrace(new PrintWriter(stackTrace));
-        history.addViolation(Violation.Kind.UNEXPECTED_FAILURE, stackTrace.toString());
+        history.addViolation(e);
       }
     }
     Map<String, Long> counters = cluster.sumCounters();

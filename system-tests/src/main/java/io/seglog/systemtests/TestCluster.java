@@ -177,11 +177,18 @@ public class TestCluster implements AutoCloseable {
   private static ClusterOptions createOptions(
       int maxBrokerCount, Map<String, String> brokerSettings) {
     ClusterOptions defaults = ClusterOptions.createDefault(Ports.findFreeBasePort(maxBrokerCount));
+    return createOptions(
+        defaults.shardCount(), defaults.rackCount(), defaults.basePort(), brokerSettings);
+  }
+
+  /** Returns the options of small, unpinned brokers. */
+  protected static ClusterOptions createOptions(
+      int shardCount, int rackCount, int basePort, Map<String, String> brokerSettings) {
     return new ClusterOptions(
-        defaults.shardCount(),
-        defaults.rackCount(),
-        defaults.basePort(),
-        defaults.pinnedCoreCount(),
+        shardCount,
+        rackCount,
+        basePort,
+        /* pinnedCoreCount= */ 0,
         BROKER_MEMORY_BYTES,
         brokerSettings,
         // Two cores give separate control and data threads, whatever the host has.

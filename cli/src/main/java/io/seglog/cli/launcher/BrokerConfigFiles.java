@@ -37,13 +37,14 @@ final class BrokerConfigFiles {
     settings.put("datacenter", broker.datacenter());
     settings.put("rack", broker.rack());
     HostShare share = state.options().hostShare();
-    settings.put("seeds", share == null ? state.bootstrap() : share.seeds());
+
     for (Map.Entry<String, String> entry : state.options().settings().entrySet()) {
       if (settings.put(entry.getKey(), entry.getValue()) != null) {
         throw new IllegalArgumentException(
             "the launcher assigns " + entry.getKey() + "; it cannot be changed with --set");
       }
     }
+    settings.putIfAbsent("seeds", share == null ? state.bootstrap() : share.seeds());
     if (share != null) {
       settings.putIfAbsent("listen.host", share.host());
       settings.putIfAbsent("advertised.host", share.host());

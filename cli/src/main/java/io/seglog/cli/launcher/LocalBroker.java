@@ -36,7 +36,7 @@ public record LocalBroker(
         dataDirectory,
         dataDirectory + ".properties",
         dataDirectory + ".log",
-        host + ":" + (firstPort + 1),
+        host + ":" + Ports.getNativePort(options, id),
         host + ":" + firstPort,
         host + ":" + (firstPort + 2));
   }

@@ -11,7 +11,7 @@ import java.util.stream.IntStream;
 
 /** Assigns and probes the loopback ports of local brokers. */
 public final class Ports {
-  static final String HOST = "127.0.0.1";
+  public static final String HOST = "127.0.0.1";
   private static final int PORTS_PER_BROKER = 3;
   private static final int MAX_PORT = 65535;
   // Below Linux's ephemeral range, in which an outgoing connection could take the port of a broker
@@ -36,7 +36,12 @@ public final class Ports {
         "found no %d consecutive free ports; choose them with --base-port".formatted(portCount));
   }
 
-  static int getFirstPort(ClusterOptions options, int brokerId) {
+  public static int getNativePort(ClusterOptions options, int brokerId) {
+    return getFirstPort(options, brokerId) + 1;
+  }
+
+  /** Returns the broker's Kafka port, which its native and HTTP ports follow. */
+  public static int getFirstPort(ClusterOptions options, int brokerId) {
     return options.basePort() + options.getLocalIndex(brokerId) * PORTS_PER_BROKER;
   }
 

@@ -1,0 +1,117 @@
+package io.seglog.systemtests.fault;
+
+import io.seglog.cli.launcher.ClusterOptions;
+import io.seglog.cli.launcher.LocalBroker;
+import io.seglog.cli.launcher.Ports;
+import io.seglog.protocol.message.BrokerStatus;
+import io.seglog.protocol.message.ClusterHealth;
+import io.seglog.systemtests.TestCluster;
+import java.io.IOException;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.concurrent.CompletionException;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+
+/**
+ * Local brokers in three data centers of two racks each, with limits and intervals so small that a
+ * short run rolls, compacts, scrubs and repairs.
+ */
+final class FaultCluster extends TestCluster {
+  static final int MAX_BROKER_COUNT = 100;
+
+  private static final int RACK_COUNT = 6;
+  private static final int SHARD_COUNT = 8;
+  private static final Map<String, String> SETTINGS =
+      Map.of(
+          "storage.file.bytes", "512KiB",
+          "storage.cache.bytes", "1MiB",
+          "storage.reserved.bytes", "16MiB",
+          "shard.compaction.min.bytes", "16KiB",
+          "shard.member.replacement.delay", "5s",
+          "repair.grace.period", "4s",
+          "scrub.interval", "3s",
+          "reconcile.interval", "20s");
+
+  private final ClusterOptions options;
+  private final RelayNetwork network = new RelayNetwork();
+  private final Set<Integer> removedIds = new HashSet<>();
+  private int relayedBrokerCount;
+
+  private FaultCluster(int brokerCount, ClusterOptions options) {
+    super(brokerCount, options);
+    this.options = options;
+  }
+
+  /** Unless {@code relayed}, brokers connect directly, so that a dead one refuses connections. */
+  static FaultCluster create(int brokerCount, int basePort, boolean relayed) {
+    var settings = new TreeMap<>(SETTINGS);
+    if (relayed) {
+      ClusterOptions defaults = ClusterOptions.createDefault(basePort);
+      settings.put("advertised.host", RelayNetwork.HOST);
+      settings.put(
+          "seeds",
+          IntStream.range(0, brokerCount)
+              .mapToObj(id -> RelayNetwork.HOST + ":" + Ports.getNativePort(defaults, id))
+              .collect(Collectors.joining(",")));
+    }
+    return new FaultCluster(
+        brokerCount, createOptions(SHARD_COUNT, RACK_COUNT, basePort, settings));
+  }
+
+  /** Makes the relay listen for the next {@code count} broker ids. */
+  void addRelays(int count) throws IOException {
+    for (int i = 0; i < count; i++) {
+      int id = relayedBrokerCount++;
+      network.addBroker(id, Ports.getNativePort(options, id), Ports.getFirstPort(options, id));
+    }
+  }
+
+  RelayNetwork getNetwork() {
+    return network;
+  }
+
+  /** Returns the brokers that have not been decommissioned. */
+  List<LocalBroker> listMembers() {
+    return readState().brokers().stream()
+        .filter(broker -> !removedIds.contains(broker.id()))
+        .toList();
+  }
+
+  void decommissionBroker(int brokerId) {
+    runCommand("broker decommission " + brokerId).requireSuccess();
+    removedIds.add(brokerId);
+    stopBrokers(List.of(brokerId));
+  }
+
+  /** Describes why the cluster is not yet fully replicated and ready for another fault. */
+  Optional<String> findProblem() {
+    requireNoUnexpectedExit();
+    try {
+      for (LocalBroker broker : listMembers()) {
+        BrokerStatus status = getAdmin().getBrokerStatus(broker.id()).join();
+        if (!status.getReady() || status.getStalledRangesCount() > 0) {
+          return Optional.of("broker " + broker.id() + " has the status " + status);
+        }
+      }
+      ClusterHealth health = getAdmin().getClusterHealth().join();
+      return health.getProblemsCount() == 0 && health.getStopBlockersCount() == 0
+          ? Optional.empty()
+          : Optional.of(health.getProblemsList() + " " + health.getStopBlockersMap());
+    } catch (CompletionException e) {
+      return Optional.of(e.toString());
+    }
+  }
+
+  @Override
+  public synchronized void close() {
+    try (network) {
+      network.unblockLinks();
+      super.close();
+    }
+  }
+}

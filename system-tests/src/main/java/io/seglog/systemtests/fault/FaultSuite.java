@@ -1,0 +1,127 @@
+package io.seglog.systemtests.fault;
+
+import io.seglog.cli.launcher.Polling;
+import io.seglog.client.common.ClientConfig;
+import io.seglog.history.History;
+import io.seglog.history.Violation;
+import io.seglog.simulation.cluster.Sampler;
+import java.io.IOException;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.SplittableRandom;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** One run: starts clients, lets faults happen, reads everything back and checks the history. */
+public final class FaultSuite {
+  private static final Logger LOG = LoggerFactory.getLogger(FaultSuite.class);
+
+  private interface FaultPhase {
+    void runFaults() throws IOException, InterruptedException;
+  }
+
+  private final SuiteOptions options;
+  private final Recording recording = new Recording();
+  private final List<RecordingClients> clients = new ArrayList<>();
+  private final String topicPrefix =
+      "fault-suite-" + Long.toString(System.currentTimeMillis(), 36) + "-";
+
+  public FaultSuite(SuiteOptions options) {
+    this.options = options;
+  }
+
+  /** Returns the numbers of faults and of client operations, by kind. */
+  public Map<String, Long> getEventCounts() {
+    return recording.getEventCounts();
+  }
+
+  /** Starts local brokers, and injects each of {@code faultTypes} at least once. */
+  public List<Violation> runOnLocalCluster(
+      int brokerCount, int basePort, List<ProcessFaultType> faultTypes)
+      throws IOException, InterruptedException {
+    boolean relayed =
+        faultTypes.contains(ProcessFaultType.PARTITION)
+            || faultTypes.contains(ProcessFaultType.PARTIAL_PARTITION);
+    try (FaultCluster cluster = FaultCluster.create(brokerCount, basePort, relayed)) {
+      cluster.addRelays(brokerCount);
+      cluster.startCluster();
+      List<Violation> violations =
+          recordAndCheck(
+              cluster.createClientConfig(),
+              cluster.readState().kafkaBootstrap(),
+              () -> injectFaults(cluster, faultTypes));
+      if (!violations.isEmpty()) {
+        cluster.retainLogs();
+      }
+      return violations;
+    }
+  }
+
+  /** Runs the clients against a cluster into which the caller injects faults. */
+  public List<Violation> runOnExternalCluster(ClientConfig config, String kafkaBootstrap)
+      throws InterruptedException {
+    return recordAndCheck(
+        config,
+        kafkaBootstrap,
+        () -> Polling.waitUntil(options.duration(), recording.getHistory()::hasViolations));
+  }
+
+  private List<Violation> recordAndCheck(
+      ClientConfig config, String kafkaBootstrap, FaultPhase faultPhase)
+      throws InterruptedException {
+    History history = recording.getHistory();
+    try {
+      for (SuiteOptions.Protocol protocol : options.protocols()) {
+        clients.add(
+            switch (protocol) {
+              case NATIVE -> new NativeClients(recording, config, options, topicPrefix);
+              case KAFKA -> new KafkaClients(recording, kafkaBootstrap, options, topicPrefix);
+            });
+      }
+      clients.forEach(RecordingClients::startOperations);
+      awaitProgress();
+      LOG.info("Recording operations on the topics {}*", topicPrefix);
+      faultPhase.runFaults();
+      awaitProgress();
+      clients.forEach(RecordingClients::stopOperations);
+      LOG.info("Reading all records back");
+      history.beginFinalReads();
+      clients.forEach(RecordingClients::readAllRanges);
+      history.checkHistory();
+    } catch (AssertionError | IOException | RuntimeException e) {
+      if (!history.hasViolations()) {
+        recording.recordException(e);
+      }
+    } finally {
+      clients.forEach(RecordingClients::close);
+    }
+    return history.getViolations();
+  }
+
+  private void injectFaults(FaultCluster cluster, List<ProcessFaultType> faultTypes)
+      throws IOException, InterruptedException {
+    var sampler = new Sampler(new SplittableRandom(options.seed()));
+    var injector = new ProcessFaultInjector(cluster, sampler, this::awaitProgress);
+    var remainingTypes = new ArrayDeque<ProcessFaultType>();
+    long deadlineNanos = System.nanoTime() + options.duration().toNanos();
+    for (int round = 1;
+        round <= faultTypes.size() || System.nanoTime() - deadlineNanos < 0;
+        round++) {
+      if (remainingTypes.isEmpty()) {
+        remainingTypes.addAll(sampler.drawElements(faultTypes, faultTypes.size()));
+      }
+      ProcessFaultType type = remainingTypes.remove();
+      LOG.info("Round {}: {}", round, type);
+      recording.countEvent("fault_" + type);
+      injector.runFault(type);
+      awaitProgress();
+      recording.awaitAbsence(cluster::findProblem);
+    }
+  }
+
+  private void awaitProgress() {
+    clients.forEach(RecordingClients::awaitProgress);
+  }
+}

@@ -1,0 +1,278 @@
+package io.seglog.systemtests.fault;
+
+import static java.util.Objects.requireNonNull;
+
+import io.seglog.history.AppendStream;
+import io.seglog.history.RangeHistory;
+import io.seglog.history.ReadStream;
+import io.seglog.protocol.TopicId;
+import io.seglog.simulation.cluster.Sampler;
+import io.seglog.simulation.workload.Payloads;
+import io.seglog.systemtests.TestCluster;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Random;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.locks.LockSupport;
+import org.apache.kafka.clients.admin.Admin;
+import org.apache.kafka.clients.admin.NewTopic;
+import org.apache.kafka.clients.admin.OffsetSpec;
+import org.apache.kafka.clients.consumer.ConsumerRecord;
+import org.apache.kafka.clients.consumer.KafkaConsumer;
+import org.apache.kafka.clients.producer.KafkaProducer;
+import org.apache.kafka.clients.producer.ProducerRecord;
+import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.errors.RetriableException;
+import org.apache.kafka.common.errors.UnknownTopicOrPartitionException;
+import org.apache.kafka.common.serialization.ByteArrayDeserializer;
+import org.apache.kafka.common.serialization.ByteArraySerializer;
+
+/**
+ * Kafka's Java clients on permanent topics: two idempotent producers, a consumer that rereads
+ * partitions, and queries of the latest offset.
+ */
+final class KafkaClients implements RecordingClients {
+  private static final int PARTITIONS_PER_TOPIC = 3;
+  private static final Payloads PAYLOADS = new Payloads(2048);
+  private static final Map<String, String> TOPIC_CONFIG =
+      Map.of("segment.bytes", "131072", "retention.ms", "-1");
+
+  /** Stands for the id of each topic, because none is recreated. */
+  private static final TopicId TOPIC_ID = new TopicId(1, 1);
+
+  /** One producer's appends to one partition. */
+  private record Writer(
+      KafkaProducer<byte[], byte[]> producer,
+      boolean shortTimeout,
+      TopicPartition partition,
+      AppendStream stream) {}
+
+  private final Recording recording;
+  private final String bootstrap;
+  private final Sampler sampler;
+  private final Admin admin;
+  private final List<TopicPartition> partitions = new ArrayList<>();
+  private final List<KafkaProducer<byte[], byte[]>> producers = new ArrayList<>();
+  private final List<Writer> writers = new ArrayList<>();
+  private final Set<TopicPartition> unansweredPartitions = ConcurrentHashMap.newKeySet();
+  private final ExecutorService threads = Executors.newCachedThreadPool();
+  private volatile boolean running = true;
+
+  KafkaClients(Recording recording, String bootstrap, SuiteOptions options, String topicPrefix) {
+    this.recording = recording;
+    this.bootstrap = bootstrap;
+    sampler = new Sampler(new Random(options.seed()));
+    admin = Admin.create(Map.of("bootstrap.servers", bootstrap));
+    for (int i = 0; i < options.workloadCount() * PARTITIONS_PER_TOPIC; i++) {
+      partitions.add(
+          new TopicPartition(
+              topicPrefix + "kafka-" + i / PARTITIONS_PER_TOPIC, i % PARTITIONS_PER_TOPIC));
+    }
+  }
+
+  @Override
+  public void startOperations() {
+    List<NewTopic> topics =
+        partitions.stream()
+            .map(TopicPartition::topic)
+            .distinct()
+            .map(name -> new NewTopic(name, PARTITIONS_PER_TOPIC, (short) 3).configs(TOPIC_CONFIG))
+            .toList();
+    admin.createTopics(topics).all().toCompletionStage().toCompletableFuture().join();
+    addProducer(/* shortTimeout= */ false);
+    addProducer(/* shortTimeout= */ true);
+    startThread(() -> repeatAction(Duration.ofMillis(2), this::sendRecord));
+    startThread(() -> repeatAction(Duration.ofMillis(100), this::queryLatestOffset));
+    startThread(() -> {
+      try (var reader = new PartitionReader()) {
+        repeatAction(Duration.ofMillis(10), reader::readOrRewind);
+      }
+    });
+  }
+
+  @Override
+  public void awaitProgress() {
+    unansweredPartitions.addAll(partitions);
+    recording.awaitAbsence(() ->
+        unansweredPartitions.stream()
+            .findAny()
+            .map(partition -> "no Kafka append to " + partition + " succeeds"));
+  }
+
+  @Override
+  public void stopOperations() {
+    running = false;
+    threads.close();
+    producers.forEach(KafkaProducer::flush);
+  }
+
+  @Override
+  public void readAllRanges() {
+    try (var reader = new PartitionReader()) {
+      recording.awaitAbsence(reader::readAndFindLaggingPartition);
+    }
+  }
+
+  @Override
+  public void close() {
+    running = false;
+    threads.close();
+    producers.forEach(producer -> producer.close(Duration.ZERO));
+    admin.close(Duration.ZERO);
+  }
+
+  private void addProducer(boolean shortTimeout) {
+    Map<String, Object> config =
+        Map.of(
+            "bootstrap.servers", bootstrap,
+            "request.timeout.ms", shortTimeout ? 1000 : 5000,
+            "delivery.timeout.ms", shortTimeout ? 2000 : (int) TestCluster.TIMEOUT.toMillis());
+    var producer =
+        new KafkaProducer<>(config, new ByteArraySerializer(), new ByteArraySerializer());
+    producers.add(producer);
+    for (TopicPartition partition : partitions) {
+      writers.add(
+          new Writer(producer, shortTimeout, partition, getHistory(partition).openAppendStream()));
+    }
+  }
+
+  private void sendRecord() {
+    Writer writer = sampler.drawElement(writers);
+    TopicPartition partition = writer.partition();
+    long recordId = writer.stream().beginAppend();
+    var record =
+        new ProducerRecord<byte[], byte[]>(
+            partition.topic(),
+            partition.partition(),
+            Payloads.getTimestamp(recordId),
+            null,
+            PAYLOADS.createValue(recordId));
+    var _ =
+        writer
+            .producer()
+            .send(
+                record,
+                (metadata, exception) -> {
+                  recording.countEvent(
+                      exception == null ? "kafka_append_answers" : "kafka_append_failures");
+                  if (exception == null) {
+                    unansweredPartitions.remove(partition);
+                    writer.stream().recordAcknowledgement(recordId, TOPIC_ID, metadata.offset());
+                  } else if (!writer.shortTimeout() || !(exception instanceof RetriableException)) {
+                    recording.recordException(exception);
+                  }
+                });
+  }
+
+  private void queryLatestOffset() {
+    TopicPartition partition = sampler.drawElement(partitions);
+    var query = getHistory(partition).beginLatestOffsetQuery(TOPIC_ID);
+    var _ =
+        admin
+            .listOffsets(Map.of(partition, OffsetSpec.latest()))
+            .partitionResult(partition)
+            .whenComplete((result, exception) -> {
+              recording.countEvent(
+                  exception == null ? "kafka_find_offset_answers" : "kafka_find_offset_failures");
+              if (exception == null) {
+                query.recordResult(result.offset());
+              } else if (exception instanceof UnknownTopicOrPartitionException) {
+                recording.getHistory().getTopic(partition.topic()).recordUnknownTopic();
+              }
+            });
+  }
+
+  private RangeHistory getHistory(TopicPartition partition) {
+    return recording.getHistory().getTopic(partition.topic()).getRange(partition.partition());
+  }
+
+  private void repeatAction(Duration interval, Runnable action) {
+    while (running) {
+      action.run();
+      LockSupport.parkNanos(interval.toNanos());
+    }
+  }
+
+  private void startThread(Runnable task) {
+    threads.execute(() -> {
+      try {
+        task.run();
+      } catch (RuntimeException e) {
+        recording.recordException(e);
+      }
+    });
+  }
+
+  /** Reads all partitions from offset 0. An offset out of range or a truncation throws. */
+  private final class PartitionReader implements AutoCloseable {
+    private final KafkaConsumer<byte[], byte[]> consumer =
+        new KafkaConsumer<>(
+            Map.<String, Object>of(
+                "bootstrap.servers",
+                bootstrap,
+                "auto.offset.reset",
+                "none",
+                "request.timeout.ms",
+                5000),
+            new ByteArrayDeserializer(),
+            new ByteArrayDeserializer());
+    private final Map<TopicPartition, ReadStream> streamsByPartition = new HashMap<>();
+
+    PartitionReader() {
+      consumer.assign(partitions);
+      partitions.forEach(this::rewindPartition);
+    }
+
+    void readOrRewind() {
+      if (sampler.drawBoolean(0.01)) {
+        rewindPartition(sampler.drawElement(partitions));
+      }
+      readRecords();
+    }
+
+    Optional<String> readAndFindLaggingPartition() {
+      int recordCount;
+      do {
+        recordCount = readRecords();
+      } while (recordCount > 0);
+      return streamsByPartition.entrySet().stream()
+          .filter(entry ->
+              entry.getValue().getNextOffset()
+                  < getHistory(entry.getKey()).getCommittedEndOffset(TOPIC_ID))
+          .map(entry ->
+              "the Kafka reader of "
+                  + entry.getKey()
+                  + " is at offset="
+                  + entry.getValue().getNextOffset())
+          .findAny();
+    }
+
+    @Override
+    public void close() {
+      consumer.close();
+    }
+
+    private void rewindPartition(TopicPartition partition) {
+      consumer.seek(partition, 0);
+      streamsByPartition.put(partition, getHistory(partition).openReadStream(TOPIC_ID, 0));
+    }
+
+    private int readRecords() {
+      var records = consumer.poll(Duration.ofMillis(200));
+      for (ConsumerRecord<byte[], byte[]> record : records) {
+        recording.countEvent("kafka_reads");
+        requireNonNull(
+                streamsByPartition.get(new TopicPartition(record.topic(), record.partition())))
+            .recordRead(record.offset(), PAYLOADS.verifyRecord(record.value(), record.timestamp()));
+      }
+      return records.count();
+    }
+  }
+}

@@ -1,0 +1,33 @@
+package io.seglog.systemtests.fault;
+
+/** The faults that the suite injects into real brokers. */
+public enum ProcessFaultType {
+  /** SIGKILL of one broker. */
+  KILL,
+  /** SIGTERM of one broker. */
+  STOP,
+  /** SIGSTOP of one broker. */
+  PAUSE,
+  /** One broker, rack or data center is isolated from the other brokers, but not from clients. */
+  PARTITION,
+  /** Random directed links between brokers fail. */
+  PARTIAL_PARTITION,
+  /** SIGKILL or SIGSTOP of a rack. */
+  RACK_LOSS,
+  /** SIGKILL or SIGSTOP of a data center. */
+  DATACENTER_LOSS,
+  /** SIGKILL or SIGSTOP of a majority of one shard's voters. */
+  SHARD_QUORUM_LOSS,
+  /** Brokers are killed and restarted without waiting for the previous recovery. */
+  OVERLAPPING_KILLS,
+  /** SIGKILL of every broker. */
+  KILL_ALL,
+  /** A broker restarts with an empty data directory. */
+  DISK_WIPE,
+  /** A broker restarts with an earlier copy of its data directory. */
+  DISK_ROLLBACK,
+  /** Bits flip in the files of a running broker, which later restarts. */
+  BIT_FLIPS,
+  /** A broker joins, and another of its data center is decommissioned. */
+  REPLACEMENT
+}
