@@ -1,13 +1,22 @@
 package io.seglog.kafka;
 
 import io.netty.buffer.ByteBuf;
+import io.seglog.kafka.admin.AdminOperations;
+import io.seglog.kafka.admin.ConfigHandler;
+import io.seglog.kafka.admin.DeletionHandler;
+import io.seglog.kafka.admin.TopicCreator;
 import io.seglog.kafka.cluster.AdapterContext;
 import io.seglog.kafka.cluster.BrokerServices;
 import io.seglog.kafka.cluster.RangeServices;
+import io.seglog.kafka.cluster.TopicDirectory;
 import io.seglog.kafka.connection.ApiRegistry;
 import io.seglog.kafka.connection.KafkaConnection;
 import io.seglog.kafka.connection.KafkaSettings;
+import io.seglog.kafka.fetch.FetchHandler;
+import io.seglog.kafka.fetch.OffsetHandler;
 import io.seglog.kafka.group.GroupApis;
+import io.seglog.kafka.metadata.MetadataHandler;
+import io.seglog.kafka.produce.ProduceHandler;
 import io.seglog.runtime.Connection;
 import io.seglog.runtime.ConnectionHandler;
 import org.slf4j.Logger;
@@ -24,6 +33,16 @@ final class KafkaAdapter {
     var context = new AdapterContext(broker, localLoop);
     new GroupApis(registry, context.getEventLoop(), broker.groups()).registerApis();
     memoryBytes = context.getSettings().getValue(KafkaSettings.MEMORY_BYTES);
+    var directory = new TopicDirectory(context);
+    var operations = new AdminOperations(context, directory, context.createTopicAdmin());
+    var creator = new TopicCreator(operations);
+    new ProduceHandler(context, directory).registerApis(registry);
+    new FetchHandler(context, directory).registerApis(registry);
+    new OffsetHandler(context, directory).registerApis(registry);
+    new MetadataHandler(context, directory, creator).registerApis(registry);
+    creator.registerApis(registry);
+    new DeletionHandler(operations).registerApis(registry);
+    new ConfigHandler(operations).registerApis(registry);
   }
 
   /** Starts serving {@code connection}, and releases {@code firstFrame}. */

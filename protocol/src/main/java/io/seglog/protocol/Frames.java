@@ -77,6 +77,17 @@ public final class Frames {
     frame.skipBytes(recordBytes);
   }
 
+  /** Returns the offset after the last of {@code batches}, or {@code offset} if there is none. */
+  public static long findEndOffset(ByteBuf batches, long offset) {
+    var batch = new BatchView();
+    long endOffset = offset;
+    for (ByteBuf remaining = batches.slice(); remaining.isReadable(); ) {
+      readBatch(remaining, batch);
+      endOffset = batch.getEndOffset();
+    }
+    return endOffset;
+  }
+
   /** Throws {@link MalformedDataException} unless {@code sizeBytes} bytes are readable. */
   public static void requireReadable(ByteBuf buffer, int sizeBytes, String fieldName) {
     if (sizeBytes < 0 || sizeBytes > buffer.readableBytes()) {

@@ -1,5 +1,6 @@
 package io.seglog.kafka.cluster;
 
+import io.seglog.kafka.connection.KafkaSettings;
 import io.seglog.membership.Membership;
 import io.seglog.metadata.MetadataService;
 import io.seglog.metadata.admin.TopicAdmin;
@@ -7,6 +8,7 @@ import io.seglog.protocol.RangeId;
 import io.seglog.runtime.Environment;
 import io.seglog.runtime.EventLoop;
 import io.seglog.runtime.config.Settings;
+import java.util.concurrent.atomic.LongAdder;
 
 /** The broker as seen from {@code localLoop}, the data loop on which a handler runs. */
 public record AdapterContext(BrokerServices broker, RangeServices localLoop) {
@@ -24,6 +26,15 @@ public record AdapterContext(BrokerServices broker, RangeServices localLoop) {
 
   public Settings getSettings() {
     return localLoop.context().settings();
+  }
+
+  /** Returns this loop's share of {@link KafkaSettings#MEMORY_BYTES}. */
+  public long getLoopMemoryBytes() {
+    return getSettings().getValue(KafkaSettings.MEMORY_BYTES) / broker.dataLoops().size();
+  }
+
+  public LongAdder registerCounter(String name, String help) {
+    return getEnvironment().metrics().registerCounter(name, help);
   }
 
   public Membership getMembership() {

@@ -25,13 +25,7 @@ public final class ApiRegistry {
   private final Map<ApiKeys, Api<?>> apisByKey = new EnumMap<>(ApiKeys.class);
 
   public ApiRegistry() {
-    registerApi(
-        ApiKeys.API_VERSIONS,
-        4,
-        ApiVersionsRequest.class,
-        call ->
-            call.sendResponse(
-                listVersions(call.getRequest().isValid() ? Errors.NONE : Errors.INVALID_REQUEST)));
+    registerApi(ApiKeys.API_VERSIONS, 4, ApiVersionsRequest.class, this::negotiateVersions);
   }
 
   /**
@@ -68,5 +62,11 @@ public final class ApiRegistry {
                   .setMaxVersion((short) api.maxVersion()));
     });
     return response;
+  }
+
+  private void negotiateVersions(KafkaCall<ApiVersionsRequest> call) {
+    call.getConnection().setClientSoftwareName(call.getRequest().data().clientSoftwareName());
+    call.sendResponse(
+        listVersions(call.getRequest().isValid() ? Errors.NONE : Errors.INVALID_REQUEST));
   }
 }

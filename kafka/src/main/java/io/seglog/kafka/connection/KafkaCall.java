@@ -47,6 +47,12 @@ public final class KafkaCall<R extends AbstractRequest> {
     sendResponse(request.getErrorResponse(exception).data());
   }
 
+  /** Fails a request whose response cannot express the failure. */
+  public void closeConnection() {
+    connection.close();
+    skipResponse();
+  }
+
   /** Completes a request to which the client expects no response. */
   public void skipResponse() {
     connection.completeCall(slot, null);

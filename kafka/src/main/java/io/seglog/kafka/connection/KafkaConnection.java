@@ -42,6 +42,7 @@ public final class KafkaConnection implements ConnectionHandler {
   private final ResponseQueue responses;
   private final Map<Class<?>, Object> statesByClass = new LinkedHashMap<>(4);
   private final List<Runnable> closeListeners = new ArrayList<>(0);
+  private String clientSoftwareName = "";
   private int pauseCount;
 
   public KafkaConnection(Connection connection, ApiRegistry registry, long maxRequestHeapBytes) {
@@ -53,6 +54,15 @@ public final class KafkaConnection implements ConnectionHandler {
 
   public Address getRemoteAddress() {
     return connection.getRemoteAddress();
+  }
+
+  /** Returns the library that the client named in ApiVersions, or an empty string. */
+  public String getClientSoftwareName() {
+    return clientSoftwareName;
+  }
+
+  void setClientSoftwareName(String clientSoftwareName) {
+    this.clientSoftwareName = clientSoftwareName;
   }
 
   /** Returns what a handler keeps for this connection, which {@code factory} creates once. */

@@ -1,7 +1,6 @@
 package io.seglog.server.listener;
 
 import io.netty.buffer.ByteBuf;
-import io.seglog.protocol.BatchView;
 import io.seglog.protocol.Failures;
 import io.seglog.protocol.Frames;
 import io.seglog.protocol.MalformedDataException;
@@ -262,11 +261,7 @@ final class SubscriptionSession implements SubscriptionFrames.CommandHandler {
       int sizeBytes = SubscriptionFrames.endBatches(frame, batchesIndex);
       creditBytes -= sizeBytes;
       counters.pushedBytes.add(sizeBytes);
-      var batch = new BatchView();
-      while (batches.isReadable()) {
-        Frames.readBatch(batches, batch);
-        nextOffset = batch.getEndOffset();
-      }
+      nextOffset = Frames.findEndOffset(batches, nextOffset);
     }
 
     private void pushChangedRoute(LeaderRange source) {

@@ -1,0 +1,231 @@
+package io.seglog.kafka.admin;
+
+import static java.util.Objects.requireNonNullElse;
+
+import io.seglog.kafka.admin.AdminOperations.Options;
+import io.seglog.kafka.cluster.KafkaErrors;
+import io.seglog.kafka.cluster.TopicSelector;
+import io.seglog.kafka.connection.ApiRegistry;
+import io.seglog.kafka.connection.KafkaCall;
+import io.seglog.kafka.connection.KafkaSettings;
+import io.seglog.metadata.operation.TopicConfigs;
+import io.seglog.protocol.Failures;
+import io.seglog.protocol.message.AlterTopic;
+import io.seglog.protocol.message.ConfigEntry;
+import io.seglog.protocol.message.TopicInfo;
+import io.seglog.runtime.FanOut;
+import io.seglog.runtime.config.Settings;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import java.util.stream.Collectors;
+import org.apache.kafka.clients.admin.AlterConfigOp;
+import org.apache.kafka.common.config.ConfigResource;
+import org.apache.kafka.common.message.AlterConfigsRequestData;
+import org.apache.kafka.common.message.AlterConfigsResponseData;
+import org.apache.kafka.common.message.DescribeConfigsRequestData.DescribeConfigsResource;
+import org.apache.kafka.common.message.DescribeConfigsResponseData;
+import org.apache.kafka.common.message.DescribeConfigsResponseData.DescribeConfigsResourceResult;
+import org.apache.kafka.common.message.DescribeConfigsResponseData.DescribeConfigsResult;
+import org.apache.kafka.common.message.IncrementalAlterConfigsRequestData;
+import org.apache.kafka.common.message.IncrementalAlterConfigsResponseData;
+import org.apache.kafka.common.protocol.ApiKeys;
+import org.apache.kafka.common.protocol.Errors;
+import org.apache.kafka.common.requests.AlterConfigsRequest;
+import org.apache.kafka.common.requests.ApiError;
+import org.apache.kafka.common.requests.DescribeConfigsRequest;
+import org.apache.kafka.common.requests.DescribeConfigsResponse.ConfigSource;
+import org.apache.kafka.common.requests.IncrementalAlterConfigsRequest;
+import org.jspecify.annotations.Nullable;
+
+/** Serves DescribeConfigs, IncrementalAlterConfigs and AlterConfigs. Only topics can be changed. */
+public record ConfigHandler(AdminOperations operations) {
+  private static final ApiError RESOURCE_REFUSED =
+      new ApiError(
+          Errors.INVALID_REQUEST, "only topics can be configured through the Kafka protocol");
+
+  public void registerApis(ApiRegistry registry) {
+    registry.registerApi(
+        ApiKeys.DESCRIBE_CONFIGS, 4, DescribeConfigsRequest.class, this::describeConfigs);
+    registry.registerApi(
+        ApiKeys.INCREMENTAL_ALTER_CONFIGS,
+        1,
+        IncrementalAlterConfigsRequest.class,
+        this::updateConfigs);
+    registry.registerApi(ApiKeys.ALTER_CONFIGS, 2, AlterConfigsRequest.class, this::replaceConfigs);
+  }
+
+  static ConfigEntry createEntry(String key, @Nullable String value) {
+    var entry = ConfigEntry.newBuilder().setKey(key);
+    return (value == null ? entry : entry.setValue(value)).build();
+  }
+
+  static List<DescribeConfigsResourceResult> describeTopicConfig(List<ConfigEntry> overrides) {
+    Map<String, String> valuesByKey =
+        overrides.stream().collect(Collectors.toMap(ConfigEntry::getKey, ConfigEntry::getValue));
+    return TopicConfigs.ALL.stream()
+        .map(setting ->
+            new DescribeConfigsResourceResult()
+                .setName(setting.key())
+                .setValue(valuesByKey.getOrDefault(setting.key(), setting.defaultValue()))
+                .setConfigSource(
+                    (valuesByKey.containsKey(setting.key())
+                            ? ConfigSource.TOPIC_CONFIG
+                            : ConfigSource.DEFAULT_CONFIG)
+                        .id())
+                .setDocumentation(setting.description()))
+        .toList();
+  }
+
+  private void describeConfigs(KafkaCall<DescribeConfigsRequest> call) {
+    FanOut.collectValues(
+        call.getRequest().data().resources(),
+        this::describeResource,
+        results -> call.sendResponse(new DescribeConfigsResponseData().setResults(results)));
+  }
+
+  private void describeResource(
+      DescribeConfigsResource resource, Consumer<DescribeConfigsResult> callback) {
+    var topic = TopicSelector.ofName(resource.resourceName());
+    switch (ConfigResource.Type.forId(resource.resourceType())) {
+      case TOPIC ->
+          operations
+              .directory()
+              .lookUpTopic(
+                  topic,
+                  lookup ->
+                      callback.accept(
+                          createDescription(
+                              resource,
+                              KafkaErrors.toAdminError(lookup, topic),
+                              lookup.isSuccess()
+                                  ? describeTopicConfig(lookup.getValue().getConfigOverridesList())
+                                  : List.of())));
+      case BROKER ->
+          callback.accept(createDescription(resource, ApiError.NONE, describeBrokerConfig()));
+      default -> callback.accept(createDescription(resource, RESOURCE_REFUSED, List.of()));
+    }
+  }
+
+  /** Returns the Kafka broker settings that tools consult before they create topics. */
+  private List<DescribeConfigsResourceResult> describeBrokerConfig() {
+    Settings settings = operations.context().getSettings();
+    return List.of(
+        describeBrokerSetting(
+            "auto.create.topics.enable", settings.getValue(KafkaSettings.AUTO_CREATE_TOPICS)),
+        describeBrokerSetting(
+            "num.partitions", settings.getValue(KafkaSettings.DEFAULT_PARTITION_COUNT)),
+        describeBrokerSetting("default.replication.factor", TopicCreator.REPLICA_COUNT),
+        describeBrokerSetting(
+            "message.max.bytes", TopicConfigs.resolveConfig(List.of()).getMaxBatchBytes()));
+  }
+
+  private static DescribeConfigsResourceResult describeBrokerSetting(String key, Object value) {
+    return new DescribeConfigsResourceResult()
+        .setName(key)
+        .setValue(value.toString())
+        .setReadOnly(true)
+        .setConfigSource(ConfigSource.STATIC_BROKER_CONFIG.id());
+  }
+
+  private static DescribeConfigsResult createDescription(
+      DescribeConfigsResource resource,
+      ApiError error,
+      List<DescribeConfigsResourceResult> configs) {
+    List<String> keys = requireNonNullElse(resource.configurationKeys(), List.of());
+    return new DescribeConfigsResult()
+        .setResourceType(resource.resourceType())
+        .setResourceName(resource.resourceName())
+        .setErrorCode(error.error().code())
+        .setErrorMessage(error.message())
+        .setConfigs(
+            configs.stream()
+                .filter(config -> keys.isEmpty() || keys.contains(config.name()))
+                .toList());
+  }
+
+  private void updateConfigs(KafkaCall<IncrementalAlterConfigsRequest> call) {
+    IncrementalAlterConfigsRequestData request = call.getRequest().data();
+    FanOut.collectValues(
+        List.copyOf(request.resources()),
+        (resource, done) ->
+            alterResource(
+                resource.resourceType(),
+                resource.resourceName(),
+                _ -> resource.configs().stream().map(ConfigHandler::planUpdate).toList(),
+                request.validateOnly(),
+                error ->
+                    done.accept(
+                        new IncrementalAlterConfigsResponseData.AlterConfigsResourceResponse()
+                            .setResourceType(resource.resourceType())
+                            .setResourceName(resource.resourceName())
+                            .setErrorCode(error.error().code())
+                            .setErrorMessage(error.message()))),
+        (List<IncrementalAlterConfigsResponseData.AlterConfigsResourceResponse> results) ->
+            call.sendResponse(new IncrementalAlterConfigsResponseData().setResponses(results)));
+  }
+
+  private static ConfigEntry planUpdate(IncrementalAlterConfigsRequestData.AlterableConfig update) {
+    return switch (AlterConfigOp.OpType.forId(update.configOperation())) {
+      case SET -> createEntry(update.name(), requireNonNullElse(update.value(), ""));
+      case DELETE -> createEntry(update.name(), null);
+      case null, default ->
+          throw Errors.INVALID_CONFIG.exception(
+              "key " + Failures.quoteText(update.name()) + " supports only SET and DELETE");
+    };
+  }
+
+  private void replaceConfigs(KafkaCall<AlterConfigsRequest> call) {
+    AlterConfigsRequestData request = call.getRequest().data();
+    FanOut.collectValues(
+        List.copyOf(request.resources()),
+        (resource, done) ->
+            alterResource(
+                resource.resourceType(),
+                resource.resourceName(),
+                topic -> planReplacement(resource, topic),
+                request.validateOnly(),
+                error ->
+                    done.accept(
+                        new AlterConfigsResponseData.AlterConfigsResourceResponse()
+                            .setResourceType(resource.resourceType())
+                            .setResourceName(resource.resourceName())
+                            .setErrorCode(error.error().code())
+                            .setErrorMessage(error.message()))),
+        (List<AlterConfigsResponseData.AlterConfigsResourceResponse> results) ->
+            call.sendResponse(new AlterConfigsResponseData().setResponses(results)));
+  }
+
+  /** AlterConfigs restores the default of every key that the request omits. */
+  private static List<ConfigEntry> planReplacement(
+      AlterConfigsRequestData.AlterConfigsResource resource, TopicInfo topic) {
+    var entriesByKey = new TreeMap<String, ConfigEntry>();
+    topic
+        .getConfigOverridesList()
+        .forEach(entry -> entriesByKey.put(entry.getKey(), createEntry(entry.getKey(), null)));
+    resource
+        .configs()
+        .forEach(
+            config -> entriesByKey.put(config.name(), createEntry(config.name(), config.value())));
+    return List.copyOf(entriesByKey.values());
+  }
+
+  private void alterResource(
+      byte type,
+      String name,
+      Function<TopicInfo, List<ConfigEntry>> planner,
+      boolean validateOnly,
+      Consumer<ApiError> callback) {
+    if (type == ConfigResource.Type.TOPIC.id()) {
+      operations.alterTopic(
+          name,
+          topic -> AlterTopic.newBuilder().addAllConfigChanges(planner.apply(topic)),
+          new Options(validateOnly),
+          callback);
+    } else {
+      callback.accept(RESOURCE_REFUSED);
+    }
+  }
+}

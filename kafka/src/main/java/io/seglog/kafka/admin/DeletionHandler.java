@@ -1,0 +1,149 @@
+package io.seglog.kafka.admin;
+
+import io.seglog.kafka.admin.AdminOperations.Options;
+import io.seglog.kafka.cluster.KafkaErrors;
+import io.seglog.kafka.cluster.TopicSelector;
+import io.seglog.kafka.connection.ApiRegistry;
+import io.seglog.kafka.connection.KafkaCall;
+import io.seglog.protocol.RangeId;
+import io.seglog.protocol.Result;
+import io.seglog.protocol.TopicId;
+import io.seglog.protocol.message.DeleteTopic;
+import io.seglog.protocol.message.Operation;
+import io.seglog.protocol.message.OperationResult;
+import io.seglog.protocol.message.TopicInfo;
+import io.seglog.protocol.message.TrimRange;
+import io.seglog.runtime.FanOut;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.function.Consumer;
+import org.apache.kafka.common.message.DeleteRecordsRequestData;
+import org.apache.kafka.common.message.DeleteRecordsRequestData.DeleteRecordsPartition;
+import org.apache.kafka.common.message.DeleteRecordsRequestData.DeleteRecordsTopic;
+import org.apache.kafka.common.message.DeleteRecordsResponseData;
+import org.apache.kafka.common.message.DeleteRecordsResponseData.DeleteRecordsPartitionResult;
+import org.apache.kafka.common.message.DeleteRecordsResponseData.DeleteRecordsTopicResult;
+import org.apache.kafka.common.message.DeleteTopicsRequestData;
+import org.apache.kafka.common.message.DeleteTopicsResponseData;
+import org.apache.kafka.common.message.DeleteTopicsResponseData.DeletableTopicResult;
+import org.apache.kafka.common.protocol.ApiKeys;
+import org.apache.kafka.common.requests.ApiError;
+import org.apache.kafka.common.requests.DeleteRecordsRequest;
+import org.apache.kafka.common.requests.DeleteRecordsResponse;
+import org.apache.kafka.common.requests.DeleteTopicsRequest;
+
+/** Serves DeleteTopics and DeleteRecords. */
+public record DeletionHandler(AdminOperations operations) {
+  public void registerApis(ApiRegistry registry) {
+    registry.registerApi(ApiKeys.DELETE_TOPICS, 6, DeleteTopicsRequest.class, this::deleteTopics);
+    registry.registerApi(
+        ApiKeys.DELETE_RECORDS, 2, DeleteRecordsRequest.class, this::deleteRecords);
+  }
+
+  private void deleteTopics(KafkaCall<DeleteTopicsRequest> call) {
+    DeleteTopicsRequestData request = call.getRequest().data();
+    var options = new Options(request.timeoutMs(), /* validateOnly= */ false);
+    var topics = new LinkedHashSet<TopicSelector>();
+    request.topicNames().forEach(name -> topics.add(TopicSelector.ofName(name)));
+    request.topics().forEach(topic -> topics.add(TopicSelector.of(topic.name(), topic.topicId())));
+    FanOut.<TopicSelector, DeletableTopicResult>collectValues(
+        List.copyOf(topics),
+        (topic, done) -> deleteTopic(topic, options, done),
+        results -> {
+          var response = new DeleteTopicsResponseData();
+          response.responses().addAll(results);
+          call.sendResponse(response);
+        });
+  }
+
+  private void deleteTopic(
+      TopicSelector topic, Options options, Consumer<DeletableTopicResult> callback) {
+    Consumer<Result<OperationResult>> done =
+        result -> {
+          ApiError error = KafkaErrors.toAdminError(result, topic);
+          callback.accept(
+              new DeletableTopicResult()
+                  .setName(topic.name())
+                  .setTopicId(topic.id())
+                  .setErrorCode(error.error().code())
+                  .setErrorMessage(error.message()));
+        };
+    operations
+        .directory()
+        .lookUpTopic(
+            topic,
+            Result.forwardFailure(
+                done,
+                info -> {
+                  var deletion =
+                      DeleteTopic.newBuilder()
+                          .setTopicId(info.getTopicId())
+                          .setRequestId(operations.generateRequestId());
+                  operations.executeOperation(
+                      Operation.newBuilder().setDeleteTopic(deletion).build(), options, done);
+                }));
+  }
+
+  private void deleteRecords(KafkaCall<DeleteRecordsRequest> call) {
+    DeleteRecordsRequestData request = call.getRequest().data();
+    var options = new Options(request.timeoutMs(), /* validateOnly= */ false);
+    FanOut.<DeleteRecordsTopic, DeleteRecordsTopicResult>collectValues(
+        request.topics(),
+        (topic, done) -> trimTopic(topic, options, done),
+        results -> {
+          var response = new DeleteRecordsResponseData();
+          response.topics().addAll(results);
+          call.sendResponse(response);
+        });
+  }
+
+  private void trimTopic(
+      DeleteRecordsTopic request, Options options, Consumer<DeleteRecordsTopicResult> callback) {
+    var topic = TopicSelector.ofName(request.name());
+    operations
+        .directory()
+        .lookUpTopic(
+            topic,
+            lookup ->
+                FanOut.<DeleteRecordsPartition, DeleteRecordsPartitionResult>collectValues(
+                    request.partitions(),
+                    (partition, done) ->
+                        trimPartition(
+                            lookup,
+                            partition,
+                            options,
+                            result ->
+                                done.accept(
+                                    new DeleteRecordsPartitionResult()
+                                        .setPartitionIndex(partition.partitionIndex())
+                                        .setLowWatermark(
+                                            result.isSuccess()
+                                                ? result.getValue().getStartOffset()
+                                                : DeleteRecordsResponse.INVALID_LOW_WATERMARK)
+                                        .setErrorCode(
+                                            KafkaErrors.toAdminError(result, topic)
+                                                .error()
+                                                .code()))),
+                    partitions -> {
+                      var response = new DeleteRecordsTopicResult().setName(request.name());
+                      response.partitions().addAll(partitions);
+                      callback.accept(response);
+                    }));
+  }
+
+  private void trimPartition(
+      Result<TopicInfo> lookup,
+      DeleteRecordsPartition request,
+      Options options,
+      Consumer<Result<OperationResult>> callback) {
+    if (lookup.isFailure()) {
+      callback.accept(Result.ofFailure(lookup.getFailure()));
+      return;
+    }
+    RangeId rangeId =
+        TopicId.fromKey(lookup.getValue().getTopicId()).getRangeId(request.partitionIndex());
+    var trim = TrimRange.newBuilder().setRange(rangeId.toKey()).setStartOffset(request.offset());
+    operations.executeOperation(
+        Operation.newBuilder().setTrimRange(trim).build(), options, callback);
+  }
+}

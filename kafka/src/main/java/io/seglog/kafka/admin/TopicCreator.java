@@ -1,0 +1,216 @@
+package io.seglog.kafka.admin;
+
+import io.seglog.kafka.admin.AdminOperations.Options;
+import io.seglog.kafka.cluster.AdapterContext;
+import io.seglog.kafka.cluster.KafkaErrors;
+import io.seglog.kafka.cluster.TopicSelector;
+import io.seglog.kafka.connection.ApiRegistry;
+import io.seglog.kafka.connection.KafkaCall;
+import io.seglog.kafka.connection.KafkaSettings;
+import io.seglog.metadata.operation.OperationValidator;
+import io.seglog.metadata.operation.TopicConfigs;
+import io.seglog.protocol.Failures;
+import io.seglog.protocol.Result;
+import io.seglog.protocol.TopicId;
+import io.seglog.protocol.message.AlterTopic;
+import io.seglog.protocol.message.CreateTopic;
+import io.seglog.protocol.message.ErrorCode;
+import io.seglog.protocol.message.Operation;
+import io.seglog.protocol.message.OperationResult;
+import io.seglog.protocol.message.TopicInfo;
+import io.seglog.runtime.FanOut;
+import java.util.List;
+import java.util.function.Consumer;
+import org.apache.kafka.common.message.CreatePartitionsRequestData;
+import org.apache.kafka.common.message.CreatePartitionsRequestData.CreatePartitionsTopic;
+import org.apache.kafka.common.message.CreatePartitionsResponseData;
+import org.apache.kafka.common.message.CreatePartitionsResponseData.CreatePartitionsTopicResult;
+import org.apache.kafka.common.message.CreateTopicsRequestData;
+import org.apache.kafka.common.message.CreateTopicsRequestData.CreatableTopic;
+import org.apache.kafka.common.message.CreateTopicsResponseData;
+import org.apache.kafka.common.message.CreateTopicsResponseData.CreatableTopicConfigs;
+import org.apache.kafka.common.message.CreateTopicsResponseData.CreatableTopicResult;
+import org.apache.kafka.common.message.DescribeConfigsResponseData.DescribeConfigsResourceResult;
+import org.apache.kafka.common.protocol.ApiKeys;
+import org.apache.kafka.common.protocol.Errors;
+import org.apache.kafka.common.requests.ApiError;
+import org.apache.kafka.common.requests.CreatePartitionsRequest;
+import org.apache.kafka.common.requests.CreateTopicsRequest;
+
+/** Serves CreateTopics and CreatePartitions. */
+public record TopicCreator(AdminOperations operations) {
+  static final short REPLICA_COUNT = 3;
+  private static final ApiError ASSIGNMENTS_REFUSED =
+      new ApiError(
+          Errors.INVALID_REPLICA_ASSIGNMENT,
+          "replica assignments are not supported: brokers are chosen for each segment");
+
+  public void registerApis(ApiRegistry registry) {
+    registry.registerApi(ApiKeys.CREATE_TOPICS, 7, CreateTopicsRequest.class, this::createTopics);
+    registry.registerApi(
+        ApiKeys.CREATE_PARTITIONS, 3, CreatePartitionsRequest.class, this::createPartitions);
+  }
+
+  /** Tries to create a topic with the default settings, then runs {@code callback}. */
+  public void createDefaultTopic(String name, Runnable callback) {
+    var request =
+        new CreatableTopic()
+            .setName(name)
+            .setNumPartitions(CreateTopicsRequest.NO_NUM_PARTITIONS)
+            .setReplicationFactor(REPLICA_COUNT);
+    createTopic(request, new Options(/* validateOnly= */ false), _ -> callback.run());
+  }
+
+  private void createTopics(KafkaCall<CreateTopicsRequest> call) {
+    CreateTopicsRequestData request = call.getRequest().data();
+    var options = new Options(request.timeoutMs(), request.validateOnly());
+    FanOut.<CreatableTopic, CreatableTopicResult>collectValues(
+        List.copyOf(request.topics()),
+        (topic, done) -> createTopic(topic, options, done),
+        results -> {
+          var response = new CreateTopicsResponseData();
+          response.topics().addAll(results);
+          call.sendResponse(response);
+        });
+  }
+
+  private void createTopic(
+      CreatableTopic request, Options options, Consumer<CreatableTopicResult> callback) {
+    ApiError refusal = validateRequest(request);
+    if (refusal.isFailure()) {
+      callback.accept(describeOutcome(request.name(), refusal));
+      return;
+    }
+    CreateTopic creation = planCreation(request);
+    Consumer<Result<OperationResult>> done =
+        result -> callback.accept(describeCreation(creation, result));
+    operations.executeOperation(
+        Operation.newBuilder().setCreateTopic(creation).build(),
+        options,
+        options.validateOnly()
+            ? Result.forwardFailure(done, _ -> checkNameUnused(request.name(), done))
+            : done);
+  }
+
+  private static ApiError validateRequest(CreatableTopic request) {
+    if (!request.assignments().isEmpty()) {
+      return ASSIGNMENTS_REFUSED;
+    }
+    short factor = request.replicationFactor();
+    if (factor != CreateTopicsRequest.NO_REPLICATION_FACTOR
+        && (factor < 1 || factor > REPLICA_COUNT)) {
+      return new ApiError(
+          Errors.INVALID_REPLICATION_FACTOR,
+          "replication factor %d must be -1 or in [1, %d]".formatted(factor, REPLICA_COUNT));
+    }
+    return request.numPartitions() == CreateTopicsRequest.NO_NUM_PARTITIONS
+        ? ApiError.NONE
+        : validatePartitionCount(request.numPartitions(), 1);
+  }
+
+  private static ApiError validatePartitionCount(int count, int minCount) {
+    return count >= minCount && count <= OperationValidator.MAX_RANGE_COUNT
+        ? ApiError.NONE
+        : new ApiError(
+            Errors.INVALID_PARTITIONS,
+            "partition count %d must be in [%d, %d]"
+                .formatted(count, minCount, OperationValidator.MAX_RANGE_COUNT));
+  }
+
+  private CreateTopic planCreation(CreatableTopic request) {
+    AdapterContext context = operations.context();
+    var creation =
+        CreateTopic.newBuilder()
+            .setName(request.name())
+            .setTopicId(TopicId.generate(request.name(), context.getEnvironment().random()).toKey())
+            .setRangeCount(
+                request.numPartitions() > 0
+                    ? request.numPartitions()
+                    : context.getSettings().getValue(KafkaSettings.DEFAULT_PARTITION_COUNT));
+    request.configs().stream()
+        .filter(config -> config.value() != null)
+        .forEach(config ->
+            creation.addConfigOverrides(ConfigHandler.createEntry(config.name(), config.value())));
+    return creation.build();
+  }
+
+  private void checkNameUnused(String name, Consumer<Result<OperationResult>> callback) {
+    operations
+        .directory()
+        .lookUpTopic(
+            TopicSelector.ofName(name),
+            lookup ->
+                callback.accept(
+                    lookup.hasErrorCode(ErrorCode.UNKNOWN_TOPIC)
+                        ? Result.ofValue(OperationResult.getDefaultInstance())
+                        : lookup.flatMap(_ ->
+                            Result.ofFailure(
+                                ErrorCode.TOPIC_EXISTS,
+                                "topic " + Failures.quoteText(name) + " already exists"))));
+  }
+
+  private static CreatableTopicResult describeCreation(
+      CreateTopic creation, Result<OperationResult> result) {
+    CreatableTopicResult response =
+        describeOutcome(
+            creation.getName(),
+            KafkaErrors.toAdminError(result, TopicSelector.ofName(creation.getName())));
+    if (result.isSuccess()) {
+      TopicInfo topic = result.getValue().getTopic();
+      response
+          .setTopicId(TopicSelector.toUuid(topic.getTopicId()))
+          .setNumPartitions(creation.getRangeCount())
+          .setReplicationFactor(REPLICA_COUNT);
+      for (DescribeConfigsResourceResult config :
+          ConfigHandler.describeTopicConfig(
+              TopicConfigs.normalizeEntries(creation.getConfigOverridesList()))) {
+        response
+            .configs()
+            .add(
+                new CreatableTopicConfigs()
+                    .setName(config.name())
+                    .setValue(config.value())
+                    .setConfigSource(config.configSource()));
+      }
+    }
+    return response;
+  }
+
+  private static CreatableTopicResult describeOutcome(String name, ApiError error) {
+    return new CreatableTopicResult()
+        .setName(name)
+        .setErrorCode(error.error().code())
+        .setErrorMessage(error.message());
+  }
+
+  private void createPartitions(KafkaCall<CreatePartitionsRequest> call) {
+    CreatePartitionsRequestData request = call.getRequest().data();
+    var options = new Options(request.timeoutMs(), request.validateOnly());
+    FanOut.<CreatePartitionsTopic, CreatePartitionsTopicResult>collectValues(
+        List.copyOf(request.topics()),
+        (topic, done) ->
+            operations.alterTopic(
+                topic.name(),
+                info -> planExpansion(topic, info),
+                options,
+                error ->
+                    done.accept(
+                        new CreatePartitionsTopicResult()
+                            .setName(topic.name())
+                            .setErrorCode(error.error().code())
+                            .setErrorMessage(error.message()))),
+        results -> call.sendResponse(new CreatePartitionsResponseData().setResults(results)));
+  }
+
+  private static AlterTopic.Builder planExpansion(CreatePartitionsTopic request, TopicInfo topic) {
+    boolean hasAssignments = request.assignments() != null && !request.assignments().isEmpty();
+    ApiError refusal =
+        hasAssignments
+            ? ASSIGNMENTS_REFUSED
+            : validatePartitionCount(request.count(), topic.getRoutesCount() + 1);
+    if (refusal.isFailure()) {
+      throw refusal.exception();
+    }
+    return AlterTopic.newBuilder().setRangeCount(request.count());
+  }
+}

@@ -1,0 +1,78 @@
+package io.seglog.kafka.fetch;
+
+import io.seglog.kafka.cluster.AdapterContext;
+import io.seglog.kafka.cluster.TopicDirectory;
+import io.seglog.kafka.connection.ApiRegistry;
+import io.seglog.kafka.connection.KafkaConnection;
+import io.seglog.kafka.connection.KafkaSettings;
+import java.util.concurrent.atomic.LongAdder;
+import org.apache.kafka.common.protocol.ApiKeys;
+import org.apache.kafka.common.requests.FetchRequest;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Serves Fetch on one loop, and bounds the partitions in the sessions of its connections. */
+public final class FetchHandler {
+  private static final Logger LOG = LoggerFactory.getLogger(FetchHandler.class);
+  private static final int BYTES_PER_PARTITION = 320;
+
+  private final AdapterContext context;
+  private final TopicDirectory directory;
+  private final long maxPartitionCount;
+  private final LongAdder refusedSessionCount;
+  private int partitionCount;
+
+  public FetchHandler(AdapterContext context, TopicDirectory directory) {
+    this.context = context;
+    this.directory = directory;
+    maxPartitionCount = context.getLoopMemoryBytes() / BYTES_PER_PARTITION;
+    refusedSessionCount =
+        context.registerCounter(
+            "kafka_refused_fetch_sessions",
+            "Connections closed at the memory limit of fetch sessions.");
+  }
+
+  public void registerApis(ApiRegistry registry) {
+    context
+        .getEnvironment()
+        .metrics()
+        .registerGauge(
+            "kafka_fetched_partitions",
+            "Partitions in the fetch sessions of Kafka consumers.",
+            () -> partitionCount);
+    registry.registerApi(
+        ApiKeys.FETCH,
+        17,
+        FetchRequest.class,
+        call ->
+            call.getConnection()
+                .getState(FetchSession.class, this::createSession)
+                .handleFetch(call));
+  }
+
+  /** Accounts for one more partition, or closes {@code connection} and returns false. */
+  boolean reservePartition(KafkaConnection connection) {
+    if (partitionCount >= maxPartitionCount) {
+      refusedSessionCount.increment();
+      LOG.warn(
+          "closing the connection to {}: {} allows {} fetched partitions per data loop",
+          connection.getRemoteAddress(),
+          KafkaSettings.MEMORY_BYTES.key(),
+          maxPartitionCount);
+      connection.close();
+      return false;
+    }
+    partitionCount++;
+    return true;
+  }
+
+  void releasePartition() {
+    partitionCount--;
+  }
+
+  private FetchSession createSession(KafkaConnection connection) {
+    var session = new FetchSession(context, directory, this, connection);
+    connection.addCloseListener(session::close);
+    return session;
+  }
+}

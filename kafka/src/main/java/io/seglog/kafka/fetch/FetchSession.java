@@ -1,0 +1,213 @@
+package io.seglog.kafka.fetch;
+
+import io.seglog.kafka.cluster.AdapterContext;
+import io.seglog.kafka.cluster.TopicDirectory;
+import io.seglog.kafka.cluster.TopicSelector;
+import io.seglog.kafka.connection.KafkaCall;
+import io.seglog.kafka.connection.KafkaConnection;
+import io.seglog.protocol.RangeId;
+import io.seglog.runtime.CoalescedTask;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import org.apache.kafka.common.message.FetchRequestData;
+import org.apache.kafka.common.message.FetchRequestData.FetchPartition;
+import org.apache.kafka.common.message.FetchRequestData.FetchTopic;
+import org.apache.kafka.common.message.FetchRequestData.ForgottenTopic;
+import org.apache.kafka.common.message.FetchResponseData;
+import org.apache.kafka.common.protocol.Errors;
+import org.apache.kafka.common.requests.FetchMetadata;
+import org.apache.kafka.common.requests.FetchRequest;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The partitions that one connection fetches. Only those with a commit or a new fetch offset are
+ * read, also for a client that repeats its partitions in each request. Requests run one at a time.
+ */
+final class FetchSession {
+  private static final int MAX_RESPONSE_BYTES = 4 << 20;
+
+  private final AdapterContext context;
+  private final TopicDirectory directory;
+  private final FetchHandler handler;
+  private final KafkaConnection connection;
+  private final int maxResponseBytes;
+  private final List<SessionReader> readers;
+  private final CoalescedTask advanceTask;
+  private final Map<SessionPartition.Key, SessionPartition> partitionsByKey = new LinkedHashMap<>();
+  private final ArrayDeque<KafkaCall<FetchRequest>> waitingCalls = new ArrayDeque<>(1);
+  private List<SessionPartition> readyPartitions = new ArrayList<>();
+  private @Nullable PendingFetch fetch;
+  private int sessionId = FetchMetadata.INVALID_SESSION_ID;
+  private int expectedEpoch;
+  private long requestCount;
+  private int runningReaderCount;
+  private boolean closed;
+
+  FetchSession(
+      AdapterContext context,
+      TopicDirectory directory,
+      FetchHandler handler,
+      KafkaConnection connection) {
+    this.context = context;
+    this.directory = directory;
+    this.handler = handler;
+    this.connection = connection;
+    maxResponseBytes = (int) Math.min(MAX_RESPONSE_BYTES, context.getLoopMemoryBytes() / 8);
+    readers =
+        context.broker().dataLoops().stream()
+            .map(loop -> new SessionReader(context, loop))
+            .toList();
+    advanceTask = new CoalescedTask(context.getEventLoop(), this::advanceFetch);
+  }
+
+  void handleFetch(KafkaCall<FetchRequest> call) {
+    waitingCalls.add(call);
+    advanceTask.requestRun();
+  }
+
+  void close() {
+    closed = true;
+    advanceTask.requestRun();
+  }
+
+  SessionReader getReader(RangeId rangeId) {
+    return readers.get(rangeId.getLoopIndex(readers.size()));
+  }
+
+  void addReadyPartition(SessionPartition partition) {
+    readyPartitions.add(partition);
+    if (fetch != null) {
+      advanceTask.requestRun();
+    }
+  }
+
+  private void advanceFetch() {
+    if (runningReaderCount > 0) {
+      return;
+    }
+    while (fetch == null && !closed && !waitingCalls.isEmpty()) {
+      startFetch(waitingCalls.remove());
+    }
+    if (closed) {
+      releaseResources();
+    } else if (fetch != null) {
+      readReadyPartitions(fetch);
+    }
+  }
+
+  private void startFetch(KafkaCall<FetchRequest> call) {
+    FetchMetadata metadata = call.getRequest().metadata();
+    Errors error = advanceEpoch(metadata);
+    if (error != Errors.NONE) {
+      call.sendResponse(new FetchResponseData().setErrorCode(error.code()));
+      return;
+    }
+    requestCount++;
+    FetchRequestData request = call.getRequest().data();
+    for (FetchTopic topic : request.topics()) {
+      var selector = TopicSelector.of(topic.topic(), topic.topicId());
+      topic.partitions().forEach(partition -> updatePartition(selector, partition));
+    }
+    if (metadata.isFull()) {
+      partitionsByKey.values().stream()
+          .filter(partition -> partition.getRequestNumber() != requestCount)
+          .toList()
+          .forEach(partition -> removePartition(partition.getKey()));
+    } else {
+      for (ForgottenTopic topic : request.forgottenTopicsData()) {
+        var selector = TopicSelector.of(topic.topic(), topic.topicId());
+        topic
+            .partitions()
+            .forEach(index -> removePartition(new SessionPartition.Key(selector, index)));
+      }
+    }
+    fetch = new PendingFetch(context, call, maxResponseBytes, advanceTask::requestRun);
+  }
+
+  private Errors advanceEpoch(FetchMetadata metadata) {
+    if (metadata.epoch() == FetchMetadata.FINAL_EPOCH) {
+      sessionId = FetchMetadata.INVALID_SESSION_ID;
+    } else if (metadata.epoch() == FetchMetadata.INITIAL_EPOCH) {
+      sessionId = context.getEnvironment().random().nextInt(1, Integer.MAX_VALUE);
+    } else if (sessionId == FetchMetadata.INVALID_SESSION_ID || metadata.sessionId() != sessionId) {
+      return Errors.FETCH_SESSION_ID_NOT_FOUND;
+    } else if (metadata.epoch() != expectedEpoch) {
+      return Errors.INVALID_FETCH_SESSION_EPOCH;
+    }
+    expectedEpoch = FetchMetadata.nextEpoch(metadata.epoch());
+    return Errors.NONE;
+  }
+
+  private void updatePartition(TopicSelector topic, FetchPartition request) {
+    var key = new SessionPartition.Key(topic, request.partition());
+    SessionPartition partition = partitionsByKey.get(key);
+    if (partition == null) {
+      if (closed || !handler.reservePartition(connection)) {
+        closed = true;
+        return;
+      }
+      partition = new SessionPartition(this, directory, key);
+      partitionsByKey.put(key, partition);
+    }
+    partition.applyRequest(request, requestCount);
+  }
+
+  private void removePartition(SessionPartition.Key key) {
+    SessionPartition partition = partitionsByKey.remove(key);
+    if (partition != null) {
+      partition.close();
+      handler.releasePartition();
+    }
+  }
+
+  /** Sends each loop its reads in one task. A reader answers at once with what it has in memory. */
+  private void readReadyPartitions(PendingFetch pendingFetch) {
+    List<SessionPartition> partitions = readyPartitions;
+    readyPartitions = new ArrayList<>();
+    var readsByReader = new LinkedHashMap<SessionReader, List<PartitionRead>>();
+    for (SessionPartition partition : partitions) {
+      PartitionRead read = partition.beginRead(pendingFetch);
+      if (read != null) {
+        readsByReader.computeIfAbsent(read.cursor.getReader(), _ -> new ArrayList<>()).add(read);
+      }
+    }
+    int maxBytes =
+        Math.max(1, pendingFetch.getRemainingBytes() / Math.max(1, readsByReader.size()));
+    runningReaderCount = readsByReader.size() + 1;
+    readsByReader.forEach((reader, reads) ->
+        reader.submitReads(
+            reads,
+            maxBytes,
+            () -> {
+              reads.forEach(read -> read.partition.completeRead(read, pendingFetch));
+              completeReader(pendingFetch);
+            }));
+    completeReader(pendingFetch);
+  }
+
+  private void completeReader(PendingFetch pendingFetch) {
+    if (--runningReaderCount > 0) {
+      return;
+    }
+    if (pendingFetch.isComplete() || partitionsByKey.isEmpty()) {
+      fetch = null;
+      pendingFetch.sendResponse(sessionId, partitionsByKey.values());
+    }
+    if (closed || !(fetch == null ? waitingCalls.isEmpty() : readyPartitions.isEmpty())) {
+      advanceTask.requestRun();
+    }
+  }
+
+  private void releaseResources() {
+    if (fetch != null) {
+      fetch.cancel();
+      fetch = null;
+    }
+    waitingCalls.forEach(KafkaCall::skipResponse);
+    waitingCalls.clear();
+    List.copyOf(partitionsByKey.keySet()).forEach(this::removePartition);
+  }
+}

@@ -1,0 +1,227 @@
+package io.seglog.kafka.fetch;
+
+import io.seglog.kafka.cluster.AdapterContext;
+import io.seglog.kafka.cluster.KafkaErrors;
+import io.seglog.kafka.cluster.RangeServices;
+import io.seglog.kafka.cluster.TopicDirectory;
+import io.seglog.kafka.cluster.TopicSelector;
+import io.seglog.kafka.connection.ApiRegistry;
+import io.seglog.kafka.connection.KafkaCall;
+import io.seglog.protocol.ClientMethods;
+import io.seglog.protocol.RangeId;
+import io.seglog.protocol.Result;
+import io.seglog.protocol.message.FindOffsetResponse;
+import io.seglog.protocol.message.ListSegments;
+import io.seglog.protocol.message.Operation;
+import io.seglog.protocol.message.OperationResult;
+import io.seglog.protocol.message.SegmentPage;
+import io.seglog.runtime.Cancellable;
+import io.seglog.runtime.FanOut;
+import java.util.List;
+import java.util.function.Consumer;
+import org.apache.kafka.common.message.ListOffsetsRequestData.ListOffsetsPartition;
+import org.apache.kafka.common.message.ListOffsetsRequestData.ListOffsetsTopic;
+import org.apache.kafka.common.message.ListOffsetsResponseData;
+import org.apache.kafka.common.message.ListOffsetsResponseData.ListOffsetsPartitionResponse;
+import org.apache.kafka.common.message.ListOffsetsResponseData.ListOffsetsTopicResponse;
+import org.apache.kafka.common.message.OffsetForLeaderEpochRequestData.OffsetForLeaderPartition;
+import org.apache.kafka.common.message.OffsetForLeaderEpochRequestData.OffsetForLeaderTopic;
+import org.apache.kafka.common.message.OffsetForLeaderEpochResponseData;
+import org.apache.kafka.common.message.OffsetForLeaderEpochResponseData.EpochEndOffset;
+import org.apache.kafka.common.message.OffsetForLeaderEpochResponseData.OffsetForLeaderTopicResult;
+import org.apache.kafka.common.protocol.ApiKeys;
+import org.apache.kafka.common.requests.ListOffsetsRequest;
+import org.apache.kafka.common.requests.OffsetsForLeaderEpochRequest;
+
+/** Serves ListOffsets and OffsetForLeaderEpoch. Neither answers from a deposed leader's state. */
+public record OffsetHandler(AdapterContext context, TopicDirectory directory) {
+  public void registerApis(ApiRegistry registry) {
+    // Later versions add only searches for the greatest timestamp and for tiered storage.
+    registry.registerApi(ApiKeys.LIST_OFFSETS, 6, ListOffsetsRequest.class, this::listOffsets);
+    registry.registerApi(
+        ApiKeys.OFFSET_FOR_LEADER_EPOCH,
+        4,
+        OffsetsForLeaderEpochRequest.class,
+        this::listEpochEnds);
+  }
+
+  private void listOffsets(KafkaCall<ListOffsetsRequest> call) {
+    FanOut.collectValues(
+        call.getRequest().topics(),
+        this::listTopicOffsets,
+        topics -> call.sendResponse(new ListOffsetsResponseData().setTopics(topics)));
+  }
+
+  private void listTopicOffsets(
+      ListOffsetsTopic request, Consumer<ListOffsetsTopicResponse> callback) {
+    var topic = TopicSelector.ofName(request.name());
+    FanOut.<ListOffsetsPartition, ListOffsetsPartitionResponse>collectValues(
+        request.partitions(),
+        (partition, done) ->
+            findOffset(
+                topic,
+                partition.partitionIndex(),
+                partition.timestamp(),
+                result -> done.accept(describeOffset(topic, partition, result))),
+        partitions ->
+            callback.accept(
+                new ListOffsetsTopicResponse().setName(request.name()).setPartitions(partitions)));
+  }
+
+  private static ListOffsetsPartitionResponse describeOffset(
+      TopicSelector topic, ListOffsetsPartition request, Result<FindOffsetResponse> result) {
+    var response = new ListOffsetsPartitionResponse().setPartitionIndex(request.partitionIndex());
+    if (result.isFailure()) {
+      return response.setErrorCode(KafkaErrors.toPartitionError(result.getFailure(), topic).code());
+    }
+    FindOffsetResponse found = result.getValue();
+    boolean hasMatch = request.timestamp() < 0 || found.getTimestamp() >= 0;
+    return hasMatch
+        ? response.setOffset(found.getOffset()).setTimestamp(found.getTimestamp())
+        : response;
+  }
+
+  private void listEpochEnds(KafkaCall<OffsetsForLeaderEpochRequest> call) {
+    FanOut.collectValues(
+        List.copyOf(call.getRequest().data().topics()),
+        this::listTopicEpochEnds,
+        topics -> {
+          var response = new OffsetForLeaderEpochResponseData();
+          response.topics().addAll(topics);
+          call.sendResponse(response);
+        });
+  }
+
+  private void listTopicEpochEnds(
+      OffsetForLeaderTopic request, Consumer<OffsetForLeaderTopicResult> callback) {
+    var topic = TopicSelector.ofName(request.topic());
+    FanOut.<OffsetForLeaderPartition, EpochEndOffset>collectValues(
+        request.partitions(),
+        (partition, done) ->
+            findEpochEnd(
+                topic,
+                partition,
+                result -> done.accept(describeEpochEnd(topic, partition, result))),
+        partitions ->
+            callback.accept(
+                new OffsetForLeaderTopicResult()
+                    .setTopic(request.topic())
+                    .setPartitions(partitions)));
+  }
+
+  private static EpochEndOffset describeEpochEnd(
+      TopicSelector topic, OffsetForLeaderPartition request, Result<Long> result) {
+    var response = new EpochEndOffset().setPartition(request.partition());
+    return result.isSuccess()
+        ? response.setLeaderEpoch(request.leaderEpoch()).setEndOffset(result.getValue())
+        : response.setErrorCode(KafkaErrors.toPartitionError(result.getFailure(), topic).code());
+  }
+
+  /**
+   * A consumer only checks that its position is not above the end. Committed records are never
+   * truncated, so the commit offset serves, unless the epoch precedes all segments: it may then
+   * belong to a deleted topic of the same name, and the consumer must not skip the new records.
+   */
+  private void findEpochEnd(
+      TopicSelector topic, OffsetForLeaderPartition request, Consumer<Result<Long>> callback) {
+    findOffset(
+        topic,
+        request.partition(),
+        ClientMethods.LATEST_TIMESTAMP,
+        Result.forwardFailure(
+            callback,
+            latest ->
+                listFirstSegment(
+                    topic,
+                    request.partition(),
+                    result ->
+                        callback.accept(
+                            result.map(page ->
+                                page.getSegmentsCount() > 0
+                                        && page.getSegments(0).getEpoch() > request.leaderEpoch()
+                                    ? page.getSegments(0).getBaseOffset()
+                                    : latest.getOffset())))));
+  }
+
+  private void listFirstSegment(
+      TopicSelector topic, int partitionIndex, Consumer<Result<SegmentPage>> callback) {
+    directory.resolveId(
+        topic,
+        Result.forwardFailure(
+            callback,
+            topicId -> {
+              var request =
+                  ListSegments.newBuilder()
+                      .setRange(topicId.getRangeId(partitionIndex).toKey())
+                      .setLimit(1);
+              context
+                  .getMetadata()
+                  .submitOperation(
+                      Operation.newBuilder().setListSegments(request).build(),
+                      TopicDirectory.LOOKUP_TIMEOUT_NANOS,
+                      result -> callback.accept(result.map(OperationResult::getSegmentPage)));
+            }));
+  }
+
+  private void findOffset(
+      TopicSelector topic,
+      int partitionIndex,
+      long timestamp,
+      Consumer<Result<FindOffsetResponse>> callback) {
+    directory.resolveId(
+        topic,
+        Result.forwardFailure(
+            callback,
+            topicId ->
+                new OffsetSearch(topic, callback)
+                    .startSearch(topicId.getRangeId(partitionIndex), timestamp)));
+  }
+
+  /** Reports the answer of the range's loop, or fails earlier if the range's shard is down. */
+  private final class OffsetSearch {
+    private final TopicSelector topic;
+    private final Consumer<Result<FindOffsetResponse>> callback;
+    private Cancellable probeTimer = Cancellable.NONE;
+    private boolean reported;
+
+    OffsetSearch(TopicSelector topic, Consumer<Result<FindOffsetResponse>> callback) {
+      this.topic = topic;
+      this.callback = callback;
+    }
+
+    void startSearch(RangeId rangeId, long timestamp) {
+      probeTimer =
+          context
+              .getEventLoop()
+              .schedule(
+                  directory.getProbeDelayNanos(),
+                  () ->
+                      directory.probeShard(
+                          rangeId.getTopicId(),
+                          () -> reportResult(Result.ofFailure(TopicDirectory.SHARD_UNAVAILABLE))));
+      RangeServices owner = context.getOwnerLoop(rangeId);
+      Consumer<Result<FindOffsetResponse>> done =
+          context.getEventLoop().bindCallback(this::reportResult);
+      context.runOnLoop(
+          owner,
+          () ->
+              owner
+                  .leaders()
+                  .loadRange(
+                      rangeId,
+                      Result.forwardFailure(
+                          done, range -> owner.reader().findOffset(range, timestamp, done))));
+    }
+
+    private void reportResult(Result<FindOffsetResponse> result) {
+      if (!reported) {
+        reported = true;
+        probeTimer.cancel();
+        callback.accept(
+            result.isSuccess()
+                ? result
+                : Result.ofFailure(directory.handleRangeFailure(topic, result.getFailure())));
+      }
+    }
+  }
+}

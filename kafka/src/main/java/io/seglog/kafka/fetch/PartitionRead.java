@@ -1,0 +1,38 @@
+package io.seglog.kafka.fetch;
+
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
+import io.seglog.protocol.message.Failure;
+import org.jspecify.annotations.Nullable;
+
+/** One read, which travels to the loop that owns the range and returns with its result. */
+final class PartitionRead {
+  final SessionPartition partition;
+  final RangeCursor cursor;
+  final long offset;
+  final int maxBytes;
+
+  @Nullable Failure failure;
+
+  /** Whether the range was loaded, without which the fields below have no meaning. */
+  boolean loaded;
+
+  long commitOffset;
+  long startOffset;
+
+  /** Growable and owned by the receiver, unless it is empty. */
+  ByteBuf batches = Unpooled.EMPTY_BUFFER;
+
+  long nextOffset;
+
+  /** Whether another read is needed, of which the cursor will give no notice. */
+  boolean hasMore;
+
+  PartitionRead(SessionPartition partition, RangeCursor cursor, long offset, int maxBytes) {
+    this.partition = partition;
+    this.cursor = cursor;
+    this.offset = offset;
+    this.maxBytes = maxBytes;
+    nextOffset = offset;
+  }
+}

@@ -1,0 +1,106 @@
+package io.seglog.kafka.fetch;
+
+import io.seglog.kafka.cluster.AdapterContext;
+import io.seglog.kafka.cluster.LeaderHints;
+import io.seglog.kafka.cluster.TopicSelector;
+import io.seglog.kafka.connection.KafkaCall;
+import io.seglog.protocol.message.BrokerInfo;
+import io.seglog.runtime.Cancellable;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.LinkedHashSet;
+import java.util.Set;
+import java.util.concurrent.TimeUnit;
+import org.apache.kafka.common.message.FetchRequestData;
+import org.apache.kafka.common.message.FetchResponseData;
+import org.apache.kafka.common.message.FetchResponseData.FetchableTopicResponse;
+import org.apache.kafka.common.requests.FetchRequest;
+
+/** A Fetch request that waits for enough bytes, an error or its timeout. */
+final class PendingFetch {
+  private static final int FIRST_LEADER_HINT_VERSION = 16;
+
+  private final KafkaCall<FetchRequest> call;
+  private final int minBytes;
+  private final int maxBytes;
+  private final Cancellable timer;
+  private final LeaderHints hints;
+  private final Set<SessionPartition> changedPartitions = new LinkedHashSet<>();
+  private int sizeBytes;
+  private boolean due;
+
+  PendingFetch(
+      AdapterContext context,
+      KafkaCall<FetchRequest> call,
+      int maxResponseBytes,
+      Runnable timeoutListener) {
+    this.call = call;
+    FetchRequestData request = call.getRequest().data();
+    maxBytes = Math.clamp(request.maxBytes(), 1, maxResponseBytes);
+    minBytes = Math.min(request.minBytes(), maxBytes);
+    hints =
+        new LeaderHints(context.getMembership(), call.getVersion() >= FIRST_LEADER_HINT_VERSION);
+    timer =
+        context
+            .getEventLoop()
+            .schedule(
+                TimeUnit.MILLISECONDS.toNanos(Math.max(0, request.maxWaitMs())),
+                () -> {
+                  due = true;
+                  timeoutListener.run();
+                });
+  }
+
+  int getRemainingBytes() {
+    return maxBytes - sizeBytes;
+  }
+
+  boolean isComplete() {
+    return due || sizeBytes >= minBytes;
+  }
+
+  /**
+   * Includes {@code partition} in the response, which is sent without waiting if {@code urgent}.
+   */
+  void addChange(SessionPartition partition, int addedBytes, boolean urgent) {
+    changedPartitions.add(partition);
+    sizeBytes += addedBytes;
+    due |= urgent;
+  }
+
+  void sendResponse(int sessionId, Collection<SessionPartition> allPartitions) {
+    timer.cancel();
+    var response = new FetchResponseData().setSessionId(sessionId);
+    var responsesByTopic = new HashMap<TopicSelector, FetchableTopicResponse>();
+    for (SessionPartition partition :
+        call.getRequest().metadata().isFull() ? allPartitions : changedPartitions) {
+      responsesByTopic
+          .computeIfAbsent(partition.getKey().topic(), topic -> addTopic(response, topic))
+          .partitions()
+          .add(partition.createResponse(hints));
+    }
+    for (BrokerInfo broker : hints.getBrokers()) {
+      response
+          .nodeEndpoints()
+          .add(
+              new FetchResponseData.NodeEndpoint()
+                  .setNodeId(broker.getBrokerId())
+                  .setHost(broker.getHost())
+                  .setPort(broker.getKafkaPort())
+                  .setRack(broker.getDatacenter()));
+    }
+    call.sendResponse(response);
+    changedPartitions.forEach(SessionPartition::resetAfterResponse);
+  }
+
+  void cancel() {
+    timer.cancel();
+    call.skipResponse();
+  }
+
+  private static FetchableTopicResponse addTopic(FetchResponseData response, TopicSelector topic) {
+    var topicResponse = new FetchableTopicResponse().setTopic(topic.name()).setTopicId(topic.id());
+    response.responses().add(topicResponse);
+    return topicResponse;
+  }
+}

@@ -1,0 +1,171 @@
+package io.seglog.kafka.fetch;
+
+import io.netty.buffer.ByteBuf;
+import io.seglog.protocol.Frames;
+import io.seglog.protocol.RangeId;
+import io.seglog.protocol.Result;
+import io.seglog.protocol.message.Failure;
+import io.seglog.replication.LeaderRange;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Watches one range for one fetch session. A read never waits: it starts the load or the uncached
+ * read that it lacks, and the session is notified when another read would make progress.
+ */
+final class RangeCursor implements LeaderRange.Listener {
+  private static final int MAX_UNCACHED_READ_BYTES = 1 << 20;
+
+  private final SessionReader reader;
+  private final RangeId rangeId;
+  private final Runnable changeListener;
+  private @Nullable LeaderRange range;
+  private @Nullable Failure failure;
+  private @Nullable Result<ByteBuf> uncachedResult;
+  private long uncachedOffset;
+  private boolean uncachedReadRunning;
+  private boolean loadStarted;
+  private boolean notified;
+  private boolean closed;
+
+  /** {@code changeListener} runs on the connection's loop, at most once after each read. */
+  RangeCursor(SessionReader reader, RangeId rangeId, Runnable changeListener) {
+    this.reader = reader;
+    this.rangeId = rangeId;
+    this.changeListener = changeListener;
+  }
+
+  /** Thread-safe. */
+  SessionReader getReader() {
+    return reader;
+  }
+
+  @Override
+  public void onCommit() {
+    notifyChange();
+  }
+
+  @Override
+  public void onLeadershipEnd(Failure cause) {
+    range = null;
+    failure = cause;
+    notifyChange();
+  }
+
+  void notifyChange() {
+    if (!notified) {
+      notified = true;
+      reader.notifySession(changeListener);
+    }
+  }
+
+  void performRead(PartitionRead read, int maxBytes) {
+    notified = false;
+    if (!loadStarted) {
+      loadStarted = true;
+      reader.getLoop().leaders().loadRange(rangeId, this::handleLoadedRange);
+    }
+    read.failure = failure;
+    LeaderRange source = range;
+    if (source == null) {
+      return;
+    }
+    read.loaded = true;
+    read.commitOffset = source.getCommitOffset();
+    read.startOffset = source.getStartOffset();
+    if (uncachedOffset != read.offset) {
+      discardUncachedResult();
+    }
+    if (maxBytes <= 0) {
+      read.hasMore = true;
+    } else if (uncachedResult != null) {
+      takeUncachedResult(uncachedResult, read);
+    } else if (read.offset != read.commitOffset
+        && !uncachedReadRunning
+        && !readCachedBatches(source, read, maxBytes)) {
+      startUncachedRead(source, read.offset, maxBytes);
+    }
+  }
+
+  void close() {
+    closed = true;
+    discardUncachedResult();
+    if (range != null) {
+      range.removeListener(this);
+      range = null;
+    }
+  }
+
+  private void handleLoadedRange(Result<LeaderRange> result) {
+    if (result.isFailure()) {
+      failure = result.getFailure();
+    } else if (!closed) {
+      range = result.getValue();
+      range.addListener(this);
+    }
+    notifyChange();
+  }
+
+  private boolean readCachedBatches(LeaderRange source, PartitionRead read, int maxBytes) {
+    ByteBuf batches = allocateBuffer();
+    read.nextOffset =
+        reader.getLoop().reader().readCachedBatches(source, read.offset, maxBytes, batches);
+    if (!batches.isReadable()) {
+      batches.release();
+      return false;
+    }
+    read.batches = batches;
+    read.hasMore = read.nextOffset != read.commitOffset;
+    return true;
+  }
+
+  private void startUncachedRead(LeaderRange source, long offset, int maxBytes) {
+    if (reader.reserveUncachedRead(this)) {
+      uncachedReadRunning = true;
+      uncachedOffset = offset;
+      reader
+          .getLoop()
+          .reader()
+          .readBatches(
+              source,
+              offset,
+              Math.min(maxBytes, MAX_UNCACHED_READ_BYTES),
+              this::handleUncachedRead);
+    }
+  }
+
+  private void handleUncachedRead(Result<ByteBuf> result) {
+    uncachedReadRunning = false;
+    if (closed) {
+      reader.releaseUncachedRead();
+      reader.wakeWaitingCursors();
+    } else {
+      uncachedResult = result.map(batches -> allocateBuffer().writeBytes(batches.slice()));
+      notifyChange();
+    }
+  }
+
+  private void takeUncachedResult(Result<ByteBuf> result, PartitionRead read) {
+    if (result.isFailure()) {
+      read.failure = result.getFailure();
+    } else if (result.getValue().isReadable()) {
+      read.batches = result.getValue().retain();
+      read.nextOffset = Frames.findEndOffset(read.batches, read.offset);
+    }
+    read.hasMore = read.nextOffset < read.commitOffset;
+    discardUncachedResult();
+  }
+
+  private void discardUncachedResult() {
+    if (uncachedResult != null) {
+      if (uncachedResult.isSuccess()) {
+        uncachedResult.getValue().release();
+      }
+      uncachedResult = null;
+      reader.releaseUncachedRead();
+    }
+  }
+
+  private ByteBuf allocateBuffer() {
+    return reader.getLoop().context().environment().allocator().buffer();
+  }
+}

@@ -1,0 +1,185 @@
+package io.seglog.kafka.fetch;
+
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
+import io.seglog.kafka.cluster.KafkaErrors;
+import io.seglog.kafka.cluster.LeaderHints;
+import io.seglog.kafka.cluster.TopicDirectory;
+import io.seglog.kafka.cluster.TopicSelector;
+import io.seglog.protocol.RangeId;
+import io.seglog.protocol.Result;
+import io.seglog.protocol.TopicId;
+import io.seglog.protocol.message.Failure;
+import org.apache.kafka.common.message.FetchRequestData.FetchPartition;
+import org.apache.kafka.common.message.FetchResponseData;
+import org.apache.kafka.common.record.internal.MemoryRecords;
+import org.jspecify.annotations.Nullable;
+
+/** One partition of a fetch session: what the client asked for, and what it will be sent next. */
+final class SessionPartition {
+  record Key(TopicSelector topic, int index) {}
+
+  private static final long UNKNOWN_OFFSET = -1;
+
+  private final FetchSession session;
+  private final TopicDirectory directory;
+  private final Key key;
+  private long requestNumber;
+  private long fetchOffset;
+  private int maxBytes;
+
+  /** The offset after {@link #batches}. */
+  private long readOffset;
+
+  private long commitOffset = UNKNOWN_OFFSET;
+  private long startOffset = UNKNOWN_OFFSET;
+  private ByteBuf batches = Unpooled.EMPTY_BUFFER;
+  private @Nullable Failure failure;
+  private @Nullable RangeCursor cursor;
+  private boolean resolving;
+  private boolean ready;
+  private boolean closed;
+
+  SessionPartition(FetchSession session, TopicDirectory directory, Key key) {
+    this.session = session;
+    this.directory = directory;
+    this.key = key;
+  }
+
+  Key getKey() {
+    return key;
+  }
+
+  /** Returns the number of the last request that named this partition. */
+  long getRequestNumber() {
+    return requestNumber;
+  }
+
+  void applyRequest(FetchPartition request, long newRequestNumber) {
+    if (requestNumber == 0 || request.fetchOffset() != fetchOffset) {
+      fetchOffset = request.fetchOffset();
+      readOffset = fetchOffset;
+      markReady();
+    }
+    requestNumber = newRequestNumber;
+    maxBytes = Math.max(1, request.partitionMaxBytes());
+  }
+
+  /** Returns the read that the range's loop must perform, or null if the range is not known. */
+  @Nullable PartitionRead beginRead(PendingFetch fetch) {
+    if (!closed && cursor == null && failure == null && !resolving) {
+      resolving = true;
+      directory.resolveId(key.topic(), this::openCursor);
+    }
+    ready = false;
+    if (failure != null && !closed) {
+      fetch.addChange(this, 0, true);
+    }
+    return cursor == null
+        ? null
+        : new PartitionRead(this, cursor, readOffset, maxBytes - batches.readableBytes());
+  }
+
+  void completeRead(PartitionRead read, PendingFetch fetch) {
+    if (read.failure != null) {
+      closeCursor();
+      // Batches that were read earlier are sent first. The next request meets the failure again.
+      failure =
+          batches.isReadable() ? null : directory.handleRangeFailure(key.topic(), read.failure);
+      fetch.addChange(this, 0, true);
+    } else if (read.loaded) {
+      int addedBytes = read.batches.readableBytes();
+      if (addedBytes > 0 || read.commitOffset != commitOffset || read.startOffset != startOffset) {
+        commitOffset = read.commitOffset;
+        startOffset = read.startOffset;
+        readOffset = read.nextOffset;
+        addBatches(read.batches);
+        fetch.addChange(this, addedBytes, batches.readableBytes() >= maxBytes);
+      }
+      if (read.hasMore) {
+        markReady();
+      }
+    }
+  }
+
+  /** Returns the response, whose records are valid until {@link #resetAfterResponse}. */
+  FetchResponseData.PartitionData createResponse(LeaderHints hints) {
+    var response =
+        new FetchResponseData.PartitionData()
+            .setPartitionIndex(key.index())
+            .setHighWatermark(commitOffset)
+            .setLastStableOffset(commitOffset)
+            .setLogStartOffset(startOffset)
+            .setRecords(
+                batches.isReadable()
+                    ? MemoryRecords.readableRecords(batches.nioBuffer().slice())
+                    : MemoryRecords.EMPTY);
+    if (failure != null) {
+      response.setErrorCode(KafkaErrors.toPartitionError(failure, key.topic()).code());
+      if (hints.addLeader(failure)) {
+        response
+            .currentLeader()
+            .setLeaderId(failure.getRoute().getLeaderId())
+            .setLeaderEpoch(failure.getRoute().getEpoch());
+      }
+    }
+    return response;
+  }
+
+  /** Returns to the fetch offset: a client that does not advance it expects the same answer. */
+  void resetAfterResponse() {
+    if (batches.isReadable() || cursor == null) {
+      markReady();
+    }
+    releaseBatches();
+    failure = null;
+    readOffset = fetchOffset;
+  }
+
+  void close() {
+    closed = true;
+    closeCursor();
+    releaseBatches();
+  }
+
+  private void markReady() {
+    if (!ready && !closed) {
+      ready = true;
+      session.addReadyPartition(this);
+    }
+  }
+
+  private void openCursor(Result<TopicId> topicId) {
+    resolving = false;
+    Result<RangeId> rangeId = topicId.map(id -> id.getRangeId(key.index()));
+    if (rangeId.isFailure()) {
+      failure = rangeId.getFailure();
+    } else if (!closed) {
+      cursor =
+          new RangeCursor(
+              session.getReader(rangeId.getValue()), rangeId.getValue(), this::markReady);
+    }
+    markReady();
+  }
+
+  private void closeCursor() {
+    if (cursor != null) {
+      cursor.getReader().closeCursor(cursor);
+      cursor = null;
+    }
+  }
+
+  private void addBatches(ByteBuf addedBatches) {
+    if (batches.isReadable()) {
+      batches.writeBytes(addedBatches);
+      addedBatches.release();
+    } else {
+      batches = addedBatches;
+    }
+  }
+
+  private void releaseBatches() {
+    batches.release();
+    batches = Unpooled.EMPTY_BUFFER;
+  }
+}

@@ -1,0 +1,87 @@
+package io.seglog.kafka.fetch;
+
+import io.seglog.kafka.cluster.AdapterContext;
+import io.seglog.kafka.cluster.RangeServices;
+import java.util.Collections;
+import java.util.LinkedHashSet;
+import java.util.List;
+
+/** Reads for one fetch session on one data loop, and bounds the session's uncached reads there. */
+final class SessionReader {
+  private static final int MAX_UNCACHED_READ_COUNT = 4;
+
+  private final AdapterContext context;
+  private final RangeServices loop;
+  private final LinkedHashSet<RangeCursor> waitingCursors = new LinkedHashSet<>();
+  private int uncachedReadCount;
+
+  SessionReader(AdapterContext context, RangeServices loop) {
+    this.context = context;
+    this.loop = loop;
+  }
+
+  /** Called on the connection's loop, where {@code callback} runs once the reads have results. */
+  void submitReads(List<PartitionRead> reads, int maxBytes, Runnable callback) {
+    context.runOnLoop(
+        loop,
+        () -> {
+          performReads(reads, maxBytes);
+          notifySession(callback);
+        });
+  }
+
+  /** Called on the connection's loop. */
+  void closeCursor(RangeCursor cursor) {
+    context.runOnLoop(
+        loop,
+        () -> {
+          waitingCursors.remove(cursor);
+          cursor.close();
+          wakeWaitingCursors();
+        });
+  }
+
+  RangeServices getLoop() {
+    return loop;
+  }
+
+  void notifySession(Runnable listener) {
+    context.returnFromLoop(loop, listener);
+  }
+
+  /** Reserves a read and its buffer. Otherwise {@code cursor} is notified when it may try again. */
+  boolean reserveUncachedRead(RangeCursor cursor) {
+    if (uncachedReadCount == MAX_UNCACHED_READ_COUNT) {
+      waitingCursors.add(cursor);
+      return false;
+    }
+    uncachedReadCount++;
+    return true;
+  }
+
+  void releaseUncachedRead() {
+    uncachedReadCount--;
+  }
+
+  /** Notifies one waiting cursor per free reservation. */
+  void wakeWaitingCursors() {
+    for (int count = uncachedReadCount;
+        count < MAX_UNCACHED_READ_COUNT && !waitingCursors.isEmpty();
+        count++) {
+      waitingCursors.removeFirst().notifyChange();
+    }
+  }
+
+  private void performReads(List<PartitionRead> reads, int maxBytes) {
+    int remainingBytes = maxBytes;
+    int servedCount = 0;
+    for (PartitionRead read : reads) {
+      servedCount += remainingBytes > 0 ? 1 : 0;
+      read.cursor.performRead(read, Math.min(read.maxBytes, remainingBytes));
+      remainingBytes -= read.batches.readableBytes();
+    }
+    // Partitions become ready again in this order, so those beyond maxBytes are served first.
+    Collections.rotate(reads, -servedCount);
+    wakeWaitingCursors();
+  }
+}

@@ -1,0 +1,52 @@
+package io.seglog.kafka.metadata;
+
+import io.seglog.membership.Member;
+import io.seglog.membership.Membership;
+import java.util.List;
+import java.util.Objects;
+import java.util.Set;
+import java.util.TreeSet;
+import org.apache.kafka.common.message.MetadataResponseData.MetadataResponseTopic;
+
+/**
+ * Chooses the brokers that Metadata lists on one connection. librdkafka and sarama disconnect from
+ * a broker that a response omits, so they get every live broker. The Java client does not, so in a
+ * large cluster it gets those that it needs, and keeps each one for as long as that broker lives.
+ */
+final class BrokerSelection {
+  private static final String JAVA_CLIENT_NAME = "apache-kafka-java";
+  private static final int MAX_UNTRIMMED_COUNT = 64;
+
+  /** Brokers that are listed so that a client can refresh when all of its leaders fail. */
+  private static final int SPARE_COUNT = 8;
+
+  private final Set<Integer> listedBrokerIds = new TreeSet<>();
+
+  static List<Member> listLiveMembers(Membership membership) {
+    return membership.listMembers().stream().filter(member -> !member.isDead()).toList();
+  }
+
+  /** Returns live brokers in id order. A request that names no topic asks for all of them. */
+  List<Member> selectBrokers(
+      Membership membership, String clientSoftwareName, List<MetadataResponseTopic> namedTopics) {
+    List<Member> members = membership.listMembers();
+    if (members.size() <= MAX_UNTRIMMED_COUNT
+        || namedTopics.isEmpty()
+        || !clientSoftwareName.equals(JAVA_CLIENT_NAME)) {
+      return listLiveMembers(membership);
+    }
+    int localId = membership.getLocalMember().getBrokerId();
+    listedBrokerIds.add(localId);
+    int stride = members.size() / SPARE_COUNT;
+    for (int index = localId % stride; index < members.size(); index += stride) {
+      listedBrokerIds.add(members.get(index).getBrokerId());
+    }
+    namedTopics.forEach(topic ->
+        topic.partitions().forEach(partition -> listedBrokerIds.addAll(partition.isrNodes())));
+    return listedBrokerIds.stream()
+        .map(membership::findMember)
+        .filter(Objects::nonNull)
+        .filter(member -> !member.isDead())
+        .toList();
+  }
+}

@@ -1,0 +1,153 @@
+package io.seglog.kafka.metadata;
+
+import io.seglog.kafka.admin.TopicCreator;
+import io.seglog.kafka.cluster.AdapterContext;
+import io.seglog.kafka.cluster.TopicDirectory;
+import io.seglog.kafka.cluster.TopicSelector;
+import io.seglog.kafka.connection.ApiRegistry;
+import io.seglog.kafka.connection.KafkaCall;
+import io.seglog.kafka.connection.KafkaConnection;
+import io.seglog.kafka.connection.KafkaSettings;
+import io.seglog.membership.Member;
+import io.seglog.membership.Membership;
+import io.seglog.protocol.message.BrokerInfo;
+import io.seglog.runtime.FanOut;
+import java.util.List;
+import org.apache.kafka.clients.admin.EndpointType;
+import org.apache.kafka.common.message.DescribeClusterRequestData;
+import org.apache.kafka.common.message.DescribeClusterResponseData;
+import org.apache.kafka.common.message.DescribeClusterResponseData.DescribeClusterBroker;
+import org.apache.kafka.common.message.MetadataResponseData;
+import org.apache.kafka.common.message.MetadataResponseData.MetadataResponseBroker;
+import org.apache.kafka.common.message.MetadataResponseData.MetadataResponseTopic;
+import org.apache.kafka.common.protocol.ApiKeys;
+import org.apache.kafka.common.protocol.Errors;
+import org.apache.kafka.common.requests.DescribeClusterRequest;
+import org.apache.kafka.common.requests.DescribeTopicPartitionsRequest;
+import org.apache.kafka.common.requests.MetadataRequest;
+
+/**
+ * Serves Metadata and DescribeCluster. Every broker names itself as the controller, because any
+ * broker executes admin requests. A broker's Kafka rack is its data center.
+ */
+public final class MetadataHandler {
+  private final AdapterContext context;
+  private final Membership membership;
+  private final TopicDescriber describer;
+  private final TopicCatalog catalog;
+  private final boolean autoCreatesTopics;
+
+  public MetadataHandler(AdapterContext context, TopicDirectory directory, TopicCreator creator) {
+    this.context = context;
+    membership = context.getMembership();
+    describer = new TopicDescriber(context, directory, creator);
+    catalog = new TopicCatalog(context, directory, describer);
+    autoCreatesTopics = context.getSettings().getValue(KafkaSettings.AUTO_CREATE_TOPICS);
+  }
+
+  public void registerApis(ApiRegistry registry) {
+    registry.registerApi(ApiKeys.METADATA, 13, MetadataRequest.class, this::describeTopics);
+    registry.registerApi(
+        ApiKeys.DESCRIBE_CLUSTER, 2, DescribeClusterRequest.class, this::describeCluster);
+    registry.registerApi(
+        ApiKeys.DESCRIBE_TOPIC_PARTITIONS,
+        0,
+        DescribeTopicPartitionsRequest.class,
+        new PartitionPager(describer, context.createTopicAdmin())::describePage);
+  }
+
+  private void describeTopics(KafkaCall<MetadataRequest> call) {
+    MetadataRequest request = call.getRequest();
+    if (request.isAllTopics()) {
+      describeAllTopics(call);
+      return;
+    }
+    FanOut.<TopicSelector, MetadataResponseTopic>collectValues(
+        request.data().topics().stream()
+            .map(topic -> TopicSelector.of(topic.name(), topic.topicId()))
+            .distinct()
+            .toList(),
+        autoCreatesTopics && request.allowAutoTopicCreation()
+            ? describer::describeOrCreateTopic
+            : describer::describeTopic,
+        topics -> {
+          KafkaConnection connection = call.getConnection();
+          BrokerSelection selection =
+              connection.getState(BrokerSelection.class, _ -> new BrokerSelection());
+          sendMetadata(
+              call,
+              selection.selectBrokers(membership, connection.getClientSoftwareName(), topics),
+              topics);
+        });
+  }
+
+  private void describeAllTopics(KafkaCall<MetadataRequest> call) {
+    catalog.describeAllTopics(result -> {
+      if (result.isSuccess()) {
+        sendMetadata(call, BrokerSelection.listLiveMembers(membership), result.getValue());
+      } else {
+        // Most versions have no error field, and an empty list would mean that no topic exists.
+        call.closeConnection();
+      }
+    });
+  }
+
+  private void sendMetadata(
+      KafkaCall<MetadataRequest> call, List<Member> brokers, List<MetadataResponseTopic> topics) {
+    var response =
+        new MetadataResponseData()
+            .setClusterId(context.broker().clusterId())
+            .setControllerId(membership.getLocalMember().getBrokerId());
+    for (Member member : brokers) {
+      BrokerInfo broker = member.info();
+      response
+          .brokers()
+          .add(
+              new MetadataResponseBroker()
+                  .setNodeId(broker.getBrokerId())
+                  .setHost(broker.getHost())
+                  .setPort(broker.getKafkaPort())
+                  .setRack(broker.getDatacenter()));
+    }
+    for (MetadataResponseTopic topic : topics) {
+      // An element can be in only one of Kafka's collections, but its partitions can be shared.
+      response
+          .topics()
+          .add(
+              new MetadataResponseTopic()
+                  .setName(topic.name())
+                  .setTopicId(topic.topicId())
+                  .setErrorCode(topic.errorCode())
+                  .setPartitions(topic.partitions()));
+    }
+    call.sendResponse(response);
+  }
+
+  private void describeCluster(KafkaCall<DescribeClusterRequest> call) {
+    DescribeClusterRequestData request = call.getRequest().data();
+    if (request.endpointType() != EndpointType.BROKER.id()) {
+      call.sendError(Errors.MISMATCHED_ENDPOINT_TYPE.exception("the cluster has only brokers"));
+      return;
+    }
+    var response =
+        new DescribeClusterResponseData()
+            .setClusterId(context.broker().clusterId())
+            .setControllerId(membership.getLocalMember().getBrokerId());
+    for (Member member :
+        request.includeFencedBrokers()
+            ? membership.listMembers()
+            : BrokerSelection.listLiveMembers(membership)) {
+      BrokerInfo broker = member.info();
+      response
+          .brokers()
+          .add(
+              new DescribeClusterBroker()
+                  .setBrokerId(broker.getBrokerId())
+                  .setHost(broker.getHost())
+                  .setPort(broker.getKafkaPort())
+                  .setRack(broker.getDatacenter())
+                  .setIsFenced(member.isDead()));
+    }
+    call.sendResponse(response);
+  }
+}

@@ -1,0 +1,119 @@
+package io.seglog.kafka.metadata;
+
+import io.seglog.kafka.admin.TopicCreator;
+import io.seglog.kafka.cluster.AdapterContext;
+import io.seglog.kafka.cluster.KafkaErrors;
+import io.seglog.kafka.cluster.TopicDirectory;
+import io.seglog.kafka.cluster.TopicSelector;
+import io.seglog.membership.Member;
+import io.seglog.protocol.Result;
+import io.seglog.protocol.message.Liveness;
+import io.seglog.protocol.message.Route;
+import io.seglog.protocol.message.TopicInfo;
+import java.util.ArrayList;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import org.apache.kafka.common.message.MetadataResponseData.MetadataResponsePartition;
+import org.apache.kafka.common.message.MetadataResponseData.MetadataResponseTopic;
+import org.apache.kafka.common.protocol.Errors;
+import org.apache.kafka.common.requests.MetadataResponse;
+
+/** Describes one topic from a linearizable lookup. */
+record TopicDescriber(AdapterContext context, TopicDirectory directory, TopicCreator creator) {
+  private static final long FAILOVER_RETRY_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
+  private static final long FAILOVER_TIMEOUT_NANOS = TimeUnit.MILLISECONDS.toNanos(1500);
+
+  /** Reports an error or a description, never inline. */
+  void describeTopic(TopicSelector topic, Consumer<MetadataResponseTopic> callback) {
+    lookUpLeaders(
+        topic,
+        context.getNanoTime() + FAILOVER_TIMEOUT_NANOS,
+        result ->
+            callback.accept(
+                result.isSuccess()
+                    ? describeRoutes(result.getValue())
+                    : describeError(topic, KafkaErrors.toLookupError(result.getFailure(), topic))));
+  }
+
+  void describeOrCreateTopic(TopicSelector topic, Consumer<MetadataResponseTopic> callback) {
+    describeTopic(
+        topic,
+        description -> {
+          if (description.errorCode() == Errors.UNKNOWN_TOPIC_OR_PARTITION.code()) {
+            creator.createDefaultTopic(topic.name(), () -> describeTopic(topic, callback));
+          } else {
+            callback.accept(description);
+          }
+        });
+  }
+
+  static MetadataResponseTopic describeError(TopicSelector topic, Errors error) {
+    return new MetadataResponseTopic()
+        .setName(topic.name())
+        .setTopicId(topic.id())
+        .setErrorCode(error.code());
+  }
+
+  /**
+   * Waits briefly for the successor of a leader that has just failed. A client that is told the old
+   * leader doubles its retry delay each time, and would learn of the new one up to a second late.
+   */
+  private void lookUpLeaders(
+      TopicSelector topic, long deadlineNanos, Consumer<Result<TopicInfo>> callback) {
+    directory.lookUpTopic(
+        topic,
+        result -> {
+          if (result.isSuccess()
+              && deadlineNanos - context.getNanoTime() > 0
+              && result.getValue().getRoutesList().stream().anyMatch(this::isInFailover)) {
+            context
+                .getEventLoop()
+                .schedule(
+                    FAILOVER_RETRY_DELAY_NANOS,
+                    () -> lookUpLeaders(topic, deadlineNanos, callback));
+          } else {
+            callback.accept(result);
+          }
+        });
+  }
+
+  private boolean isInFailover(Route route) {
+    Member leader = context.getMembership().findMember(route.getLeaderId());
+    return leader != null
+        && leader.liveness() != Liveness.ALIVE
+        && context.getNanoTime() - leader.livenessSinceNanos() < FAILOVER_TIMEOUT_NANOS;
+  }
+
+  private MetadataResponseTopic describeRoutes(TopicInfo topic) {
+    var partitions = new ArrayList<MetadataResponsePartition>(topic.getRoutesCount());
+    for (Route route : topic.getRoutesList()) {
+      partitions.add(describeRoute(route).setPartitionIndex(partitions.size()));
+    }
+    return new MetadataResponseTopic()
+        .setName(topic.getName())
+        .setTopicId(TopicSelector.toUuid(topic.getTopicId()))
+        .setPartitions(partitions);
+  }
+
+  private MetadataResponsePartition describeRoute(Route route) {
+    var replicaIds = new ArrayList<Integer>(1 + route.getFollowerIdsCount());
+    replicaIds.add(route.getLeaderId());
+    replicaIds.addAll(route.getFollowerIdsList());
+    var partition =
+        new MetadataResponsePartition()
+            .setLeaderId(route.getLeaderId())
+            .setLeaderEpoch(route.getEpoch())
+            .setReplicaNodes(replicaIds);
+    for (Integer brokerId : replicaIds) {
+      Member member = context.getMembership().findMember(brokerId);
+      (member == null || member.isDead() ? partition.offlineReplicas() : partition.isrNodes())
+          .add(brokerId);
+    }
+    if (partition.offlineReplicas().contains(route.getLeaderId())) {
+      partition
+          .setLeaderId(MetadataResponse.NO_LEADER_ID)
+          .setErrorCode(Errors.LEADER_NOT_AVAILABLE.code());
+    }
+    return partition;
+  }
+}

@@ -1,0 +1,42 @@
+package io.seglog.kafka.produce;
+
+import io.seglog.kafka.cluster.AdapterContext;
+import io.seglog.kafka.cluster.TopicDirectory;
+import io.seglog.kafka.connection.ApiRegistry;
+import io.seglog.kafka.connection.KafkaCall;
+import io.seglog.kafka.connection.KafkaConnection;
+import org.apache.kafka.common.message.InitProducerIdResponseData;
+import org.apache.kafka.common.protocol.ApiKeys;
+import org.apache.kafka.common.protocol.Errors;
+import org.apache.kafka.common.requests.InitProducerIdRequest;
+import org.apache.kafka.common.requests.ProduceRequest;
+
+/** Serves the APIs of producers on one loop. */
+public record ProduceHandler(AdapterContext context, TopicDirectory directory) {
+  public void registerApis(ApiRegistry registry) {
+    registry.registerApi(
+        ApiKeys.PRODUCE,
+        13,
+        ProduceRequest.class,
+        call ->
+            call.getConnection()
+                .getState(ProduceSession.class, this::createSession)
+                .handleProduce(call));
+    registry.registerApi(
+        ApiKeys.INIT_PRODUCER_ID, 5, InitProducerIdRequest.class, this::initializeProducer);
+  }
+
+  private ProduceSession createSession(KafkaConnection connection) {
+    return new ProduceSession(context, directory, connection);
+  }
+
+  /** Ids are random, so a new producer depends on no shard. */
+  private void initializeProducer(KafkaCall<InitProducerIdRequest> call) {
+    if (call.getRequest().data().transactionalId() != null) {
+      call.sendError(Errors.UNSUPPORTED_VERSION.exception("transactions are not supported"));
+    } else {
+      long producerId = context.getEnvironment().random().nextLong(Long.MAX_VALUE);
+      call.sendResponse(new InitProducerIdResponseData().setProducerId(producerId));
+    }
+  }
+}

@@ -1,0 +1,137 @@
+package io.seglog.kafka.produce;
+
+import static java.util.Objects.requireNonNull;
+
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
+import io.seglog.kafka.cluster.AdapterContext;
+import io.seglog.kafka.cluster.RangeServices;
+import io.seglog.kafka.cluster.TopicDirectory;
+import io.seglog.kafka.cluster.TopicSelector;
+import io.seglog.kafka.connection.KafkaCall;
+import io.seglog.kafka.connection.KafkaConnection;
+import io.seglog.protocol.Result;
+import io.seglog.protocol.TopicId;
+import io.seglog.protocol.message.Failure;
+import io.seglog.protocol.record.BatchValidator;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.atomic.LongAdder;
+import org.apache.kafka.common.message.ProduceRequestData.PartitionProduceData;
+import org.apache.kafka.common.message.ProduceRequestData.TopicProduceData;
+import org.apache.kafka.common.message.ProduceResponseData.TopicProduceResponse;
+import org.apache.kafka.common.protocol.Errors;
+import org.apache.kafka.common.record.internal.MemoryRecords;
+import org.apache.kafka.common.requests.ProduceRequest;
+import org.jspecify.annotations.Nullable;
+
+/** Validates the batches of one connection, and passes those of each topic on in arrival order. */
+final class ProduceSession {
+  private final AdapterContext context;
+  private final TopicDirectory directory;
+  private final KafkaConnection connection;
+  private final BatchValidator validator = new BatchValidator();
+  private final LongAdder invalidBatchCount;
+
+  /** The appends that wait for a lookup of their topic's id. */
+  private final Map<TopicSelector, List<PartitionAppend>> unresolvedAppends = new HashMap<>();
+
+  /** Indexed by owner loop; empty between calls. */
+  private final @Nullable AppendGroup[] groups;
+
+  ProduceSession(AdapterContext context, TopicDirectory directory, KafkaConnection connection) {
+    this.context = context;
+    this.directory = directory;
+    this.connection = connection;
+    groups = new AppendGroup[context.broker().dataLoops().size()];
+    invalidBatchCount =
+        context.registerCounter(
+            "kafka_invalid_batches", "Batches from Kafka producers that failed validation.");
+  }
+
+  void handleProduce(KafkaCall<ProduceRequest> call) {
+    short acks = call.getRequest().acks();
+    if (acks < -1 || acks > 1) {
+      call.sendError(
+          Errors.INVALID_REQUIRED_ACKS.exception("acks=" + acks + " must be in [-1, 1]"));
+      return;
+    }
+    var produce = new PendingProduce(context, directory, call);
+    for (TopicProduceData topicData : call.getRequest().data().topicData()) {
+      addTopic(produce, topicData);
+    }
+    submitGroups();
+    produce.awaitAppends();
+  }
+
+  private void addTopic(PendingProduce produce, TopicProduceData topicData) {
+    var topic = TopicSelector.of(topicData.name(), topicData.topicId());
+    TopicId topicId = unresolvedAppends.containsKey(topic) ? null : directory.findCachedId(topic);
+    TopicProduceResponse topicResponse = produce.addTopic(topic);
+    for (PartitionProduceData partition : topicData.partitionData()) {
+      ByteBuf batch =
+          partition.records() instanceof MemoryRecords records
+              ? Unpooled.wrappedBuffer(records.buffer())
+              : Unpooled.EMPTY_BUFFER;
+      PartitionAppend append = produce.addAppend(topic, partition.index(), batch);
+      topicResponse.partitionResponses().add(append.getResponse());
+      Failure failure = validator.validateBatch(batch, 0, batch.readableBytes());
+      if (failure != null) {
+        invalidBatchCount.increment();
+        append.reportFailure(failure);
+      } else if (topicId != null) {
+        addToGroup(append, topicId);
+      } else {
+        awaitTopicId(topic, append);
+      }
+    }
+  }
+
+  private void awaitTopicId(TopicSelector topic, PartitionAppend append) {
+    append.copyBatch(context.getEnvironment().allocator());
+    List<PartitionAppend> appends =
+        unresolvedAppends.computeIfAbsent(topic, _ -> new ArrayList<>());
+    appends.add(append);
+    if (appends.size() == 1) {
+      directory.resolveId(topic, result -> handleTopicId(topic, result));
+    }
+  }
+
+  private void handleTopicId(TopicSelector topic, Result<TopicId> result) {
+    for (PartitionAppend append : requireNonNull(unresolvedAppends.remove(topic))) {
+      if (result.isSuccess()) {
+        addToGroup(append, result.getValue());
+      } else {
+        append.releaseBatch();
+        append.reportFailure(result.getFailure());
+      }
+    }
+    submitGroups();
+  }
+
+  private void addToGroup(PartitionAppend append, TopicId topicId) {
+    RangeServices owner = context.getOwnerLoop(append.assignRange(topicId));
+    if (!context.isLocal(owner)) {
+      append.copyBatch(context.getEnvironment().allocator());
+    }
+    int loopIndex = owner.context().loopIndex();
+    AppendGroup group = groups[loopIndex];
+    if (group == null) {
+      group = new AppendGroup(context, owner, connection);
+      groups[loopIndex] = group;
+    }
+    group.addAppend(append);
+  }
+
+  private void submitGroups() {
+    for (int loopIndex = 0; loopIndex < groups.length; loopIndex++) {
+      AppendGroup group = groups[loopIndex];
+      if (group != null) {
+        groups[loopIndex] = null;
+        group.submitAppends();
+      }
+    }
+  }
+}
