@@ -7,6 +7,8 @@ import java.util.TreeMap;
 
 /** Prints the failed seeds of a run, and how often its seeds reached each counted path. */
 final class RunReport {
+  private static final int SEEDS_PER_PROGRESS_LINE = 500;
+
   private final PrintStream output;
   private final Map<String, Long> totalsByCounter = new TreeMap<>();
   private final Map<String, Integer> seedCountsByCounter = new TreeMap<>();
@@ -34,6 +36,9 @@ final class RunReport {
       output.printf(
           "seed %d (%s): %s%n",
           result.seed(), result.description(), result.violations().getFirst().getSummary());
+    }
+    if (seedCount % SEEDS_PER_PROGRESS_LINE == 0) {
+      output.printf("%d seeds have run%n", seedCount);
     }
   }
 

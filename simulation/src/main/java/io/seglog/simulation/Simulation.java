@@ -11,8 +11,10 @@ import io.seglog.simulation.fault.FaultInjector;
 import io.seglog.simulation.fault.FaultType;
 import io.seglog.simulation.workload.Workload;
 import java.time.Duration;
+import java.util.HashSet;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.Supplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -25,6 +27,7 @@ public final class Simulation {
   private static final Logger LOG = LoggerFactory.getLogger(Simulation.class);
   private static final Duration POLL_INTERVAL = Duration.ofMillis(500);
   private static final Duration PROGRESS_TIMEOUT = Duration.ofMinutes(2);
+  private static final Duration READER_STALL_TIMEOUT = Duration.ofSeconds(30);
 
   private final long seed;
   private final Simulator simulator;
@@ -119,7 +122,7 @@ public final class Simulation {
     var auditor = new ReplicaAuditor(cluster, workload);
     // A drain request that a partition delayed can arrive after the activation.
     awaitAbsence(() -> cluster.getOperator().completeActions().or(auditor::findProblem));
-    awaitAbsence(workload::findLaggingReader);
+    awaitReaders();
   }
 
   private void verifyRecords() {
@@ -130,7 +133,7 @@ public final class Simulation {
     }
     history.beginFinalReads();
     workload.readAllRanges();
-    awaitAbsence(workload::findLaggingReader);
+    awaitReaders();
     runOperations(workload::lookUpTopics);
     history.checkHistory();
   }
@@ -142,14 +145,30 @@ public final class Simulation {
         .findFirst();
   }
 
+  /**
+   * A reader with a tiny buffer on a slow network may need minutes, so only a stall is an error.
+   */
+  private void awaitReaders() {
+    Set<String> earlierStates = new HashSet<>();
+    while (workload.findLaggingReader().isPresent()) {
+      workload.findLaggingReader().ifPresent(earlierStates::add);
+      awaitAbsence(
+          () -> workload.findLaggingReader().filter(earlierStates::contains), READER_STALL_TIMEOUT);
+    }
+  }
+
   private void runOperations(Runnable operations) {
     operations.run();
     awaitAbsence(workload.getMonitor()::findRunningOperation);
   }
 
-  /** Runs until {@code problemFinder} finds nothing. Throws at the timeout or any violation. */
   private void awaitAbsence(Supplier<Optional<String>> problemFinder) {
-    long deadlineNanos = simulator.getNanoTime() + PROGRESS_TIMEOUT.toNanos();
+    awaitAbsence(problemFinder, PROGRESS_TIMEOUT);
+  }
+
+  /** Runs until {@code problemFinder} finds nothing. Throws at the timeout or any violation. */
+  private void awaitAbsence(Supplier<Optional<String>> problemFinder, Duration timeout) {
+    long deadlineNanos = simulator.getNanoTime() + timeout.toNanos();
     while (!history.hasViolations()) {
       Optional<String> problem = problemFinder.get();
       if (problem.isEmpty()) {

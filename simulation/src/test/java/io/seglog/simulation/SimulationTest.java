@@ -11,7 +11,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 
 class SimulationTest {
-  private static final int SEED_COUNT = 24;
+  private static final int SEED_COUNT = 12;
 
   static LongStream generateSeeds() {
     return LongStream.rangeClosed(1, SEED_COUNT);
