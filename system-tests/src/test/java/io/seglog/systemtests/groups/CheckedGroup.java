@@ -3,6 +3,7 @@ package io.seglog.systemtests.groups;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.seglog.client.common.TopicRange;
+import io.seglog.client.group.GroupAdmin;
 import io.seglog.client.group.GroupConsumerConfig;
 import io.seglog.systemtests.TestCluster;
 import java.util.ArrayList;
@@ -31,6 +32,13 @@ final class CheckedGroup {
     this.cluster = cluster;
     this.protocol = protocol;
     this.config = config;
+  }
+
+  /** Commits an offset in {@code topic}, because only an existing group can be described. */
+  static int findCoordinator(TestCluster cluster, String topic, String group) {
+    GroupAdmin admin = cluster.getClient().getGroupAdmin();
+    admin.resetOffsets(group, Map.of(new TopicRange(topic, 0), 0L)).join();
+    return admin.describeGroup(group).join().getCoordinatorId();
   }
 
   void addMember() {

@@ -1,7 +1,6 @@
 package io.seglog.systemtests.groups;
 
 import io.seglog.client.common.TopicRange;
-import io.seglog.client.group.GroupAdmin;
 import io.seglog.client.group.GroupConsumerConfig;
 import io.seglog.client.producer.Producer;
 import io.seglog.client.producer.ProducerRecord;
@@ -86,12 +85,13 @@ class GroupFailoverTest {
   /** Starts groups of two members that all have one coordinator, and returns its id. */
   private int startGroups(List<String> topics, boolean autoCommit) {
     createTopic("probe");
-    int coordinatorId = findCoordinator("probe");
+    int coordinatorId = CheckedGroup.findCoordinator(cluster, "probe", "probe");
     for (MemberDriver.Protocol protocol : List.of(MemberDriver.Protocol.NATIVE)) {
       String name =
           IntStream.range(0, 1000)
               .mapToObj(index -> protocol + "-" + index)
-              .filter(candidate -> findCoordinator(candidate) == coordinatorId)
+              .filter(candidate ->
+                  CheckedGroup.findCoordinator(cluster, "probe", candidate) == coordinatorId)
               .findFirst()
               .orElseThrow();
       var group =
@@ -102,12 +102,6 @@ class GroupFailoverTest {
       group.addMember();
     }
     return coordinatorId;
-  }
-
-  private int findCoordinator(String group) {
-    GroupAdmin admin = cluster.getClient().getGroupAdmin();
-    admin.resetOffsets(group, Map.of(new TopicRange("probe", 0), 0L)).join();
-    return admin.describeGroup(group).join().getCoordinatorId();
   }
 
   /**

@@ -1,0 +1,202 @@
+package io.seglog.systemtests.groups;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.seglog.groups.coordinator.GroupSettings;
+import io.seglog.runtime.Address;
+import io.seglog.systemtests.ClusterExtension;
+import io.seglog.systemtests.TestCluster;
+import java.io.DataInputStream;
+import java.io.IOException;
+import java.net.Socket;
+import java.nio.ByteBuffer;
+import java.util.List;
+import java.util.Map;
+import org.apache.kafka.common.message.DeleteGroupsRequestData;
+import org.apache.kafka.common.message.DescribeGroupsRequestData;
+import org.apache.kafka.common.message.FindCoordinatorRequestData;
+import org.apache.kafka.common.message.HeartbeatRequestData;
+import org.apache.kafka.common.message.JoinGroupRequestData;
+import org.apache.kafka.common.message.JoinGroupRequestData.JoinGroupRequestProtocol;
+import org.apache.kafka.common.message.JoinGroupResponseData;
+import org.apache.kafka.common.message.LeaveGroupRequestData;
+import org.apache.kafka.common.message.ListGroupsRequestData;
+import org.apache.kafka.common.message.OffsetCommitRequestData;
+import org.apache.kafka.common.message.OffsetCommitRequestData.OffsetCommitRequestPartition;
+import org.apache.kafka.common.message.OffsetCommitRequestData.OffsetCommitRequestTopic;
+import org.apache.kafka.common.message.OffsetFetchRequestData;
+import org.apache.kafka.common.message.OffsetFetchRequestData.OffsetFetchRequestGroup;
+import org.apache.kafka.common.message.OffsetFetchRequestData.OffsetFetchRequestTopics;
+import org.apache.kafka.common.message.SyncGroupRequestData;
+import org.apache.kafka.common.message.SyncGroupRequestData.SyncGroupRequestAssignment;
+import org.apache.kafka.common.protocol.ApiKeys;
+import org.apache.kafka.common.protocol.Errors;
+import org.apache.kafka.common.requests.AbstractRequest;
+import org.apache.kafka.common.requests.AbstractResponse;
+import org.apache.kafka.common.requests.DeleteGroupsRequest;
+import org.apache.kafka.common.requests.DescribeGroupsRequest;
+import org.apache.kafka.common.requests.FindCoordinatorRequest;
+import org.apache.kafka.common.requests.FindCoordinatorResponse;
+import org.apache.kafka.common.requests.HeartbeatRequest;
+import org.apache.kafka.common.requests.JoinGroupRequest;
+import org.apache.kafka.common.requests.JoinGroupResponse;
+import org.apache.kafka.common.requests.LeaveGroupRequest;
+import org.apache.kafka.common.requests.ListGroupsRequest;
+import org.apache.kafka.common.requests.OffsetCommitRequest;
+import org.apache.kafka.common.requests.OffsetFetchRequest;
+import org.apache.kafka.common.requests.OffsetFetchResponse;
+import org.apache.kafka.common.requests.RequestHeader;
+import org.apache.kafka.common.requests.SyncGroupRequest;
+import org.apache.kafka.common.requests.SyncGroupResponse;
+import org.apache.kafka.common.utils.Utils;
+import org.junit.jupiter.api.extension.RegisterExtension;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Runs a classic member with opaque payloads, as in Kafka Connect, at every request version. */
+class GroupApiVersionsTest {
+  @RegisterExtension
+  static final ClusterExtension cluster =
+      new ClusterExtension(3, Map.of(GroupSettings.INITIAL_REBALANCE_DELAY.key(), "0s"));
+
+  private static final byte[] PAYLOAD = {1, 2, 3};
+
+  /** Sends each request at {@code maxVersion}, or at the nearest version of its API. */
+  private record VersionedClient(Socket socket, int maxVersion) {
+    AbstractResponse sendRequest(AbstractRequest.Builder<?> builder) throws IOException {
+      ApiKeys key = builder.apiKey();
+      var header =
+          new RequestHeader(
+              key,
+              (short) Math.clamp(maxVersion, key.oldestVersion(), key.latestVersion(false)),
+              "test",
+              1);
+      byte[] request =
+          Utils.toArray(builder.build(header.apiVersion()).serializeWithHeader(header));
+      socket
+          .getOutputStream()
+          .write(
+              ByteBuffer.allocate(Integer.BYTES + request.length)
+                  .putInt(request.length)
+                  .put(request)
+                  .array());
+      var input = new DataInputStream(socket.getInputStream());
+      AbstractResponse response =
+          AbstractResponse.parseResponse(
+              ByteBuffer.wrap(input.readNBytes(input.readInt())), header);
+      assertThat(response.errorCounts().keySet())
+          .as("%s", header)
+          .isNotEmpty()
+          .isSubsetOf(Errors.NONE, Errors.MEMBER_ID_REQUIRED);
+      return response;
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1, 2, 3, 4, 5, 6, 7, 8, 9})
+  void servesMemberFromJoinToGroupDeletion(int maxVersion) throws IOException {
+    String name = "version-" + maxVersion;
+    cluster.getAdmin().createTopic(name, 1, Map.of()).join();
+    Address address =
+        Address.parseList(
+                cluster
+                    .readState()
+                    .getBroker(CheckedGroup.findCoordinator(cluster, name, name))
+                    .kafkaAddress())
+            .getFirst();
+    try (var socket = new Socket(address.host(), address.port())) {
+      socket.setSoTimeout(Math.toIntExact(TestCluster.TIMEOUT.toMillis()));
+      var client = new VersionedClient(socket, maxVersion);
+      var found =
+          (FindCoordinatorResponse)
+              client.sendRequest(
+                  new FindCoordinatorRequest.Builder(
+                      new FindCoordinatorRequestData().setKey(name)));
+      assertThat(found.coordinators().getFirst().port()).isEqualTo(address.port());
+
+      JoinGroupResponseData member = joinGroup(client, name);
+      client.sendRequest(
+          new HeartbeatRequest.Builder(
+              new HeartbeatRequestData()
+                  .setGroupId(name)
+                  .setMemberId(member.memberId())
+                  .setGenerationId(member.generationId())));
+      commitAndFetchOffset(client, name, member);
+      client.sendRequest(
+          new DescribeGroupsRequest.Builder(
+              new DescribeGroupsRequestData().setGroups(List.of(name))));
+      client.sendRequest(new ListGroupsRequest.Builder(new ListGroupsRequestData()));
+      client.sendRequest(
+          new LeaveGroupRequest.Builder(
+              name,
+              List.of(new LeaveGroupRequestData.MemberIdentity().setMemberId(member.memberId()))));
+      client.sendRequest(
+          new DeleteGroupsRequest.Builder(
+              new DeleteGroupsRequestData().setGroupsNames(List.of(name))));
+    }
+  }
+
+  private static JoinGroupResponseData joinGroup(VersionedClient client, String name)
+      throws IOException {
+    var join =
+        new JoinGroupRequestData()
+            .setGroupId(name)
+            .setProtocolType("connect")
+            .setSessionTimeoutMs(60_000)
+            .setRebalanceTimeoutMs(60_000);
+    join.protocols().add(new JoinGroupRequestProtocol().setName("default").setMetadata(PAYLOAD));
+    JoinGroupResponseData member =
+        ((JoinGroupResponse) client.sendRequest(new JoinGroupRequest.Builder(join))).data();
+    if (member.errorCode() == Errors.MEMBER_ID_REQUIRED.code()) {
+      member =
+          ((JoinGroupResponse)
+                  client.sendRequest(
+                      new JoinGroupRequest.Builder(join.setMemberId(member.memberId()))))
+              .data();
+    }
+    var sync =
+        new SyncGroupRequestData()
+            .setGroupId(name)
+            .setMemberId(member.memberId())
+            .setGenerationId(member.generationId())
+            .setAssignments(
+                List.of(
+                    new SyncGroupRequestAssignment()
+                        .setMemberId(member.memberId())
+                        .setAssignment(PAYLOAD)));
+    assertThat(
+            ((SyncGroupResponse) client.sendRequest(new SyncGroupRequest.Builder(sync)))
+                .data()
+                .assignment())
+        .isEqualTo(PAYLOAD);
+    return member;
+  }
+
+  private static void commitAndFetchOffset(
+      VersionedClient client, String name, JoinGroupResponseData member) throws IOException {
+    var topic =
+        new OffsetCommitRequestTopic()
+            .setName(name)
+            .setPartitions(List.of(new OffsetCommitRequestPartition().setCommittedOffset(7)));
+    client.sendRequest(
+        OffsetCommitRequest.Builder.forTopicNames(
+            new OffsetCommitRequestData()
+                .setGroupId(name)
+                .setMemberId(member.memberId())
+                .setGenerationIdOrMemberEpoch(member.generationId())
+                .setTopics(List.of(topic))));
+    var group =
+        new OffsetFetchRequestGroup()
+            .setGroupId(name)
+            .setTopics(
+                List.of(
+                    new OffsetFetchRequestTopics().setName(name).setPartitionIndexes(List.of(0))));
+    var response =
+        (OffsetFetchResponse)
+            client.sendRequest(
+                OffsetFetchRequest.Builder.forTopicNames(
+                    new OffsetFetchRequestData().setGroups(List.of(group)), false));
+    assertThat(response.group(name).topics().getFirst().partitions().getFirst().committedOffset())
+        .isEqualTo(7);
+  }
+}
