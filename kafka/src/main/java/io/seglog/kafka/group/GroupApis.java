@@ -65,7 +65,7 @@ public record GroupApis(ApiRegistry registry, EventLoop connectionLoop, GroupSer
         ConsumerGroupDescribeRequest.class,
         admin::describeConsumerGroups);
     registerApi(ApiKeys.LIST_GROUPS, 5, ListGroupsRequest.class, admin::listGroups);
-    registerApi(ApiKeys.DELETE_GROUPS, 2, DeleteGroupsRequest.class, admin::deleteGroups);
+    registerApi(ApiKeys.DELETE_GROUPS, 3, DeleteGroupsRequest.class, admin::deleteGroups);
   }
 
   private void registerMembershipApis() {
