@@ -45,7 +45,10 @@ final class ReconciliationQueue {
   }
 
   void addSegment(SegmentId segmentId) {
-    tasksBySegment.computeIfAbsent(segmentId, Task::new).requestStep();
+    Task task = tasksBySegment.computeIfAbsent(segmentId, Task::new);
+    // With a backoff above the audit interval, every attempt would be part of an audit's burst.
+    task.retryCount = 0;
+    task.requestStep();
   }
 
   void addOrder(RepairOrder order) {

@@ -1,0 +1,73 @@
+# The simulator
+
+The guarantees concern rare orders of crashes, partitions and disk faults. Tests on real processes reach few such orders, and cannot
+repeat one. The simulator runs the production brokers and clients in virtual time instead. `docs/simulation.md` describes its use.
+
+## Decisions
+
+**A worker task is atomic.** Three models were considered, and only the last was built.
+
+| Model | Verdict |
+|---|---|
+| A real thread per worker, which hands control back at each disk call | Most faithful, but two context switches per disk call, and thousands of threads in a large cluster. |
+| Run the task at once, stamp each disk call with a future time, and undo later calls at a crash | The task's effects on shared memory cannot be undone, so it could report false violations. |
+| Run the task at a random instant of its latency, and release its results at the end | Chosen. A crash inside a task is a countdown of disk modifications that unwinds the task. A hang can only occur between tasks. |
+
+**Unsynced data is a list of changes per file and directory tree**, of which a power loss keeps a random subset. Blocks are immutable
+and shared, so a snapshot for a rollback copies only references.
+
+**The history checker works online.** A log of timestamped events would take about twice the memory. A record's slot first holds the
+range's committed end at the time of sending, and later its position. That suffices for the real-time order check, at about 17 bytes
+per record (calculated).
+
+**Linearizability has its own checker**, of under 200 lines. A general search is exponential in the operations with an unknown
+outcome, which never end. Here they are interchangeable, so a configuration only counts how many have taken effect.
+
+**Each seed draws a subset of the fault types**, because frequent restarts hide stuck states. A rollback next to a stale minority takes
+four steps in order, so it also has a scripted scenario. Aiming faults at brokers whose rare counters just moved was added together
+with faults during initialization and with searches by time. Failures then rose from none in about 1,000 seeds to 10 in 465. The three
+changes were not measured separately, but 4 of the 10 were searches by time.
+
+**Planted bugs are source patches**, so production code has no switches. Only a wrong answer to a client counts, since a production
+assertion that fires proves nothing about the checker. All 7 are found within 84 seeds. Skipping the fence is the hardest: on an
+earlier commit it took 186 seeds.
+
+## Cost
+
+A seed takes about 1 s of CPU on a machine that other jobs saturate. The profile is flat: the event queue has 11%, and no other class
+more than 3%. No optimization was tried. Two JVMs gave the same combined trace hash for 60 seeds.
+
+## Bugs found in the product
+
+None was a wrong answer or a lost record. The seeds no longer reproduce them, because the code has changed.
+
+| Symptom | Cause | Fix |
+|---|---|---|
+| A shard replica stopped with "term has a second leader" | Refusing a pre-vote can start the member's own. When that led to an election, the member kept its old leader in the new term, and rejected the real winner. | Forget the leader when the term changes. |
+| A shard waited forever for a wiped voter | The voter's storage id was in no saved member table when all brokers lost power. After the wipe, nobody could declare it lost. | A storage id that only a Raft configuration or segment names is presented to its broker, which declares it lost. |
+| A decommissioned broker returned as an unreachable member | The reply preceded the write of the exclusion, and the power failed. `declare-lost` had the same gap. | Reply after the write. |
+| A shard never elected a leader again | A voter with a damaged journal answered vote requests only for shards in its shard map. Only leaders publish the map, and it had never been saved. | A request from a log beyond the initial entry also starts the replica. |
+| A shard waited for a destroyed voter, although `declare-lost` had ended | All brokers lost power 1.1 s after their first start, before the second save of the member table. Inferred from the fault log: no table knew the voter. | Small tables are saved at the next gossip tick (150 ms, from 1.2 s). This narrows the window, and does not close it. |
+| A range needed an unclean seal | A rolled-back broker acted on old hints, and a segment opened on two brokers that had been decommissioned. Nothing waited for gossip to catch up. | A shard leader opens no segment before it has merged the cluster's state, or on a decommissioning broker. |
+| Searches by time stalled for as long as one disk hung | A local read had no timeout, and each retry chose the same replica first. | Time out local reads, and try a replica that timed out last. |
+| A deleted segment was never reclaimed | Its retry backoff had outgrown the audit interval. Each audit cancelled the timer, and ran the check in a burst that overflowed the router's queue. | An audit resets the backoff. |
+
+One limit remains. An exclusion is acknowledged when one broker has stored it, and it names the disk that this broker knows. If either
+disk is replaced before gossip has spread the news, the operator must repeat the command; `cluster status` shows that. That symptom appeared in 5
+of 1,420 seeds (3 were traced), and the simulated operator now repeats it.
+
+## Mistakes in the simulator
+
+- It demanded a definite outcome from an append that raced with a delete. An unknown outcome is correct there.
+- It destroyed a second broker's disk in a later round before repair existed, which looked like data loss. A round now ends only when
+  every segment has three verified copies.
+- A final reader that retention overtook gave up, and the unread rest counted as lost. It now restarts at the earliest offset.
+- The disk reserve (1 MiB) was smaller than the files that a broker opens at startup. It is now 8 MiB.
+- A drain request that a partition had delayed arrived after the activation. The operator now activates the broker again.
+- A reader that advanced steadily at 95 records/s missed a 2 minute limit for the whole read. Readers must now advance every 30 s.
+
+## Runs
+
+| Code | Seeds | Result |
+|---|---|---|
+| With all fixes above but the last | About 6,190 | 2 failures: the unreclaimed segment and the slow reader |
