@@ -228,7 +228,8 @@ final class SharedLog {
     writing = true;
     ticksSinceProgress = 0;
     Commit commit = commits.element();
-    Long spareFileNumber = commit.position == 0 ? inventory.spareFileNumbers.poll() : null;
+    // The newest spare file keeps the set of rewritten blocks small.
+    Long spareFileNumber = commit.position == 0 ? inventory.spareFileNumbers.pollLast() : null;
     long startNanos = context.environment().clock().getNanoTime();
     worker.submitTask(
         () -> {

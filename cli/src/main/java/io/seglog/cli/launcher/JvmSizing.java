@@ -24,7 +24,11 @@ record JvmSizing(int hostCoreCount, long hostMemoryBytes) {
   // bin/seglog has the same options for "seglog server". journal/jvm-tuning.md has their effects.
   private static final List<String> LARGE_NODE_OPTIONS =
       List.of(
+          "-XX:+AlwaysPreTouch",
           "-XX:MaxTenuringThreshold=1",
+          "-XX:FreqInlineSize=100",
+          "-XX:InlineSmallCode=1000",
+          "-XX:MaxInlineLevel=9",
           "-Dio.netty.allocator.type=pooled",
           "-Dio.netty.buffer.checkAccessible=false");
   private static final int YOUNG_MIB_PER_CORE = 24;

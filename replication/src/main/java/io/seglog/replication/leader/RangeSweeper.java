@@ -19,7 +19,7 @@ final class RangeSweeper {
   private static final int MAX_HANDOVERS_PER_TICK = 32;
 
   /** Other rolls mostly follow a failure, when the remaining brokers have the least spare CPU. */
-  private static final int MAX_ROLLS_PER_TICK = 12;
+  private static final int MAX_ROLLS_PER_TICK = 16;
 
   /** Limit on the rolls that only spread replicas over more data centers. */
   private static final int MAX_SPREADING_ROLLS_PER_SECOND = 32;
