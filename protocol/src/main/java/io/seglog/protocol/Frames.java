@@ -88,6 +88,16 @@ public final class Frames {
     return endOffset;
   }
 
+  /** As {@link #readBatch}, but also verifies the checksum. */
+  public static void readVerifiedBatch(ByteBuf frame, BatchView batch) {
+    readBatch(frame, batch);
+    if (!batch.hasValidChecksum()) {
+      throw new MalformedDataException(
+          "batch with baseOffset=%d and sizeBytes=%d fails its checksum"
+              .formatted(batch.getBaseOffset(), batch.getSizeBytes()));
+    }
+  }
+
   /** Throws {@link MalformedDataException} unless {@code sizeBytes} bytes are readable. */
   public static void requireReadable(ByteBuf buffer, int sizeBytes, String fieldName) {
     if (sizeBytes < 0 || sizeBytes > buffer.readableBytes()) {

@@ -1,8 +1,18 @@
 package io.seglog.protocol;
 
+import java.nio.ByteBuffer;
+import java.util.zip.CRC32C;
+
 /** Hash functions that every process computes identically. Stored data depends on them. */
 public final class Hashes {
   private Hashes() {}
+
+  /** Returns the CRC-32C of the remaining bytes, without consuming them. */
+  public static int computeChecksum(ByteBuffer bytes) {
+    var checksum = new CRC32C();
+    checksum.update(bytes.duplicate());
+    return (int) checksum.getValue();
+  }
 
   /** The SplitMix64 finalizer: a bijection in which each input bit affects every output bit. */
   public static long mixBits(long value) {

@@ -4,8 +4,8 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.seglog.protocol.message.ErrorCode;
 import io.seglog.protocol.message.Failure;
+import java.nio.ByteBuffer;
 import java.util.regex.Pattern;
-import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
 
 /** Validates topic names by Kafka's rules, and hashes them onto metadata shards. */
@@ -28,8 +28,7 @@ public final class TopicNames {
 
   /** Returns a hash in [0, Integer.MAX_VALUE]. Stored data depends on this function. */
   public static int hashName(String name) {
-    var checksum = new CRC32C();
-    checksum.update(name.getBytes(UTF_8));
-    return (int) (Hashes.mixBits(checksum.getValue()) >>> 33);
+    int checksum = Hashes.computeChecksum(ByteBuffer.wrap(name.getBytes(UTF_8)));
+    return (int) (Hashes.mixBits(Integer.toUnsignedLong(checksum)) >>> 33);
   }
 }

@@ -15,10 +15,4 @@ public record BlockedRecovery(
     SegmentId segmentId,
     List<Integer> awaitedBrokerIds,
     List<Integer> lostBrokerIds,
-    List<Integer> survivingBrokerIds) {
-
-  /** Returns whether so many replicas are lost that only an unclean seal can end the segment. */
-  public boolean needsUncleanSeal() {
-    return awaitedBrokerIds.isEmpty() && lostBrokerIds.size() > 1;
-  }
-}
+    List<Integer> survivingBrokerIds) {}

@@ -243,7 +243,8 @@ final class SealSafetyTest extends ActiveSegmentFixture {
     assertThat(cluster.isSealed(segmentId)).isFalse();
     assertThat(first.getReplication().listBlockedRecoveries())
         .singleElement()
-        .matches(BlockedRecovery::needsUncleanSeal);
+        .matches(blockage ->
+            blockage.awaitedBrokerIds().isEmpty() && blockage.lostBrokerIds().size() > 1);
 
     assertThat(sealUncleanly().isSuccess()).isTrue();
     SegmentInfo sealed = cluster.getShard().listSegments(rangeId).getFirst();

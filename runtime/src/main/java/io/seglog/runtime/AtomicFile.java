@@ -1,11 +1,12 @@
 package io.seglog.runtime;
 
+import static io.seglog.protocol.Hashes.computeChecksum;
+
 import io.seglog.protocol.MalformedDataException;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.Optional;
-import java.util.zip.CRC32C;
 
 /**
  * A small file that is replaced atomically and durably. Calls block.
@@ -21,7 +22,7 @@ public record AtomicFile(Disk disk, String path, int version) {
   public void writePayload(byte[] payload) throws IOException {
     ByteBuffer contents = ByteBuffer.allocate(HEADER_SIZE_BYTES + payload.length + Integer.BYTES);
     contents.putInt(MAGIC).putInt(version).put(payload);
-    contents.putInt(computeChecksum(contents.array(), contents.position())).flip();
+    contents.putInt(computeChecksum(contents.slice(0, contents.position()))).flip();
     String temporaryPath = path + ".tmp";
     try (DiskFile file = disk.openFile(temporaryPath, Disk.OpenOption.CREATE)) {
       file.truncate(0);
@@ -51,7 +52,7 @@ public record AtomicFile(Disk disk, String path, int version) {
     int checksumIndex = bytes.length - Integer.BYTES;
     if (checksumIndex < HEADER_SIZE_BYTES
         || contents.getInt() != MAGIC
-        || contents.getInt(checksumIndex) != computeChecksum(bytes, checksumIndex)) {
+        || contents.getInt(checksumIndex) != computeChecksum(contents.slice(0, checksumIndex))) {
       throw new MalformedDataException("file " + path + " is damaged: its checksum does not match");
     }
     int storedVersion = contents.getInt();
@@ -61,11 +62,5 @@ public record AtomicFile(Disk disk, String path, int version) {
               .formatted(path, storedVersion, version));
     }
     return Optional.of(Arrays.copyOfRange(bytes, HEADER_SIZE_BYTES, checksumIndex));
-  }
-
-  private static int computeChecksum(byte[] bytes, int length) {
-    var checksum = new CRC32C();
-    checksum.update(bytes, 0, length);
-    return (int) checksum.getValue();
   }
 }

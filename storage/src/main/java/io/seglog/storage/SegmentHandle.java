@@ -115,8 +115,8 @@ final class SegmentHandle implements StoredSegment {
   }
 
   @Override
-  public void findScanOffset(long timestamp, Consumer<Result<Long>> callback) {
-    callback.accept(Result.ofValue(replica.findScanOffset(timestamp)));
+  public long findScanOffset(long timestamp) {
+    return replica.findScanOffset(timestamp);
   }
 
   @Override

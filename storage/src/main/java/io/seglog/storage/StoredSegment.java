@@ -57,9 +57,9 @@ public interface StoredSegment {
 
   /**
    * Finds, from the index, an offset before which every batch has a maximum timestamp below {@code
-   * timestamp}. The caller scans from there. {@code callback} may run inline.
+   * timestamp}. The caller scans from there.
    */
-  void findScanOffset(long timestamp, Consumer<Result<Long>> callback);
+  long findScanOffset(long timestamp);
 
   /** Returns whether synced data of this replica is known to be unreadable. */
   boolean isDamaged();

@@ -177,10 +177,6 @@ final class SegmentStoreTest {
   }
 
   private long findScanOffset(long timestamp) {
-    return fixture
-        .simulator
-        .<Result<Long>>awaitResult(
-            callback -> fixture.getSegment(0).findScanOffset(timestamp, callback))
-        .getValue();
+    return fixture.getSegment(0).findScanOffset(timestamp);
   }
 }

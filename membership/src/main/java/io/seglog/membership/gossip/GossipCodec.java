@@ -1,5 +1,7 @@
 package io.seglog.membership.gossip;
 
+import static io.seglog.protocol.Hashes.computeChecksum;
+
 import com.google.protobuf.MessageLite;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
@@ -13,7 +15,6 @@ import io.seglog.protocol.message.GossipState;
 import io.seglog.protocol.message.Liveness;
 import io.seglog.protocol.message.MemberRecord;
 import io.seglog.protocol.message.ShardInfo;
-import java.util.zip.CRC32C;
 
 /**
  * Encodes, decodes and validates every gossip datagram.
@@ -51,14 +52,14 @@ final class GossipCodec {
     }
     ByteBuf buffer = Unpooled.wrappedBuffer(new byte[sizeBytes]).clear();
     Frames.writeMessage(buffer.writeByte(VERSION).writeLong(clusterIdHash), datagram);
-    return buffer.writeInt(computeChecksum(buffer));
+    return buffer.writeInt(computeChecksum(buffer.nioBuffer()));
   }
 
   /** Throws {@link MalformedDataException} unless the datagram is valid and from this cluster. */
   GossipDatagram decodeDatagram(ByteBuf buffer) {
     Frames.requireReadable(buffer, HEADER_BYTES + Integer.BYTES, "datagram header");
     ByteBuf body = buffer.readSlice(buffer.readableBytes() - Integer.BYTES);
-    int expectedChecksum = computeChecksum(body);
+    int expectedChecksum = computeChecksum(body.nioBuffer());
     requireEqual("version", body.readUnsignedByte(), VERSION);
     requireEqual("checksum", buffer.readInt(), expectedChecksum);
     requireEqual("clusterIdHash", body.readLong(), clusterIdHash);
@@ -109,11 +110,5 @@ final class GossipCodec {
       throw new MalformedDataException(
           "datagram has %s=%d; expected %d".formatted(fieldName, actual, expected));
     }
-  }
-
-  private static int computeChecksum(ByteBuf body) {
-    var checksum = new CRC32C();
-    checksum.update(body.nioBuffer());
-    return (int) checksum.getValue();
   }
 }

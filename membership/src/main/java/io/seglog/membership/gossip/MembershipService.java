@@ -63,7 +63,7 @@ public final class MembershipService implements Membership {
   private final ClusterDescriber describer;
   private final HintStore hints;
   private final Set<Integer> idsReportedInTick = ConcurrentHashMap.newKeySet();
-  private final List<Runnable> readyListeners = new ArrayList<>();
+  
   private long lastTickNanos;
 
   /** Loads the persisted hints, which blocks, and registers the handlers on {@code rpcNode}. */
@@ -141,14 +141,7 @@ public final class MembershipService implements Membership {
     return local.hasJoined();
   }
 
-  /** Runs {@code listener} on the control loop once {@link #isReady}. Control loop only. */
-  public void runWhenReady(Runnable listener) {
-    if (isReady()) {
-      environment.eventLoop().execute(listener);
-    } else {
-      readyListeners.add(listener);
-    }
-  }
+  
 
   /**
    * Permanently excludes the current storage id of another broker, which stops if it is running.
@@ -247,8 +240,7 @@ public final class MembershipService implements Membership {
         && !local.hasJoined()
         && !local.hasFailed()) {
       local.joinCluster();
-      readyListeners.forEach(environment.eventLoop()::execute);
-      readyListeners.clear();
+      
     }
   }
 

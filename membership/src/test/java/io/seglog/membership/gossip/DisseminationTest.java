@@ -52,15 +52,14 @@ class DisseminationTest {
     var cluster = new GossipCluster(1, 4);
     GossipNode early = cluster.nodes.get(3);
     early.startProcess();
-    List<Integer> readyIds = new ArrayList<>();
-    early.getService().runWhenReady(() -> readyIds.add(3));
+    
     cluster.runSeconds(10);
-    assertThat(readyIds).isEmpty();
+    assertThat(early.getService().isReady()).isFalse();
 
     cluster.nodes.get(0).startProcess();
     cluster.awaitConvergence();
 
-    assertThat(readyIds).containsExactly(3);
+    assertThat(early.getService().isReady()).isTrue();
   }
 
   @Test

@@ -7,7 +7,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 
-/** Decides the next step that brings a replica set closer to three sound copies. */
+/** Decides the next step that brings a replica set closer to three healthy copies. */
 public final class RepairPolicy {
   /** One step of a repair. */
   public sealed interface Step {}
@@ -42,10 +42,10 @@ public final class RepairPolicy {
       return Optional.of(new Wait());
     }
     boolean hasSpareCopy = classifier.listReadableCopies(replicaSet).size() > 1;
-    List<BrokerIdentity> unsoundReplicas =
-        replicas.stream().filter(replica -> !classifier.isSound(replica, replicaSet)).toList();
+    List<BrokerIdentity> unhealthyReplicas =
+        replicas.stream().filter(replica -> !classifier.isHealthy(replica, replicaSet)).toList();
     Optional<Long> replacedStorageId =
-        unsoundReplicas.stream()
+        unhealthyReplicas.stream()
             .filter(classifier.membership()::isLost)
             .map(BrokerIdentity::getStorageId)
             .findFirst()
@@ -53,7 +53,7 @@ public final class RepairPolicy {
                 Optional.of(ReplicaSet.VACANT_STORAGE_ID)
                     .filter(_ -> replicas.size() < ReplicaSet.FULL_SIZE))
             .or(() ->
-                unsoundReplicas.stream()
+                unhealthyReplicas.stream()
                     .filter(replica ->
                         !hasSpareCopy || !classifier.isExpectedToReturn(replica, failedDatacenters))
                     .min(Comparator.comparing(classifier::isReadable))
@@ -62,6 +62,6 @@ public final class RepairPolicy {
       return replacedStorageId.map(
           storageId -> new Replace(storageId, replicaSet.listOtherBrokerIds(storageId)));
     }
-    return unsoundReplicas.isEmpty() ? Optional.empty() : Optional.of(new Wait());
+    return unhealthyReplicas.isEmpty() ? Optional.empty() : Optional.of(new Wait());
   }
 }

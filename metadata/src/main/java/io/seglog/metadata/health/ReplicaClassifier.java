@@ -48,7 +48,7 @@ public record ReplicaClassifier(Membership membership, Clock clock, long gracePe
   }
 
   /** Returns whether the replica holds a usable copy, or will make one, and keeps it. */
-  public boolean isSound(BrokerIdentity replica, ReplicaSet replicaSet) {
+  public boolean isHealthy(BrokerIdentity replica, ReplicaSet replicaSet) {
     return replicaSet.isComplete(replica)
         ? isReadable(replica) && !isLeaving(replica)
         : isWritable(replica);

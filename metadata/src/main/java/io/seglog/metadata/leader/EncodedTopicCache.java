@@ -1,10 +1,10 @@
 package io.seglog.metadata.leader;
 
 import com.google.protobuf.ByteString;
-import io.seglog.metadata.operation.LruCache;
 import io.seglog.metadata.state.Topic;
 import io.seglog.metadata.state.TopicTable;
 import io.seglog.protocol.TopicId;
+import io.seglog.runtime.LruCache;
 
 /** Encodes the answer to a lookup once per topic version. */
 final class EncodedTopicCache {

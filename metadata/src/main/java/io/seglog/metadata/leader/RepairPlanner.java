@@ -46,7 +46,7 @@ final class RepairPlanner {
     degradedSetCount =
         context.registerCounter(
             "repair_degraded_sets",
-            "Replica sets without three sound copies, counted in each scan of a shard leader.");
+            "Replica sets without three healthy copies, counted in each scan of a shard leader.");
     segments = new SealedSegments(topics);
     orders =
         ReplicaBatcher.ofNotices(

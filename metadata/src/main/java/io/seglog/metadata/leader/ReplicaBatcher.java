@@ -6,28 +6,21 @@ import io.seglog.membership.Membership;
 import io.seglog.protocol.RangeId;
 import io.seglog.protocol.RpcMethod;
 import io.seglog.protocol.message.Empty;
-import io.seglog.runtime.CoalescedTask;
 import io.seglog.runtime.rpc.Endpoint;
-import java.util.ArrayList;
-import java.util.LinkedHashMap;
+import io.seglog.runtime.rpc.RequestBatcher;
 import java.util.List;
-import java.util.Map;
 import java.util.function.BiConsumer;
 import java.util.function.Function;
 
 /** Groups the items that one task produces by destination data loop. */
 final class ReplicaBatcher<T> {
-  private static final int MAX_ITEMS_PER_REQUEST = 4096;
 
   private final Membership membership;
-  private final BiConsumer<Endpoint, List<T>> sender;
-  private final Map<Endpoint, List<T>> itemsByEndpoint = new LinkedHashMap<>();
-  private final CoalescedTask sendTask;
+  private final RequestBatcher<T> requests;
 
   ReplicaBatcher(ShardContext context, BiConsumer<Endpoint, List<T>> sender) {
-    this.sender = sender;
     membership = context.membership();
-    sendTask = new CoalescedTask(context.getEventLoop(), this::sendItems);
+    requests = new RequestBatcher<>(context.getEventLoop(), sender);
   }
 
   /** Creates a batcher whose requests are hints: they are sent once, and the answer is ignored. */
@@ -43,20 +36,7 @@ final class ReplicaBatcher<T> {
   void addItem(int brokerId, RangeId rangeId, T item) {
     Member member = membership.findMember(brokerId);
     if (member != null && !member.isDead()) {
-      itemsByEndpoint
-          .computeIfAbsent(Endpoint.ofRange(member.info(), rangeId), _ -> new ArrayList<>())
-          .add(item);
-      sendTask.requestRun();
+      requests.addItem(Endpoint.ofRange(member.info(), rangeId), item);
     }
-  }
-
-  private void sendItems() {
-    itemsByEndpoint.forEach((endpoint, items) -> {
-      for (int start = 0; start < items.size(); start += MAX_ITEMS_PER_REQUEST) {
-        sender.accept(
-            endpoint, items.subList(start, Math.min(items.size(), start + MAX_ITEMS_PER_REQUEST)));
-      }
-    });
-    itemsByEndpoint.clear();
   }
 }

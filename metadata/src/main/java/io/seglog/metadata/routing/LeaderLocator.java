@@ -117,8 +117,8 @@ final class LeaderLocator {
 
   private void runTick() {
     silentTickCount++;
-    boolean isInDoubt = !hasLeader() || silentTickCount >= SILENT_TICKS_BEFORE_PROBE;
-    if (isInDoubt
+    boolean needsProbe = !hasLeader() || silentTickCount >= SILENT_TICKS_BEFORE_PROBE;
+    if (needsProbe
         && (silentTickCount < FAST_PROBE_TICKS || silentTickCount % SLOW_PROBE_TICKS == 0)) {
       probeNextVoter();
     }
@@ -126,7 +126,7 @@ final class LeaderLocator {
 
   private void probeNextVoter() {
     List<Integer> liveVoterIds =
-        shard.getVoterIdsList().stream().filter(this::isWorthProbing).toList();
+        shard.getVoterIdsList().stream().filter(this::isProbeCandidate).toList();
     List<Integer> voterIds = liveVoterIds.isEmpty() ? shard.getVoterIdsList() : liveVoterIds;
     if (!voterIds.isEmpty()) {
       probeCount.increment();
@@ -139,7 +139,7 @@ final class LeaderLocator {
     }
   }
 
-  private boolean isWorthProbing(int brokerId) {
+  private boolean isProbeCandidate(int brokerId) {
     Member member = membership.findMember(brokerId);
     return brokerId != leaderId && member != null && !member.isDead();
   }

@@ -1,7 +1,6 @@
 package io.seglog.metadata.routing;
 
 import io.seglog.metadata.MetadataService;
-import io.seglog.metadata.operation.LruCache;
 import io.seglog.metadata.operation.OperationValidator;
 import io.seglog.metadata.operation.Operations;
 import io.seglog.protocol.Failures;
@@ -16,6 +15,7 @@ import io.seglog.protocol.message.TopicInfo;
 import io.seglog.runtime.Cancellable;
 import io.seglog.runtime.Environment;
 import io.seglog.runtime.EventLoop;
+import io.seglog.runtime.LruCache;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.Map;

@@ -35,7 +35,7 @@ final class ShardClient {
       Failures.create(ErrorCode.OUTCOME_UNKNOWN, "the shard's leader changed");
 
   /** The operations of one priority class. */
-  private static final class Lane {
+  private static final class ClassQueue {
     final SequencedSet<PendingOperation> unsent = new LinkedHashSet<>();
     final List<Request> requests = new ArrayList<>();
 
@@ -55,7 +55,7 @@ final class ShardClient {
   private final Environment environment;
   private final int shardId;
   private final long maxQueueBytes;
-  private final Map<OperationClass, Lane> lanes = new EnumMap<>(OperationClass.class);
+  private final Map<OperationClass, ClassQueue> queuesByClass = new EnumMap<>(OperationClass.class);
   private final CoalescedTask sendTask;
   private final LeaderLocator locator;
   private final LongAdder overloadCount;
@@ -89,8 +89,8 @@ final class ShardClient {
   void submitOperation(
       Operation operation, long timeoutNanos, Consumer<Result<OperationResult>> callback) {
     OperationClass operationClass = OperationClass.classifyOperation(operation);
-    Lane lane = lanes.computeIfAbsent(operationClass, _ -> new Lane());
-    if (lane.sizeBytes >= maxQueueBytes) {
+    ClassQueue queue = queuesByClass.computeIfAbsent(operationClass, _ -> new ClassQueue());
+    if (queue.sizeBytes >= maxQueueBytes) {
       overloadCount.increment();
       Failure failure = Operations.createQueueFullFailure(shardId, operationClass);
       environment.eventLoop().execute(() -> callback.accept(Result.ofFailure(failure)));
@@ -104,16 +104,16 @@ final class ShardClient {
                 timeoutNanos,
                 () ->
                     completeOperation(
-                        lane, pending, Result.ofFailure(pending.createTimeoutFailure(shardId))));
-    lane.sizeBytes += pending.sizeBytes;
+                        queue, pending, Result.ofFailure(pending.createTimeoutFailure(shardId))));
+    queue.sizeBytes += pending.sizeBytes;
     if (pendingCount++ == 0) {
       locator.startMonitoring();
     }
-    enqueueOperation(lane, pending);
+    enqueueOperation(queue, pending);
   }
 
-  private void enqueueOperation(Lane lane, PendingOperation pending) {
-    lane.unsent.add(pending);
+  private void enqueueOperation(ClassQueue queue, PendingOperation pending) {
+    queue.unsent.add(pending);
     sendTask.requestRun();
   }
 
@@ -121,46 +121,46 @@ final class ShardClient {
     if (!locator.hasLeader()) {
       return;
     }
-    for (Lane lane : lanes.values()) {
-      for (Request request : List.copyOf(lane.requests)) {
+    for (ClassQueue queue : queuesByClass.values()) {
+      for (Request request : List.copyOf(queue.requests)) {
         if (request.leaderId != locator.getLeaderId()) {
-          handleResponse(lane, request, Result.ofFailure(LEADER_CHANGED));
+          handleResponse(queue, request, Result.ofFailure(LEADER_CHANGED));
         }
       }
-      while (!lane.unsent.isEmpty() && lane.requests.size() < MAX_REQUESTS_IN_FLIGHT) {
-        sendRequest(lane);
+      while (!queue.unsent.isEmpty() && queue.requests.size() < MAX_REQUESTS_IN_FLIGHT) {
+        sendRequest(queue);
       }
     }
   }
 
-  private void sendRequest(Lane lane) {
+  private void sendRequest(ClassQueue queue) {
     var request = new Request(locator.getLeaderId());
     var operations = new ArrayList<Operation>();
     int requestBytes = 0;
-    while (!lane.unsent.isEmpty() && requestBytes < MAX_REQUEST_BYTES) {
-      PendingOperation pending = lane.unsent.removeFirst();
+    while (!queue.unsent.isEmpty() && requestBytes < MAX_REQUEST_BYTES) {
+      PendingOperation pending = queue.unsent.removeFirst();
       pending.isInFlight = true;
       request.operations.add(pending);
       operations.add(pending.operation);
       requestBytes += pending.sizeBytes;
     }
-    lane.requests.add(request);
-    locator.callLeader(operations, response -> handleResponse(lane, request, response));
+    queue.requests.add(request);
+    locator.callLeader(operations, response -> handleResponse(queue, request, response));
   }
 
-  private void handleResponse(Lane lane, Request request, Result<ShardResponse> response) {
-    if (!lane.requests.remove(request)) {
+  private void handleResponse(ClassQueue queue, Request request, Result<ShardResponse> response) {
+    if (!queue.requests.remove(request)) {
       return;
     }
     sendTask.requestRun();
     if (response.isFailure()) {
-      requeueRequest(lane, request, response.getFailure());
+      requeueRequest(queue, request, response.getFailure());
       return;
     }
     for (int index = 0; index < request.operations.size(); index++) {
       PendingOperation pending = request.operations.get(index);
       if (!pending.isDone) {
-        handleOutcome(lane, pending, decodeOutcome(response.getValue(), index));
+        handleOutcome(queue, pending, decodeOutcome(response.getValue(), index));
       }
     }
   }
@@ -168,19 +168,20 @@ final class ShardClient {
   /**
    * Needs no backoff: the failure made the leader unknown, so the locator paces the next attempt.
    */
-  private void requeueRequest(Lane lane, Request request, Failure failure) {
+  private void requeueRequest(ClassQueue queue, Request request, Failure failure) {
     resendCount.increment();
     for (PendingOperation pending : request.operations.reversed()) {
       if (!pending.isDone) {
         pending.recordFailure(failure);
-        lane.unsent.addFirst(pending);
+        queue.unsent.addFirst(pending);
       }
     }
   }
 
-  private void handleOutcome(Lane lane, PendingOperation pending, Result<OperationResult> outcome) {
+  private void handleOutcome(
+      ClassQueue queue, PendingOperation pending, Result<OperationResult> outcome) {
     if (outcome.isSuccess()) {
-      completeOperation(lane, pending, outcome);
+      completeOperation(queue, pending, outcome);
       return;
     }
     Failure failure = outcome.getFailure();
@@ -191,19 +192,19 @@ final class ShardClient {
       long delayNanos =
           RETRY_BACKOFF.computeDelayNanos(pending.retryCount++, failure, environment.random());
       pending.retryTimer =
-          environment.eventLoop().schedule(delayNanos, () -> enqueueOperation(lane, pending));
+          environment.eventLoop().schedule(delayNanos, () -> enqueueOperation(queue, pending));
     } else {
-      completeOperation(lane, pending, Result.ofFailure(pending.createFinalFailure(failure)));
+      completeOperation(queue, pending, Result.ofFailure(pending.createFinalFailure(failure)));
     }
   }
 
   private void completeOperation(
-      Lane lane, PendingOperation pending, Result<OperationResult> result) {
+      ClassQueue queue, PendingOperation pending, Result<OperationResult> result) {
     pending.isDone = true;
     pending.timeoutTimer.cancel();
     pending.retryTimer.cancel();
-    lane.unsent.remove(pending);
-    lane.sizeBytes -= pending.sizeBytes;
+    queue.unsent.remove(pending);
+    queue.sizeBytes -= pending.sizeBytes;
     if (--pendingCount == 0) {
       locator.stopMonitoring();
     }

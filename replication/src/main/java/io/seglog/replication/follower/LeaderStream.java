@@ -170,7 +170,7 @@ final class LeaderStream {
   private void storeBatch(@Nullable FollowerReplica replica, ByteBuf payload) {
     Frames.requireReadable(payload, Long.BYTES, "commit offset");
     long commitOffset = payload.readLong();
-    ReplicationFrames.readBatch(payload, batch);
+    Frames.readVerifiedBatch(payload, batch);
     if (replica != null && replica.stored.isDeleted()) {
       replicas.fenceSegment(replica.segmentId);
     } else if (replica != null) {

@@ -176,7 +176,7 @@ final class ReplicaReconciler {
             .listOtherBrokerIds(order.getReplacedStorageId())
             .contains(context.identity().getBrokerId())
         && (index == segment.getReplicasCount()
-            || !classifier.isSound(segment.getReplicas(index), replicaSet));
+            || !classifier.isHealthy(segment.getReplicas(index), replicaSet));
   }
 
   private void sendUpdate(

@@ -1,7 +1,7 @@
 package io.seglog.replication.maintenance;
 
 import io.netty.buffer.ByteBuf;
-import io.seglog.protocol.BatchView;
+import io.seglog.protocol.Frames;
 import io.seglog.protocol.message.ErrorCode;
 import io.seglog.replication.DataLoopContext;
 import io.seglog.runtime.Disk;
@@ -23,7 +23,7 @@ final class Scrubber {
   private final RateLimiter rateLimiter;
   private final long intervalNanos;
   private final LongAdder scrubbedBytes;
-  private final BatchView batch = new BatchView();
+
   private final List<StoredSegment> remainingSegments = new ArrayList<>();
 
   Scrubber(DataLoopContext context) {
@@ -78,21 +78,12 @@ final class Scrubber {
           if (result.isSuccess()) {
             ByteBuf batches = result.getValue();
             scrubbedBytes.add(batches.readableBytes());
-            scheduleRead(segment, findEndOffset(batches), batches.readableBytes());
+            scheduleRead(segment, Frames.findEndOffset(batches), batches.readableBytes());
           } else if (result.hasErrorCode(ErrorCode.OVERLOADED)) {
             scheduleRead(segment, offset, CHUNK_BYTES);
           } else {
             scrubNextSegment();
           }
         });
-  }
-
-  private long findEndOffset(ByteBuf batches) {
-    for (int index = batches.readerIndex();
-        index < batches.writerIndex();
-        index += batch.getSizeBytes()) {
-      batch.wrapBuffer(batches, index);
-    }
-    return batch.getEndOffset();
   }
 }

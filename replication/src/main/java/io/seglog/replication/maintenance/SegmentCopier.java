@@ -3,6 +3,7 @@ package io.seglog.replication.maintenance;
 import io.netty.buffer.ByteBuf;
 import io.seglog.protocol.BatchView;
 import io.seglog.protocol.Failures;
+import io.seglog.protocol.Frames;
 import io.seglog.protocol.MalformedDataException;
 import io.seglog.protocol.Result;
 import io.seglog.protocol.SegmentId;
@@ -13,7 +14,6 @@ import io.seglog.protocol.message.Failure;
 import io.seglog.protocol.message.ReadSegmentRequest;
 import io.seglog.protocol.message.SegmentInfo;
 import io.seglog.replication.DataLoopContext;
-import io.seglog.replication.peer.ReplicationFrames;
 import io.seglog.replication.read.SegmentReader;
 import io.seglog.runtime.ConcurrencyLimiter;
 import io.seglog.runtime.EventLoop;
@@ -160,7 +160,7 @@ final class SegmentCopier {
 
     private void appendBatches(ByteBuf batches) {
       while (batches.isReadable()) {
-        ReplicationFrames.readBatch(batches, batch);
+        Frames.readVerifiedBatch(batches, batch);
         // A recovery may have appended some of the same batches meanwhile.
         if (batch.getBaseOffset() == target.getEndOffset()) {
           target.appendBatch(batch);

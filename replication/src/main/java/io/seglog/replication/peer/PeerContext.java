@@ -3,7 +3,6 @@ package io.seglog.replication.peer;
 import io.seglog.replication.DataLoopContext;
 import io.seglog.replication.ReplicationSettings;
 import io.seglog.runtime.EventLoop;
-import io.seglog.storage.SegmentStore;
 import java.util.concurrent.atomic.LongAdder;
 
 /** The collaborators that the leaders, followers and recoveries of one data loop share. */
@@ -34,9 +33,7 @@ public record PeerContext(
 
   /** Returns whether batches that are added to the local store are expected to become durable. */
   public boolean isStoreWritable() {
-    SegmentStore.Health storeHealth = loop.store().getHealth();
-    return storeHealth == SegmentStore.Health.HEALTHY
-        || storeHealth == SegmentStore.Health.NEARLY_FULL;
+    return loop.store().getHealth().acceptsBatches();
   }
 
   public LongAdder registerCounter(String name, String help) {

@@ -1,10 +1,5 @@
 package io.seglog.replication.peer;
 
-import io.netty.buffer.ByteBuf;
-import io.seglog.protocol.BatchView;
-import io.seglog.protocol.Frames;
-import io.seglog.protocol.MalformedDataException;
-
 /**
  * The payloads of the two one-way messages on a connection from a leader to a follower.
  *
@@ -33,18 +28,4 @@ public final class ReplicationFrames {
   public static final int ACKNOWLEDGEMENT_HEADER_BYTES = 2 * Long.BYTES;
 
   private ReplicationFrames() {}
-
-  /** Points {@code batch} at the next batch of {@code buffer}, verifies it, and skips it. */
-  public static void readBatch(ByteBuf buffer, BatchView batch) {
-    Frames.requireReadable(buffer, BatchView.HEADER_SIZE_BYTES, "batch header");
-    batch.wrapBuffer(buffer, buffer.readerIndex());
-    int sizeBytes = batch.getSizeBytes();
-    Frames.requireReadable(buffer, sizeBytes, "batch");
-    if (sizeBytes < BatchView.HEADER_SIZE_BYTES || !batch.hasValidChecksum()) {
-      throw new MalformedDataException(
-          "batch with baseOffset=%d and sizeBytes=%d fails its checksum"
-              .formatted(batch.getBaseOffset(), sizeBytes));
-    }
-    buffer.skipBytes(sizeBytes);
-  }
 }

@@ -32,31 +32,26 @@ final class LocalReplicaReader {
         && request.getOffset() >= getLimitOffset(segment)) {
       // This replica may have missed the seal.
       checker.checkReplica(
-          segment.getSegmentId(), _ -> findStartOffset(segment, request, callback));
+          segment.getSegmentId(), _ -> readCommittedBatches(segment, request, callback));
     } else {
-      findStartOffset(segment, request, callback);
+      readCommittedBatches(segment, request, callback);
     }
   }
 
-  private void findStartOffset(
+  private void readCommittedBatches(
       StoredSegment segment, ReadSegmentRequest request, Consumer<Result<ByteBuf>> callback) {
     long limitOffset = getLimitOffset(segment);
     int maxBytes = Math.clamp(request.getMaxBytes(), 1, MAX_READ_BYTES);
     if (request.getOffset() < segment.getBaseOffset() || request.getOffset() >= limitOffset) {
       callback.accept(createUnavailableResult(request));
-    } else if (!request.hasMinTimestamp()) {
-      segment.readBatches(request.getOffset(), limitOffset, maxBytes, callback);
     } else {
-      segment.findScanOffset(
-          request.getMinTimestamp(),
-          Result.forwardFailure(
-              callback,
-              scanOffset ->
-                  segment.readBatches(
-                      Math.clamp(scanOffset, request.getOffset(), limitOffset - 1),
-                      limitOffset,
-                      maxBytes,
-                      callback)));
+      long scanOffset =
+          request.hasMinTimestamp() ? segment.findScanOffset(request.getMinTimestamp()) : 0;
+      segment.readBatches(
+          Math.clamp(scanOffset, request.getOffset(), limitOffset - 1),
+          limitOffset,
+          maxBytes,
+          callback);
     }
   }
 

@@ -9,18 +9,19 @@ import io.seglog.protocol.message.Operation;
 import io.seglog.protocol.message.OperationResult;
 import io.seglog.protocol.message.SegmentInfo;
 import io.seglog.protocol.message.SegmentPage;
-import java.util.LinkedHashMap;
+import io.seglog.runtime.LruCache;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 
 /** Finds the segment that holds an offset, and caches the sealed segment last found per range. */
 final class SegmentLocator {
   private static final long TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(3);
-  private static final int MAX_CACHED_RANGE_COUNT = 2048;
+  private static final int CACHE_SIZE_BYTES = 1 << 20;
+  private static final int ENTRY_SIZE_BYTES = 512;
 
   private final MetadataService metadata;
-  private final LinkedHashMap<RangeId, SegmentInfo> cachedSegments =
-      new LinkedHashMap<>(16, 0.75f, true);
+  private final LruCache<RangeId, SegmentInfo> cachedSegments =
+      new LruCache<>(CACHE_SIZE_BYTES, _ -> ENTRY_SIZE_BYTES);
 
   SegmentLocator(MetadataService metadata) {
     this.metadata = metadata;
@@ -31,7 +32,7 @@ final class SegmentLocator {
    * deleted.
    */
   void findSegment(RangeId rangeId, long offset, Consumer<Result<SegmentInfo>> callback) {
-    SegmentInfo cached = cachedSegments.get(rangeId);
+    SegmentInfo cached = cachedSegments.findValue(rangeId);
     if (cached != null && offset >= cached.getBaseOffset() && offset < cached.getEndOffset()) {
       callback.accept(Result.ofValue(cached));
       return;
@@ -42,9 +43,9 @@ final class SegmentLocator {
             callback, page -> callback.accept(selectSegment(rangeId, offset, page))));
   }
 
-  /** Forgets the cached segment, whose replicas may have been deleted or replaced. */
+  /** Evicts the cached segment, whose replicas may have been deleted or replaced. */
   void invalidateRange(RangeId rangeId) {
-    cachedSegments.remove(rangeId);
+    cachedSegments.removeValue(rangeId);
   }
 
   /** Asks the shard for the start offset and the first segment that matches {@code request}. */
@@ -72,10 +73,7 @@ final class SegmentLocator {
     }
     SegmentInfo segment = page.getSegments(0);
     if (segment.hasEndOffset()) {
-      cachedSegments.put(rangeId, segment);
-      if (cachedSegments.size() > MAX_CACHED_RANGE_COUNT) {
-        cachedSegments.pollFirstEntry();
-      }
+      cachedSegments.putValue(rangeId, segment);
     }
     return Result.ofValue(segment);
   }

@@ -2,6 +2,7 @@ package io.seglog.replication.recovery;
 
 import io.netty.buffer.ByteBuf;
 import io.seglog.protocol.BatchView;
+import io.seglog.protocol.Frames;
 import io.seglog.protocol.Result;
 import io.seglog.protocol.SegmentId;
 import io.seglog.protocol.message.Empty;
@@ -9,7 +10,6 @@ import io.seglog.protocol.message.ErrorCode;
 import io.seglog.replication.follower.FollowerReplicas;
 import io.seglog.replication.peer.PeerContext;
 import io.seglog.replication.peer.PeerRequests;
-import io.seglog.replication.peer.ReplicationFrames;
 import io.seglog.storage.SegmentStore;
 import io.seglog.storage.StoredSegment;
 import java.util.concurrent.atomic.LongAdder;
@@ -77,7 +77,7 @@ final class LocalTails {
           "replica of segmentId=" + segmentId + " is sealed or damaged");
     }
     while (batches.isReadable()) {
-      ReplicationFrames.readBatch(batches, batch);
+      Frames.readVerifiedBatch(batches, batch);
       if (batch.getBaseOffset() == stored.getEndOffset()) {
         followers.appendCopiedBatch(stored, batch);
         copiedBatchCount.increment();

@@ -2,11 +2,11 @@ package io.seglog.replication.recovery;
 
 import io.netty.buffer.ByteBuf;
 import io.seglog.protocol.BatchView;
+import io.seglog.protocol.Frames;
 import io.seglog.protocol.Result;
 import io.seglog.protocol.message.Empty;
 import io.seglog.protocol.message.ErrorCode;
 import io.seglog.replication.peer.PeerContext;
-import io.seglog.replication.peer.ReplicationFrames;
 import io.seglog.replication.producer.ProducerTable;
 import io.seglog.storage.StoredSegment;
 import java.util.ArrayDeque;
@@ -87,7 +87,7 @@ final class ProducerScans {
     } else {
       ByteBuf batches = result.getValue().duplicate();
       while (batches.isReadable()) {
-        ReplicationFrames.readBatch(batches, batch);
+        Frames.readVerifiedBatch(batches, batch);
         scan.table().recordBatch(batch, context.ticker().getSeconds());
       }
       scheduleRead(scan, batch.getEndOffset());

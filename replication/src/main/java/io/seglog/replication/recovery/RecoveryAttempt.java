@@ -1,6 +1,7 @@
 package io.seglog.replication.recovery;
 
 import io.seglog.membership.Member;
+import io.seglog.metadata.state.ReplicaSet;
 import io.seglog.protocol.Hashes;
 import io.seglog.protocol.Result;
 import io.seglog.protocol.SegmentId;
@@ -27,7 +28,6 @@ import java.util.function.Consumer;
  * may run on different brokers, since the shard applies only one of the ends that they propose.
  */
 final class RecoveryAttempt {
-  private static final int REPLICA_COUNT = 3;
 
   private final Recoveries recoveries;
   private final PeerContext context;
@@ -203,7 +203,7 @@ final class RecoveryAttempt {
   private void fillVacantReplica(Seal.Builder seal, ProducerTable producers) {
     List<Integer> holderIds = replicas.stream().map(BrokerIdentity::getBrokerId).toList();
     Member target =
-        replicas.size() == REPLICA_COUNT
+        replicas.size() == ReplicaSet.FULL_SIZE
             ? null
             : context
                 .loop()

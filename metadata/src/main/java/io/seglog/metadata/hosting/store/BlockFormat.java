@@ -1,5 +1,7 @@
 package io.seglog.metadata.hosting.store;
 
+import static io.seglog.protocol.Hashes.computeChecksum;
+
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
 import java.io.IOException;
@@ -7,7 +9,6 @@ import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
-import java.util.zip.CRC32C;
 
 /**
  * The container format of the journal and of snapshot files.
@@ -45,7 +46,7 @@ final class BlockFormat {
   }
 
   static ByteBuffer encodeBlockHeader(long salt, long position, ByteBuffer payload) {
-    return encodeHeader(salt, position, payload.remaining(), computeChecksum(payload.duplicate()));
+    return encodeHeader(salt, position, payload.remaining(), computeChecksum(payload));
   }
 
   static ByteBuffer encodeEndMarker(long salt, long position) {
@@ -110,11 +111,5 @@ final class BlockFormat {
         .putInt(payloadChecksum)
         .putInt(computeChecksum(covered))
         .flip();
-  }
-
-  private static int computeChecksum(ByteBuffer bytes) {
-    var checksum = new CRC32C();
-    checksum.update(bytes);
-    return (int) checksum.getValue();
   }
 }

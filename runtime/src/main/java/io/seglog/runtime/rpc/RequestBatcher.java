@@ -1,8 +1,7 @@
-package io.seglog.replication.peer;
+package io.seglog.runtime.rpc;
 
 import io.seglog.runtime.CoalescedTask;
 import io.seglog.runtime.EventLoop;
-import io.seglog.runtime.rpc.Endpoint;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -10,19 +9,19 @@ import java.util.Map;
 import java.util.function.BiConsumer;
 
 /** Collects the items that one loop iteration addresses to each endpoint, for a single request. */
-final class RequestBatcher<T> {
+public final class RequestBatcher<T> {
   private static final int MAX_ITEM_COUNT = 4096;
 
   private final BiConsumer<Endpoint, List<T>> sender;
   private final CoalescedTask sendTask;
   private final Map<Endpoint, List<T>> itemsByEndpoint = new LinkedHashMap<>();
 
-  RequestBatcher(EventLoop eventLoop, BiConsumer<Endpoint, List<T>> sender) {
+  public RequestBatcher(EventLoop eventLoop, BiConsumer<Endpoint, List<T>> sender) {
     this.sender = sender;
     sendTask = new CoalescedTask(eventLoop, this::sendRequests);
   }
 
-  void addItem(Endpoint endpoint, T item) {
+  public void addItem(Endpoint endpoint, T item) {
     List<T> items = itemsByEndpoint.computeIfAbsent(endpoint, _ -> new ArrayList<>());
     items.add(item);
     if (items.size() == MAX_ITEM_COUNT) {

@@ -1,4 +1,4 @@
-package io.seglog.metadata.operation;
+package io.seglog.runtime;
 
 import java.util.LinkedHashMap;
 import java.util.function.ToLongFunction;
