@@ -70,6 +70,23 @@ final class BackpressureTest {
     assertThat(results.get(1).getFailure().getCode()).isEqualTo(ErrorCode.OVERLOADED);
   }
 
+  @Test
+  void stopsRollingTinySegmentsAtTheMemoryLimit() {
+    var smallCluster =
+        new TestCluster(
+            1,
+            3,
+            TestCluster.DEFAULT_SETTINGS.withValue(ReplicationSettings.RANGE_STATE_BYTES, "8KiB"));
+    RangeId tinyId = smallCluster.createRange("segment.bytes=1");
+    for (int count = 0; count < 30; count++) {
+      smallCluster.getBroker(0).submitAppend(tinyId, batch, results::add);
+      smallCluster.runForMillis(100);
+    }
+
+    assertThat(results).hasSize(30).allMatch(Result::isSuccess);
+    assertThat(smallCluster.getBroker(0).getMetric("storage_segments")).isEqualTo(8);
+  }
+
   private void appendContinuously() {
     RangeLeaders leaders = leader.getReplication().getRangeLeaders();
     if (leaders.isBacklogged()) {

@@ -81,6 +81,11 @@ final class LogStore implements SegmentStore, SharedLog.Listener {
   }
 
   @Override
+  public int getSegmentCount() {
+    return publishedSegments.size();
+  }
+
+  @Override
   public StoredSegment createSegment(SegmentId segmentId, long baseOffset) {
     if (publishedSegments.containsKey(segmentId)) {
       throw new AssertionError("segmentId=" + segmentId + " already exists");

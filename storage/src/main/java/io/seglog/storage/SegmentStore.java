@@ -37,6 +37,8 @@ public interface SegmentStore {
   /** Returns a snapshot of the inventory, in a deterministic order. */
   List<StoredSegment> listSegments();
 
+  int getSegmentCount();
+
   /** Adds an empty replica, which must not exist. Costs no file and no fsync of its own. */
   StoredSegment createSegment(SegmentId segmentId, long baseOffset);
 

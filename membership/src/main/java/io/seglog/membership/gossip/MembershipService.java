@@ -28,7 +28,6 @@ import io.seglog.runtime.config.Settings;
 import io.seglog.runtime.metrics.Metrics;
 import io.seglog.runtime.rpc.RpcNode;
 import java.io.IOException;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
@@ -63,7 +62,7 @@ public final class MembershipService implements Membership {
   private final ClusterDescriber describer;
   private final HintStore hints;
   private final Set<Integer> idsReportedInTick = ConcurrentHashMap.newKeySet();
-  
+
   private long lastTickNanos;
 
   /** Loads the persisted hints, which blocks, and registers the handlers on {@code rpcNode}. */
@@ -140,8 +139,6 @@ public final class MembershipService implements Membership {
   public boolean isReady() {
     return local.hasJoined();
   }
-
-  
 
   /**
    * Permanently excludes the current storage id of another broker, which stops if it is running.
@@ -240,7 +237,6 @@ public final class MembershipService implements Membership {
         && !local.hasJoined()
         && !local.hasFailed()) {
       local.joinCluster();
-      
     }
   }
 

@@ -52,7 +52,7 @@ class DisseminationTest {
     var cluster = new GossipCluster(1, 4);
     GossipNode early = cluster.nodes.get(3);
     early.startProcess();
-    
+
     cluster.runSeconds(10);
     assertThat(early.getService().isReady()).isFalse();
 

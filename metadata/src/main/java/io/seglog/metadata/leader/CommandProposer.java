@@ -58,6 +58,7 @@ final class CommandProposer {
             .setVersion(Math.clamp(group.getCommonCommandVersion(), 1, ShardState.COMMAND_VERSION))
             .setTimeMillis(context.getEpochMillis())
             .setMaxRangeCount(context.capacity().computeMaxRangeCount(topics.listTopics().size()))
+            .setMaxHistoryEntryCount(context.capacity().computeMaxHistoryEntryCount())
             .setMaxOffsetBytes(context.capacity().computeMaxOffsetBytes());
     proposals.forEach(proposal -> batch.addCommands(proposal.command()));
     commandCount.add(proposals.size());

@@ -11,6 +11,7 @@ import java.util.function.IntSupplier;
 final class ShardCapacity {
   private static final long TOPIC_SIZE_BYTES = 512;
   private static final long RANGE_SIZE_BYTES = 96;
+  private static final long HISTORY_ENTRY_SIZE_BYTES = 64;
 
   /** Committed offsets may add this fraction of a shard's share to its topics and ranges. */
   private static final int OFFSET_SHARE_DIVISOR = 2;
@@ -34,6 +35,11 @@ final class ShardCapacity {
 
   long computeMaxOffsetBytes() {
     return Math.min(computeShareBytes() / OFFSET_SHARE_DIVISOR, maxOffsetBytes);
+  }
+
+  /** Lets the three request histories together take a quarter of the share. */
+  long computeMaxHistoryEntryCount() {
+    return Math.max(1, computeShareBytes() / 4 / (3 * HISTORY_ENTRY_SIZE_BYTES));
   }
 
   private long computeShareBytes() {

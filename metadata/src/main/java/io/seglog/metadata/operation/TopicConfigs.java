@@ -79,7 +79,7 @@ public final class TopicConfigs {
           declareFixed(
               "unclean.leader.election.enable", "false", "Only an operator can accept data loss."));
 
-  private static final TopicConfig DEFAULT_CONFIG = createConfig(Settings.DEFAULTS);
+  public static final TopicConfig DEFAULT_CONFIG = createConfig(Settings.DEFAULTS);
 
   private TopicConfigs() {}
 

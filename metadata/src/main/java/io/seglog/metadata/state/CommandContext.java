@@ -6,7 +6,11 @@ import java.util.function.Consumer;
 
 /** The inputs that the commands of one batch share. */
 record CommandContext(
-    long timeMillis, long maxRangeCount, long maxOffsetBytes, ShardListener listener) {
+    long timeMillis,
+    long maxRangeCount,
+    long maxOffsetBytes,
+    long maxHistoryEntryCount,
+    ShardListener listener) {
   Consumer<SegmentInfo> createDeletionReporter(RangeId rangeId) {
     return segment -> listener.onSegmentDeleted(rangeId, segment);
   }

@@ -24,7 +24,7 @@ final class RequestHistory {
   /** Entries that are kept regardless of age, so that a quiet shard tolerates any clock skew. */
   static final int MIN_ENTRY_COUNT = 1024;
 
-  static final int MAX_ENTRY_COUNT = 65_536;
+  private static final int MAX_ENTRY_COUNT = 65_536;
   private static final long MAX_AGE_MILLIS = TimeUnit.MINUTES.toMillis(10);
 
   private record Entry(long issuedAtMillis, long key, ErrorCode code) {}
@@ -63,9 +63,11 @@ final class RequestHistory {
    * that is half full also refuses issue times in the future, because evicting one would raise the
    * horizon above the requests of every other client.
    */
-  @Nullable Failure checkIssueTime(long issuedAtMillis, long timeMillis) {
+  @Nullable Failure checkIssueTime(long issuedAtMillis, CommandContext context) {
     long maxMillis =
-        evictionQueue.size() < MAX_ENTRY_COUNT / 2 ? Long.MAX_VALUE : timeMillis + MAX_AGE_MILLIS;
+        evictionQueue.size() < getMaxEntryCount(context) / 2
+            ? Long.MAX_VALUE
+            : context.timeMillis() + MAX_AGE_MILLIS;
     return issuedAtMillis >= horizonMillis && issuedAtMillis <= maxMillis
         ? null
         : Failures.create(
@@ -74,13 +76,13 @@ final class RequestHistory {
                 .formatted(issuedAtMillis, horizonMillis, maxMillis));
   }
 
-  void recordOutcome(long key, long issuedAtMillis, ErrorCode code, long timeMillis) {
+  void recordOutcome(long key, long issuedAtMillis, ErrorCode code, CommandContext context) {
     if (!entriesByKey.containsKey(key)) {
       addEntry(new Entry(issuedAtMillis, key, code));
     }
-    while (evictionQueue.size() > MAX_ENTRY_COUNT
+    while (evictionQueue.size() > getMaxEntryCount(context)
         || (evictionQueue.size() > MIN_ENTRY_COUNT
-            && evictionQueue.element().issuedAtMillis() < timeMillis - MAX_AGE_MILLIS)) {
+            && evictionQueue.element().issuedAtMillis() < context.timeMillis() - MAX_AGE_MILLIS)) {
       Entry evicted = evictionQueue.remove();
       entriesByKey.remove(evicted.key());
       horizonMillis =
@@ -98,6 +100,11 @@ final class RequestHistory {
                 .addIssueTimesMillis(entry.issuedAtMillis())
                 .addCodes(entry.code()));
     return record.build();
+  }
+
+  private static int getMaxEntryCount(CommandContext context) {
+    long limit = context.maxHistoryEntryCount();
+    return limit == 0 ? MAX_ENTRY_COUNT : Math.clamp(limit, 4 * MIN_ENTRY_COUNT, MAX_ENTRY_COUNT);
   }
 
   private void addEntry(Entry entry) {

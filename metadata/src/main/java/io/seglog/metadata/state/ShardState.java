@@ -70,7 +70,11 @@ public final class ShardState {
     }
     var context =
         new CommandContext(
-            batch.getTimeMillis(), batch.getMaxRangeCount(), batch.getMaxOffsetBytes(), listener);
+            batch.getTimeMillis(),
+            batch.getMaxRangeCount(),
+            batch.getMaxOffsetBytes(),
+            batch.getMaxHistoryEntryCount(),
+            listener);
     var results = new ArrayList<Result<Reply>>(batch.getCommandsCount());
     batch.getCommandsList().forEach(command -> results.add(applyCommand(command, context)));
     return results;

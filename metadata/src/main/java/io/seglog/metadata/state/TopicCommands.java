@@ -53,8 +53,7 @@ final class TopicCommands {
     if (firstOutcome != null) {
       return repeatCreateOutcome(create, firstOutcome, context);
     }
-    Failure horizonFailure =
-        creates.checkIssueTime(create.getIssuedAtMillis(), context.timeMillis());
+    Failure horizonFailure = creates.checkIssueTime(create.getIssuedAtMillis(), context);
     if (horizonFailure != null) {
       return Result.ofFailure(horizonFailure);
     }
@@ -62,7 +61,7 @@ final class TopicCommands {
     if (exists || !hasCapacity(create.getRangeCount(), context)) {
       // Without the record, a delayed attempt could succeed after this definite refusal.
       ErrorCode refusal = exists ? ErrorCode.TOPIC_EXISTS : ErrorCode.INVALID_REQUEST;
-      creates.recordOutcome(key, create.getIssuedAtMillis(), refusal, context.timeMillis());
+      creates.recordOutcome(key, create.getIssuedAtMillis(), refusal, context);
       return repeatCreateOutcome(create, refusal, context);
     }
     Topic topic = topics.createTopic(create);
@@ -112,9 +111,9 @@ final class TopicCommands {
     TopicId topicId = topic.getId();
     long timeMillis = context.timeMillis();
     long deleteKey = RequestHistory.computeKey(topicId, topic.getDeleteRequestId());
-    deletes.recordOutcome(deleteKey, timeMillis, RequestHistory.SUCCESS, timeMillis);
+    deletes.recordOutcome(deleteKey, timeMillis, RequestHistory.SUCCESS, context);
     creates.recordOutcome(
-        computeCreateKey(topicId), topic.getIssuedAtMillis(), RequestHistory.SUCCESS, timeMillis);
+        computeCreateKey(topicId), topic.getIssuedAtMillis(), RequestHistory.SUCCESS, context);
     topics.removeTopic(topic);
     offsets.removeTopic(topicId);
     for (int index = 0; index < topic.getRangeCount(); index++) {
@@ -131,7 +130,7 @@ final class TopicCommands {
   private Result<Reply> applyNewAlter(
       Topic topic, long key, Command command, CommandContext context) {
     AlterTopic alter = command.getOperation().getAlterTopic();
-    Failure horizonFailure = alters.checkIssueTime(alter.getIssuedAtMillis(), context.timeMillis());
+    Failure horizonFailure = alters.checkIssueTime(alter.getIssuedAtMillis(), context);
     if (horizonFailure != null) {
       return Result.ofFailure(horizonFailure);
     }
@@ -145,7 +144,7 @@ final class TopicCommands {
     }
     boolean hasCapacity = hasCapacity(newRangeCount - oldRangeCount, context);
     ErrorCode outcome = hasCapacity ? RequestHistory.SUCCESS : ErrorCode.INVALID_REQUEST;
-    alters.recordOutcome(key, alter.getIssuedAtMillis(), outcome, context.timeMillis());
+    alters.recordOutcome(key, alter.getIssuedAtMillis(), outcome, context);
     if (!hasCapacity) {
       return createCapacityFailure(context);
     }

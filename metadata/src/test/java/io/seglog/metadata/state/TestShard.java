@@ -42,6 +42,7 @@ final class TestShard implements ShardListener {
   long timeMillis = 1_000_000_000;
   long maxRangeCount = Long.MAX_VALUE;
   long maxOffsetBytes = Long.MAX_VALUE;
+  long maxHistoryEntryCount;
 
   private final SplittableRandom random = new SplittableRandom(1);
 
@@ -72,6 +73,7 @@ final class TestShard implements ShardListener {
             .setVersion(ShardState.COMMAND_VERSION)
             .setTimeMillis(timeMillis)
             .setMaxRangeCount(maxRangeCount)
+            .setMaxHistoryEntryCount(maxHistoryEntryCount)
             .setMaxOffsetBytes(maxOffsetBytes)
             .addCommands(command)
             .build();

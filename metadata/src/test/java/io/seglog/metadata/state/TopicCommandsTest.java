@@ -79,9 +79,23 @@ class TopicCommandsTest {
   }
 
   @Test
+  void evictsRecentRequestsBeyondTheHistoryLimitOfTheLeader() {
+    shard.maxHistoryEntryCount = 4096;
+    shard.executeOperation(create);
+    shard.removeTopic(topicId);
+    shard.timeMillis++;
+    for (int count = 0; count < shard.maxHistoryEntryCount; count++) {
+      shard.removeTopic(shard.createTopic("other", 1));
+    }
+
+    assertFailure(shard.executeOperation(create), ErrorCode.OUTCOME_UNKNOWN);
+  }
+
+  @Test
   void churnWithFutureIssueTimesDoesNotBlockOtherRequesters() {
+    shard.maxHistoryEntryCount = 4096;
     long futureMillis = shard.timeMillis + Duration.ofDays(365).toMillis();
-    for (int count = 0; count <= RequestHistory.MAX_ENTRY_COUNT; count++) {
+    for (int count = 0; count <= shard.maxHistoryEntryCount; count++) {
       TopicId churnedId = shard.generateId("other");
       shard.executeOperation(buildCreate("other", churnedId, 1, futureMillis));
       shard.removeTopic(churnedId);

@@ -2,6 +2,7 @@ package io.seglog.replication.leader;
 
 import static java.util.Objects.requireNonNull;
 
+import io.seglog.metadata.operation.TopicConfigs;
 import io.seglog.protocol.BatchView;
 import io.seglog.protocol.Failures;
 import io.seglog.protocol.RangeId;
@@ -136,7 +137,7 @@ final class ActiveSegment {
       listener.onAppendFailed(tag, refusal);
       return true;
     }
-    boolean full = sizeBytes > 0 && sizeBytes + batch.getSizeBytes() > maxSizeBytes;
+    boolean full = sizeBytes > 0 && exceedsSizeLimit(sizeBytes + batch.getSizeBytes());
     if (full || !pipeline.isStoreWritable() || stored.isDeleted()) {
       return false;
     }
@@ -226,6 +227,12 @@ final class ActiveSegment {
   boolean trySendSeal(int replicaIndex, AppliedSeal seal) {
     FollowerLink link = listLinks().get(replicaIndex - 1);
     return !slotsClosed && link.closeSlot(getSlot(link), this, seal);
+  }
+
+  private boolean exceedsSizeLimit(long newSizeBytes) {
+    return newSizeBytes > maxSizeBytes
+        && (!context.admission().isAtSegmentLimit()
+            || newSizeBytes > TopicConfigs.DEFAULT_CONFIG.getSegmentBytes());
   }
 
   private int getSlot(FollowerLink link) {

@@ -9,6 +9,7 @@ import io.seglog.replication.peer.PeerContext;
 import io.seglog.replication.producer.ProducerSnapshots;
 import io.seglog.replication.producer.ProducerTable;
 import io.seglog.replication.producer.SequenceStatus;
+import io.seglog.storage.SegmentStore;
 import java.util.concurrent.atomic.LongAdder;
 import org.jspecify.annotations.Nullable;
 
@@ -23,6 +24,10 @@ final class AppendAdmission {
   /** Measured heap per led range, including the two replicas that a broker follows for each. */
   private static final int BYTES_PER_RANGE = 4 << 10;
 
+  /** A stored replica takes about 400 bytes, so at this limit replicas add 40% to range state. */
+  private static final int MAX_SEGMENTS_PER_RANGE = 4;
+
+  private final SegmentStore store;
   private final WritePipeline pipeline;
   private final long maxRangeCount;
   private final long maxProducerCount;
@@ -33,6 +38,7 @@ final class AppendAdmission {
 
   AppendAdmission(PeerContext context, WritePipeline pipeline) {
     this.pipeline = pipeline;
+    store = context.loop().store();
     maxRangeCount =
         context.loop().settings().getValue(ReplicationSettings.RANGE_STATE_BYTES)
             / context.loop().loopCount()
@@ -89,6 +95,14 @@ final class AppendAdmission {
         "the leader has rangeCount=%d in use, the limit of replication.range.state.bytes"
             .formatted(rangeCount),
         CAPACITY_RETRY_DELAY_MILLIS);
+  }
+
+  /**
+   * Returns whether the store holds so many replicas that segments must reach the default size or
+   * age. A topic with tiny segments would otherwise fill the heap long before the disk.
+   */
+  boolean isAtSegmentLimit() {
+    return store.getSegmentCount() >= MAX_SEGMENTS_PER_RANGE * maxRangeCount;
   }
 
   void releaseQueuedBytes(int sizeBytes) {

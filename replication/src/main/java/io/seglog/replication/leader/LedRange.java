@@ -2,6 +2,7 @@ package io.seglog.replication.leader;
 
 import static java.util.Objects.requireNonNull;
 
+import io.seglog.metadata.operation.TopicConfigs;
 import io.seglog.protocol.BatchView;
 import io.seglog.protocol.Failures;
 import io.seglog.protocol.RangeId;
@@ -183,7 +184,10 @@ final class LedRange implements LeaderRange {
   }
 
   long getMaxSegmentAgeNanos() {
-    return TimeUnit.MILLISECONDS.toNanos(state.getConfig().getSegmentMillis());
+    long minAgeMillis =
+        context.admission().isAtSegmentLimit() ? TopicConfigs.DEFAULT_CONFIG.getSegmentMillis() : 0;
+    return TimeUnit.MILLISECONDS.toNanos(
+        Math.max(minAgeMillis, state.getConfig().getSegmentMillis()));
   }
 
   int getUnusedSeconds() {

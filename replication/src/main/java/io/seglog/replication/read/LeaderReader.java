@@ -31,7 +31,7 @@ public final class LeaderReader implements RangeReader {
     this.leaders = leaders;
     this.segmentReader = segmentReader;
     locator = new SegmentLocator(context.metadata());
-    offsetFinder = new OffsetFinder(locator, segmentReader);
+    offsetFinder = new OffsetFinder(context.environment().eventLoop(), locator, segmentReader);
     context.rpc().registerMethod(ClientMethods.FIND_OFFSET, this::handleFindOffset);
   }
 

@@ -14,6 +14,7 @@ import io.seglog.protocol.message.SegmentInfo;
 import io.seglog.protocol.message.SegmentPage;
 import io.seglog.protocol.record.RecordCursor;
 import io.seglog.replication.LeaderRange;
+import io.seglog.runtime.EventLoop;
 import java.util.function.Consumer;
 
 /** Finds the start offset, the commit offset, or the first record at or after a timestamp. */
@@ -21,12 +22,14 @@ final class OffsetFinder {
   private static final long NO_TIMESTAMP = -1;
   private static final int SCAN_BYTES = 256 << 10;
 
+  private final EventLoop eventLoop;
   private final SegmentLocator locator;
   private final SegmentReader segmentReader;
   private final BatchView batch = new BatchView();
   private final RecordCursor cursor = new RecordCursor();
 
-  OffsetFinder(SegmentLocator locator, SegmentReader segmentReader) {
+  OffsetFinder(EventLoop eventLoop, SegmentLocator locator, SegmentReader segmentReader) {
+    this.eventLoop = eventLoop;
     this.locator = locator;
     this.segmentReader = segmentReader;
   }
@@ -128,7 +131,8 @@ final class OffsetFinder {
         }
         nextOffset = batch.getEndOffset();
       }
-      scanSegment(segment);
+      // A cached read completes inline, so a direct call would recurse once per read.
+      eventLoop.execute(() -> scanSegment(segment));
     }
 
     private boolean advanceCursorToMatch() {
