@@ -13,7 +13,7 @@ import io.seglog.kafka.connection.KafkaConnection;
 import io.seglog.protocol.Result;
 import io.seglog.protocol.TopicId;
 import io.seglog.protocol.message.Failure;
-import io.seglog.protocol.record.BatchValidator;
+import io.seglog.replication.AppendValidator;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -32,7 +32,7 @@ final class ProduceSession {
   private final AdapterContext context;
   private final TopicDirectory directory;
   private final KafkaConnection connection;
-  private final BatchValidator validator = new BatchValidator();
+  private final AppendValidator validator;
   private final LongAdder invalidBatchCount;
 
   /** The appends that wait for a lookup of their topic's id. */
@@ -45,6 +45,7 @@ final class ProduceSession {
     this.context = context;
     this.directory = directory;
     this.connection = connection;
+    validator = new AppendValidator(context.getEnvironment().clock());
     groups = new AppendGroup[context.broker().dataLoops().size()];
     invalidBatchCount =
         context.registerCounter(

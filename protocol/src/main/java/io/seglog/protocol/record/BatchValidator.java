@@ -45,6 +45,11 @@ public final class BatchValidator {
     }
   }
 
+  /** Returns the bytes that all earlier calls have decompressed. */
+  public long getTotalDecompressedBytes() {
+    return cursor.getTotalDecompressedBytes();
+  }
+
   private void checkFraming(int sizeBytes) {
     if (sizeBytes < BatchView.HEADER_SIZE_BYTES) {
       throw new MalformedDataException(

@@ -33,6 +33,7 @@ public final class RecordCursor implements AutoCloseable {
   private ByteBuf buffer = Unpooled.EMPTY_BUFFER;
   private @Nullable InputStream decompressor;
   private int decompressedBytes;
+  private long totalDecompressedBytes;
   private int readIndex;
   private int bufferEndIndex;
   private int recordEndIndex;
@@ -155,6 +156,10 @@ public final class RecordCursor implements AutoCloseable {
     }
   }
 
+  long getTotalDecompressedBytes() {
+    return totalDecompressedBytes;
+  }
+
   private void parseRecord() {
     readIndex++; // Record attributes are unused.
     timestamp = baseTimestamp + readVarint();
@@ -260,6 +265,7 @@ public final class RecordCursor implements AutoCloseable {
     readIndex = 0;
     bufferEndIndex = buffer.writerIndex();
     decompressedBytes += bufferEndIndex - keptBytes;
+    totalDecompressedBytes += bufferEndIndex - keptBytes;
     checkInterval("decompressed batch size", decompressedBytes, 0, MAX_DECOMPRESSED_BYTES);
   }
 

@@ -78,7 +78,7 @@ final class Scrubber {
           if (result.isSuccess()) {
             ByteBuf batches = result.getValue();
             scrubbedBytes.add(batches.readableBytes());
-            scheduleRead(segment, Frames.findEndOffset(batches), batches.readableBytes());
+            scheduleRead(segment, Frames.findEndOffset(batches, offset), batches.readableBytes());
           } else if (result.hasErrorCode(ErrorCode.OVERLOADED)) {
             scheduleRead(segment, offset, CHUNK_BYTES);
           } else {

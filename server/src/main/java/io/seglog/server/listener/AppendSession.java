@@ -7,8 +7,8 @@ import io.seglog.protocol.RangeId;
 import io.seglog.protocol.frame.AppendFrames;
 import io.seglog.protocol.message.Failure;
 import io.seglog.protocol.message.Route;
-import io.seglog.protocol.record.BatchValidator;
 import io.seglog.replication.AppendListener;
+import io.seglog.replication.AppendValidator;
 import io.seglog.replication.DataLoopContext;
 import io.seglog.replication.LeaderRange;
 import io.seglog.replication.RangeLeaders;
@@ -26,7 +26,7 @@ final class AppendSession implements AppendFrames.AppendHandler, AppendListener 
   private final MessageBatcher replies;
   private final BrokerAnnouncer announcer;
   private final BatchView batchView = new BatchView();
-  private final BatchValidator validator = new BatchValidator();
+  private final AppendValidator validator;
   private boolean awaitingCapacity;
   private boolean awaitingWritable;
 
@@ -41,6 +41,7 @@ final class AppendSession implements AppendFrames.AppendHandler, AppendListener 
     replies =
         new MessageBatcher(context.environment().eventLoop(), channel, MessageType.APPEND_REPLY);
     announcer = new BrokerAnnouncer(context.membership(), channel);
+    validator = new AppendValidator(context.environment().clock());
     channel.addWritableListener(this::handleWritable);
   }
 
