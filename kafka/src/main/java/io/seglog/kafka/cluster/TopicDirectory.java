@@ -1,6 +1,5 @@
 package io.seglog.kafka.cluster;
 
-import io.seglog.metadata.operation.LruCache;
 import io.seglog.metadata.operation.Operations;
 import io.seglog.protocol.Failures;
 import io.seglog.protocol.Result;
@@ -13,6 +12,7 @@ import io.seglog.protocol.message.OperationResult;
 import io.seglog.protocol.message.ShardInfo;
 import io.seglog.protocol.message.TopicInfo;
 import io.seglog.runtime.Cancellable;
+import io.seglog.runtime.LruCache;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;

@@ -27,6 +27,7 @@ import io.seglog.protocol.message.WriteTailRequest;
 import io.seglog.replication.DataLoopContext;
 import io.seglog.runtime.EventLoop;
 import io.seglog.runtime.rpc.Endpoint;
+import io.seglog.runtime.rpc.RequestBatcher;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BiConsumer;
