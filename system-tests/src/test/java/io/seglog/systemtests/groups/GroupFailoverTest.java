@@ -86,7 +86,7 @@ class GroupFailoverTest {
   private int startGroups(List<String> topics, boolean autoCommit) {
     createTopic("probe");
     int coordinatorId = CheckedGroup.findCoordinator(cluster, "probe", "probe");
-    for (MemberDriver.Protocol protocol : List.of(MemberDriver.Protocol.NATIVE)) {
+    for (MemberDriver.Protocol protocol : MemberDriver.Protocol.values()) {
       String name =
           IntStream.range(0, 1000)
               .mapToObj(index -> protocol + "-" + index)
