@@ -71,3 +71,4 @@ of 1,420 seeds (3 were traced), and the simulated operator now repeats it.
 | Code | Seeds | Result |
 |---|---|---|
 | With all fixes above but the last | About 6,190 | 2 failures: the unreclaimed segment and the slow reader |
+| The same, with the reader stall check | The first 2,000 | No failure |
