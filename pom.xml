@@ -19,12 +19,12 @@
     <module>runtime</module>
     <module>simulated-runtime</module>
     <module>client</module>
-    <module>security</module>
     <module>storage</module>
     <module>membership</module>
     <module>raft</module>
     <module>metadata</module>
     <module>replication</module>
+    <module>security</module>
     <module>groups</module>
     <module>kafka</module>
     <module>server</module>
@@ -44,6 +44,7 @@
     <netty.version>4.2.21.Final</netty.version>
     <prometheus.version>1.10.0</prometheus.version>
     <protobuf.version>4.36.2</protobuf.version>
+    <scram.version>3.4</scram.version>
     <errorprone.options>-Xplugin:ErrorProne -XepExcludedPaths:.*/target/generated-.*</errorprone.options>
   </properties>
 

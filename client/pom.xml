@@ -17,6 +17,11 @@
       <version>${project.version}</version>
     </dependency>
     <dependency>
+      <groupId>com.ongres.scram</groupId>
+      <artifactId>scram-client</artifactId>
+      <version>${scram.version}</version>
+    </dependency>
+    <dependency>
       <groupId>io.seglog</groupId>
       <artifactId>seglog-simulated-runtime</artifactId>
       <version>${project.version}</version>

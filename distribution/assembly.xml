@@ -20,6 +20,7 @@
       <fileMode>0755</fileMode>
       <includes>
         <include>seglog</include>
+        <include>seglog-certificates</include>
         <include>common.sh</include>
       </includes>
     </fileSet>

@@ -13,8 +13,13 @@
   <dependencies>
     <dependency>
       <groupId>io.seglog</groupId>
-      <artifactId>seglog-runtime</artifactId>
+      <artifactId>seglog-metadata</artifactId>
       <version>${project.version}</version>
+    </dependency>
+    <dependency>
+      <groupId>com.ongres.scram</groupId>
+      <artifactId>scram-common</artifactId>
+      <version>${scram.version}</version>
     </dependency>
   </dependencies>
 </project>

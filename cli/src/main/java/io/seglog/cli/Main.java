@@ -5,6 +5,7 @@ import io.seglog.cli.command.BrokerCommand;
 import io.seglog.cli.command.ClusterCommand;
 import io.seglog.cli.command.CompletionCommand;
 import io.seglog.cli.command.ConsumeCommand;
+import io.seglog.cli.command.CredentialCommand;
 import io.seglog.cli.command.GroupCommand;
 import io.seglog.cli.command.ProduceCommand;
 import io.seglog.cli.command.ServerCommand;
@@ -47,6 +48,7 @@ public final class Main {
           "broker",
           "shard",
           "bench",
+          "credential",
           "completion");
 
   @CommandLine.Option(
@@ -97,6 +99,7 @@ public final class Main {
       case "broker" -> new BrokerCommand(terminal);
       case "shard" -> new ShardCommand(terminal);
       case "bench" -> new BenchCommand(terminal);
+      case "credential" -> new CredentialCommand(terminal);
       case "completion" -> new CompletionCommand(terminal);
       default -> throw new AssertionError("name=" + name + " has no command");
     };

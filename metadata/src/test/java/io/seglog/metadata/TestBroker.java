@@ -97,7 +97,7 @@ public final class TestBroker {
     router = new ShardRouter(control, membership, shardMap, settings);
     dataLoopService = router.createLoopService(data.getEnvironment().eventLoop());
     admin = new TopicAdmin(control, router, membership, shardMap);
-    MetadataHandler.register(control, admin, membership);
+    MetadataHandler.register(control, _ -> admin, membership);
     registerDataMethods(data);
     var shards = new ShardServer(control, membership, membership.getPlacement(), settings);
     var acceptor = new RpcAcceptor(environment.eventLoop(), CLUSTER_ID, List.of(control, data));

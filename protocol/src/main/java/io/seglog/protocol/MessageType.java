@@ -8,6 +8,7 @@ public enum MessageType {
   HELLO(1),
   PING(2),
   HEARTBEAT(3),
+  AUTHENTICATE(4),
 
   // Metadata and administration.
   METADATA(10),

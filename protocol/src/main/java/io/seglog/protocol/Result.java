@@ -32,6 +32,11 @@ public final class Result<T> {
     return ofFailure(Failures.create(code, message));
   }
 
+  /** Returns {@link #DONE} if a check found no {@code refusal}. */
+  public static Result<Empty> fromRefusal(@Nullable Failure refusal) {
+    return refusal == null ? DONE : ofFailure(refusal);
+  }
+
   /**
    * Chains asynchronous steps: a value goes to {@code nextStep}, and a failure to {@code callback}.
    */

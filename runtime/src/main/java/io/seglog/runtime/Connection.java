@@ -1,6 +1,8 @@
 package io.seglog.runtime;
 
 import io.netty.buffer.ByteBuf;
+import java.security.cert.X509Certificate;
+import java.util.List;
 import java.util.function.Function;
 
 /**
@@ -35,6 +37,13 @@ public interface Connection {
   void setMaxFrameBytes(int maxFrameBytes);
 
   Address getRemoteAddress();
+
+  /**
+   * Returns the certificate chain that the peer presented, if any. Call it after the first frame.
+   */
+  default List<X509Certificate> getPeerChain() {
+    return List.of();
+  }
 
   /**
    * Moves the connection to {@code eventLoop}, where {@code acceptor} returns its new handler. The

@@ -17,7 +17,7 @@ public interface ConnectionHandler {
 
   /**
    * Called once, last. The code is {@code OUTCOME_UNKNOWN} if the peer may have received frames,
-   * and otherwise {@code CONNECTION_REFUSED} or {@code UNREACHABLE}.
+   * and otherwise {@code CONNECTION_REFUSED}, {@code UNREACHABLE} or {@code AUTHENTICATION_FAILED}.
    */
   void onClose(Failure cause);
 }

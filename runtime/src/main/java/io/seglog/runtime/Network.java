@@ -1,6 +1,7 @@
 package io.seglog.runtime;
 
 import io.netty.buffer.ByteBuf;
+import io.seglog.runtime.tls.TlsPolicy;
 import java.io.IOException;
 import java.util.function.BiConsumer;
 import java.util.function.Function;
@@ -19,4 +20,9 @@ public interface Network {
   /** Binds a UDP socket. {@code receiver} gets the sender and a buffer valid during the call. */
   DatagramSocket bindDatagramSocket(Address address, BiConsumer<Address, ByteBuf> receiver)
       throws IOException;
+
+  /** Returns a view of this network whose connections and listeners use TLS. */
+  default Network withTls(TlsPolicy policy) {
+    throw new UnsupportedOperationException("only a real network supports TLS");
+  }
 }

@@ -26,4 +26,16 @@ public final class RateLimiter {
     emptyAtNanos = nowNanos + delayNanos;
     return Math.max(0, delayNanos);
   }
+
+  /**
+   * Takes one token and returns 0, unless the bucket is overdrawn; then returns the nanoseconds to
+   * wait.
+   */
+  public synchronized long tryTakeToken() {
+    long delayNanos = takeTokens(0);
+    if (delayNanos == 0) {
+      takeTokens(1);
+    }
+    return delayNanos;
+  }
 }

@@ -1,10 +1,20 @@
 package io.seglog.security;
 
+import io.seglog.protocol.Failures;
 import io.seglog.runtime.config.Setting;
+import io.seglog.runtime.config.Settings;
+import java.net.InetAddress;
+import java.net.UnknownHostException;
 import java.util.List;
 
 /** The broker settings of TLS, authentication and access control. */
 public final class SecuritySettings {
+  public static final Setting<String> DIRECTORY =
+      Setting.ofText(
+          "security.dir",
+          "",
+          "Directory of certificates, users and access rules, relative to the configuration file."
+              + " Setting it turns on TLS, authentication and access control on every listener.");
   public static final Setting<Boolean> ALLOW_UNAUTHENTICATED =
       Setting.ofBoolean(
           "security.allow.unauthenticated",
@@ -12,7 +22,23 @@ public final class SecuritySettings {
           "Whether a broker without security may listen beyond loopback. Whoever reaches its ports"
               + " can then read, change and delete everything.");
 
-  public static final List<Setting<?>> ALL = List.of(ALLOW_UNAUTHENTICATED);
+  public static final List<Setting<?>> ALL = List.of(DIRECTORY, ALLOW_UNAUTHENTICATED);
 
   private SecuritySettings() {}
+
+  /**
+   * Throws {@link IllegalArgumentException} if other hosts could use the broker without
+   * credentials.
+   */
+  public static void requireSafeListener(Settings settings, String listenHost)
+      throws UnknownHostException {
+    if (settings.getValue(DIRECTORY).isEmpty()
+        && !settings.getValue(ALLOW_UNAUTHENTICATED)
+        && !InetAddress.getByName(listenHost).isLoopbackAddress()) {
+      throw new IllegalArgumentException(
+          "listen.host=%s is not a loopback address, and authentication is off; set %s, or on a trusted network set %s=true"
+              .formatted(
+                  Failures.quoteText(listenHost), DIRECTORY.key(), ALLOW_UNAUTHENTICATED.key()));
+    }
+  }
 }

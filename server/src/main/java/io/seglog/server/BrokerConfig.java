@@ -53,10 +53,15 @@ public final class BrokerConfig {
         throw new IllegalArgumentException(file + " must set " + setting.key());
       }
     }
-    return MemoryBudgets.applyDefaults(settings, Runtime.getRuntime().maxMemory())
-        .withValue(
-            BrokerSettings.DATA_DIRECTORY,
-            file.toAbsolutePath().resolveSibling(settings.getValue(BrokerSettings.DATA_DIRECTORY)));
+    SecuritySettings.requireSafeListener(settings, settings.getValue(BrokerSettings.LISTEN_HOST));
+    for (Setting<String> directory :
+        List.of(BrokerSettings.DATA_DIRECTORY, SecuritySettings.DIRECTORY)) {
+      String path = settings.getValue(directory);
+      if (!path.isEmpty()) {
+        settings = settings.withValue(directory, file.toAbsolutePath().resolveSibling(path));
+      }
+    }
+    return MemoryBudgets.applyDefaults(settings, Runtime.getRuntime().maxMemory());
   }
 
   /** Throws {@link IllegalArgumentException} for an unknown key or an invalid value. */

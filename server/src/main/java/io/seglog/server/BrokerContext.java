@@ -9,10 +9,15 @@ import io.seglog.runtime.Environment;
 import io.seglog.runtime.Host;
 import io.seglog.runtime.config.Settings;
 import io.seglog.runtime.rpc.RpcNode;
+import io.seglog.security.BrokerSecurity;
 import java.io.IOException;
 import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
 
-/** What all loops of one broker incarnation share. Thread-safe. */
+/**
+ * What all loops of one broker incarnation share. Thread-safe. {@code security} is null if it is
+ * off.
+ */
 public record BrokerContext(
     Host host,
     Disk disk,
@@ -20,11 +25,17 @@ public record BrokerContext(
     String clusterId,
     BrokerIdentity identity,
     BrokerInfo info,
-    boolean isNewStorage) {
+    boolean isNewStorage,
+    @Nullable BrokerSecurity security) {
 
   /** Opens or formats the data directory, which blocks, and starts a new incarnation. */
   static BrokerContext createIncarnation(
-      Host host, Disk disk, Settings settings, RandomGenerator random) throws IOException {
+      Host host,
+      Disk disk,
+      Settings settings,
+      RandomGenerator random,
+      @Nullable BrokerSecurity security)
+      throws IOException {
     long newStorageId = random.nextLong(1, Long.MAX_VALUE);
     StorageIdentity storage =
         IdentityFile.loadIdentity(
@@ -48,11 +59,16 @@ public record BrokerContext(
         storage.getClusterId(),
         identity,
         BrokerConfig.createBrokerInfo(settings, storage.getDataLoopCount()),
-        storage.getStorageId() == newStorageId);
+        storage.getStorageId() == newStorageId,
+        security);
   }
 
   RpcNode createRpcNode(Environment environment) {
     return new RpcNode(
         environment, Hello.newBuilder().setClusterId(clusterId).setBroker(identity).build());
+  }
+
+  Environment secureEnvironment(Environment environment) {
+    return security == null ? environment : security.secureEnvironment(environment);
   }
 }

@@ -6,20 +6,31 @@ import io.seglog.kafka.cluster.RangeServices;
 import io.seglog.protocol.Result;
 import io.seglog.protocol.message.ErrorCode;
 import io.seglog.runtime.Address;
+import io.seglog.runtime.Connection;
 import io.seglog.runtime.Disk;
 import io.seglog.runtime.Environment;
 import io.seglog.runtime.FanOut;
 import io.seglog.runtime.Host;
+import io.seglog.runtime.Network;
 import io.seglog.runtime.config.Settings;
+import io.seglog.runtime.rpc.PeerAuthenticator;
 import io.seglog.runtime.rpc.RpcAcceptor;
 import io.seglog.runtime.rpc.RpcNode;
+import io.seglog.security.BrokerSecurity;
+import io.seglog.security.SecuritySettings;
+import io.seglog.security.TopicNameCache;
 import io.seglog.server.balancing.LoadBalancer;
+import io.seglog.server.listener.NativeAuthenticator;
 import io.seglog.server.operations.OperatorServices;
 import java.io.IOException;
+import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** Starts the control loop, then the data loops, and binds the listeners once all can answer. */
 final class BrokerStartup {
@@ -44,18 +55,33 @@ final class BrokerStartup {
   private void startControlLoop() {
     try {
       var context =
-          BrokerContext.createIncarnation(host, disk, settings, controlEnvironment.random());
-      startDataLoops(context, ControlLoop.startServices(context, controlEnvironment));
+          BrokerContext.createIncarnation(
+              host, disk, settings, controlEnvironment.random(), startSecurity());
+      startDataLoops(
+          context,
+          ControlLoop.startServices(context, context.secureEnvironment(controlEnvironment)));
     } catch (IOException e) {
       reportFailure(ErrorCode.STORAGE_FAILED, e);
     }
+  }
+
+  private @Nullable BrokerSecurity startSecurity() throws IOException {
+    String directory = settings.getValue(SecuritySettings.DIRECTORY);
+    if (directory.isEmpty()) {
+      return null;
+    }
+    var security =
+        new BrokerSecurity(
+            Path.of(directory), controlEnvironment.clock(), controlEnvironment.metrics());
+    security.watchFiles(controlEnvironment.eventLoop(), host.createWorker("security-reload"));
+    return security;
   }
 
   private void startDataLoops(BrokerContext context, ControlLoop control) {
     FanOut.<Integer, DataLoop>collectResults(
         IntStream.range(0, context.info().getDataLoopCount()).boxed().toList(),
         (loopIndex, loopCallback) -> {
-          Environment environment = createDataEnvironment(loopIndex);
+          Environment environment = context.secureEnvironment(createDataEnvironment(loopIndex));
           environment
               .eventLoop()
               .execute(() ->
@@ -83,15 +109,18 @@ final class BrokerStartup {
     broker.dataLoops().forEach(dataLoop -> nodesByService.add(dataLoop.context().rpc()));
     var acceptor =
         new RpcAcceptor(
-            controlEnvironment.eventLoop(), broker.context().clusterId(), nodesByService);
+            controlEnvironment.eventLoop(),
+            broker.context().clusterId(),
+            nodesByService,
+            createAuthenticatorFactory(broker));
     Address address = BrokerConfig.getListenAddress(settings, BrokerSettings.PORT);
     try {
-      controlEnvironment.network().listen(address, acceptor::acceptConnection);
-      controlEnvironment
-          .network()
-          .listen(
-              BrokerConfig.getListenAddress(settings, BrokerSettings.KAFKA_PORT),
-              createKafkaListener(broker)::acceptConnection);
+      // Unlike controlEnvironment, the loop's own environment has TLS if security is on.
+      Network network = broker.controlLoop().environment().network();
+      network.listen(address, acceptor::acceptConnection);
+      network.listen(
+          BrokerConfig.getListenAddress(settings, BrokerSettings.KAFKA_PORT),
+          createKafkaListener(broker)::acceptConnection);
       broker.controlLoop().membership().startGossip(address);
     } catch (IOException e) {
       reportFailure(ErrorCode.INVALID_CONFIG, e);
@@ -115,6 +144,20 @@ final class BrokerStartup {
             control.membership().getShardMap(),
             broker.getEventLoop(),
             control.groups()));
+  }
+
+  private static Function<Connection, PeerAuthenticator> createAuthenticatorFactory(Broker broker) {
+    BrokerSecurity security = broker.context().security();
+    if (security == null) {
+      return _ -> PeerAuthenticator.NONE;
+    }
+    List<TopicNameCache> namesByService =
+        Stream.concat(
+                Stream.of(broker.controlLoop().router()),
+                broker.dataLoops().stream().map(loop -> loop.context().metadata()))
+            .map(TopicNameCache::new)
+            .toList();
+    return connection -> new NativeAuthenticator(security, namesByService, connection);
   }
 
   private void reportFailure(ErrorCode code, IOException cause) {

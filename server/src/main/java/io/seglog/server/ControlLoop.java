@@ -13,6 +13,7 @@ import io.seglog.metadata.routing.ShardRouter;
 import io.seglog.runtime.Environment;
 import io.seglog.runtime.config.Settings;
 import io.seglog.runtime.rpc.RpcNode;
+import io.seglog.server.listener.ClientGuard;
 import java.io.IOException;
 
 /** The services of a broker's control loop: membership, metadata and consumer groups. */
@@ -52,14 +53,15 @@ public record ControlLoop(
             shardServer);
     var router = new ShardRouter(rpc, membership, membership.getShardMap(), settings);
     var topicAdmin = new TopicAdmin(rpc, router, membership, membership.getShardMap());
-    MetadataHandler.register(rpc, topicAdmin, membership);
+    MetadataHandler.register(
+        rpc, channel -> ClientGuard.restrictAdmin(topicAdmin, channel), membership);
     var groups =
         new GroupService(
             rpc,
             new ShardAccess(environment, router, topicAdmin),
             new CoordinatorLocator(membership, membership::isReady),
             settings);
-    GroupHandler.registerMethods(rpc, groups);
+    GroupHandler.registerMethods(rpc, groups, ClientGuard::filterGroups);
     return new ControlLoop(environment, rpc, membership, shardHost, router, topicAdmin, groups);
   }
 }

@@ -125,7 +125,8 @@ public class TestCluster implements AutoCloseable {
   }
 
   public ClientConfig createClientConfig() {
-    return ClientConfig.of(readState().bootstrap()).withTimeout(TIMEOUT);
+    return options.addAdminCredentials(
+        ClientConfig.of(readState().bootstrap()).withTimeout(TIMEOUT));
   }
 
   /** Returns a client that closes with the cluster. */

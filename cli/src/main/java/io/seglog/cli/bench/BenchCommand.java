@@ -132,7 +132,7 @@ public final class BenchCommand implements Callable<Integer> {
       }
       runWithDriver(
           topics,
-          options.createConfig(state.bootstrap()),
+          options.createConfig(state),
           state.brokers(),
           () -> BrokerProcesses.findProcesses(cluster.readState().brokers()));
       boolean killsRack = eventOptions != null && eventOptions.rackSignal == RackFault.Signal.KILL;

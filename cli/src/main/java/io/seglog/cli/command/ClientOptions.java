@@ -4,6 +4,7 @@ import io.seglog.cli.launcher.ClusterState;
 import io.seglog.client.SeglogClient;
 import io.seglog.client.admin.Admin;
 import io.seglog.client.common.ClientConfig;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -36,16 +37,34 @@ public final class ClientOptions extends CommonOptions {
       description = "Time for which an operation is retried. Default: ${DEFAULT-VALUE}")
   public Duration timeout;
 
+  @Option(
+      names = "--client-config",
+      order = 104,
+      paramLabel = "FILE",
+      defaultValue = "${env:SEGLOG_CLIENT_CONFIG}",
+      description =
+          "Properties file with TLS settings and credentials. Default: SEGLOG_CLIENT_CONFIG, or"
+              + " else admin.properties of a secured local cluster.")
+  @Nullable Path clientConfigFile;
+
   public ClientConfig createConfig() {
     return createConfig(
         findBootstrap()
             .or(() -> findLocalCluster().map(ClusterState::bootstrap))
-            .orElse(DEFAULT_BOOTSTRAP));
+            .orElse(DEFAULT_BOOTSTRAP),
+        findLocalCluster());
   }
 
-  /** Applies the options to a client of the brokers at {@code addresses}. */
-  public ClientConfig createConfig(String addresses) {
-    return ClientConfig.of(addresses).withTimeout(timeout);
+  /** Applies the options to a client of {@code cluster}. */
+  public ClientConfig createConfig(ClusterState cluster) {
+    return createConfig(cluster.bootstrap(), Optional.of(cluster));
+  }
+
+  private ClientConfig createConfig(String addresses, Optional<ClusterState> localCluster) {
+    ClientConfig config = ClientConfig.of(addresses).withTimeout(timeout);
+    return clientConfigFile != null
+        ? config.withSecurityFile(clientConfigFile)
+        : localCluster.map(state -> state.options().addAdminCredentials(config)).orElse(config);
   }
 
   /** Returns the local cluster that the options select, if they select one. */

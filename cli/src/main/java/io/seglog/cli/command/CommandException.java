@@ -47,6 +47,9 @@ public final class CommandException extends RuntimeException {
           "Raise the limit with `seglog topic alter TOPIC --config max.message.bytes=N`.";
       case OFFSET_OUT_OF_RANGE -> "Show the valid offsets with `seglog topic offsets TOPIC`.";
       case UNKNOWN_RANGE -> "Show the ranges with `seglog topic describe TOPIC`.";
+      case AUTHENTICATION_FAILED ->
+          "Check the credentials and the tls.ca in the file of --client-config.";
+      case NOT_AUTHORIZED -> "Ask the cluster's operator for a rule in access.conf.";
       case UNKNOWN_BROKER -> "List the brokers with `seglog broker list`.";
       default -> "";
     };

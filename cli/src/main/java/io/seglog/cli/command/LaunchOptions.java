@@ -3,6 +3,8 @@ package io.seglog.cli.command;
 import static java.util.Objects.requireNonNullElse;
 
 import io.seglog.cli.launcher.ClusterOptions;
+import io.seglog.security.SecuritySettings;
+import java.nio.file.Path;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
@@ -68,6 +70,8 @@ public final class LaunchOptions {
     settings.forEach(
         (key, value) -> mergedSettings.put(key.strip().toLowerCase(Locale.ROOT), value));
     mergedSettings.values().removeIf(String::isEmpty);
+    mergedSettings.computeIfPresent(
+        SecuritySettings.DIRECTORY.key(), (_, path) -> Path.of(path).toAbsolutePath().toString());
     return new ClusterOptions(
         requireNonNullElse(shardCount, base.shardCount()),
         requireNonNullElse(rackCount, base.rackCount()),

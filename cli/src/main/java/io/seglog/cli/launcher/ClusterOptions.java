@@ -1,5 +1,8 @@
 package io.seglog.cli.launcher;
 
+import io.seglog.client.common.ClientConfig;
+import io.seglog.security.SecuritySettings;
+import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
@@ -34,6 +37,14 @@ public record ClusterOptions(
   public ClusterOptions withHostShare(HostShare share) {
     return new ClusterOptions(
         shardCount, rackCount, basePort, pinnedCoreCount, memoryBytes, settings, jvmOptions, share);
+  }
+
+  /** If the brokers have a security directory, applies its {@code admin.properties}. */
+  public ClientConfig addAdminCredentials(ClientConfig config) {
+    String directory = settings.get(SecuritySettings.DIRECTORY.key());
+    return directory == null
+        ? config
+        : config.withSecurityFile(Path.of(directory, "admin.properties"));
   }
 
   int getFirstBrokerId() {

@@ -125,7 +125,10 @@ final class StartupMonitor {
 
   private void waitForReply(String stage, String bootstrap, Predicate<SeglogClient> condition) {
     try (var client =
-        SeglogClient.connect(ClientConfig.of(bootstrap).withTimeout(REQUEST_TIMEOUT))) {
+        SeglogClient.connect(
+            state
+                .options()
+                .addAdminCredentials(ClientConfig.of(bootstrap).withTimeout(REQUEST_TIMEOUT)))) {
       waitForStage(
           stage,
           () -> {

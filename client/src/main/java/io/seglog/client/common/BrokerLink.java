@@ -248,6 +248,12 @@ public class BrokerLink {
   }
 
   private void failLink(Failure cause) {
+    if (cause.getCode() == ErrorCode.AUTHENTICATION_FAILED) {
+      // The broker is up. An outage would hide this failure from later requests behind retries.
+      outage = null;
+      closeChannel(cause);
+      return;
+    }
     if (probing) {
       nextProbeNanos =
           getNanoTime() + PROBE_BACKOFF.computeDelayNanos(failedProbeCount++, environment.random());

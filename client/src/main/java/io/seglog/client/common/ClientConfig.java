@@ -1,8 +1,12 @@
 package io.seglog.client.common;
 
 import io.seglog.runtime.Address;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Settings of a client.
@@ -10,8 +14,13 @@ import java.util.List;
  * @param bootstrapAddresses native addresses of any brokers; the client learns the others
  * @param timeout how long an admin request is retried; 30 seconds by default
  * @param datacenter the data center whose replicas catch-up reads prefer; empty for no preference
+ * @param security TLS and credentials; null for a cluster without security
  */
-public record ClientConfig(List<Address> bootstrapAddresses, Duration timeout, String datacenter) {
+public record ClientConfig(
+    List<Address> bootstrapAddresses,
+    Duration timeout,
+    String datacenter,
+    @Nullable ClientSecurity security) {
   public ClientConfig {
     bootstrapAddresses = List.copyOf(bootstrapAddresses);
     if (bootstrapAddresses.isEmpty()) {
@@ -26,14 +35,27 @@ public record ClientConfig(List<Address> bootstrapAddresses, Duration timeout, S
   }
 
   public static ClientConfig of(List<Address> bootstrapAddresses) {
-    return new ClientConfig(bootstrapAddresses, Duration.ofSeconds(30), "");
+    return new ClientConfig(bootstrapAddresses, Duration.ofSeconds(30), "", null);
   }
 
   public ClientConfig withTimeout(Duration timeout) {
-    return new ClientConfig(bootstrapAddresses, timeout, datacenter);
+    return new ClientConfig(bootstrapAddresses, timeout, datacenter, security);
   }
 
   public ClientConfig withDatacenter(String datacenter) {
-    return new ClientConfig(bootstrapAddresses, timeout, datacenter);
+    return new ClientConfig(bootstrapAddresses, timeout, datacenter, security);
+  }
+
+  public ClientConfig withSecurity(ClientSecurity security) {
+    return new ClientConfig(bootstrapAddresses, timeout, datacenter, security);
+  }
+
+  /** Applies {@link ClientSecurity#readFrom}, or throws {@link UncheckedIOException}. */
+  public ClientConfig withSecurityFile(Path file) {
+    try {
+      return withSecurity(ClientSecurity.readFrom(file));
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
   }
 }

@@ -5,6 +5,7 @@ import io.seglog.protocol.MessageType;
 import io.seglog.protocol.message.BrokerInfo;
 import io.seglog.protocol.message.Hello;
 import io.seglog.runtime.Environment;
+import io.seglog.runtime.Network;
 import io.seglog.runtime.rpc.Endpoint;
 import io.seglog.runtime.rpc.RpcChannel;
 import io.seglog.runtime.rpc.RpcNode;
@@ -23,7 +24,13 @@ public final class ClientContext implements AutoCloseable {
   public ClientContext(Environment environment, ClientConfig config) {
     this.environment = environment;
     this.config = config;
-    rpc = new RpcNode(environment, Hello.getDefaultInstance());
+    ClientSecurity security = config.security();
+    Network network = environment.network();
+    rpc =
+        new RpcNode(
+            environment,
+            Hello.getDefaultInstance(),
+            security == null ? network::connect : security.createConnector(network));
     brokers = new BrokerDirectory(config.bootstrapAddresses());
     callLinks = new LinkPool<>(endpoint -> new BrokerLink(this, endpoint));
     controlClient = new ControlClient(environment, brokers, callLinks);

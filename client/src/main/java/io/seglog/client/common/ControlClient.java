@@ -196,6 +196,13 @@ public final class ControlClient {
         scheduleRetry(result.getFailure());
         return;
       }
+      if (outcomeUnknown
+          && (result.hasErrorCode(ErrorCode.AUTHENTICATION_FAILED)
+              || result.hasErrorCode(ErrorCode.NOT_AUTHORIZED))) {
+        // An attempt before the revocation may have taken effect.
+        reportFailure(result.getFailure());
+        return;
+      }
       if (retryCount > 0) {
         preferredIndex = brokerIndex;
       }

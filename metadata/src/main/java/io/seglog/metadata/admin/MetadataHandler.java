@@ -6,10 +6,12 @@ import io.seglog.protocol.ClientMethods;
 import io.seglog.protocol.message.OperationResult;
 import io.seglog.protocol.message.Route;
 import io.seglog.protocol.message.SegmentInfo;
+import io.seglog.runtime.rpc.RpcChannel;
 import io.seglog.runtime.rpc.RpcNode;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Function;
 
 /** Serves {@link ClientMethods#METADATA}, and adds the addresses of the brokers in each result. */
 public final class MetadataHandler {
@@ -18,14 +20,18 @@ public final class MetadataHandler {
 
   private MetadataHandler() {}
 
-  public static void register(RpcNode rpc, TopicAdmin admin, Membership membership) {
+  /** {@code getAdmin} returns the instance with the permissions of a channel's peer. */
+  public static void register(
+      RpcNode rpc, Function<RpcChannel, TopicAdmin> getAdmin, Membership membership) {
     rpc.registerMethod(
         ClientMethods.METADATA,
         call ->
-            admin.executeOperation(
-                call.getRequest(),
-                TIMEOUT_NANOS,
-                result -> call.sendResult(result.map(value -> addBrokers(value, membership)))));
+            getAdmin
+                .apply(call.getChannel())
+                .executeOperation(
+                    call.getRequest(),
+                    TIMEOUT_NANOS,
+                    result -> call.sendResult(result.map(value -> addBrokers(value, membership)))));
   }
 
   private static OperationResult addBrokers(OperationResult result, Membership membership) {

@@ -24,9 +24,11 @@ import io.seglog.protocol.message.TopicKey;
 import io.seglog.protocol.message.TopicSummary;
 import io.seglog.protocol.message.TrimRange;
 import io.seglog.runtime.Environment;
+import io.seglog.runtime.EventLoop;
 import io.seglog.runtime.rpc.Endpoint;
 import io.seglog.runtime.rpc.RpcNode;
 import java.util.Comparator;
+import java.util.function.BiFunction;
 import java.util.function.Consumer;
 
 /**
@@ -52,6 +54,12 @@ public final class TopicAdmin {
     this.membership = membership;
     this.shardMap = shardMap;
     environment = rpc.getEnvironment();
+  }
+
+  /** Returns an instance whose operations pass through the service that {@code wrapper} returns. */
+  public TopicAdmin wrapMetadata(BiFunction<MetadataService, EventLoop, MetadataService> wrapper) {
+    return new TopicAdmin(
+        rpc, wrapper.apply(metadata, environment.eventLoop()), membership, shardMap);
   }
 
   /** Executes {@code operation}, unless its kind is reserved for brokers. */

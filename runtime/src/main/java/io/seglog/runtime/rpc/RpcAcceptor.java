@@ -1,19 +1,25 @@
 package io.seglog.runtime.rpc;
 
+import com.google.protobuf.MessageLite;
 import io.netty.buffer.ByteBuf;
 import io.seglog.protocol.Failures;
 import io.seglog.protocol.Frames;
 import io.seglog.protocol.MalformedDataException;
 import io.seglog.protocol.MessageType;
+import io.seglog.protocol.Result;
 import io.seglog.protocol.message.ErrorCode;
 import io.seglog.protocol.message.Failure;
 import io.seglog.protocol.message.Hello;
+import io.seglog.protocol.message.SaslMessage;
 import io.seglog.runtime.Cancellable;
 import io.seglog.runtime.Connection;
 import io.seglog.runtime.ConnectionHandler;
 import io.seglog.runtime.EventLoop;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 
 /** Checks the {@code Hello} of each accepted connection, and moves it to the loop that it names. */
 public final class RpcAcceptor {
@@ -23,9 +29,20 @@ public final class RpcAcceptor {
   private final EventLoop eventLoop;
   private final String clusterId;
   private final List<RpcNode> nodesByService;
+  private final Function<Connection, PeerAuthenticator> authenticatorFactory;
 
-  /** Creates an acceptor for a listener on {@code eventLoop}. */
+  /** Creates an acceptor without authentication, for a listener on {@code eventLoop}. */
   public RpcAcceptor(EventLoop eventLoop, String clusterId, List<RpcNode> nodesByService) {
+    this(eventLoop, clusterId, nodesByService, _ -> PeerAuthenticator.NONE);
+  }
+
+  /** {@code authenticatorFactory} is called at the first frame of each connection. */
+  public RpcAcceptor(
+      EventLoop eventLoop,
+      String clusterId,
+      List<RpcNode> nodesByService,
+      Function<Connection, PeerAuthenticator> authenticatorFactory) {
+    this.authenticatorFactory = authenticatorFactory;
     this.eventLoop = eventLoop;
     this.clusterId = clusterId;
     this.nodesByService = List.copyOf(nodesByService);
@@ -39,6 +56,7 @@ public final class RpcAcceptor {
   private final class Handshake implements ConnectionHandler {
     private final Connection connection;
     private final Cancellable timer;
+    private @Nullable PeerAuthenticator authenticator;
 
     Handshake(Connection connection) {
       this.connection = connection;
@@ -47,12 +65,20 @@ public final class RpcAcceptor {
 
     @Override
     public void onFrame(ByteBuf frame) {
+      if (authenticator == null) {
+        authenticator = authenticatorFactory.apply(connection);
+      }
       try {
         int typeCode = Frames.readHeader(frame).typeCode();
-        if (typeCode != MessageType.HELLO.getCode()) {
+        if (typeCode == MessageType.AUTHENTICATE.getCode()) {
+          sendSaslAnswer(
+              authenticator.answerSaslMessage(Frames.readMessage(frame, SaslMessage.parser())));
+        } else if (typeCode == MessageType.HELLO.getCode()) {
+          handleHello(authenticator, Frames.readMessage(frame, Hello.parser()));
+        } else {
           throw new MalformedDataException("first frame has type=" + typeCode + "; expected HELLO");
         }
-        handleHello(Frames.readMessage(frame, Hello.parser()));
+
       } catch (MalformedDataException e) {
         refuseConnection(ErrorCode.INVALID_REQUEST, String.valueOf(e.getMessage()));
       }
@@ -63,7 +89,7 @@ public final class RpcAcceptor {
       timer.cancel();
     }
 
-    private void handleHello(Hello hello) {
+    private void handleHello(PeerAuthenticator peer, Hello hello) {
       if (hello.hasBroker() && !hello.getClusterId().equals(clusterId)) {
         refuseConnection(
             ErrorCode.WRONG_CLUSTER,
@@ -76,23 +102,50 @@ public final class RpcAcceptor {
             ErrorCode.UNREACHABLE,
             "service=%d is outside [0, %d)".formatted(hello.getService(), nodesByService.size()));
       } else {
-        timer.cancel();
-        RpcNode node = nodesByService.get(hello.getService());
-        connection.setMaxFrameBytes(Frames.MAX_SIZE_BYTES);
-        connection.transferTo(
-            node.getEnvironment().eventLoop(),
-            moved ->
-                node.trackChannel(new RpcChannel(node, hello, _ -> moved)).getConnectionHandler());
+        Result<Consumer<RpcChannel>> admission = peer.admitPeer(hello);
+        if (admission.isSuccess()) {
+          openChannel(hello, admission.getValue());
+        } else {
+          refuseConnection(admission.getFailure());
+        }
+      }
+    }
+
+    private void openChannel(Hello hello, Consumer<RpcChannel> initializer) {
+      timer.cancel();
+      RpcNode node = nodesByService.get(hello.getService());
+      connection.setMaxFrameBytes(Frames.MAX_SIZE_BYTES);
+      connection.transferTo(
+          node.getEnvironment().eventLoop(),
+          moved -> {
+            RpcChannel channel = node.trackChannel(new RpcChannel(node, hello, _ -> moved));
+            initializer.accept(channel);
+            return channel.getConnectionHandler();
+          });
+    }
+
+    private void sendSaslAnswer(Result<SaslMessage> answer) {
+      if (answer.isSuccess()) {
+        sendFrame(Frames.KIND_ONE_WAY, MessageType.AUTHENTICATE, answer.getValue());
+      } else {
+        refuseConnection(answer.getFailure());
       }
     }
 
     private void refuseConnection(ErrorCode code, String message) {
-      ByteBuf frame = connection.allocateFrame(Frames.HEADER_SIZE_BYTES);
-      Frames.writeHeader(
-          frame, Frames.KIND_FAILURE, MessageType.HELLO.getCode(), Frames.NO_CALL_ID);
-      Frames.writeMessage(frame, Failures.create(code, message));
-      connection.sendFrame(frame);
+      refuseConnection(Failures.create(code, message));
+    }
+
+    private void refuseConnection(Failure failure) {
+      sendFrame(Frames.KIND_FAILURE, MessageType.HELLO, failure);
       connection.close();
+    }
+
+    private void sendFrame(int kind, MessageType type, MessageLite message) {
+      ByteBuf frame = connection.allocateFrame(Frames.HEADER_SIZE_BYTES);
+      Frames.writeHeader(frame, kind, type.getCode(), Frames.NO_CALL_ID);
+      Frames.writeMessage(frame, message);
+      connection.sendFrame(frame);
     }
   }
 }

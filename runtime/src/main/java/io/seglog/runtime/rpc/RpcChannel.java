@@ -16,6 +16,8 @@ import io.seglog.protocol.message.Hello;
 import io.seglog.runtime.Address;
 import io.seglog.runtime.Connection;
 import io.seglog.runtime.ConnectionHandler;
+import io.seglog.runtime.EventLoop;
+import io.seglog.runtime.Throttle;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -50,6 +52,8 @@ public final class RpcChannel {
   private final List<Consumer<Failure>> closeListeners = new ArrayList<>(2);
   private final List<Runnable> writableListeners = new ArrayList<>(0);
   private final Map<Class<?>, Object> statesByType = new HashMap<>(4);
+  private final Throttle throttle;
+  private @Nullable ChannelGuard guard;
   private @Nullable Failure closeCause;
   private boolean closeReported;
   private int unansweredRequestCount;
@@ -66,6 +70,7 @@ public final class RpcChannel {
       RpcNode node, @Nullable Hello peerHello, Function<ConnectionHandler, Connection> connector) {
     this.node = node;
     this.peerHello = peerHello;
+    throttle = new Throttle(node.getEnvironment(), this::handleThrottleChange);
     connection = connector.apply(connectionHandler);
   }
 
@@ -121,6 +126,9 @@ public final class RpcChannel {
   /** Sends a frame from {@link #allocateMessage}, and takes ownership of it. */
   public void sendMessage(ByteBuf frame) {
     idleSweepCount = 0;
+    if (guard != null) {
+      throttle.suspendFor(guard.chargeSentFrame(frame.readableBytes()));
+    }
     connection.sendFrame(frame);
   }
 
@@ -135,9 +143,20 @@ public final class RpcChannel {
     return closeCause == null;
   }
 
-  /** See {@link Connection#isWritable}. */
+  /** See {@link Connection#isWritable}. Also false while a quota suspends the channel. */
   public boolean isWritable() {
-    return connection.isWritable();
+    return !throttle.isSuspended() && connection.isWritable();
+  }
+
+  /** Subjects all later frames to {@code guard}, and reads none for {@code initialDelayNanos}. */
+  public void setGuard(ChannelGuard guard, long initialDelayNanos) {
+    this.guard = guard;
+    throttle.suspendFor(initialDelayNanos);
+  }
+
+  /** Returns null if the peer may do everything. */
+  public @Nullable ChannelGuard getGuard() {
+    return guard;
   }
 
   public long getUnsentBytes() {
@@ -146,6 +165,10 @@ public final class RpcChannel {
 
   public long getReceivedFrameCount() {
     return receivedFrameCount;
+  }
+
+  public EventLoop getEventLoop() {
+    return node.getEnvironment().eventLoop();
   }
 
   public Address getRemoteAddress() {
@@ -220,9 +243,19 @@ public final class RpcChannel {
     updateReading();
   }
 
+  private void handleThrottleChange() {
+    updateReading();
+    if (isWritable()) {
+      List.copyOf(writableListeners).forEach(Runnable::run);
+    }
+  }
+
   private void updateReading() {
     boolean paused =
-        pauseCount > 0 || answersBlocked || unansweredRequestCount >= MAX_UNANSWERED_REQUEST_COUNT;
+        pauseCount > 0
+            || throttle.isSuspended()
+            || answersBlocked
+            || unansweredRequestCount >= MAX_UNANSWERED_REQUEST_COUNT;
     connection.setReadingPaused(paused);
     if (paused && !heartbeatScheduled && peerHello != null && !peerHello.hasBroker()) {
       heartbeatScheduled = true;
@@ -234,7 +267,7 @@ public final class RpcChannel {
   private void sendHeartbeat() {
     heartbeatScheduled = false;
     if (isOpen()) {
-      if (isWritable()) {
+      if (connection.isWritable()) {
         sendMessage(allocateMessage(MessageType.HEARTBEAT, 0));
       }
       updateReading();
@@ -284,6 +317,9 @@ public final class RpcChannel {
       idleSweepCount = 0;
       awaitingFrame = false;
       receivedFrameCount++;
+      if (guard != null) {
+        throttle.suspendFor(guard.chargeReceivedFrame(frame.readableBytes()));
+      }
       Frames.Header header = Frames.readHeader(frame);
       switch (header.kind()) {
         case Frames.KIND_ONE_WAY -> handleMessage(header, frame);
@@ -304,11 +340,23 @@ public final class RpcChannel {
 
     @Override
     public void onClose(Failure transportCause) {
-      Failure cause = closeCause == null ? transportCause : closeCause;
+      Failure cause = selectCloseCause(transportCause);
       closeCause = cause;
       closeReported = true;
       pendingCalls.failAllCalls(cause);
       closeListeners.forEach(listener -> listener.accept(cause));
+    }
+
+    private Failure selectCloseCause(Failure transportCause) {
+      // The transport knows whether a channel that was closed locally had sent anything.
+      Failure cause =
+          closeCause == null || transportCause.getCode() == ErrorCode.UNREACHABLE
+              ? transportCause
+              : closeCause;
+      // A broker passes failures on to its clients, whose own credentials are not at fault.
+      return node.isBroker() && cause.getCode() == ErrorCode.AUTHENTICATION_FAILED
+          ? cause.toBuilder().setCode(ErrorCode.UNREACHABLE).build()
+          : cause;
     }
 
     private boolean isForbidden(@Nullable MessageType type) {

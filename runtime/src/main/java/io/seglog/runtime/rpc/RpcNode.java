@@ -10,7 +10,10 @@ import io.seglog.protocol.RpcMethod;
 import io.seglog.protocol.message.Empty;
 import io.seglog.protocol.message.Hello;
 import io.seglog.protocol.message.PingResponse;
+import io.seglog.runtime.Address;
 import io.seglog.runtime.Cancellable;
+import io.seglog.runtime.Connection;
+import io.seglog.runtime.ConnectionHandler;
 import io.seglog.runtime.Environment;
 import java.util.EnumMap;
 import java.util.LinkedHashMap;
@@ -20,6 +23,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BiConsumer;
+import java.util.function.BiFunction;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -38,6 +42,7 @@ public final class RpcNode {
 
   private final Environment environment;
   private final Hello localHello;
+  private final BiFunction<Address, ConnectionHandler, Connection> connector;
   private final Cancellable sweepTimer;
   private final Map<MessageType, RequestDispatcher> dispatchers = new EnumMap<>(MessageType.class);
   private final Map<MessageType, BiConsumer<RpcChannel, ByteBuf>> messageHandlers =
@@ -47,6 +52,15 @@ public final class RpcNode {
 
   /** Creates a node that introduces itself with {@code localHello}, which is empty for a client. */
   public RpcNode(Environment environment, Hello localHello) {
+    this(environment, localHello, environment.network()::connect);
+  }
+
+  /** Creates a node that opens its connections with {@code connector}. */
+  public RpcNode(
+      Environment environment,
+      Hello localHello,
+      BiFunction<Address, ConnectionHandler, Connection> connector) {
+    this.connector = connector;
     this.environment = environment;
     this.localHello = localHello;
     sweepTimer =
@@ -79,7 +93,13 @@ public final class RpcNode {
         method.type(),
         (channel, header, payload) -> {
           Q request = Frames.readMessage(payload, method.requestParser());
-          handler.accept(new RpcCall<>(channel, header, request, payload));
+          var call = new RpcCall<Q, R>(channel, header, request, payload);
+          ChannelGuard guard = channel.getGuard();
+          if (guard == null) {
+            handler.accept(call);
+          } else {
+            guard.admitCall(method.type(), call, () -> handler.accept(call));
+          }
         });
   }
 
@@ -124,8 +144,7 @@ public final class RpcNode {
   /** Opens a channel that the caller owns and must close. */
   public RpcChannel openChannel(Endpoint endpoint) {
     var channel =
-        new RpcChannel(
-            this, null, handler -> environment.network().connect(endpoint.address(), handler));
+        new RpcChannel(this, null, handler -> connector.apply(endpoint.address(), handler));
     channel.sendMessage(
         MessageType.HELLO, localHello.toBuilder().setService(endpoint.service()).build());
     return trackChannel(channel);
@@ -140,6 +159,10 @@ public final class RpcNode {
   public void close() {
     sweepTimer.cancel();
     closeChannels();
+  }
+
+  boolean isBroker() {
+    return localHello.hasBroker();
   }
 
   RpcChannel trackChannel(RpcChannel channel) {

@@ -21,10 +21,12 @@ import io.seglog.runtime.ConnectionHandler;
 import io.seglog.runtime.EventLoop;
 import java.io.IOException;
 import java.net.ConnectException;
+import java.security.cert.X509Certificate;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
+import javax.net.ssl.SSLHandshakeException;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -35,6 +37,7 @@ final class NettyConnection extends ChannelInboundHandlerAdapter implements Conn
   private static final Logger LOG = LoggerFactory.getLogger(NettyConnection.class);
   private static final WriteBufferWaterMark WATER_MARK =
       new WriteBufferWaterMark(WRITE_LIMIT_BYTES / 2, WRITE_LIMIT_BYTES);
+  private static final short TLS_ALERT_PREFIX = 0x1503;
   private static final int MIN_READ_BYTES = 2 << 10;
   private static final int MAX_READ_BYTES = 256 << 10;
 
@@ -51,6 +54,7 @@ final class NettyConnection extends ChannelInboundHandlerAdapter implements Conn
   private boolean flushRequested;
   private boolean readingPaused;
   private boolean transferring;
+  private boolean dataReceived;
   private boolean closed;
 
   NettyConnection(NettyEventLoop eventLoop, Address remoteAddress) {
@@ -164,6 +168,11 @@ final class NettyConnection extends ChannelInboundHandlerAdapter implements Conn
   }
 
   @Override
+  public List<X509Certificate> getPeerChain() {
+    return TlsHandshaker.getPeerChain(requireNonNull(channel));
+  }
+
+  @Override
   public void transferTo(EventLoop targetLoop, Function<Connection, ConnectionHandler> acceptor) {
     var target = (NettyEventLoop) targetLoop;
     Channel movedChannel = requireNonNull(channel);
@@ -190,7 +199,8 @@ final class NettyConnection extends ChannelInboundHandlerAdapter implements Conn
   public void close() {
     if (!closed) {
       reportClose(
-          ErrorCode.OUTCOME_UNKNOWN, "connection to " + remoteAddress + " was closed locally");
+          channel == null ? ErrorCode.UNREACHABLE : ErrorCode.OUTCOME_UNKNOWN,
+          "connection to " + remoteAddress + " was closed locally");
     }
   }
 
@@ -198,7 +208,11 @@ final class NettyConnection extends ChannelInboundHandlerAdapter implements Conn
   public void channelRead(ChannelHandlerContext context, Object message) {
     if (closed) {
       ((ByteBuf) message).release();
+    } else if (!dataReceived && isTlsAlert((ByteBuf) message)) {
+      ((ByteBuf) message).release();
+      reportClose(ErrorCode.AUTHENTICATION_FAILED, remoteAddress + " requires TLS and credentials");
     } else {
+      dataReceived = true;
       assembler.addChunk((ByteBuf) message);
       deliverFrames();
       reportMemoryUsage();
@@ -227,10 +241,21 @@ final class NettyConnection extends ChannelInboundHandlerAdapter implements Conn
   public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
     if (cause instanceof Error) {
       eventLoop.failProcess(cause);
-    } else if (!(cause instanceof IOException)) {
+    } else if (cause.getCause() instanceof SSLHandshakeException refusal && !dataReceived) {
+      // In TLS 1.3, a client learns only after its handshake that its certificate was refused.
+      reportClose(
+          ErrorCode.AUTHENTICATION_FAILED,
+          remoteAddress + " refused the TLS handshake: " + refusal.getMessage());
+    } else if (!(cause instanceof IOException || cause.getCause() instanceof IOException)) {
       LOG.warn("closing the connection to {}: {}", remoteAddress, cause.toString());
     }
     context.close();
+  }
+
+  /** No frame starts with these bytes, because its length would exceed the limit. */
+  private static boolean isTlsAlert(ByteBuf chunk) {
+    return chunk.readableBytes() >= Short.BYTES
+        && chunk.getShort(chunk.readerIndex()) == TLS_ALERT_PREFIX;
   }
 
   private void completeTransfer(
@@ -288,7 +313,7 @@ final class NettyConnection extends ChannelInboundHandlerAdapter implements Conn
     reportClose(ErrorCode.OUTCOME_UNKNOWN, remoteAddress + " closed the connection");
   }
 
-  private void reportClose(ErrorCode code, String message) {
+  void reportClose(ErrorCode code, String message) {
     if (closed) {
       return;
     }

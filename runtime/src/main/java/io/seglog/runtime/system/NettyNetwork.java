@@ -14,11 +14,14 @@ import io.seglog.runtime.Connection;
 import io.seglog.runtime.ConnectionHandler;
 import io.seglog.runtime.DatagramSocket;
 import io.seglog.runtime.Network;
+import io.seglog.runtime.tls.TlsPolicy;
 import java.io.IOException;
 import java.net.InetSocketAddress;
+import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BiConsumer;
 import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -31,11 +34,30 @@ final class NettyNetwork implements Network {
   private final NettyEventLoop eventLoop;
   private final HostResolver resolver;
   private final ConnectionMemory connectionMemory;
+  private final Executor handshakeWorker;
+  private final @Nullable TlsHandshaker tls;
 
-  NettyNetwork(NettyEventLoop eventLoop, HostResolver resolver, ConnectionMemory connectionMemory) {
+  NettyNetwork(
+      NettyEventLoop eventLoop,
+      HostResolver resolver,
+      ConnectionMemory connectionMemory,
+      Executor handshakeWorker,
+      @Nullable TlsHandshaker tls) {
     this.eventLoop = eventLoop;
     this.resolver = resolver;
     this.connectionMemory = connectionMemory;
+    this.handshakeWorker = handshakeWorker;
+    this.tls = tls;
+  }
+
+  @Override
+  public Network withTls(TlsPolicy policy) {
+    return new NettyNetwork(
+        eventLoop,
+        resolver,
+        connectionMemory,
+        handshakeWorker,
+        new TlsHandshaker(policy, handshakeWorker));
   }
 
   @Override
@@ -124,6 +146,9 @@ final class NettyNetwork implements Network {
     var connection =
         new NettyConnection(eventLoop, toAddress((InetSocketAddress) channel.remoteAddress()));
     eventLoop.getIoLoop().register(channel);
+    if (tls != null) {
+      tls.secureAcceptedChannel(channel, connection.getRemoteAddress());
+    }
     connection.attachChannel(channel);
     connection.limitMemory(connectionMemory);
     connection.setHandler(acceptor.apply(connection));
@@ -146,11 +171,13 @@ final class NettyNetwork implements Network {
     channel
         .connect(address)
         .addListener(result -> {
-          if (result.isSuccess()) {
-            connection.attachChannel(channel);
-          } else {
+          if (!result.isSuccess()) {
             channel.close();
             connection.failConnect(result.cause());
+          } else if (tls != null) {
+            tls.secureConnectedChannel(channel, connection);
+          } else {
+            connection.attachChannel(channel);
           }
         });
   }

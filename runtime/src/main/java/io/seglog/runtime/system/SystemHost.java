@@ -29,6 +29,7 @@ public final class SystemHost implements Host, AutoCloseable {
   private final List<ExecutorService> workers = new CopyOnWriteArrayList<>();
   private final HostResolver resolver;
   private final ConnectionMemory connectionMemory;
+  private final Executor handshakeWorker;
 
   /** Creates a host that reports each uncaught exception to {@code fatalErrorHandler}. */
   public SystemHost(Consumer<Throwable> fatalErrorHandler) {
@@ -40,6 +41,7 @@ public final class SystemHost implements Host, AutoCloseable {
     connectionMemory = new ConnectionMemory(connectionMemoryBytes);
     this.fatalErrorHandler = fatalErrorHandler;
     resolver = new HostResolver(createWorker("seglog-resolver"));
+    handshakeWorker = createWorker("seglog-tls");
   }
 
   public Metrics getMetrics() {
@@ -56,7 +58,7 @@ public final class SystemHost implements Host, AutoCloseable {
         eventLoop,
         new SystemClock(),
         RandomGeneratorFactory.of("L64X128MixRandom").create(seed),
-        new NettyNetwork(eventLoop, resolver, connectionMemory),
+        new NettyNetwork(eventLoop, resolver, connectionMemory, handshakeWorker, null),
         ByteBufAllocator.DEFAULT,
         metrics);
   }

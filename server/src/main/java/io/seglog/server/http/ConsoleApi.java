@@ -1,5 +1,6 @@
 package io.seglog.server.http;
 
+import io.seglog.metadata.admin.TopicAdmin;
 import io.seglog.metadata.operation.Operations;
 import io.seglog.protocol.Failures;
 import io.seglog.protocol.Result;
@@ -11,11 +12,15 @@ import io.seglog.protocol.message.Operation;
 import io.seglog.protocol.message.OperationResult;
 import io.seglog.protocol.message.TopicInfo;
 import io.seglog.runtime.config.Units;
+import io.seglog.security.Principal;
+import io.seglog.security.TopicAuthorizer;
+import io.seglog.security.TopicNameCache;
 import io.seglog.server.ControlLoop;
 import io.seglog.server.operations.ClusterHealthService;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /** Answers the console's queries. Confined to the control loop. */
 final class ConsoleApi {
@@ -25,9 +30,16 @@ final class ConsoleApi {
   private static final int MAX_SEGMENT_COUNT = 100;
 
   private final ControlLoop control;
+  private final TopicAdmin topicAdmin;
 
-  ConsoleApi(ControlLoop control) {
+  /** {@code principal} is null if security is off. */
+  ConsoleApi(ControlLoop control, @Nullable Principal principal) {
     this.control = control;
+    topicAdmin =
+        principal == null
+            ? control.topicAdmin()
+            : new TopicAuthorizer(principal, new TopicNameCache(control.router()))
+                .restrictAdmin(control.topicAdmin());
   }
 
   void answerQuery(String path, Map<String, String> parameters, Consumer<Result<Object>> callback) {
@@ -41,9 +53,7 @@ final class ConsoleApi {
                       .describeCluster(DescribeClusterRequest.getDefaultInstance())));
       case "health" -> new ClusterHealthService(control).getHealth(widenCallback(callback));
       case "topics" ->
-          control
-              .topicAdmin()
-              .listTopics(name, "", MAX_TOPIC_COUNT, TIMEOUT_NANOS, widenCallback(callback));
+          topicAdmin.listTopics(name, "", MAX_TOPIC_COUNT, TIMEOUT_NANOS, widenCallback(callback));
       case "topic" -> lookupTopic(name, widenCallback(callback));
       case "groups" -> control.groups().listGroups(widenCallback(callback));
       case "group" -> control.groups().describeGroup(name, widenCallback(callback));
@@ -56,12 +66,10 @@ final class ConsoleApi {
   }
 
   private void lookupTopic(String name, Consumer<Result<TopicInfo>> callback) {
-    control
-        .topicAdmin()
-        .executeOperation(
-            Operations.createLookup(name),
-            TIMEOUT_NANOS,
-            result -> callback.accept(result.map(OperationResult::getTopic)));
+    topicAdmin.executeOperation(
+        Operations.createLookup(name),
+        TIMEOUT_NANOS,
+        result -> callback.accept(result.map(OperationResult::getTopic)));
   }
 
   private void listSegments(
@@ -88,12 +96,10 @@ final class ConsoleApi {
                       .setRange(TopicId.fromKey(topic.getTopicId()).getRangeId(rangeIndex).toKey())
                       .setFromOffset(fromOffset)
                       .setLimit(MAX_SEGMENT_COUNT);
-              control
-                  .topicAdmin()
-                  .executeOperation(
-                      Operation.newBuilder().setListSegments(request).build(),
-                      TIMEOUT_NANOS,
-                      result -> callback.accept(result.map(OperationResult::getSegmentPage)));
+              topicAdmin.executeOperation(
+                  Operation.newBuilder().setListSegments(request).build(),
+                  TIMEOUT_NANOS,
+                  result -> callback.accept(result.map(OperationResult::getSegmentPage)));
             }));
   }
 

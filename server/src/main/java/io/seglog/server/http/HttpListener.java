@@ -9,6 +9,9 @@ import com.sun.net.httpserver.HttpServer;
 import io.seglog.protocol.Result;
 import io.seglog.protocol.message.ErrorCode;
 import io.seglog.runtime.Address;
+import io.seglog.security.BrokerSecurity;
+import io.seglog.security.Principal;
+import io.seglog.security.policy.Permission;
 import io.seglog.server.Broker;
 import io.seglog.server.BrokerConfig;
 import io.seglog.server.BrokerSettings;
@@ -18,9 +21,11 @@ import java.net.URLDecoder;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /** The broker's HTTP server. */
 public final class HttpListener {
@@ -40,12 +45,13 @@ public final class HttpListener {
           "sun.net.httpserver.maxReqHeaderSize",
           "16384");
 
+  /** The paths that need the describe permission on the cluster. */
+  private static final Set<String> CLUSTER_PATHS = Set.of("/metrics", "/api/health");
+
   private final Broker broker;
-  private final ConsoleApi consoleApi;
 
   private HttpListener(Broker broker) {
     this.broker = broker;
-    consoleApi = new ConsoleApi(broker.controlLoop());
   }
 
   public static void startListener(Broker broker) throws IOException {
@@ -54,7 +60,12 @@ public final class HttpListener {
         BrokerConfig.getListenAddress(broker.context().settings(), BrokerSettings.HTTP_PORT);
     HttpServer server;
     try {
-      server = HttpServer.create(new InetSocketAddress(address.host(), address.port()), 0);
+      var socketAddress = new InetSocketAddress(address.host(), address.port());
+      BrokerSecurity security = broker.context().security();
+      server =
+          security == null
+              ? HttpServer.create(socketAddress, 0)
+              : HttpSecurity.createServer(socketAddress, security);
     } catch (IOException e) {
       throw new IOException("cannot listen on HTTP address " + address + ": " + e.getMessage(), e);
     }
@@ -76,6 +87,9 @@ public final class HttpListener {
       headers.set("Content-Security-Policy", CONTENT_SECURITY_POLICY);
       headers.set("Content-Type", response.contentType());
       headers.set("X-Content-Type-Options", "nosniff");
+      if (response.status() == 401) {
+        headers.set("WWW-Authenticate", "Basic realm=\"Seglog\", charset=\"UTF-8\"");
+      }
       exchange.sendResponseHeaders(response.status(), isHead ? -1 : response.body().size());
       if (!isHead) {
         response.body().writeTo(exchange.getResponseBody());
@@ -95,6 +109,30 @@ public final class HttpListener {
                   ready
                       ? HttpResponse.ofText(200, "ready")
                       : HttpResponse.ofText(503, "joining, catching up, or not initialized"));
+      default -> authenticateAndRoute(path, exchange);
+    };
+  }
+
+  private HttpResponse authenticateAndRoute(String path, HttpExchange exchange) throws IOException {
+    BrokerSecurity security = broker.context().security();
+    if (security == null) {
+      return routeAuthenticatedRequest(path, exchange, null);
+    }
+    Result<Principal> result = HttpSecurity.authenticateRequest(exchange, security);
+    if (CLUSTER_PATHS.contains(path)) {
+      result =
+          result.flatMap(principal ->
+              Result.fromRefusal(principal.checkClusterAccess(Permission.DESCRIBE))
+                  .map(_ -> principal));
+    }
+    return result.isSuccess()
+        ? routeAuthenticatedRequest(path, exchange, result.getValue())
+        : HttpResponse.ofFailure(result.getFailure());
+  }
+
+  private HttpResponse routeAuthenticatedRequest(
+      String path, HttpExchange exchange, @Nullable Principal principal) throws IOException {
+    return switch (path) {
       case "/metrics" ->
           this.<MetricsPage>queryControlLoop(
               callback ->
@@ -108,12 +146,13 @@ public final class HttpListener {
       case "/console.css" -> readAsset("console.css", "text/css; charset=utf-8");
       default ->
           path.startsWith(ConsoleApi.PATH_PREFIX)
-              ? queryConsole(path, exchange)
+              ? queryConsole(path, exchange, principal)
               : HttpResponse.ofText(404, "unknown path");
     };
   }
 
-  private HttpResponse queryConsole(String path, HttpExchange exchange) throws IOException {
+  private HttpResponse queryConsole(
+      String path, HttpExchange exchange, @Nullable Principal principal) throws IOException {
     Map<String, String> parameters = new HashMap<>();
     Objects.requireNonNullElse(exchange.getRequestURI().getRawQuery(), "")
         .replace('&', '\n')
@@ -122,7 +161,8 @@ public final class HttpListener {
         .filter(parts -> parts.length == 2)
         .forEach(parts -> parameters.put(parts[0], URLDecoder.decode(parts[1], UTF_8)));
     return this.<Object>queryControlLoop(
-        callback -> consoleApi.answerQuery(path, parameters, callback),
+        callback ->
+            new ConsoleApi(broker.controlLoop(), principal).answerQuery(path, parameters, callback),
         ConsoleJson::formatResponse);
   }
 

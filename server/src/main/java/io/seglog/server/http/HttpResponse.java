@@ -17,6 +17,7 @@ record HttpResponse(int status, String contentType, ByteString body) {
     int status =
         switch (failure.getCode()) {
           case UNKNOWN_TOPIC, UNKNOWN_RANGE, UNKNOWN_GROUP -> 404;
+          case AUTHENTICATION_FAILED -> 401;
           case NOT_AUTHORIZED -> 403;
           default -> Failures.isRetryable(failure) ? 503 : 400;
         };

@@ -1,6 +1,8 @@
 package io.seglog.server.listener;
 
 import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufUtil;
+import io.netty.buffer.Unpooled;
 import io.seglog.protocol.BatchView;
 import io.seglog.protocol.MessageType;
 import io.seglog.protocol.RangeId;
@@ -14,6 +16,9 @@ import io.seglog.replication.LeaderRange;
 import io.seglog.replication.RangeLeaders;
 import io.seglog.runtime.rpc.MessageBatcher;
 import io.seglog.runtime.rpc.RpcChannel;
+import io.seglog.security.TopicAuthorizer;
+import io.seglog.security.policy.Permission;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The appends of one connection. Each batch is answered as soon as its own result is known, so a
@@ -22,6 +27,7 @@ import io.seglog.runtime.rpc.RpcChannel;
 final class AppendSession implements AppendFrames.AppendHandler, AppendListener {
   private final RpcChannel channel;
   private final RangeLeaders leaders;
+  private final @Nullable TopicAuthorizer authorizer;
   private final ListenerCounters counters;
   private final MessageBatcher replies;
   private final BrokerAnnouncer announcer;
@@ -38,6 +44,7 @@ final class AppendSession implements AppendFrames.AppendHandler, AppendListener 
     this.channel = channel;
     this.leaders = leaders;
     this.counters = counters;
+    authorizer = ClientGuard.findAuthorizer(channel);
     replies =
         new MessageBatcher(context.environment().eventLoop(), channel, MessageType.APPEND_REPLY);
     announcer = new BrokerAnnouncer(context.membership(), channel);
@@ -64,6 +71,29 @@ final class AppendSession implements AppendFrames.AppendHandler, AppendListener 
 
   @Override
   public void onAppend(int tag, RangeId rangeId, BatchView batch) {
+    if (authorizer == null || authorizer.isKnownAllowed(Permission.WRITE, rangeId.getTopicId())) {
+      appendBatch(tag, rangeId, batch);
+      return;
+    }
+    ByteBuf copy =
+        Unpooled.wrappedBuffer(
+            ByteBufUtil.getBytes(batch.getBuffer(), batch.getStartIndex(), batch.getSizeBytes()));
+    authorizer.authorizeTopic(
+        Permission.WRITE,
+        rangeId.getTopicId(),
+        copy.readableBytes(),
+        result -> {
+          if (result.isFailure()) {
+            onAppendFailed(tag, result.getFailure());
+          } else if (channel.isOpen()) {
+            var copiedBatch = new BatchView();
+            copiedBatch.wrapBuffer(copy, 0);
+            appendBatch(tag, rangeId, copiedBatch);
+          }
+        });
+  }
+
+  private void appendBatch(int tag, RangeId rangeId, BatchView batch) {
     Failure failure =
         validator.validateBatch(batch.getBuffer(), batch.getStartIndex(), batch.getSizeBytes());
     if (failure != null) {

@@ -19,10 +19,13 @@ import io.seglog.runtime.CoalescedTask;
 import io.seglog.runtime.EventLoop;
 import io.seglog.runtime.rpc.MessageBatcher;
 import io.seglog.runtime.rpc.RpcChannel;
+import io.seglog.security.TopicAuthorizer;
+import io.seglog.security.policy.Permission;
 import java.util.ArrayDeque;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -86,7 +89,7 @@ final class SubscriptionSession implements SubscriptionFrames.CommandHandler {
               OVERLOAD_RETRY_DELAY_MILLIS));
     } else {
       runningLoadCount++;
-      leaders.loadRange(rangeId, subscription::handleLoadedRange);
+      loadAuthorizedRange(rangeId, subscription::handleLoadedRange);
     }
   }
 
@@ -105,6 +108,19 @@ final class SubscriptionSession implements SubscriptionFrames.CommandHandler {
     }
     creditBytes += grantedBytes;
     pushTask.requestRun();
+  }
+
+  private void loadAuthorizedRange(RangeId rangeId, Consumer<Result<LeaderRange>> callback) {
+    TopicAuthorizer authorizer = ClientGuard.findAuthorizer(channel);
+    if (authorizer == null) {
+      leaders.loadRange(rangeId, callback);
+    } else {
+      authorizer.authorizeTopic(
+          Permission.READ,
+          rangeId.getTopicId(),
+          0,
+          Result.forwardFailure(callback, _ -> leaders.loadRange(rangeId, callback)));
+    }
   }
 
   private boolean canPush() {

@@ -1,0 +1,15 @@
+package io.seglog.runtime.rpc;
+
+import io.seglog.protocol.MessageType;
+
+/** Applies access rules and quotas to one accepted channel, on that channel's loop. */
+public interface ChannelGuard {
+  /** Either answers {@code call} or runs {@code handler}. Its attachment may be invalid by then. */
+  void admitCall(MessageType type, RpcCall<?, ?> call, Runnable handler);
+
+  /** Counts a received frame, and returns the nanoseconds for which to suspend the channel. */
+  long chargeReceivedFrame(int sizeBytes);
+
+  /** As {@link #chargeReceivedFrame}, for a sent frame. */
+  long chargeSentFrame(int sizeBytes);
+}

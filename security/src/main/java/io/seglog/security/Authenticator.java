@@ -1,0 +1,100 @@
+package io.seglog.security;
+
+import com.ongres.scram.common.ScramMechanism;
+import io.seglog.protocol.Failures;
+import io.seglog.protocol.Result;
+import io.seglog.runtime.Address;
+import io.seglog.security.policy.ScramVerifier;
+import java.security.cert.X509Certificate;
+import java.util.List;
+import java.util.Objects;
+
+/** Checks the credentials of one peer against the current files. */
+public final class Authenticator {
+  private final SecurityDirectory directory;
+  private final SecurityEvents events;
+  private final Address peer;
+  private final List<X509Certificate> chain;
+
+  Authenticator(
+      SecurityDirectory directory,
+      SecurityEvents events,
+      Address peer,
+      List<X509Certificate> chain) {
+    this.directory = directory;
+    this.events = events;
+    this.peer = peer;
+    this.chain = chain;
+  }
+
+  /** Succeeds if the peer's certificate is that of a broker of this cluster. */
+  public Result<Login> authenticateBroker() {
+    return checkLogin(
+        new Login(
+            "",
+            () ->
+                isChainTrusted() && directory.certificates().getValue().isBroker(chain.getFirst())),
+        "the peer has no certificate with the common name of this cluster's brokers");
+  }
+
+  public Result<Login> authenticateCertificate() {
+    if (chain.isEmpty()) {
+      return refusePeer(
+          "the broker requires a password or a client certificate from an authority that it"
+              + " trusts");
+    }
+    String name = BrokerCertificates.getCommonName(chain.getFirst());
+    return checkLogin(
+        new Login(
+            name, () -> directory.users().getValue().acceptsCertificate(name) && isChainTrusted()),
+        "the certificate of %s has no entry in users.conf, or is no longer trusted"
+            .formatted(Failures.quoteText(name)));
+  }
+
+  /** Derives a key from {@code password}, which takes milliseconds, so do not call it on a loop. */
+  public Result<Login> authenticatePassword(String name, String password) {
+    ScramVerifier verifier = getVerifier(name, ScramMechanism.SCRAM_SHA_256);
+    return finishPasswordLogin(name, verifier, verifier.matchesPassword(password));
+  }
+
+  public Result<ScramExchange> startScram(String mechanismName) {
+    return ScramVerifier.MECHANISM_NAMES.contains(mechanismName)
+        ? Result.ofValue(new ScramExchange(this, ScramMechanism.byName(mechanismName)))
+        : refusePeer(
+            "SASL mechanism %s is not one of %s"
+                .formatted(Failures.quoteText(mechanismName), ScramVerifier.MECHANISM_NAMES));
+  }
+
+  /** An unknown name also gets a verifier, so that a peer cannot tell which names exist. */
+  ScramVerifier getVerifier(String name, ScramMechanism mechanism) {
+    var unmatchable =
+        ScramVerifier.createUnmatchable(
+            mechanism, directory.gossipKeys().getValue().deriveSalt(mechanism.getName() + name));
+    return Objects.requireNonNullElse(
+        directory.users().getValue().findVerifier(name, mechanism), unmatchable);
+  }
+
+  Result<Login> finishPasswordLogin(String name, ScramVerifier verifier, boolean passwordMatches) {
+    // The message omits the name, because users type passwords into name fields.
+    return checkLogin(
+        new Login(
+            name,
+            () ->
+                passwordMatches
+                    && verifier.equals(
+                        directory.users().getValue().findVerifier(name, verifier.mechanism()))),
+        "the user name or password is wrong");
+  }
+
+  <T> Result<T> refusePeer(String reason) {
+    return Result.ofFailure(events.reportAuthenticationFailure(peer, reason));
+  }
+
+  private Result<Login> checkLogin(Login login, String refusalReason) {
+    return login.validity().getAsBoolean() ? Result.ofValue(login) : refusePeer(refusalReason);
+  }
+
+  private boolean isChainTrusted() {
+    return !chain.isEmpty() && directory.certificates().getValue().isTrusted(chain);
+  }
+}

@@ -1,0 +1,71 @@
+package io.seglog.security;
+
+import io.seglog.metadata.MetadataService;
+import io.seglog.protocol.Result;
+import io.seglog.protocol.message.ListTopics;
+import io.seglog.protocol.message.Operation;
+import io.seglog.protocol.message.OperationResult;
+import io.seglog.protocol.message.TopicPage;
+import io.seglog.protocol.message.TopicSummary;
+import io.seglog.runtime.EventLoop;
+import io.seglog.security.policy.Permission;
+import io.seglog.security.policy.ResourceKind;
+import java.util.List;
+import java.util.function.Consumer;
+
+/** The metadata as one principal may use it. Listings omit the topics that it may not describe. */
+public record AuthorizedMetadata(
+    MetadataService metadata, TopicAuthorizer authorizer, EventLoop eventLoop)
+    implements MetadataService {
+  @Override
+  public void submitOperation(
+      Operation operation, long timeoutNanos, Consumer<Result<OperationResult>> callback) {
+    if (operation.hasListTopics()) {
+      listTopics(operation.getListTopics(), timeoutNanos, callback);
+    } else {
+      authorizer.authorizeOperation(
+          operation,
+          Result.forwardFailure(
+              eventLoop.bindCallback(callback),
+              _ -> metadata.submitOperation(operation, timeoutNanos, callback)));
+    }
+  }
+
+  /** A caller continues after the last name of a page, so only the final page may be empty. */
+  private void listTopics(
+      ListTopics request, long timeoutNanos, Consumer<Result<OperationResult>> callback) {
+    metadata.submitOperation(
+        Operation.newBuilder().setListTopics(request.toBuilder().clearLimit()).build(),
+        timeoutNanos,
+        Result.forwardFailure(
+            callback,
+            result -> {
+              TopicPage page =
+                  filterPage(
+                      result.getTopicPage(),
+                      request.getLimit() > 0 ? request.getLimit() : Integer.MAX_VALUE);
+              if (page.getTopicsCount() == 0 && page.getHasMore()) {
+                String lastName = result.getTopicPage().getTopicsList().getLast().getName();
+                listTopics(
+                    request.toBuilder().setAfterName(lastName).build(), timeoutNanos, callback);
+              } else {
+                callback.accept(
+                    Result.ofValue(OperationResult.newBuilder().setTopicPage(page).build()));
+              }
+            }));
+  }
+
+  private TopicPage filterPage(TopicPage page, int limit) {
+    List<TopicSummary> topics =
+        page.getTopicsList().stream()
+            .filter(topic ->
+                authorizer
+                    .getPrincipal()
+                    .isAllowed(Permission.DESCRIBE, ResourceKind.TOPIC, topic.getName()))
+            .toList();
+    return TopicPage.newBuilder()
+        .addAllTopics(topics.subList(0, Math.min(limit, topics.size())))
+        .setHasMore(page.getHasMore() || topics.size() > limit)
+        .build();
+  }
+}

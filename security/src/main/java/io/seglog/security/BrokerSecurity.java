@@ -1,0 +1,155 @@
+package io.seglog.security;
+
+import io.netty.handler.ssl.SslContext;
+import io.seglog.protocol.Failures;
+import io.seglog.protocol.Result;
+import io.seglog.protocol.message.Failure;
+import io.seglog.runtime.Address;
+import io.seglog.runtime.Clock;
+import io.seglog.runtime.Environment;
+import io.seglog.runtime.EventLoop;
+import io.seglog.runtime.metrics.Metrics;
+import io.seglog.runtime.tls.TlsPolicy;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.security.cert.X509Certificate;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Executor;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The security state of one broker. All of it comes from local files, so it depends on no shard.
+ */
+public final class BrokerSecurity implements TlsPolicy {
+  private static final long POLL_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
+
+  private final SecurityDirectory directory;
+  private final Clock clock;
+  private final SecurityEvents events;
+  private final Map<String, Principal> principalsByName = new HashMap<>();
+  private final Set<PeerSession> sessions = ConcurrentHashMap.newKeySet();
+
+  /** Reads the files in {@code path}, which blocks. */
+  public BrokerSecurity(Path path, Clock clock, Metrics metrics) throws IOException {
+    this.clock = clock;
+    directory = SecurityDirectory.readFrom(path);
+    events = new SecurityEvents(clock, metrics);
+    metrics.registerGauge(
+        "security_invalid_files",
+        "Security files whose latest content was refused.",
+        directory::countInvalidFiles);
+  }
+
+  /** Polls the files on {@code worker} from now on. Call this on {@code eventLoop}. */
+  public void watchFiles(EventLoop eventLoop, Executor worker) {
+    eventLoop.schedule(
+        POLL_INTERVAL_NANOS,
+        () ->
+            worker.execute(() -> {
+              pollFiles();
+              eventLoop.execute(() -> watchFiles(eventLoop, worker));
+            }));
+  }
+
+  /** Returns {@code environment} with TLS on every connection and a signature on every datagram. */
+  public Environment secureEnvironment(Environment environment) {
+    return new Environment(
+        environment.eventLoop(),
+        environment.clock(),
+        environment.random(),
+        new SignedNetwork(environment.network().withTls(this), directory.gossipKeys(), events),
+        environment.allocator(),
+        environment.metrics());
+  }
+
+  /** {@code chain} is what {@code peer} presented in its TLS handshake, and may be empty. */
+  public Authenticator createAuthenticator(Address peer, List<X509Certificate> chain) {
+    return new Authenticator(directory, events, peer, chain);
+  }
+
+  public synchronized Principal getPrincipal(Login login) {
+    return principalsByName.computeIfAbsent(
+        login.principalName(),
+        name -> new Principal(name, directory.rules().getValue(), clock, events));
+  }
+
+  /** Registers a client's connection, unless its principal has reached the connection quota. */
+  public Result<PeerSession> openClientSession(Login login) {
+    Principal principal = getPrincipal(login);
+    Failure refusal = principal.addConnection();
+    return refusal != null
+        ? Result.ofFailure(refusal)
+        : Result.ofValue(registerSession(login, principal));
+  }
+
+  public PeerSession openBrokerSession(Login login) {
+    return registerSession(login, null);
+  }
+
+  @Override
+  public SslContext getClientContext() {
+    return directory.certificates().getValue().clientContext();
+  }
+
+  @Override
+  public SslContext getServerContext() {
+    return directory.certificates().getValue().serverContext();
+  }
+
+  @Override
+  public @Nullable String checkServer(X509Certificate certificate) {
+    return directory.certificates().getValue().isBroker(certificate)
+        ? null
+        : "its common name %s is not that of this cluster's brokers"
+            .formatted(Failures.quoteText(BrokerCertificates.getCommonName(certificate)));
+  }
+
+  @Override
+  public void onHandshakeFailure(Address peer, String reason) {
+    events.reportAuthenticationFailure(peer, reason);
+  }
+
+  /**
+   * Applies changed files. Subscriptions and waiting fetches are checked only when they start, so
+   * the loss of any grant closes the principal's connections.
+   */
+  void pollFiles() {
+    if (!directory.pollFiles()) {
+      return;
+    }
+    Set<Principal> restrictedPrincipals = applyRules();
+    for (PeerSession session : sessions) {
+      if ((restrictedPrincipals.contains(session.getPrincipal()) || !session.isLoginValid())
+          && session.revokeSession()) {
+        events.revokedConnections.increment();
+      }
+    }
+    events.reloads.increment();
+  }
+
+  private synchronized Set<Principal> applyRules() {
+    var restrictedPrincipals = new HashSet<Principal>();
+    for (Principal principal : principalsByName.values()) {
+      if (principal.applyRules(directory.rules().getValue())) {
+        restrictedPrincipals.add(principal);
+      }
+    }
+    return restrictedPrincipals;
+  }
+
+  private PeerSession registerSession(Login login, @Nullable Principal principal) {
+    var session = new PeerSession(login, principal, sessions::remove);
+    sessions.add(session);
+    // A reload between the authentication and the registration has not seen this session.
+    if (!session.isLoginValid()) {
+      session.revokeSession();
+    }
+    return session;
+  }
+}

@@ -1,0 +1,168 @@
+package io.seglog.security;
+
+import io.seglog.protocol.Failures;
+import io.seglog.protocol.message.Failure;
+import io.seglog.protocol.message.GroupListing;
+import io.seglog.runtime.Clock;
+import io.seglog.runtime.RateLimiter;
+import io.seglog.security.policy.AccessRules;
+import io.seglog.security.policy.Grant;
+import io.seglog.security.policy.Permission;
+import io.seglog.security.policy.Quota;
+import io.seglog.security.policy.ResourceKind;
+import java.util.HashSet;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
+import org.jspecify.annotations.Nullable;
+
+/** The current grants and quota usage of one name, shared by its connections to this broker. */
+public final class Principal {
+  /** Makes a byte quota also limit the rate of small requests. */
+  private static final int FRAME_COST_BYTES = 256;
+
+  /** Short, because other principals wait behind a burst. */
+  private static final long BYTE_BURST_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
+
+  private static final long CREATION_BURST_NANOS = TimeUnit.SECONDS.toNanos(1);
+  private static final int CONNECTION_RETRY_DELAY_MILLIS = 1000;
+
+  private record Limiters(
+      Quota quota,
+      @Nullable RateLimiter writes,
+      @Nullable RateLimiter reads,
+      @Nullable RateLimiter creations) {
+    static Limiters fromQuota(Quota quota, Clock clock) {
+      return new Limiters(
+          quota,
+          createLimiter(clock, quota.writeByteRate(), BYTE_BURST_NANOS),
+          createLimiter(clock, quota.readByteRate(), BYTE_BURST_NANOS),
+          createLimiter(clock, quota.creationRate(), CREATION_BURST_NANOS));
+    }
+
+    private static @Nullable RateLimiter createLimiter(Clock clock, long rate, long burstNanos) {
+      return rate == Quota.UNLIMITED ? null : new RateLimiter(clock, (double) rate, burstNanos);
+    }
+  }
+
+  private final String name;
+  private final Clock clock;
+  private final SecurityEvents events;
+  private final AtomicInteger connectionCount = new AtomicInteger();
+  private volatile List<Grant> grants;
+  private volatile Limiters limiters;
+
+  Principal(String name, AccessRules rules, Clock clock, SecurityEvents events) {
+    this.name = name;
+    this.clock = clock;
+    this.events = events;
+    grants = rules.getGrants(name);
+    limiters = Limiters.fromQuota(rules.getQuota(name), clock);
+  }
+
+  /** With an empty {@code resourceName}, returns whether every resource of the kind is allowed. */
+  public boolean isAllowed(Permission permission, ResourceKind kind, String resourceName) {
+    for (Grant grant : grants) {
+      if (grant.allowsAccess(permission, kind, resourceName)) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  /** Returns null if the access is allowed. Otherwise records the denial and returns it. */
+  public @Nullable Failure checkAccess(
+      Permission permission, ResourceKind kind, String resourceName) {
+    return isAllowed(permission, kind, resourceName)
+        ? null
+        : denyAccess(permission, kind + " " + Failures.quoteText(resourceName));
+  }
+
+  /** As {@link #checkAccess}, for the cluster. */
+  public @Nullable Failure checkClusterAccess(Permission permission) {
+    return isAllowed(permission, ResourceKind.CLUSTER, "")
+        ? null
+        : denyAccess(permission, "the cluster");
+  }
+
+  /**
+   * Counts a frame from the client, and returns the nanoseconds for which to suspend its
+   * connection.
+   */
+  public long chargeReceivedFrame(int sizeBytes) {
+    return chargeBytes(limiters.writes, sizeBytes + FRAME_COST_BYTES);
+  }
+
+  /** As {@link #chargeReceivedFrame}, for a frame to the client. */
+  public long chargeSentFrame(int sizeBytes) {
+    return chargeBytes(limiters.reads, sizeBytes);
+  }
+
+  /** Returns how long to suspend a new connection, so that reconnecting evades no delay. */
+  public long getOverdraftNanos() {
+    return Math.max(chargeBytes(limiters.writes, 0), chargeBytes(limiters.reads, 0));
+  }
+
+  /** Removes the groups that this principal may not describe. */
+  public GroupListing filterGroups(GroupListing listing) {
+    return listing.toBuilder()
+        .clearGroups()
+        .addAllGroups(
+            listing.getGroupsList().stream()
+                .filter(
+                    group -> isAllowed(Permission.DESCRIBE, ResourceKind.GROUP, group.getGroup()))
+                .toList())
+        .build();
+  }
+
+  @Nullable Failure chargeTopicCreation() {
+    Limiters current = limiters;
+    long delayNanos = current.creations == null ? 0 : current.creations.tryTakeToken();
+    return delayNanos == 0
+        ? null
+        : refuseOverQuota(
+            "create.rate=" + current.quota.creationRate(),
+            (int) TimeUnit.NANOSECONDS.toMillis(delayNanos) + 1);
+  }
+
+  @Nullable Failure addConnection() {
+    long limit = limiters.quota.connectionCount();
+    return connectionCount.getAndUpdate(count -> count < limit ? count + 1 : count) < limit
+        ? null
+        : refuseOverQuota("connections=" + limit, CONNECTION_RETRY_DELAY_MILLIS);
+  }
+
+  void removeConnection() {
+    connectionCount.decrementAndGet();
+  }
+
+  Failure denyAccess(Permission permission, String resource) {
+    return events.reportDenial(
+        "principal %s lacks the %s permission on %s".formatted(name, permission, resource));
+  }
+
+  /** Adopts {@code rules}, and returns whether they remove a grant. */
+  boolean applyRules(AccessRules rules) {
+    List<Grant> previousGrants = grants;
+    grants = rules.getGrants(name);
+    Quota quota = rules.getQuota(name);
+    if (!quota.equals(limiters.quota)) {
+      limiters = Limiters.fromQuota(quota, clock);
+    }
+    return !new HashSet<>(grants).containsAll(previousGrants);
+  }
+
+  private long chargeBytes(@Nullable RateLimiter limiter, int sizeBytes) {
+    long delayNanos = limiter == null ? 0 : limiter.takeTokens(sizeBytes);
+    if (delayNanos > 0) {
+      events.quotaDelays.increment();
+    }
+    return delayNanos;
+  }
+
+  private Failure refuseOverQuota(String quota, int retryDelayMillis) {
+    events.quotaRefusals.increment();
+    return Failures.createOverloaded(
+        "principal " + name + " has reached its quota " + quota, retryDelayMillis);
+  }
+}

@@ -1,0 +1,65 @@
+package io.seglog.security;
+
+import static java.util.Objects.requireNonNull;
+
+import io.seglog.metadata.MetadataService;
+import io.seglog.protocol.Result;
+import io.seglog.protocol.TopicId;
+import io.seglog.protocol.message.LookupTopic;
+import io.seglog.protocol.message.Operation;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Finds the names of topic ids for one loop. An id keeps its name for life, so entries never become
+ * stale.
+ */
+public final class TopicNameCache {
+  private static final int MAX_NAME_COUNT = 200_000;
+  private static final long LOOKUP_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(2);
+
+  private final MetadataService metadata;
+  private final LinkedHashMap<TopicId, String> namesById = new LinkedHashMap<>();
+  private final Map<TopicId, List<Consumer<Result<String>>>> waitersById = new HashMap<>();
+
+  public TopicNameCache(MetadataService metadata) {
+    this.metadata = metadata;
+  }
+
+  @Nullable String findName(TopicId topicId) {
+    return namesById.get(topicId);
+  }
+
+  /**
+   * Asks the topic's shard. The callbacks of one id run in the order of the calls, never inline.
+   */
+  void loadName(TopicId topicId, Consumer<Result<String>> callback) {
+    List<Consumer<Result<String>>> waiters =
+        waitersById.computeIfAbsent(topicId, _ -> new ArrayList<>());
+    waiters.add(callback);
+    if (waiters.size() == 1) {
+      metadata.submitOperation(
+          Operation.newBuilder()
+              .setLookupTopic(LookupTopic.newBuilder().setTopicId(topicId.toKey()))
+              .build(),
+          LOOKUP_TIMEOUT_NANOS,
+          result -> finishLookup(topicId, result.map(value -> value.getTopic().getName())));
+    }
+  }
+
+  private void finishLookup(TopicId topicId, Result<String> name) {
+    if (name.isSuccess()) {
+      namesById.put(topicId, name.getValue());
+      if (namesById.size() > MAX_NAME_COUNT) {
+        namesById.pollFirstEntry();
+      }
+    }
+    requireNonNull(waitersById.remove(topicId)).forEach(waiter -> waiter.accept(name));
+  }
+}

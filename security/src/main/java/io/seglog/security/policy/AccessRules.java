@@ -1,0 +1,119 @@
+package io.seglog.security.policy;
+
+import io.seglog.protocol.Failures;
+import io.seglog.protocol.TopicNames;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.stream.Stream;
+
+/**
+ * The grants and quotas of an access file.
+ *
+ * <pre>
+ * allow PRINCIPAL PERMISSION[,PERMISSION...] (topic NAME[*] | group NAME[*] | cluster)
+ * quota PRINCIPAL KEY=VALUE...
+ * </pre>
+ */
+public final class AccessRules {
+  private static final String WILDCARD = "*";
+
+  private final Map<String, List<Grant>> grantsByPrincipal = new HashMap<>();
+  private final Map<String, Map<String, Long>> limitsByPrincipal = new HashMap<>();
+
+  private AccessRules() {}
+
+  public static AccessRules readFrom(Path file) throws IOException {
+    var rules = new AccessRules();
+    PolicyFile.readLines(file, rules::parseLine);
+    return rules;
+  }
+
+  public List<Grant> getGrants(String principal) {
+    return Stream.of(principal, WILDCARD)
+        .flatMap(name -> grantsByPrincipal.getOrDefault(name, List.of()).stream())
+        .toList();
+  }
+
+  public Quota getQuota(String principal) {
+    var limitsByKey = new HashMap<>(limitsByPrincipal.getOrDefault(WILDCARD, Map.of()));
+    limitsByKey.putAll(limitsByPrincipal.getOrDefault(principal, Map.of()));
+    return Quota.fromLimits(limitsByKey);
+  }
+
+  private void parseLine(List<String> words) {
+    boolean isGrant = words.getFirst().equalsIgnoreCase("allow") && words.size() >= 4;
+    if (!isGrant && !(words.getFirst().equalsIgnoreCase("quota") && words.size() >= 3)) {
+      throw new IllegalArgumentException(
+          "expected \"allow PRINCIPAL PERMISSIONS RESOURCE\" or \"quota PRINCIPAL KEY=VALUE...\"");
+    }
+    String principal =
+        words.get(1).equals(WILDCARD) ? WILDCARD : PolicyFile.parsePrincipal(words.get(1));
+    if (isGrant) {
+      addGrants(
+          principal,
+          words.get(2),
+          parseKeyword(words.get(3), List.of(ResourceKind.values())),
+          words.subList(4, words.size()));
+    } else {
+      words.subList(2, words.size()).forEach(word -> addLimit(principal, word));
+    }
+  }
+
+  private void addGrants(
+      String principal, String permissionList, ResourceKind kind, List<String> names) {
+    if (names.size() != (kind == ResourceKind.CLUSTER ? 0 : 1)) {
+      throw new IllegalArgumentException(
+          "a rule must end with \"topic NAME\", \"group NAME\" or \"cluster\"");
+    }
+    String pattern = names.isEmpty() ? WILDCARD : names.getFirst();
+    boolean isPrefix = pattern.endsWith(WILDCARD);
+    String name = isPrefix ? pattern.substring(0, pattern.length() - 1) : pattern;
+    if (name.contains(WILDCARD)
+        || (kind == ResourceKind.TOPIC
+            && TopicNames.validateName(pattern.replace('*', '_')) != null)) {
+      throw new IllegalArgumentException(
+          "%s is neither a %s name nor a prefix followed by *"
+              .formatted(Failures.quoteText(pattern), kind));
+    }
+    List<Permission> permissions =
+        permissionList.equalsIgnoreCase("all")
+            ? kind.listPermissions()
+            : Arrays.stream(permissionList.split(",", -1))
+                .map(word -> parseKeyword(word, kind.listPermissions()))
+                .toList();
+    for (Permission permission : permissions) {
+      grantsByPrincipal
+          .computeIfAbsent(principal, _ -> new ArrayList<>())
+          .add(new Grant(permission, kind, name, isPrefix));
+    }
+  }
+
+  private void addLimit(String principal, String word) {
+    String[] keyAndValue = word.split("=", 2);
+    if (keyAndValue.length != 2) {
+      throw new IllegalArgumentException(
+          Failures.quoteText(word) + " must have the form KEY=VALUE, without spaces");
+    }
+    String key = keyAndValue[0].toLowerCase(Locale.ROOT);
+    if (limitsByPrincipal
+            .computeIfAbsent(principal, _ -> new HashMap<>())
+            .put(key, Quota.parseLimit(key, keyAndValue[1]))
+        != null) {
+      throw new IllegalArgumentException("quota " + key + " of " + principal + " is set twice");
+    }
+  }
+
+  private static <T> T parseKeyword(String word, List<T> choices) {
+    return choices.stream()
+        .filter(choice -> choice.toString().equalsIgnoreCase(word))
+        .findFirst()
+        .orElseThrow(() ->
+            new IllegalArgumentException(Failures.quoteText(word) + " is not one of " + choices));
+  }
+}

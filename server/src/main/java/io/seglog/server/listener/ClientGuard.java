@@ -1,0 +1,122 @@
+package io.seglog.server.listener;
+
+import io.seglog.metadata.admin.TopicAdmin;
+import io.seglog.protocol.MessageType;
+import io.seglog.protocol.Result;
+import io.seglog.protocol.message.Empty;
+import io.seglog.protocol.message.ErrorCode;
+import io.seglog.protocol.message.FindOffsetRequest;
+import io.seglog.protocol.message.GroupCommitRequest;
+import io.seglog.protocol.message.GroupFetchRequest;
+import io.seglog.protocol.message.GroupHeartbeatRequest;
+import io.seglog.protocol.message.GroupListing;
+import io.seglog.protocol.message.GroupName;
+import io.seglog.protocol.message.ReadSegmentRequest;
+import io.seglog.protocol.message.TopicOffsets;
+import io.seglog.runtime.rpc.ChannelGuard;
+import io.seglog.runtime.rpc.RpcCall;
+import io.seglog.runtime.rpc.RpcChannel;
+import io.seglog.security.TopicAuthorizer;
+import io.seglog.security.policy.Permission;
+import io.seglog.security.policy.ResourceKind;
+import java.util.List;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** Decides which permission each native call needs. It refuses a type that it does not list. */
+public record ClientGuard(TopicAuthorizer authorizer) implements ChannelGuard {
+
+  /** Returns {@code admin} as the peer of {@code channel} may use it. */
+  public static TopicAdmin restrictAdmin(TopicAdmin admin, RpcChannel channel) {
+    TopicAuthorizer authorizer = findAuthorizer(channel);
+    return authorizer == null ? admin : authorizer.restrictAdmin(admin);
+  }
+
+  /** Returns the part of {@code listing} that the peer of {@code channel} may describe. */
+  public static GroupListing filterGroups(RpcChannel channel, GroupListing listing) {
+    TopicAuthorizer authorizer = findAuthorizer(channel);
+    return authorizer == null ? listing : authorizer.getPrincipal().filterGroups(listing);
+  }
+
+  /** Returns null if security is off or the peer is a broker. */
+  static @Nullable TopicAuthorizer findAuthorizer(RpcChannel channel) {
+    return channel.getGuard() instanceof ClientGuard guard ? guard.authorizer : null;
+  }
+
+  @Override
+  public void admitCall(MessageType type, RpcCall<?, ?> call, Runnable handler) {
+    Consumer<Result<Empty>> callback =
+        result -> {
+          if (result.isSuccess()) {
+            handler.run();
+          } else {
+            call.sendFailure(result.getFailure());
+          }
+        };
+    switch (type) {
+      // The handlers of the last two use restrictAdmin and filterGroups.
+      case PING, DESCRIBE_CLUSTER, METADATA, LIST_GROUPS -> handler.run();
+      case READ_SEGMENT ->
+          authorizer.authorizeRange(
+              Permission.READ,
+              ((ReadSegmentRequest) call.getRequest()).getSegment().getRange(),
+              callback);
+      case FIND_OFFSET ->
+          authorizer.authorizeRange(
+              Permission.DESCRIBE, ((FindOffsetRequest) call.getRequest()).getRange(), callback);
+      case GROUP_HEARTBEAT -> {
+        var request = (GroupHeartbeatRequest) call.getRequest();
+        callback.accept(checkConsumer(request.getGroup(), request.getTopicsList()));
+      }
+      case COMMIT_GROUP_OFFSETS -> {
+        var request = (GroupCommitRequest) call.getRequest();
+        callback.accept(
+            checkConsumer(
+                request.getGroup(),
+                request.getTopicsList().stream().map(TopicOffsets::getTopic).toList()));
+      }
+      case FETCH_GROUP_OFFSETS ->
+          callback.accept(
+              checkGroup(Permission.DESCRIBE, ((GroupFetchRequest) call.getRequest()).getGroup()));
+      case DESCRIBE_GROUP ->
+          callback.accept(
+              checkGroup(Permission.DESCRIBE, ((GroupName) call.getRequest()).getGroup()));
+      case DELETE_GROUP ->
+          callback.accept(
+              checkGroup(Permission.DELETE, ((GroupName) call.getRequest()).getGroup()));
+      case GET_CLUSTER_HEALTH, GET_BROKER_STATUS, DESCRIBE_SHARD_REPLICAS ->
+          callback.accept(checkCluster(Permission.DESCRIBE));
+      case INITIALIZE_CLUSTER, MANAGE_BROKER, SEAL_UNCLEANLY ->
+          callback.accept(checkCluster(Permission.ALTER));
+      default ->
+          call.sendFailure(ErrorCode.NOT_AUTHORIZED, "no permission allows request type=" + type);
+    }
+  }
+
+  @Override
+  public long chargeReceivedFrame(int sizeBytes) {
+    return authorizer.getPrincipal().chargeReceivedFrame(sizeBytes);
+  }
+
+  @Override
+  public long chargeSentFrame(int sizeBytes) {
+    return authorizer.getPrincipal().chargeSentFrame(sizeBytes);
+  }
+
+  private Result<Empty> checkCluster(Permission permission) {
+    return Result.fromRefusal(authorizer.getPrincipal().checkClusterAccess(permission));
+  }
+
+  private Result<Empty> checkGroup(Permission permission, String group) {
+    return Result.fromRefusal(
+        authorizer.getPrincipal().checkAccess(permission, ResourceKind.GROUP, group));
+  }
+
+  private Result<Empty> checkConsumer(String group, List<String> topics) {
+    Result<Empty> result = checkGroup(Permission.READ, group);
+    for (String topic : topics) {
+      result = result.flatMap(_ -> authorizer.checkName(Permission.READ, topic));
+    }
+    return result;
+  }
+}
