@@ -13,6 +13,11 @@
   <dependencies>
     <dependency>
       <groupId>io.seglog</groupId>
+      <artifactId>seglog-security</artifactId>
+      <version>${project.version}</version>
+    </dependency>
+    <dependency>
+      <groupId>io.seglog</groupId>
       <artifactId>seglog-replication</artifactId>
       <version>${project.version}</version>
     </dependency>

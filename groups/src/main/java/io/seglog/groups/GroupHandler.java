@@ -1,20 +1,13 @@
 package io.seglog.groups;
 
 import io.seglog.protocol.GroupMethods;
-import io.seglog.protocol.message.GroupListing;
-import io.seglog.runtime.rpc.RpcChannel;
 import io.seglog.runtime.rpc.RpcNode;
-import java.util.function.BiFunction;
 
 /** Serves {@link GroupMethods} to native clients. */
 public final class GroupHandler {
   private GroupHandler() {}
 
-  /** {@code listingFilter} removes the groups that the peer of a channel may not describe. */
-  public static void registerMethods(
-      RpcNode rpc,
-      GroupService groups,
-      BiFunction<RpcChannel, GroupListing, GroupListing> listingFilter) {
+  public static void registerMethods(RpcNode rpc, GroupService groups) {
     rpc.registerMethod(
         GroupMethods.HEARTBEAT,
         call -> {
@@ -34,11 +27,6 @@ public final class GroupHandler {
     rpc.registerMethod(
         GroupMethods.DELETE_GROUP,
         call -> groups.deleteGroup(call.getRequest().getGroup(), call::sendResult));
-    rpc.registerMethod(
-        GroupMethods.LIST_GROUPS,
-        call ->
-            groups.listGroups(result ->
-                call.sendResult(
-                    result.map(listing -> listingFilter.apply(call.getChannel(), listing)))));
+    rpc.registerMethod(GroupMethods.LIST_GROUPS, call -> groups.listGroups(call::sendResult));
   }
 }

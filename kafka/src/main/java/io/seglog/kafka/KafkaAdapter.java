@@ -17,8 +17,13 @@ import io.seglog.kafka.fetch.OffsetHandler;
 import io.seglog.kafka.group.GroupApis;
 import io.seglog.kafka.metadata.MetadataHandler;
 import io.seglog.kafka.produce.ProduceHandler;
+import io.seglog.kafka.security.KafkaAuthenticator;
 import io.seglog.runtime.Connection;
 import io.seglog.runtime.ConnectionHandler;
+import io.seglog.runtime.Environment;
+import io.seglog.security.BrokerSecurity;
+import io.seglog.security.TopicNameCache;
+import java.util.function.Consumer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -28,6 +33,8 @@ final class KafkaAdapter {
 
   private final ApiRegistry registry = new ApiRegistry();
   private final long memoryBytes;
+  private final Environment environment;
+  private final Consumer<KafkaConnection> connectionInitializer;
 
   KafkaAdapter(BrokerServices broker, RangeServices localLoop) {
     var context = new AdapterContext(broker, localLoop);
@@ -43,11 +50,14 @@ final class KafkaAdapter {
     creator.registerApis(registry);
     new DeletionHandler(operations).registerApis(registry);
     new ConfigHandler(operations).registerApis(registry);
+    environment = context.getEnvironment();
+    connectionInitializer = configureSecurity(context);
   }
 
   /** Starts serving {@code connection}, and releases {@code firstFrame}. */
   ConnectionHandler adoptConnection(Connection connection, ByteBuf firstFrame) {
-    var handler = new KafkaConnection(connection, registry, memoryBytes);
+    var handler = new KafkaConnection(environment, connection, registry, memoryBytes);
+    connectionInitializer.accept(handler);
     try {
       handler.onFrame(firstFrame);
     } catch (RuntimeException e) {
@@ -57,5 +67,17 @@ final class KafkaAdapter {
       firstFrame.release();
     }
     return handler;
+  }
+
+  private Consumer<KafkaConnection> configureSecurity(AdapterContext context) {
+    BrokerSecurity security = context.broker().security();
+    if (security == null) {
+      return _ -> {};
+    }
+    KafkaAuthenticator.registerApis(registry);
+    var names = new TopicNameCache(context.getMetadata());
+    return connection ->
+        connection.setGuard(
+            new KafkaAuthenticator(security, connection, context.getEnvironment(), names));
   }
 }

@@ -3,8 +3,10 @@ package io.seglog.kafka;
 import io.netty.buffer.ByteBuf;
 import io.seglog.kafka.cluster.BrokerServices;
 import io.seglog.protocol.message.Failure;
+import io.seglog.runtime.Cancellable;
 import io.seglog.runtime.Connection;
 import io.seglog.runtime.ConnectionHandler;
+import io.seglog.runtime.rpc.RpcAcceptor;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -28,9 +30,12 @@ public final class KafkaListener {
   public ConnectionHandler acceptConnection(Connection connection) {
     int loopIndex = nextLoopIndex;
     nextLoopIndex = (loopIndex + 1) % adapters.length;
+    Cancellable timeout =
+        broker.security() == null ? Cancellable.NONE : limitUnauthenticatedConnection(connection);
     return new ConnectionHandler() {
       @Override
       public void onFrame(ByteBuf frame) {
+        timeout.cancel();
         ByteBuf firstFrame = frame.copy();
         connection.transferTo(
             broker.dataLoops().get(loopIndex).getEventLoop(),
@@ -38,8 +43,15 @@ public final class KafkaListener {
       }
 
       @Override
-      public void onClose(Failure cause) {}
+      public void onClose(Failure cause) {
+        timeout.cancel();
+      }
     };
+  }
+
+  private Cancellable limitUnauthenticatedConnection(Connection connection) {
+    connection.setMaxFrameBytes(RpcAcceptor.MAX_HANDSHAKE_FRAME_BYTES);
+    return broker.controlLoop().schedule(RpcAcceptor.HANDSHAKE_TIMEOUT_NANOS, connection::close);
   }
 
   private KafkaAdapter getAdapter(int loopIndex) {

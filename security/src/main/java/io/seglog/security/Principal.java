@@ -2,6 +2,7 @@ package io.seglog.security;
 
 import io.seglog.protocol.Failures;
 import io.seglog.protocol.message.Failure;
+import io.seglog.protocol.message.GroupDescription;
 import io.seglog.protocol.message.GroupListing;
 import io.seglog.runtime.Clock;
 import io.seglog.runtime.RateLimiter;
@@ -111,6 +112,18 @@ public final class Principal {
             listing.getGroupsList().stream()
                 .filter(
                     group -> isAllowed(Permission.DESCRIBE, ResourceKind.GROUP, group.getGroup()))
+                .toList())
+        .build();
+  }
+
+  /** Removes the offsets of the topics that this principal may not describe. */
+  public GroupDescription filterRanges(GroupDescription group) {
+    return group.toBuilder()
+        .clearRanges()
+        .addAllRanges(
+            group.getRangesList().stream()
+                .filter(
+                    range -> isAllowed(Permission.DESCRIBE, ResourceKind.TOPIC, range.getTopic()))
                 .toList())
         .build();
   }

@@ -143,7 +143,8 @@ final class BrokerStartup {
             dataLoops,
             control.membership().getShardMap(),
             broker.getEventLoop(),
-            control.groups()));
+            control.groups(),
+            broker.context().security()));
   }
 
   private static Function<Connection, PeerAuthenticator> createAuthenticatorFactory(Broker broker) {

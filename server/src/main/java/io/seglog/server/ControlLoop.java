@@ -61,7 +61,7 @@ public record ControlLoop(
             new ShardAccess(environment, router, topicAdmin),
             new CoordinatorLocator(membership, membership::isReady),
             settings);
-    GroupHandler.registerMethods(rpc, groups, ClientGuard::filterGroups);
+    GroupHandler.registerMethods(rpc, groups);
     return new ControlLoop(environment, rpc, membership, shardHost, router, topicAdmin, groups);
   }
 }

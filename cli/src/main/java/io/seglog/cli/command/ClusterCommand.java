@@ -5,6 +5,7 @@ import io.seglog.cli.launcher.ClusterState;
 import io.seglog.cli.launcher.HostShare;
 import io.seglog.cli.launcher.LocalCluster;
 import io.seglog.cli.output.Terminal;
+import io.seglog.security.SecuritySettings;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -114,7 +115,7 @@ public final class ClusterCommand {
         %s, with %d brokers.
           Native: %s
           Kafka:  %s
-          HTTP:   http://%s/\
+          HTTP:   %s://%s/\
         """
             .formatted(
                 share == null
@@ -123,6 +124,9 @@ public final class ClusterCommand {
                 state.brokers().size(),
                 state.bootstrap(),
                 state.kafkaBootstrap(),
+                state.options().settings().containsKey(SecuritySettings.DIRECTORY.key())
+                    ? "https"
+                    : "http",
                 state.brokers().getFirst().httpAddress()));
   }
 

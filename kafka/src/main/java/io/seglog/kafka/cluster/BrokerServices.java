@@ -3,16 +3,20 @@ package io.seglog.kafka.cluster;
 import io.seglog.groups.GroupService;
 import io.seglog.membership.ShardMap;
 import io.seglog.runtime.EventLoop;
+import io.seglog.security.BrokerSecurity;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * What the adapters of all loops share. Loading this class loads no Kafka class.
  *
  * @param groups confined to {@code controlLoop}
+ * @param security null if it is off
  */
 public record BrokerServices(
     String clusterId,
     List<RangeServices> dataLoops,
     ShardMap shardMap,
     EventLoop controlLoop,
-    GroupService groups) {}
+    GroupService groups,
+    @Nullable BrokerSecurity security) {}

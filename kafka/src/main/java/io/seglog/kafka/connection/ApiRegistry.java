@@ -18,7 +18,8 @@ public final class ApiRegistry {
       int maxVersion, Class<R> requestClass, Consumer<KafkaCall<R>> handler) {
     void dispatchRequest(
         KafkaConnection connection, RequestHeader header, AbstractRequest request, int sizeBytes) {
-      handler.accept(connection.beginCall(header, requestClass.cast(request), sizeBytes));
+      KafkaCall<R> call = connection.beginCall(header, requestClass.cast(request), sizeBytes);
+      connection.getGuard().admitCall(call, () -> handler.accept(call));
     }
   }
 

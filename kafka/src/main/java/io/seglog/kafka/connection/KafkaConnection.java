@@ -10,7 +10,11 @@ import io.seglog.protocol.message.Failure;
 import io.seglog.runtime.Address;
 import io.seglog.runtime.Connection;
 import io.seglog.runtime.ConnectionHandler;
+import io.seglog.runtime.Environment;
+import io.seglog.runtime.Throttle;
+import io.seglog.security.TopicAuthorizer;
 import java.nio.ByteBuffer;
+import java.security.cert.X509Certificate;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -43,13 +47,41 @@ public final class KafkaConnection implements ConnectionHandler {
   private final Map<Class<?>, Object> statesByClass = new LinkedHashMap<>(4);
   private final List<Runnable> closeListeners = new ArrayList<>(0);
   private String clientSoftwareName = "";
+  private final Throttle throttle;
+  private CallGuard guard = (_, handler) -> handler.run();
+  private @Nullable TopicAuthorizer authorizer;
   private int pauseCount;
 
-  public KafkaConnection(Connection connection, ApiRegistry registry, long maxRequestHeapBytes) {
+  public KafkaConnection(
+      Environment environment,
+      Connection connection,
+      ApiRegistry registry,
+      long maxRequestHeapBytes) {
     this.connection = connection;
     this.registry = registry;
     this.maxRequestHeapBytes = maxRequestHeapBytes;
     responses = new ResponseQueue(connection);
+    throttle = new Throttle(environment, this::updateReading);
+  }
+
+  public void setGuard(CallGuard guard) {
+    this.guard = guard;
+  }
+
+  /** Lifts the size limit of the handshake, and applies the quotas of the client's principal. */
+  public void setAuthenticated(TopicAuthorizer authorizer) {
+    this.authorizer = authorizer;
+    connection.setMaxFrameBytes(Frames.MAX_SIZE_BYTES);
+    throttle.suspendFor(authorizer.getPrincipal().getOverdraftNanos());
+  }
+
+  /** Returns null if security is off. */
+  public @Nullable TopicAuthorizer getAuthorizer() {
+    return authorizer;
+  }
+
+  public List<X509Certificate> getPeerChain() {
+    return connection.getPeerChain();
   }
 
   public Address getRemoteAddress() {
@@ -98,6 +130,9 @@ public final class KafkaConnection implements ConnectionHandler {
   @Override
   public void onFrame(ByteBuf frame) {
     Frames.requireReadable(frame, HEADER_PREFIX_BYTES, "Kafka request header");
+    if (authorizer != null) {
+      throttle.suspendFor(authorizer.getPrincipal().chargeReceivedFrame(frame.readableBytes()));
+    }
     ByteBuffer buffer = frame.nioBuffer().slice();
     short keyId = buffer.getShort(0);
     short version = buffer.getShort(Short.BYTES);
@@ -126,6 +161,10 @@ public final class KafkaConnection implements ConnectionHandler {
     closeListeners.forEach(Runnable::run);
   }
 
+  CallGuard getGuard() {
+    return guard;
+  }
+
   <R extends AbstractRequest> KafkaCall<R> beginCall(
       RequestHeader header, R request, int sizeBytes) {
     return new KafkaCall<>(this, header, request, responses.reserveSlot(sizeBytes));
@@ -133,6 +172,7 @@ public final class KafkaConnection implements ConnectionHandler {
 
   /** Returns the frame, or closes the connection if the version cannot express the response. */
   @Nullable ByteBuf encodeResponse(int correlationId, ApiMessage response, short version) {
+    guard.filterResponse(response);
     try {
       return ResponseWriter.encodeResponse(connection, correlationId, response, version);
     } catch (RuntimeException e) {
@@ -145,6 +185,9 @@ public final class KafkaConnection implements ConnectionHandler {
   }
 
   void completeCall(ResponseQueue.Slot slot, @Nullable ByteBuf frame) {
+    if (authorizer != null && frame != null) {
+      throttle.suspendFor(authorizer.getPrincipal().chargeSentFrame(frame.readableBytes()));
+    }
     responses.completeSlot(slot, frame);
     updateReading();
   }

@@ -23,8 +23,8 @@ import org.jspecify.annotations.Nullable;
 
 /** Checks the {@code Hello} of each accepted connection, and moves it to the loop that it names. */
 public final class RpcAcceptor {
-  private static final long HANDSHAKE_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(30);
-  private static final int MAX_HANDSHAKE_FRAME_BYTES = 4096;
+  public static final long HANDSHAKE_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(30);
+  public static final int MAX_HANDSHAKE_FRAME_BYTES = 4096;
 
   private final EventLoop eventLoop;
   private final String clusterId;

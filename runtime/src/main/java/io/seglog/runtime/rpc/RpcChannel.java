@@ -236,7 +236,12 @@ public final class RpcChannel {
   }
 
   void sendAnswer(Frames.Header request, int kind, MessageLite message, ByteBuf attachment) {
-    sendProtobufFrame(kind, request.typeCode(), request.callId(), message, attachment);
+    sendProtobufFrame(
+        kind,
+        request.typeCode(),
+        request.callId(),
+        guard == null ? message : guard.filterResponse(message),
+        attachment);
     unansweredRequestCount--;
     // Only the accepting side stops reading when its peer does; both sides would deadlock.
     answersBlocked = peerHello != null && !connection.isWritable();

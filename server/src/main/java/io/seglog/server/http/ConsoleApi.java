@@ -7,6 +7,7 @@ import io.seglog.protocol.Result;
 import io.seglog.protocol.TopicId;
 import io.seglog.protocol.message.DescribeClusterRequest;
 import io.seglog.protocol.message.ErrorCode;
+import io.seglog.protocol.message.Failure;
 import io.seglog.protocol.message.ListSegments;
 import io.seglog.protocol.message.Operation;
 import io.seglog.protocol.message.OperationResult;
@@ -15,6 +16,8 @@ import io.seglog.runtime.config.Units;
 import io.seglog.security.Principal;
 import io.seglog.security.TopicAuthorizer;
 import io.seglog.security.TopicNameCache;
+import io.seglog.security.policy.Permission;
+import io.seglog.security.policy.ResourceKind;
 import io.seglog.server.ControlLoop;
 import io.seglog.server.operations.ClusterHealthService;
 import java.util.Map;
@@ -30,11 +33,13 @@ final class ConsoleApi {
   private static final int MAX_SEGMENT_COUNT = 100;
 
   private final ControlLoop control;
+  private final @Nullable Principal principal;
   private final TopicAdmin topicAdmin;
 
   /** {@code principal} is null if security is off. */
   ConsoleApi(ControlLoop control, @Nullable Principal principal) {
     this.control = control;
+    this.principal = principal;
     topicAdmin =
         principal == null
             ? control.topicAdmin()
@@ -55,14 +60,39 @@ final class ConsoleApi {
       case "topics" ->
           topicAdmin.listTopics(name, "", MAX_TOPIC_COUNT, TIMEOUT_NANOS, widenCallback(callback));
       case "topic" -> lookupTopic(name, widenCallback(callback));
-      case "groups" -> control.groups().listGroups(widenCallback(callback));
-      case "group" -> control.groups().describeGroup(name, widenCallback(callback));
+      case "groups" ->
+          control
+              .groups()
+              .listGroups(result ->
+                  callback.accept(
+                      result.map(listing ->
+                          principal == null ? listing : principal.filterGroups(listing))));
+      case "group" -> describeGroup(name, callback);
       case "segments" -> listSegments(name, parameters, callback);
       default ->
           callback.accept(
               Result.ofFailure(
                   ErrorCode.INVALID_REQUEST, "unknown query " + Failures.quoteText(path)));
     }
+  }
+
+  private void describeGroup(String name, Consumer<Result<Object>> callback) {
+    Failure denial =
+        principal == null
+            ? null
+            : principal.checkAccess(Permission.DESCRIBE, ResourceKind.GROUP, name);
+    if (denial != null) {
+      callback.accept(Result.ofFailure(denial));
+      return;
+    }
+    control
+        .groups()
+        .describeGroup(
+            name,
+            result ->
+                callback.accept(
+                    result.map(
+                        group -> principal == null ? group : principal.filterRanges(group))));
   }
 
   private void lookupTopic(String name, Consumer<Result<TopicInfo>> callback) {

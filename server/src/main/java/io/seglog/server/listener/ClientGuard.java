@@ -1,5 +1,6 @@
 package io.seglog.server.listener;
 
+import com.google.protobuf.MessageLite;
 import io.seglog.metadata.admin.TopicAdmin;
 import io.seglog.protocol.MessageType;
 import io.seglog.protocol.Result;
@@ -7,6 +8,7 @@ import io.seglog.protocol.message.Empty;
 import io.seglog.protocol.message.ErrorCode;
 import io.seglog.protocol.message.FindOffsetRequest;
 import io.seglog.protocol.message.GroupCommitRequest;
+import io.seglog.protocol.message.GroupDescription;
 import io.seglog.protocol.message.GroupFetchRequest;
 import io.seglog.protocol.message.GroupHeartbeatRequest;
 import io.seglog.protocol.message.GroupListing;
@@ -32,12 +34,6 @@ public record ClientGuard(TopicAuthorizer authorizer) implements ChannelGuard {
     return authorizer == null ? admin : authorizer.restrictAdmin(admin);
   }
 
-  /** Returns the part of {@code listing} that the peer of {@code channel} may describe. */
-  public static GroupListing filterGroups(RpcChannel channel, GroupListing listing) {
-    TopicAuthorizer authorizer = findAuthorizer(channel);
-    return authorizer == null ? listing : authorizer.getPrincipal().filterGroups(listing);
-  }
-
   /** Returns null if security is off or the peer is a broker. */
   static @Nullable TopicAuthorizer findAuthorizer(RpcChannel channel) {
     return channel.getGuard() instanceof ClientGuard guard ? guard.authorizer : null;
@@ -54,7 +50,7 @@ public record ClientGuard(TopicAuthorizer authorizer) implements ChannelGuard {
           }
         };
     switch (type) {
-      // The handlers of the last two use restrictAdmin and filterGroups.
+      // restrictAdmin covers METADATA, and filterResponse covers LIST_GROUPS.
       case PING, DESCRIBE_CLUSTER, METADATA, LIST_GROUPS -> handler.run();
       case READ_SEGMENT ->
           authorizer.authorizeRange(
@@ -91,6 +87,15 @@ public record ClientGuard(TopicAuthorizer authorizer) implements ChannelGuard {
       default ->
           call.sendFailure(ErrorCode.NOT_AUTHORIZED, "no permission allows request type=" + type);
     }
+  }
+
+  @Override
+  public MessageLite filterResponse(MessageLite response) {
+    return switch (response) {
+      case GroupListing listing -> authorizer.getPrincipal().filterGroups(listing);
+      case GroupDescription group -> authorizer.getPrincipal().filterRanges(group);
+      default -> response;
+    };
   }
 
   @Override

@@ -1,0 +1,116 @@
+package io.seglog.kafka.security;
+
+import io.seglog.kafka.connection.CallGuard;
+import io.seglog.kafka.connection.KafkaCall;
+import io.seglog.security.TopicAuthorizer;
+import io.seglog.security.policy.Permission;
+import io.seglog.security.policy.ResourceKind;
+import java.util.List;
+import java.util.stream.Stream;
+import org.apache.kafka.common.message.ApiVersionsRequestData;
+import org.apache.kafka.common.message.ConsumerGroupDescribeRequestData;
+import org.apache.kafka.common.message.ConsumerGroupHeartbeatRequestData;
+import org.apache.kafka.common.message.DeleteGroupsRequestData;
+import org.apache.kafka.common.message.DescribeClusterRequestData;
+import org.apache.kafka.common.message.DescribeGroupsRequestData;
+import org.apache.kafka.common.message.FindCoordinatorRequestData;
+import org.apache.kafka.common.message.HeartbeatRequestData;
+import org.apache.kafka.common.message.InitProducerIdRequestData;
+import org.apache.kafka.common.message.JoinGroupRequestData;
+import org.apache.kafka.common.message.LeaveGroupRequestData;
+import org.apache.kafka.common.message.ListGroupsRequestData;
+import org.apache.kafka.common.message.ListGroupsResponseData;
+import org.apache.kafka.common.message.OffsetCommitRequestData;
+import org.apache.kafka.common.message.OffsetDeleteRequestData;
+import org.apache.kafka.common.message.OffsetFetchRequestData;
+import org.apache.kafka.common.message.SaslAuthenticateRequestData;
+import org.apache.kafka.common.message.SaslHandshakeRequestData;
+import org.apache.kafka.common.message.SyncGroupRequestData;
+import org.apache.kafka.common.protocol.ApiMessage;
+import org.apache.kafka.common.protocol.Errors;
+
+/**
+ * Decides which permission each Kafka request needs. It refuses a request that it does not list.
+ */
+record RequestAuthorizer(TopicAuthorizer topics) implements CallGuard {
+  @Override
+  public void admitCall(KafkaCall<?> call, Runnable handler) {
+    Errors error = checkRequest(call.getRequest().data());
+    if (error == Errors.NONE) {
+      handler.run();
+    } else {
+      call.sendError(error.exception());
+    }
+  }
+
+  @Override
+  public void filterResponse(ApiMessage response) {
+    if (response instanceof ListGroupsResponseData listing) {
+      listing.setGroups(
+          listing.groups().stream()
+              .filter(group ->
+                  topics
+                      .getPrincipal()
+                      .isAllowed(Permission.DESCRIBE, ResourceKind.GROUP, group.groupId()))
+              .toList());
+    }
+  }
+
+  private Errors checkRequest(ApiMessage request) {
+    return switch (request) {
+      case ApiVersionsRequestData _,
+          SaslHandshakeRequestData _,
+          SaslAuthenticateRequestData _,
+          DescribeClusterRequestData _,
+          InitProducerIdRequestData _,
+          FindCoordinatorRequestData _,
+          ListGroupsRequestData _ ->
+          Errors.NONE;
+      case JoinGroupRequestData data -> checkConsumer(data.groupId(), Stream.empty());
+      case SyncGroupRequestData data -> checkConsumer(data.groupId(), Stream.empty());
+      case HeartbeatRequestData data -> checkConsumer(data.groupId(), Stream.empty());
+      case LeaveGroupRequestData data -> checkConsumer(data.groupId(), Stream.empty());
+      case ConsumerGroupHeartbeatRequestData data ->
+          checkConsumer(data.groupId(), listSubscribedTopics(data));
+      case OffsetCommitRequestData data ->
+          checkConsumer(data.groupId(), data.topics().stream().map(topic -> topic.name()));
+      case OffsetDeleteRequestData data ->
+          checkConsumer(data.groupId(), data.topics().stream().map(topic -> topic.name()));
+      case OffsetFetchRequestData data ->
+          checkGroups(
+              Permission.DESCRIBE,
+              data.groups().isEmpty()
+                  ? Stream.of(data.groupId())
+                  : data.groups().stream().map(group -> group.groupId()));
+      case DescribeGroupsRequestData data ->
+          checkGroups(Permission.DESCRIBE, data.groups().stream());
+      case ConsumerGroupDescribeRequestData data ->
+          checkGroups(Permission.DESCRIBE, data.groupIds().stream());
+      case DeleteGroupsRequestData data ->
+          checkGroups(Permission.DELETE, data.groupsNames().stream());
+      default -> Errors.CLUSTER_AUTHORIZATION_FAILED;
+    };
+  }
+
+  /** The coordinator matches a pattern against all topics, for which the empty name stands. */
+  private static Stream<String> listSubscribedTopics(ConsumerGroupHeartbeatRequestData data) {
+    return data.subscribedTopicRegex() != null && !data.subscribedTopicRegex().isEmpty()
+        ? Stream.of("")
+        : Stream.ofNullable(data.subscribedTopicNames()).flatMap(List::stream);
+  }
+
+  private Errors checkConsumer(String group, Stream<String> topicNames) {
+    Errors groupError = checkGroups(Permission.READ, Stream.of(group));
+    return groupError != Errors.NONE
+            || topicNames.allMatch(name -> topics.checkName(Permission.READ, name).isSuccess())
+        ? groupError
+        : Errors.TOPIC_AUTHORIZATION_FAILED;
+  }
+
+  private Errors checkGroups(Permission permission, Stream<String> groups) {
+    return groups.allMatch(group ->
+        topics.getPrincipal().checkAccess(permission, ResourceKind.GROUP, group) == null)
+        ? Errors.NONE
+        : Errors.GROUP_AUTHORIZATION_FAILED;
+  }
+}
