@@ -1,0 +1,228 @@
+package io.seglog.systemtests.kafka;
+
+import static io.seglog.systemtests.kafka.WireTopic.FETCH_VERSION;
+import static io.seglog.systemtests.kafka.WireTopic.checkSuccessOrRetriable;
+import static io.seglog.systemtests.kafka.WireTopic.createBatch;
+import static io.seglog.systemtests.kafka.WireTopic.getFetchResults;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.seglog.protocol.message.ShardInfo;
+import io.seglog.systemtests.ClusterExtension;
+import io.seglog.systemtests.TestCluster;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Future;
+import java.util.stream.LongStream;
+import java.util.stream.Stream;
+import org.apache.kafka.clients.producer.ProducerRecord;
+import org.apache.kafka.clients.producer.RecordMetadata;
+import org.apache.kafka.common.message.FetchRequestData;
+import org.apache.kafka.common.message.ListOffsetsResponseData;
+import org.apache.kafka.common.message.MetadataRequestData;
+import org.apache.kafka.common.message.MetadataResponseData;
+import org.apache.kafka.common.message.ProduceRequestData;
+import org.apache.kafka.common.message.ProduceResponseData;
+import org.apache.kafka.common.protocol.Errors;
+import org.apache.kafka.common.requests.FetchResponse;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.extension.RegisterExtension;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Checks what Kafka clients see across leader-changing rolls, broker faults and a dead shard. */
+class KafkaFailoverTest {
+  private static final Map<String, String> SMALL_SEGMENTS = Map.of("segment.bytes", "32768");
+
+  @RegisterExtension
+  static final ClusterExtension CLUSTER =
+      new ClusterExtension(5, Map.of("data.loops", "2", "replication.leader.range.bytes", "16KiB"));
+
+  private final JavaClients clients = new JavaClients(CLUSTER);
+
+  @AfterEach
+  void restartKilledBrokers() {
+    CLUSTER.startCluster();
+  }
+
+  /** P1 and K5: no duplicate, gap, fatal error or offset reset. */
+  @ParameterizedTest
+  @ValueSource(strings = {"none", "gzip", "snappy", "lz4", "zstd"})
+  void deliversEachRecordOnceAndInOrderToJavaClients(String codec) {
+    WireTopic topic = WireTopic.createTopic(CLUSTER, 1, SMALL_SEGMENTS);
+    List<String> values =
+        Stream.generate(() -> UUID.randomUUID() + "/" + UUID.randomUUID()).limit(4000).toList();
+    try (var producer = clients.createProducer(Map.of("compression.type", codec));
+        var tailConsumer = clients.createConsumer(topic.name(), "none");
+        var lateConsumer = clients.createConsumer(topic.name(), "none")) {
+      var tailValues =
+          CompletableFuture.supplyAsync(
+              () -> JavaClients.pollValues(tailConsumer, values.size()),
+              task -> new Thread(task).start());
+      var sends = new ArrayList<Future<RecordMetadata>>();
+      for (String value : values) {
+        sends.add(producer.send(new ProducerRecord<>(topic.name(), value)));
+        if (sends.size() == 3000) {
+          JavaClients.awaitResult(sends.get(1000));
+          CLUSTER.killBrokers(List.of(topic.findLeaderId(0)));
+        }
+      }
+      assertThat(sends.stream().map(send -> JavaClients.awaitResult(send).offset()))
+          .isEqualTo(LongStream.range(0, values.size()).boxed().toList());
+      assertThat(tailValues.join()).isEqualTo(values);
+      assertThat(JavaClients.pollValues(lateConsumer, values.size())).isEqualTo(values);
+      assertThat(topic.findEndOffset(0)).isEqualTo(values.size());
+    }
+  }
+
+  /** K3 and P1: a hint leads to a broker that accepts the retry and returns the original offset. */
+  @Test
+  void redirectsRetryToLeaderThatRecognizesIt() {
+    WireTopic topic = WireTopic.createTopic(CLUSTER, 1, SMALL_SEGMENTS);
+    int oldLeaderId = topic.findLeaderId(0);
+    topic.produceWithRetries(0, createBatch(1, 0, 10));
+    topic.produceWithRetries(0, createBatch(1, 1, 40_000));
+    topic.produceWithRetries(0, createBatch(1, 2, 10));
+    TestCluster.waitUntil(
+        "the roll changes the leader", () -> topic.findLeaderId(0) != oldLeaderId);
+
+    try (var oldLeader = new WireClient(CLUSTER, oldLeaderId)) {
+      var response =
+          (ProduceResponseData)
+              oldLeader.callApi(topic.createProduce(0, createBatch(1, 1, 40_000)), 13);
+      int hintedId = WireTopic.getProduceResult(response).currentLeader().leaderId();
+      var endpoint = response.nodeEndpoints().find(hintedId);
+      assertThat(hintedId).isEqualTo(topic.findLeaderId(0));
+      assertThat(endpoint.host() + ":" + endpoint.port())
+          .isEqualTo(CLUSTER.readState().getBroker(hintedId).kafkaAddress());
+      assertThat(
+              getFetchResults(oldLeader.callApi(topic.createFetch(List.of(0), 0), FETCH_VERSION))
+                  .getFirst()
+                  .currentLeader()
+                  .leaderId())
+          .isEqualTo(hintedId);
+    }
+    try (WireClient newLeader = topic.connectToLeader(0)) {
+      assertThat(topic.produceBatch(newLeader, 0, createBatch(1, 1, 40_000)).baseOffset())
+          .isEqualTo(1);
+    }
+  }
+
+  /** K5: the requests wait in the socket of a paused leader while its successor takes appends. */
+  @Test
+  void reportsNoStaleOffsetFromDeposedLeader() {
+    WireTopic topic = WireTopic.createTopic(CLUSTER, 1, Map.of());
+    int oldLeaderId = topic.findLeaderId(0);
+    try (var oldLeader = new WireClient(CLUSTER, oldLeaderId)) {
+      topic.produceWithRetries(0, createBatch(1, 0, 10));
+      assertThat(topic.produceBatch(oldLeader, 0, createBatch(1, 0, 10)).baseOffset()).isZero();
+      CLUSTER.pauseBrokers(List.of(oldLeaderId));
+      try {
+        TestCluster.waitUntil("another broker leads", () -> topic.findLeaderId(0) != oldLeaderId);
+        assertThat(topic.produceWithRetries(0, createBatch(1, 1, 10))).isEqualTo(1);
+        oldLeader.sendRequest(topic.createLatestOffsetRequest(), 6);
+        oldLeader.sendRequest(topic.createFetch(List.of(0), 2).setMaxWaitMs(2000), FETCH_VERSION);
+      } finally {
+        CLUSTER.resumeBrokers(List.of(oldLeaderId));
+      }
+      var latest =
+          ((ListOffsetsResponseData) oldLeader.receiveResponse())
+              .topics()
+              .getFirst()
+              .partitions()
+              .getFirst();
+      assertThat(latest.offset()).isEqualTo(checkSuccessOrRetriable(latest.errorCode()) ? 2 : -1);
+      assertThat(
+              Errors.forCode(getFetchResults(oldLeader.receiveResponse()).getFirst().errorCode()))
+          .isIn(Errors.NONE, Errors.NOT_LEADER_OR_FOLLOWER);
+    }
+  }
+
+  /** P3: a retry is not acknowledged as a duplicate of a batch that is not durable. */
+  @Test
+  void acknowledgesRetryOnlyOnceOriginalIsDurable() {
+    WireTopic topic = WireTopic.createTopic(CLUSTER, 1, Map.of());
+    topic.produceWithRetries(0, createBatch(1, 0, 10));
+    int leaderId = topic.findLeaderId(0);
+    List<Integer> otherIds = CLUSTER.getBrokerIds().stream().filter(id -> id != leaderId).toList();
+    CLUSTER.pauseBrokers(otherIds);
+    try (var leader = new WireClient(CLUSTER, leaderId)) {
+      leader.sendRequest(topic.createProduce(0, createBatch(1, 1, 10)), 13);
+      leader.sendRequest(topic.createProduce(0, createBatch(1, 1, 10)), 13);
+      for (int count = 0; count < 2; count++) {
+        assertThat(
+                checkSuccessOrRetriable(
+                    WireTopic.getProduceResult(leader.receiveResponse()).errorCode()))
+            .isFalse();
+      }
+    } finally {
+      CLUSTER.resumeBrokers(otherIds);
+    }
+    assertThat(topic.produceWithRetries(0, createBatch(1, 1, 10))).isEqualTo(1);
+    assertThat(topic.findEndOffset(0)).isEqualTo(2);
+  }
+
+  /** G4, K4 (dead brokers are not listed) and K6 (all topics are listed while a shard is down). */
+  @Test
+  void servesHealthyTopicOfMixedRequestsWhileShardIsDown() {
+    List<ShardInfo> shards = CLUSTER.getAdmin().describeCluster().join().getShardsList();
+    WireTopic affected = WireTopic.createTopic(CLUSTER, 1, Map.of());
+    List<Integer> killedIds =
+        shards.get(affected.lookUpTopic().getShardId()).getVoterIdsList().subList(0, 2);
+    WireTopic healthy =
+        Stream.generate(() -> WireTopic.createTopic(CLUSTER, 1, Map.of()))
+            .limit(1000)
+            .filter(topic ->
+                !killedIds.contains(topic.findLeaderId(0))
+                    && !shards
+                        .get(topic.lookUpTopic().getShardId())
+                        .getVoterIdsList()
+                        .containsAll(killedIds))
+            .findFirst()
+            .orElseThrow();
+    try (WireClient leader = healthy.connectToLeader(0)) {
+      assertThat(describeAllTopics(leader).topics().find(affected.name()).errorCode()).isZero();
+      CLUSTER.killBrokers(killedIds);
+      TestCluster.waitUntil(
+          "dead brokers are omitted", () -> describeAllTopics(leader).brokers().size() == 3);
+      healthy.produceWithRetries(0, createBatch(1, 0, 10));
+
+      var topics = describeAllTopics(leader).topics();
+      assertThat(topics.find(affected.name()).errorCode())
+          .isEqualTo(Errors.LEADER_NOT_AVAILABLE.code());
+      assertThat(topics.find(healthy.name()).partitions().getFirst().leaderId())
+          .isEqualTo(healthy.findLeaderId(0));
+
+      ProduceRequestData produce = affected.createProduce(0, createBatch(1, 0, 10));
+      produce
+          .topicData()
+          .add(
+              healthy
+                  .createProduce(0, createBatch(1, 1, 10))
+                  .topicData()
+                  .iterator()
+                  .next()
+                  .duplicate());
+      assertThat(((ProduceResponseData) leader.callApi(produce, 13)).responses())
+          .extracting(
+              topic -> checkSuccessOrRetriable(topic.partitionResponses().getFirst().errorCode()))
+          .containsExactly(false, true);
+
+      FetchRequestData fetch = affected.createFetch(List.of(0), 0);
+      fetch.setTopics(
+          List.of(
+              fetch.topics().getFirst(), healthy.createFetch(List.of(0), 0).topics().getFirst()));
+      var fetched = getFetchResults(leader.callApi(fetch, FETCH_VERSION));
+      assertThat(Errors.forCode(fetched.getFirst().errorCode()))
+          .isIn(Errors.NONE, Errors.NOT_LEADER_OR_FOLLOWER);
+      assertThat(FetchResponse.recordsOrFail(fetched.getLast()).records()).isNotEmpty();
+    }
+  }
+
+  private static MetadataResponseData describeAllTopics(WireClient connection) {
+    return (MetadataResponseData) connection.callApi(new MetadataRequestData().setTopics(null), 12);
+  }
+}

@@ -1,0 +1,87 @@
+package io.seglog.systemtests.kafka;
+
+import io.seglog.runtime.Address;
+import io.seglog.systemtests.TestCluster;
+import java.io.DataInputStream;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.net.Socket;
+import java.nio.ByteBuffer;
+import java.util.ArrayDeque;
+import org.apache.kafka.common.message.ProduceRequestData;
+import org.apache.kafka.common.protocol.ApiKeys;
+import org.apache.kafka.common.protocol.ApiMessage;
+import org.apache.kafka.common.requests.AbstractResponse;
+import org.apache.kafka.common.requests.RequestHeader;
+import org.apache.kafka.common.requests.RequestUtils;
+
+/** One blocking connection that sends exactly the Kafka requests or bytes that a test supplies. */
+final class WireClient implements AutoCloseable {
+  private final Socket socket;
+  private final ArrayDeque<RequestHeader> pendingHeaders = new ArrayDeque<>();
+  private int nextCorrelationId;
+
+  WireClient(TestCluster cluster, int brokerId) {
+    Address address = Address.parse(cluster.readState().getBroker(brokerId).kafkaAddress());
+    try {
+      socket = new Socket(address.host(), address.port());
+      socket.setSoTimeout((int) TestCluster.TIMEOUT.toMillis());
+      socket.setTcpNoDelay(true);
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  ApiMessage callApi(ApiMessage request, int version) {
+    sendRequest(request, version);
+    return receiveResponse();
+  }
+
+  void sendRequest(ApiMessage request, int version) {
+    var header =
+        new RequestHeader(
+            ApiKeys.forId(request.apiKey()), (short) version, "test", nextCorrelationId++);
+    if (!(request instanceof ProduceRequestData produce && produce.acks() == 0)) {
+      pendingHeaders.add(header);
+    }
+    ByteBuffer body =
+        RequestUtils.serialize(header.data(), header.headerVersion(), request, (short) version);
+    sendBytes(
+        ByteBuffer.allocate(Integer.BYTES + body.remaining())
+            .putInt(body.remaining())
+            .put(body)
+            .array());
+  }
+
+  /** Returns the next response, which must have the correlation id of the oldest request. */
+  ApiMessage receiveResponse() {
+    return AbstractResponse.parseResponse(receiveFrame(), pendingHeaders.remove()).data();
+  }
+
+  void sendBytes(byte[] bytes) {
+    try {
+      socket.getOutputStream().write(bytes);
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  /** Throws {@link UncheckedIOException} with an {@code EOFException} if the broker has closed. */
+  ByteBuffer receiveFrame() {
+    try {
+      var input = new DataInputStream(socket.getInputStream());
+      return ByteBuffer.wrap(input.readNBytes(input.readInt()));
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  @Override
+  public void close() {
+    try {
+      socket.close();
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+}
