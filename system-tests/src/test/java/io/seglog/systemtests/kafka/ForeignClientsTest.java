@@ -120,7 +120,9 @@ class ForeignClientsTest {
             .map(line -> line.split(" ", 3))
             .toList();
     long endOffset = topic.findEndOffset(index);
-    assertThat(records.stream().map(fields -> Long.valueOf(fields[1])))
+    Stream<Long> offsets = records.stream().map(fields -> Long.valueOf(fields[1]));
+    // KafkaJS rejoins its group at each leader change, and resumes from the committed offsets.
+    assertThat(client == Client.KAFKAJS ? offsets.distinct() : offsets)
         .containsExactlyElementsOf(LongStream.range(0, endOffset).boxed().toList());
     Stream<String> values = records.stream().map(fields -> fields[2]);
     // Only librdkafka's producer is idempotent, so the others may repeat a batch after the kill.
