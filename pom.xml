@@ -33,6 +33,7 @@
     <module>distribution</module>
     <module>simulation</module>
     <module>system-tests</module>
+    <module>ecosystem-tests</module>
     <module>benchmarks</module>
   </modules>
 
