@@ -96,6 +96,25 @@ public final class SimulateCommand implements Callable<Integer> {
     return allDetected ? 0 : 1;
   }
 
+  @Command(
+      name = "rack-loss",
+      description = "Silences one rack of a large cluster during a burst of topic creations.")
+  void simulateRackLoss(
+      @Option(
+              names = "--brokers",
+              paramLabel = "N",
+              defaultValue = "4000",
+              description = "The number of brokers.")
+          int brokerCount,
+      @Option(
+              names = "--topics",
+              paramLabel = "N",
+              defaultValue = "400000",
+              description = "The number of topics, of 12 ranges each.")
+          int topicCount) {
+    new RackLossSimulation(firstSeed, brokerCount, topicCount, System.out).runSimulation();
+  }
+
   @Command(name = "replay", description = "Runs one seed, and logs with virtual time and thread.")
   int replaySeed(
       @Parameters(paramLabel = "SEED") long seed,
