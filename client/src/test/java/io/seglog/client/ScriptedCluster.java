@@ -105,6 +105,7 @@ final class ScriptedCluster {
   final Simulator simulator;
   final ClientContext client;
   final List<SimulatedMachine> machines = new ArrayList<>();
+  final List<Operation> operations = new ArrayList<>();
   final List<Integer> readBrokerIds = new ArrayList<>();
   Consumer<Append> appendScript = Append::commitBatch;
 
@@ -194,6 +195,7 @@ final class ScriptedCluster {
   }
 
   private Result<OperationResult> executeOperation(Operation operation) {
+    operations.add(operation);
     var result = OperationResult.newBuilder().addAllBrokers(brokers);
     if (operation.hasListSegments()) {
       return Result.ofValue(

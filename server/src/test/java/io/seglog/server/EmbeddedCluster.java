@@ -31,7 +31,7 @@ public final class EmbeddedCluster implements AutoCloseable {
 
   public EmbeddedCluster(Path directory) throws IOException {
     for (int brokerId = 0; brokerId < BROKER_COUNT; brokerId++) {
-      startBroker(brokerId, Files.createDirectory(directory.resolve("broker" + brokerId)));
+      startBroker(brokerId, Files.createDirectories(directory.resolve("broker" + brokerId)));
     }
     try (SeglogClient client = createClient()) {
       client.getAdmin().initializeCluster(SHARD_COUNT, BROKER_COUNT).join();
