@@ -53,7 +53,7 @@ final class NettyConnection extends ChannelInboundHandlerAdapter implements Conn
   private int maxFrameBytes = Frames.MAX_SIZE_BYTES;
   private boolean flushRequested;
   private boolean readingPaused;
-  private boolean transferring;
+  private volatile boolean transferring;
   private boolean dataReceived;
   private boolean closed;
 
@@ -375,7 +375,7 @@ final class NettyConnection extends ChannelInboundHandlerAdapter implements Conn
 
     /** Follows the connection if it moves to another loop before {@code task} runs. */
     private void runOnCurrentLoop(Runnable task) {
-      if (eventLoop.getIoLoop().inEventLoop()) {
+      if (!transferring && eventLoop.getIoLoop().inEventLoop()) {
         task.run();
       } else {
         eventLoop.execute(() -> runOnCurrentLoop(task));

@@ -1,0 +1,78 @@
+# Review of the core modules
+
+A model that wrote none of this code reviewed `protocol`, `runtime`, `client`, `storage`, `membership`, `raft`, `metadata`,
+`replication` and `server`.
+
+## Method
+
+1. Follow an append, a recovery, a lookup, a delete and a repair through the code. Compare the result with the authors' known gaps.
+2. Reproduce a suspected defect: with a test where the simulator can show it, and otherwise on three real brokers
+   (`seglog cluster start --memory-per-broker 256MiB`, which gives a 128 MiB heap). Each real run was made once before and once after.
+3. Look for repeated logic with a clone detector, by searching for idioms, and by counting references to each member.
+
+Read in full: `protocol`, `runtime`, `storage`, `raft`, `replication`. Not read: gossip's failure detector and placement, shard
+bootstrap and placement, the load balancer, the client's links and groups, and the security code.
+
+The seal protocol, deduplication, Raft and store recovery showed no defect. Every finding lies outside what the simulator checks:
+memory, CPU time, operating system errors, and retention under wrong clocks.
+
+## Fixed
+
+| Defect | Evidence before the fix | Fix and test |
+|---|---|---|
+| **One wrong clock deleted acknowledged data.** A shard leader 30 days ahead applied retention at once. One 30 days behind recorded seal times that made its successor do so. | Two new cases of `ShardLeaderTest` failed. | `ClusterClock` takes the median of up to five brokers, and retention waits for it. |
+| **Creating topics stopped every broker.** The limit was 1,000,000 ranges per shard at any heap size. | 3 of 3 brokers exited with `OutOfMemoryError`. | `metadata.state.bytes`. Creates are refused, and the cluster keeps working. `ShardLeaderTest`. |
+| **Writing many ranges made every broker unresponsive.** A led range costs 4.3 KB of heap, with its two followed replicas. | No broker answered in the ninth topic of 10,000 ranges. | `replication.range.state.bytes`. Appends to the sixth topic fail, and loaded ranges keep working. `BackpressureTest`. |
+| **Connection buffers had no total limit,** for incomplete frames or for unread responses. | A broker exited at the ninth connection with 15 MiB of an incomplete frame. | `ConnectionMemory` closes the largest holder; 30 such connections are harmless. `ConnectionMemoryTest`. |
+| **A briefly full disk stopped the store and the Raft journal until a restart.** So would a lack of file descriptors. | A tmpfs was filled and freed. Creates and appends still failed. | `ExhaustionRetrier`. Both work after space returns. `ExhaustionRetrierTest`; the descriptor case was not run on a broker. |
+| **A client with a fast clock could block topic creation for everyone.** After 65,536 creates and deletes, the request history's horizon moved to that client's time. A slow clock blocked only its own client. | A new case of `TopicCommandsTest` failed. | A half-full history refuses future times, and clients use a broker's clock. `AdminCoreTest`. |
+| One frame of highly compressed batches could occupy a data loop for minutes. | Calculated: thousands of batches of 64 MiB each. | `AppendValidator`, for both protocols. `AppendValidatorTest`. |
+| `segment.bytes=1` used heap for each append without limit. | Reading. | Above a replica count, segments get the default size and age. `BackpressureTest`. |
+| Request histories could reach about 200 MB at any heap size. | Reading. | The leader sets their limit from its budget. `TopicCommandsTest`. |
+| Three budgets were sized per broker, but applied per data loop. | Reading. | `MemoryBudgetsTest`. |
+| A timestamp search recursed once per cached read, and held each buffer. | Reading. It needs a high timestamp in the trimmed part of a large cached segment. | Each read is a new task. No dedicated test. |
+
+Options not taken:
+
+- Recovering each log from `ENOSPC`. The store, its checkpoints and the journal would each need a retry state. Blocking in the
+  file layer reuses the handling of hung disks, which the simulator covers.
+- Closing the connection that crosses the buffer limit. Idle holders would keep the memory, and working clients would be closed.
+- A monotonic shard time. It fixes slow clocks, but makes one forward jump permanent.
+
+A wrong guess: a delayed `UpdateReplica` seemed able to list a replica that its broker had just deleted. It can, but a
+replacement is listed as incomplete, so it is copied again.
+
+## Outside assumptions
+
+| Assumption | Check |
+|---|---|
+| Netty registers a channel inline on its own loop, and completes a deregistration in a later task. | Holds in `AbstractChannel` of 4.2.21. |
+| A failed write with a void promise reaches `exceptionCaught`. | Holds in `VoidChannelPromise`. |
+| A refused connection is recognizable by its message. | `Errors` builds it from the errno text. With another text, failover waits for a timeout. |
+| The JDK aligns heap buffers for `O_DIRECT`, and a failed write leaves a direct buffer's position unchanged. | Holds in `IOUtil` of JDK 25. |
+| Brokers run on tmpfs and ext4. | Run. ZFS and overlayfs were not; a probe falls back to buffered I/O. |
+| `O_DSYNC`, directory syncs and failed fsyncs behave as the code assumes. | The order of the calls was reviewed. The kernel source was not consulted. |
+
+## Structure
+
+The 60 largest of the detector's 414 pairs were mostly constructors, options and protobuf fields. Reading found the real copies:
+
+- Merged: two request batchers, two LRU caches, two batch readers, four CRC-32C helpers, the scrubber's search for an end offset,
+  and two tests for a writable store.
+- Deleted: `runWhenReady`, `needsUncleanSeal`, and the callback of `findScanOffset`, which always ran inline.
+- Renamed: `Lane`, `isSound`, `isWorthProbing`, `isInDoubt`.
+- Added: `ArchitectureTest` (module order, determinism) and `DiskCompatibilityTest` (the data directories of 0.1.0).
+- Kept: `LedRange`, at over 500 lines. It is one state machine, and a split would share its phase between files.
+
+## Remaining
+
+| Gap | Effect |
+|---|---|
+| A shard does not count producer state or sealed segments toward its budget. | Thousands of producers on each of thousands of ranges, or very long chains, can exhaust the heap. A seal cannot be refused, so this needs eviction or paging. |
+| The budgets add up to more than the heap, and use the leader's heap size. | Reaching several limits at once, or much smaller followers, can exhaust it. The number of native connections has no limit. |
+| Wrong clocks on most sampled brokers. | Retention follows them. A client that reads a broker's wrong clock may be refused for a minute under churn. |
+| `ENOSPC` is recognized by its English text, and not retried in an fsync. | The log stops until a restart, as before. No data is lost. |
+| Two consecutive damaged frame headers, or both catalogs damaged. | The store refuses to open, and says to start with an empty directory. Opening it could report stored data as absent. |
+| A duplicate broker id joins while the real broker is unreachable and unknown to its peers. | The real disk can be declared lost, which costs one replica. Not reproduced. |
+| Snapshots are encoded on the control loop. | A very large shard can cause an election. |
+| A fence that finds no replica is kept until a restart. | One map entry per such range. |
