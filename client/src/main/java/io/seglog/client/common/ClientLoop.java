@@ -2,9 +2,11 @@ package io.seglog.client.common;
 
 import static java.util.Objects.requireNonNull;
 
+import io.seglog.protocol.Failures;
 import io.seglog.protocol.Result;
 import io.seglog.protocol.message.Empty;
 import io.seglog.protocol.message.ErrorCode;
+import io.seglog.protocol.message.Failure;
 import io.seglog.runtime.Clock;
 import io.seglog.runtime.Environment;
 import io.seglog.runtime.system.SystemHost;
@@ -26,6 +28,9 @@ public final class ClientLoop implements AutoCloseable {
   public interface Resource extends AutoCloseable {
     @Override
     void close();
+
+    /** Runs on the event loop after an exception there, which may have corrupted any state. */
+    default void handleInternalError(Failure failure) {}
   }
 
   private final ClientConfig config;
@@ -161,7 +166,10 @@ public final class ClientLoop implements AutoCloseable {
   /** A library must not stop its application, so it wakes the callers that might wait forever. */
   private void handleInternalError(Throwable cause) {
     LOG.error("unexpected exception on the client's event loop", cause);
-    failPendingFutures("the client failed with " + cause);
+    String message = "the client failed with " + cause;
+    failPendingFutures(message);
+    Failure failure = Failures.create(ErrorCode.OUTCOME_UNKNOWN, message);
+    resources.forEach(resource -> execute(() -> resource.handleInternalError(failure)));
   }
 
   private void failPendingFutures(String message) {

@@ -27,6 +27,7 @@ final class BufferBudget {
   private final long capacityBytes;
   private final Map<String, Long> usedBytesByTopic = new HashMap<>();
   private Set<String> stalledTopics = Set.of();
+  private Set<String> unavailableTopics = Set.of();
   private long usedBytes;
   private int waitingThreadCount;
 
@@ -59,12 +60,17 @@ final class BufferBudget {
     return null;
   }
 
-  /** Like {@link #tryReserve}, but waits up to {@code timeoutNanos} for memory. */
+  /**
+   * Like {@link #tryReserve}, but waits up to {@code timeoutNanos} unless the topic is unavailable.
+   */
   synchronized @Nullable Failure awaitReservation(
       String topic, long encodedBytes, long timeoutNanos, Clock clock) {
     long remainingNanos = timeoutNanos;
     Failure failure = tryReserve(topic, encodedBytes);
-    while (failure != null && Failures.isRetryable(failure) && remainingNanos > 0) {
+    while (failure != null
+        && Failures.isRetryable(failure)
+        && remainingNanos > 0
+        && !unavailableTopics.contains(topic)) {
       long startNanos = clock.getNanoTime();
       waitingThreadCount++;
       try {
@@ -90,8 +96,9 @@ final class BufferBudget {
     notifyWaitingThreads();
   }
 
-  synchronized void setStalledTopics(Set<String> topics) {
-    stalledTopics = topics;
+  synchronized void setTopicStates(Set<String> stalledTopics, Set<String> unavailableTopics) {
+    this.stalledTopics = stalledTopics;
+    this.unavailableTopics = unavailableTopics;
     notifyWaitingThreads();
   }
 

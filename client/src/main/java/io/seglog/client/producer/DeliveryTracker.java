@@ -47,6 +47,8 @@ final class DeliveryTracker {
   private final ArrayDeque<Flush> flushes = new ArrayDeque<>();
   private long nextSendIndex;
   private long pendingRecordCount;
+  private @Nullable PendingRecord newestRecord;
+  private boolean failed;
 
   DeliveryTracker(Environment environment, ProducerConfig config, BufferBudget budget) {
     this.budget = budget;
@@ -67,12 +69,28 @@ final class DeliveryTracker {
   /** Starts tracking a record whose memory is reserved. */
   PendingRecord trackRecord(int rangeIndex, int encodedBytes, SendCallback callback) {
     pendingRecordCount++;
-    return new PendingRecord(
-        nextSendIndex++,
-        rangeIndex,
-        encodedBytes,
-        clock.getNanoTime() + deliveryTimeoutNanos,
-        callback);
+    var record =
+        new PendingRecord(
+            nextSendIndex++,
+            rangeIndex,
+            encodedBytes,
+            clock.getNanoTime() + deliveryTimeoutNanos,
+            callback);
+    record.older = newestRecord;
+    if (newestRecord != null) {
+      newestRecord.newer = record;
+    }
+    newestRecord = record;
+    return record;
+  }
+
+  /** Fails every record that has no result, inline, and ignores all later results. */
+  void failPendingRecords(Failure failure) {
+    failed = true;
+    pendingRecordCount = 0;
+    for (; newestRecord != null; newestRecord = newestRecord.older) {
+      reportRefusal(newestRecord.callback, failure);
+    }
   }
 
   long getNextSendIndex() {
@@ -111,9 +129,12 @@ final class DeliveryTracker {
 
   private void completeRecords(Completion completion) {
     releaseMemory(completion);
+    if (failed) {
+      return;
+    }
     long offset = completion.baseOffset();
     for (PendingRecord record = completion.firstRecord(); record != null; record = record.next) {
-      pendingRecordCount--;
+      removeRecord(record);
       for (Flush flush : flushes) {
         flush.remainingRecordCount -= record.sendIndex < flush.endSendIndex ? 1 : 0;
       }
@@ -127,6 +148,21 @@ final class DeliveryTracker {
         logCallbackException(e);
       }
     }
+  }
+
+  private void removeRecord(PendingRecord record) {
+    pendingRecordCount--;
+    if (record.older != null) {
+      record.older.newer = record.newer;
+    }
+    if (record.newer == null) {
+      newestRecord = record.older;
+    } else {
+      record.newer.older = record.older;
+    }
+    // A promoted record would otherwise keep all later ones alive until an old collection.
+    record.older = null;
+    record.newer = null;
   }
 
   private void releaseMemory(Completion completion) {

@@ -9,6 +9,7 @@ import java.util.HashSet;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.LongAdder;
+import java.util.function.IntSupplier;
 import org.jspecify.annotations.Nullable;
 
 /** Applies the delivery timeout, with one timer that visits only queues that hold records. */
@@ -18,10 +19,17 @@ final class ExpiryMonitor {
   /** A topic counts as stalled once a record has waited this long after its linger. */
   private static final long STALL_NANOS = TimeUnit.SECONDS.toNanos(1);
 
+  /** Checks without progress after which a topic is unavailable. A failover takes far fewer. */
+  private static final int UNAVAILABLE_CHECK_COUNT = 50;
+
   /** Records of one topic, in the order of their deadlines. */
   abstract static class RecordQueue {
     final String topicName;
     private boolean monitored;
+    private int checksWithoutProgress;
+
+    /** The first deadline after the previous check; null if that left the queue empty. */
+    private @Nullable Long checkedDeadlineNanos;
 
     RecordQueue(String topicName) {
       this.topicName = topicName;
@@ -37,11 +45,14 @@ final class ExpiryMonitor {
   private final Environment environment;
   private final ProducerConfig config;
   private final BufferBudget budget;
+  private final IntSupplier topicCount;
   private final LongAdder expiryCount;
   private final ArrayDeque<RecordQueue> queues = new ArrayDeque<>();
   private boolean checkScheduled;
 
-  ExpiryMonitor(Environment environment, ProducerConfig config, BufferBudget budget) {
+  ExpiryMonitor(
+      Environment environment, ProducerConfig config, BufferBudget budget, IntSupplier topicCount) {
+    this.topicCount = topicCount;
     this.environment = environment;
     this.config = config;
     this.budget = budget;
@@ -84,11 +95,12 @@ final class ExpiryMonitor {
     long stalledDeadlineNanos =
         nowNanos + config.deliveryTimeout().minus(config.linger()).toNanos() - STALL_NANOS;
     Set<String> stalledTopics = new HashSet<>();
+    Set<String> unavailableTopics = new HashSet<>();
     for (int count = queues.size(); count > 0; count--) {
       RecordQueue queue = queues.remove();
-      while (!queue.isEmpty() && queue.getFirstDeadlineNanos() - nowNanos <= 0) {
-        expiryCount.increment();
-        queue.expireFirst();
+      expireRecords(queue, nowNanos);
+      if (queue.checksWithoutProgress >= UNAVAILABLE_CHECK_COUNT) {
+        unavailableTopics.add(queue.topicName);
       }
       queue.monitored = false;
       if (!queue.isEmpty()) {
@@ -98,6 +110,23 @@ final class ExpiryMonitor {
         }
       }
     }
-    budget.setStalledTopics(stalledTopics);
+    // If every topic is unavailable, a blocked sender delays no other topic.
+    budget.setTopicStates(
+        stalledTopics,
+        unavailableTopics.size() < topicCount.getAsInt() ? unavailableTopics : Set.of());
+  }
+
+  /** Also counts the checks in which only an expiry removed records from {@code queue}. */
+  private void expireRecords(RecordQueue queue, long nowNanos) {
+    boolean progressed =
+        queue.isEmpty()
+            || (queue.checkedDeadlineNanos != null
+                && queue.checkedDeadlineNanos != queue.getFirstDeadlineNanos());
+    queue.checksWithoutProgress = progressed ? 0 : queue.checksWithoutProgress + 1;
+    while (!queue.isEmpty() && queue.getFirstDeadlineNanos() - nowNanos <= 0) {
+      expiryCount.increment();
+      queue.expireFirst();
+    }
+    queue.checkedDeadlineNanos = queue.isEmpty() ? null : queue.getFirstDeadlineNanos();
   }
 }

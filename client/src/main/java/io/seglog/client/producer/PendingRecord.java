@@ -15,6 +15,11 @@ final class PendingRecord {
   /** The next record of the same batch. */
   @Nullable PendingRecord next;
 
+  /** The neighbors in the {@link DeliveryTracker}'s list of records that have no result. */
+  @Nullable PendingRecord older;
+
+  @Nullable PendingRecord newer;
+
   PendingRecord(
       long sendIndex,
       int requestedRangeIndex,

@@ -7,6 +7,8 @@ import io.seglog.client.common.SeglogException;
 import io.seglog.protocol.RangeId;
 import io.seglog.protocol.message.Failure;
 import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Iterator;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
@@ -44,6 +46,9 @@ public final class Producer implements ClientLoop.Resource {
   private final BufferBudget budget;
   private @Nullable ProducerCore core;
 
+  /** The records that the event loop has taken from the queue, but not yet given to the core. */
+  private Iterator<QueuedRecord> transferredRecords = Collections.emptyIterator();
+
   // The queue lets the event loop wake once per linger interval instead of once per record.
   private final Object queueLock = new Object();
   private List<QueuedRecord> queuedRecords = new ArrayList<>();
@@ -71,7 +76,9 @@ public final class Producer implements ClientLoop.Resource {
   /**
    * Sends a record. While its topic has used its share of the buffer, this method blocks, for at
    * most the delivery timeout; the record then fails with {@code OVERLOADED}. On the event loop,
-   * and on an interrupted thread, it fails without waiting.
+   * and on an interrupted thread, it fails without waiting. So it does once a range of the topic
+   * has acknowledged nothing for 5 seconds while the producer has other topics, which a blocked
+   * thread would delay.
    *
    * @throws IllegalStateException if the producer is closed
    */
@@ -117,11 +124,24 @@ public final class Producer implements ClientLoop.Resource {
     }
   }
 
+  @Override
+  public void handleInternalError(Failure failure) {
+    markClosed();
+    loop.removeResource(this);
+    transferredRecords.forEachRemaining(record -> refuseRecord(record, failure));
+    takeQueuedRecords().forEach(record -> refuseRecord(record, failure));
+    getCore().closeAfterError(failure);
+  }
+
+  private void refuseRecord(QueuedRecord record, Failure failure) {
+    budget.releaseRecords(record.content().topic(), 1, record.encodedBytes());
+    DeliveryTracker.reportRefusal(record.callback(), failure);
+  }
+
   private boolean markClosed() {
     synchronized (queueLock) {
       boolean wasOpen = !closed;
       closed = true;
-      loop.removeResource(this);
       return wasOpen;
     }
   }
@@ -157,16 +177,22 @@ public final class Producer implements ClientLoop.Resource {
     return core;
   }
 
-  private void transferQueuedRecords() {
-    List<QueuedRecord> records;
+  private List<QueuedRecord> takeQueuedRecords() {
     synchronized (queueLock) {
-      records = queuedRecords;
+      List<QueuedRecord> records = queuedRecords;
       queuedRecords = new ArrayList<>();
       queuedBytes = 0;
+      return records;
     }
-    for (QueuedRecord record : records) {
+  }
+
+  private void transferQueuedRecords() {
+    transferredRecords = takeQueuedRecords().iterator();
+    while (transferredRecords.hasNext()) {
+      QueuedRecord record = transferredRecords.next();
       getCore().sendReserved(record.content(), record.encodedBytes(), record.callback());
     }
+    transferredRecords = Collections.emptyIterator();
   }
 
   private void flushCore(Runnable completion) {
@@ -175,6 +201,7 @@ public final class Producer implements ClientLoop.Resource {
   }
 
   private void closeCore(Runnable completion) {
+    loop.removeResource(this);
     getCore().close();
     flushCore(completion);
   }

@@ -48,7 +48,7 @@ public final class ProducerCore implements AutoCloseable {
             new LinkPool<>(endpoint -> new AppendLink(client, endpoint)),
             tracker,
             new SendScheduler(environment.eventLoop(), config, tracker, recordSource),
-            new ExpiryMonitor(environment, config, budget),
+            new ExpiryMonitor(environment, config, budget, topicsByName::size),
             environment
                 .metrics()
                 .registerCounter(
@@ -103,6 +103,12 @@ public final class ProducerCore implements AutoCloseable {
       topicsByName.put(content.topic(), topic);
     }
     topic.addRecord(content, record);
+  }
+
+  /** Closes the producer after an exception, which may have left records outside every queue. */
+  void closeAfterError(Failure failure) {
+    context.tracker().failPendingRecords(failure);
+    close();
   }
 
   void scheduleRound() {

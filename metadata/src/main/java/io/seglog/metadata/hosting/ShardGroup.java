@@ -38,4 +38,7 @@ public interface ShardGroup<R> {
    * OVERLOADED}.
    */
   void awaitReadIndex(Consumer<Result<Empty>> callback);
+
+  /** Runs {@code action} inline. An exception from it stops this replica, and not the broker. */
+  void runGuarded(Runnable action);
 }

@@ -278,7 +278,8 @@ final class ShardReplica<R> implements ShardGroup<R> {
   }
 
   /** Also contains an AssertionError, since one command would raise it on all members' brokers. */
-  private void runGuarded(Runnable action) {
+  @Override
+  public void runGuarded(Runnable action) {
     try {
       action.run();
     } catch (RuntimeException | AssertionError e) {

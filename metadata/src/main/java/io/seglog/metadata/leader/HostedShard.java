@@ -32,7 +32,7 @@ final class HostedShard implements ShardApplication<List<Result<Reply>>> {
       ShardContext context,
       ShardGroup<List<Result<Reply>>> group,
       Consumer<HostedShard> closeListener) {
-    this.context = context;
+    this.context = context.withGuard(group::runGuarded);
     this.group = group;
     this.closeListener = closeListener;
     state = new ShardState(group.getShardInfo().getShardId());
@@ -78,16 +78,18 @@ final class HostedShard implements ShardApplication<List<Result<Reply>>> {
 
   void handleRequest(RpcCall<ShardRequest, ShardResponse> call) {
     var response = new PendingResponse(call, group.getShardInfo());
-    if (leader == null) {
+    ShardLeader currentLeader = leader;
+    if (currentLeader == null) {
       response.sendRefusal(ShardLeader.NOT_LEADER);
     } else {
-      leader.executeOperations(call.getRequest().getOperationsList(), response);
+      group.runGuarded(
+          () -> currentLeader.executeOperations(call.getRequest().getOperationsList(), response));
     }
   }
 
   void onMemberChange() {
     if (leader != null) {
-      leader.getListener().onMemberChange();
+      group.runGuarded(leader.getListener()::onMemberChange);
     }
   }
 

@@ -7,10 +7,12 @@ import io.seglog.metadata.MetadataSettings;
 import io.seglog.metadata.health.ReplicaClassifier;
 import io.seglog.protocol.Result;
 import io.seglog.protocol.RpcMethod;
+import io.seglog.runtime.Cancellable;
 import io.seglog.runtime.EventLoop;
 import io.seglog.runtime.config.Settings;
 import io.seglog.runtime.rpc.Endpoint;
 import io.seglog.runtime.rpc.RpcNode;
+import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Consumer;
@@ -24,7 +26,8 @@ record ShardContext(
     EncodedTopicCache encodedTopics,
     ClusterClock clusterClock,
     long maxQueueBytes,
-    ShardCapacity capacity) {
+    ShardCapacity capacity,
+    Executor guard) {
   private static final long REPLICA_CALL_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(5);
 
   ShardContext(
@@ -41,11 +44,26 @@ record ShardContext(
         new EncodedTopicCache(settings.getValue(MetadataSettings.CACHE_BYTES)),
         new ClusterClock(rpc, membership),
         settings.getValue(MetadataSettings.QUEUE_BYTES),
-        capacity);
+        capacity,
+        Runnable::run);
+  }
+
+  /** Returns a context whose tasks, timers and RPC callbacks run through {@code shardGuard}. */
+  ShardContext withGuard(Executor shardGuard) {
+    return new ShardContext(
+        rpc,
+        membership,
+        placement,
+        replicaClassifier,
+        encodedTopics,
+        clusterClock,
+        maxQueueBytes,
+        capacity,
+        shardGuard);
   }
 
   EventLoop getEventLoop() {
-    return rpc.getEnvironment().eventLoop();
+    return new GuardedEventLoop(rpc.getEnvironment().eventLoop(), guard);
   }
 
   long getEpochMillis() {
@@ -58,6 +76,23 @@ record ShardContext(
 
   <Q extends MessageLite, R extends MessageLite> void callReplica(
       Endpoint endpoint, RpcMethod<Q, R> method, Q request, Consumer<Result<R>> callback) {
-    rpc.call(endpoint, method, request, REPLICA_CALL_TIMEOUT_NANOS, callback);
+    rpc.call(
+        endpoint,
+        method,
+        request,
+        REPLICA_CALL_TIMEOUT_NANOS,
+        result -> guard.execute(() -> callback.accept(result)));
+  }
+
+  private record GuardedEventLoop(EventLoop delegate, Executor guard) implements EventLoop {
+    @Override
+    public void execute(Runnable task) {
+      delegate.execute(() -> guard.execute(task));
+    }
+
+    @Override
+    public Cancellable schedule(long delayNanos, Runnable task) {
+      return delegate.schedule(delayNanos, () -> guard.execute(task));
+    }
   }
 }

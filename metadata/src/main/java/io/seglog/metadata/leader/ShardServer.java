@@ -28,7 +28,8 @@ public final class ShardServer implements ShardApplication.Factory<List<Result<R
             rpc, membership, placement, settings, new ShardCapacity(settings, shardsById::size));
     rpc.registerMethod(Operations.SHARD_REQUEST, this::dispatchRequest);
     membership.addListener(
-        context.getEventLoop(), _ -> shardsById.values().forEach(HostedShard::onMemberChange));
+        context.getEventLoop(),
+        _ -> List.copyOf(shardsById.values()).forEach(HostedShard::onMemberChange));
   }
 
   @Override

@@ -34,8 +34,8 @@ final class RelayNetwork implements AutoCloseable {
   private static final int CLIENT_ID = -1;
   private static final int BUFFER_BYTES = 64 << 10;
 
-  /** The version, kind, type and call id that follow a frame's length. */
-  private static final int FRAME_HEADER_BYTES = 8;
+  /** The version, kind, type, call id and message size that follow a frame's length. */
+  private static final int FRAME_HEADER_BYTES = 12;
 
   /** Selects directed links between brokers. */
   interface LinkFilter {
