@@ -1,6 +1,7 @@
 package io.seglog.metadata;
 
 import com.google.protobuf.MessageLite;
+import io.seglog.membership.Membership;
 import io.seglog.membership.ShardMap;
 import io.seglog.membership.gossip.MembershipService;
 import io.seglog.metadata.admin.MetadataHandler;
@@ -32,6 +33,7 @@ import io.seglog.runtime.rpc.RpcNode;
 import io.seglog.runtime.simulated.SimulatedMachine;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.lang.reflect.Proxy;
 import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
@@ -58,6 +60,9 @@ public final class TestBroker {
   public final Set<RangeId> changedRanges = new TreeSet<>();
   public final Set<RangeId> recoveredRanges = new TreeSet<>();
   public boolean refusesFences;
+
+  /** Makes the member table throw, for the shard leaders only. */
+  public boolean failsMemberQueries;
 
   TestBroker(int brokerId, SimulatedMachine machine, Settings settings) {
     this.machine = machine;
@@ -99,7 +104,7 @@ public final class TestBroker {
     admin = new TopicAdmin(control, router, membership, shardMap);
     MetadataHandler.register(control, _ -> admin, membership);
     registerDataMethods(data);
-    var shards = new ShardServer(control, membership, membership.getPlacement(), settings);
+    var shards = new ShardServer(control, wrapMembership(), membership.getPlacement(), settings);
     var acceptor = new RpcAcceptor(environment.eventLoop(), CLUSTER_ID, List.of(control, data));
     var address = new Address(machine.getHostName(), PORT);
     try {
@@ -113,6 +118,19 @@ public final class TestBroker {
 
   public int getBrokerId() {
     return identity.getBrokerId();
+  }
+
+  private Membership wrapMembership() {
+    return (Membership)
+        Proxy.newProxyInstance(
+            getClass().getClassLoader(),
+            new Class<?>[] {Membership.class},
+            (_, method, arguments) -> {
+              if (failsMemberQueries && method.getName().equals("isLost")) {
+                throw new IllegalStateException("injected failure");
+              }
+              return method.invoke(membership, arguments);
+            });
   }
 
   private void registerDataMethods(RpcNode data) {

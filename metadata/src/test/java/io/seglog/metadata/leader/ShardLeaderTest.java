@@ -10,6 +10,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.seglog.metadata.MetadataCluster;
 import io.seglog.metadata.MetadataSettings;
 import io.seglog.metadata.TestBroker;
+import io.seglog.metadata.operation.Operations;
 import io.seglog.protocol.RangeId;
 import io.seglog.protocol.Result;
 import io.seglog.protocol.SegmentId;
@@ -75,6 +76,27 @@ class ShardLeaderTest {
     assertThat(
             smallCluster.executeOperation(smallCluster.generateCreate("small", 2000)).isSuccess())
         .isTrue();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void stopsOnlyItsReplicaAfterException(boolean inRequest) {
+    cluster.rollRange(rangeId, 0, null, replicas);
+    TestBroker leader = cluster.getShardLeader();
+    leader.failsMemberQueries = true;
+
+    if (inRequest) {
+      cluster.rollRange(rangeId, 1, buildSeal(5), replicas);
+    } else {
+      // The change of membership starts a scan in the next maintenance tick.
+      replicas.getLast().machine.killProcess();
+    }
+    cluster.runForSeconds(20);
+
+    assertThat(cluster.sumMetric("shard_replica_failures")).isOne();
+    assertThat(leader.machine.isProcessRunning()).isTrue();
+    assertThat(cluster.executeOperation(leader, Operations.createLookup("t")))
+        .matches(Result::isSuccess);
   }
 
   @Test

@@ -21,11 +21,14 @@ import io.seglog.client.producer.Producer;
 import io.seglog.client.producer.ProducerConfig;
 import io.seglog.client.producer.ProducerRecord;
 import io.seglog.client.producer.RecordPosition;
+import io.seglog.client.producer.SendCallback;
 import io.seglog.protocol.ClientMethods;
 import io.seglog.protocol.Frames;
 import io.seglog.protocol.MessageType;
+import io.seglog.protocol.RangeId;
 import io.seglog.protocol.message.Empty;
 import io.seglog.protocol.message.ErrorCode;
+import io.seglog.protocol.message.Failure;
 import io.seglog.protocol.message.Hello;
 import io.seglog.protocol.message.Route;
 import io.seglog.protocol.message.TopicInfo;
@@ -92,6 +95,32 @@ class JavaClientTest {
   @AfterEach
   void closeClient() {
     client.close();
+  }
+
+  @Test
+  void failsPendingRecordsAfterExceptionOnEventLoop() {
+    createTopic(1, Map.of());
+    Producer lingeringProducer =
+        client.createProducer(ProducerConfig.DEFAULT.withLinger(Duration.ofMinutes(2)));
+    var record = ProducerRecord.of(topic, new byte[1]);
+    lingeringProducer.send(
+        record,
+        new SendCallback() {
+          @Override
+          public void onAcknowledged(RangeId rangeId, long offset) {
+            throw new AssertionError("injected error");
+          }
+
+          @Override
+          public void onFailed(Failure failure) {}
+        });
+    var resultInSameBatch = lingeringProducer.send(record);
+
+    assertThatThrownBy(lingeringProducer::flush).hasMessageContaining("injected error");
+
+    assertThatThrownBy(resultInSameBatch::join).hasMessageContaining("OUTCOME_UNKNOWN");
+    assertThatThrownBy(() -> lingeringProducer.send(record).join())
+        .isInstanceOf(IllegalStateException.class);
   }
 
   @ParameterizedTest

@@ -7,6 +7,8 @@ import io.seglog.protocol.message.BrokerStatus;
 import io.seglog.protocol.message.ClusterHealth;
 import io.seglog.systemtests.TestCluster;
 import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -105,6 +107,16 @@ final class FaultCluster extends TestCluster {
     } catch (CompletionException e) {
       return Optional.of(e.toString());
     }
+  }
+
+  /** Describes an exception that a broker contained. Unlike metrics, logs survive restarts. */
+  Optional<String> findContainedException() throws IOException {
+    for (LocalBroker broker : readState().brokers()) {
+      if (Files.readString(Path.of(broker.logFile())).contains("stops after an exception")) {
+        return Optional.of("an exception stopped a shard replica; see " + broker.logFile());
+      }
+    }
+    return Optional.empty();
   }
 
   @Override

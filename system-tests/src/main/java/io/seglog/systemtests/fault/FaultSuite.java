@@ -119,6 +119,10 @@ public final class FaultSuite {
       awaitProgress();
       recording.awaitAbsence(cluster::findProblem);
     }
+    cluster
+        .findContainedException()
+        .ifPresent(message ->
+            recording.getHistory().addViolation(Violation.Kind.UNEXPECTED_FAILURE, message));
   }
 
   private void awaitProgress() {

@@ -74,6 +74,7 @@ public final class FaultSuiteCommand implements Callable<Integer> {
 
   public static void main(String[] arguments) {
     System.getProperties().putIfAbsent("org.slf4j.simpleLogger.log.org.apache.kafka", "error");
+    System.getProperties().putIfAbsent("org.slf4j.simpleLogger.showDateTime", "true");
     System.exit(
         new CommandLine(new FaultSuiteCommand())
             .registerConverter(Duration.class, Converters::parseDuration)

@@ -36,7 +36,7 @@ import org.apache.kafka.common.serialization.ByteArraySerializer;
 
 /**
  * Kafka's Java clients on permanent topics: two idempotent producers, a consumer that rereads
- * partitions, and queries of the latest offset.
+ * partitions, and queries of the latest offset. One further topic is repeatedly recreated.
  */
 final class KafkaClients implements RecordingClients {
   private static final int PARTITIONS_PER_TOPIC = 3;
@@ -44,7 +44,7 @@ final class KafkaClients implements RecordingClients {
   private static final Map<String, String> TOPIC_CONFIG =
       Map.of("segment.bytes", "131072", "retention.ms", "-1");
 
-  /** Stands for the id of each topic, because none is recreated. */
+  /** Stands for the id of each permanent topic. */
   private static final TopicId TOPIC_ID = new TopicId(1, 1);
 
   /** One producer's appends to one partition. */
@@ -58,6 +58,7 @@ final class KafkaClients implements RecordingClients {
   private final String bootstrap;
   private final Sampler sampler;
   private final Admin admin;
+  private final KafkaTopicChurn topicChurn;
   private final List<TopicPartition> partitions = new ArrayList<>();
   private final List<KafkaProducer<byte[], byte[]>> producers = new ArrayList<>();
   private final List<Writer> writers = new ArrayList<>();
@@ -70,6 +71,7 @@ final class KafkaClients implements RecordingClients {
     this.bootstrap = bootstrap;
     sampler = new Sampler(new Random(options.seed()));
     admin = Admin.create(Map.of("bootstrap.servers", bootstrap));
+    topicChurn = new KafkaTopicChurn(recording, admin, topicPrefix + "kafka-recreated");
     for (int i = 0; i < options.workloadCount() * PARTITIONS_PER_TOPIC; i++) {
       partitions.add(
           new TopicPartition(
@@ -85,11 +87,12 @@ final class KafkaClients implements RecordingClients {
             .distinct()
             .map(name -> new NewTopic(name, PARTITIONS_PER_TOPIC, (short) 3).configs(TOPIC_CONFIG))
             .toList();
-    admin.createTopics(topics).all().toCompletionStage().toCompletableFuture().join();
+    KafkaTopicChurn.awaitResult(admin.createTopics(topics).all());
     addProducer(/* shortTimeout= */ false);
     addProducer(/* shortTimeout= */ true);
     startThread(() -> repeatAction(Duration.ofMillis(2), this::sendRecord));
     startThread(() -> repeatAction(Duration.ofMillis(100), this::queryLatestOffset));
+    startThread(() -> repeatAction(Duration.ofMillis(100), topicChurn::toggleTopic));
     startThread(() -> {
       try (var reader = new PartitionReader()) {
         repeatAction(Duration.ofMillis(10), reader::readOrRewind);

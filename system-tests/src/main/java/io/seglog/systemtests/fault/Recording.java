@@ -12,9 +12,13 @@ import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** The history and the event counts of one run. Thread-safe. */
 final class Recording {
+  private static final Logger LOG = LoggerFactory.getLogger(Recording.class);
+  private static final Duration MIN_LOGGED_WAIT = Duration.ofSeconds(3);
   private static final Duration POLL_INTERVAL = Duration.ofMillis(250);
 
   private final History history = new History();
@@ -38,17 +42,22 @@ final class Recording {
 
   /** Waits until {@code problemFinder} finds nothing. Throws at the timeout or any violation. */
   void awaitAbsence(Supplier<Optional<String>> problemFinder) {
-    var problem = new AtomicReference<Optional<String>>(Optional.empty());
+    long startNanos = System.nanoTime();
+    var problem = new AtomicReference<>("a reply");
     BooleanSupplier condition =
         () -> {
           Optional<String> currentProblem = problemFinder.get();
-          problem.set(currentProblem);
+          currentProblem.ifPresent(problem::set);
           return currentProblem.isEmpty() || history.hasViolations();
         };
     if (!Polling.waitUntil(TestCluster.TIMEOUT, POLL_INTERVAL, condition)) {
       history.addViolation(
           Violation.Kind.UNAVAILABLE,
           "no progress within timeout=" + TestCluster.TIMEOUT + ": " + problem);
+    }
+    Duration elapsed = Duration.ofNanos(System.nanoTime() - startNanos);
+    if (elapsed.compareTo(MIN_LOGGED_WAIT) > 0) {
+      LOG.info("Waited {} s: {}", elapsed.toSeconds(), problem);
     }
     if (history.hasViolations()) {
       throw new AssertionError("the history has violations");

@@ -1,0 +1,281 @@
+package io.seglog.simulation.guarantees;
+
+import static java.util.Objects.requireNonNull;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufUtil;
+import io.netty.buffer.Unpooled;
+import io.seglog.client.admin.AdminCore;
+import io.seglog.client.admin.TopicDescription;
+import io.seglog.client.common.ClientContext;
+import io.seglog.client.common.TopicRange;
+import io.seglog.client.consumer.ConsumerConfig;
+import io.seglog.client.consumer.ConsumerCore;
+import io.seglog.client.consumer.RecordHandler;
+import io.seglog.client.consumer.StartPosition;
+import io.seglog.client.producer.ProducerConfig;
+import io.seglog.client.producer.ProducerCore;
+import io.seglog.client.producer.ProducerRecord;
+import io.seglog.client.producer.SendCallback;
+import io.seglog.protocol.RangeId;
+import io.seglog.protocol.Result;
+import io.seglog.protocol.message.ClusterHealth;
+import io.seglog.protocol.message.DescribeClusterResponse;
+import io.seglog.protocol.message.Failure;
+import io.seglog.protocol.message.SegmentInfo;
+import io.seglog.protocol.message.ShardInfo;
+import io.seglog.protocol.message.TopicInfo;
+import io.seglog.protocol.record.RecordCursor;
+import io.seglog.runtime.DiskFile;
+import io.seglog.runtime.config.Settings;
+import io.seglog.runtime.simulated.SimulatedDisk;
+import io.seglog.runtime.simulated.Simulator;
+import io.seglog.simulation.cluster.ClusterProfile;
+import io.seglog.simulation.cluster.SimulatedBroker;
+import io.seglog.simulation.cluster.SimulatedCluster;
+import io.seglog.storage.StorageSettings;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.SplittableRandom;
+import java.util.TreeMap;
+import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
+import java.util.function.UnaryOperator;
+
+/** Whole simulated brokers in three data centers, and a client of topics that have one range. */
+final class ClusterFixture {
+  static final String TOPIC = "events";
+  static final int RECORD_BYTES = 4096;
+  static final int ALL_REPLICAS_COMPLETE = 0b111;
+
+  private static final Duration TIMEOUT = Duration.ofMinutes(5);
+
+  final Simulator simulator = new Simulator(1);
+  final SimulatedCluster cluster;
+  final ClientContext client;
+  final AdminCore admin;
+  final List<Failure> appendFailures = new ArrayList<>();
+
+  private final ProducerCore producer;
+  private final Map<String, NavigableMap<Long, Long>> recordIdsByTopic = new HashMap<>();
+  private long sentCount;
+  private long completedCount;
+
+  /** {@code overrides} changes settings whose defaults here suit a few MiB of data. */
+  ClusterFixture(int brokerCount, int shardCount, UnaryOperator<Settings> overrides) {
+    Settings settings =
+        Settings.DEFAULTS
+            .withValue(StorageSettings.CACHE_BYTES, "256KiB")
+            .withValue(StorageSettings.FILE_BYTES, "128KiB")
+            .withValue(StorageSettings.RESERVED_BYTES, "8MiB");
+    cluster =
+        new SimulatedCluster(
+            simulator,
+            new ClusterProfile(brokerCount, 3, 2, shardCount, overrides.apply(settings)));
+    for (int i = 0; i < brokerCount; i++) {
+      cluster.addBroker();
+    }
+    cluster.getOperator().initializeCluster();
+    client = cluster.addClient(Duration.ofSeconds(10));
+    admin = new AdminCore(client);
+    producer =
+        new ProducerCore(
+            client,
+            ProducerConfig.DEFAULT
+                .withBatchBytes(16 << 10)
+                .withDeliveryTimeout(Duration.ofSeconds(20)));
+    awaitHealth();
+  }
+
+  ClusterFixture(int brokerCount, UnaryOperator<Settings> overrides) {
+    this(brokerCount, 1, overrides);
+    createTopic(TOPIC);
+  }
+
+  TopicInfo createTopic(String name) {
+    return requireSuccess(
+        callback -> admin.createTopic(name, 1, Map.of("segment.bytes", "65536"), callback));
+  }
+
+  <T> T requireSuccess(Consumer<Consumer<Result<T>>> operation) {
+    Result<T> result = simulator.awaitResult(operation);
+    assertThat(result).matches(Result::isSuccess);
+    return result.getValue();
+  }
+
+  void sendRecord(String topic) {
+    sendRecord(producer, topic);
+  }
+
+  void sendRecord(ProducerCore sender, String topic) {
+    long recordId = sentCount++;
+    sender.send(
+        ProducerRecord.of(topic, createValue(recordId)),
+        new SendCallback() {
+          @Override
+          public void onAcknowledged(RangeId rangeId, long offset) {
+            completedCount++;
+            assertThat(getRecordIds(topic).put(offset, recordId))
+                .as("earlier record at offset=%d", offset)
+                .isNull();
+          }
+
+          @Override
+          public void onFailed(Failure failure) {
+            completedCount++;
+            appendFailures.add(failure);
+          }
+        });
+  }
+
+  void appendRecords(int count) {
+    for (int i = 0; i < count; i++) {
+      sendRecord(TOPIC);
+    }
+    awaitAppends();
+    assertThat(appendFailures).isEmpty();
+  }
+
+  boolean areAppendsComplete() {
+    return completedCount == sentCount;
+  }
+
+  void awaitAppends() {
+    simulator.runUntil(this::areAppendsComplete, TIMEOUT);
+  }
+
+  /** Returns the ids of the acknowledged records by offset. */
+  NavigableMap<Long, Long> getRecordIds(String topic) {
+    return recordIdsByTopic.computeIfAbsent(topic, _ -> new TreeMap<>());
+  }
+
+  /** Starts a consumer at offset 0 that verifies each value and puts its id in {@code readIds}. */
+  ConsumerCore startConsumer(String topic, ConsumerConfig config, Map<Long, Long> readIds) {
+    var consumer =
+        new ConsumerCore(
+            client,
+            config,
+            new RecordHandler() {
+              @Override
+              public void onRecord(TopicRange range, RecordCursor record) {
+                byte[] value = requireNonNull(record.copyValue());
+                long recordId = ByteBuffer.wrap(value).getLong();
+                assertThat(value).isEqualTo(createValue(recordId));
+                readIds.put(record.getOffset(), recordId);
+              }
+
+              @Override
+              public void onFailure(TopicRange range, Failure failure) {
+                throw new AssertionError("reading " + range + " failed with " + failure);
+              }
+            });
+    consumer.assign(new TopicRange(topic, 0), StartPosition.ofOffset(0));
+    return consumer;
+  }
+
+  /** Requires a new consumer to read exactly the acknowledged records. */
+  void verifyRecords(String topic) {
+    Map<Long, Long> readIds = new TreeMap<>();
+    ConsumerCore consumer = startConsumer(topic, ConsumerConfig.DEFAULT, readIds);
+    simulator.runUntil(() -> readIds.size() >= getRecordIds(topic).size(), TIMEOUT);
+    consumer.close();
+    assertThat(readIds).isEqualTo(getRecordIds(topic));
+  }
+
+  List<SegmentInfo> listSegments() {
+    return this.<TopicDescription>requireSuccess(callback -> admin.describeTopic(TOPIC, callback))
+        .ranges()
+        .getFirst()
+        .segments();
+  }
+
+  List<SegmentInfo> listSealedSegments(SimulatedBroker holder) {
+    return listSegments().stream()
+        .filter(segment -> segment.hasEndOffset() && listReplicas(segment).contains(holder))
+        .toList();
+  }
+
+  List<SimulatedBroker> listReplicas(SegmentInfo segment) {
+    return segment.getReplicasList().stream()
+        .flatMap(replica -> cluster.findBroker(replica.getBrokerId()).stream())
+        .toList();
+  }
+
+  /** Returns the replicas of the newest segment, with its leader first. */
+  List<SimulatedBroker> listActiveReplicas() {
+    return listReplicas(listSegments().getLast());
+  }
+
+  ShardInfo getShard(int shardId) {
+    return this.<DescribeClusterResponse>requireSuccess(admin::describeCluster).getShards(shardId);
+  }
+
+  ClusterHealth getHealth() {
+    return requireSuccess(admin::getClusterHealth);
+  }
+
+  /** Waits until the cluster reports no problem, and any one broker is safe to stop. */
+  void awaitHealth() {
+    waitUntil(() -> cluster.getBrokers().stream().allMatch(SimulatedBroker::isReady));
+    waitUntil(() -> {
+      ClusterHealth health = getHealth();
+      return health.getProblemsCount() == 0 && health.getStopBlockersCount() == 0;
+    });
+  }
+
+  /** Polls {@code condition}, which may itself run the simulator. */
+  void waitUntil(BooleanSupplier condition) {
+    long deadlineNanos = simulator.getNanoTime() + TIMEOUT.toNanos();
+    while (!condition.getAsBoolean()) {
+      assertThat(simulator.getNanoTime())
+          .as(() -> "simulated time, with the health " + getHealth())
+          .isLessThan(deadlineNanos);
+      simulator.runFor(Duration.ofMillis(250));
+    }
+  }
+
+  void runSeconds(int seconds) {
+    simulator.runFor(Duration.ofSeconds(seconds));
+  }
+
+  long sumCounter(String name) {
+    return requireNonNull(cluster.sumCounters().get(name), name);
+  }
+
+  static long getMetric(SimulatedBroker broker, String name) {
+    return broker.getMachine().getProcess().getMetrics().getValue(name);
+  }
+
+  private static byte[] createValue(long recordId) {
+    var value = new byte[RECORD_BYTES];
+    new SplittableRandom(recordId).nextBytes(value);
+    return ByteBuffer.wrap(value).putLong(recordId).array();
+  }
+
+  /** Flips a bit in each copy of a record on the broker's disk. */
+  static void damageRecord(SimulatedBroker broker, long recordId) throws IOException {
+    SimulatedDisk disk = broker.getMachine().getDisk();
+    ByteBuf pattern = Unpooled.wrappedBuffer(createValue(recordId), Long.BYTES, 16);
+    int damagedCount = 0;
+    for (String path : disk.listFiles()) {
+      int position;
+      try (DiskFile file = disk.openFile(path)) {
+        ByteBuffer contents = ByteBuffer.allocate((int) file.getSizeBytes());
+        file.read(contents, 0);
+        position = ByteBufUtil.indexOf(pattern, Unpooled.wrappedBuffer(contents.array()));
+      }
+      if (position >= 0) {
+        disk.flipBit(path, position);
+        damagedCount++;
+      }
+    }
+    assertThat(damagedCount).isPositive();
+  }
+}

@@ -1,0 +1,77 @@
+package io.seglog.simulation.guarantees;
+
+import static io.seglog.simulation.guarantees.ClusterFixture.RECORD_BYTES;
+import static io.seglog.simulation.guarantees.ClusterFixture.TOPIC;
+import static io.seglog.simulation.guarantees.ClusterFixture.getMetric;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.seglog.client.common.TopicRange;
+import io.seglog.replication.maintenance.MaintenanceSettings;
+import io.seglog.runtime.simulated.SimulatedDisk;
+import io.seglog.simulation.cluster.SimulatedBroker;
+import java.io.IOException;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** D2: damaged or missing data is copied from a peer, and is never served or reported absent. */
+class DamagedReplicaTest {
+  @Test
+  void repairsDamageThatOnlyTheScrubberReads() throws IOException {
+    ClusterFixture fixture = startCluster("10s");
+    for (SimulatedBroker broker : fixture.listReplicas(fixture.listSegments().getFirst())) {
+      ClusterFixture.damageRecord(broker, 0);
+      fixture.waitUntil(() -> getMetric(broker, "storage_damaged_segments") > 0);
+      fixture.runSeconds(5);
+    }
+
+    // All three original copies were damaged, so only a repaired one can be read.
+    fixture.verifyRecords(TOPIC);
+    fixture.awaitHealth();
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1, 2})
+  void readsFromTheOnlyIntactReplica(int intactIndex) throws IOException {
+    ClusterFixture fixture = startCluster("365d");
+    List<SimulatedBroker> replicas = fixture.listReplicas(fixture.listSegments().getFirst());
+    ClusterFixture.damageRecord(replicas.get((intactIndex + 1) % 3), 0);
+    ClusterFixture.damageRecord(replicas.get((intactIndex + 2) % 3), 0);
+
+    fixture.verifyRecords(TOPIC);
+    fixture.awaitHealth();
+  }
+
+  @Test
+  void reconcilesOldDiskInBothDirections() {
+    ClusterFixture fixture = startCluster("365d");
+    SimulatedBroker broker = fixture.listActiveReplicas().getFirst();
+    SimulatedDisk.Snapshot snapshot = broker.getMachine().getDisk().createSnapshot();
+    fixture.appendRecords(100);
+    fixture.<Long>requireSuccess(
+        callback -> fixture.admin.trimRange(new TopicRange(TOPIC, 0), 300, callback));
+    fixture.awaitHealth();
+
+    broker.getMachine().killProcess();
+    broker.getMachine().getDisk().restoreSnapshot(snapshot);
+    broker.startIfStopped();
+    fixture.runSeconds(30);
+
+    assertThat(getMetric(broker, "storage_segments"))
+        .isEqualTo(
+            fixture.listSegments().stream().filter(segment -> segment.getSizeBytes() > 0).count());
+    assertThat(getMetric(broker, "replicas_deleted")).isPositive();
+    assertThat(getMetric(broker, "repair_copied_bytes")).isGreaterThan(100L * RECORD_BYTES);
+    assertThat(fixture.getHealth().getProblemsList()).isEmpty();
+  }
+
+  private static ClusterFixture startCluster(String scrubInterval) {
+    var fixture =
+        new ClusterFixture(
+            3, settings -> settings.withValue(MaintenanceSettings.SCRUB_INTERVAL, scrubInterval));
+    fixture.appendRecords(300);
+    fixture.runSeconds(30);
+    return fixture;
+  }
+}

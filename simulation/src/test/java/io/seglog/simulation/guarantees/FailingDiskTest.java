@@ -1,0 +1,83 @@
+package io.seglog.simulation.guarantees;
+
+import static io.seglog.simulation.guarantees.ClusterFixture.TOPIC;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.seglog.protocol.Failures;
+import io.seglog.protocol.message.Empty;
+import io.seglog.runtime.simulated.SimulatedDisk;
+import io.seglog.simulation.cluster.SimulatedBroker;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+
+class FailingDiskTest {
+  enum DiskState {
+    FAILING,
+    HUNG,
+    FULL,
+    NEARLY_FULL
+  }
+
+  private final ClusterFixture fixture = new ClusterFixture(6, settings -> settings);
+
+  /** D3, D6: a disk fails or hangs while its broker keeps sending heartbeats. */
+  @ParameterizedTest
+  @EnumSource
+  void movesAppendsOffSegmentLeader(DiskState state) {
+    fixture.appendRecords(100);
+    verifyAppendsAvoid(fixture.listActiveReplicas().getFirst(), state);
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void keepsRollingSegmentsDespiteDiskOfShardLeader(DiskState state) {
+    fixture.appendRecords(100);
+    verifyAppendsAvoid(
+        fixture.cluster.findBroker(fixture.getShard(0).getLeaderId()).orElseThrow(), state);
+  }
+
+  @Test
+  void refusesAppendsWhileAllDisksAreFullAndResumesAfterDeletion() {
+    fixture.createTopic("other");
+    fixture
+        .cluster
+        .getBrokers()
+        .forEach(broker -> broker.getMachine().getDisk().setTotalBytes(24 << 20));
+    while (fixture.appendFailures.isEmpty()) {
+      IntStream.range(0, 100).forEach(_ -> fixture.sendRecord(TOPIC));
+      fixture.awaitAppends();
+      fixture.runSeconds(1);
+    }
+    assertThat(fixture.appendFailures).allMatch(Failures::isRetryable);
+    assertThat(fixture.getHealth().getProblemsList()).isNotEmpty();
+    fixture.verifyRecords(TOPIC);
+
+    fixture.<Empty>requireSuccess(callback -> fixture.admin.deleteTopic(TOPIC, callback));
+    fixture.sendRecord("other");
+    fixture.awaitAppends();
+
+    assertThat(fixture.getRecordIds("other")).hasSize(1);
+    assertThat(fixture.sumCounter("storage_io_errors")).isZero();
+    fixture.awaitHealth();
+  }
+
+  private void verifyAppendsAvoid(SimulatedBroker broker, DiskState state) {
+    SimulatedDisk disk = broker.getMachine().getDisk();
+    switch (state) {
+      case FAILING -> disk.setErrorProbabilities(1, 1);
+      case HUNG -> disk.setHung(true);
+      case FULL -> disk.setFull(true);
+      case NEARLY_FULL -> disk.setTotalBytes(disk.getUsedBytes() + (9 << 20));
+    }
+    for (int i = 0; i < 10; i++) {
+      fixture.appendRecords(50);
+      fixture.runSeconds(1);
+    }
+
+    assertThat(fixture.listActiveReplicas()).hasSize(3).doesNotContain(broker);
+    assertThat(fixture.getHealth().getProblemsList()).isNotEmpty();
+    fixture.verifyRecords(TOPIC);
+  }
+}

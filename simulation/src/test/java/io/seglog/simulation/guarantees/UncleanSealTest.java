@@ -1,0 +1,59 @@
+package io.seglog.simulation.guarantees;
+
+import static io.seglog.simulation.guarantees.ClusterFixture.ALL_REPLICAS_COMPLETE;
+import static io.seglog.simulation.guarantees.ClusterFixture.TOPIC;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.seglog.client.common.TopicRange;
+import io.seglog.protocol.Failures;
+import io.seglog.protocol.Result;
+import io.seglog.protocol.message.Empty;
+import io.seglog.protocol.message.SegmentInfo;
+import io.seglog.simulation.cluster.SimulatedBroker;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+class UncleanSealTest {
+  private static final TopicRange RANGE = new TopicRange(TOPIC, 0);
+
+  private final ClusterFixture fixture = new ClusterFixture(9, settings -> settings);
+
+  /** S2: two empty disks must not seal a segment short without an operator's decision. */
+  @Test
+  void waitsForOperatorAfterTwoReplicasAreLostAndRecordsTheSeal() {
+    fixture.appendRecords(5);
+    fixture.runSeconds(1);
+    List<SimulatedBroker> lostReplicas = fixture.listActiveReplicas().subList(0, 2);
+    lostReplicas.forEach(SimulatedBroker::wipeDisk);
+    lostReplicas.forEach(SimulatedBroker::startIfStopped);
+    fixture.runSeconds(5);
+
+    fixture.sendRecord(TOPIC);
+    fixture.awaitAppends();
+    assertThat(fixture.appendFailures).singleElement().matches(Failures::isRetryable);
+    assertThat(fixture.getHealth().getProblemsList())
+        .anyMatch(problem -> problem.getUnavailable() && problem.getRemedy().contains("seal"));
+
+    fixture.<Empty>requireSuccess(callback -> fixture.admin.sealUncleanly(RANGE, callback));
+
+    assertThat(fixture.listSegments().getFirst().getUnclean()).isTrue();
+    fixture.appendFailures.clear();
+    fixture.appendRecords(5);
+    fixture.verifyRecords(TOPIC);
+    fixture.waitUntil(
+        () -> fixture.listSegments().getFirst().getCompleteReplicaMask() == ALL_REPLICAS_COMPLETE);
+  }
+
+  @Test
+  void losesNothingWhenOperatorSealsHealthyRange() {
+    fixture.appendRecords(5);
+
+    var _ =
+        fixture.simulator.<Result<Empty>>awaitResult(
+            callback -> fixture.admin.sealUncleanly(RANGE, callback));
+
+    fixture.appendRecords(5);
+    assertThat(fixture.listSegments()).noneMatch(SegmentInfo::getUnclean);
+    fixture.verifyRecords(TOPIC);
+  }
+}
