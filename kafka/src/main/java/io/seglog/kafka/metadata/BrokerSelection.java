@@ -1,11 +1,9 @@
 package io.seglog.kafka.metadata;
 
 import io.seglog.membership.Member;
-import io.seglog.membership.Membership;
+import java.util.HashSet;
 import java.util.List;
-import java.util.Objects;
 import java.util.Set;
-import java.util.TreeSet;
 import org.apache.kafka.common.message.MetadataResponseData.MetadataResponseTopic;
 
 /**
@@ -20,22 +18,25 @@ final class BrokerSelection {
   /** Brokers that are listed so that a client can refresh when all of its leaders fail. */
   private static final int SPARE_COUNT = 8;
 
-  private final Set<Integer> listedBrokerIds = new TreeSet<>();
+  private final Set<Integer> listedBrokerIds = new HashSet<>();
 
-  static List<Member> listLiveMembers(Membership membership) {
-    return membership.listMembers().stream().filter(member -> !member.isDead()).toList();
+  static List<Member> filterLiveMembers(List<Member> members) {
+    return members.stream().filter(member -> !member.isDead()).toList();
   }
 
   /** Returns live brokers in id order. A request that names no topic asks for all of them. */
   List<Member> selectBrokers(
-      Membership membership, String clientSoftwareName, List<MetadataResponseTopic> namedTopics) {
-    List<Member> members = membership.listMembers();
+      List<Member> members,
+      int localId,
+      String clientSoftwareName,
+      List<MetadataResponseTopic> namedTopics) {
+
     if (members.size() <= MAX_UNTRIMMED_COUNT
         || namedTopics.isEmpty()
         || !clientSoftwareName.equals(JAVA_CLIENT_NAME)) {
-      return listLiveMembers(membership);
+      return filterLiveMembers(members);
     }
-    int localId = membership.getLocalMember().getBrokerId();
+
     listedBrokerIds.add(localId);
     int stride = members.size() / SPARE_COUNT;
     for (int index = localId % stride; index < members.size(); index += stride) {
@@ -43,10 +44,8 @@ final class BrokerSelection {
     }
     namedTopics.forEach(topic ->
         topic.partitions().forEach(partition -> listedBrokerIds.addAll(partition.isrNodes())));
-    return listedBrokerIds.stream()
-        .map(membership::findMember)
-        .filter(Objects::nonNull)
-        .filter(member -> !member.isDead())
+    return members.stream()
+        .filter(member -> !member.isDead() && listedBrokerIds.contains(member.getBrokerId()))
         .toList();
   }
 }

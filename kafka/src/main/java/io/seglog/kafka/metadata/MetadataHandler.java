@@ -57,6 +57,11 @@ public final class MetadataHandler {
   }
 
   private void describeTopics(KafkaCall<MetadataRequest> call) {
+    if (context.broker().shardMap().listShards().isEmpty()) {
+      // A broker that is still joining would tell the client that no other broker exists.
+      call.closeConnection();
+      return;
+    }
     MetadataRequest request = call.getRequest();
     if (request.isAllTopics()) {
       describeAllTopics(call);
@@ -76,7 +81,11 @@ public final class MetadataHandler {
               connection.getState(BrokerSelection.class, _ -> new BrokerSelection());
           sendMetadata(
               call,
-              selection.selectBrokers(membership, connection.getClientSoftwareName(), topics),
+              selection.selectBrokers(
+                  membership.listMembers(),
+                  getLocalId(),
+                  connection.getClientSoftwareName(),
+                  topics),
               topics);
         });
   }
@@ -84,7 +93,8 @@ public final class MetadataHandler {
   private void describeAllTopics(KafkaCall<MetadataRequest> call) {
     catalog.describeAllTopics(result -> {
       if (result.isSuccess()) {
-        sendMetadata(call, BrokerSelection.listLiveMembers(membership), result.getValue());
+        sendMetadata(
+            call, BrokerSelection.filterLiveMembers(membership.listMembers()), result.getValue());
       } else {
         // Most versions have no error field, and an empty list would mean that no topic exists.
         call.closeConnection();
@@ -97,7 +107,7 @@ public final class MetadataHandler {
     var response =
         new MetadataResponseData()
             .setClusterId(context.broker().clusterId())
-            .setControllerId(membership.getLocalMember().getBrokerId());
+            .setControllerId(getLocalId());
     for (Member member : brokers) {
       BrokerInfo broker = member.info();
       response
@@ -123,6 +133,10 @@ public final class MetadataHandler {
     call.sendResponse(response);
   }
 
+  private int getLocalId() {
+    return membership.getLocalMember().getBrokerId();
+  }
+
   private void describeCluster(KafkaCall<DescribeClusterRequest> call) {
     DescribeClusterRequestData request = call.getRequest().data();
     if (request.endpointType() != EndpointType.BROKER.id()) {
@@ -132,11 +146,11 @@ public final class MetadataHandler {
     var response =
         new DescribeClusterResponseData()
             .setClusterId(context.broker().clusterId())
-            .setControllerId(membership.getLocalMember().getBrokerId());
+            .setControllerId(getLocalId());
     for (Member member :
         request.includeFencedBrokers()
             ? membership.listMembers()
-            : BrokerSelection.listLiveMembers(membership)) {
+            : BrokerSelection.filterLiveMembers(membership.listMembers())) {
       BrokerInfo broker = member.info();
       response
           .brokers()

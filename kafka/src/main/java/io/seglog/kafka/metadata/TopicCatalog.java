@@ -11,8 +11,10 @@ import io.seglog.protocol.TopicId;
 import io.seglog.protocol.message.ErrorCode;
 import io.seglog.protocol.message.TopicSummary;
 import io.seglog.runtime.ConcurrencyLimiter;
+import io.seglog.runtime.EventLoop;
 import io.seglog.runtime.FanOut;
 import java.util.ArrayList;
+import java.util.Iterator;
 import java.util.List;
 import java.util.TreeMap;
 import java.util.concurrent.atomic.LongAdder;
@@ -31,7 +33,9 @@ final class TopicCatalog {
   private static final int BYTES_PER_TOPIC = 256;
   private static final int BYTES_PER_PARTITION = 200;
   private static final int MAX_CONCURRENT_LOOKUP_COUNT = 512;
+  private static final long RESPONSE_DELAY_NANOS_PER_ENTRY = 500;
 
+  private final EventLoop eventLoop;
   private final TopicDirectory directory;
   private final TopicDescriber describer;
   private final TopicAdmin admin;
@@ -49,6 +53,7 @@ final class TopicCatalog {
   TopicCatalog(AdapterContext context, TopicDirectory directory, TopicDescriber describer) {
     this.directory = directory;
     this.describer = describer;
+    eventLoop = context.getEventLoop();
     admin = context.createTopicAdmin();
     lookups = new ConcurrencyLimiter(context.getEventLoop(), MAX_CONCURRENT_LOOKUP_COUNT);
     memoryBytes = context.getLoopMemoryBytes();
@@ -72,11 +77,7 @@ final class TopicCatalog {
     var callbacks = nextCallbacks;
     nextCallbacks = new ArrayList<>();
     Consumer<Result<List<MetadataResponseTopic>>> done =
-        result -> {
-          callbacks.forEach(callback -> callback.accept(result));
-          scanning = false;
-          startNextScan();
-        };
+        result -> reportToNextCallback(callbacks.iterator(), result);
     int maxTopicCount = Math.clamp(memoryBytes / BYTES_PER_TOPIC, 1, Integer.MAX_VALUE);
     admin.listTopics(
         "",
@@ -84,6 +85,24 @@ final class TopicCatalog {
         maxTopicCount,
         TopicDirectory.LOOKUP_TIMEOUT_NANOS,
         Result.forwardFailure(done, listing -> describeListing(listing, done)));
+  }
+
+  /** Paces the responses by their size, so that encoding them leaves the loop time for appends. */
+  private void reportToNextCallback(
+      Iterator<Consumer<Result<List<MetadataResponseTopic>>>> callbacks,
+      Result<List<MetadataResponseTopic>> result) {
+    if (!callbacks.hasNext()) {
+      scanning = false;
+      startNextScan();
+      return;
+    }
+    callbacks.next().accept(result);
+    long entryCount =
+        result.isSuccess()
+            ? result.getValue().stream().mapToLong(topic -> 1L + topic.partitions().size()).sum()
+            : 0;
+    eventLoop.schedule(
+        entryCount * RESPONSE_DELAY_NANOS_PER_ENTRY, () -> reportToNextCallback(callbacks, result));
   }
 
   private void describeListing(
