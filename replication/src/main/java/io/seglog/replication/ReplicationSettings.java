@@ -39,7 +39,7 @@ public final class ReplicationSettings {
   public static final Setting<Long> PRODUCER_STATE_BYTES =
       Setting.ofBytes(
           "producer.state.bytes",
-          "128MiB",
+          "1GiB",
           "1KiB",
           "Limit, per data loop, on the deduplication state of led ranges. Each producer of each"
               + " range takes about 128 bytes. New producers are refused at the limit.");
