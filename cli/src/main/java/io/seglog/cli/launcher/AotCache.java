@@ -102,7 +102,7 @@ final class AotCache {
     // A JVM writes the cache when it exits normally, and only this one does.
     cluster.stopBrokers(List.of(2), TIMEOUT);
     Files.move(
-        cluster.getDirectory().resolve(state.getBroker(2).pid() + ".aot"),
+        cluster.getDirectory().resolve("pid" + state.getBroker(2).pid() + ".aot"),
         file,
         StandardCopyOption.ATOMIC_MOVE);
   }

@@ -1,0 +1,42 @@
+package io.seglog.systemtests.scale;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.seglog.cli.output.Terminal;
+import java.io.ByteArrayOutputStream;
+import java.io.InputStream;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class ScenarioCommandTest {
+  private static final List<String> SCENARIO_NAMES =
+      List.of("rack-loss", "stampede", "shard-loss", "datacenter-loss", "starvation", "elasticity");
+  private static final String SMALL_RUN_OPTIONS =
+      "--brokers 6 --shards 4 -w topics=40 -w ranges=3 --rate 200 --creations 20 --clients 20"
+          + " --churn 3 --warm-up 100ms --baseline 1s --fault-duration 3s --ignore-misses --output";
+
+  @Test
+  void keepsGuaranteesInEachScenario(@TempDir Path outputDirectory) {
+    var arguments = new ArrayList<>(SCENARIO_NAMES);
+    arguments.addAll(List.of(SMALL_RUN_OPTIONS.split(" ")));
+    arguments.add(outputDirectory.toString());
+    var output = new ByteArrayOutputStream();
+
+    int exitStatus =
+        ScenarioCommand.runCommand(
+            new Terminal(InputStream.nullInputStream(), output, System.err),
+            arguments.toArray(String[]::new));
+
+    assertThat(exitStatus).as(output.toString(StandardCharsets.UTF_8)).isZero();
+    assertThat(output.toString(StandardCharsets.UTF_8))
+        .containsPattern("topics created +20 ")
+        .containsPattern("clients refreshed +20 ");
+    assertThat(SCENARIO_NAMES)
+        .allSatisfy(name ->
+            assertThat(outputDirectory.resolve(name + ".svg")).content().contains("append p99"));
+  }
+}
