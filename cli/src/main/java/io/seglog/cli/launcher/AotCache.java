@@ -26,8 +26,8 @@ import java.util.stream.Stream;
  * failover.
  */
 final class AotCache {
-  /** With fewer brokers, the training run takes longer than it saves. */
-  private static final int MIN_BROKER_COUNT = 16;
+  /** With fewer brokers, the shared memory does not justify the training run. */
+  private static final int MIN_BROKER_COUNT = 8;
 
   private static final int TRAINING_BROKER_COUNT = 4;
   private static final long TRAINING_MEMORY_BYTES = 512L << 20;

@@ -40,6 +40,10 @@ public class BrokerLink {
   private static final int MIN_SILENCE_LIMIT_TICKS = 6;
   private static final int MAX_SILENCE_LIMIT_TICKS = 200;
   private static final int MIN_PROBE_LIMIT_TICKS = 15;
+  private static final int MAX_PROBE_LIMIT_DOUBLINGS = 3;
+  private static final int FAILOVER_CONNECT_LIMIT_TICKS = 30;
+  private static final int MAX_CONGESTION_TICKS = 40;
+  private static final int FALSE_TIMEOUTS_PER_TICK = 3;
   private static final long PING_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(60);
   private static final long SILENCE_LIMIT_RESET_NANOS = TimeUnit.SECONDS.toNanos(30);
   private static final long IDLE_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(120);
@@ -216,7 +220,10 @@ public class BrokerLink {
       silenceLimitTicks = MIN_SILENCE_LIMIT_TICKS;
     }
     lastLongSilenceNanos = getNanoTime();
-    if (silentTicks >= Math.max(silenceLimitTicks, probing ? MIN_PROBE_LIMIT_TICKS : 0)) {
+    if (silentTicks >= computeLimitTicks()) {
+      if (!probing) {
+        context.getTimeouts().addEvent();
+      }
       silentConnectionCount.increment();
       failLink(
           Failures.create(
@@ -226,6 +233,21 @@ public class BrokerLink {
                       endpoint.address(),
                       TimeUnit.NANOSECONDS.toMillis(silentTicks * TICK_NANOS))));
     }
+  }
+
+  private int computeLimitTicks() {
+    int minLimitTicks = 0;
+    if (probing) {
+      minLimitTicks =
+          MIN_PROBE_LIMIT_TICKS << Math.min(failedProbeCount, MAX_PROBE_LIMIT_DOUBLINGS);
+    } else if (outage == null && checkedFrameCount == 0 && context.getTimeouts().getCount() > 0.5) {
+      // After a failure, all clients of the failed broker connect to the same few survivors.
+      minLimitTicks = FAILOVER_CONNECT_LIMIT_TICKS;
+    }
+    // Under congestion all links are slow, and replacing their connections would sustain it.
+    double congestionTicks = context.getFalseTimeouts().getCount() / FALSE_TIMEOUTS_PER_TICK;
+    return Math.max(silenceLimitTicks, minLimitTicks)
+        + (int) Math.min(MAX_CONGESTION_TICKS, congestionTicks);
   }
 
   private static void sendPing(RpcChannel openChannel, Consumer<Result<PingResponse>> callback) {
@@ -242,6 +264,7 @@ public class BrokerLink {
     // Without a longer limit, a large frame on a slow network would be abandoned every time.
     if (failedProbeCount == 0 && outage != null && outage.getCode() == ErrorCode.TIMEOUT) {
       silenceLimitTicks = Math.min(MAX_SILENCE_LIMIT_TICKS, silenceLimitTicks * 3 / 2);
+      context.getFalseTimeouts().addEvent();
     }
     probing = false;
     outage = null;

@@ -4,20 +4,26 @@ import io.seglog.protocol.Frames;
 import io.seglog.protocol.MessageType;
 import io.seglog.protocol.message.BrokerInfo;
 import io.seglog.protocol.message.Hello;
+import io.seglog.runtime.DecayingCounter;
 import io.seglog.runtime.Environment;
 import io.seglog.runtime.Network;
 import io.seglog.runtime.rpc.Endpoint;
 import io.seglog.runtime.rpc.RpcChannel;
 import io.seglog.runtime.rpc.RpcNode;
+import java.time.Duration;
 
 /** The connections and known brokers that the cores of one client share. */
 public final class ClientContext implements AutoCloseable {
+  private static final Duration TIMEOUT_HALF_LIFE = Duration.ofSeconds(5);
+
   private final Environment environment;
   private final ClientConfig config;
   private final RpcNode rpc;
   private final BrokerDirectory brokers;
   private final LinkPool<BrokerLink> callLinks;
   private final ControlClient controlClient;
+  private final DecayingCounter falseTimeouts;
+  private final DecayingCounter timeouts;
   private boolean closed;
 
   /** Creates a context. Call this, like every other method, on the loop of {@code environment}. */
@@ -31,6 +37,8 @@ public final class ClientContext implements AutoCloseable {
             environment,
             Hello.getDefaultInstance(),
             security == null ? network::connect : security.createConnector(network));
+    timeouts = new DecayingCounter(environment.clock(), TIMEOUT_HALF_LIFE);
+    falseTimeouts = new DecayingCounter(environment.clock(), TIMEOUT_HALF_LIFE);
     brokers = new BrokerDirectory(config.bootstrapAddresses());
     callLinks = new LinkPool<>(endpoint -> new BrokerLink(this, endpoint));
     controlClient = new ControlClient(environment, brokers, callLinks);
@@ -73,6 +81,16 @@ public final class ClientContext implements AutoCloseable {
     controlClient.close();
     callLinks.getLinks().forEach(BrokerLink::disconnect);
     rpc.close();
+  }
+
+  /** Counts the links that failed for silence while they were available. */
+  DecayingCounter getTimeouts() {
+    return timeouts;
+  }
+
+  /** Counts the links that failed for silence although their broker was only slow. */
+  DecayingCounter getFalseTimeouts() {
+    return falseTimeouts;
   }
 
   RpcChannel openChannel(Endpoint endpoint) {

@@ -195,7 +195,10 @@ final class FailureDetector {
 
   void handleTick() {
     List.copyOf(probesById.values()).forEach(this::advanceProbe);
-    for (int brokerId : disputedIds.sampleIds(MAX_VERIFICATIONS_PER_TICK, random)) {
+    // A late probe costs up to 30 datagrams through its relays, so late probes delay new ones.
+    int verificationCount = Math.max(0, MAX_VERIFICATIONS_PER_TICK - probesById.size());
+    for (int brokerId :
+        disputedIds.sampleIds(Math.ceilDiv(verificationCount, health.getMultiplier()), random)) {
       disputedIds.setPresent(brokerId, false);
       MemberEntry entry = table.findEntry(brokerId);
       if (entry != null && !startProbe(brokerId)) {

@@ -1,10 +1,32 @@
 package io.seglog.membership.gossip;
 
-/** Lifeguard's local health multiplier: evidence that this broker is slow extends its timeouts. */
+import io.seglog.runtime.Clock;
+import io.seglog.runtime.DecayingCounter;
+import java.time.Duration;
+
+/**
+ * Lifeguard's local health multiplier: evidence that this broker is slow extends its timeouts. So
+ * do many refuted suspicions of other members. They indicate congestion, which further suspicions
+ * would add to.
+ */
 final class LocalHealth {
   private static final int MAX_MULTIPLIER = 8;
 
+  private static final Duration REFUTATION_HALF_LIFE = Duration.ofSeconds(5);
+
+  /** One member that flaps once per second stays below this count. */
+  private static final int REFUTATIONS_PER_STEP = 10;
+
+  private final DecayingCounter refutations;
   private int multiplier = 1;
+
+  LocalHealth(Clock clock) {
+    refutations = new DecayingCounter(clock, REFUTATION_HALF_LIFE);
+  }
+
+  void recordRefutedSuspicion() {
+    refutations.addEvent();
+  }
 
   void recordDelay() {
     multiplier = Math.min(MAX_MULTIPLIER, multiplier + 1);
@@ -15,6 +37,7 @@ final class LocalHealth {
   }
 
   int getMultiplier() {
-    return multiplier;
+    return Math.clamp(
+        1 + (long) refutations.getCount() / REFUTATIONS_PER_STEP, multiplier, MAX_MULTIPLIER);
   }
 }

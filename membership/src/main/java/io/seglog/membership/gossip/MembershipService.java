@@ -49,7 +49,7 @@ public final class MembershipService implements Membership {
   private final Placement placement;
   private final GossipSocket socket;
   private final LocalMember local;
-  private final LocalHealth health = new LocalHealth();
+  private final LocalHealth health;
   private final Disseminator disseminator;
   private final FailureDetector detector;
   private final ProbeScheduler probeScheduler;
@@ -77,6 +77,7 @@ public final class MembershipService implements Membership {
       Disk disk,
       Settings settings) {
     this.environment = environment;
+    health = new LocalHealth(environment.clock());
     tickIntervalNanos = settings.getValue(MembershipSettings.GOSSIP_INTERVAL);
     int localId = identity.getBrokerId();
     RandomGenerator random = environment.random();

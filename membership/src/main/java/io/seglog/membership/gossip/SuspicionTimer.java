@@ -15,7 +15,7 @@ final class SuspicionTimer {
   private static final int BASE_TIMEOUT_TICKS = 14;
   private static final int CONFIRMATION_PING_COUNT = 2;
   private static final int PING_TIMEOUT_TICKS = 3;
-  private static final int MAX_PINGS_PER_TICK = 32;
+  private static final int MAX_PINGS_PER_TICK = 16;
 
   private static final class Countdown {
     double remainingTicks;
@@ -45,11 +45,12 @@ final class SuspicionTimer {
   }
 
   void handleTick() {
-    int pingBudget = MAX_PINGS_PER_TICK;
+    int multiplier = health.getMultiplier();
+    int pingBudget = MAX_PINGS_PER_TICK / multiplier;
     // Listeners never run inline, so table changes do not modify the map during this iteration.
     for (Map.Entry<Integer, Countdown> suspect : countdownsById.entrySet()) {
       Countdown countdown = suspect.getValue();
-      countdown.remainingTicks -= 1.0 / health.getMultiplier();
+      countdown.remainingTicks -= 1.0 / multiplier;
       MemberEntry entry = countdown.remainingTicks > 0 ? null : table.findEntry(suspect.getKey());
       if (entry == null || entry.member().liveness() != Liveness.SUSPECT) {
         continue;
@@ -71,8 +72,8 @@ final class SuspicionTimer {
       // A refutation needs a number of rounds that is logarithmic in the cluster size.
       double timeoutTicks = BASE_TIMEOUT_TICKS * Math.max(1, Math.log10(table.getSize()));
       countdownsById.put(member.getBrokerId(), new Countdown(timeoutTicks));
-    } else {
-      countdownsById.remove(member.getBrokerId());
+    } else if (countdownsById.remove(member.getBrokerId()) != null && !member.isDead()) {
+      health.recordRefutedSuspicion();
     }
   }
 }

@@ -5,6 +5,7 @@ import io.seglog.membership.Membership;
 import io.seglog.metadata.operation.Operations;
 import io.seglog.protocol.Result;
 import io.seglog.protocol.message.ErrorCode;
+import io.seglog.protocol.message.Liveness;
 import io.seglog.protocol.message.Operation;
 import io.seglog.protocol.message.ShardInfo;
 import io.seglog.protocol.message.ShardRequest;
@@ -32,12 +33,17 @@ final class LeaderLocator {
   private static final int FAST_PROBE_TICKS = 120;
 
   private static final int SLOW_PROBE_TICKS = 10;
-  private static final long PROBE_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(1);
+
+  /** A silent leader that gossip does not suspect is probably only slow. */
+  private static final int UNSUSPECTED_PROBE_TICKS = 40;
+
+  private static final long PROBE_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(2);
   private static final long REQUEST_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(3);
   private static final int NO_LEADER = -1;
 
   private final RpcNode rpc;
   private final Membership membership;
+  private final ProbeLimiter probeLimiter;
   private final Runnable leaderListener;
   private final LongAdder probeCount;
   private ShardInfo shard;
@@ -48,7 +54,13 @@ final class LeaderLocator {
   private Cancellable timer = Cancellable.NONE;
 
   /** {@code leaderListener} runs whenever a hint names a leader to try. */
-  LeaderLocator(RpcNode rpc, Membership membership, ShardInfo shard, Runnable leaderListener) {
+  LeaderLocator(
+      RpcNode rpc,
+      Membership membership,
+      ProbeLimiter probeLimiter,
+      ShardInfo shard,
+      Runnable leaderListener) {
+    this.probeLimiter = probeLimiter;
     this.rpc = rpc;
     this.membership = membership;
     this.shard = shard;
@@ -117,7 +129,10 @@ final class LeaderLocator {
 
   private void runTick() {
     silentTickCount++;
-    boolean needsProbe = !hasLeader() || silentTickCount >= SILENT_TICKS_BEFORE_PROBE;
+    boolean needsProbe =
+        !hasLeader()
+            || silentTickCount % UNSUSPECTED_PROBE_TICKS == 0
+            || (silentTickCount >= SILENT_TICKS_BEFORE_PROBE && !isUnsuspected(leaderId));
     if (needsProbe
         && (silentTickCount < FAST_PROBE_TICKS || silentTickCount % SLOW_PROBE_TICKS == 0)) {
       probeNextVoter();
@@ -126,22 +141,30 @@ final class LeaderLocator {
 
   private void probeNextVoter() {
     List<Integer> liveVoterIds =
-        shard.getVoterIdsList().stream().filter(this::isProbeCandidate).toList();
+        shard.getVoterIdsList().stream()
+            .filter(voterId -> voterId != leaderId && isUnsuspected(voterId))
+            .toList();
     List<Integer> voterIds = liveVoterIds.isEmpty() ? shard.getVoterIdsList() : liveVoterIds;
-    if (!voterIds.isEmpty()) {
+    if (voterIds.isEmpty()) {
+      return;
+    }
+    int voterId = voterIds.get(Math.floorMod(nextVoterIndex++, voterIds.size()));
+    if (probeLimiter.tryStartProbe(voterId)) {
       probeCount.increment();
-      int voterId = voterIds.get(Math.floorMod(nextVoterIndex++, voterIds.size()));
       callBroker(
           voterId,
           List.of(),
           PROBE_TIMEOUT_NANOS,
-          response -> considerResponse(response, !hasLeader()));
+          response -> {
+            probeLimiter.endProbe(voterId);
+            considerResponse(response, !hasLeader());
+          });
     }
   }
 
-  private boolean isProbeCandidate(int brokerId) {
+  private boolean isUnsuspected(int brokerId) {
     Member member = membership.findMember(brokerId);
-    return brokerId != leaderId && member != null && !member.isDead();
+    return member != null && member.liveness() == Liveness.ALIVE;
   }
 
   private void considerResponse(Result<ShardResponse> response, boolean acceptsSameTerm) {

@@ -62,7 +62,12 @@ final class ShardClient {
   private final LongAdder resendCount;
   private int pendingCount;
 
-  ShardClient(RpcNode rpc, Membership membership, ShardInfo shard, long maxQueueBytes) {
+  ShardClient(
+      RpcNode rpc,
+      Membership membership,
+      ProbeLimiter probeLimiter,
+      ShardInfo shard,
+      long maxQueueBytes) {
     this.maxQueueBytes = maxQueueBytes;
     environment = rpc.getEnvironment();
     shardId = shard.getShardId();
@@ -79,7 +84,7 @@ final class ShardClient {
                 "router_resent_requests",
                 "Shard requests that failed or whose leader was replaced.");
     sendTask = new CoalescedTask(environment.eventLoop(), this::sendRequests);
-    locator = new LeaderLocator(rpc, membership, shard, sendTask::requestRun);
+    locator = new LeaderLocator(rpc, membership, probeLimiter, shard, sendTask::requestRun);
   }
 
   void onShardChange(ShardInfo shard) {

@@ -32,6 +32,7 @@ public final class ShardRouter implements MetadataService {
   private final ShardMap shardMap;
   private final long maxQueueBytes;
   private final LookupCoalescer lookups;
+  private final ProbeLimiter probeLimiter = new ProbeLimiter();
   private final Map<Integer, ShardClient> clientsByShard = new HashMap<>();
 
   public ShardRouter(RpcNode rpc, Membership membership, ShardMap shardMap, Settings settings) {
@@ -85,7 +86,8 @@ public final class ShardRouter implements MetadataService {
     }
     clientsByShard
         .computeIfAbsent(
-            shard.getShardId(), _ -> new ShardClient(rpc, membership, shard, maxQueueBytes))
+            shard.getShardId(),
+            _ -> new ShardClient(rpc, membership, probeLimiter, shard, maxQueueBytes))
         .submitOperation(operation, timeoutNanos, callback);
   }
 

@@ -346,6 +346,7 @@ final class LedRange implements LeaderRange {
             ? newState.getActiveSegment().getReplicas(0).equals(context.getLoop().identity())
             : context.peers().isLocalBroker(newState.getLeaderId());
     if (!local) {
+      RangeAcquisition.requestRecoveryIfSuspected(context, rangeId, newState);
       endLeadership(Routes.createRedirect(Routes.createRoute(newState)));
       return;
     }

@@ -1,13 +1,16 @@
 package io.seglog.replication.leader;
 
+import io.seglog.membership.Member;
 import io.seglog.protocol.Failures;
 import io.seglog.protocol.RangeId;
 import io.seglog.protocol.Result;
 import io.seglog.protocol.SegmentId;
 import io.seglog.protocol.message.ErrorCode;
 import io.seglog.protocol.message.Failure;
+import io.seglog.protocol.message.Liveness;
 import io.seglog.protocol.message.RangeState;
 import io.seglog.protocol.message.Route;
+import io.seglog.protocol.message.SegmentInfo;
 import io.seglog.replication.peer.Routes;
 import io.seglog.replication.recovery.SegmentEnd;
 import io.seglog.runtime.Cancellable;
@@ -37,6 +40,22 @@ final class RangeAcquisition {
     this.context = context;
     this.range = range;
     this.rangeId = rangeId;
+  }
+
+  /**
+   * Names the active segment to one of its followers if gossip suspects its leader. A leader that
+   * failed just after the opening committed has not told them, and clients would wait until the
+   * shard sees that leader as dead. A follower that receives the segment ignores the request.
+   */
+  static void requestRecoveryIfSuspected(LeaderContext context, RangeId rangeId, RangeState state) {
+    Member leader = context.getLoop().membership().findMember(state.getLeaderId());
+    if (state.hasActiveSegment() && leader != null && leader.liveness() != Liveness.ALIVE) {
+      SegmentInfo segment = state.getActiveSegment();
+      context
+          .peers()
+          .requests()
+          .requestRecovery(segment.getReplicas(1).getBrokerId(), rangeId, segment);
+    }
   }
 
   boolean isRecovering(int epoch) {

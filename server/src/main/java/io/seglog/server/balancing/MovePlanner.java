@@ -29,6 +29,15 @@ final class MovePlanner {
   /** Loads within this ratio count as equal, so that noise moves nothing. */
   private static final double MIN_LOAD_RATIO = 1.1;
 
+  /**
+   * A rate below both limits is mostly the trace of one recent batch, and does not predict the
+   * range's load. Such ranges move only to a broker that has little more than half of the mean
+   * load.
+   */
+  private static final double COLD_BYTES_PER_SECOND = 512;
+
+  private static final double COLD_SHARE_OF_LOAD = 0.05;
+
   record Move(RangeId rangeId, RollTarget target, long bytesPerSecond) {}
 
   private record Substitution(int sourceId, int destinationId) {}
@@ -104,6 +113,10 @@ final class MovePlanner {
   private boolean improvesBalance(Substitution substitution, long rate) {
     double sourceLoad = (double) getEstimatedLoad(substitution.sourceId());
     double destinationLoad = (double) getEstimatedLoad(substitution.destinationId());
+    boolean cold = (double) rate < Math.min(COLD_BYTES_PER_SECOND, COLD_SHARE_OF_LOAD * sourceLoad);
+    if (cold && request.getChangeBytesPerSecond() < request.getRequesterBytesPerSecond() * 3 / 4) {
+      return false;
+    }
     return sourceLoad > MIN_LOAD_RATIO * destinationLoad
         && (double) rate <= MAX_SHARE_OF_DIFFERENCE * (sourceLoad - destinationLoad);
   }

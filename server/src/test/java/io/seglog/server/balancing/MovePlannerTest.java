@@ -40,6 +40,12 @@ class MovePlannerTest {
   }
 
   @Test
+  void keepsRangesWhoseRateIsNoise() {
+    assertThat(planMoves(Role.FOLLOWER, 2, -9000, List.of(5000, 5000, 9000, 0, 0, 5000), 100, 100))
+        .isEmpty();
+  }
+
+  @Test
   void shedsOverloadedFollowerUntilItsSubstituteIsAsBusy() {
     assertThat(
             planMoves(

@@ -137,7 +137,7 @@ final class ScenarioOptions {
                 "producers",
                 "1",
                 "readers",
-                "1",
+                "0",
                 "consumers.per.reader",
                 "1"));
     values.putAll(workloadOverrides);

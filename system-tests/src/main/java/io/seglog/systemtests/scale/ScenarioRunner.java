@@ -56,7 +56,8 @@ final class ScenarioRunner implements AutoCloseable {
     driver = new TimelineDriver(new NativeDriver(context.config), context);
     runSetupStep("Created the topics", () -> TopicSetup.createTopics(driver, context.topics));
     generator = new LoadGenerator(driver, context.topics, context.config.timeout(), List::of);
-    runSetupStep("Wrote and read a record in every range", generator::fillRanges);
+    runSetupStep("Wrote a record to every range", generator::fillRanges);
+    runSetupStep("Subscribed to every range", generator::rereadTopics);
   }
 
   void runScenario(String name, Scenario scenario) throws IOException {
