@@ -39,8 +39,10 @@ public final class TopicDirectory {
   public static final Failure SHARD_UNAVAILABLE =
       Failures.create(ErrorCode.SHARD_UNAVAILABLE, "the topic's metadata shard is unavailable");
 
+  private record CachedId(TopicId topicId, long lookupNanos) {}
+
   private final AdapterContext context;
-  private final LruCache<String, TopicId> idsByName;
+  private final LruCache<String, CachedId> idsByName;
   private final Set<Integer> unavailableShardIds = new HashSet<>();
   private final Map<Integer, List<Runnable>> probeListenersByShard = new HashMap<>();
   private final LongAdder shortenedLookupCount;
@@ -72,7 +74,17 @@ public final class TopicDirectory {
 
   /** Returns the id in {@code topic}, or the last known id of its name, which may be deleted. */
   public @Nullable TopicId findCachedId(TopicSelector topic) {
-    return topic.hasId() ? topic.getTopicId() : idsByName.findValue(topic.name());
+    if (topic.hasId()) {
+      return topic.getTopicId();
+    }
+    CachedId cached = idsByName.findValue(topic.name());
+    return cached == null ? null : cached.topicId();
+  }
+
+  /** Returns whether the cached id of {@code topic} was looked up before {@code nanoTime}. */
+  public boolean isCachedBefore(TopicSelector topic, long nanoTime) {
+    CachedId cached = topic.hasId() ? null : idsByName.findValue(topic.name());
+    return cached != null && cached.lookupNanos() - nanoTime < 0;
   }
 
   /** Reports {@link #findCachedId} inline, or else looks the name up. */
@@ -81,9 +93,14 @@ public final class TopicDirectory {
     if (cachedId != null) {
       callback.accept(Result.ofValue(cachedId));
     } else {
-      lookUpTopic(
-          topic, result -> callback.accept(result.map(info -> TopicId.fromKey(info.getTopicId()))));
+      lookUpId(topic, callback);
     }
+  }
+
+  /** As {@link #lookUpTopic}, but reports only the id. */
+  public void lookUpId(TopicSelector topic, Consumer<Result<TopicId>> callback) {
+    lookUpTopic(
+        topic, result -> callback.accept(result.map(info -> TopicId.fromKey(info.getTopicId()))));
   }
 
   /**
@@ -158,7 +175,8 @@ public final class TopicDirectory {
       }
       if (result.isSuccess()) {
         idsByName.putValue(
-            result.getValue().getName(), TopicId.fromKey(result.getValue().getTopicId()));
+            result.getValue().getName(),
+            new CachedId(TopicId.fromKey(result.getValue().getTopicId()), context.getNanoTime()));
       }
       if (!failedEarly) {
         callback.accept(result);

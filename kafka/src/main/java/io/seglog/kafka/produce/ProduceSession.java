@@ -34,6 +34,7 @@ final class ProduceSession {
   private final KafkaConnection connection;
   private final AppendValidator validator;
   private final LongAdder invalidBatchCount;
+  private final long startNanos;
 
   /** The appends that wait for a lookup of their topic's id. */
   private final Map<TopicSelector, List<PartitionAppend>> unresolvedAppends = new HashMap<>();
@@ -45,6 +46,7 @@ final class ProduceSession {
     this.context = context;
     this.directory = directory;
     this.connection = connection;
+    startNanos = context.getNanoTime();
     validator = new AppendValidator(context.getEnvironment().clock());
     groups = new AppendGroup[context.broker().dataLoops().size()];
     invalidBatchCount =
@@ -69,7 +71,10 @@ final class ProduceSession {
 
   private void addTopic(PendingProduce produce, TopicProduceData topicData) {
     var topic = TopicSelector.of(topicData.name(), topicData.topicId());
-    TopicId topicId = unresolvedAppends.containsKey(topic) ? null : directory.findCachedId(topic);
+    // A new producer may not retry, so it must not meet the id of a topic that was since recreated.
+    boolean needsLookup =
+        unresolvedAppends.containsKey(topic) || directory.isCachedBefore(topic, startNanos);
+    TopicId topicId = needsLookup ? null : directory.findCachedId(topic);
     TopicProduceResponse topicResponse = produce.addTopic(topic);
     for (PartitionProduceData partition : topicData.partitionData()) {
       ByteBuf batch =
@@ -96,7 +101,7 @@ final class ProduceSession {
         unresolvedAppends.computeIfAbsent(topic, _ -> new ArrayList<>());
     appends.add(append);
     if (appends.size() == 1) {
-      directory.resolveId(topic, result -> handleTopicId(topic, result));
+      directory.lookUpId(topic, result -> handleTopicId(topic, result));
     }
   }
 

@@ -267,6 +267,19 @@ class KafkaProtocolTest {
   }
 
   @Test
+  void acceptsFirstBatchOfNewConnectionAfterTopicIsRecreated() {
+    // Seven incarnations on three brokers with two loops repeat at least one loop's cache.
+    for (int count = 0; count < 7; count++) {
+      CLUSTER.getAdmin().createTopic("recreated", 1, Map.of()).join();
+      var topic = new WireTopic(CLUSTER, "recreated");
+      try (WireClient leader = topic.connectToLeader(0)) {
+        assertThat(topic.produceBatch(leader, 0, createBatch(1, 0, 10)).errorCode()).isZero();
+      }
+      CLUSTER.getAdmin().deleteTopic("recreated").join();
+    }
+  }
+
+  @Test
   void createsMissingTopicOnlyIfRequestAllowsIt() {
     try (var connection = new WireClient(CLUSTER, 0)) {
       assertThat(
