@@ -111,6 +111,11 @@ public final class CompareCommand implements Callable<Integer> {
           System.getProperty("java.class.path"),
           PeerBenchCommand.class.getName(),
           contender.toString());
+      // A peer pays for files at each roll, and its readers may lag by seconds at saturation.
+      Collections.addAll(
+          command,
+          "--workload-set=topic.config.segment.ms=604800000",
+          "--workload-set=topic.config.retention.ms=15000");
     }
     return command;
   }
