@@ -82,7 +82,9 @@ class OperatorCommandsTest {
         "the cluster has no problem",
         () -> {
           ClusterHealth health = cluster.getAdmin().getClusterHealth().join();
-          return health.getProblemsCount() == 0 && health.getStopBlockersCount() == 0;
+          return health.getProblemsCount() == 0
+              && health.getStopBlockersCount() == 0
+              && health.getCounts().getUnderReplicatedCount() == 0;
         });
     assertThat(listSegments())
         .filteredOn(SegmentInfo::hasEndOffset)

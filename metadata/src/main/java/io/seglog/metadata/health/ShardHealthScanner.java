@@ -18,6 +18,9 @@ import java.util.function.Predicate;
 public final class ShardHealthScanner {
   public static final int MAX_STALLED_RANGE_COUNT = 10;
 
+  /** A seal waits for two replicas, so a busy cluster always has some third copies outstanding. */
+  private static final long COMPLETION_TIMEOUT_MILLIS = 10_000;
+
   private final ReplicaClassifier classifier;
   private final ShardHealth.Builder health = ShardHealth.newBuilder();
   private final SegmentCounts.Builder counts = health.getCountsBuilder();
@@ -27,14 +30,20 @@ public final class ShardHealthScanner {
     this.classifier = classifier;
   }
 
-  public static ShardHealth scanShard(TopicTable topics, ReplicaClassifier classifier) {
+  public static ShardHealth scanShard(
+      TopicTable topics, ReplicaClassifier classifier, long nowMillis) {
     var scanner = new ShardHealthScanner(classifier);
     scanner.health.setLeaderId(classifier.membership().getLocalMember().getBrokerId());
     scanner.counts.setTopicCount(topics.listTopics().size()).setRangeCount(topics.getRangeCount());
     for (Topic topic : topics.listTopics()) {
       topic.listActiveSegments().forEach(segment -> scanner.addActiveSegment(topic, segment));
     }
-    new SealedSegments(topics).countSegmentsByReplicaSet().forEach(scanner::addSealedSegments);
+    var sealedSegments = new SealedSegments(topics);
+    sealedSegments.countSegmentsByReplicaSet(_ -> true).forEach(scanner::addSealedSegments);
+    sealedSegments
+        .countSegmentsByReplicaSet(
+            sealedAtMillis -> Math.abs(nowMillis - sealedAtMillis) < COMPLETION_TIMEOUT_MILLIS)
+        .forEach(scanner::addRecentSegments);
     return scanner.health.addAllCriticalBrokerIds(scanner.criticalBrokerIds).build();
   }
 
@@ -78,6 +87,17 @@ public final class ShardHealthScanner {
     }
     if (copies.size() == 1) {
       criticalBrokerIds.add(copies.getFirst().getBrokerId());
+    }
+  }
+
+  private void addRecentSegments(ReplicaSet replicaSet, long segmentCount) {
+    long healthyCount =
+        replicaSet.replicas().stream()
+            .filter(replica -> classifier.isHealthy(replica, replicaSet))
+            .count();
+    if (healthyCount == ReplicaSet.FULL_SIZE
+        && classifier.listReadableCopies(replicaSet).size() == ReplicaSet.FULL_SIZE - 1) {
+      counts.setCompletingCount(counts.getCompletingCount() + segmentCount);
     }
   }
 

@@ -1,7 +1,6 @@
 package io.seglog.metadata.leader;
 
 import com.google.protobuf.ByteString;
-import io.seglog.metadata.health.ReplicaClassifier;
 import io.seglog.metadata.health.ShardHealthScanner;
 import io.seglog.metadata.hosting.ShardGroup;
 import io.seglog.metadata.operation.OperationClass;
@@ -26,7 +25,7 @@ final class ReadExecutor {
   }
 
   private final EncodedTopicCache encodedTopics;
-  private final ReplicaClassifier classifier;
+  private final ShardContext context;
   private final ShardGroup<?> group;
   private final ShardState state;
   private final RangeLeaderAssigner assigner;
@@ -39,7 +38,7 @@ final class ReadExecutor {
     this.group = group;
     this.state = state;
     this.assigner = assigner;
-    classifier = context.replicaClassifier();
+    this.context = context;
     encodedTopics = context.encodedTopics();
     readCount =
         context.registerCounter(
@@ -116,7 +115,9 @@ final class ReadExecutor {
       read.complete(
           state.getTopics().resolveTopic(lookup).map(topic -> encodeLookup(lookup, topic)));
     } else if (read.operation().hasGetShardHealth()) {
-      ShardHealth health = ShardHealthScanner.scanShard(state.getTopics(), classifier);
+      ShardHealth health =
+          ShardHealthScanner.scanShard(
+              state.getTopics(), context.replicaClassifier(), context.getEpochMillis());
       read.complete(
           Result.ofValue(
               OperationResult.newBuilder().setShardHealth(health).build().toByteString()));

@@ -11,6 +11,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.function.Function;
+import java.util.function.LongPredicate;
 
 /**
  * Selects a shard's sealed segments by their replica sets. Many segments share a set, so a scan
@@ -68,13 +69,16 @@ public record SealedSegments(TopicTable topics) {
     return new Page<>(matches, Optional.empty());
   }
 
-  public Map<ReplicaSet, Long> countSegmentsByReplicaSet() {
+  /** Counts the segments whose seal time, in epoch milliseconds, passes {@code sealTimeFilter}. */
+  public Map<ReplicaSet, Long> countSegmentsByReplicaSet(LongPredicate sealTimeFilter) {
     var countsByPackedSet = new HashMap<Long, Long>();
     for (Topic topic : topics.listTopics()) {
       for (int rangeIndex = 0; rangeIndex < topic.getRangeCount(); rangeIndex++) {
         SegmentChain chain = topic.getRange(rangeIndex).getChain();
         for (int index = 0; chain != null && index < chain.getSegmentCount(); index++) {
-          countsByPackedSet.merge(chain.getPackedReplicaSet(index), 1L, Long::sum);
+          if (sealTimeFilter.test(chain.getSealedAtMillis(index))) {
+            countsByPackedSet.merge(chain.getPackedReplicaSet(index), 1L, Long::sum);
+          }
         }
       }
     }

@@ -66,6 +66,10 @@ final class SegmentChain {
     return index == 0 ? baseOffset : getWord(index - 1, END_OFFSET);
   }
 
+  long getSealedAtMillis(int index) {
+    return getWord(index, SEALED_AT_MILLIS);
+  }
+
   SegmentInfo getSegment(int index) {
     long flagsAndReplicas = getWord(index, FLAGS_AND_REPLICAS);
     ReplicaSet replicaSet = storages.unpackReplicaSet(flagsAndReplicas);

@@ -59,6 +59,7 @@ final class HealthReport {
         .setSealedCount(total.getSealedCount() + counts.getSealedCount())
         .setStalledCount(total.getStalledCount() + counts.getStalledCount())
         .setUnderReplicatedCount(total.getUnderReplicatedCount() + counts.getUnderReplicatedCount())
+        .setCompletingCount(total.getCompletingCount() + counts.getCompletingCount())
         .setUnreadableCount(total.getUnreadableCount() + counts.getUnreadableCount());
     shardHealth
         .getSegmentCountsByBrokerMap()
@@ -159,7 +160,7 @@ final class HealthReport {
           counts.getUnreadableCount() + " sealed segments have no complete copy on a live broker",
           "restart the unreachable brokers on their old disks");
     }
-    if (counts.getUnderReplicatedCount() > 0) {
+    if (counts.getUnderReplicatedCount() > counts.getCompletingCount()) {
       addProblem(
           false,
           counts.getUnderReplicatedCount() + " sealed segments have fewer than three live copies",

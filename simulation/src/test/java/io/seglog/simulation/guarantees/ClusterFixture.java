@@ -221,12 +221,14 @@ final class ClusterFixture {
     return requireSuccess(admin::getClusterHealth);
   }
 
-  /** Waits until the cluster reports no problem, and any one broker is safe to stop. */
+  /** Waits until the cluster has all copies and no problem, and any one broker is safe to stop. */
   void awaitHealth() {
     waitUntil(() -> cluster.getBrokers().stream().allMatch(SimulatedBroker::isReady));
     waitUntil(() -> {
       ClusterHealth health = getHealth();
-      return health.getProblemsCount() == 0 && health.getStopBlockersCount() == 0;
+      return health.getProblemsCount() == 0
+          && health.getStopBlockersCount() == 0
+          && health.getCounts().getUnderReplicatedCount() == 0;
     });
   }
 

@@ -4,9 +4,11 @@ import static io.seglog.simulation.guarantees.ClusterFixture.TOPIC;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.seglog.protocol.Failures;
+import io.seglog.protocol.message.ClusterHealth;
 import io.seglog.protocol.message.Empty;
 import io.seglog.runtime.simulated.SimulatedDisk;
 import io.seglog.simulation.cluster.SimulatedBroker;
+import java.time.Duration;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -60,6 +62,26 @@ class FailingDiskTest {
 
     assertThat(fixture.getRecordIds("other")).hasSize(1);
     assertThat(fixture.sumCounter("storage_io_errors")).isZero();
+    fixture.awaitHealth();
+  }
+
+  @Test
+  void reportsNoProblemWhileThirdReplicaOfNewSealLags() {
+    fixture.appendRecords(1);
+    fixture.listActiveReplicas().stream()
+        .skip(1)
+        .filter(broker -> broker.getId() != fixture.getShard(0).getLeaderId())
+        .findFirst()
+        .orElseThrow()
+        .getMachine()
+        .getDisk()
+        .setLatency(Duration.ofMillis(200), Duration.ofMillis(201));
+
+    fixture.appendRecords(20);
+
+    ClusterHealth health = fixture.getHealth();
+    assertThat(health.getCounts().getUnderReplicatedCount()).isPositive();
+    assertThat(health.getProblemsList()).isEmpty();
     fixture.awaitHealth();
   }
 

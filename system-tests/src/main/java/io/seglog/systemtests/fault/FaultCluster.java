@@ -90,7 +90,13 @@ final class FaultCluster extends TestCluster {
     stopBrokers(List.of(brokerId));
   }
 
-  /** Describes why the cluster is not yet fully replicated and ready for another fault. */
+  /** Unlike {@link #findProblem}, also reports new seals, so it needs a cluster without load. */
+  Optional<String> findMissingCopies() {
+    long count = getAdmin().getClusterHealth().join().getCounts().getUnderReplicatedCount();
+    return count == 0 ? Optional.empty() : Optional.of(count + " segments lack a copy");
+  }
+
+  /** Describes why the cluster is not yet repaired and ready for another fault. */
   Optional<String> findProblem() {
     requireNoUnexpectedExit();
     try {

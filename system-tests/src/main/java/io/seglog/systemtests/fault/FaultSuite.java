@@ -10,7 +10,9 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.SplittableRandom;
+import java.util.function.Supplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -51,7 +53,8 @@ public final class FaultSuite {
           recordAndCheck(
               cluster.createClientConfig(),
               cluster.readState().kafkaBootstrap(),
-              () -> injectFaults(cluster, faultTypes));
+              () -> injectFaults(cluster, faultTypes),
+              cluster::findMissingCopies);
       if (!violations.isEmpty()) {
         cluster.retainLogs();
       }
@@ -65,11 +68,15 @@ public final class FaultSuite {
     return recordAndCheck(
         config,
         kafkaBootstrap,
-        () -> Polling.waitUntil(options.duration(), recording.getHistory()::hasViolations));
+        () -> Polling.waitUntil(options.duration(), recording.getHistory()::hasViolations),
+        Optional::empty);
   }
 
   private List<Violation> recordAndCheck(
-      ClientConfig config, String kafkaBootstrap, FaultPhase faultPhase)
+      ClientConfig config,
+      String kafkaBootstrap,
+      FaultPhase faultPhase,
+      Supplier<Optional<String>> idleProblemFinder)
       throws InterruptedException {
     History history = recording.getHistory();
     try {
@@ -86,6 +93,7 @@ public final class FaultSuite {
       faultPhase.runFaults();
       awaitProgress();
       clients.forEach(RecordingClients::stopOperations);
+      recording.awaitAbsence(idleProblemFinder);
       LOG.info("Reading all records back");
       history.beginFinalReads();
       clients.forEach(RecordingClients::readAllRanges);
