@@ -14,8 +14,10 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
 
@@ -35,6 +37,11 @@ class GroupFailoverTest {
 
   private final List<CheckedGroup> groups = new ArrayList<>();
 
+  @BeforeEach
+  void createProbeTopic() {
+    createTopic("probe");
+  }
+
   @AfterEach
   void stopGroups() {
     groups.forEach(CheckedGroup::requestStop);
@@ -44,7 +51,8 @@ class GroupFailoverTest {
   @Test
   void keepsCommitsThroughMemberChurnAndCoordinatorLoss() {
     createTopic("clicks");
-    int coordinatorId = startGroups(List.of("clicks"), /* autoCommit= */ false);
+    int coordinatorId = cluster.getBrokerIds().getFirst();
+    startGroups(List.of("clicks"), /* autoCommit= */ false, id -> id == coordinatorId);
     produceAndAwaitGroups("clicks", RANGE_COUNT, () -> {});
     produceAndAwaitGroups("clicks", RANGE_COUNT, () -> groups.forEach(CheckedGroup::addMember));
     produceAndAwaitGroups("clicks", RANGE_COUNT, () -> cluster.killBrokers(List.of(coordinatorId)));
@@ -67,7 +75,9 @@ class GroupFailoverTest {
             .findFirst()
             .orElseThrow()
             .getName();
-    startGroups(List.of("affected", healthy), /* autoCommit= */ true);
+    startGroups(List.of("affected", healthy), /* autoCommit= */ true, failedIds::contains);
+    startGroups(
+        List.of("affected", healthy), /* autoCommit= */ true, id -> !failedIds.contains(id));
     produceAndAwaitGroups("affected", 2 * RANGE_COUNT, () -> {});
 
     // The healthy topic has no segment yet, which could lose all its replicas here.
@@ -82,16 +92,21 @@ class GroupFailoverTest {
     return cluster.getAdmin().createTopic(name, RANGE_COUNT, Map.of()).join();
   }
 
-  /** Starts groups of two members that all have one coordinator, and returns its id. */
-  private int startGroups(List<String> topics, boolean autoCommit) {
-    createTopic("probe");
-    int coordinatorId = CheckedGroup.findCoordinator(cluster, "probe", "probe");
+  private int findCoordinator(String group) {
+    return CheckedGroup.findCoordinator(cluster, "probe", group);
+  }
+
+  /**
+   * Starts a group of two members per protocol, each with a coordinator that matches {@code
+   * coordinatorFilter}.
+   */
+  private void startGroups(
+      List<String> topics, boolean autoCommit, IntPredicate coordinatorFilter) {
     for (MemberDriver.Protocol protocol : MemberDriver.Protocol.values()) {
       String name =
           IntStream.range(0, 1000)
               .mapToObj(index -> protocol + "-" + index)
-              .filter(candidate ->
-                  CheckedGroup.findCoordinator(cluster, "probe", candidate) == coordinatorId)
+              .filter(candidate -> coordinatorFilter.test(findCoordinator(candidate)))
               .findFirst()
               .orElseThrow();
       var group =
@@ -101,7 +116,6 @@ class GroupFailoverTest {
       group.addMember();
       group.addMember();
     }
-    return coordinatorId;
   }
 
   /**
