@@ -32,6 +32,19 @@ public record ConsumerMembership(HostedGroup group) {
   /** Throws an {@link ApiException} if the request is refused. */
   public ConsumerGroupHeartbeatResponseData handleHeartbeat(
       MemberClient client, ConsumerGroupHeartbeatRequestData request) {
+    ConsumerGroupHeartbeatResponseData response = applyHeartbeat(client, request);
+    if (response.assignment() != null) {
+      GroupMembers.MemberState member = group.getMembers().getMember(response.memberId());
+      if (member.assignmentHistory == null || request.memberEpoch() == GroupMethods.JOIN_EPOCH) {
+        member.assignmentHistory = new AssignmentHistory(group.getStateMachine());
+      }
+      member.assignmentHistory.addAssignment(response.assignment());
+    }
+    return response;
+  }
+
+  private ConsumerGroupHeartbeatResponseData applyHeartbeat(
+      MemberClient client, ConsumerGroupHeartbeatRequestData request) {
     if (request.memberEpoch() < GroupMethods.JOIN_EPOCH) {
       return group.getStateMachine().applyHeartbeat(client, request);
     }
@@ -76,7 +89,7 @@ public record ConsumerMembership(HostedGroup group) {
     var client =
         new MemberClient(NATIVE_CLIENT_ID, request.getClientHost(), NATIVE_REQUEST_VERSION);
     try {
-      return Result.ofValue(toNativeResponse(handleHeartbeat(client, kafkaRequest)));
+      return Result.ofValue(toNativeResponse(applyHeartbeat(client, kafkaRequest)));
     } catch (ApiException e) {
       return Result.ofFailure(GroupErrors.toFailure(e));
     }

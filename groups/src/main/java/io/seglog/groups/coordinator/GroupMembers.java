@@ -9,6 +9,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 
 /** What the coordinator knows about each member in addition to the state machine. */
 final class GroupMembers {
@@ -43,6 +44,9 @@ final class GroupMembers {
 
     /** The subscribed topics that a classic member's last assignment had to omit. */
     Set<String> withheldTopics = Set.of();
+
+    /** Null unless the member is a Kafka client that uses KIP-848. */
+    @Nullable AssignmentHistory assignmentHistory;
 
     long lastCommitSequence;
 

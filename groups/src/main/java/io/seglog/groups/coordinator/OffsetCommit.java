@@ -13,6 +13,7 @@ import io.seglog.protocol.message.GroupCommitRequest;
 import io.seglog.protocol.message.GroupOffsetsResponse;
 import io.seglog.protocol.message.TopicOffsets;
 import io.seglog.runtime.FanOut;
+import java.util.List;
 import java.util.function.Consumer;
 import org.apache.kafka.common.errors.ApiException;
 import org.apache.kafka.common.protocol.Errors;
@@ -90,6 +91,7 @@ record OffsetCommit(CoordinatorContext context, HostedGroup group, GroupCommitRe
     }
     if (request.hasMember()) {
       group.getStateMachine().checkCommit(request.getMember(), topic, offsets.getOffsetsList());
+      checkAssignmentHistory(request.getMember().getMemberId(), topic, offsets.getOffsetsList());
     } else if (group.hasMembers()) {
       if (offsets.getOffsetsList().stream().anyMatch(CommittedOffset::hasOffset)) {
         throw GroupErrors.toException(GroupCoordinator.createNotEmptyFailure(group.getName()));
@@ -97,6 +99,17 @@ record OffsetCommit(CoordinatorContext context, HostedGroup group, GroupCommitRe
       if (group.listSubscribedTopics().contains(topic.name())) {
         throw Errors.GROUP_SUBSCRIBED_TO_TOPIC.exception();
       }
+    }
+  }
+
+  /** As in Kafka, a member may commit any offset of a topic to which it does not subscribe. */
+  private void checkAssignmentHistory(
+      String memberId, AssignableTopic topic, List<CommittedOffset> offsets) {
+    AssignmentHistory history = group.getMembers().getMember(memberId).assignmentHistory;
+    GroupMembers.Subscription subscription = group.getMembers().getSubscription(memberId);
+    if (history != null
+        && (subscription.topics().contains(topic.name()) || !subscription.pattern().isEmpty())) {
+      history.checkAssigned(topic, offsets);
     }
   }
 

@@ -7,6 +7,8 @@ import io.seglog.groups.coordinator.ClassicMembership;
 import io.seglog.groups.coordinator.HostedGroup;
 import io.seglog.groups.statemachine.MemberClient;
 import io.seglog.protocol.message.BrokerState;
+import io.seglog.protocol.message.CommittingMember;
+import io.seglog.protocol.message.ErrorCode;
 import io.seglog.server.ControlLoop;
 import java.nio.ByteBuffer;
 import java.time.Duration;
@@ -107,6 +109,19 @@ class KafkaMembershipTest {
     assertThat(listTopicsAfterHeartbeats(35)).containsExactlyInAnyOrder("clicks-eu", "clicks-us");
   }
 
+  /** Kafka's Java consumer sends a commit from before a coordinator move with its new epoch. */
+  @Test
+  void refusesCommitOfRangeThatMemberLostBeforeItJoinedAgain() {
+    cluster.createTopic("clicks", 1);
+    joinConsumerGroup("owner");
+    cluster.simulator.runFor(Duration.ofSeconds(1));
+    assertThat(cluster.sendCommit(joinConsumerGroup("owner"), "clicks", 20)).isEmpty();
+
+    assertThat(cluster.sendCommit(joinConsumerGroup("former-owner"), "clicks", 10))
+        .contains(ErrorCode.STALE_MEMBER_EPOCH);
+    assertThat(cluster.fetchOffsets("clicks")).containsExactly(20L);
+  }
+
   @ParameterizedTest
   @ValueSource(strings = {"(", "((a{1000}){1,1000}){1000,}"})
   void refusesMalformedOrOversizedPattern(String pattern) {
@@ -142,6 +157,18 @@ class KafkaMembershipTest {
                 .setRebalanceTimeoutMs(60_000)
                 .setTopicPartitions(List.of())
                 .setSubscribedTopicRegex(pattern));
+  }
+
+  private CommittingMember joinConsumerGroup(String memberId) {
+    var request =
+        new ConsumerGroupHeartbeatRequestData()
+            .setGroupId(GROUP)
+            .setMemberId(memberId)
+            .setRebalanceTimeoutMs(60_000)
+            .setTopicPartitions(List.of())
+            .setSubscribedTopicNames(List.of("clicks"));
+    int epoch = group.getConsumerMembership().handleHeartbeat(CLIENT, request).memberEpoch();
+    return CommittingMember.newBuilder().setMemberId(memberId).setEpoch(epoch).build();
   }
 
   private String reserveMemberId() {
