@@ -102,10 +102,11 @@ record TopicReport(
 
   private static Segment convertSegment(SegmentInfo segment) {
     boolean sealed = segment.hasEndOffset();
+    String sealedState = segment.getUnclean() ? "SEALED_UNCLEAN" : "SEALED";
     return new Segment(
         segment.getBaseOffset(),
         sealed ? segment.getEndOffset() : null,
-        sealed ? "SEALED" : "ACTIVE",
+        sealed ? sealedState : "ACTIVE",
         segment.getReplicasList().stream().map(BrokerIdentity::getBrokerId).toList(),
         sealed ? segment.getSizeBytes() : null,
         segment.getEpoch());

@@ -119,7 +119,7 @@ final class KafkaClients implements RecordingClients {
   @Override
   public void readAllRanges() {
     try (var reader = new PartitionReader()) {
-      recording.awaitAbsence(reader::readAndFindLaggingPartition);
+      recording.awaitReaders(reader::readAndFindLaggingPartition);
     }
   }
 

@@ -58,7 +58,7 @@ final class NativeClients implements RecordingClients, ClusterAccess {
   @Override
   public void awaitProgress() {
     forEachWorkload(Workload::resetProgress);
-    awaitAbsence(Workload::probeProducers);
+    recording.awaitAbsence(() -> findProblem(Workload::probeProducers));
   }
 
   @Override
@@ -67,13 +67,13 @@ final class NativeClients implements RecordingClients, ClusterAccess {
     awaitResults();
     forEachWorkload(Workload::lookUpTopics);
     awaitResults();
-    awaitAbsence(Workload::findLaggingReader);
+    recording.awaitReaders(() -> findProblem(Workload::findLaggingReader));
   }
 
   @Override
   public void readAllRanges() {
     forEachWorkload(Workload::readAllRanges);
-    awaitAbsence(Workload::findLaggingReader);
+    recording.awaitReaders(() -> findProblem(Workload::findLaggingReader));
     forEachWorkload(Workload::lookUpTopics);
     awaitResults();
   }
@@ -114,15 +114,15 @@ final class NativeClients implements RecordingClients, ClusterAccess {
   }
 
   private void awaitResults() {
-    awaitAbsence(workload -> workload.getMonitor().findRunningOperation());
+    recording.awaitAbsence(
+        () -> findProblem(workload -> workload.getMonitor().findRunningOperation()));
   }
 
-  /** Calls {@code problemFinder} for every workload in each poll, because it may send probes. */
-  private void awaitAbsence(Function<Workload, Optional<String>> problemFinder) {
-    recording.awaitAbsence(() ->
-        callOnLoop(() -> workloads.stream().map(problemFinder).toList()).stream()
-            .flatMap(Optional::stream)
-            .findFirst());
+  /** Calls {@code problemFinder} for every workload, because it may send probes. */
+  private Optional<String> findProblem(Function<Workload, Optional<String>> problemFinder) {
+    return callOnLoop(() -> workloads.stream().map(problemFinder).toList()).stream()
+        .flatMap(Optional::stream)
+        .findFirst();
   }
 
   private void forEachWorkload(Consumer<Workload> action) {

@@ -40,6 +40,17 @@ final class Recording {
     history.addViolation(cause);
   }
 
+  /**
+   * Waits until {@code lagFinder} describes no reader. The timeout restarts whenever the described
+   * offset changes, because the backlog grows with the duration of the run.
+   */
+  void awaitReaders(Supplier<Optional<String>> lagFinder) {
+    for (Optional<String> lag = lagFinder.get(); lag.isPresent(); lag = lagFinder.get()) {
+      String description = lag.get();
+      awaitAbsence(() -> lagFinder.get().filter(description::equals));
+    }
+  }
+
   /** Waits until {@code problemFinder} finds nothing. Throws at the timeout or any violation. */
   void awaitAbsence(Supplier<Optional<String>> problemFinder) {
     long startNanos = System.nanoTime();
