@@ -155,6 +155,19 @@ public final class GroupService {
         callback);
   }
 
+  /** As {@link #listGroups}, for the groups that this broker coordinates. */
+  public void listLocalGroups(Consumer<Result<List<GroupSummary>>> callback) {
+    listingLimiter.<Result<GroupListing>>submitTask(
+        done -> new GroupLister(shards).addStoredGroups(List.of(coordinator.listGroups()), done),
+        result -> callback.accept(result.map(this::selectLocalGroups)));
+  }
+
+  private List<GroupSummary> selectLocalGroups(GroupListing listing) {
+    return listing.getGroupsList().stream()
+        .filter(group -> locator.checkLocalCoordinator(group.getGroup()).isSuccess())
+        .toList();
+  }
+
   private void listGroupsOfBroker(Member broker, Consumer<GroupListing> callback) {
     listMethod.callBroker(
         broker,

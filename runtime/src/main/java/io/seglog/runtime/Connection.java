@@ -33,6 +33,12 @@ public interface Connection {
   /** Stops or resumes delivery after the current frame, which applies backpressure to the peer. */
   void setReadingPaused(boolean paused);
 
+  /**
+   * Defers the close event until the frames that the peer sent before it closed are delivered.
+   * Without this call, they may be discarded if reading is paused at that moment.
+   */
+  default void enableDrainOnPeerClose() {}
+
   /** Sets the size above which a received frame closes the connection before it is buffered. */
   void setMaxFrameBytes(int maxFrameBytes);
 

@@ -30,6 +30,9 @@ import org.apache.kafka.common.protocol.Errors;
 public final class ClassicMembership {
   private static final int RESERVED_ID_SIZE_BYTES = 512;
 
+  /** Two bytes of a payload can become an object when it is parsed. */
+  private static final int HEAP_BYTES_PER_PAYLOAD_BYTE = 16;
+
   private final EventLoop eventLoop;
   private final HostedGroup group;
   private final MemoryAccount assignmentMemory;
@@ -55,6 +58,7 @@ public final class ClassicMembership {
             + request.protocols().stream()
                 .mapToLong(protocol -> 64L + protocol.name().length() + protocol.metadata().length)
                 .sum();
+    checkPayloadSize(opaqueBytes);
     var subscription =
         Subscription.estimateSubscription(
             ClassicPayloads.readSubscribedTopics(request), "", opaqueBytes);
@@ -93,6 +97,7 @@ public final class ClassicMembership {
       MemberClient client, SyncGroupRequestData request, Consumer<SyncGroupResponseData> callback) {
     long assignmentBytes =
         request.assignments().stream().mapToLong(member -> member.assignment().length).sum();
+    checkPayloadSize(assignmentBytes);
     group.checkCapacity(assignmentBytes - assignmentMemory.getTotalBytes());
     var future = new CompletableFuture<SyncGroupResponseData>();
     group.getStateMachine().applyClassicSync(client, request, future);
@@ -143,6 +148,15 @@ public final class ClassicMembership {
 
   void close() {
     waitingRequests.values().forEach(request -> request.accept(Errors.NOT_COORDINATOR));
+  }
+
+  private void checkPayloadSize(long sizeBytes) {
+    long maxBytes = group.getMemory().getLimitBytes() / HEAP_BYTES_PER_PAYLOAD_BYTE;
+    if (sizeBytes > maxBytes) {
+      throw Errors.INVALID_REQUEST.exception(
+          "payload sizeBytes=%d must be at most %d; see group.memory.bytes"
+              .formatted(sizeBytes, maxBytes));
+    }
   }
 
   private Set<String> selectWithheldTopics(String memberId) {

@@ -43,7 +43,7 @@ public record CoordinatorLocator(Membership membership, BooleanSupplier isJoined
   }
 
   /** Succeeds if this broker is the coordinator of {@code group}. */
-  Result<Empty> checkLocalCoordinator(String group) {
+  public Result<Empty> checkLocalCoordinator(String group) {
     return findCoordinator(group)
         .flatMap(coordinator ->
             isLocal(coordinator)

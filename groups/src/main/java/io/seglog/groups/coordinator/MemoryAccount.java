@@ -36,6 +36,10 @@ final class MemoryAccount {
         : parent.hasCapacity(growthBytes);
   }
 
+  long getLimitBytes() {
+    return limitBytes;
+  }
+
   /** Returns the size including all children. */
   long getTotalBytes() {
     return totalBytes;

@@ -16,6 +16,8 @@ import org.apache.kafka.coordinator.group.GroupCoordinatorConfig;
 final class RequestChecks {
   private static final int MAX_ID_LENGTH = 255;
   private static final int MAX_EXPANDED_PATTERN_LENGTH = 20_000;
+  private static final int MAX_EXPANDED_OPERATOR_COUNT = 500;
+  private static final Pattern OPERATOR = Pattern.compile("[(|?*+{^$]|\\\\[AbBz]");
   private static final Pattern COUNTED_REPETITION =
       Pattern.compile("(\\)|\\\\E)?\\{(?:\\d{1,4},)?(\\d{1,4}),?}");
 
@@ -68,9 +70,12 @@ final class RequestChecks {
     }
   }
 
-  /** RE2/J expands counted repetitions, so a few nested ones would exhaust the heap. */
-  private static void checkPatternSize(String pattern) {
-    double expandedLength = pattern.length();
+  /**
+   * RE2/J expands counted repetitions, so a few nested ones would exhaust the heap. It also
+   * recurses once per operator, so thousands would overflow the stack.
+   */
+  static void checkPatternSize(String pattern) {
+    double groupRepetitionCount = 1;
     int maxCharacterRepetitionCount = 1;
     Matcher matcher = COUNTED_REPETITION.matcher(pattern);
     while (matcher.find()) {
@@ -78,13 +83,20 @@ final class RequestChecks {
       if (matcher.group(1) == null) {
         maxCharacterRepetitionCount = Math.max(maxCharacterRepetitionCount, count);
       } else {
-        expandedLength *= count;
+        groupRepetitionCount *= count;
       }
     }
-    if (expandedLength * maxCharacterRepetitionCount > MAX_EXPANDED_PATTERN_LENGTH) {
+    if (pattern.length() * groupRepetitionCount * maxCharacterRepetitionCount
+        > MAX_EXPANDED_PATTERN_LENGTH) {
       throw Errors.INVALID_REGULAR_EXPRESSION.exception(
           "the length of pattern %s times its repetition counts must be at most %d"
               .formatted(Failures.quoteText(pattern), MAX_EXPANDED_PATTERN_LENGTH));
+    }
+    if ((double) OPERATOR.matcher(pattern).results().count() * groupRepetitionCount
+        > MAX_EXPANDED_OPERATOR_COUNT) {
+      throw Errors.INVALID_REGULAR_EXPRESSION.exception(
+          "the operator count of pattern %s times its repetition counts must be at most %d"
+              .formatted(Failures.quoteText(pattern), MAX_EXPANDED_OPERATOR_COUNT));
     }
   }
 

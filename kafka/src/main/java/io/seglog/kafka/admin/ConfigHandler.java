@@ -81,7 +81,7 @@ public record ConfigHandler(AdminOperations operations) {
 
   private void describeConfigs(KafkaCall<DescribeConfigsRequest> call) {
     FanOut.collectValues(
-        call.getRequest().data().resources(),
+        call.getRequest().data().resources().stream().distinct().toList(),
         this::describeResource,
         results -> call.sendResponse(new DescribeConfigsResponseData().setResults(results)));
   }

@@ -62,6 +62,8 @@ public final class KafkaConnection implements ConnectionHandler {
     this.maxRequestHeapBytes = maxRequestHeapBytes;
     responses = new ResponseQueue(connection);
     throttle = new Throttle(environment, this::updateReading);
+    // A producer with acks=0 closes as soon as its socket has taken the last request.
+    connection.enableDrainOnPeerClose();
   }
 
   public void setGuard(CallGuard guard) {

@@ -66,15 +66,15 @@ record GroupAdminHandler(GroupService groups) {
   }
 
   /**
-   * Lists the whole cluster's groups, because a client of a large cluster knows only some brokers.
+   * Lists only this coordinator's groups, because clients concatenate the answers of all brokers.
    */
   void listGroups(ListGroupsRequest request, Consumer<Result<ApiMessage>> callback) {
-    groups.listGroups(result ->
+    groups.listLocalGroups(result ->
         callback.accept(
-            result.map(listing ->
+            result.map(summaries ->
                 new ListGroupsResponseData()
                     .setGroups(
-                        listing.getGroupsList().stream()
+                        summaries.stream()
                             .filter(group ->
                                 matchesFilter(request.data().statesFilter(), group.getState())
                                     && matchesFilter(request.data().typesFilter(), group.getType()))
@@ -122,7 +122,14 @@ record GroupAdminHandler(GroupService groups) {
                           .setGroupState(summary.getState())
                           .setProtocolType(summary.getProtocolType()))));
     } else {
-      callback.accept(group.map(GroupStateMachine::describeClassicGroup));
+      // As in Kafka, a group of another type is unknown to this API.
+      callback.accept(
+          group
+              .map(GroupStateMachine::describeClassicGroup)
+              .flatMap(description ->
+                  description.errorCode() == Errors.NONE.code()
+                      ? Result.ofValue(description)
+                      : GroupLister.createUnknownGroupResult(name)));
     }
   }
 

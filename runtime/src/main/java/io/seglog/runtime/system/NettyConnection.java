@@ -40,6 +40,7 @@ final class NettyConnection extends ChannelInboundHandlerAdapter implements Conn
   private static final short TLS_ALERT_PREFIX = 0x1503;
   private static final int MIN_READ_BYTES = 2 << 10;
   private static final int MAX_READ_BYTES = 256 << 10;
+  private static final long DRAIN_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(30);
 
   private final Address remoteAddress;
   private final FrameAssembler assembler = new FrameAssembler();
@@ -55,6 +56,11 @@ final class NettyConnection extends ChannelInboundHandlerAdapter implements Conn
   private boolean readingPaused;
   private volatile boolean transferring;
   private boolean dataReceived;
+  private boolean drainEnabled;
+
+  /** Whether the socket is closed, and received frames wait for reading to resume. */
+  private boolean draining;
+
   private boolean closed;
 
   NettyConnection(NettyEventLoop eventLoop, Address remoteAddress) {
@@ -112,7 +118,7 @@ final class NettyConnection extends ChannelInboundHandlerAdapter implements Conn
 
   @Override
   public void sendFrame(ByteBuf frame) {
-    if (closed) {
+    if (closed || draining) {
       frame.release();
     } else if (channel == null) {
       framesBeforeConnect.add(frame);
@@ -140,7 +146,9 @@ final class NettyConnection extends ChannelInboundHandlerAdapter implements Conn
   @Override
   public boolean isWritable() {
     return !closed
-        && (channel == null ? bytesBeforeConnect <= WRITE_LIMIT_BYTES : channel.isWritable());
+        && (channel == null
+            ? bytesBeforeConnect <= WRITE_LIMIT_BYTES
+            : draining || channel.isWritable());
   }
 
   @Override
@@ -155,6 +163,11 @@ final class NettyConnection extends ChannelInboundHandlerAdapter implements Conn
         eventLoop.execute(this::deliverFrames);
       }
     }
+  }
+
+  @Override
+  public void enableDrainOnPeerClose() {
+    drainEnabled = true;
   }
 
   @Override
@@ -222,18 +235,14 @@ final class NettyConnection extends ChannelInboundHandlerAdapter implements Conn
   @Override
   public void channelWritabilityChanged(ChannelHandlerContext context) {
     if (!transferring && isWritable()) {
-      eventLoop.execute(() -> {
-        if (!transferring && !closed) {
-          requireNonNull(handler).onWritable();
-        }
-      });
+      eventLoop.execute(this::reportWritable);
     }
   }
 
   @Override
   public void channelInactive(ChannelHandlerContext context) {
     if (!transferring) {
-      reportPeerClose();
+      handlePeerClose();
     }
   }
 
@@ -270,7 +279,7 @@ final class NettyConnection extends ChannelInboundHandlerAdapter implements Conn
     if (movedChannel.isActive()) {
       movedChannel.config().setAutoRead(!readingPaused);
     } else {
-      reportPeerClose();
+      handlePeerClose();
     }
   }
 
@@ -301,11 +310,36 @@ final class NettyConnection extends ChannelInboundHandlerAdapter implements Conn
           ErrorCode.OUTCOME_UNKNOWN,
           "cannot handle a frame from " + remoteAddress + ": " + e.getMessage());
     }
+    if (draining && !hasPausedFrames()) {
+      reportPeerClose();
+    }
   }
 
   private void reportMemoryUsage() {
     if (memoryAccount != null) {
       memoryAccount.updateUsage();
+    }
+  }
+
+  private boolean hasPausedFrames() {
+    return readingPaused && assembler.getBufferedBytes() > 0;
+  }
+
+  private void handlePeerClose() {
+    if (!drainEnabled || assembler.getBufferedBytes() == 0) {
+      reportPeerClose();
+      return;
+    }
+    draining = true;
+    eventLoop.schedule(DRAIN_TIMEOUT_NANOS, this::reportPeerClose);
+    // The handler may have paused because the closed socket was not writable.
+    eventLoop.execute(this::reportWritable);
+    eventLoop.execute(this::deliverFrames);
+  }
+
+  private void reportWritable() {
+    if (!transferring && !closed) {
+      requireNonNull(handler).onWritable();
     }
   }
 

@@ -129,6 +129,14 @@ class KafkaMembershipTest {
         .isInstanceOf(InvalidRegularExpression.class);
   }
 
+  @Test
+  void refusesOversizedSubscriptionBeforeParsingIt() {
+    JoinGroupRequestData request = createJoin("");
+    request.protocols().find("range").setMetadata(new byte[8 << 20]);
+    assertThatThrownBy(() -> classic.joinGroup(CLIENT, request, _ -> {}))
+        .hasMessageContaining("payload sizeBytes");
+  }
+
   private List<String> listTopicsAfterHeartbeats(int heartbeatCount) {
     for (int i = 0; i < heartbeatCount; i++) {
       subscribeToPattern("clicks-[a-z]{2}");

@@ -5,11 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.seglog.groups.coordinator.GroupSettings;
 import io.seglog.runtime.Address;
 import io.seglog.systemtests.ClusterExtension;
-import io.seglog.systemtests.TestCluster;
-import java.io.DataInputStream;
-import java.io.IOException;
-import java.net.Socket;
-import java.nio.ByteBuffer;
+import io.seglog.systemtests.kafka.WireClient;
 import java.util.List;
 import java.util.Map;
 import org.apache.kafka.common.message.DeleteGroupsRequestData;
@@ -42,13 +38,13 @@ import org.apache.kafka.common.requests.JoinGroupRequest;
 import org.apache.kafka.common.requests.JoinGroupResponse;
 import org.apache.kafka.common.requests.LeaveGroupRequest;
 import org.apache.kafka.common.requests.ListGroupsRequest;
+import org.apache.kafka.common.requests.ListGroupsResponse;
 import org.apache.kafka.common.requests.OffsetCommitRequest;
 import org.apache.kafka.common.requests.OffsetFetchRequest;
 import org.apache.kafka.common.requests.OffsetFetchResponse;
-import org.apache.kafka.common.requests.RequestHeader;
 import org.apache.kafka.common.requests.SyncGroupRequest;
 import org.apache.kafka.common.requests.SyncGroupResponse;
-import org.apache.kafka.common.utils.Utils;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -62,30 +58,13 @@ class GroupApiVersionsTest {
   private static final byte[] PAYLOAD = {1, 2, 3};
 
   /** Sends each request at {@code maxVersion}, or at the nearest version of its API. */
-  private record VersionedClient(Socket socket, int maxVersion) {
-    AbstractResponse sendRequest(AbstractRequest.Builder<?> builder) throws IOException {
+  private record VersionedClient(WireClient connection, int maxVersion) {
+    AbstractResponse sendRequest(AbstractRequest.Builder<?> builder) {
       ApiKeys key = builder.apiKey();
-      var header =
-          new RequestHeader(
-              key,
-              (short) Math.clamp(maxVersion, key.oldestVersion(), key.latestVersion(false)),
-              "test",
-              1);
-      byte[] request =
-          Utils.toArray(builder.build(header.apiVersion()).serializeWithHeader(header));
-      socket
-          .getOutputStream()
-          .write(
-              ByteBuffer.allocate(Integer.BYTES + request.length)
-                  .putInt(request.length)
-                  .put(request)
-                  .array());
-      var input = new DataInputStream(socket.getInputStream());
-      AbstractResponse response =
-          AbstractResponse.parseResponse(
-              ByteBuffer.wrap(input.readNBytes(input.readInt())), header);
+      short version = (short) Math.clamp(maxVersion, key.oldestVersion(), key.latestVersion(false));
+      AbstractResponse response = connection.callApi(builder.build(version));
       assertThat(response.errorCounts().keySet())
-          .as("%s", header)
+          .as("%s version %d", key, version)
           .isNotEmpty()
           .isSubsetOf(Errors.NONE, Errors.MEMBER_ID_REQUIRED);
       return response;
@@ -94,25 +73,20 @@ class GroupApiVersionsTest {
 
   @ParameterizedTest
   @ValueSource(ints = {0, 1, 2, 3, 4, 5, 6, 7, 8, 9})
-  void servesMemberFromJoinToGroupDeletion(int maxVersion) throws IOException {
+  void servesMemberFromJoinToGroupDeletion(int maxVersion) {
     String name = "version-" + maxVersion;
     cluster.getAdmin().createTopic(name, 1, Map.of()).join();
-    Address address =
-        Address.parseList(
-                cluster
-                    .readState()
-                    .getBroker(CheckedGroup.findCoordinator(cluster, name, name))
-                    .kafkaAddress())
-            .getFirst();
-    try (var socket = new Socket(address.host(), address.port())) {
-      socket.setSoTimeout(Math.toIntExact(TestCluster.TIMEOUT.toMillis()));
-      var client = new VersionedClient(socket, maxVersion);
+    int coordinatorId = CheckedGroup.findCoordinator(cluster, name, name);
+    try (var connection = new WireClient(cluster, coordinatorId)) {
+      var client = new VersionedClient(connection, maxVersion);
       var found =
           (FindCoordinatorResponse)
               client.sendRequest(
                   new FindCoordinatorRequest.Builder(
                       new FindCoordinatorRequestData().setKey(name)));
-      assertThat(found.coordinators().getFirst().port()).isEqualTo(address.port());
+      assertThat(found.coordinators().getFirst().port())
+          .isEqualTo(
+              Address.parse(cluster.readState().getBroker(coordinatorId).kafkaAddress()).port());
 
       JoinGroupResponseData member = joinGroup(client, name);
       client.sendRequest(
@@ -136,8 +110,31 @@ class GroupApiVersionsTest {
     }
   }
 
-  private static JoinGroupResponseData joinGroup(VersionedClient client, String name)
-      throws IOException {
+  /** As librdkafka does, describes each group on the broker that lists it. */
+  @Test
+  void listsNativeGroupOnOneBrokerAndDescribesItInVersionZero() {
+    String name = "native";
+    cluster.getAdmin().createTopic(name, 1, Map.of()).join();
+    cluster.runCommand("consume native --group native --until-end").requireSuccess();
+    int listingCount = 0;
+    for (int brokerId : cluster.getBrokerIds()) {
+      try (var connection = new WireClient(cluster, brokerId)) {
+        var client = new VersionedClient(connection, 0);
+        var listing =
+            (ListGroupsResponse)
+                client.sendRequest(new ListGroupsRequest.Builder(new ListGroupsRequestData()));
+        if (listing.data().groups().stream().anyMatch(group -> group.groupId().equals(name))) {
+          listingCount++;
+          client.sendRequest(
+              new DescribeGroupsRequest.Builder(
+                  new DescribeGroupsRequestData().setGroups(List.of(name))));
+        }
+      }
+    }
+    assertThat(listingCount).isOne();
+  }
+
+  private static JoinGroupResponseData joinGroup(VersionedClient client, String name) {
     var join =
         new JoinGroupRequestData()
             .setGroupId(name)
@@ -173,7 +170,7 @@ class GroupApiVersionsTest {
   }
 
   private static void commitAndFetchOffset(
-      VersionedClient client, String name, JoinGroupResponseData member) throws IOException {
+      VersionedClient client, String name, JoinGroupResponseData member) {
     var topic =
         new OffsetCommitRequestTopic()
             .setName(name)

@@ -10,6 +10,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.seglog.protocol.message.Route;
 import io.seglog.systemtests.ClusterExtension;
+import io.seglog.systemtests.TestCluster;
 import java.io.EOFException;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
@@ -149,6 +150,21 @@ class KafkaProtocolTest {
       assertThat(topic.produceBatch(leader, 0, createBatch(2, 1, 10)).errorCode())
           .isEqualTo(Errors.OUT_OF_ORDER_SEQUENCE_NUMBER.code());
     }
+  }
+
+  @Test
+  void storesUnacknowledgedBatchesOfProducerThatClosesAtOnce() {
+    WireTopic topic = createTopic(1);
+    topic.produceWithRetries(0, createBatch(1, 0, 10));
+    int batchCount = 500;
+    try (WireClient leader = topic.connectToLeader(0)) {
+      for (int offset = 1; offset < batchCount; offset++) {
+        MemoryRecords batch =
+            MemoryRecords.withRecords(Compression.NONE, new SimpleRecord(new byte[1]));
+        leader.sendRequest(topic.createProduce(0, batch).setAcks((short) 0), PRODUCE_VERSION);
+      }
+    }
+    TestCluster.waitUntil("all batches are stored", () -> topic.findEndOffset(0) == batchCount);
   }
 
   @Test

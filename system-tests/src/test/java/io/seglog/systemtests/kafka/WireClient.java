@@ -11,17 +11,18 @@ import java.util.ArrayDeque;
 import org.apache.kafka.common.message.ProduceRequestData;
 import org.apache.kafka.common.protocol.ApiKeys;
 import org.apache.kafka.common.protocol.ApiMessage;
+import org.apache.kafka.common.requests.AbstractRequest;
 import org.apache.kafka.common.requests.AbstractResponse;
 import org.apache.kafka.common.requests.RequestHeader;
 import org.apache.kafka.common.requests.RequestUtils;
 
 /** One blocking connection that sends exactly the Kafka requests or bytes that a test supplies. */
-final class WireClient implements AutoCloseable {
+public final class WireClient implements AutoCloseable {
   private final Socket socket;
   private final ArrayDeque<RequestHeader> pendingHeaders = new ArrayDeque<>();
   private int nextCorrelationId;
 
-  WireClient(TestCluster cluster, int brokerId) {
+  public WireClient(TestCluster cluster, int brokerId) {
     Address address = Address.parse(cluster.readState().getBroker(brokerId).kafkaAddress());
     try {
       socket = new Socket(address.host(), address.port());
@@ -30,6 +31,11 @@ final class WireClient implements AutoCloseable {
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
+  }
+
+  public AbstractResponse callApi(AbstractRequest request) {
+    sendRequest(request.data(), request.version());
+    return readResponse();
   }
 
   ApiMessage callApi(ApiMessage request, int version) {
@@ -55,7 +61,11 @@ final class WireClient implements AutoCloseable {
 
   /** Returns the next response, which must have the correlation id of the oldest request. */
   ApiMessage receiveResponse() {
-    return AbstractResponse.parseResponse(receiveFrame(), pendingHeaders.remove()).data();
+    return readResponse().data();
+  }
+
+  private AbstractResponse readResponse() {
+    return AbstractResponse.parseResponse(receiveFrame(), pendingHeaders.remove());
   }
 
   void sendBytes(byte[] bytes) {
