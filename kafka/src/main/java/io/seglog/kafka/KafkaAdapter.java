@@ -1,5 +1,7 @@
 package io.seglog.kafka;
 
+import static java.util.Objects.requireNonNull;
+
 import io.netty.buffer.ByteBuf;
 import io.seglog.kafka.admin.AdminOperations;
 import io.seglog.kafka.admin.ConfigHandler;
@@ -23,6 +25,7 @@ import io.seglog.runtime.ConnectionHandler;
 import io.seglog.runtime.Environment;
 import io.seglog.security.BrokerSecurity;
 import io.seglog.security.TopicNameCache;
+import io.seglog.security.policy.Permission;
 import java.util.function.Consumer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -42,16 +45,12 @@ final class KafkaAdapter {
     memoryBytes = context.getSettings().getValue(KafkaSettings.MEMORY_BYTES);
     var directory = new TopicDirectory(context);
     var operations = new AdminOperations(context, directory, context.createTopicAdmin());
-    var creator = new TopicCreator(operations);
+    var metadata = new MetadataHandler(context, directory, new TopicCreator(operations));
     new ProduceHandler(context, directory).registerApis(registry);
     new FetchHandler(context, directory).registerApis(registry);
-    new OffsetHandler(context, directory).registerApis(registry);
-    new MetadataHandler(context, directory, creator).registerApis(registry);
-    creator.registerApis(registry);
-    new DeletionHandler(operations).registerApis(registry);
-    new ConfigHandler(operations).registerApis(registry);
+    registerTopicApis(registry, operations, metadata);
     environment = context.getEnvironment();
-    connectionInitializer = configureSecurity(context);
+    connectionInitializer = configureSecurity(operations, metadata);
   }
 
   /** Starts serving {@code connection}, and releases {@code firstFrame}. */
@@ -69,7 +68,9 @@ final class KafkaAdapter {
     return handler;
   }
 
-  private Consumer<KafkaConnection> configureSecurity(AdapterContext context) {
+  private Consumer<KafkaConnection> configureSecurity(
+      AdminOperations operations, MetadataHandler metadata) {
+    AdapterContext context = operations.context();
     BrokerSecurity security = context.broker().security();
     if (security == null) {
       return _ -> {};
@@ -78,6 +79,35 @@ final class KafkaAdapter {
     var names = new TopicNameCache(context.getMetadata());
     return connection ->
         connection.setGuard(
-            new KafkaAuthenticator(security, connection, context.getEnvironment(), names));
+            new KafkaAuthenticator(
+                security,
+                connection,
+                context.getEnvironment(),
+                names,
+                () -> restrictTopicApis(connection, operations, metadata)));
+  }
+
+  /**
+   * Gives an authenticated connection its own handlers, which reach only its principal's topics.
+   */
+  private void restrictTopicApis(
+      KafkaConnection connection, AdminOperations shared, MetadataHandler metadata) {
+    var operations =
+        new AdminOperations(
+            shared.context(),
+            shared.directory().restrictAccess(connection, Permission.DESCRIBE),
+            requireNonNull(connection.getAuthorizer()).restrictAdmin(shared.admin()));
+    var restrictedRegistry = new ApiRegistry(registry);
+    registerTopicApis(restrictedRegistry, operations, new MetadataHandler(metadata, operations));
+    connection.setRegistry(restrictedRegistry);
+  }
+
+  private static void registerTopicApis(
+      ApiRegistry registry, AdminOperations operations, MetadataHandler metadata) {
+    metadata.registerApis(registry);
+    new OffsetHandler(operations.context(), operations.directory()).registerApis(registry);
+    new TopicCreator(operations).registerApis(registry);
+    new DeletionHandler(operations).registerApis(registry);
+    new ConfigHandler(operations).registerApis(registry);
   }
 }

@@ -2,20 +2,20 @@ package io.seglog.security;
 
 import io.seglog.metadata.MetadataService;
 import io.seglog.protocol.Result;
+import io.seglog.protocol.message.Empty;
 import io.seglog.protocol.message.ListTopics;
 import io.seglog.protocol.message.Operation;
 import io.seglog.protocol.message.OperationResult;
 import io.seglog.protocol.message.TopicPage;
 import io.seglog.protocol.message.TopicSummary;
-import io.seglog.runtime.EventLoop;
 import io.seglog.security.policy.Permission;
 import io.seglog.security.policy.ResourceKind;
 import java.util.List;
+import java.util.concurrent.Executor;
 import java.util.function.Consumer;
 
 /** The metadata as one principal may use it. Listings omit the topics that it may not describe. */
-public record AuthorizedMetadata(
-    MetadataService metadata, TopicAuthorizer authorizer, EventLoop eventLoop)
+record AuthorizedMetadata(MetadataService metadata, TopicAuthorizer authorizer, Executor eventLoop)
     implements MetadataService {
   @Override
   public void submitOperation(
@@ -25,8 +25,8 @@ public record AuthorizedMetadata(
     } else {
       authorizer.authorizeOperation(
           operation,
-          Result.forwardFailure(
-              eventLoop.bindCallback(callback),
+          Result.<Empty, OperationResult>forwardFailure(
+              denial -> eventLoop.execute(() -> callback.accept(denial)),
               _ -> metadata.submitOperation(operation, timeoutNanos, callback)));
     }
   }

@@ -10,6 +10,7 @@ import io.seglog.protocol.message.ErrorCode;
 import io.seglog.protocol.message.LookupTopic;
 import io.seglog.protocol.message.Operation;
 import io.seglog.protocol.message.RangeKey;
+import io.seglog.protocol.message.TopicInfo;
 import io.seglog.security.policy.Permission;
 import io.seglog.security.policy.ResourceKind;
 import java.util.function.Consumer;
@@ -125,6 +126,13 @@ public final class TopicAuthorizer {
   public void authorizeRange(
       Permission permission, RangeKey range, Consumer<Result<Empty>> callback) {
     authorizeTopic(permission, RangeId.fromKey(range).getTopicId(), 0, callback);
+  }
+
+  /** Checks a topic that the caller has looked up, and remembers its name. */
+  public Result<Empty> checkTopic(Permission permission, TopicInfo topic) {
+    TopicId topicId = TopicId.fromKey(topic.getTopicId());
+    names.putName(topicId, topic.getName());
+    return checkResolvedName(permission, topicId, topic.getName());
   }
 
   private void authorizeLookup(LookupTopic lookup, Consumer<Result<Empty>> callback) {

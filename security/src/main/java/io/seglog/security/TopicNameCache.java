@@ -7,9 +7,9 @@ import io.seglog.protocol.Result;
 import io.seglog.protocol.TopicId;
 import io.seglog.protocol.message.LookupTopic;
 import io.seglog.protocol.message.Operation;
+import io.seglog.runtime.LruCache;
 import java.util.ArrayList;
 import java.util.HashMap;
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;
@@ -21,11 +21,13 @@ import org.jspecify.annotations.Nullable;
  * stale.
  */
 public final class TopicNameCache {
-  private static final int MAX_NAME_COUNT = 200_000;
+  private static final int MAX_SIZE_BYTES = 8 << 20;
+  private static final int ENTRY_OVERHEAD_BYTES = 128;
   private static final long LOOKUP_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(2);
 
   private final MetadataService metadata;
-  private final LinkedHashMap<TopicId, String> namesById = new LinkedHashMap<>();
+  private final LruCache<TopicId, String> namesById =
+      new LruCache<>(MAX_SIZE_BYTES, name -> ENTRY_OVERHEAD_BYTES + name.length());
   private final Map<TopicId, List<Consumer<Result<String>>>> waitersById = new HashMap<>();
 
   public TopicNameCache(MetadataService metadata) {
@@ -33,7 +35,11 @@ public final class TopicNameCache {
   }
 
   @Nullable String findName(TopicId topicId) {
-    return namesById.get(topicId);
+    return namesById.findValue(topicId);
+  }
+
+  void putName(TopicId topicId, String name) {
+    namesById.putValue(topicId, name);
   }
 
   /**
@@ -55,10 +61,7 @@ public final class TopicNameCache {
 
   private void finishLookup(TopicId topicId, Result<String> name) {
     if (name.isSuccess()) {
-      namesById.put(topicId, name.getValue());
-      if (namesById.size() > MAX_NAME_COUNT) {
-        namesById.pollFirstEntry();
-      }
+      putName(topicId, name.getValue());
     }
     requireNonNull(waitersById.remove(topicId)).forEach(waiter -> waiter.accept(name));
   }

@@ -33,6 +33,7 @@ class ArchitectureTest {
           "metadata",
           "security",
           "replication",
+          "security",
           "groups",
           "kafka",
           "server",

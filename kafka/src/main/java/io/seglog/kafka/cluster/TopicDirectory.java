@@ -1,9 +1,11 @@
 package io.seglog.kafka.cluster;
 
+import io.seglog.kafka.connection.KafkaConnection;
 import io.seglog.metadata.operation.Operations;
 import io.seglog.protocol.Failures;
 import io.seglog.protocol.Result;
 import io.seglog.protocol.TopicId;
+import io.seglog.protocol.message.Empty;
 import io.seglog.protocol.message.ErrorCode;
 import io.seglog.protocol.message.Failure;
 import io.seglog.protocol.message.LookupTopic;
@@ -13,6 +15,9 @@ import io.seglog.protocol.message.ShardInfo;
 import io.seglog.protocol.message.TopicInfo;
 import io.seglog.runtime.Cancellable;
 import io.seglog.runtime.LruCache;
+import io.seglog.security.TopicAuthorizer;
+import io.seglog.security.policy.Permission;
+import io.seglog.security.policy.ResourceKind;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -43,12 +48,16 @@ public final class TopicDirectory {
 
   private final AdapterContext context;
   private final LruCache<String, CachedId> idsByName;
-  private final Set<Integer> unavailableShardIds = new HashSet<>();
-  private final Map<Integer, List<Runnable>> probeListenersByShard = new HashMap<>();
+  private final Set<Integer> unavailableShardIds;
+  private final Map<Integer, List<Runnable>> probeListenersByShard; private final @Nullable TopicAuthorizer authorizer; private final Permission permission;
   private final LongAdder shortenedLookupCount;
 
   public TopicDirectory(AdapterContext context) {
     this.context = context;
+    authorizer = null;
+    permission = Permission.DESCRIBE;
+    unavailableShardIds = new HashSet<>();
+    probeListenersByShard = new HashMap<>();
     idsByName = new LruCache<>(context.getLoopMemoryBytes(), _ -> BYTES_PER_CACHED_ID);
     shortenedLookupCount =
         context.registerCounter(
@@ -56,8 +65,44 @@ public final class TopicDirectory {
             "Lookups that failed early because their shard was unavailable before.");
   }
 
+  private TopicDirectory(TopicDirectory shared, TopicAuthorizer authorizer, Permission permission) {
+    this.authorizer = authorizer;
+    this.permission = permission;
+    context = shared.context;
+    idsByName = shared.idsByName;
+    unavailableShardIds = shared.unavailableShardIds;
+    probeListenersByShard = shared.probeListenersByShard;
+    shortenedLookupCount = shared.shortenedLookupCount;
+  }
+
+  /**
+   * Returns a view that finds only the topics on which the client of {@code connection} has {@code
+   * permission}.
+   */
+  public TopicDirectory restrictAccess(KafkaConnection connection, Permission permission) {
+    TopicAuthorizer clientAuthorizer = connection.getAuthorizer();
+    return clientAuthorizer == null ? this : new TopicDirectory(this, clientAuthorizer, permission);
+  }
+
   /** Performs a linearizable lookup. {@code callback} never runs inline. */
   public void lookUpTopic(TopicSelector topic, Consumer<Result<TopicInfo>> callback) {
+    TopicAuthorizer checker = authorizer;
+    if (checker == null) {
+      submitLookup(topic, callback);
+    } else if (topic.hasId()) {
+      submitLookup(
+          topic,
+          result ->
+              callback.accept(
+                  result.flatMap(info -> checker.checkTopic(permission, info).map(_ -> info))));
+    } else {
+      Result.<Empty, TopicInfo>forwardFailure(
+              context.getEventLoop().bindCallback(callback), _ -> submitLookup(topic, callback))
+          .accept(checker.checkName(permission, topic.name()));
+    }
+  }
+
+  private void submitLookup(TopicSelector topic, Consumer<Result<TopicInfo>> callback) {
     var request = LookupTopic.newBuilder().setName(topic.name());
     if (topic.hasId()) {
       request.setTopicId(topic.getTopicId().toKey());
@@ -73,7 +118,7 @@ public final class TopicDirectory {
   }
 
   /** Returns the id in {@code topic}, or the last known id of its name, which may be deleted. */
-  public @Nullable TopicId findCachedId(TopicSelector topic) {
+  public @Nullable TopicId findCachedId(TopicSelector topic) { if (!isKnownAllowed(topic)) { return null; }
     if (topic.hasId()) {
       return topic.getTopicId();
     }
@@ -142,6 +187,15 @@ public final class TopicDirectory {
   public int getShardId(int nameHash) {
     ShardInfo shard = context.broker().shardMap().findShardByHash(nameHash);
     return shard == null ? NO_SHARD_ID : shard.getShardId();
+  }
+
+  private boolean isKnownAllowed(TopicSelector topic) {
+    if (authorizer == null) {
+      return true;
+    }
+    return topic.hasId()
+        ? authorizer.isKnownAllowed(permission, topic.getTopicId())
+        : authorizer.getPrincipal().isAllowed(permission, ResourceKind.TOPIC, topic.name());
   }
 
   private static boolean isUnavailable(Result<?> result) {

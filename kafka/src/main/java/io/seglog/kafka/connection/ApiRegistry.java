@@ -10,20 +10,22 @@ import org.apache.kafka.common.protocol.ApiKeys;
 import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.common.requests.AbstractRequest;
 import org.apache.kafka.common.requests.ApiVersionsRequest;
-import org.apache.kafka.common.requests.RequestHeader;
 
 /** The APIs that one loop serves. It answers ApiVersions with exactly the registered versions. */
 public final class ApiRegistry {
   private record Api<R extends AbstractRequest>(
       int maxVersion, Class<R> requestClass, Consumer<KafkaCall<R>> handler) {
-    void dispatchRequest(
-        KafkaConnection connection, RequestHeader header, AbstractRequest request, int sizeBytes) {
-      KafkaCall<R> call = connection.beginCall(header, requestClass.cast(request), sizeBytes);
-      connection.getGuard().admitCall(call, () -> handler.accept(call));
+    void dispatchCall(KafkaCall<?> call) {
+      handler.accept(call.castRequest(requestClass));
     }
   }
 
   private final Map<ApiKeys, Api<?>> apisByKey = new EnumMap<>(ApiKeys.class);
+
+  /** Creates a copy, in which registrations may be replaced. */
+  public ApiRegistry(ApiRegistry original) {
+    apisByKey.putAll(original.apisByKey);
+  }
 
   public ApiRegistry() {
     registerApi(ApiKeys.API_VERSIONS, 4, ApiVersionsRequest.class, this::negotiateVersions);
@@ -43,10 +45,8 @@ public final class ApiRegistry {
     return api != null && version >= key.oldestVersion() && version <= api.maxVersion();
   }
 
-  void dispatchRequest(
-      KafkaConnection connection, RequestHeader header, AbstractRequest request, int sizeBytes) {
-    requireNonNull(apisByKey.get(header.apiKey()))
-        .dispatchRequest(connection, header, request, sizeBytes);
+  void dispatchCall(KafkaCall<?> call) {
+    requireNonNull(apisByKey.get(call.getHeader().apiKey())).dispatchCall(call);
   }
 
   ApiVersionsResponseData listVersions(Errors error) {

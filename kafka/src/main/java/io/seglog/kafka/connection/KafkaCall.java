@@ -57,4 +57,8 @@ public final class KafkaCall<R extends AbstractRequest> {
   public void skipResponse() {
     connection.completeCall(slot, null);
   }
+
+  <T extends AbstractRequest> KafkaCall<T> castRequest(Class<T> requestClass) {
+    return new KafkaCall<>(connection, header, requestClass.cast(request), slot);
+  }
 }

@@ -41,7 +41,7 @@ public final class KafkaConnection implements ConnectionHandler {
   private static final int HEADER_PREFIX_BYTES = 8;
 
   private final Connection connection;
-  private final ApiRegistry registry;
+  private ApiRegistry registry;
   private final long maxRequestHeapBytes;
   private final ResponseQueue responses;
   private final Map<Class<?>, Object> statesByClass = new LinkedHashMap<>(4);
@@ -64,6 +64,10 @@ public final class KafkaConnection implements ConnectionHandler {
     throttle = new Throttle(environment, this::updateReading);
     // A producer with acks=0 closes as soon as its socket has taken the last request.
     connection.enableDrainOnPeerClose();
+  }
+
+  public void setRegistry(ApiRegistry registry) {
+    this.registry = registry;
   }
 
   public void setGuard(CallGuard guard) {
@@ -163,15 +167,6 @@ public final class KafkaConnection implements ConnectionHandler {
     closeListeners.forEach(Runnable::run);
   }
 
-  CallGuard getGuard() {
-    return guard;
-  }
-
-  <R extends AbstractRequest> KafkaCall<R> beginCall(
-      RequestHeader header, R request, int sizeBytes) {
-    return new KafkaCall<>(this, header, request, responses.reserveSlot(sizeBytes));
-  }
-
   /** Returns the frame, or closes the connection if the version cannot express the response. */
   @Nullable ByteBuf encodeResponse(int correlationId, ApiMessage response, short version) {
     guard.filterResponse(response);
@@ -208,7 +203,11 @@ public final class KafkaConnection implements ConnectionHandler {
       throw new MalformedDataException(
           "malformed Kafka request: " + Failures.quoteText(e.toString()), e);
     }
-    registry.dispatchRequest(this, header, request, buffer.limit() + reader.getHeapBytes());
+    var call =
+        new KafkaCall<>(
+            this, header, request, responses.reserveSlot(buffer.limit() + reader.getHeapBytes()));
+    // The guard may replace the registry, so the field is read only when the handler runs.
+    guard.admitCall(call, () -> registry.dispatchCall(call));
   }
 
   private void updateReading() {

@@ -7,6 +7,7 @@ import io.seglog.kafka.connection.KafkaCall;
 import io.seglog.kafka.connection.KafkaConnection;
 import io.seglog.protocol.RangeId;
 import io.seglog.runtime.CoalescedTask;
+import io.seglog.security.policy.Permission;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
@@ -52,7 +53,7 @@ final class FetchSession {
       FetchHandler handler,
       KafkaConnection connection) {
     this.context = context;
-    this.directory = directory;
+    this.directory = directory.restrictAccess(connection, Permission.READ);
     this.handler = handler;
     this.connection = connection;
     maxResponseBytes = (int) Math.min(MAX_RESPONSE_BYTES, context.getLoopMemoryBytes() / 8);

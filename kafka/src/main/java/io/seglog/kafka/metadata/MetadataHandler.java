@@ -1,5 +1,6 @@
 package io.seglog.kafka.metadata;
 
+import io.seglog.kafka.admin.AdminOperations;
 import io.seglog.kafka.admin.TopicCreator;
 import io.seglog.kafka.cluster.AdapterContext;
 import io.seglog.kafka.cluster.TopicDirectory;
@@ -10,8 +11,12 @@ import io.seglog.kafka.connection.KafkaConnection;
 import io.seglog.kafka.connection.KafkaSettings;
 import io.seglog.membership.Member;
 import io.seglog.membership.Membership;
+import io.seglog.metadata.admin.TopicAdmin;
 import io.seglog.protocol.message.BrokerInfo;
 import io.seglog.runtime.FanOut;
+import io.seglog.security.TopicAuthorizer;
+import io.seglog.security.policy.Permission;
+import io.seglog.security.policy.ResourceKind;
 import java.util.List;
 import org.apache.kafka.clients.admin.EndpointType;
 import org.apache.kafka.common.message.DescribeClusterRequestData;
@@ -35,14 +40,29 @@ public final class MetadataHandler {
   private final Membership membership;
   private final TopicDescriber describer;
   private final TopicCatalog catalog;
+  private final TopicAdmin admin;
   private final boolean autoCreatesTopics;
 
   public MetadataHandler(AdapterContext context, TopicDirectory directory, TopicCreator creator) {
     this.context = context;
+    admin = context.createTopicAdmin();
     membership = context.getMembership();
     describer = new TopicDescriber(context, directory, creator);
     catalog = new TopicCatalog(context, directory, describer);
     autoCreatesTopics = context.getSettings().getValue(KafkaSettings.AUTO_CREATE_TOPICS);
+  }
+
+  /**
+   * Creates a handler with one client's restricted {@code operations}, which shares the catalog of
+   * {@code shared}.
+   */
+  public MetadataHandler(MetadataHandler shared, AdminOperations operations) {
+    context = shared.context;
+    membership = shared.membership;
+    catalog = shared.catalog;
+    autoCreatesTopics = shared.autoCreatesTopics;
+    admin = operations.admin();
+    describer = new TopicDescriber(context, operations.directory(), new TopicCreator(operations));
   }
 
   public void registerApis(ApiRegistry registry) {
@@ -53,7 +73,7 @@ public final class MetadataHandler {
         ApiKeys.DESCRIBE_TOPIC_PARTITIONS,
         0,
         DescribeTopicPartitionsRequest.class,
-        new PartitionPager(describer, context.createTopicAdmin())::describePage);
+        new PartitionPager(describer, admin)::describePage);
   }
 
   private void describeTopics(KafkaCall<MetadataRequest> call) {
@@ -94,12 +114,25 @@ public final class MetadataHandler {
     catalog.describeAllTopics(result -> {
       if (result.isSuccess()) {
         sendMetadata(
-            call, BrokerSelection.filterLiveMembers(membership.listMembers()), result.getValue());
+            call, BrokerSelection.filterLiveMembers(membership.listMembers()), filterTopics(call.getConnection(), result.getValue()));
       } else {
         // Most versions have no error field, and an empty list would mean that no topic exists.
         call.closeConnection();
       }
     });
+  }
+
+  private static List<MetadataResponseTopic> filterTopics(
+      KafkaConnection connection, List<MetadataResponseTopic> topics) {
+    TopicAuthorizer authorizer = connection.getAuthorizer();
+    return authorizer == null
+        ? topics
+        : topics.stream()
+            .filter(topic ->
+                authorizer
+                    .getPrincipal()
+                    .isAllowed(Permission.DESCRIBE, ResourceKind.TOPIC, topic.name()))
+            .toList();
   }
 
   private void sendMetadata(

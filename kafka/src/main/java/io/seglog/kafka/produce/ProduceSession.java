@@ -14,6 +14,7 @@ import io.seglog.protocol.Result;
 import io.seglog.protocol.TopicId;
 import io.seglog.protocol.message.Failure;
 import io.seglog.replication.AppendValidator;
+import io.seglog.security.policy.Permission;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -44,7 +45,7 @@ final class ProduceSession {
 
   ProduceSession(AdapterContext context, TopicDirectory directory, KafkaConnection connection) {
     this.context = context;
-    this.directory = directory;
+    this.directory = directory.restrictAccess(connection, Permission.WRITE);
     this.connection = connection;
     startNanos = context.getNanoTime();
     validator = new AppendValidator(context.getEnvironment().clock());

@@ -38,6 +38,7 @@ public final class KafkaAuthenticator implements CallGuard {
   private final KafkaConnection connection;
   private final Environment environment;
   private final TopicNameCache names;
+  private final Runnable loginListener;
   private final Authenticator authenticator;
   private final Cancellable timeout;
   private @Nullable ScramExchange exchange;
@@ -46,7 +47,9 @@ public final class KafkaAuthenticator implements CallGuard {
       BrokerSecurity security,
       KafkaConnection connection,
       Environment environment,
-      TopicNameCache names) {
+      TopicNameCache names,
+      Runnable loginListener) {
+    this.loginListener = loginListener;
     this.security = security;
     this.connection = connection;
     this.environment = environment;
@@ -136,6 +139,7 @@ public final class KafkaAuthenticator implements CallGuard {
     var guard = new RequestAuthorizer(authorizer);
     connection.setGuard(guard);
     connection.setAuthenticated(authorizer);
+    loginListener.run();
     return guard;
   }
 

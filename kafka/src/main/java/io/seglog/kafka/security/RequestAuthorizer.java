@@ -7,22 +7,35 @@ import io.seglog.security.policy.Permission;
 import io.seglog.security.policy.ResourceKind;
 import java.util.List;
 import java.util.stream.Stream;
+import org.apache.kafka.common.message.AlterConfigsRequestData;
 import org.apache.kafka.common.message.ApiVersionsRequestData;
 import org.apache.kafka.common.message.ConsumerGroupDescribeRequestData;
 import org.apache.kafka.common.message.ConsumerGroupHeartbeatRequestData;
+import org.apache.kafka.common.message.CreatePartitionsRequestData;
+import org.apache.kafka.common.message.CreateTopicsRequestData;
 import org.apache.kafka.common.message.DeleteGroupsRequestData;
+import org.apache.kafka.common.message.DeleteRecordsRequestData;
+import org.apache.kafka.common.message.DeleteTopicsRequestData;
 import org.apache.kafka.common.message.DescribeClusterRequestData;
+import org.apache.kafka.common.message.DescribeConfigsRequestData;
 import org.apache.kafka.common.message.DescribeGroupsRequestData;
+import org.apache.kafka.common.message.DescribeTopicPartitionsRequestData;
+import org.apache.kafka.common.message.FetchRequestData;
 import org.apache.kafka.common.message.FindCoordinatorRequestData;
 import org.apache.kafka.common.message.HeartbeatRequestData;
+import org.apache.kafka.common.message.IncrementalAlterConfigsRequestData;
 import org.apache.kafka.common.message.InitProducerIdRequestData;
 import org.apache.kafka.common.message.JoinGroupRequestData;
 import org.apache.kafka.common.message.LeaveGroupRequestData;
 import org.apache.kafka.common.message.ListGroupsRequestData;
 import org.apache.kafka.common.message.ListGroupsResponseData;
+import org.apache.kafka.common.message.ListOffsetsRequestData;
+import org.apache.kafka.common.message.MetadataRequestData;
 import org.apache.kafka.common.message.OffsetCommitRequestData;
 import org.apache.kafka.common.message.OffsetDeleteRequestData;
 import org.apache.kafka.common.message.OffsetFetchRequestData;
+import org.apache.kafka.common.message.OffsetForLeaderEpochRequestData;
+import org.apache.kafka.common.message.ProduceRequestData;
 import org.apache.kafka.common.message.SaslAuthenticateRequestData;
 import org.apache.kafka.common.message.SaslHandshakeRequestData;
 import org.apache.kafka.common.message.SyncGroupRequestData;
@@ -65,6 +78,21 @@ record RequestAuthorizer(TopicAuthorizer topics) implements CallGuard {
           InitProducerIdRequestData _,
           FindCoordinatorRequestData _,
           ListGroupsRequestData _ ->
+          Errors.NONE;
+      // The handlers of these check each topic, through a restricted TopicDirectory and TopicAdmin.
+      case MetadataRequestData _,
+          DescribeTopicPartitionsRequestData _,
+          ProduceRequestData _,
+          FetchRequestData _,
+          ListOffsetsRequestData _,
+          OffsetForLeaderEpochRequestData _,
+          CreateTopicsRequestData _,
+          CreatePartitionsRequestData _,
+          DeleteTopicsRequestData _,
+          DeleteRecordsRequestData _,
+          DescribeConfigsRequestData _,
+          AlterConfigsRequestData _,
+          IncrementalAlterConfigsRequestData _ ->
           Errors.NONE;
       case JoinGroupRequestData data -> checkConsumer(data.groupId(), Stream.empty());
       case SyncGroupRequestData data -> checkConsumer(data.groupId(), Stream.empty());

@@ -1,0 +1,239 @@
+package io.seglog.systemtests;
+
+import static io.seglog.systemtests.SecurityFiles.PASSWORD;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.Future;
+import org.apache.kafka.clients.admin.Admin;
+import org.apache.kafka.clients.admin.NewPartitions;
+import org.apache.kafka.clients.admin.NewTopic;
+import org.apache.kafka.clients.admin.OffsetSpec;
+import org.apache.kafka.clients.admin.RecordsToDelete;
+import org.apache.kafka.clients.consumer.KafkaConsumer;
+import org.apache.kafka.clients.producer.KafkaProducer;
+import org.apache.kafka.clients.producer.ProducerRecord;
+import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.config.ConfigResource;
+import org.apache.kafka.common.errors.GroupAuthorizationException;
+import org.apache.kafka.common.errors.SaslAuthenticationException;
+import org.apache.kafka.common.errors.TopicAuthorizationException;
+import org.apache.kafka.common.serialization.StringDeserializer;
+import org.apache.kafka.common.serialization.StringSerializer;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** The Kafka listener of a secured cluster, with the Java client and librdkafka. */
+class KafkaSecurityTest extends SecuredClusterTest {
+  private static final TopicPartition VISIBLE = new TopicPartition("visible", 0);
+
+  @ParameterizedTest
+  @CsvSource({"SCRAM-SHA-256, classic", "SCRAM-SHA-512, consumer"})
+  void javaClientAndKcatWorkOverSaslSsl(String mechanism, String groupProtocol) throws Exception {
+    String topic = "alice." + groupProtocol;
+    Map<String, Object> config = createSaslConfig("alice", PASSWORD);
+    config.putAll(
+        Map.of(
+            "sasl.mechanism",
+            mechanism,
+            "group.protocol",
+            groupProtocol,
+            "group.id",
+            "alice-" + groupProtocol));
+    try (var admin = Admin.create(config);
+        var producer = createProducer(config);
+        var consumer = createConsumer(config)) {
+      admin.createTopics(List.of(new NewTopic(topic, 1, (short) 3))).all().get();
+      producer.send(new ProducerRecord<>(topic, "java")).get();
+      consumer.subscribe(List.of(topic));
+      assertThat(consumer.poll(TestCluster.TIMEOUT))
+          .extracting(record -> record.value())
+          .containsExactly("java");
+      consumer.commitSync();
+      assertThat(admin.listTopics().names().get())
+          .contains(topic, "visible")
+          .doesNotContain("hidden");
+      assertThat(admin.listGroups().all().get()).isNotEmpty();
+    }
+    try (var admin = Admin.create(createSaslConfig("limited", PASSWORD))) {
+      assertThat(admin.listGroups().all().get()).isEmpty();
+    }
+    runKcat(mechanism, PASSWORD, "-P -t " + topic).requireSuccess();
+    assertThat(runKcat(mechanism, PASSWORD, "-C -e -t " + topic).requireSuccess())
+        .isEqualTo("java\nkcat\n");
+  }
+
+  @Test
+  void refusesWrongPassword() throws IOException {
+    try (var admin = Admin.create(createSaslConfig("alice", "wrong horse"))) {
+      assertThatThrownBy(admin.listTopics().names()::get)
+          .hasCauseInstanceOf(SaslAuthenticationException.class);
+    }
+    runKcat("SCRAM-SHA-512", "wrong horse", "-L -m 2")
+        .requireFailure(1, "name or password is wrong");
+  }
+
+  @Test
+  void authenticatesOnlyTrustedCertificates() throws Exception {
+    try (var admin = Admin.create(createCertificateConfig(files.getFile("admin.pem")))) {
+      assertThat(admin.listTopics().names().get()).contains("hidden");
+    }
+    for (String name : List.of("admin.pem", "broker.pem")) {
+      long failureCount = sumMetric("security_authentication_failures_total");
+      var admin = Admin.create(createCertificateConfig(foreignFiles.getFile(name)));
+      var names = admin.listTopics().names();
+      TestCluster.waitUntil(
+          "the certificate is refused",
+          () -> sumMetric("security_authentication_failures_total") > failureCount);
+      admin.close(Duration.ZERO);
+      assertThatThrownBy(names::get).isInstanceOf(ExecutionException.class);
+    }
+  }
+
+  @Test
+  void refusesRequestsWithoutRule() throws IOException {
+    Map<String, Object> config = createSaslConfig("alice", PASSWORD);
+    try (var admin = Admin.create(config);
+        var producer = createProducer(config);
+        var consumer = createConsumer(config)) {
+      List<Future<?>> results =
+          List.of(
+              producer.send(new ProducerRecord<>("visible", "value")),
+              admin.createTopics(List.of(new NewTopic("other", 1, (short) 3))).all(),
+              admin.deleteTopics(List.of("visible")).all(),
+              admin.createPartitions(Map.of("visible", NewPartitions.increaseTo(2))).all(),
+              admin.deleteRecords(Map.of(VISIBLE, RecordsToDelete.beforeOffset(1))).all(),
+              admin.describeTopics(List.of("hidden")).allTopicNames(),
+              admin.listOffsets(Map.of(new TopicPartition("hidden", 0), OffsetSpec.latest())).all(),
+              admin
+                  .describeConfigs(List.of(new ConfigResource(ConfigResource.Type.TOPIC, "hidden")))
+                  .all());
+      assertThat(results)
+          .allSatisfy(result ->
+              assertThatThrownBy(result::get)
+                  .hasCauseInstanceOf(TopicAuthorizationException.class));
+      consumer.assign(List.of(VISIBLE));
+      assertThatThrownBy(() -> consumer.poll(TestCluster.TIMEOUT))
+          .isInstanceOf(TopicAuthorizationException.class);
+      assertThatThrownBy(admin.listConsumerGroupOffsets("other").all()::get)
+          .hasCauseInstanceOf(GroupAuthorizationException.class);
+    }
+    assertThat(runKcat("SCRAM-SHA-256", PASSWORD, "-P -t visible").error())
+        .contains("Topic authorization failed");
+    assertThat(runKcat("SCRAM-SHA-256", PASSWORD, "-C -e -t visible").error())
+        .contains("Topic authorization failed");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"classic", "consumer"})
+  void refusesGroupWithoutRule(String groupProtocol) {
+    Map<String, Object> config = createSaslConfig("alice", PASSWORD);
+    config.putAll(Map.of("group.protocol", groupProtocol, "group.id", "other"));
+    try (var consumer = createConsumer(config)) {
+      consumer.subscribe(List.of("visible"));
+      assertThatThrownBy(() -> consumer.poll(TestCluster.TIMEOUT))
+          .isInstanceOf(GroupAuthorizationException.class);
+    }
+  }
+
+  @Test
+  void appliesRevocationToOpenFetchSession() throws IOException {
+    try (var consumer = createConsumer(createSaslConfig("revoked", PASSWORD))) {
+      consumer.assign(List.of(new TopicPartition("revoked", 0)));
+      assertThat(consumer.poll(TestCluster.TIMEOUT)).hasSize(1);
+      files.removeLines("access.conf", "allow revoked");
+      assertThatThrownBy(() -> consumer.poll(TestCluster.TIMEOUT))
+          .isInstanceOf(TopicAuthorizationException.class);
+    }
+  }
+
+  @Test
+  void delaysProducerOverQuota() throws Exception {
+    cluster.getAdmin().createTopic("limited.kafka", 1, Map.of()).join();
+    try (var producer = createProducer(createSaslConfig("limited", PASSWORD))) {
+      for (int offset = 0; offset < 3; offset++) {
+        assertThat(
+                producer
+                    .send(new ProducerRecord<>("limited.kafka", "x".repeat(20_000)))
+                    .get()
+                    .offset())
+            .isEqualTo(offset);
+      }
+    }
+    assertThat(sumMetric("security_quota_delays_total")).isPositive();
+  }
+
+  private Map<String, Object> createTlsConfig(Map<String, Object> additions) {
+    var config = new HashMap<>(additions);
+    config.putAll(
+        Map.of(
+            "bootstrap.servers",
+            cluster.readState().kafkaBootstrap(),
+            "auto.offset.reset",
+            "earliest",
+            "ssl.truststore.type",
+            "PEM",
+            "ssl.truststore.location",
+            files.getFile("ca.pem").toString()));
+    return config;
+  }
+
+  private Map<String, Object> createSaslConfig(String name, String password) {
+    return createTlsConfig(
+        Map.of(
+            "security.protocol",
+            "SASL_SSL",
+            "sasl.mechanism",
+            "SCRAM-SHA-256",
+            "sasl.jaas.config",
+            "org.apache.kafka.common.security.scram.ScramLoginModule required username=\"%s\" password=\"%s\";"
+                .formatted(name, password)));
+  }
+
+  private Map<String, Object> createCertificateConfig(Path identityFile) {
+    return createTlsConfig(
+        Map.of(
+            "security.protocol",
+            "SSL",
+            "ssl.keystore.type",
+            "PEM",
+            "ssl.keystore.location",
+            identityFile.toString()));
+  }
+
+  private static KafkaProducer<String, String> createProducer(Map<String, Object> config) {
+    return new KafkaProducer<>(config, new StringSerializer(), new StringSerializer());
+  }
+
+  private static KafkaConsumer<String, String> createConsumer(Map<String, Object> config) {
+    return new KafkaConsumer<>(config, new StringDeserializer(), new StringDeserializer());
+  }
+
+  private CommandResult runKcat(String mechanism, String password, String arguments)
+      throws IOException {
+    Path config =
+        Files.write(
+            files.root().resolve("kcat.conf"),
+            List.of(
+                "security.protocol=SASL_SSL",
+                "ssl.ca.location=" + files.getFile("ca.pem"),
+                "sasl.mechanism=" + mechanism,
+                "sasl.username=alice",
+                "sasl.password=" + password));
+    var builder =
+        new ProcessBuilder(
+            "kcat", "-F", config.toString(), "-b", cluster.readState().kafkaBootstrap());
+    builder.command().addAll(List.of(arguments.split(" ")));
+    return Programs.runProgram(builder, "kcat\n");
+  }
+}
