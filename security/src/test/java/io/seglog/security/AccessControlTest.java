@@ -60,9 +60,12 @@ class AccessControlTest {
   void allowsOnlyWhatARuleNames() throws IOException {
     Principal alice =
         createPrincipal(
-            "ALLOW alice read,Write topic pay.*  # comment\r\n\r\n"
-                + "allow * read topic news\n"
-                + "allow bob all topic *");
+            """
+            ALLOW alice read,Write topic pay.*  # comment\r
+
+            allow * read topic news
+            allow bob all topic *
+            """);
     assertThat(alice.isAllowed(Permission.WRITE, ResourceKind.TOPIC, "pay.eu")).isTrue();
     assertThat(alice.isAllowed(Permission.DESCRIBE, ResourceKind.TOPIC, "news")).isTrue();
     assertThat(alice.isAllowed(Permission.READ, ResourceKind.TOPIC, "newsletter")).isFalse();
