@@ -12,6 +12,7 @@ import io.netty.handler.ssl.SslContext;
 import io.seglog.cli.launcher.LocalBroker;
 import io.seglog.cli.launcher.Ports;
 import io.seglog.client.SeglogClient;
+import io.seglog.client.common.ClientConfig;
 import io.seglog.client.common.TopicRange;
 import io.seglog.client.consumer.StartPosition;
 import io.seglog.protocol.ClientMethods;
@@ -53,6 +54,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.assertj.core.api.Assertions;
@@ -244,7 +246,9 @@ class SecurityTest extends SecuredClusterTest {
     Path config =
         Files.writeString(
             directory.resolve("broker.properties"),
-            "broker.id=0\n"
+            """
+            broker.id=0
+            """
                 + "cluster.id=c\n"
                 + "data.dir=data\n"
                 + "listen.host=0.0.0.0\n"
@@ -361,6 +365,31 @@ class SecurityTest extends SecuredClusterTest {
                 .requireSuccess())
         .isEqualTo(lines);
     assertThat(sumMetric("security_quota_delays_total")).isGreaterThan(delayCount);
+  }
+
+  @Test
+  void admitsConnectionOnceAnotherOfThePrincipalHasClosed() throws IOException {
+    files.appendLines("access.conf", "quota single connections=1");
+    files.appendLines("users.conf", "single certificate");
+    Path certificate = files.issueCertificate("client", "single");
+    Supplier<Result<?>> sendPing =
+        () ->
+            callBroker(
+                certificate,
+                Hello.getDefaultInstance(),
+                0,
+                ClientMethods.PING,
+                Empty.getDefaultInstance());
+    TestCluster.waitUntil("the user is loaded", () -> sendPing.get().isSuccess());
+    var config =
+        ClientConfig.of(cluster.readState().getBroker(0).address())
+            .withSecurityFile(files.writeClientFile("tls.identity=" + certificate));
+    try (var client = SeglogClient.connect(config)) {
+      client.getAdmin().describeCluster().join();
+      TestCluster.waitUntil(
+          "the quota is loaded", () -> sendPing.get().toString().contains("quota connections=1"));
+    }
+    TestCluster.waitUntil("the connection is released", () -> sendPing.get().isSuccess());
   }
 
   private CommandResult runCommand(Path clientFile, String command, String input) {

@@ -58,6 +58,10 @@ public final class ClientSecurity {
       throw new IllegalArgumentException(
           "the client configuration must set both username and password, or neither");
     }
+    if (username.contains("\"") || username.contains("'")) {
+      throw new IllegalArgumentException(
+          "the client configuration must not put its values in quotes");
+    }
     String authorityFile = settings.getValue(AUTHORITIES);
     String identityFile = settings.getValue(IDENTITY);
     if (username.isEmpty() && identityFile.isEmpty()) {
