@@ -8,8 +8,6 @@ import io.seglog.protocol.message.Operation;
 import io.seglog.protocol.message.OperationResult;
 import io.seglog.protocol.message.TopicPage;
 import io.seglog.protocol.message.TopicSummary;
-import io.seglog.security.policy.Permission;
-import io.seglog.security.policy.ResourceKind;
 import java.util.List;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
@@ -57,12 +55,7 @@ record AuthorizedMetadata(MetadataService metadata, TopicAuthorizer authorizer, 
 
   private TopicPage filterPage(TopicPage page, int limit) {
     List<TopicSummary> topics =
-        page.getTopicsList().stream()
-            .filter(topic ->
-                authorizer
-                    .getPrincipal()
-                    .isAllowed(Permission.DESCRIBE, ResourceKind.TOPIC, topic.getName()))
-            .toList();
+        authorizer.getPrincipal().filterTopics(page.getTopicsList(), TopicSummary::getName);
     return TopicPage.newBuilder()
         .addAllTopics(topics.subList(0, Math.min(limit, topics.size())))
         .setHasMore(page.getHasMore() || topics.size() > limit)

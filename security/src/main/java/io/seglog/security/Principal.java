@@ -4,6 +4,8 @@ import io.seglog.protocol.Failures;
 import io.seglog.protocol.message.Failure;
 import io.seglog.protocol.message.GroupDescription;
 import io.seglog.protocol.message.GroupListing;
+import io.seglog.protocol.message.RangeLag;
+import io.seglog.protocol.message.TopicAssignment;
 import io.seglog.runtime.Clock;
 import io.seglog.runtime.RateLimiter;
 import io.seglog.security.policy.AccessRules;
@@ -15,6 +17,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /** The current grants and quota usage of one name, shared by its connections to this broker. */
@@ -116,16 +119,29 @@ public final class Principal {
         .build();
   }
 
-  /** Removes the offsets of the topics that this principal may not describe. */
+  /** Removes the offsets and assignments of the topics that this principal may not describe. */
   public GroupDescription filterRanges(GroupDescription group) {
-    return group.toBuilder()
-        .clearRanges()
-        .addAllRanges(
-            group.getRangesList().stream()
-                .filter(
-                    range -> isAllowed(Permission.DESCRIBE, ResourceKind.TOPIC, range.getTopic()))
-                .toList())
-        .build();
+    var filtered =
+        group.toBuilder()
+            .clearRanges()
+            .clearMembers()
+            .addAllRanges(filterTopics(group.getRangesList(), RangeLag::getTopic));
+    for (var member : group.getMembersList()) {
+      filtered.addMembers(
+          member.toBuilder()
+              .clearAssignment()
+              .addAllAssignment(
+                  filterTopics(member.getAssignmentList(), TopicAssignment::getTopic)));
+    }
+    return filtered.build();
+  }
+
+  /** Returns the items whose topic this principal may describe. */
+  public <T> List<T> filterTopics(List<T> items, Function<T, String> getTopicName) {
+    return items.stream()
+        .filter(
+            item -> isAllowed(Permission.DESCRIBE, ResourceKind.TOPIC, getTopicName.apply(item)))
+        .toList();
   }
 
   @Nullable Failure chargeTopicCreation() {

@@ -14,6 +14,7 @@ import java.util.Map;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Future;
 import org.apache.kafka.clients.admin.Admin;
+import org.apache.kafka.clients.admin.ListConsumerGroupOffsetsSpec;
 import org.apache.kafka.clients.admin.NewPartitions;
 import org.apache.kafka.clients.admin.NewTopic;
 import org.apache.kafka.clients.admin.OffsetSpec;
@@ -111,6 +112,13 @@ class KafkaSecurityTest extends SecuredClusterTest {
               producer.send(new ProducerRecord<>("visible", "value")),
               admin.createTopics(List.of(new NewTopic("other", 1, (short) 3))).all(),
               admin.deleteTopics(List.of("visible")).all(),
+              admin
+                  .listConsumerGroupOffsets(
+                      Map.of(
+                          "alice-1",
+                          new ListConsumerGroupOffsetsSpec()
+                              .topicPartitions(List.of(new TopicPartition("hidden", 0)))))
+                  .all(),
               admin.createPartitions(Map.of("visible", NewPartitions.increaseTo(2))).all(),
               admin.deleteRecords(Map.of(VISIBLE, RecordsToDelete.beforeOffset(1))).all(),
               admin.describeTopics(List.of("hidden")).allTopicNames(),
@@ -161,14 +169,19 @@ class KafkaSecurityTest extends SecuredClusterTest {
   void delaysProducerOverQuota() throws Exception {
     cluster.getAdmin().createTopic("limited.kafka", 1, Map.of()).join();
     try (var producer = createProducer(createSaslConfig("limited", PASSWORD))) {
-      for (int offset = 0; offset < 3; offset++) {
+      producer.send(new ProducerRecord<>("limited.kafka", "first")).get();
+      long startNanos = System.nanoTime();
+      for (int offset = 1; offset <= 3; offset++) {
         assertThat(
                 producer
-                    .send(new ProducerRecord<>("limited.kafka", "x".repeat(20_000)))
+                    .send(new ProducerRecord<>("limited.kafka", "x".repeat(64 << 10)))
                     .get()
                     .offset())
             .isEqualTo(offset);
       }
+      // The last record waits for the quota of two others. A slow host cannot fail a lower bound.
+      assertThat(Duration.ofNanos(System.nanoTime() - startNanos))
+          .isGreaterThan(Duration.ofMillis(1800));
     }
     assertThat(sumMetric("security_quota_delays_total")).isPositive();
   }

@@ -49,7 +49,9 @@ public final class TopicDirectory {
   private final AdapterContext context;
   private final LruCache<String, CachedId> idsByName;
   private final Set<Integer> unavailableShardIds;
-  private final Map<Integer, List<Runnable>> probeListenersByShard; private final @Nullable TopicAuthorizer authorizer; private final Permission permission;
+  private final Map<Integer, List<Runnable>> probeListenersByShard;
+  private final @Nullable TopicAuthorizer authorizer;
+  private final Permission permission;
   private final LongAdder shortenedLookupCount;
 
   public TopicDirectory(AdapterContext context) {
@@ -118,7 +120,10 @@ public final class TopicDirectory {
   }
 
   /** Returns the id in {@code topic}, or the last known id of its name, which may be deleted. */
-  public @Nullable TopicId findCachedId(TopicSelector topic) { if (!isKnownAllowed(topic)) { return null; }
+  public @Nullable TopicId findCachedId(TopicSelector topic) {
+    if (!isKnownAllowed(topic)) {
+      return null;
+    }
     if (topic.hasId()) {
       return topic.getTopicId();
     }

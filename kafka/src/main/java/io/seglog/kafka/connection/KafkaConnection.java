@@ -211,6 +211,7 @@ public final class KafkaConnection implements ConnectionHandler {
   }
 
   private void updateReading() {
-    connection.setReadingPaused(pauseCount > 0 || responses.isFull() || !connection.isWritable());
+    connection.setReadingPaused(
+        pauseCount > 0 || throttle.isSuspended() || responses.isFull() || !connection.isWritable());
   }
 }

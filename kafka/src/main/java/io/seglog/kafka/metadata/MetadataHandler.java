@@ -15,8 +15,6 @@ import io.seglog.metadata.admin.TopicAdmin;
 import io.seglog.protocol.message.BrokerInfo;
 import io.seglog.runtime.FanOut;
 import io.seglog.security.TopicAuthorizer;
-import io.seglog.security.policy.Permission;
-import io.seglog.security.policy.ResourceKind;
 import java.util.List;
 import org.apache.kafka.clients.admin.EndpointType;
 import org.apache.kafka.common.message.DescribeClusterRequestData;
@@ -114,7 +112,9 @@ public final class MetadataHandler {
     catalog.describeAllTopics(result -> {
       if (result.isSuccess()) {
         sendMetadata(
-            call, BrokerSelection.filterLiveMembers(membership.listMembers()), filterTopics(call.getConnection(), result.getValue()));
+            call,
+            BrokerSelection.filterLiveMembers(membership.listMembers()),
+            filterTopics(call.getConnection(), result.getValue()));
       } else {
         // Most versions have no error field, and an empty list would mean that no topic exists.
         call.closeConnection();
@@ -127,12 +127,7 @@ public final class MetadataHandler {
     TopicAuthorizer authorizer = connection.getAuthorizer();
     return authorizer == null
         ? topics
-        : topics.stream()
-            .filter(topic ->
-                authorizer
-                    .getPrincipal()
-                    .isAllowed(Permission.DESCRIBE, ResourceKind.TOPIC, topic.name()))
-            .toList();
+        : authorizer.getPrincipal().filterTopics(topics, MetadataResponseTopic::name);
   }
 
   private void sendMetadata(

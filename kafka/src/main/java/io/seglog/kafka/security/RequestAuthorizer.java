@@ -2,6 +2,7 @@ package io.seglog.kafka.security;
 
 import io.seglog.kafka.connection.CallGuard;
 import io.seglog.kafka.connection.KafkaCall;
+import io.seglog.security.Principal;
 import io.seglog.security.TopicAuthorizer;
 import io.seglog.security.policy.Permission;
 import io.seglog.security.policy.ResourceKind;
@@ -34,6 +35,7 @@ import org.apache.kafka.common.message.MetadataRequestData;
 import org.apache.kafka.common.message.OffsetCommitRequestData;
 import org.apache.kafka.common.message.OffsetDeleteRequestData;
 import org.apache.kafka.common.message.OffsetFetchRequestData;
+import org.apache.kafka.common.message.OffsetFetchResponseData;
 import org.apache.kafka.common.message.OffsetForLeaderEpochRequestData;
 import org.apache.kafka.common.message.ProduceRequestData;
 import org.apache.kafka.common.message.SaslAuthenticateRequestData;
@@ -41,6 +43,8 @@ import org.apache.kafka.common.message.SaslHandshakeRequestData;
 import org.apache.kafka.common.message.SyncGroupRequestData;
 import org.apache.kafka.common.protocol.ApiMessage;
 import org.apache.kafka.common.protocol.Errors;
+import org.apache.kafka.common.requests.AbstractRequest;
+import org.apache.kafka.common.requests.OffsetFetchRequest;
 
 /**
  * Decides which permission each Kafka request needs. It refuses a request that it does not list.
@@ -48,7 +52,7 @@ import org.apache.kafka.common.protocol.Errors;
 record RequestAuthorizer(TopicAuthorizer topics) implements CallGuard {
   @Override
   public void admitCall(KafkaCall<?> call, Runnable handler) {
-    Errors error = checkRequest(call.getRequest().data());
+    Errors error = checkRequest(call.getRequest());
     if (error == Errors.NONE) {
       handler.run();
     } else {
@@ -66,11 +70,18 @@ record RequestAuthorizer(TopicAuthorizer topics) implements CallGuard {
                       .getPrincipal()
                       .isAllowed(Permission.DESCRIBE, ResourceKind.GROUP, group.groupId()))
               .toList());
+    } else if (response instanceof OffsetFetchResponseData offsets) {
+      Principal principal = topics.getPrincipal();
+      offsets.setTopics(principal.filterTopics(offsets.topics(), topic -> topic.name()));
+      offsets
+          .groups()
+          .forEach(group ->
+              group.setTopics(principal.filterTopics(group.topics(), topic -> topic.name())));
     }
   }
 
-  private Errors checkRequest(ApiMessage request) {
-    return switch (request) {
+  private Errors checkRequest(AbstractRequest request) {
+    return switch (request.data()) {
       case ApiVersionsRequestData _,
           SaslHandshakeRequestData _,
           SaslAuthenticateRequestData _,
@@ -104,12 +115,7 @@ record RequestAuthorizer(TopicAuthorizer topics) implements CallGuard {
           checkConsumer(data.groupId(), data.topics().stream().map(topic -> topic.name()));
       case OffsetDeleteRequestData data ->
           checkConsumer(data.groupId(), data.topics().stream().map(topic -> topic.name()));
-      case OffsetFetchRequestData data ->
-          checkGroups(
-              Permission.DESCRIBE,
-              data.groups().isEmpty()
-                  ? Stream.of(data.groupId())
-                  : data.groups().stream().map(group -> group.groupId()));
+      case OffsetFetchRequestData _ -> checkOffsetFetch((OffsetFetchRequest) request);
       case DescribeGroupsRequestData data ->
           checkGroups(Permission.DESCRIBE, data.groups().stream());
       case ConsumerGroupDescribeRequestData data ->
@@ -128,9 +134,24 @@ record RequestAuthorizer(TopicAuthorizer topics) implements CallGuard {
   }
 
   private Errors checkConsumer(String group, Stream<String> topicNames) {
-    Errors groupError = checkGroups(Permission.READ, Stream.of(group));
+    return checkGroupsAndTopics(Permission.READ, Stream.of(group), topicNames);
+  }
+
+  private Errors checkOffsetFetch(OffsetFetchRequest request) {
+    return checkGroupsAndTopics(
+        Permission.DESCRIBE,
+        request.groups().stream().map(group -> group.groupId()),
+        request.groups().stream()
+            .flatMap(group -> Stream.ofNullable(group.topics()))
+            .flatMap(List::stream)
+            .map(topic -> topic.name()));
+  }
+
+  private Errors checkGroupsAndTopics(
+      Permission permission, Stream<String> groups, Stream<String> topicNames) {
+    Errors groupError = checkGroups(permission, groups);
     return groupError != Errors.NONE
-            || topicNames.allMatch(name -> topics.checkName(Permission.READ, name).isSuccess())
+            || topicNames.allMatch(name -> topics.checkName(permission, name).isSuccess())
         ? groupError
         : Errors.TOPIC_AUTHORIZATION_FAILED;
   }

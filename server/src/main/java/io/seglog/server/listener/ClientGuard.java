@@ -13,6 +13,7 @@ import io.seglog.protocol.message.GroupFetchRequest;
 import io.seglog.protocol.message.GroupHeartbeatRequest;
 import io.seglog.protocol.message.GroupListing;
 import io.seglog.protocol.message.GroupName;
+import io.seglog.protocol.message.GroupOffsetsResponse;
 import io.seglog.protocol.message.ReadSegmentRequest;
 import io.seglog.protocol.message.TopicOffsets;
 import io.seglog.runtime.rpc.ChannelGuard;
@@ -62,18 +63,22 @@ public record ClientGuard(TopicAuthorizer authorizer) implements ChannelGuard {
               Permission.DESCRIBE, ((FindOffsetRequest) call.getRequest()).getRange(), callback);
       case GROUP_HEARTBEAT -> {
         var request = (GroupHeartbeatRequest) call.getRequest();
-        callback.accept(checkConsumer(request.getGroup(), request.getTopicsList()));
+        callback.accept(
+            checkGroupAndTopics(Permission.READ, request.getGroup(), request.getTopicsList()));
       }
       case COMMIT_GROUP_OFFSETS -> {
         var request = (GroupCommitRequest) call.getRequest();
         callback.accept(
-            checkConsumer(
+            checkGroupAndTopics(
+                Permission.READ,
                 request.getGroup(),
                 request.getTopicsList().stream().map(TopicOffsets::getTopic).toList()));
       }
-      case FETCH_GROUP_OFFSETS ->
-          callback.accept(
-              checkGroup(Permission.DESCRIBE, ((GroupFetchRequest) call.getRequest()).getGroup()));
+      case FETCH_GROUP_OFFSETS -> {
+        var request = (GroupFetchRequest) call.getRequest();
+        callback.accept(
+            checkGroupAndTopics(Permission.DESCRIBE, request.getGroup(), request.getTopicsList()));
+      }
       case DESCRIBE_GROUP ->
           callback.accept(
               checkGroup(Permission.DESCRIBE, ((GroupName) call.getRequest()).getGroup()));
@@ -94,6 +99,13 @@ public record ClientGuard(TopicAuthorizer authorizer) implements ChannelGuard {
     return switch (response) {
       case GroupListing listing -> authorizer.getPrincipal().filterGroups(listing);
       case GroupDescription group -> authorizer.getPrincipal().filterRanges(group);
+      case GroupOffsetsResponse offsets ->
+          GroupOffsetsResponse.newBuilder()
+              .addAllTopics(
+                  authorizer
+                      .getPrincipal()
+                      .filterTopics(offsets.getTopicsList(), TopicOffsets::getTopic))
+              .build();
       default -> response;
     };
   }
@@ -117,10 +129,11 @@ public record ClientGuard(TopicAuthorizer authorizer) implements ChannelGuard {
         authorizer.getPrincipal().checkAccess(permission, ResourceKind.GROUP, group));
   }
 
-  private Result<Empty> checkConsumer(String group, List<String> topics) {
-    Result<Empty> result = checkGroup(Permission.READ, group);
+  private Result<Empty> checkGroupAndTopics(
+      Permission permission, String group, List<String> topics) {
+    Result<Empty> result = checkGroup(permission, group);
     for (String topic : topics) {
-      result = result.flatMap(_ -> authorizer.checkName(Permission.READ, topic));
+      result = result.flatMap(_ -> authorizer.checkName(permission, topic));
     }
     return result;
   }
