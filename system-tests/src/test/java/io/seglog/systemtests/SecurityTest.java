@@ -244,15 +244,14 @@ class SecurityTest extends SecuredClusterTest {
   @Test
   void refusesToListenBeyondLoopbackWithoutSecurity(@TempDir Path directory) throws IOException {
     Path config =
-        Files.writeString(
+        Files.write(
             directory.resolve("broker.properties"),
-            """
-            broker.id=0
-            """
-                + "cluster.id=c\n"
-                + "data.dir=data\n"
-                + "listen.host=0.0.0.0\n"
-                + "advertised.host=127.0.0.1\n");
+            List.of(
+                "broker.id=0",
+                "cluster.id=c",
+                "data.dir=data",
+                "listen.host=0.0.0.0",
+                "advertised.host=127.0.0.1"));
     assertThatThrownBy(() -> BrokerConfig.loadSettings(config))
         .hasMessageContaining("security.allow.unauthenticated=true");
     Files.writeString(config, "security.allow.unauthenticated=true", StandardOpenOption.APPEND);
