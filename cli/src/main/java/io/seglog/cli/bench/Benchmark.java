@@ -1,6 +1,5 @@
 package io.seglog.cli.bench;
 
-import com.sun.management.HotSpotDiagnosticMXBean;
 import io.seglog.cli.bench.BenchEvent.Figure;
 import io.seglog.cli.bench.BenchReport.Mode;
 import io.seglog.cli.command.CommandException;
@@ -13,7 +12,6 @@ import io.seglog.loadgen.TopicSetup;
 import io.seglog.loadgen.VerificationResult;
 import io.seglog.loadgen.driver.Driver;
 import io.seglog.loadgen.workload.TopicSet;
-import java.lang.management.ManagementFactory;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -49,7 +47,7 @@ public final class Benchmark {
 
   /** Prints the report. Throws {@link CommandException} after a violation or a failed append. */
   public void runBenchmark(Driver driver, Supplier<List<ProcessHandle>> brokerProcesses) {
-    limitHeapGrowth();
+
     terminal.printMessage(
         "Creating %d topics named %s*".formatted(topics.getTopicCount(), topics.namePrefix()));
     TopicSetup.createTopics(driver, topics);
@@ -64,12 +62,6 @@ public final class Benchmark {
         topicSets.forEach(topicSet -> deleteTopics(driver, topicSet));
       }
     }
-  }
-
-  /** Makes ZGC collect instead of growing the heap, whose page faults would count as latency. */
-  private static void limitHeapGrowth() {
-    var jvm = ManagementFactory.getPlatformMXBean(HotSpotDiagnosticMXBean.class);
-    jvm.setVMOption("SoftMaxHeapSize", jvm.getVMOption("InitialHeapSize").getValue());
   }
 
   private BenchReport runPhases(LoadGenerator generator) {
