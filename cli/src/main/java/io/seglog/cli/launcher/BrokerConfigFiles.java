@@ -52,6 +52,7 @@ final class BrokerConfigFiles {
     if (JvmSizing.detectHost().isSmallNode(state.options(), state.brokers().size())) {
       // Unlike the other budgets, the cache is always full.
       settings.putIfAbsent("storage.cache.bytes", "8MiB");
+      settings.putIfAbsent("storage.read.threads", "1");
     }
     BrokerConfig.validateSettings(settings);
     return settings;

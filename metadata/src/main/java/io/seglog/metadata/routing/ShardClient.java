@@ -29,6 +29,13 @@ import java.util.function.Consumer;
 /** Batches and retries this broker's operations on one shard. It has no timer while it is idle. */
 final class ShardClient {
   private static final int MAX_REQUESTS_IN_FLIGHT = 4;
+
+  /**
+   * After a large failure, each of thousands of brokers has a few range operations for each shard.
+   * Sending them one by one would exhaust the shard's leader with the cost per request.
+   */
+  private static final int MIN_PIPELINED_RANGE_OPERATION_COUNT = 8;
+
   private static final int MAX_REQUEST_BYTES = 256 << 10;
   private static final Backoff RETRY_BACKOFF = Backoff.ofMillis(5, 200);
   private static final Failure LEADER_CHANGED =
@@ -41,6 +48,21 @@ final class ShardClient {
 
     /** Also counts the operations that are in flight or wait for a retry. */
     long sizeBytes;
+
+    /** Fewer operations than this wait until no request is in flight. */
+    final int minPipelinedCount;
+
+    ClassQueue(OperationClass operationClass) {
+      minPipelinedCount =
+          operationClass == OperationClass.SEAL || operationClass == OperationClass.RANGE_READ
+              ? MIN_PIPELINED_RANGE_OPERATION_COUNT
+              : 1;
+    }
+
+    boolean canSendRequest() {
+      return requests.size() < MAX_REQUESTS_IN_FLIGHT
+          && unsent.size() >= (requests.isEmpty() ? 1 : minPipelinedCount);
+    }
   }
 
   private static final class Request {
@@ -94,7 +116,7 @@ final class ShardClient {
   void submitOperation(
       Operation operation, long timeoutNanos, Consumer<Result<OperationResult>> callback) {
     OperationClass operationClass = OperationClass.classifyOperation(operation);
-    ClassQueue queue = queuesByClass.computeIfAbsent(operationClass, _ -> new ClassQueue());
+    ClassQueue queue = queuesByClass.computeIfAbsent(operationClass, ClassQueue::new);
     if (queue.sizeBytes >= maxQueueBytes) {
       overloadCount.increment();
       Failure failure = Operations.createQueueFullFailure(shardId, operationClass);
@@ -132,7 +154,7 @@ final class ShardClient {
           handleResponse(queue, request, Result.ofFailure(LEADER_CHANGED));
         }
       }
-      while (!queue.unsent.isEmpty() && queue.requests.size() < MAX_REQUESTS_IN_FLIGHT) {
+      while (queue.canSendRequest()) {
         sendRequest(queue);
       }
     }

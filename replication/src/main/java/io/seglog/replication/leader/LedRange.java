@@ -316,6 +316,11 @@ final class LedRange implements LeaderRange {
     return true;
   }
 
+  /** Returns whether the range is being loaded, recovered or rolled. */
+  boolean isInTransition() {
+    return rollPending || (phase != Phase.WRITING && phase != Phase.IDLE);
+  }
+
   /** Reads the range from its shard and applies what has changed, then runs {@code callback}. */
   void refreshState(Consumer<Result<RangeState>> callback) {
     lastReadSeconds = context.getSeconds();

@@ -130,7 +130,10 @@ final class RangeSweeper {
     void startRolls(List<LedRange> ranges) {
       // A random start keeps the ranges of a failed shard from taking every turn.
       int startIndex = context.getLoop().environment().random().nextInt(ranges.size());
-      int maxRollCount = handingOver ? MAX_HANDOVERS_PER_TICK : MAX_ROLLS_PER_TICK;
+      // Unfinished recoveries and rolls use up the limit, so slow shards get less optional work.
+      int transitionCount = (int) ranges.stream().filter(LedRange::isInTransition).count();
+      int maxRollCount =
+          handingOver ? MAX_HANDOVERS_PER_TICK : Math.max(1, MAX_ROLLS_PER_TICK - transitionCount);
       int rollCount = 0;
       for (int i = 0; i < ranges.size(); i++) {
         LedRange range = ranges.get((startIndex + i) % ranges.size());

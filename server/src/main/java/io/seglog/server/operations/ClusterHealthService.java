@@ -13,6 +13,7 @@ import io.seglog.protocol.message.raft.DescribeShardReplicasResponse;
 import io.seglog.protocol.message.raft.ShardMemberStatus;
 import io.seglog.runtime.FanOut;
 import io.seglog.server.ControlLoop;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
@@ -23,13 +24,36 @@ public final class ClusterHealthService {
 
   private final ControlLoop control;
   private final BrokerCaller caller;
+  private final List<Consumer<Result<ClusterHealth>>> nextCallbacks = new ArrayList<>();
+  private boolean scanning;
 
   public ClusterHealthService(ControlLoop control) {
     this.control = control;
     caller = new BrokerCaller(control.rpc(), control.membership());
   }
 
+  /** A scan is costly, so callers share one. It starts after their calls, so it is never stale. */
   public void getHealth(Consumer<Result<ClusterHealth>> callback) {
+    nextCallbacks.add(callback);
+    if (!scanning) {
+      scanning = true;
+      control.environment().eventLoop().execute(this::startNextScan);
+    }
+  }
+
+  private void startNextScan() {
+    List<Consumer<Result<ClusterHealth>>> callbacks = List.copyOf(nextCallbacks);
+    nextCallbacks.clear();
+    scanning = !callbacks.isEmpty();
+    if (scanning) {
+      scanShards(result -> {
+        callbacks.forEach(callback -> callback.accept(result));
+        startNextScan();
+      });
+    }
+  }
+
+  private void scanShards(Consumer<Result<ClusterHealth>> callback) {
     List<ShardInfo> shards = control.membership().getShardMap().listShards();
     if (shards.isEmpty()) {
       callback.accept(Result.ofFailure(Operations.SHARD_MAP_INCOMPLETE));

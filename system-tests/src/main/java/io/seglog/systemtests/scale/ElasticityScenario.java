@@ -25,7 +25,8 @@ record ElasticityScenario(ScenarioContext context) implements Scenario {
   private static final int OLD_BROKERS_PER_NEW_BROKER = 19;
   private static final long POLL_MILLIS = 500;
   private static final long FAIR_SHARE_LIMIT_MILLIS = 30_000;
-  private static final Duration DECOMMISSION_TIMEOUT = Duration.ofMinutes(3);
+  private static final Duration DECOMMISSION_TIMEOUT = Duration.ofMinutes(1);
+  private static final Duration DECOMMISSION_POLL_INTERVAL = Duration.ofSeconds(3);
   private static final String WRITTEN_BYTES_METRIC = "storage_appended_bytes";
   private static final String COPIED_BYTES_METRIC = "repair_copied_bytes";
 
@@ -129,7 +130,7 @@ record ElasticityScenario(ScenarioContext context) implements Scenario {
     long startMillis = plan.getElapsedMillis();
     Polling.waitUntil(
         DECOMMISSION_TIMEOUT,
-        Duration.ofMillis(POLL_MILLIS),
+        DECOMMISSION_POLL_INTERVAL,
         () -> {
           List.copyOf(remainingIds).stream()
               .map(id -> requestDecommission(id, remainingIds))

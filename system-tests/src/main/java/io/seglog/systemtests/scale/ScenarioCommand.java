@@ -70,7 +70,8 @@ public final class ScenarioCommand implements Callable<Integer> {
       paramLabel = "SCENARIO",
       description =
           "rack-loss, elasticity, stampede, kafka-stampede, shard-loss, datacenter-loss, steady or"
-              + " starvation. Several run in order.")
+              + " starvation. Several run in order. A suffix such as :20s overrides"
+              + " --fault-duration.")
   List<String> scenarioNames = new ArrayList<>();
 
   @Mixin ScenarioOptions options = new ScenarioOptions();
@@ -123,7 +124,9 @@ public final class ScenarioCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws IOException {
-    if (!SCENARIOS_BY_NAME.keySet().containsAll(scenarioNames)) {
+    if (!SCENARIOS_BY_NAME
+        .keySet()
+        .containsAll(scenarioNames.stream().map(argument -> argument.split(":", 2)[0]).toList())) {
       throw new IllegalArgumentException(
           "scenarios %s must be among %s".formatted(scenarioNames, SCENARIOS_BY_NAME.keySet()));
     }
@@ -170,9 +173,13 @@ public final class ScenarioCommand implements Callable<Integer> {
             .withTimeout(options.faultDuration.plus(OPERATION_TIMEOUT_MARGIN));
     try (var context = new ScenarioContext(options, topics, config);
         var runner = new ScenarioRunner(context, terminal, faultInjector)) {
-      for (String name : scenarioNames) {
+      for (String argument : scenarioNames) {
+        String[] fields = argument.split(":", 2);
+        String name = fields[0];
         runner.runScenario(
-            name, Objects.requireNonNull(SCENARIOS_BY_NAME.get(name)).apply(context));
+            name,
+            Objects.requireNonNull(SCENARIOS_BY_NAME.get(name)).apply(context),
+            fields.length > 1 ? Converters.parseDuration(fields[1]) : options.faultDuration);
       }
       Verdict verdict = Collections.max(runner.finishRun().stream().map(Figure::verdict).toList());
       terminal.printLine("Result: " + verdict);

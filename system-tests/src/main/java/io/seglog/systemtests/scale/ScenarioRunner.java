@@ -60,7 +60,7 @@ final class ScenarioRunner implements AutoCloseable {
     runSetupStep("Subscribed to every range", generator::rereadTopics);
   }
 
-  void runScenario(String name, Scenario scenario) throws IOException {
+  void runScenario(String name, Scenario scenario, Duration faultDuration) throws IOException {
     FaultPlan draft = sharePlan(scenario::planFault);
     Predicate<String> isolatedTopics = scenario.preparePart(draft);
     exchange.waitForParts();
@@ -70,7 +70,7 @@ final class ScenarioRunner implements AutoCloseable {
                 .selectBrokers(draft)
                 .withTimes(
                     System.currentTimeMillis() + options.warmUp.plus(options.baseline).toMillis(),
-                    options.faultDuration));
+                    faultDuration));
     terminal.printMessage(plan.formatInstruction());
     Timeline timeline = context.startTimeline(plan, isolatedTopics);
     List<Figure> observations = runUnderLoad(scenario, plan);
