@@ -84,10 +84,14 @@ public final class ClientOptions extends CommonOptions {
     return SeglogClient.connect(createConfig());
   }
 
-  /** Connects, waits for the result of one administrative operation, and disconnects. */
   <T> T callAdmin(Function<Admin, CompletableFuture<T>> operation) {
+    return callClient(operation.compose(SeglogClient::getAdmin));
+  }
+
+  /** Connects, waits for the result of one operation, and disconnects. */
+  <T> T callClient(Function<SeglogClient, CompletableFuture<T>> operation) {
     try (SeglogClient client = connectClient()) {
-      return operation.apply(client.getAdmin()).join();
+      return operation.apply(client).join();
     }
   }
 

@@ -27,6 +27,12 @@ public final class CommandException extends RuntimeException {
         (messagePrefix + Failures.formatFailure(failure) + "\n" + getNextStep(failure)).strip());
   }
 
+  static CommandException createIncompleteOutput(String reason) {
+    return new CommandException(
+        RETRYABLE_STATUS,
+        "the output is incomplete, because %s; see: seglog cluster status".formatted(reason));
+  }
+
   public int getExitStatus() {
     return exitStatus;
   }

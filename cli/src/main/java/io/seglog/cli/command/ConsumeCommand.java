@@ -119,10 +119,8 @@ public final class ConsumeCommand implements Callable<Integer> {
   }
 
   static CommandException createIncompleteOutputException(int rangeCount) {
-    return new CommandException(
-        CommandException.RETRYABLE_STATUS,
-        "the output is incomplete, because %d ranges delivered no record within --timeout; see: seglog cluster status"
-            .formatted(rangeCount));
+    return CommandException.createIncompleteOutput(
+        rangeCount + " ranges delivered no record within --timeout");
   }
 
   void writeRecord(ConsumerRecord record, OutputStream output) throws IOException {

@@ -170,17 +170,12 @@ public final class GroupCommand {
 
   private static <T> T callGroupAdmin(
       ClientOptions options, Function<GroupAdmin, CompletableFuture<T>> operation) {
-    try (SeglogClient client = options.connectClient()) {
-      return operation.apply(client.getGroupAdmin()).join();
-    }
+    return options.callClient(operation.compose(SeglogClient::getGroupAdmin));
   }
 
   private static void requireCompleteOutput(List<String> problems) {
     if (!problems.isEmpty()) {
-      throw new CommandException(
-          CommandException.RETRYABLE_STATUS,
-          "the output is incomplete, because %s; see: seglog cluster status"
-              .formatted(String.join(", and ", problems)));
+      throw CommandException.createIncompleteOutput(String.join(", and ", problems));
     }
   }
 }

@@ -6,7 +6,6 @@ import io.seglog.client.consumer.ConsumerRecord;
 import io.seglog.client.consumer.StartPosition;
 import io.seglog.client.group.GroupConsumer;
 import io.seglog.client.group.GroupConsumerConfig;
-import io.seglog.protocol.ClientMethods;
 import io.seglog.protocol.message.TopicInfo;
 import java.io.IOException;
 import java.io.OutputStream;
@@ -61,13 +60,9 @@ final class GroupReader {
   }
 
   private void findEndOffsets(List<TopicRange> ranges) {
-    List<Long> starts =
-        TopicRanges.findOffsets(client.getAdmin(), ranges, ClientMethods.EARLIEST_TIMESTAMP);
-    List<Long> ends =
-        TopicRanges.findOffsets(client.getAdmin(), ranges, ClientMethods.LATEST_TIMESTAMP);
-    for (int index = 0; index < ranges.size(); index++) {
-      if (starts.get(index) < ends.get(index)) {
-        endOffsets.put(ranges.get(index), ends.get(index));
+    for (TopicRanges.Bounds bounds : TopicRanges.findBounds(client.getAdmin(), ranges)) {
+      if (bounds.startOffset() < bounds.endOffset()) {
+        endOffsets.put(new TopicRange(command.topicName, bounds.range()), bounds.endOffset());
       }
     }
   }

@@ -8,7 +8,6 @@ import io.seglog.client.admin.Admin;
 import io.seglog.client.admin.TopicListing;
 import io.seglog.client.common.SeglogException;
 import io.seglog.client.common.TopicRange;
-import io.seglog.protocol.ClientMethods;
 import io.seglog.protocol.TopicId;
 import io.seglog.protocol.message.ErrorCode;
 import io.seglog.protocol.message.TopicInfo;
@@ -18,7 +17,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletionException;
-import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -38,8 +36,6 @@ public final class TopicCommand {
       this(name, TopicId.fromKey(topicId).toString(), rangeCount);
     }
   }
-
-  record OffsetRow(int range, long startOffset, long endOffset) {}
 
   private final Terminal terminal;
 
@@ -175,10 +171,8 @@ public final class TopicCommand {
           options.json, rows, String.join("\n", rows.stream().map(TopicRow::name).toList()));
     }
     if (!listing.unavailableShardIds().isEmpty()) {
-      throw new CommandException(
-          CommandException.RETRYABLE_STATUS,
-          "the list is incomplete, because shards %s did not answer; see: seglog cluster status"
-              .formatted(listing.unavailableShardIds()));
+      throw CommandException.createIncompleteOutput(
+          "shards " + listing.unavailableShardIds() + " did not answer");
     }
   }
 
@@ -192,16 +186,7 @@ public final class TopicCommand {
     try (SeglogClient client = options.connectClient()) {
       Admin admin = client.getAdmin();
       List<TopicRange> ranges = TopicRanges.selectRanges(admin.lookupTopic(name).join(), List.of());
-      List<Long> startOffsets =
-          TopicRanges.findOffsets(admin, ranges, ClientMethods.EARLIEST_TIMESTAMP);
-      List<Long> endOffsets =
-          TopicRanges.findOffsets(admin, ranges, ClientMethods.LATEST_TIMESTAMP);
-      terminal.printRows(
-          options.json,
-          IntStream.range(0, ranges.size())
-              .mapToObj(
-                  index -> new OffsetRow(index, startOffsets.get(index), endOffsets.get(index)))
-              .toList());
+      terminal.printRows(options.json, TopicRanges.findBounds(admin, ranges));
     }
   }
 

@@ -1,2 +1,4 @@
-/** The standard streams, tables and JSON. Depends only on Gson. Confined to a command's thread. */
+/**
+ * The standard streams, tables, JSON and SVG. Depends only on Gson. Confined to a command's thread.
+ */
 package io.seglog.cli.output;

@@ -3,13 +3,12 @@ package io.seglog.groups.coordinator;
 import static java.util.Objects.requireNonNullElse;
 
 import io.seglog.groups.coordinator.GroupMembers.Subscription;
-import io.seglog.groups.statemachine.AssignableTopic;
 import io.seglog.groups.statemachine.GroupErrors;
 import io.seglog.groups.statemachine.GroupStateMachine;
 import io.seglog.groups.statemachine.MemberClient;
+import io.seglog.groups.statemachine.TopicUuids;
 import io.seglog.protocol.GroupMethods;
 import io.seglog.protocol.Result;
-import io.seglog.protocol.TopicId;
 import io.seglog.protocol.TopicNames;
 import io.seglog.protocol.message.Failure;
 import io.seglog.protocol.message.GroupHeartbeatRequest;
@@ -83,7 +82,7 @@ public record ConsumerMembership(HostedGroup group) {
                 request.getOwnedRangesList().stream()
                     .map(topic ->
                         new ConsumerGroupHeartbeatRequestData.TopicPartitions()
-                            .setTopicId(AssignableTopic.toUuid(TopicId.fromKey(topic.getTopicId())))
+                            .setTopicId(TopicUuids.toUuid(topic.getTopicId()))
                             .setPartitions(topic.getRangeIndexesList()))
                     .toList());
     var client =

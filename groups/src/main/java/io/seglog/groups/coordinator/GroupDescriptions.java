@@ -1,7 +1,7 @@
 package io.seglog.groups.coordinator;
 
 import io.seglog.groups.statemachine.GroupStateMachine;
-import io.seglog.protocol.TopicId;
+import io.seglog.groups.statemachine.TopicUuids;
 import io.seglog.protocol.message.GroupDescription;
 import io.seglog.protocol.message.GroupMember;
 import io.seglog.protocol.message.GroupSummary;
@@ -79,9 +79,7 @@ final class GroupDescriptions {
   static TopicAssignment createAssignment(String topic, Uuid topicId, List<Integer> rangeIndexes) {
     return TopicAssignment.newBuilder()
         .setTopic(topic)
-        .setTopicId(
-            new TopicId(topicId.getMostSignificantBits(), topicId.getLeastSignificantBits())
-                .toKey())
+        .setTopicId(TopicUuids.toTopicId(topicId).toKey())
         .addAllRangeIndexes(new TreeSet<>(rangeIndexes))
         .build();
   }

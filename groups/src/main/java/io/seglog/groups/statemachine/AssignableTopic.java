@@ -9,13 +9,10 @@ import org.apache.kafka.coordinator.common.runtime.CoordinatorMetadataImage;
 /** A topic whose ranges the state machine may assign. */
 public record AssignableTopic(String name, TopicId topicId, int partitionCount)
     implements CoordinatorMetadataImage.TopicMetadata {
-  public static Uuid toUuid(TopicId topicId) {
-    return new Uuid(topicId.high(), topicId.low());
-  }
 
   @Override
   public Uuid id() {
-    return toUuid(topicId);
+    return TopicUuids.toUuid(topicId.toKey());
   }
 
   /** A range has no fixed racks, because each segment has its own replicas. */

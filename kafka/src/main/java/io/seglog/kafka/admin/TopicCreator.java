@@ -1,5 +1,6 @@
 package io.seglog.kafka.admin;
 
+import io.seglog.groups.statemachine.TopicUuids;
 import io.seglog.kafka.admin.AdminOperations.Options;
 import io.seglog.kafka.cluster.AdapterContext;
 import io.seglog.kafka.cluster.KafkaErrors;
@@ -158,7 +159,7 @@ public record TopicCreator(AdminOperations operations) {
     if (result.isSuccess()) {
       TopicInfo topic = result.getValue().getTopic();
       response
-          .setTopicId(TopicSelector.toUuid(topic.getTopicId()))
+          .setTopicId(TopicUuids.toUuid(topic.getTopicId()))
           .setNumPartitions(creation.getRangeCount())
           .setReplicationFactor(REPLICA_COUNT);
       for (DescribeConfigsResourceResult config :

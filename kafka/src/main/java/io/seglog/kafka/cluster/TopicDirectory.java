@@ -1,5 +1,6 @@
 package io.seglog.kafka.cluster;
 
+import io.seglog.groups.statemachine.TopicUuids;
 import io.seglog.kafka.connection.KafkaConnection;
 import io.seglog.metadata.operation.Operations;
 import io.seglog.protocol.Failures;
@@ -178,7 +179,7 @@ public final class TopicDirectory {
     listeners.add(unavailableListener);
     if (listeners.size() == 1) {
       lookUpTopic(
-          TopicSelector.of(null, TopicSelector.toUuid(topicId.toKey())),
+          TopicSelector.of(null, TopicUuids.toUuid(topicId.toKey())),
           result -> {
             probeListenersByShard.remove(shardId);
             if (isUnavailable(result)) {

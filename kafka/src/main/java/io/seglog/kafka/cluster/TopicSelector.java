@@ -1,7 +1,7 @@
 package io.seglog.kafka.cluster;
 
+import io.seglog.groups.statemachine.TopicUuids;
 import io.seglog.protocol.TopicId;
-import io.seglog.protocol.message.TopicKey;
 import org.apache.kafka.common.Uuid;
 import org.jspecify.annotations.Nullable;
 
@@ -16,15 +16,11 @@ public record TopicSelector(String name, Uuid id) {
     return name == null || name.isEmpty() ? new TopicSelector("", id) : ofName(name);
   }
 
-  public static Uuid toUuid(TopicKey topicId) {
-    return new Uuid(topicId.getHigh(), topicId.getLow());
-  }
-
   public boolean hasId() {
     return !id.equals(Uuid.ZERO_UUID);
   }
 
   public TopicId getTopicId() {
-    return new TopicId(id.getMostSignificantBits(), id.getLeastSignificantBits());
+    return TopicUuids.toTopicId(id);
   }
 }

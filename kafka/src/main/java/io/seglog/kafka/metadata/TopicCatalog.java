@@ -1,5 +1,6 @@
 package io.seglog.kafka.metadata;
 
+import io.seglog.groups.statemachine.TopicUuids;
 import io.seglog.kafka.cluster.AdapterContext;
 import io.seglog.kafka.cluster.TopicDirectory;
 import io.seglog.kafka.cluster.TopicSelector;
@@ -148,7 +149,7 @@ final class TopicCatalog {
             topics.add(
                 TopicDescriber.describeError(
                         TopicSelector.ofName(summary.getName()), Errors.LEADER_NOT_AVAILABLE)
-                    .setTopicId(TopicSelector.toUuid(summary.getTopicId())));
+                    .setTopicId(TopicUuids.toUuid(summary.getTopicId())));
           }
           callback.accept(topics);
         });

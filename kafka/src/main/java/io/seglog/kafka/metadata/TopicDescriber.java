@@ -1,5 +1,6 @@
 package io.seglog.kafka.metadata;
 
+import io.seglog.groups.statemachine.TopicUuids;
 import io.seglog.kafka.admin.TopicCreator;
 import io.seglog.kafka.cluster.AdapterContext;
 import io.seglog.kafka.cluster.KafkaErrors;
@@ -91,7 +92,7 @@ record TopicDescriber(AdapterContext context, TopicDirectory directory, TopicCre
     }
     return new MetadataResponseTopic()
         .setName(topic.getName())
-        .setTopicId(TopicSelector.toUuid(topic.getTopicId()))
+        .setTopicId(TopicUuids.toUuid(topic.getTopicId()))
         .setPartitions(partitions);
   }
 

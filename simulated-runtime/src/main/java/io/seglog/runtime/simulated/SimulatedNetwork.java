@@ -36,7 +36,6 @@ public final class SimulatedNetwork {
   private double reorderProbability;
   private boolean malformedDataExpected;
   private long deliveredMessageCount;
-  private long deliveredBytes;
 
   SimulatedNetwork(Simulator simulator, RandomGenerator random) {
     this.simulator = simulator;
@@ -112,10 +111,6 @@ public final class SimulatedNetwork {
     return deliveredMessageCount;
   }
 
-  public long getDeliveredBytes() {
-    return deliveredBytes;
-  }
-
   void attachMachine(SimulatedMachine machine) {
     if (machinesByHost.putIfAbsent(machine.getHostName(), machine) != null) {
       throw new IllegalArgumentException("hostName=" + machine + " already exists");
@@ -170,7 +165,6 @@ public final class SimulatedNetwork {
    */
   boolean deliverMessage(byte[] payload, Consumer<ByteBuf> handler) {
     deliveredMessageCount++;
-    deliveredBytes += payload.length;
     checksum.update(payload);
     simulator.addToTrace(checksum.getValue());
     ByteBuf buffer = Unpooled.wrappedBuffer(payload);

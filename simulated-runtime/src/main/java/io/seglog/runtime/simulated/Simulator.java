@@ -65,10 +65,6 @@ public final class Simulator {
     return nanoTime;
   }
 
-  public long getScheduledEventCount() {
-    return scheduledEventCount;
-  }
-
   /** Returns a hash of the time of every event and the contents of every message so far. */
   public long getTraceHash() {
     return traceHash;

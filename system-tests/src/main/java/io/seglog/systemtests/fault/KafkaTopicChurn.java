@@ -2,10 +2,10 @@ package io.seglog.systemtests.fault;
 
 import static java.util.Objects.requireNonNull;
 
+import io.seglog.groups.statemachine.TopicUuids;
 import io.seglog.history.TopicHistory;
 import io.seglog.history.TopicOperation;
 import io.seglog.protocol.Failures;
-import io.seglog.protocol.TopicId;
 import io.seglog.protocol.message.ErrorCode;
 import java.util.List;
 import java.util.concurrent.CompletionException;
@@ -38,9 +38,9 @@ record KafkaTopicChurn(Recording recording, Admin admin, String topicName) {
       }
       return;
     }
-    lookup.recordSuccess(convertId(topicId));
+    lookup.recordSuccess(TopicUuids.toTopicId(topicId));
     recordChange(
-        history.beginDelete(convertId(topicId)),
+        history.beginDelete(TopicUuids.toTopicId(topicId)),
         admin
             .deleteTopics(TopicCollection.ofTopicIds(List.of(topicId)))
             .all()
@@ -52,15 +52,11 @@ record KafkaTopicChurn(Recording recording, Admin admin, String topicName) {
    */
   private void recordChange(TopicOperation operation, KafkaFuture<Uuid> result) {
     try {
-      operation.recordSuccess(convertId(awaitResult(result)));
+      operation.recordSuccess(TopicUuids.toTopicId(awaitResult(result)));
       recording.countEvent("kafka_topic_change_answers");
     } catch (CompletionException e) {
       recording.countEvent("kafka_topic_change_failures");
     }
-  }
-
-  private static TopicId convertId(Uuid id) {
-    return new TopicId(id.getMostSignificantBits(), id.getLeastSignificantBits());
   }
 
   static <T> T awaitResult(KafkaFuture<T> future) {

@@ -1,5 +1,6 @@
 package io.seglog.systemtests.scale;
 
+import io.seglog.cli.output.SvgImage;
 import io.seglog.systemtests.scale.Timeline.Series;
 import java.util.List;
 import java.util.Locale;
@@ -14,10 +15,8 @@ final class TimelinePlot {
   private static final int TIME_LABEL_COUNT = 12;
   private static final List<String> DECADE_LABELS =
       List.of("1 ms", "10 ms", "100 ms", "1 s", "10 s", "100 s");
-  private static final List<String> COLORS =
-      List.of("#0072b2", "#56b4e9", "#e69f00", "#009e73", "#cc79a7", "#666666", "#d55e00");
 
-  private final StringBuilder svg = new StringBuilder();
+  private final SvgImage image = new SvgImage(900, 325);
   private final Timeline timeline;
   private final int firstSecond;
   private final int lastSecond;
@@ -30,14 +29,11 @@ final class TimelinePlot {
   }
 
   String drawImage(String title, int faultSeconds) {
-    addElement(
-        "<svg xmlns='http://www.w3.org/2000/svg' viewBox='0 0 900 325' font-family='sans-serif'"
-            + " font-size='12'>");
-    addElement("<rect width='900' height='325' fill='white'/>");
-    addElement(
+
+    image.addElement(
         "<rect x='%d' y='%d' width='%d' height='%d' fill='#fbeeee'/>"
             .formatted(getX(0), TOP, getX(faultSeconds) - getX(0), HEIGHT));
-    drawText(LEFT, TOP - 12, "black", title);
+    image.addText(LEFT, TOP - 12, "black", title);
     drawAxes();
     for (Series series : Series.values()) {
       if (!timeline.listSeconds(series).isEmpty()) {
@@ -45,22 +41,22 @@ final class TimelinePlot {
       }
     }
     drawSeries(Series.APPEND, 100, " max", "3");
-    return svg.append("</svg>\n").toString();
+    return image.formatDocument();
   }
 
   private void drawAxes() {
     for (int decade = 0; decade < DECADE_LABELS.size(); decade++) {
       int y = getY(Math.pow(10, decade));
-      addElement("<path d='M%d %dh%d' stroke='#ddd'/>".formatted(LEFT, y, WIDTH));
-      drawText(10, y + 4, "black", DECADE_LABELS.get(decade));
+      image.addElement("<path d='M%d %dh%d' stroke='#ddd'/>".formatted(LEFT, y, WIDTH));
+      image.addText(10, y + 4, "black", DECADE_LABELS.get(decade));
     }
     int stepSeconds = 5 * Math.ceilDiv(lastSecond - firstSecond, 5 * TIME_LABEL_COUNT);
     for (int second = firstSecond / stepSeconds * stepSeconds;
         second <= lastSecond;
         second += stepSeconds) {
-      drawText(getX(second) - 5, TOP + HEIGHT + 16, "black", String.valueOf(second));
+      image.addText(getX(second) - 5, TOP + HEIGHT + 16, "black", String.valueOf(second));
     }
-    drawText(
+    image.addText(
         LEFT,
         TOP + HEIGHT + 36,
         "black",
@@ -69,7 +65,7 @@ final class TimelinePlot {
 
   private void drawSeries(
       Series series, double percentile, String labelSuffix, String dashPattern) {
-    String color = COLORS.get(List.of(Series.values()).indexOf(series));
+    String color = SvgImage.getSeriesColor(List.of(Series.values()).indexOf(series));
     String points =
         timeline.listSeconds(series).stream()
             .filter(second -> second >= firstSecond && second < lastSecond)
@@ -78,22 +74,14 @@ final class TimelinePlot {
               return "%d,%d %d,%d".formatted(getX(second), y, getX(second + 1), y);
             })
             .collect(Collectors.joining(" "));
-    addElement(
+    image.addElement(
         "<polyline points='%s' fill='none' stroke='%s' stroke-width='1.5' stroke-dasharray='%s'/>"
             .formatted(points, color, dashPattern));
-    drawText(
+    image.addText(
         LEFT + WIDTH + 10,
         TOP + 16 * ++legendRowCount,
         color,
         series.name().toLowerCase(Locale.ROOT).replace('_', ' ') + labelSuffix);
-  }
-
-  private void drawText(int x, int y, String color, String text) {
-    addElement("<text x='%d' y='%d' fill='%s'>%s</text>".formatted(x, y, color, text));
-  }
-
-  private void addElement(String element) {
-    svg.append(element).append('\n');
   }
 
   private int getX(int second) {

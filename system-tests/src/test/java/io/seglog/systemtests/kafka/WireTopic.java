@@ -4,7 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.gson.JsonObject;
 import io.seglog.client.common.TopicRange;
-import io.seglog.kafka.cluster.TopicSelector;
+import io.seglog.groups.statemachine.TopicUuids;
 import io.seglog.protocol.ClientMethods;
 import io.seglog.protocol.message.TopicInfo;
 import io.seglog.systemtests.TestCluster;
@@ -44,9 +44,7 @@ record WireTopic(TestCluster cluster, String name, Uuid id) {
 
   WireTopic(TestCluster cluster, String name) {
     this(
-        cluster,
-        name,
-        TopicSelector.toUuid(cluster.getAdmin().lookupTopic(name).join().getTopicId()));
+        cluster, name, TopicUuids.toUuid(cluster.getAdmin().lookupTopic(name).join().getTopicId()));
   }
 
   static WireTopic createTopic(
