@@ -24,6 +24,11 @@ final class BrokerSelection {
     return members.stream().filter(member -> !member.isDead()).toList();
   }
 
+  /** Returns whether half of the members seem dead, as they do to the minority of a partition. */
+  static boolean mayBeIsolated(List<Member> members) {
+    return 2 * members.stream().filter(Member::isDead).count() >= members.size();
+  }
+
   /** Returns live brokers in id order. A request that names no topic asks for all of them. */
   List<Member> selectBrokers(
       List<Member> members,

@@ -93,19 +93,32 @@ public final class MetadataHandler {
         autoCreatesTopics && request.allowAutoTopicCreation()
             ? describer::describeOrCreateTopic
             : describer::describeTopic,
-        topics -> {
-          KafkaConnection connection = call.getConnection();
-          BrokerSelection selection =
-              connection.getState(BrokerSelection.class, _ -> new BrokerSelection());
-          sendMetadata(
-              call,
-              selection.selectBrokers(
-                  membership.listMembers(),
-                  getLocalId(),
-                  connection.getClientSoftwareName(),
-                  topics),
-              topics);
-        });
+        topics -> sendNamedTopics(call, topics));
+  }
+
+  /** A client asks only the brokers that it was last told about, and prefers an open connection. */
+  private void sendNamedTopics(
+      KafkaCall<MetadataRequest> call, List<MetadataResponseTopic> topics) {
+    List<Member> members =
+        membership.listMembers().stream()
+            .filter(member -> !member.isDead() || !membership.isLost(member.identity()))
+            .toList();
+    if (!BrokerSelection.mayBeIsolated(members)) {
+      KafkaConnection connection = call.getConnection();
+      BrokerSelection selection =
+          connection.getState(BrokerSelection.class, _ -> new BrokerSelection());
+      sendMetadata(
+          call,
+          selection.selectBrokers(
+              members, getLocalId(), connection.getClientSoftwareName(), topics),
+          topics);
+    } else if (!topics.isEmpty()
+        && topics.stream()
+            .allMatch(topic -> topic.errorCode() == Errors.LEADER_NOT_AVAILABLE.code())) {
+      call.closeConnection();
+    } else {
+      sendMetadata(call, members, topics);
+    }
   }
 
   private void describeAllTopics(KafkaCall<MetadataRequest> call) {

@@ -31,6 +31,7 @@ import org.jspecify.annotations.Nullable;
 final class SegmentCopier {
   private static final int CHUNK_BYTES = 256 << 10;
   private static final int MAX_COPY_COUNT = 4;
+  private static final int SMALL_SEGMENT_BYTES = 32 << 10;
   private static final int MAX_COMPLETION_COUNT = 8;
   private static final long BACKLOG_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(20);
 
@@ -40,6 +41,9 @@ final class SegmentCopier {
   private final SegmentReader reader;
   private final RateLimiter rateLimiter;
   private final ConcurrencyLimiter copies;
+
+  /** Round trips limit the copying of small segments, so more of them share the same memory. */
+  private final ConcurrencyLimiter smallCopies;
 
   /** A replica that lacks only a tail does not queue behind whole segments. */
   private final ConcurrencyLimiter completions;
@@ -54,6 +58,8 @@ final class SegmentCopier {
     eventLoop = context.environment().eventLoop();
     rateLimiter = MaintenanceSettings.createRateLimiter(context, MaintenanceSettings.REPAIR_RATE);
     copies = new ConcurrencyLimiter(eventLoop, MAX_COPY_COUNT);
+    smallCopies =
+        new ConcurrencyLimiter(eventLoop, MAX_COPY_COUNT * CHUNK_BYTES / SMALL_SEGMENT_BYTES);
     completions = new ConcurrencyLimiter(eventLoop, MAX_COMPLETION_COUNT);
     copiedBytes =
         context
@@ -78,7 +84,9 @@ final class SegmentCopier {
       BooleanSupplier isNeeded,
       Consumer<Result<Empty>> callback) {
     StoredSegment replica = store.findSegment(segmentId);
-    (replica == null || replica.isDamaged() ? copies : completions)
+    ConcurrencyLimiter wholeCopies =
+        segment.getSizeBytes() <= SMALL_SEGMENT_BYTES ? smallCopies : copies;
+    (replica == null || replica.isDamaged() ? wholeCopies : completions)
         .submitTask(done -> new Copy(segmentId, segment, isNeeded, done).copyNextChunk(), callback);
   }
 

@@ -7,11 +7,15 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.seglog.metadata.MetadataSettings;
 import io.seglog.protocol.message.SegmentInfo;
+import io.seglog.protocol.message.TopicInfo;
 import io.seglog.replication.maintenance.MaintenanceSettings;
 import io.seglog.simulation.cluster.SimulatedBroker;
+import java.time.Duration;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
@@ -117,6 +121,26 @@ class RepairTest {
     assertThat(fixture.sumCounter("repair_copied_bytes")).isEqualTo(initialCopiedBytes);
     fixture.appendRecords(10);
     fixture.verifyRecords(TOPIC);
+  }
+
+  @Test
+  void copiesManySmallSegmentsPerRoundTrip() {
+    var distantCluster = new ClusterFixture(3, settings -> settings);
+    distantCluster.<TopicInfo>requireSuccess(callback ->
+        distantCluster.admin.alterTopic(
+            TOPIC, 0, Map.of("segment.bytes", "4096"), Set.of(), callback));
+    IntStream.range(0, 1500).forEach(_ -> distantCluster.appendRecords(1));
+    distantCluster.awaitHealth();
+    distantCluster.simulator.getNetwork().setLatency(Duration.ofMillis(49), Duration.ofMillis(50));
+    SimulatedBroker broker = distantCluster.cluster.getBrokers().getFirst();
+
+    broker.wipeDisk();
+    broker.startIfStopped();
+    distantCluster.waitUntil(
+        () -> broker.isReady() && getMetric(broker, "repair_copied_bytes") > 0);
+    distantCluster.runSeconds(10);
+
+    assertThat(distantCluster.getHealth().getCounts().getUnderReplicatedCount()).isZero();
   }
 
   private void awaitFirstCopy() {
