@@ -1,0 +1,67 @@
+# Consumer groups
+
+## Problem
+
+Kafka stores a group's members and offsets in one partition of one log. The equivalent here, one shard per group, would let that shard
+stop every topic that the group reads, against G4. Three protocols must share the groups: classic, KIP-848 and native.
+
+## Who implements the protocols
+
+| Option | Assessment |
+|---|---|
+| Our own state machines | Not built. Static membership, two assignors, patterns and migration between protocols would be written a second time. |
+| Kafka's `GroupCoordinatorService` | Not built. It owns threads and needs a log. |
+| One `GroupCoordinatorShard` per broker | Not built. It cannot unload one group with members, and an exception makes every group suspect. |
+| One `GroupCoordinatorShard` per group | Chosen. Discarding a group means cancelling its timers, and its topic image holds only its own topics. |
+
+Native members are KIP-848 members, so they needed no third state machine, and a group of all three kinds passed its test at once.
+Native members choose their own ids from the injected generator. Classic ids come from `UUID.randomUUID` in the library, so a
+simulation with several classic members is not reproducible.
+
+A broker that had served no group and no Kafka request had loaded no Kafka class. With 98 groups it had loaded 766. Its metaspace grew from
+18.3 to 27.8 MB and its live heap from 7.0 to 10.8 MB; both figures include its first topics and offsets. The sizes behind
+`group.memory.bytes` are estimates that were not measured individually.
+
+## Fencing
+
+The coordinator is soft state, and gossip may briefly name two. Each advances an epoch in the topic's shard before it assigns the topic.
+Reopening a fenced session would be wrong, because the members that relied on it may have been replaced, so the whole group is discarded.
+Native commits also carry a sequence, since retries through different brokers can overtake each other.
+
+**A wrong guess.** We assumed that the library's epoch check covers members that join again. The second run of the real-cluster test with
+Kafka consumers stored offset 103 after 104 had been acknowledged. After the coordinator was killed, the Java KIP-848 consumer had joined
+again in its background thread, under the same id, while another member received its partition. The library accepts any commit that has
+the member's current epoch, so the old owner could still commit. A simulated test reproduces that acceptance. The random simulation
+(60 seeds) could not find it, because native members take a new id for each join.
+
+The coordinator now refuses ranges that a member has not been assigned since its last join. Requiring current ownership was rejected: it would break
+applications that repeat the offsets of revoked partitions after an ordinary rebalance. The real-cluster test then passed 6 of 6 runs.
+
+## One shard down
+
+Answering each topic independently is not enough for Kafka consumers. Each measure was removed alone, with the Java consumer's default
+automatic commits:
+
+| Measure | Reason | Without it |
+|---|---|---|
+| Withhold the shard's topics from assignments | A consumer fetches the offsets of all new partitions in one request, and retries all of it. | The classic group had not committed the healthy topic after 60 s. |
+| Refuse commits of a withheld topic with `REBALANCE_IN_PROGRESS` | A consumer retries a retryable commit before it rejoins. | The classic group had not rebalanced after 60 s. |
+
+The second mutation first passed. The test let the coordinator be one of the killed brokers or not, by chance, and a member that loses its
+coordinator skips that commit. The test now runs both cases for each protocol.
+
+librdkafka reports the affected topic to the application as "Unknown topic or partition" in classic groups, although Metadata says
+`LEADER_NOT_AVAILABLE`. The error is not fatal, but `kcat` exits on it. confluent-kafka 2.14.1 continued with the range,
+cooperative-sticky and KIP-848 assignments, on brokers with 48 MB heaps. Answering from stale metadata might hide the error, but would
+make lookups non-linearizable, so it was not tried.
+
+## At least once in the native consumer
+
+`close` does not commit the last poll. In a try-with-resources block, `close` also runs when processing throws, and committing there would skip
+records. A `LATEST` start is resolved and committed like a position; otherwise the next owner would resolve a later one.
+
+## Commit rate
+
+`OffsetCommitBenchmark`, 600 groups of 12 ranges, six unpinned brokers, host load 23 to 30, one run in rounds of 5 s: 5,540, 17,694,
+28,470, 32,582, 33,121 and 33,411 commits/s, so up to 401,000 offsets/s. Every stored offset was checked. The loop is closed, at about
+18 ms per commit, so this is not the saturation rate. It is 16 times the load of 10,000 consumers that commit every 5 s, and was not profiled.
