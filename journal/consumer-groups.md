@@ -50,10 +50,12 @@ automatic commits:
 The second mutation first passed. The test let the coordinator be one of the killed brokers or not, by chance, and a member that loses its
 coordinator skips that commit. The test now runs both cases for each protocol.
 
-librdkafka reports the affected topic to the application as "Unknown topic or partition" in classic groups, although Metadata says
-`LEADER_NOT_AVAILABLE`. The error is not fatal, but `kcat` exits on it. confluent-kafka 2.14.1 continued with the range,
-cooperative-sticky and KIP-848 assignments, on brokers with 48 MB heaps. Answering from stale metadata might hide the error, but would
-make lookups non-linearizable, so it was not tried.
+**Unsolved: librdkafka.** Metadata says `LEADER_NOT_AVAILABLE`, but in classic groups librdkafka reports "Unknown topic or partition" to the
+application, and `kcat` 1.7.1 exits on that. With confluent-kafka 2.14.1, running members kept consuming and committing the healthy
+topic. A classic member that started during the outage did not join until the shard returned: its debug log shows a metadata
+request about every 30 ms, in the state `wait-metadata`. KIP-848 members joined during the outage. In one of three runs, their group had read only
+two of the four recovered ranges after 45 s, for an unknown reason. A topic without an error and with leaderless partitions might satisfy
+librdkafka, but it would claim that the topic exists without asking its shard. It was not tried.
 
 ## At least once in the native consumer
 
