@@ -32,7 +32,8 @@ run_maven() {
     echo "mvn is not on PATH. Install Maven 3.8 or later (https://maven.apache.org)." >&2
     exit 1
   fi
-  (cd "$SEGLOG_HOME" && mvn --batch-mode --no-transfer-progress --threads 1C "$@")
+  (cd "$SEGLOG_HOME" && MAVEN_OPTS="-Djansi.noreset=true ${MAVEN_OPTS:-}" \
+    mvn --batch-mode --no-transfer-progress --threads 1C "$@")
 }
 
 is_build_current() {

@@ -17,6 +17,9 @@ import org.slf4j.LoggerFactory;
 
 /** Runs one broker as a process. */
 public final class BrokerMain {
+  /** The exit status of a broker that the cluster refuses, such as a decommissioned one. */
+  public static final int EXIT_REFUSED = 3;
+
   private static final Logger LOG = LoggerFactory.getLogger(BrokerMain.class);
   private static final int EXIT_FAILURE = 1;
   private static final long SHUTDOWN_TIMEOUT_SECONDS = 60;
@@ -28,7 +31,8 @@ public final class BrokerMain {
   }
 
   /**
-   * Runs until the process is signalled. On a failure, prints its cause and exits with status 1.
+   * Runs until the process is signalled. On a failure, prints its cause and exits with status 1 or
+   * {@link #EXIT_REFUSED}.
    */
   public static void runBroker(Path configFile) {
     try {
@@ -39,7 +43,7 @@ public final class BrokerMain {
         Broker.start(new SystemHost(BrokerMain::haltAfterError), disk, settings, startup::complete);
         Result<Broker> result = startup.join();
         if (result.isFailure()) {
-          haltWithMessage(result.getFailure().getMessage());
+          haltWithMessage(EXIT_FAILURE, result.getFailure().getMessage());
         }
         HttpListener.startListener(result.getValue());
         BrokerContext context = result.getValue().context();
@@ -53,9 +57,9 @@ public final class BrokerMain {
         new CompletableFuture<Void>().join();
       }
     } catch (FileSystemException e) {
-      haltWithMessage(e.toString());
+      haltWithMessage(EXIT_FAILURE, e.toString());
     } catch (IOException | IllegalArgumentException e) {
-      haltWithMessage(String.valueOf(e.getMessage()));
+      haltWithMessage(EXIT_FAILURE, String.valueOf(e.getMessage()));
     }
   }
 
@@ -74,7 +78,7 @@ public final class BrokerMain {
   private static void haltAfterError(Throwable cause) {
     try {
       if (cause instanceof MembershipRefusedException) {
-        haltWithMessage(String.valueOf(cause.getMessage()));
+        haltWithMessage(EXIT_REFUSED, String.valueOf(cause.getMessage()));
       }
       LOG.error("stopping after an internal error", cause);
     } finally {
@@ -82,8 +86,8 @@ public final class BrokerMain {
     }
   }
 
-  private static void haltWithMessage(String message) {
+  private static void haltWithMessage(int exitStatus, String message) {
     System.err.println("error: " + message);
-    Runtime.getRuntime().halt(EXIT_FAILURE);
+    Runtime.getRuntime().halt(exitStatus);
   }
 }

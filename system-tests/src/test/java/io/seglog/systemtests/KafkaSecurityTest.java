@@ -84,6 +84,15 @@ class KafkaSecurityTest extends SecuredClusterTest {
         .requireFailure(1, "name or password is wrong");
   }
 
+  /** kafka-python 2.0 uses version 0 of SaslHandshake, whose tokens have no request header. */
+  @Test
+  void authenticatesKafkaPythonOnlyWithRightPassword() {
+    assertThat(listTopicsWithKafkaPython(PASSWORD).requireSuccess())
+        .contains("visible")
+        .doesNotContain("hidden");
+    listTopicsWithKafkaPython("wrong horse").requireFailure(1, "NoBrokersAvailable");
+  }
+
   @Test
   void authenticatesOnlyTrustedCertificates() throws Exception {
     try (var admin = Admin.create(createCertificateConfig(files.getFile("admin.pem")))) {
@@ -230,6 +239,25 @@ class KafkaSecurityTest extends SecuredClusterTest {
 
   private static KafkaConsumer<String, String> createConsumer(Map<String, Object> config) {
     return new KafkaConsumer<>(config, new StringDeserializer(), new StringDeserializer());
+  }
+
+  private CommandResult listTopicsWithKafkaPython(String password) {
+    String script =
+        """
+        import sys, kafka
+        print(kafka.KafkaConsumer(
+            bootstrap_servers=sys.argv[1], security_protocol="SASL_SSL", ssl_cafile=sys.argv[2],
+            sasl_mechanism="SCRAM-SHA-256", sasl_plain_username="alice",
+            sasl_plain_password=input()).topics())
+        """;
+    return Programs.runProgram(
+        new ProcessBuilder(
+            "/usr/bin/python3",
+            "-c",
+            script,
+            cluster.readState().kafkaBootstrap(),
+            files.getFile("ca.pem").toString()),
+        password);
   }
 
   private CommandResult runKcat(String mechanism, String password, String arguments)

@@ -55,6 +55,15 @@ class OperatorCommandsTest {
   }
 
   @Test
+  void restartsClusterWithoutItsDecommissionedBroker() {
+    cluster.runCommand("broker decommission 1").requireSuccess();
+    cluster.stopBrokers(cluster.getBrokerIds());
+    cluster.startCluster();
+    cluster.stopBrokers(List.of(1));
+    requireHealthyClusterWithAllRecords();
+  }
+
+  @Test
   void restoresThreeCopiesAfterBrokerIsDeclaredLost() {
     requireHealthyClusterWithAllRecords();
     int leaderId = findLeaderId();

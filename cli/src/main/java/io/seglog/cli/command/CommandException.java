@@ -39,8 +39,8 @@ public final class CommandException extends RuntimeException {
 
   private static String getNextStep(Failure failure) {
     if (Failures.isRetryable(failure)) {
-      return "Check the cluster with `seglog cluster status` and the address in --bootstrap, then"
-          + " retry."
+      return "Check the cluster with `seglog cluster status` and that --bootstrap names a native"
+          + " port, not a Kafka port, then retry."
           + (Failures.isOutcomeUnknown(failure)
               ? " A requested change may have taken effect."
               : "");

@@ -70,7 +70,10 @@ public final class LocalCluster {
       List<LocalBroker> stoppedBrokers =
           state.brokers().stream().filter(broker -> broker.pid() == null).toList();
       startProcesses(
-          state, stoppedBrokers, options.hostShare() == null ? this::waitForCluster : _ -> {});
+          state,
+          stoppedBrokers,
+          /* refusalsTolerated= */ state.initialized(),
+          options.hostShare() == null ? this::waitForCluster : _ -> {});
     });
   }
 
@@ -91,7 +94,10 @@ public final class LocalCluster {
       List<LocalBroker> allBrokers =
           Stream.concat(state.brokers().stream(), addedBrokers.stream()).toList();
       startProcesses(
-          state.withBrokers(allBrokers), addedBrokers, StartupMonitor::waitForMembership);
+          state.withBrokers(allBrokers),
+          addedBrokers,
+          /* refusalsTolerated= */ false,
+          StartupMonitor::waitForMembership);
     });
   }
 
@@ -99,7 +105,11 @@ public final class LocalCluster {
   public ClusterState restartBrokers(List<Integer> brokerIds, Duration gracePeriod) {
     return changeExistingState(() -> {
       ClusterState state = stopProcesses(brokerIds, gracePeriod);
-      startProcesses(state, brokerIds.stream().map(state::getBroker).toList(), _ -> {});
+      startProcesses(
+          state,
+          brokerIds.stream().map(state::getBroker).toList(),
+          /* refusalsTolerated= */ false,
+          _ -> {});
     });
   }
 
@@ -155,7 +165,11 @@ public final class LocalCluster {
   }
 
   private void startProcesses(
-      ClusterState state, List<LocalBroker> brokers, ReadinessCheck readiness) throws IOException {
+      ClusterState state,
+      List<LocalBroker> brokers,
+      boolean refusalsTolerated,
+      ReadinessCheck readiness)
+      throws IOException {
     // Validate everything before the first change, so that a rejected command has no effect.
     BrokerConfigFiles.createSettings(state, state.brokers().getFirst());
     brokers.forEach(broker -> Ports.requireFreePorts(state.options(), broker.id()));
@@ -165,7 +179,7 @@ public final class LocalCluster {
         "Starting %d of %d brokers in %s"
             .formatted(brokers.size(), state.brokers().size(), directory));
     ClusterState previousState = ClusterState.existsIn(directory) ? readState() : state;
-    var monitor = new StartupMonitor(state, stageTimeout, progress);
+    var monitor = new StartupMonitor(state, stageTimeout, refusalsTolerated, progress);
     try {
       ClusterState currentState = state;
       for (LocalBroker broker : brokers) {

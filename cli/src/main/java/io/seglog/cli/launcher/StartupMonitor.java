@@ -10,6 +10,7 @@ import io.seglog.protocol.message.DescribeClusterResponse;
 import io.seglog.protocol.message.Liveness;
 import io.seglog.protocol.message.ShardInfo;
 import io.seglog.runtime.Address;
+import io.seglog.server.BrokerMain;
 import java.io.File;
 import java.io.IOException;
 import java.io.InputStream;
@@ -39,9 +40,16 @@ final class StartupMonitor {
   private final Consumer<String> progress;
   private final List<StartedBroker> startedBrokers = new ArrayList<>();
   private final List<LocalBroker> unboundBrokers = new ArrayList<>();
+  private final boolean refusalsTolerated;
   private String lastFailureText = "";
 
-  StartupMonitor(ClusterState state, Duration stageTimeout, Consumer<String> progress) {
+  /** With {@code refusalsTolerated}, a broker that the cluster refuses fails no stage. */
+  StartupMonitor(
+      ClusterState state,
+      Duration stageTimeout,
+      boolean refusalsTolerated,
+      Consumer<String> progress) {
+    this.refusalsTolerated = refusalsTolerated;
     this.state = state;
     this.stageTimeout = stageTimeout;
     this.progress = progress;
@@ -107,7 +115,6 @@ final class StartupMonitor {
 
   /** Waits until a broker that knows the shards reports each started broker as alive or lost. */
   void waitForMembership() {
-    List<Integer> expectedIds = getStartedBrokers().stream().map(LocalBroker::id).toList();
     waitForReply(
         "the brokers to join the cluster",
         state.bootstrap(),
@@ -119,7 +126,7 @@ final class StartupMonitor {
                   .map(BrokerDescription::getInfo)
                   .map(info -> info.getBrokerId())
                   .toList()
-                  .containsAll(expectedIds);
+                  .containsAll(getStartedBrokers().stream().map(LocalBroker::id).toList());
         });
   }
 
@@ -151,7 +158,10 @@ final class StartupMonitor {
     Duration interval = Collections.min(List.of(PROGRESS_INTERVAL, stageTimeout));
     BooleanSupplier checkedCondition =
         () -> {
-          startedBrokers.forEach(StartupMonitor::requireAlive);
+          startedBrokers.stream()
+              .filter(started -> !started.process.isAlive())
+              .toList()
+              .forEach(this::handleExit);
           return condition.getAsBoolean();
         };
     while (!Polling.waitUntil(interval, checkedCondition)) {
@@ -165,8 +175,14 @@ final class StartupMonitor {
     }
   }
 
-  private static void requireAlive(StartedBroker started) {
-    if (!started.process.isAlive()) {
+  private void handleExit(StartedBroker started) {
+    if (refusalsTolerated && started.process.exitValue() == BrokerMain.EXIT_REFUSED) {
+      startedBrokers.remove(started);
+      unboundBrokers.remove(started.broker);
+      progress.accept(
+          "Broker %d is no longer a member and stays stopped; see %s"
+              .formatted(started.broker.id(), started.broker.logFile()));
+    } else {
       throw new LauncherException(
           "broker %d exited with status %d during startup; %s ends with:\n%s"
               .formatted(

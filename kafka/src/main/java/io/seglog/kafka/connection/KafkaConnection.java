@@ -3,6 +3,7 @@ package io.seglog.kafka.connection;
 import static java.util.Objects.requireNonNullElse;
 
 import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufUtil;
 import io.seglog.protocol.Failures;
 import io.seglog.protocol.Frames;
 import io.seglog.protocol.MalformedDataException;
@@ -19,6 +20,7 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import org.apache.kafka.common.message.RequestHeaderData;
 import org.apache.kafka.common.protocol.ApiKeys;
@@ -50,6 +52,7 @@ public final class KafkaConnection implements ConnectionHandler {
   private final Throttle throttle;
   private CallGuard guard = (_, handler) -> handler.run();
   private @Nullable TopicAuthorizer authorizer;
+  private @Nullable Consumer<byte[]> tokenHandler;
   private int pauseCount;
 
   public KafkaConnection(
@@ -68,6 +71,16 @@ public final class KafkaConnection implements ConnectionHandler {
 
   public void setRegistry(ApiRegistry registry) {
     this.registry = registry;
+  }
+
+  /** Passes the next frame to {@code handler}, as a SASL token without a request header. */
+  public void expectToken(Consumer<byte[]> handler) {
+    tokenHandler = handler;
+  }
+
+  public void sendToken(byte[] token) {
+    completeCall(
+        responses.reserveSlot(0), connection.allocateFrame(token.length).writeBytes(token));
   }
 
   public void setGuard(CallGuard guard) {
@@ -135,6 +148,12 @@ public final class KafkaConnection implements ConnectionHandler {
 
   @Override
   public void onFrame(ByteBuf frame) {
+    Consumer<byte[]> handler = tokenHandler;
+    if (handler != null) {
+      tokenHandler = null;
+      handler.accept(ByteBufUtil.getBytes(frame));
+      return;
+    }
     Frames.requireReadable(frame, HEADER_PREFIX_BYTES, "Kafka request header");
     if (authorizer != null) {
       throttle.suspendFor(authorizer.getPrincipal().chargeReceivedFrame(frame.readableBytes()));

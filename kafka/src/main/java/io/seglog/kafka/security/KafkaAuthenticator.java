@@ -79,9 +79,6 @@ public final class KafkaAuthenticator implements CallGuard {
   public void admitCall(KafkaCall<?> call, Runnable handler) {
     switch (call.getRequest()) {
       case ApiVersionsRequest _ -> handler.run();
-      // Version 0 continues with unframed tokens.
-      case SaslHandshakeRequest _ when call.getVersion() == 0 ->
-          refuseConnection(call, Errors.UNSUPPORTED_VERSION.exception());
       case SaslHandshakeRequest request -> startExchange(call, request.data().mechanism());
       case SaslAuthenticateRequest request when exchange != null ->
           continueExchange(
@@ -105,6 +102,26 @@ public final class KafkaAuthenticator implements CallGuard {
             .setMechanisms(ScramVerifier.MECHANISM_NAMES)
             .setErrorCode(
                 (result.isSuccess() ? Errors.NONE : Errors.UNSUPPORTED_SASL_MECHANISM).code()));
+    if (result.isSuccess() && call.getVersion() == 0) {
+      connection.expectToken(this::answerToken);
+    }
+  }
+
+  /** Continues a handshake of version 0, which reports a failure only by closing. */
+  private void answerToken(byte[] token) {
+    ScramExchange scram = requireNonNull(exchange);
+    Result<String> answer = scram.answerMessage(new String(token, UTF_8));
+    Login login = scram.getLogin();
+    if (answer.isFailure()) {
+      connection.close();
+      return;
+    }
+    if (login == null) {
+      connection.expectToken(this::answerToken);
+    } else if (openSession(Result.ofValue(login)) == null) {
+      return;
+    }
+    connection.sendToken(answer.getValue().getBytes(UTF_8));
   }
 
   private void continueExchange(KafkaCall<?> call, ScramExchange scram, String message) {

@@ -17,8 +17,7 @@ record BrokerCaller(RpcNode rpc, Membership membership) {
 
   static <T> Result<T> createUnknownBrokerResult(int brokerId) {
     return Result.ofFailure(
-        ErrorCode.UNKNOWN_BROKER,
-        "broker %d is not a member; see seglog broker list".formatted(brokerId));
+        ErrorCode.UNKNOWN_BROKER, "broker %d is not a member".formatted(brokerId));
   }
 
   <Q extends MessageLite, R extends MessageLite> void callBroker(
