@@ -1,4 +1,4 @@
-# Review of the core modules
+# Code reviews
 
 A model that wrote none of this code reviewed `protocol`, `runtime`, `client`, `storage`, `membership`, `raft`, `metadata`,
 `replication` and `server`.
@@ -57,7 +57,7 @@ replacement is listed as incomplete, so it is copied again.
 
 The 60 largest of the detector's 414 pairs were mostly constructors, options and protobuf fields. Reading found the real copies:
 
-- Merged: two request batchers, two LRU caches, two batch readers, four CRC-32C helpers, the scrubber's search for an end offset,
+- Merged: two request batchers, two LRU caches, two batch readers, four CRC-32C functions, the scrubber's search for an end offset,
   and two tests for a writable store.
 - Deleted: `runWhenReady`, `needsUncleanSeal`, and the callback of `findScanOffset`, which always ran inline.
 - Renamed: `Lane`, `isSound`, `isWorthProbing`, `isInDoubt`.
@@ -76,3 +76,36 @@ The 60 largest of the detector's 414 pairs were mostly constructors, options and
 | A duplicate broker id joins while the real broker is unreachable and unknown to its peers. | The real disk can be declared lost, which costs one replica. Not reproduced. |
 | Snapshots are encoded on the control loop. | A very large shard can cause an election. |
 | A fence that finds no replica is kept until a restart. | One map entry per such range. |
+
+## Second review: Kafka, groups, security, operations and first use
+
+Another model that wrote none of the code read `kafka`, `groups`, `security`, the TLS and handshake code, the native and HTTP
+listeners, operator services, load balancing, replica maintenance and the commands. It then followed the manual in a fresh clone
+(with a filled Maven cache) on plain and secured local clusters. `loadgen`, `system-tests` and `benchmarks` were searched for repeats, not read in full.
+
+| Defect | Evidence before the fix | Fix and test |
+|---|---|---|
+| **A producer with `acks=0` lost most records on a healthy cluster.** It closes once its socket has taken the last request, and a paused connection discarded what it had received. The simulated network delivers those frames, which hid it. | `kcat` sent 5,000 records, twice: 320 and 641 were stored. | Kafka connections drain for up to 30 s. Both later runs stored 5,000. `KafkaProtocolTest`. |
+| **One heartbeat stopped a coordinator.** RE2/J recurses once per operator. | A pattern with 9,000 nested groups caused a `StackOverflowError`. | At most 500 operators. `RequestChecksTest`. |
+| **`cluster start` failed for good after a decommission,** because the removed broker exits. | It failed twice on five brokers. | A refused broker exits with status 3, and the launcher continues. `OperatorCommandsTest`. |
+| Every broker listed every group. The Java client merges the answers; librdkafka does not. | librdkafka listed one group twice, each with `NOT_COORDINATOR`. | A broker lists the groups that it coordinates. `GroupApiVersionsTest`. |
+| DescribeGroups before version 6 closed the connection for a native or KIP-848 group. | The same call: the response had a field of version 6. | The group is `Dead`, as the library reports it for those versions. The same test. |
+| kafka-python 2.0 could not authenticate, because it sends version 0 of SaslHandshake. | `NoBrokersAvailable`. | Tokens without a header are accepted. `KafkaSecurityTest`. |
+| A classic subscription was parsed before the memory check. | Outside a broker, a payload of 4.5 MB used 106 MiB. | A payload limit. `KafkaMembershipTest`. |
+| Byte quotas did not pause Kafka connections, and offset fetches revealed hidden topics. | Reading. | Fixed with the security work. `KafkaSecurityTest`. |
+
+Wrong guesses:
+
+- A subscription of 1.6 million topics seemed certain to exhaust the heap. Kafka's codec refuses more than a million elements, so only smaller ones do.
+- An unchecked exception in a group handler would stop the broker, and some request seemed likely to cause one. About 48,000 requests,
+  generated from Kafka's schemas with boundary values for every API except SASL, stopped none. One reset a group, as designed.
+
+Merged: two SVG writers, five topic id conversions, two raw Kafka test clients, three messages for incomplete output, two searches for a
+range's bounds, and two connect-and-call wrappers. Two unused simulator accessors were deleted.
+
+| Remaining gap | Effect |
+|---|---|
+| Patterns are matched on the control loop. | A pattern at the operator limit over 100,000 topics may delay it for seconds. Not measured. |
+| A Kafka request with `validateOnly` needs only `describe`. | It can succeed where the real request is denied. |
+| Native subscriptions and Kafka fetch sessions each schedule their uncached reads. | Similar logic exists twice. One pushes on the range's loop, and the other pulls across loops. |
+| A repeated `broker decommission` finds no member. | It exits with 1 although the broker is removed. |
