@@ -24,6 +24,7 @@ public record RateSearch(
   private static final double FIRST_TRIAL_FACTOR = 0.8;
   private static final double FIRST_CONFIRMATION_FACTOR = 0.93;
   private static final double MIN_FACTOR = 0.5;
+  private static final double RECHECK_FACTOR = 1.25;
 
   /** Returns the confirming phase, or nothing if even the minimum rate misses the limits. */
   public Optional<PhaseResult> findSustainedRate(long maxRecordsPerSecond) {
@@ -48,7 +49,23 @@ public record RateSearch(
       factor = reduceFactor(factor);
       rate = reduceRate(rate, factor);
     }
-    while (rate > 0 && failedRate > rate * RESOLUTION) {
+    if (rate == 0) {
+      return 0;
+    }
+    rate = narrowInterval(rate, failedRate);
+    // A short disturbance of the host can fail several trials in a row, far below the capacity.
+    long higherRate = Math.round((double) rate * RECHECK_FACTOR);
+    while (higherRate < maxRecordsPerSecond
+        && tryRate("trial", trialDuration, higherRate).isPresent()) {
+      rate = narrowInterval(higherRate, maxRecordsPerSecond);
+      higherRate = Math.round((double) rate * RECHECK_FACTOR);
+    }
+    return rate;
+  }
+
+  /** Bisects between {@code rate}, which passed, and {@code failedRate}. */
+  private long narrowInterval(long rate, long failedRate) {
+    while (failedRate > rate * RESOLUTION) {
       long middleRate = Math.round(Math.sqrt((double) rate * failedRate));
       if (tryRate("trial", trialDuration, middleRate).isPresent()) {
         rate = middleRate;

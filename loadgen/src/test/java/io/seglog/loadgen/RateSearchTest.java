@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Function;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -24,6 +25,17 @@ class RateSearchTest {
 
     assertThat(result.acknowledgedPerSecond()).isBetween(capacity * 95 / 100, capacity);
     assertThat(result.durationSeconds()).isEqualTo(60);
+  }
+
+  @Test
+  void findsCapacityAfterDisturbanceFailsFirstTrials() {
+    var phaseCount = new AtomicInteger();
+    Optional<PhaseResult> result =
+        findRate(phase ->
+            createResult(
+                phase, phaseCount.incrementAndGet() > 6 && phase.recordsPerSecond() <= 500_000, 0));
+
+    assertThat(result.orElseThrow().acknowledgedPerSecond()).isBetween(475_000L, 500_000L);
   }
 
   @Test

@@ -169,6 +169,19 @@ class ClientCommandsTest {
     assertThat(result.output()).isEmpty();
   }
 
+  @ParameterizedTest
+  @CsvSource({"--create-topics 20, Topic creations:", "--catch-up, Catch-up read:"})
+  void reportsBenchEventAndDeletesItsTopics(String eventOption, String expectedLabel) {
+    assertThat(
+            runCommand(
+                "bench --workload few-topics -w producers=1 -w topics=1 -w"
+                    + " topic.config.retention.ms=-1 --rate 200 --warmup 0s --duration 1s"
+                    + " --topic-prefix event- "
+                    + eventOption))
+        .contains(expectedLabel, " 0 violations");
+    assertThat(runCommand("topic list")).doesNotContain("event-");
+  }
+
   @Test
   void printsHelpAndCompletion() {
     assertThat(CommandResult.runCommand("--help").requireSuccess())
