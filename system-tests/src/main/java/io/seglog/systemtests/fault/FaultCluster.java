@@ -23,8 +23,8 @@ import java.util.stream.IntStream;
  * Local brokers in three data centers of two racks each, with limits and intervals so small that a
  * short run rolls, compacts, scrubs and repairs.
  */
-final class FaultCluster extends TestCluster {
-  static final int MAX_BROKER_COUNT = 100;
+public final class FaultCluster extends TestCluster {
+  public static final int MAX_BROKER_COUNT = 100;
 
   private static final int RACK_COUNT = 6;
   private static final int SHARD_COUNT = 8;
@@ -50,7 +50,7 @@ final class FaultCluster extends TestCluster {
   }
 
   /** Unless {@code relayed}, brokers connect directly, so that a dead one refuses connections. */
-  static FaultCluster create(int brokerCount, int basePort, boolean relayed) {
+  public static FaultCluster create(int brokerCount, int basePort, boolean relayed) {
     var settings = new TreeMap<>(SETTINGS);
     if (relayed) {
       ClusterOptions defaults = ClusterOptions.createDefault(basePort);
@@ -66,7 +66,7 @@ final class FaultCluster extends TestCluster {
   }
 
   /** Makes the relay listen for the next {@code count} broker ids. */
-  void addRelays(int count) throws IOException {
+  public void addRelays(int count) throws IOException {
     for (int i = 0; i < count; i++) {
       int id = relayedBrokerCount++;
       network.addBroker(id, Ports.getNativePort(options, id), Ports.getFirstPort(options, id));
@@ -78,7 +78,7 @@ final class FaultCluster extends TestCluster {
   }
 
   /** Returns the brokers that have not been decommissioned. */
-  List<LocalBroker> listMembers() {
+  public List<LocalBroker> listMembers() {
     return readState().brokers().stream()
         .filter(broker -> !removedIds.contains(broker.id()))
         .toList();
@@ -97,7 +97,7 @@ final class FaultCluster extends TestCluster {
   }
 
   /** Describes why the cluster is not yet repaired and ready for another fault. */
-  Optional<String> findProblem() {
+  public Optional<String> findProblem() {
     requireNoUnexpectedExit();
     try {
       for (LocalBroker broker : listMembers()) {

@@ -13,7 +13,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /** Injects one fault at a time into a local cluster, and ends it. */
-final class ProcessFaultInjector {
+public final class ProcessFaultInjector {
   private static final Logger LOG = LoggerFactory.getLogger(ProcessFaultInjector.class);
 
   /** The brokers with lower ids are never removed, so that the seed addresses stay valid. */
@@ -24,13 +24,13 @@ final class ProcessFaultInjector {
   private final Runnable progressCheck;
 
   /** {@code progressCheck} waits for appends to all ranges, during each fault that permits them. */
-  ProcessFaultInjector(FaultCluster cluster, Sampler sampler, Runnable progressCheck) {
+  public ProcessFaultInjector(FaultCluster cluster, Sampler sampler, Runnable progressCheck) {
     this.cluster = cluster;
     this.sampler = sampler;
     this.progressCheck = progressCheck;
   }
 
-  void runFault(ProcessFaultType type) throws IOException, InterruptedException {
+  public void runFault(ProcessFaultType type) throws IOException, InterruptedException {
     LocalBroker broker = sampler.drawElement(cluster.listMembers());
     List<Integer> brokerIds = List.of(broker.id());
     List<Integer> rackIds = selectIds(other -> other.rack().equals(broker.rack()));
@@ -87,7 +87,7 @@ final class ProcessFaultInjector {
     return () -> cluster.resumeBrokers(brokerIds);
   }
 
-  private Runnable killOrPauseBrokers(List<Integer> brokerIds) {
+  public Runnable killOrPauseBrokers(List<Integer> brokerIds) {
     return sampler.drawBoolean(0.5) ? killBrokers(brokerIds) : pauseBrokers(brokerIds);
   }
 
@@ -113,7 +113,7 @@ final class ProcessFaultInjector {
     return cluster.getNetwork()::unblockLinks;
   }
 
-  private List<Integer> drawShardMajority() {
+  public List<Integer> drawShardMajority() {
     List<Integer> voterIds =
         sampler
             .drawElement(cluster.getAdmin().describeCluster().join().getShardsList())

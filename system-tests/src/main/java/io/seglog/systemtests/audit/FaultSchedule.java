@@ -1,0 +1,128 @@
+package io.seglog.systemtests.audit;
+
+import io.seglog.cli.launcher.Polling;
+import io.seglog.client.admin.RangeDescription;
+import io.seglog.client.common.TopicRange;
+import io.seglog.protocol.message.BrokerIdentity;
+import io.seglog.protocol.message.Route;
+import io.seglog.protocol.message.SegmentInfo;
+import io.seglog.protocol.message.ShardInfo;
+import io.seglog.simulation.cluster.Sampler;
+import io.seglog.systemtests.TestCluster;
+import io.seglog.systemtests.fault.FaultCluster;
+import io.seglog.systemtests.fault.ProcessFaultInjector;
+import io.seglog.systemtests.fault.ProcessFaultType;
+import java.io.IOException;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.SplittableRandom;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Injects faults one at a time, and requires the progress that is promised during and after each.
+ */
+final class FaultSchedule {
+  private static final Logger LOG = LoggerFactory.getLogger(FaultSchedule.class);
+
+  private final FaultCluster cluster;
+  private final Recorder recorder;
+  private final Sampler sampler;
+  private final ProcessFaultInjector injector;
+
+  FaultSchedule(FaultCluster cluster, Recorder recorder, long seed) {
+    this.cluster = cluster;
+    this.recorder = recorder;
+    sampler = new Sampler(new SplittableRandom(seed));
+    injector = new ProcessFaultInjector(cluster, sampler, () -> recorder.awaitProgress(_ -> true));
+  }
+
+  void runFaults(List<ProcessFaultType> types) throws IOException, InterruptedException {
+    awaitRecovery();
+    for (ProcessFaultType type : sampler.drawElements(types, types.size())) {
+      LOG.info("Fault {} starts at tick {}", type, recorder.drawTick());
+      switch (type) {
+        case REPLACEMENT -> replaceBroker();
+        case SHARD_QUORUM_LOSS -> failShard();
+        default -> injector.runFault(type);
+      }
+      awaitRecovery();
+    }
+  }
+
+  /** Full replication before the next fault keeps the run within the promises' fault budget. */
+  private void awaitRecovery() {
+    recorder.awaitProgress(_ -> true);
+    if (!Polling.waitUntil(TestCluster.TIMEOUT, () -> cluster.findProblem().isEmpty())) {
+      throw new AssertionError(
+          "no recovery within " + TestCluster.TIMEOUT + ": " + cluster.findProblem());
+    }
+  }
+
+  private void replaceBroker() throws IOException, InterruptedException {
+    Map<String, List<Integer>> replicasBefore = describeReplicas(SegmentInfo::hasEndOffset);
+    Runnable joinCheck =
+        () -> {
+          int addedId = cluster.getBrokerIds().getLast();
+          LOG.info("Broker {} has joined", addedId);
+          TestCluster.waitUntil(
+              "a segment uses broker " + addedId,
+              () ->
+                  describeReplicas(_ -> true).values().stream()
+                      .anyMatch(brokerIds -> brokerIds.contains(addedId)));
+          LOG.info("A segment uses broker {}", addedId);
+          recorder.awaitProgress(_ -> true);
+          recorder.addEvent(
+              new Event.Join(replicasBefore, describeReplicas(SegmentInfo::hasEndOffset)));
+        };
+    new ProcessFaultInjector(cluster, sampler, joinCheck).runFault(ProcessFaultType.REPLACEMENT);
+  }
+
+  private void failShard() throws InterruptedException {
+    var shardIdsByTopic = new HashMap<String, Integer>();
+    LogWorkload.TOPICS.forEach(topic ->
+        shardIdsByTopic.put(topic, cluster.getAdmin().lookupTopic(topic).join().getShardId()));
+    List<Integer> failedIds = injector.drawShardMajority();
+    Runnable faultEnd = injector.killOrPauseBrokers(failedIds);
+    // Requests to the failed shard must reach their timeouts.
+    Thread.sleep(Driver.REQUEST_TIMEOUT.multipliedBy(2));
+    List<Integer> availableShardIds =
+        cluster.getAdmin().describeCluster().join().getShardsList().stream()
+            .filter(shard -> hasLiveMajority(shard.getVoterIdsList(), failedIds))
+            .map(ShardInfo::getShardId)
+            .toList();
+    LOG.info("Requiring progress on shards {}", availableShardIds);
+    recorder.awaitProgress(range ->
+        availableShardIds.contains(shardIdsByTopic.get(range.topic()))
+            && hasLiveMajority(lookupReplicas(range), failedIds));
+    faultEnd.run();
+  }
+
+  private static boolean hasLiveMajority(List<Integer> brokerIds, List<Integer> failedIds) {
+    return 2 * brokerIds.stream().filter(failedIds::contains).count() < brokerIds.size();
+  }
+
+  private List<Integer> lookupReplicas(TopicRange range) {
+    Route route = cluster.getAdmin().lookupTopic(range.topic()).join().getRoutes(range.index());
+    return Stream.concat(Stream.of(route.getLeaderId()), route.getFollowerIdsList().stream())
+        .toList();
+  }
+
+  private Map<String, List<Integer>> describeReplicas(Predicate<SegmentInfo> filter) {
+    var replicas = new HashMap<String, List<Integer>>();
+    for (String topic : LogWorkload.TOPICS) {
+      for (RangeDescription range : cluster.getAdmin().describeTopic(topic).join().ranges()) {
+        range.segments().stream()
+            .filter(filter)
+            .forEach(segment ->
+                replicas.put(
+                    topic + "/" + range.index() + "@" + segment.getEpoch(),
+                    segment.getReplicasList().stream().map(BrokerIdentity::getBrokerId).toList()));
+      }
+    }
+    return replicas;
+  }
+}

@@ -1,0 +1,32 @@
+package io.seglog.systemtests.audit;
+
+import java.nio.ByteBuffer;
+import java.util.Arrays;
+import java.util.SplittableRandom;
+import org.jspecify.annotations.Nullable;
+
+/** Record values whose length and bytes all derive from the record id. */
+final class Payloads {
+  /** The id of a value that no writer can have sent. */
+  static final long CORRUPT_ID = -1;
+
+  private static final int MAX_BYTES = 200;
+
+  private Payloads() {}
+
+  static byte[] encodeId(long recordId) {
+    var random = new SplittableRandom(recordId);
+    var value = new byte[random.nextInt(2 * Long.BYTES, MAX_BYTES)];
+    random.nextBytes(value);
+    ByteBuffer.wrap(value).putLong(recordId);
+    return value;
+  }
+
+  static long decodeId(byte @Nullable [] value) {
+    if (value == null || value.length < Long.BYTES) {
+      return CORRUPT_ID;
+    }
+    long recordId = ByteBuffer.wrap(value).getLong();
+    return Arrays.equals(value, encodeId(recordId)) ? recordId : CORRUPT_ID;
+  }
+}
