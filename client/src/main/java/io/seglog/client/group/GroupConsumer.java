@@ -130,7 +130,9 @@ public final class GroupConsumer implements ClientLoop.Resource {
       }
     });
     if (!offsets.isEmpty()) {
-      processedOffsets.putAll(offsets);
+      if (config.autoCommit()) {
+        processedOffsets.putAll(offsets);
+      }
       lastCommit = CompletableFuture.completedFuture(Map.of());
       Map<TopicRange, Long> stored = loop.awaitFuture(submitCommit(offsets, /* isRetried= */ true));
       lastCommit = CompletableFuture.completedFuture(stored);

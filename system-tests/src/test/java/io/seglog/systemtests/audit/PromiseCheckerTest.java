@@ -32,7 +32,7 @@ class PromiseCheckerTest {
           new Append("a", RANGE, 30, 35, UNKNOWN, -1),
           new Append("b", RANGE, 40, 45, REFUSED, -1),
           new Append("a", RANGE, 50, 55, ACKNOWLEDGED, 2),
-          new EndOffset("a", RANGE, 51, 56, 2),
+          new EndOffset("a", RANGE, 48, 56, 2),
           createRead("a", 1, 1, 30),
           new Commit("a", RANGE, 60, 65, ACKNOWLEDGED, 0, 2),
           new CommittedOffset("a", RANGE, 61, 66, 0),
