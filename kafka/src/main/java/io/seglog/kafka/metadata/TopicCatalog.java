@@ -126,7 +126,20 @@ final class TopicCatalog {
     }
     listing.items().forEach(summary -> summariesByName.put(summary.getName(), summary));
     lastSummaries = List.copyOf(summariesByName.values());
-    describeSummaries(lastSummaries, topics -> callback.accept(Result.ofValue(topics)));
+    describeSummaries(
+        lastSummaries,
+        topics -> {
+          listing
+              .unavailableShardIds()
+              .forEach(shardId -> topics.add(describeMissingShard(shardId)));
+          callback.accept(Result.ofValue(topics));
+        });
+  }
+
+  /** The protocol has no field that marks a listing as incomplete. No topic can have this name. */
+  private static MetadataResponseTopic describeMissingShard(int shardId) {
+    return TopicDescriber.describeError(
+        TopicSelector.ofName("<unavailable-shard-" + shardId + ">"), Errors.LEADER_NOT_AVAILABLE);
   }
 
   private void describeSummaries(

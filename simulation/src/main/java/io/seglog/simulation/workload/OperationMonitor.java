@@ -18,6 +18,8 @@ import org.slf4j.LoggerFactory;
 public final class OperationMonitor {
   private static final Logger LOG = LoggerFactory.getLogger(OperationMonitor.class);
 
+  static final String APPEND = "append";
+
   /** A running operation. */
   interface Completion {
     void recordOutcome(@Nullable Failure failure);
@@ -66,7 +68,9 @@ public final class OperationMonitor {
       boolean failed =
           failure != null
               && !answered
-              && (topic.hasFixedId() || failure.getCode() != ErrorCode.OUTCOME_UNKNOWN);
+              && (topic.hasFixedId()
+                  || !operationName.equals(APPEND)
+                  || failure.getCode() != ErrorCode.OUTCOME_UNKNOWN);
       if ((failed || latency.compareTo(maxLatency) > 0)
           && operationId >= firstCheckedOperationId
           && availableTopics.test(topic.getName())) {

@@ -62,7 +62,8 @@ final class ProducerDriver {
             range, _ -> topic.getHistory().getRange(range.index()).openAppendStream());
     long recordId = stream.beginAppend();
     topic.countSentRecord(range.index(), workload.areWallClocksReliable());
-    OperationMonitor.Completion completion = workload.getMonitor().beginOperation("append", topic);
+    OperationMonitor.Completion completion =
+        workload.getMonitor().beginOperation(OperationMonitor.APPEND, topic);
     producer.send(
         ProducerRecord.of(range.topic(), topic.getPayloads().createValue(recordId))
             .withRangeIndex(range.index())

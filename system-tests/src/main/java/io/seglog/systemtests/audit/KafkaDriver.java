@@ -24,6 +24,7 @@ import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.KafkaFuture;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.Uuid;
+import org.apache.kafka.common.errors.LeaderNotAvailableException;
 import org.apache.kafka.common.errors.RebalanceInProgressException;
 import org.apache.kafka.common.errors.RetriableException;
 import org.apache.kafka.common.errors.TopicExistsException;
@@ -60,6 +61,8 @@ final class KafkaDriver implements Driver {
                 timeoutMillis,
                 "request.timeout.ms",
                 Math.min(timeoutMillis / 2, (int) REQUEST_TIMEOUT.toMillis())));
+    // Otherwise a topic of an unavailable shard blocks the thread that sends to all topics.
+    config.put("max.block.ms", 0);
     var producer =
         new KafkaProducer<>(config, new ByteArraySerializer(), new ByteArraySerializer());
     return new Writer() {
@@ -137,8 +140,13 @@ final class KafkaDriver implements Driver {
 
   @Override
   public Optional<String> findListedTopicId(String topic) {
-    return Optional.ofNullable(awaitResult(admin.listTopics().namesToListings()).get(topic))
-        .map(listing -> formatId(listing.topicId()));
+    var listings = awaitResult(admin.listTopics().namesToListings());
+    if (listings.keySet().stream().anyMatch(name -> name.startsWith("<unavailable-shard-"))) {
+      throw new LeaderNotAvailableException("the listing is incomplete");
+    }
+    return Optional.ofNullable(listings.get(topic))
+        .map(
+            listing -> listing.topicId().equals(Uuid.ZERO_UUID) ? "" : formatId(listing.topicId()));
   }
 
   @Override

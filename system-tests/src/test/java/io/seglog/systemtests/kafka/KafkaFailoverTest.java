@@ -170,8 +170,8 @@ class KafkaFailoverTest {
   void servesHealthyTopicOfMixedRequestsWhileShardIsDown() {
     List<ShardInfo> shards = CLUSTER.getAdmin().describeCluster().join().getShardsList();
     WireTopic affected = WireTopic.createTopic(CLUSTER, 1, Map.of());
-    List<Integer> killedIds =
-        shards.get(affected.lookUpTopic().getShardId()).getVoterIdsList().subList(0, 2);
+    int affectedShardId = affected.lookUpTopic().getShardId();
+    List<Integer> killedIds = shards.get(affectedShardId).getVoterIdsList().subList(0, 2);
     WireTopic healthy =
         Stream.generate(() -> WireTopic.createTopic(CLUSTER, 1, Map.of()))
             .limit(1000)
@@ -191,6 +191,8 @@ class KafkaFailoverTest {
       healthy.produceWithRetries(0, createBatch(1, 0, 10));
 
       var topics = describeAllTopics(leader).topics();
+      assertThat(topics.find("<unavailable-shard-" + affectedShardId + ">").errorCode())
+          .isEqualTo(Errors.LEADER_NOT_AVAILABLE.code());
       assertThat(topics.find(affected.name()).errorCode())
           .isEqualTo(Errors.LEADER_NOT_AVAILABLE.code());
       assertThat(topics.find(healthy.name()).partitions().getFirst().leaderId())
