@@ -5,6 +5,7 @@ import io.seglog.protocol.message.ErrorCode;
 import io.seglog.protocol.message.Failure;
 import java.util.List;
 import org.apache.kafka.common.errors.ApiException;
+import org.apache.kafka.common.errors.RetriableException;
 import org.apache.kafka.common.protocol.Errors;
 
 /** Translates between failures and the errors that Kafka clients expect from a coordinator. */
@@ -51,7 +52,10 @@ public final class GroupErrors {
             .filter(translation -> translation.error() == error)
             .map(Translation::code)
             .findFirst()
-            .orElse(ErrorCode.INVALID_REQUEST);
+            .orElse(
+                exception instanceof RetriableException
+                    ? ErrorCode.REBALANCE_IN_PROGRESS
+                    : ErrorCode.INVALID_REQUEST);
     return Failures.create(code, String.valueOf(exception.getMessage()));
   }
 

@@ -38,6 +38,7 @@ import org.apache.kafka.coordinator.common.runtime.CoordinatorResult;
 import org.apache.kafka.coordinator.common.runtime.CoordinatorTimer;
 import org.apache.kafka.coordinator.group.GroupCoordinatorConfig;
 import org.apache.kafka.coordinator.group.GroupCoordinatorShard;
+import org.apache.kafka.coordinator.group.classic.ClassicGroupState;
 import org.apache.kafka.timeline.SnapshotRegistry;
 import org.jspecify.annotations.Nullable;
 
@@ -99,6 +100,10 @@ public final class GroupStateMachine {
   public ConsumerGroupHeartbeatResponseData applyHeartbeat(
       MemberClient client, ConsumerGroupHeartbeatRequestData request) {
     RequestChecks.checkHeartbeat(request, client.requestVersion(), config);
+    if (request.memberEpoch() == GroupMethods.JOIN_EPOCH && isAwaitingClassicJoins()) {
+      // This join converts the group, for which the library needs the members' chosen protocol.
+      throw Errors.COORDINATOR_LOAD_IN_PROGRESS.exception("the classic group is rebalancing");
+    }
     Supplier<ConsumerGroupHeartbeatResponseData> operation =
         () -> applyResult(shard.consumerGroupHeartbeat(client, request));
     return request.memberEpoch() == GroupMethods.JOIN_EPOCH
@@ -181,6 +186,11 @@ public final class GroupStateMachine {
   public void close() {
     isClosed = true;
     timer.cancelTimers();
+  }
+
+  private boolean isAwaitingClassicJoins() {
+    String state = ClassicGroupState.PREPARING_REBALANCE.toString();
+    return findListing().filter(listing -> listing.groupState().equals(state)).isPresent();
   }
 
   private void checkCommitTopics(CommittingMember member, List<OffsetCommitRequestTopic> topics) {

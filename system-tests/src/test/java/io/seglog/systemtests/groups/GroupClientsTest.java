@@ -5,12 +5,15 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.seglog.client.common.TopicRange;
 import io.seglog.client.group.GroupConsumer;
+import io.seglog.client.group.GroupConsumerConfig;
 import io.seglog.protocol.ClientMethods;
 import io.seglog.systemtests.ClusterExtension;
 import io.seglog.systemtests.CommandResult;
 import io.seglog.systemtests.TestCluster;
 import java.time.Duration;
+import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.UUID;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -85,6 +88,38 @@ class GroupClientsTest {
       consumer.poll(Duration.ZERO);
     }
     assertThat(fetchOffsets()).isEqualTo(Map.of(range, recordCount));
+  }
+
+  @Test
+  void admitsNativeMemberDuringFirstClassicRebalance() {
+    cluster.getAdmin().alterTopic(name, 2, Map.of(), Set.of()).join();
+    var config = GroupConsumerConfig.of(name, List.of(name));
+    try (var classicMember =
+        MemberDriver.joinGroup(cluster, MemberDriver.Protocol.CLASSIC, config)) {
+      TestCluster.waitUntil(
+          "the classic member has asked to join",
+          () -> {
+            classicMember.pollRecords((_, _) -> {});
+            return cluster
+                .getClient()
+                .getGroupAdmin()
+                .describeGroup(name)
+                .handle((group, _) -> group != null && group.getMembersCount() > 0)
+                .join();
+          });
+      try (var nativeMember =
+          MemberDriver.joinGroup(cluster, MemberDriver.Protocol.NATIVE, config)) {
+        TestCluster.waitUntil(
+            "each member has one range",
+            () -> {
+              classicMember.pollRecords((_, _) -> {});
+              nativeMember.pollRecords((_, _) -> {});
+              return classicMember.getAssignment().size() == 1
+                  && nativeMember.getAssignment().size() == 1;
+            });
+        assertThat(nativeMember.getAssignment()).isNotEqualTo(classicMember.getAssignment());
+      }
+    }
   }
 
   @Test
