@@ -105,6 +105,7 @@ final class ScriptedCluster {
   final Simulator simulator;
   final ClientContext client;
   final List<SimulatedMachine> machines = new ArrayList<>();
+  final List<RpcNode> rpcNodes = new ArrayList<>();
   final List<Operation> operations = new ArrayList<>();
   final List<Integer> readBrokerIds = new ArrayList<>();
   Consumer<Append> appendScript = Append::commitBatch;
@@ -172,6 +173,7 @@ final class ScriptedCluster {
     machines.add(simulator.addMachine(address.host()));
     Environment environment = machines.getLast().startProcess().createEnvironment("loop");
     var rpc = new RpcNode(environment, Hello.getDefaultInstance());
+    rpcNodes.add(rpc);
     rpc.registerMethod(
         ClientMethods.METADATA, call -> call.sendResult(executeOperation(call.getRequest())));
     rpc.registerMethod(ClientMethods.READ_SEGMENT, call -> readSegment(brokerId, call));

@@ -19,6 +19,7 @@ import io.seglog.runtime.Environment;
 import io.seglog.runtime.rpc.Endpoint;
 import java.util.ArrayDeque;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -38,6 +39,16 @@ public final class ControlClient {
   private static final long MAX_ATTEMPT_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(10);
   private static final long MIN_RETRY_TIMEOUT_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
   private static final Backoff BACKOFF = Backoff.ofMillis(10, 500);
+
+  /** Refusals that say nothing about the effect of an earlier attempt. */
+  private static final Set<ErrorCode> ADMISSION_ERRORS =
+      Set.of(
+          ErrorCode.AUTHENTICATION_FAILED,
+          ErrorCode.NOT_AUTHORIZED,
+          ErrorCode.UNKNOWN_MEMBER,
+          ErrorCode.STALE_MEMBER_EPOCH,
+          ErrorCode.REBALANCE_IN_PROGRESS,
+          ErrorCode.GROUP_NOT_EMPTY);
 
   private final Environment environment;
   private final BrokerDirectory brokers;
@@ -192,14 +203,16 @@ public final class ControlClient {
       if (!queuedRequests.isEmpty()) {
         startTask.requestRun();
       }
-      if (result.isFailure() && Failures.isRetryable(result.getFailure())) {
+      if (result.isFailure()
+          && Failures.isRetryable(result.getFailure())
+          // Only the caller's next poll ends a rebalance.
+          && !result.hasErrorCode(ErrorCode.REBALANCE_IN_PROGRESS)) {
         scheduleRetry(result.getFailure());
         return;
       }
       if (outcomeUnknown
-          && (result.hasErrorCode(ErrorCode.AUTHENTICATION_FAILED)
-              || result.hasErrorCode(ErrorCode.NOT_AUTHORIZED))) {
-        // An attempt before the revocation may have taken effect.
+          && result.isFailure()
+          && ADMISSION_ERRORS.contains(result.getFailure().getCode())) {
         reportFailure(result.getFailure());
         return;
       }

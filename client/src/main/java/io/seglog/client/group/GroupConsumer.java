@@ -119,8 +119,8 @@ public final class GroupConsumer implements ClientLoop.Resource {
    * durable.
    *
    * @throws SeglogException if any topic failed; the others may be committed. After {@code
-   *     UNKNOWN_MEMBER} or {@code REBALANCE_IN_PROGRESS}, keep polling: the uncommitted records are
-   *     delivered again.
+   *     UNKNOWN_MEMBER} or a retryable failure, keep polling: the uncommitted records are delivered
+   *     again.
    */
   public synchronized void commit(Map<TopicRange, Long> offsets) {
     offsets.forEach((range, offset) -> {

@@ -151,15 +151,20 @@ public final class GroupSession {
             GroupMethods.COMMIT_OFFSETS,
             request.build(),
             REQUEST_TIMEOUT_NANOS,
-            response -> {
-              Result<GroupOffsetsResponse> result =
-                  response.flatMap(GroupOffsetMessages::checkTopics);
+            GroupOffsetMessages::checkTopics,
+            result -> {
               if (result.isFailure()
                   && isWorthRetrying(result.getFailure())
                   && deadlineNanos - getNanoTime() > 0
                   && !context.isClosed()) {
+                // The refusal of a retry must not hide that this attempt may have taken effect.
+                Consumer<Result<GroupOffsetsResponse>> retryCallback =
+                    Failures.isOutcomeUnknown(result.getFailure())
+                        ? retryResult ->
+                            callback.accept(retryResult.isSuccess() ? retryResult : result)
+                        : callback;
                 eventLoop.schedule(
-                    RETRY_DELAY_NANOS, () -> sendCommit(request, deadlineNanos, callback));
+                    RETRY_DELAY_NANOS, () -> sendCommit(request, deadlineNanos, retryCallback));
               } else {
                 callback.accept(result);
               }

@@ -114,7 +114,9 @@ final class TrackedTopic {
               context.fencedGroupCount().increment();
               group.discardGroup();
             }
-            callback.accept(Result.ofFailure(HostedGroup.DISCARDED));
+            // The router retries, so an attempt before the new epoch may have taken effect.
+            callback.accept(
+                Result.ofFailure(ErrorCode.OUTCOME_UNKNOWN, HostedGroup.DISCARDED.getMessage()));
             return;
           }
           if (result.isFailure()) {

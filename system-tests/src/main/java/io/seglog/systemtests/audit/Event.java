@@ -15,7 +15,9 @@ sealed interface Event {
   enum Outcome {
     ACKNOWLEDGED,
     REFUSED,
-    UNKNOWN
+    UNKNOWN,
+    /** Kafka's unknown outcome for a batch that timed out while its predecessor was missing. */
+    SEQUENCE_GAP
   }
 
   /** What an operation on a topic name reported. */

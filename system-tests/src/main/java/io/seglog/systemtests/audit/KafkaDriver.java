@@ -25,6 +25,7 @@ import org.apache.kafka.common.KafkaFuture;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.Uuid;
 import org.apache.kafka.common.errors.LeaderNotAvailableException;
+import org.apache.kafka.common.errors.OutOfOrderSequenceException;
 import org.apache.kafka.common.errors.RebalanceInProgressException;
 import org.apache.kafka.common.errors.RetriableException;
 import org.apache.kafka.common.errors.TopicExistsException;
@@ -170,7 +171,10 @@ final class KafkaDriver implements Driver {
     return switch (failure) {
       case TopicExistsException _ -> FailureType.TOPIC_EXISTS;
       case UnknownTopicOrPartitionException _ -> FailureType.UNKNOWN_TOPIC;
-      case RetriableException _, CommitFailedException _, RebalanceInProgressException _ ->
+      case RetriableException _,
+          OutOfOrderSequenceException _,
+          CommitFailedException _,
+          RebalanceInProgressException _ ->
           FailureType.RETRYABLE;
       default -> FailureType.PERMANENT;
     };
@@ -179,7 +183,7 @@ final class KafkaDriver implements Driver {
   /** The library reports only the last attempt, so no failure excludes an effect. */
   @Override
   public Outcome getOutcome(Throwable failure) {
-    return Outcome.UNKNOWN;
+    return failure instanceof OutOfOrderSequenceException ? Outcome.SEQUENCE_GAP : Outcome.UNKNOWN;
   }
 
   @Override

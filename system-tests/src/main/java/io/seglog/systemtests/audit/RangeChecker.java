@@ -66,7 +66,13 @@ final class RangeChecker {
 
   private void checkAppends(Map<Long, Integer> offsetsById) {
     var lastOffsetsByClient = new HashMap<String, Integer>();
+    Outcome previousOutcome = Outcome.ACKNOWLEDGED;
     for (Append append : appends) {
+      if (append.outcome() == Outcome.SEQUENCE_GAP) {
+        findings.checkRule(
+            Rule.FAILURES_ARE_TEMPORARY, previousOutcome != Outcome.ACKNOWLEDGED, append);
+      }
+      previousOutcome = append.outcome();
       Integer offset = offsetsById.get(append.startTick());
       if (append.outcome() == Outcome.ACKNOWLEDGED) {
         findings.checkRule(

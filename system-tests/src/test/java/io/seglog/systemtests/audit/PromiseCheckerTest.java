@@ -29,7 +29,7 @@ class PromiseCheckerTest {
       List.of(
           new Append("a", RANGE, 10, 15, ACKNOWLEDGED, 0),
           new Append("a", RANGE, 20, 25, UNKNOWN, -1),
-          new Append("a", RANGE, 30, 35, UNKNOWN, -1),
+          new Append("a", RANGE, 30, 35, Event.Outcome.SEQUENCE_GAP, -1),
           new Append("b", RANGE, 40, 45, REFUSED, -1),
           new Append("a", RANGE, 50, 55, ACKNOWLEDGED, 2),
           new EndOffset("a", RANGE, 48, 56, 2),
@@ -52,6 +52,9 @@ class PromiseCheckerTest {
 
   static List<Alteration> listAlterations() {
     return List.of(
+        new Alteration(
+            Rule.FAILURES_ARE_TEMPORARY,
+            new Append("a", RANGE, 80, 85, Event.Outcome.SEQUENCE_GAP, -1)),
         new Alteration(
             Rule.ACKNOWLEDGED_RECORD_IS_AT_ITS_OFFSET,
             new Append("a", RANGE, 80, 85, ACKNOWLEDGED, 3)),
