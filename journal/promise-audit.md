@@ -1,0 +1,55 @@
+# The promise audit
+
+The simulator and the fault suite share one checker, which was written together with the product. A misreading of a promise would be in
+all three. `bin/audit-promises` is a second recorder and checker, written from G1 to G6, the README and `docs/` without reading the
+first. `docs/promise-audit.md` lists the promises and the rules that check them.
+
+## Method
+
+Nine broker processes run behind the fault suite's relay, with its small caches and files. The public Java client and Kafka's Java
+client run the same workloads on the same ranges, groups and topic names, so each protocol checks the other. Every operation is recorded
+with its outcome and with two ticks of one counter, and nothing is judged until the end. Each of the 14 fault types is injected once, and
+the cluster must recover before the next. Finally both libraries read every range from offset 0.
+
+Topic operations are checked by a search over all orders, which counts the interchangeable operations with an unknown outcome. For every
+rule, `PromiseCheckerTest` alters a valid record and expects a violation of exactly that rule.
+
+## Findings
+
+No run lost, duplicated, reordered or altered a record, or got a stale latest offset.
+
+| Symptom | Cause | Change |
+|---|---|---|
+| 50 fetches returned an offset whose native commit had been refused, which promises no effect. | Traced in the code: a commit was stored as its coordinator died, and the next coordinator answered the retry with `UNKNOWN_MEMBER`. The request's retry loop, the session's retry loop and the fenced coordinator each dropped the earlier unknown outcome. | All three keep it, as does a reset that meets `GROUP_NOT_EMPTY`. `GroupSessionTest` covers the client's commits. |
+| With `autoCommit` off, the log showed automatic commits. | A failed explicit commit stayed queued, and later polls repeated it. | It is queued only with `autoCommit`. Only the audit covers this. |
+| After a coordinator moved, a native member got `INVALID_REQUEST` seven times, and its group was reset each time. | A native or KIP-848 join converts a classic group. Kafka's state machine throws if that group has not chosen its protocol yet. | The join gets a retryable refusal until the classic rebalance ends. Retriable Kafka errors are now retryable for native clients. Tested in `GroupClientsTest`. |
+| A documented caveat: a Kafka listing omitted the topics of an unavailable shard, so they looked deleted. | The protocol has no field for an incomplete listing. | An entry `<unavailable-shard-N>` marks it. Refusing the listing would stop pattern consumers of healthy topics. A tool that ignores the entry still misses topics. Tested in `KafkaFailoverTest`. |
+| While a shard was down, Kafka producers sent nothing to healthy topics. | A thread dump showed `send` waiting for the metadata of an affected topic, for `max.block.ms` (60 s) per record. | Documented, not fixed. Cached metadata could name a deleted topic, or an old range count that sends keys to wrong ranges. The audit sets `max.block.ms=0`, and still shares each producer among all topics. |
+| A Kafka tail reader did not catch up on 33 ranges within two minutes of a partial partition. It had 30 s later. | The host's load average was near 200 on 32 cores. Brokers throttled their disk reads to about 80 per second, and the 1 MiB test cache limits each to 64 KiB. | None, and the check is unchanged. |
+
+One rule was wrong. It rejected every `OutOfOrderSequenceException`, which 32 records of the Kafka producer with the one-second timeout
+got. That producer reports a batch's last error once its delivery timeout has passed, and a batch behind a failed one is out of order.
+The error is now accepted only if the preceding append of the range failed too.
+
+## Review of the simulator's relaxed checks
+
+`simulator.md` lists checks that were changed after a failure.
+
+| Change | Verdict |
+|---|---|
+| Readers must advance every 30 s, instead of finishing in 2 minutes. | Stricter for stalls, but it had no limit on the total time. There is now one of 10 minutes, which is still looser than before. |
+| An unknown outcome is accepted on a topic that is deleted concurrently. | Too wide: it also covered creates, deletes and lookups. It now covers only appends. |
+| A reader restarts at the earliest offset after `OFFSET_OUT_OF_RANGE`. | As strict. The error still goes to the checker, and more records are read. |
+| The disk reserve is 8 MiB instead of 1 MiB. | The checks are the same, and both thresholds are still crossed. It hides that a broker accepts a reserve too small for its own startup; the default is 1 GiB. |
+| The operator repeats an exclusion, and activates a broker again after a delayed drain. | Weaker: the simulator no longer notices that an acknowledged exclusion was undone. Checks of answers are unaffected. The defect remains, and costs availability until the command is repeated. |
+
+## Review of the documented caveats
+
+Besides the listing, three caveats permit a surprising result with default settings. All come from Kafka's protocol, which gives a broker
+nothing to recognize a retry by: a producer without idempotence can store a batch twice, an admin client's retry can meet its own create
+or delete, and a timed-out commit from outside a group can overwrite a later one. A fourth is Seglog's own: just after a coordinator
+moves, a group appears empty, so an operator's reset or delete is accepted although the group has members.
+
+## Runs
+
+All ran on a shared 32-core host.
