@@ -117,10 +117,14 @@ public final class LoadGenerator implements AutoCloseable {
     sampleDrain(() -> clients.countPendingRecords() == 0, this::takeMeasurement);
   }
 
-  /** Adds a reader that starts at offset 0, and waits until it has caught up. */
+  /** Adds a reader that starts at offset 0, and waits until it has caught up or stalls. */
   public void rereadTopics() {
     clients.addReader();
-    sampleDrain(() -> clients.countPendingRecords() == 0, this::takeMeasurement);
+    long readCount;
+    do {
+      readCount = clients.getReadCount();
+      sampleDrain(() -> clients.countPendingRecords() == 0, this::takeMeasurement);
+    } while (clients.getReadCount() > readCount && !hasViolations());
   }
 
   /**

@@ -14,7 +14,14 @@ import org.junit.jupiter.api.io.TempDir;
 
 class ScenarioCommandTest {
   private static final List<String> SCENARIO_NAMES =
-      List.of("rack-loss", "stampede", "shard-loss", "datacenter-loss", "starvation", "elasticity");
+      List.of(
+          "rack-loss",
+          "stampede",
+          "kafka-stampede",
+          "shard-loss",
+          "datacenter-loss",
+          "starvation",
+          "elasticity");
   private static final String SMALL_RUN_OPTIONS =
       "--brokers 6 --shards 4 -w topics=40 -w ranges=3 --rate 200 --creations 20 --clients 20"
           + " --churn 3 --warm-up 100ms --baseline 1s --fault-duration 3s --ignore-misses --output";
