@@ -35,7 +35,9 @@ class LibrdkafkaClient:
         return self.admin.describe_configs([resource])[resource].result()["segment.bytes"].value
 
     def produce_values(self, partition: int, codec: str, values: Iterable[bytes]) -> None:
-        producer = Producer(self.config | {"compression.type": codec, "enable.idempotence": True})
+        # batch.size is below segment.bytes, so that a backlog still spans several segments.
+        options = {"compression.type": codec, "enable.idempotence": True, "batch.size": 8192}
+        producer = Producer(self.config | options)
         for value in values:
             producer.produce(self.topic, value, partition=partition, on_delivery=check_delivery)
         producer.flush()

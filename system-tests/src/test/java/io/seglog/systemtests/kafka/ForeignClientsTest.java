@@ -6,8 +6,10 @@ import io.seglog.protocol.message.Route;
 import io.seglog.systemtests.ClusterExtension;
 import io.seglog.systemtests.Programs;
 import io.seglog.systemtests.TestCluster;
+import java.util.Base64;
 import java.util.List;
 import java.util.Map;
+import java.util.Random;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
@@ -23,7 +25,7 @@ import org.junit.jupiter.params.provider.EnumSource;
 class ForeignClientsTest {
   private static final List<String> ALL_CODECS = List.of("gzip", "snappy", "lz4", "zstd");
   private static final List<String> VALUES =
-      IntStream.range(0, 500).mapToObj(index -> index + "-" + "x".repeat(200)).toList();
+      IntStream.range(0, 500).mapToObj(ForeignClientsTest::createValue).toList();
 
   @RegisterExtension
   static final ClusterExtension CLUSTER =
@@ -95,6 +97,16 @@ class ForeignClientsTest {
     }
     client.startCommand("", "delete").join();
     CLUSTER.runCommand("topic describe " + topic.name()).requireFailure(1, "UNKNOWN_TOPIC");
+  }
+
+  /**
+   * The random bytes of all values fill at least five 16 KiB segments with any codec and batching.
+   * The padding is compressible, because clients send a batch uncompressed if that is smaller.
+   */
+  private static String createValue(int index) {
+    byte[] randomBytes = new byte[150];
+    new Random(index).nextBytes(randomBytes);
+    return index + "-" + Base64.getEncoder().encodeToString(randomBytes) + "x".repeat(100);
   }
 
   /** A member's last commit fails if its coordinator has just moved, as it would on Kafka. */
