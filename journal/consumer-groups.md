@@ -54,8 +54,24 @@ coordinator skips that commit. The test now runs both cases for each protocol.
 application, and `kcat` 1.7.1 exits on that. With confluent-kafka 2.14.1, running members kept consuming and committing the healthy
 topic. A classic member that started during the outage did not join until the shard returned: its debug log shows a metadata
 request about every 30 ms, in the state `wait-metadata`. KIP-848 members joined during the outage. In one of three runs, their group had read only
-two of the four recovered ranges after 45 s, for an unknown reason. A topic without an error and with leaderless partitions might satisfy
-librdkafka, but it would claim that the topic exists without asking its shard. It was not tried.
+two of the four recovered ranges after 45 s, for an unknown reason.
+
+The join loop comes from `rd_kafka_metadata_cache_topic_update`, which caches only success, `UNKNOWN_TOPIC_OR_PART` and
+`TOPIC_AUTHORIZATION_FAILED`. A member joins once every named topic is cached, so no retryable error can work. A patched broker tried two
+responses without a topic error; it cannot know the partition count while the shard is down. Two of five brokers were down for about 30 s,
+and the affected topic had four ranges. Each cell is one run each of librdkafka 2.0.2 and 2.14.1, which agreed.
+
+| Metadata for the affected topic | New classic member reads the healthy topic | New producer, 40 keys | Running idempotent producer, 1,100 records |
+|---|---|---|---|
+| `LEADER_NOT_AVAILABLE` (kept) | After the outage | Correct partitions | All delivered |
+| No error, one leaderless partition | After 3 to 5 s | **All in partition 0** | Not run |
+| No error, no partitions | After 3 to 5 s | Correct partitions | **32 failed** with `_UNKNOWN_PARTITION` |
+
+Both alternatives replace a delay with a wrong result. A Metadata request does not say whether it comes from a consumer. Sending the empty
+topic only on connections that have used a group API was not tried: a lag monitor on such a connection would be told, without an error,
+that the topic has no partitions. The source also shows a remedy in the client: a pattern subscription needs only a recent listing. With one,
+both versions read the healthy topic after 4 to 5 s and reported no error. They read the recovered topic within the 60 s run with a 10 s
+metadata refresh interval, but not with the default.
 
 ## At least once in the native consumer
 
