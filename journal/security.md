@@ -22,12 +22,13 @@ Both protocols' guards refuse request types that they do not list. Handshakes ru
 
 ## Measurements
 
-[The manual](../docs/security.md#cost) has the runs, all on a host with a load average above 100. At 30,000 records/s TLS added about 6% of broker
+The first runs used the JDK's TLS provider, all on a host with a load average above 100. At 30,000 records/s TLS added about 6% of broker
 CPU, which is within the noise, and tripled the p99. That suggested that TLS is cheap, which was wrong for saturation: 31,000 against 1,080,000 records/s.
 
 A record of about 220 bytes passes through a cipher six times on the brokers, so 34 µs per record is about 40 MB/s. That fits AES-GCM in plain Java: the JDK
 uses AES instructions only in code from its optimizing compiler, and full 16 KiB TLS records mean few calls, so that compiler may start late. No profile
-confirms this. The next experiments are a long warm-up at a low rate, and Netty's BoringSSL provider.
+confirms this. Changing only the provider to BoringSSL gave 575,000 to 870,000 records/s at 3.2 to 4.3 µs per record, against 868,000 to 1,116,000 in
+plaintext. The JDK's HTTPS server sent no reply with that engine, so HTTP keeps the JDK's provider.
 
 The flood runs show that a quota holds a tenant to its rate (2 MiB/s on each of three brokers). They show little about latency: the unlimited flood raised the other
 tenant's median from under 3 ms to 7.5 ms and a limited one left it at about 3 ms, but the p99 varied more with the host than with the flood.

@@ -1,6 +1,7 @@
 package io.seglog.security;
 
 import io.netty.handler.ssl.SslContext;
+import io.netty.handler.ssl.SslProvider;
 import io.seglog.runtime.tls.Certificates;
 import io.seglog.runtime.tls.TlsIdentity;
 import java.io.IOException;
@@ -19,10 +20,12 @@ import javax.net.ssl.X509TrustManager;
 /**
  * A broker's certificate and the authorities that it trusts.
  *
+ * @param httpContext uses the JDK's provider, because its HTTP server stalls on other engines
  * @param brokerName the common name of this broker's certificate, which all brokers share
  */
 record BrokerCertificates(
     SslContext serverContext,
+    SslContext httpContext,
     SslContext clientContext,
     X509TrustManager trustManager,
     String brokerName) {
@@ -43,7 +46,9 @@ record BrokerCertificates(
       trustManager.checkClientTrusted(chain, ANY_KEY_EXCHANGE);
       trustManager.checkServerTrusted(chain, ANY_KEY_EXCHANGE);
       return new BrokerCertificates(
-          Certificates.createServerContext(authorities, identity),
+          Certificates.createServerContext(
+              authorities, identity, SslContext.defaultServerProvider()),
+          Certificates.createServerContext(authorities, identity, SslProvider.JDK),
           Certificates.createClientContext(authorities, identity),
           trustManager,
           brokerName);

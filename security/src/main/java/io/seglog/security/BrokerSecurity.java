@@ -102,6 +102,10 @@ public final class BrokerSecurity implements TlsPolicy {
     return directory.certificates().getValue().serverContext();
   }
 
+  public SslContext getHttpContext() {
+    return directory.certificates().getValue().httpContext();
+  }
+
   @Override
   public @Nullable String checkServer(X509Certificate certificate) {
     return directory.certificates().getValue().isBroker(certificate)

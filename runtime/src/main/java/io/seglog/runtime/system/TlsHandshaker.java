@@ -105,10 +105,10 @@ record TlsHandshaker(TlsPolicy policy, Executor worker) {
     if (cause instanceof NotSslRecordException) {
       return PLAINTEXT_REASON;
     }
-    return (cause.getCause() instanceof CertificateException
-            ? "its certificate is not trusted: "
-            : "")
-        + Failures.quoteText(String.valueOf(cause.getMessage()));
+    return cause.getCause() instanceof CertificateException reason
+        ? "its certificate is not trusted: "
+            + Failures.quoteText(String.valueOf(reason.getMessage()))
+        : Failures.quoteText(String.valueOf(cause.getMessage()));
   }
 
   /** Answers a plaintext client with a TLS alert, from which it can tell its user what is wrong. */

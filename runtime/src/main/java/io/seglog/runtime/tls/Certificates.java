@@ -52,11 +52,13 @@ public final class Certificates {
 
   /** Creates a context that accepts a client with a trusted certificate or with none. */
   public static SslContext createServerContext(
-      List<X509Certificate> authorities, TlsIdentity identity) throws SSLException {
+      List<X509Certificate> authorities, TlsIdentity identity, SslProvider provider)
+      throws SSLException {
     return buildContext(
         SslContextBuilder.forServer(identity.getKey(), identity.getChain())
             .trustManager(authorities)
-            .clientAuth(ClientAuth.OPTIONAL));
+            .clientAuth(ClientAuth.OPTIONAL)
+            .sslProvider(provider));
   }
 
   /** Returns the chain that the peer presented, which may be empty. */
@@ -88,9 +90,10 @@ public final class Certificates {
   }
 
   /**
-   * The JDK's provider needs no release, so a reload can drop a context that connections still use.
+   * Uses BoringSSL if it is on the class path, and the JDK otherwise. Neither needs a release, so a
+   * reload can drop a context that connections still use.
    */
   private static SslContext buildContext(SslContextBuilder builder) throws SSLException {
-    return builder.sslProvider(SslProvider.JDK).protocols(PROTOCOLS).build();
+    return builder.protocols(PROTOCOLS).build();
   }
 }

@@ -92,7 +92,7 @@ final class HttpSecurity {
 
     @Override
     protected SSLEngine engineCreateSSLEngine() {
-      return security.getServerContext().newEngine(ByteBufAllocator.DEFAULT);
+      return security.getHttpContext().newEngine(ByteBufAllocator.DEFAULT);
     }
 
     @Override
@@ -102,7 +102,7 @@ final class HttpSecurity {
 
     @Override
     protected SSLSessionContext engineGetServerSessionContext() {
-      return security.getServerContext().sessionContext();
+      return security.getHttpContext().sessionContext();
     }
 
     @Override
