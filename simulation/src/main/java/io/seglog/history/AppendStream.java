@@ -58,6 +58,13 @@ public final class AppendStream {
     }
   }
 
+  /** Records a success that names no offset. Some reader must then receive the record. */
+  public void recordAcknowledgement(long recordId) {
+    synchronized (range.topic) {
+      addFlag((int) recordId, ACKNOWLEDGED);
+    }
+  }
+
   /** Records a failure. Unless its outcome is unknown, the record must never be stored. */
   public void recordFailure(long recordId, Failure failure) {
     if (!Failures.isOutcomeUnknown(failure)) {
@@ -113,7 +120,11 @@ public final class AppendStream {
             sequence,
             "was sent after its producer's record at offset=" + earlierOffset);
       }
-      if (hasFlag(sequence, ACKNOWLEDGED)) {
+      if (hasFlag(sequence, ACKNOWLEDGED) && !hasFlag(sequence, STORED)) {
+        range.addViolation(
+            Violation.Kind.LOST_RECORD,
+            "recordId=%x was acknowledged, but never read".formatted(getRecordId(sequence)));
+      } else if (hasFlag(sequence, ACKNOWLEDGED)) {
         acknowledgedOffsetsByLogIndex.put(logIndex, offset);
       }
     }

@@ -13,6 +13,8 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.SplittableRandom;
 import java.util.function.Supplier;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -57,6 +59,7 @@ public final class FaultSuite {
               cluster::findMissingCopies);
       if (!violations.isEmpty()) {
         cluster.retainLogs();
+        logDiagnostics(cluster, violations.getFirst());
       }
       return violations;
     }
@@ -131,6 +134,15 @@ public final class FaultSuite {
         .findContainedException()
         .ifPresent(message ->
             recording.getHistory().addViolation(Violation.Kind.UNEXPECTED_FAILURE, message));
+  }
+
+  private void logDiagnostics(FaultCluster cluster, Violation violation) {
+    LOG.info("{}", cluster.runCommand("cluster status --timeout 10s").output());
+    Matcher topicName = Pattern.compile(topicPrefix + "[\\w-]+").matcher(violation.message());
+    if (topicName.find()) {
+      LOG.info(
+          "{}", cluster.runCommand("topic describe --timeout 10s " + topicName.group()).output());
+    }
   }
 
   private void awaitProgress() {

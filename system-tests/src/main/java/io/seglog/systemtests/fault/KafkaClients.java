@@ -165,7 +165,11 @@ final class KafkaClients implements RecordingClients {
                 (metadata, exception) -> {
                   recording.countEvent(
                       exception == null ? "kafka_append_answers" : "kafka_append_failures");
-                  if (exception == null) {
+                  if (exception == null && !metadata.hasOffset()) {
+                    // Brokers remember the offsets of only five batches per producer and partition.
+                    recording.countEvent("kafka_append_answers_without_offset");
+                    writer.stream().recordAcknowledgement(recordId);
+                  } else if (exception == null) {
                     unansweredPartitions.remove(partition);
                     writer.stream().recordAcknowledgement(recordId, TOPIC_ID, metadata.offset());
                   } else if (!writer.shortTimeout() || !(exception instanceof RetriableException)) {
