@@ -37,6 +37,17 @@ class RangeHistoryTest {
   }
 
   @Test
+  void requiresReadOfRecordThatWasAcknowledgedWithoutOffset() {
+    long readId = producer.beginAppend();
+    producer.recordAcknowledgement(readId);
+    producer.recordAcknowledgement(producer.beginAppend());
+    history.beginFinalReads();
+    readRecords(readId);
+
+    assertViolations(Violation.Kind.LOST_RECORD);
+  }
+
+  @Test
   void detectsFinalReadThatSkipsAPrefix() {
     appendRecord(0);
     long secondId = appendRecord(1);

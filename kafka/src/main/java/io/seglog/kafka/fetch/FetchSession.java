@@ -28,6 +28,7 @@ import org.jspecify.annotations.Nullable;
  * read, also for a client that repeats its partitions in each request. Requests run one at a time.
  */
 final class FetchSession {
+  private static final int FIRST_TOPIC_ID_VERSION = 13;
   private static final int MAX_RESPONSE_BYTES = 4 << 20;
 
   private final AdapterContext context;
@@ -43,6 +44,7 @@ final class FetchSession {
   private @Nullable PendingFetch fetch;
   private int sessionId = FetchMetadata.INVALID_SESSION_ID;
   private int expectedEpoch;
+  private boolean usesTopicIds;
   private long requestCount;
   private int runningReaderCount;
   private boolean closed;
@@ -101,7 +103,7 @@ final class FetchSession {
 
   private void startFetch(KafkaCall<FetchRequest> call) {
     FetchMetadata metadata = call.getRequest().metadata();
-    Errors error = advanceEpoch(metadata);
+    Errors error = advanceEpoch(metadata, call.getVersion() >= FIRST_TOPIC_ID_VERSION);
     if (error != Errors.NONE) {
       call.sendResponse(new FetchResponseData().setErrorCode(error.code()));
       return;
@@ -128,7 +130,7 @@ final class FetchSession {
     fetch = new PendingFetch(context, call, maxResponseBytes, advanceTask::requestRun);
   }
 
-  private Errors advanceEpoch(FetchMetadata metadata) {
+  private Errors advanceEpoch(FetchMetadata metadata, boolean requestUsesTopicIds) {
     if (metadata.epoch() == FetchMetadata.FINAL_EPOCH) {
       sessionId = FetchMetadata.INVALID_SESSION_ID;
     } else if (metadata.epoch() == FetchMetadata.INITIAL_EPOCH) {
@@ -137,7 +139,11 @@ final class FetchSession {
       return Errors.FETCH_SESSION_ID_NOT_FOUND;
     } else if (metadata.epoch() != expectedEpoch) {
       return Errors.INVALID_FETCH_SESSION_EPOCH;
+    } else if (requestUsesTopicIds != usesTopicIds) {
+      // A partition would get a second key, and its first would keep an outdated fetch offset.
+      return Errors.FETCH_SESSION_TOPIC_ID_ERROR;
     }
+    usesTopicIds = requestUsesTopicIds;
     expectedEpoch = FetchMetadata.nextEpoch(metadata.epoch());
     return Errors.NONE;
   }

@@ -10,6 +10,7 @@ import io.seglog.protocol.message.SegmentDescription;
 import io.seglog.protocol.message.ShardHealth;
 import io.seglog.protocol.message.StalledRange;
 import java.util.List;
+import java.util.Objects;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.Predicate;
@@ -50,6 +51,9 @@ public final class ShardHealthScanner {
   private void addActiveSegment(Topic topic, SegmentDescription description) {
     List<BrokerIdentity> replicas = description.getSegment().getReplicasList();
     counts.setActiveCount(counts.getActiveCount() + 1);
+    if (countDatacenters(replicas) < replicas.size()) {
+      counts.setColocatedCount(counts.getColocatedCount() + 1);
+    }
     countReplicas(replicas, 1);
     for (BrokerIdentity replica : replicas) {
       health.putActiveCountsByBroker(
@@ -99,6 +103,15 @@ public final class ShardHealthScanner {
         && classifier.listReadableCopies(replicaSet).size() == ReplicaSet.FULL_SIZE - 1) {
       counts.setCompletingCount(counts.getCompletingCount() + segmentCount);
     }
+  }
+
+  private long countDatacenters(List<BrokerIdentity> replicas) {
+    return replicas.stream()
+        .map(replica -> classifier.membership().findMember(replica.getBrokerId()))
+        .filter(Objects::nonNull)
+        .map(member -> member.info().getDatacenter())
+        .distinct()
+        .count();
   }
 
   private void countReplicas(List<BrokerIdentity> replicas, long segmentCount) {

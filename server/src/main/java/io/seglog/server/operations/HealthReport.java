@@ -60,6 +60,7 @@ final class HealthReport {
         .setStalledCount(total.getStalledCount() + counts.getStalledCount())
         .setUnderReplicatedCount(total.getUnderReplicatedCount() + counts.getUnderReplicatedCount())
         .setCompletingCount(total.getCompletingCount() + counts.getCompletingCount())
+        .setColocatedCount(total.getColocatedCount() + counts.getColocatedCount())
         .setUnreadableCount(total.getUnreadableCount() + counts.getUnreadableCount());
     shardHealth
         .getSegmentCountsByBrokerMap()

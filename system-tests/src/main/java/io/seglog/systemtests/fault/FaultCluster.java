@@ -107,6 +107,9 @@ public final class FaultCluster extends TestCluster {
         }
       }
       ClusterHealth health = getAdmin().getClusterHealth().join();
+      if (health.getCounts().getColocatedCount() > 0) {
+        return Optional.of("active segments still have two replicas in one data center");
+      }
       return health.getProblemsCount() == 0 && health.getStopBlockersCount() == 0
           ? Optional.empty()
           : Optional.of(health.getProblemsList() + " " + health.getStopBlockersMap());

@@ -116,6 +116,7 @@ public final class FaultSuite {
     var sampler = new Sampler(new SplittableRandom(options.seed()));
     var injector = new ProcessFaultInjector(cluster, sampler, this::awaitProgress);
     var remainingTypes = new ArrayDeque<ProcessFaultType>();
+    recording.awaitAbsence(cluster::findProblem);
     long deadlineNanos = System.nanoTime() + options.duration().toNanos();
     for (int round = 1;
         round <= faultTypes.size() || System.nanoTime() - deadlineNanos < 0;

@@ -29,6 +29,7 @@ import org.apache.kafka.clients.consumer.KafkaConsumer;
 import org.apache.kafka.clients.producer.KafkaProducer;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.errors.OutOfOrderSequenceException;
 import org.apache.kafka.common.errors.RetriableException;
 import org.apache.kafka.common.errors.UnknownTopicOrPartitionException;
 import org.apache.kafka.common.serialization.ByteArrayDeserializer;
@@ -65,6 +66,7 @@ final class KafkaClients implements RecordingClients {
   private final Set<TopicPartition> unansweredPartitions = ConcurrentHashMap.newKeySet();
   private final ExecutorService threads = Executors.newCachedThreadPool();
   private volatile boolean running = true;
+  private volatile boolean closed;
 
   KafkaClients(Recording recording, String bootstrap, SuiteOptions options, String topicPrefix) {
     this.recording = recording;
@@ -125,6 +127,7 @@ final class KafkaClients implements RecordingClients {
 
   @Override
   public void close() {
+    closed = true;
     running = false;
     threads.close();
     producers.forEach(producer -> producer.close(Duration.ZERO));
@@ -172,10 +175,18 @@ final class KafkaClients implements RecordingClients {
                   } else if (exception == null) {
                     unansweredPartitions.remove(partition);
                     writer.stream().recordAcknowledgement(recordId, TOPIC_ID, metadata.offset());
-                  } else if (!writer.shortTimeout() || !(exception instanceof RetriableException)) {
+                  } else if (!closed && !(writer.shortTimeout() && isExpiry(exception))) {
                     recording.recordException(exception);
                   }
                 });
+  }
+
+  /**
+   * An expired batch leaves a sequence gap, which fails later batches that also cannot be retried.
+   */
+  private static boolean isExpiry(Exception exception) {
+    return exception instanceof RetriableException
+        || exception instanceof OutOfOrderSequenceException;
   }
 
   private void queryLatestOffset() {

@@ -222,6 +222,23 @@ class KafkaProtocolTest {
     }
   }
 
+  /** The Java client does this when a failed lookup has left it without a topic's id. */
+  @Test
+  void refusesSwitchFromTopicIdsToNamesWithinSession() {
+    WireTopic topic = createTopic(1);
+    topic.produceWithRetries(0, createBatch(1, 0, 10));
+    try (WireClient leader = topic.connectToLeader(0)) {
+      FetchRequestData request = topic.createFetch(List.of(0), 0).setSessionEpoch(0);
+      var full = (FetchResponseData) leader.callApi(request, FETCH_VERSION);
+
+      var byName =
+          (FetchResponseData)
+              leader.callApi(request.setSessionId(full.sessionId()).setSessionEpoch(1), 12);
+
+      assertThat(byName.errorCode()).isEqualTo(Errors.FETCH_SESSION_TOPIC_ID_ERROR.code());
+    }
+  }
+
   @Test
   void sendsOnlyChangedPartitionsInSession() {
     WireTopic topic = createTopic(30);
