@@ -66,6 +66,11 @@ Raft message code. Each had a branch that had never been taken. In a profile aro
 The last row was the expected fix and the worst result, though on another host and with ZGC in the generator. The limit on rolls
 is now 16 per tick, so that rolls by age keep up. Not tried: running the failure paths during start-up, so that the compiler sees those branches.
 
+## Early tenuring costs memory
+
+In a 30-minute run with 1,200 rolls per second, the live heap stayed near 105 MiB, but the old generation reached 655 to 825 MiB between
+its collections, and resident memory rose by 150 to 280 MiB. Early tenuring is the probable cause; no run without it was made.
+
 ## What remains
 
 In a profile of the data loop at 300,000 records/s, sends took 24%, appends 19%, pushes 12%, follower writes 12%, receives 6%, closing log
