@@ -75,13 +75,21 @@ record OffsetCommit(CoordinatorContext context, HostedGroup group, GroupCommitRe
       // group.
       callback.accept(
           Result.ofFailure(
-              ErrorCode.REBALANCE_IN_PROGRESS,
+              selectWithheldTopicError(),
               "topic %s is withheld from the group: %s"
                   .formatted(
                       Failures.quoteText(offsets.getTopic()), result.getFailure().getMessage())));
     } else {
       callback.accept(Result.ofFailure(result.getFailure()));
     }
+  }
+
+  /** Kafka's KIP-848 consumer treats {@code REBALANCE_IN_PROGRESS} as a fatal error of a commit. */
+  private ErrorCode selectWithheldTopicError() {
+    boolean isNativeMember = request.getMember().getSequence() > 0;
+    return isNativeMember || group.getStateMachine().isClassicGroup()
+        ? ErrorCode.REBALANCE_IN_PROGRESS
+        : ErrorCode.UNKNOWN_MEMBER;
   }
 
   private void checkTopic(AssignableTopic topic, TopicOffsets offsets) {
