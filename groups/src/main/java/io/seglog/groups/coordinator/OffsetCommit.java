@@ -86,8 +86,7 @@ record OffsetCommit(CoordinatorContext context, HostedGroup group, GroupCommitRe
 
   /** Kafka's KIP-848 consumer treats {@code REBALANCE_IN_PROGRESS} as a fatal error of a commit. */
   private ErrorCode selectWithheldTopicError() {
-    boolean isNativeMember = request.getMember().getSequence() > 0;
-    return isNativeMember || group.getStateMachine().isClassicGroup()
+    return group.getMembers().getMember(request.getMember().getMemberId()).assignmentHistory == null
         ? ErrorCode.REBALANCE_IN_PROGRESS
         : ErrorCode.UNKNOWN_MEMBER;
   }

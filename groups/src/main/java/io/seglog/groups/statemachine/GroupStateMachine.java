@@ -36,7 +36,6 @@ import org.apache.kafka.coordinator.common.runtime.CoordinatorMetadataImage;
 import org.apache.kafka.coordinator.common.runtime.CoordinatorRecord;
 import org.apache.kafka.coordinator.common.runtime.CoordinatorResult;
 import org.apache.kafka.coordinator.common.runtime.CoordinatorTimer;
-import org.apache.kafka.coordinator.group.Group;
 import org.apache.kafka.coordinator.group.GroupCoordinatorConfig;
 import org.apache.kafka.coordinator.group.GroupCoordinatorShard;
 import org.apache.kafka.coordinator.group.classic.ClassicGroupState;
@@ -170,11 +169,6 @@ public final class GroupStateMachine {
   /** The result has an error code and no members unless the group is of the consumer type. */
   public ConsumerGroupDescribeResponseData.DescribedGroup describeConsumerGroup() {
     return shard.consumerGroupDescribe(List.of(group), SnapshotRegistry.LATEST_EPOCH).getFirst();
-  }
-
-  public boolean isClassicGroup() {
-    String type = Group.GroupType.CLASSIC.toString();
-    return findListing().filter(listing -> listing.groupType().equals(type)).isPresent();
   }
 
   public int getSessionTimeoutMillis() {

@@ -35,6 +35,8 @@ import org.apache.kafka.common.serialization.ByteArraySerializer;
 
 /** Drives Kafka's Java client. */
 final class KafkaDriver implements Driver {
+  static final String NAME = "kafka";
+
   private final String bootstrap;
   private final Admin admin;
 
@@ -49,7 +51,7 @@ final class KafkaDriver implements Driver {
 
   @Override
   public String getName() {
-    return "kafka";
+    return NAME;
   }
 
   @Override

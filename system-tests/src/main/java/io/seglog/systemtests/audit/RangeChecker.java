@@ -26,6 +26,7 @@ final class RangeChecker {
   private final List<Append> appends;
   private final List<Read> reads;
   private final long[] finalRecordIds;
+  private final Map<Long, Integer> offsetsById = new HashMap<>();
 
   RangeChecker(List<Event.OnRange> events, Findings findings) {
     this.events = events;
@@ -43,16 +44,15 @@ final class RangeChecker {
   }
 
   void checkRange() {
-    checkAppends(checkFinalLog());
+    checkFinalLog();
+    checkAppends();
     reads.forEach(this::checkRead);
     checkRealTimeOrder();
     checkGroup();
   }
 
-  /** Returns the offset of each record id. */
-  private Map<Long, Integer> checkFinalLog() {
+  private void checkFinalLog() {
     Set<Long> sentIds = appends.stream().map(Append::startTick).collect(Collectors.toSet());
-    var offsetsById = new HashMap<Long, Integer>();
     for (int offset = 0; offset < finalRecordIds.length; offset++) {
       var stored = new StoredRecord(events.getFirst().range(), offset, finalRecordIds[offset]);
       findings.checkRule(Rule.STORED_RECORD_WAS_SENT, sentIds.contains(stored.recordId()), stored);
@@ -61,10 +61,9 @@ final class RangeChecker {
           offsetsById.putIfAbsent(stored.recordId(), offset) == null,
           stored);
     }
-    return offsetsById;
   }
 
-  private void checkAppends(Map<Long, Integer> offsetsById) {
+  private void checkAppends() {
     var lastOffsetsByClient = new HashMap<String, Integer>();
     Outcome previousOutcome = Outcome.ACKNOWLEDGED;
     for (Append append : appends) {
@@ -77,7 +76,7 @@ final class RangeChecker {
       if (append.outcome() == Outcome.ACKNOWLEDGED) {
         findings.checkRule(
             Rule.ACKNOWLEDGED_RECORD_IS_AT_ITS_OFFSET,
-            isStoredAt(append.offset(), append.startTick()),
+            isStoredAt(getAcknowledgedOffset(append), append.startTick()),
             append);
       } else if (append.outcome() == Outcome.REFUSED) {
         findings.checkRule(Rule.REFUSED_RECORD_IS_ABSENT, offset == null, append);
@@ -109,14 +108,14 @@ final class RangeChecker {
     List<EndOffset> ends = selectEvents(events, EndOffset.class);
     var visibleEnd = new Watermark();
     acknowledged.forEach(
-        append -> visibleEnd.addObservation(append.endTick(), append.offset() + 1));
+        append -> visibleEnd.addObservation(append.endTick(), getAcknowledgedOffset(append) + 1));
     reads.forEach(
         read -> visibleEnd.addObservation(read.endTick(), read.position() + read.offsets().length));
     ends.forEach(end -> visibleEnd.addObservation(end.endTick(), end.offset()));
     for (Append append : acknowledged) {
       findings.checkRule(
           Rule.APPEND_FOLLOWS_VISIBLE_RECORDS,
-          append.offset() >= visibleEnd.getOffsetAt(append.startTick()),
+          getAcknowledgedOffset(append) >= visibleEnd.getOffsetAt(append.startTick()),
           append);
     }
     for (EndOffset end : ends) {
@@ -167,6 +166,13 @@ final class RangeChecker {
           firstTicksByOffset.getOrDefault(fetch.offset(), Long.MAX_VALUE) < fetch.endTick(),
           fetch);
     }
+  }
+
+  /** Kafka's protocol acknowledges an old retry without an offset. It must still be in the log. */
+  private long getAcknowledgedOffset(Append append) {
+    return append.offset() == -1 && append.client().startsWith(KafkaDriver.NAME)
+        ? offsetsById.getOrDefault(append.startTick(), finalRecordIds.length)
+        : append.offset();
   }
 
   private boolean isStoredAt(long offset, long recordId) {

@@ -27,7 +27,7 @@ class PromiseCheckerTest {
   /** The log holds the records 10, 30 and 50. The records 20 and 40 timed out and were refused. */
   private static final List<Event> VALID_EVENTS =
       List.of(
-          new Append("a", RANGE, 10, 15, ACKNOWLEDGED, 0),
+          new Append(KafkaDriver.NAME, RANGE, 10, 15, ACKNOWLEDGED, -1),
           new Append("a", RANGE, 20, 25, UNKNOWN, -1),
           new Append("a", RANGE, 30, 35, Event.Outcome.SEQUENCE_GAP, -1),
           new Append("b", RANGE, 40, 45, REFUSED, -1),
@@ -52,6 +52,9 @@ class PromiseCheckerTest {
 
   static List<Alteration> listAlterations() {
     return List.of(
+        new Alteration(
+            Rule.ACKNOWLEDGED_RECORD_IS_AT_ITS_OFFSET,
+            new Append(KafkaDriver.NAME, RANGE, 80, 85, ACKNOWLEDGED, -1)),
         new Alteration(
             Rule.FAILURES_ARE_TEMPORARY,
             new Append("a", RANGE, 80, 85, Event.Outcome.SEQUENCE_GAP, -1)),
