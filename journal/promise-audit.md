@@ -25,11 +25,14 @@ No run lost, duplicated, reordered or altered a record, or got a stale latest of
 | After a coordinator moved, a native member got `INVALID_REQUEST` seven times, and its group was reset each time. | A native or KIP-848 join converts a classic group. Kafka's state machine throws if that group has not chosen its protocol yet. | The join gets a retryable refusal until the classic rebalance ends. Retriable Kafka errors are now retryable for native clients. Tested in `GroupClientsTest`. |
 | A documented caveat: a Kafka listing omitted the topics of an unavailable shard, so they looked deleted. | The protocol has no field for an incomplete listing. | An entry `<unavailable-shard-N>` marks it. Refusing the listing would stop pattern consumers of healthy topics. A tool that ignores the entry still misses topics. Tested in `KafkaFailoverTest`. |
 | While a shard was down, Kafka producers sent nothing to healthy topics. | A thread dump showed `send` waiting for the metadata of an affected topic, for `max.block.ms` (60 s) per record. | Documented, not fixed. Cached metadata could name a deleted topic, or an old range count that sends keys to wrong ranges. The audit sets `max.block.ms=0`, and still shares each producer among all topics. |
-| A Kafka tail reader did not catch up on 33 ranges within two minutes of a partial partition. It had 30 s later. | The host's load average was near 200 on 32 cores. Brokers throttled their disk reads to about 80 per second, and the 1 MiB test cache limits each to 64 KiB. | None, and the check is unchanged. |
+| A Kafka consumer got nothing and no error from up to 33 ranges for over two minutes. | First blamed on throttled disk reads, wrongly. The client's debug log showed its fetch session changing from topic names to topic ids. The broker kept the older partitions under their names, which the new responses cannot carry. | The broker answers `FETCH_SESSION_TOPIC_ID_ERROR`, and the client opens a new session. Tested in `KafkaProtocolTest`. |
+| A KIP-848 member's `commitSync` threw "Unexpected error in commit" during a partition. | A withheld topic gave `REBALANCE_IN_PROGRESS`, which only the classic consumer handles. | These members get `UNKNOWN_MEMBER_ID`. Only the audit covers this. |
 
-One rule was wrong. It rejected every `OutOfOrderSequenceException`, which 32 records of the Kafka producer with the one-second timeout
+Two rules were wrong. One rejected every `OutOfOrderSequenceException`, which 32 records of the Kafka producer with the one-second timeout
 got. That producer reports a batch's last error once its delivery timeout has passed, and a batch behind a failed one is out of order.
-The error is now accepted only if the preceding append of the range failed too.
+The error is now accepted only if the preceding append of the range failed too. The other demanded an offset in every
+acknowledgement, and 5 Kafka records had none. A broker answers so when a retried batch is older than the five that it remembers. Such a
+record must now be in the final log, and all other rules apply to its offset there.
 
 ## Review of the simulator's relaxed checks
 
@@ -53,3 +56,10 @@ moves, a group appears empty, so an operator's reset or delete is accepted altho
 ## Runs
 
 All ran on a shared 32-core host.
+
+| Run | Faults | Acknowledged appends | Result |
+|---|---|---|---|
+| 1, 2 | Stopped at the shard outage | | Blocked Kafka producers |
+| 3 | 12 types | 7,544,449 | Refused commits were stored; group resets; consumer stall; the sequence rule |
+| 4 | All 14 | 11,120,170 | Consumer stall; KIP-848 commit error; the offset rule |
+| 5 | Full restarts and partial partitions, with client logs | | Reproduced the stall |

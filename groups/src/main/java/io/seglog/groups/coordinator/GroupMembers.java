@@ -68,6 +68,11 @@ final class GroupMembers {
         memberId, _ -> new MemberState(group.getMemory().openChild(0)));
   }
 
+  boolean usesKafkaConsumerProtocol(String memberId) {
+    MemberState member = membersById.get(memberId);
+    return member != null && member.assignmentHistory != null;
+  }
+
   Subscription getSubscription(String memberId) {
     MemberState member = membersById.get(memberId);
     return member == null ? Subscription.NONE : member.subscription;

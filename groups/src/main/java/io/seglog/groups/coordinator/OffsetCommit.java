@@ -86,9 +86,9 @@ record OffsetCommit(CoordinatorContext context, HostedGroup group, GroupCommitRe
 
   /** Kafka's KIP-848 consumer treats {@code REBALANCE_IN_PROGRESS} as a fatal error of a commit. */
   private ErrorCode selectWithheldTopicError() {
-    return group.getMembers().getMember(request.getMember().getMemberId()).assignmentHistory == null
-        ? ErrorCode.REBALANCE_IN_PROGRESS
-        : ErrorCode.UNKNOWN_MEMBER;
+    return group.getMembers().usesKafkaConsumerProtocol(request.getMember().getMemberId())
+        ? ErrorCode.UNKNOWN_MEMBER
+        : ErrorCode.REBALANCE_IN_PROGRESS;
   }
 
   private void checkTopic(AssignableTopic topic, TopicOffsets offsets) {
