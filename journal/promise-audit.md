@@ -26,6 +26,7 @@ No run lost, duplicated, reordered or altered a record, or got a stale latest of
 | A documented caveat: a Kafka listing omitted the topics of an unavailable shard, so they looked deleted. | The protocol has no field for an incomplete listing. | An entry `<unavailable-shard-N>` marks it. Refusing the listing would stop pattern consumers of healthy topics. A tool that ignores the entry still misses topics. Tested in `KafkaFailoverTest`. |
 | While a shard was down, Kafka producers sent nothing to healthy topics. | A thread dump showed `send` waiting for the metadata of an affected topic, for `max.block.ms` (60 s) per record. | Documented, not fixed. Cached metadata could name a deleted topic, or an old range count that sends keys to wrong ranges. The audit sets `max.block.ms=0`, and still shares each producer among all topics. |
 | A Kafka consumer got nothing and no error from up to 33 ranges for over two minutes. | First blamed on throttled disk reads, wrongly. The client's debug log showed its fetch session changing from topic names to topic ids. The broker kept the older partitions under their names, which the new responses cannot carry. | The broker answers `FETCH_SESSION_TOPIC_ID_ERROR`, and the client opens a new session. Tested in `KafkaProtocolTest`. |
+| A Kafka consumer stayed on the leaders of an isolated data center, with no error and a reported lag of 0. | A deposed leader answered each fetch as empty. The native client looks leaders up every 5 s, but Kafka's only after an error or 5 minutes. | Every 2 s, a fetch session confirms the leadership of one random partition, and fails it otherwise. Only the audit covers this. |
 | A KIP-848 member's `commitSync` threw "Unexpected error in commit" during a partition. | A withheld topic gave `REBALANCE_IN_PROGRESS`, which only the classic consumer handles. | These members get `UNKNOWN_MEMBER_ID`. Only the audit covers this. |
 
 Two rules were wrong. One rejected every `OutOfOrderSequenceException`, which 32 records of the Kafka producer with the one-second timeout
@@ -63,3 +64,4 @@ All ran on a shared 32-core host.
 | 3 | 12 types | 7,544,449 | Refused commits were stored; group resets; consumer stall; the sequence rule |
 | 4 | All 14 | 11,120,170 | Consumer stall; KIP-848 commit error; the offset rule |
 | 5 | Full restarts and partial partitions, with client logs | | Reproduced the stall |
+| 6 | Stopped at the ninth, a partition | | Consumer stall on isolated leaders |

@@ -13,6 +13,7 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.TimeUnit;
 import org.apache.kafka.common.message.FetchRequestData;
 import org.apache.kafka.common.message.FetchRequestData.FetchPartition;
 import org.apache.kafka.common.message.FetchRequestData.FetchTopic;
@@ -29,6 +30,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class FetchSession {
   private static final int FIRST_TOPIC_ID_VERSION = 13;
+  private static final long LEADERSHIP_CHECK_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(2);
   private static final int MAX_RESPONSE_BYTES = 4 << 20;
 
   private final AdapterContext context;
@@ -44,6 +46,7 @@ final class FetchSession {
   private @Nullable PendingFetch fetch;
   private int sessionId = FetchMetadata.INVALID_SESSION_ID;
   private int expectedEpoch;
+  private long lastLeadershipCheckNanos;
   private boolean usesTopicIds;
   private long requestCount;
   private int runningReaderCount;
@@ -64,6 +67,7 @@ final class FetchSession {
             .map(loop -> new SessionReader(context, loop))
             .toList();
     advanceTask = new CoalescedTask(context.getEventLoop(), this::advanceFetch);
+    lastLeadershipCheckNanos = context.getNanoTime();
   }
 
   void handleFetch(KafkaCall<FetchRequest> call) {
@@ -128,6 +132,20 @@ final class FetchSession {
       }
     }
     fetch = new PendingFetch(context, call, maxResponseBytes, advanceTask::requestRun);
+    checkLeadership();
+  }
+
+  /**
+   * A client of an isolated leader needs an error to look for the new one. Sampling one partition
+   * keeps the cost independent of the session's size.
+   */
+  private void checkLeadership() {
+    if (context.getNanoTime() - lastLeadershipCheckNanos >= LEADERSHIP_CHECK_INTERVAL_NANOS
+        && !partitionsByKey.isEmpty()) {
+      lastLeadershipCheckNanos = context.getNanoTime();
+      int index = context.getEnvironment().random().nextInt(partitionsByKey.size());
+      List.copyOf(partitionsByKey.values()).get(index).checkLeadership();
+    }
   }
 
   private Errors advanceEpoch(FetchMetadata metadata, boolean requestUsesTopicIds) {

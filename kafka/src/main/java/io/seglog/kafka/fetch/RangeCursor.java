@@ -1,9 +1,11 @@
 package io.seglog.kafka.fetch;
 
 import io.netty.buffer.ByteBuf;
+import io.seglog.protocol.Failures;
 import io.seglog.protocol.Frames;
 import io.seglog.protocol.RangeId;
 import io.seglog.protocol.Result;
+import io.seglog.protocol.message.ErrorCode;
 import io.seglog.protocol.message.Failure;
 import io.seglog.replication.LeaderRange;
 import org.jspecify.annotations.Nullable;
@@ -66,7 +68,7 @@ final class RangeCursor implements LeaderRange.Listener {
     }
     read.failure = failure;
     LeaderRange source = range;
-    if (source == null) {
+    if (source == null || failure != null) {
       return;
     }
     read.loaded = true;
@@ -83,6 +85,18 @@ final class RangeCursor implements LeaderRange.Listener {
         && !uncachedReadRunning
         && !readCachedBatches(source, read, maxBytes)) {
       startUncachedRead(source, read.offset, maxBytes);
+    }
+  }
+
+  /** Fails the next read unless a follower or the shard confirms this broker as the leader. */
+  void checkLeadership() {
+    if (range != null) {
+      range.confirmCommitOffset(result -> {
+        if (result.isFailure() && failure == null) {
+          failure = Failures.create(ErrorCode.NOT_LEADER, result.getFailure().getMessage());
+          notifyChange();
+        }
+      });
     }
   }
 

@@ -136,6 +136,12 @@ final class SessionPartition {
     readOffset = fetchOffset;
   }
 
+  void checkLeadership() {
+    if (cursor != null) {
+      cursor.getReader().checkLeadership(cursor);
+    }
+  }
+
   void close() {
     closed = true;
     closeCursor();

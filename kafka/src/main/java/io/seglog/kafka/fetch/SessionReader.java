@@ -41,6 +41,11 @@ final class SessionReader {
         });
   }
 
+  /** Called on the connection's loop. */
+  void checkLeadership(RangeCursor cursor) {
+    context.runOnLoop(loop, cursor::checkLeadership);
+  }
+
   RangeServices getLoop() {
     return loop;
   }
