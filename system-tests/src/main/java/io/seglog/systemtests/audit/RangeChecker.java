@@ -65,13 +65,15 @@ final class RangeChecker {
 
   private void checkAppends() {
     var lastOffsetsByClient = new HashMap<String, Integer>();
-    Outcome previousOutcome = Outcome.ACKNOWLEDGED;
+    var lastAppendsByClient = new HashMap<String, Append>();
     for (Append append : appends) {
+      Append previous = lastAppendsByClient.put(append.client(), append);
       if (append.outcome() == Outcome.SEQUENCE_GAP) {
         findings.checkRule(
-            Rule.FAILURES_ARE_TEMPORARY, previousOutcome != Outcome.ACKNOWLEDGED, append);
+            Rule.FAILURES_ARE_TEMPORARY,
+            previous != null && previous.outcome() != Outcome.ACKNOWLEDGED,
+            append + " after " + previous);
       }
-      previousOutcome = append.outcome();
       Integer offset = offsetsById.get(append.startTick());
       if (append.outcome() == Outcome.ACKNOWLEDGED) {
         findings.checkRule(

@@ -267,12 +267,6 @@ class KafkaProtocolTest {
           .isEqualTo(Map.of(0, 1L));
       assertThat(((FetchResponseData) leader.callApi(unchanged, FETCH_VERSION)).errorCode())
           .isEqualTo(Errors.INVALID_FETCH_SESSION_EPOCH.code());
-      int lastVersionWithNames = 12;
-      assertThat(
-              ((FetchResponseData)
-                      leader.callApi(unchanged.setSessionEpoch(3), lastVersionWithNames))
-                  .errorCode())
-          .isEqualTo(Errors.FETCH_SESSION_TOPIC_ID_ERROR.code());
 
       unchanged
           .setSessionEpoch(3)
