@@ -58,7 +58,7 @@ final class ReplicaReconciler {
     this.activeReplicas = activeReplicas;
     this.checker = checker;
     store = context.store();
-    copier = new SegmentCopier(context, reader);
+    copier = new SegmentCopier(context, activeReplicas, reader);
     classifier =
         new ReplicaClassifier(
             context.membership(), context.environment().clock(), context.settings());

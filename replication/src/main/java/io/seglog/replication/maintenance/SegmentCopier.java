@@ -13,6 +13,7 @@ import io.seglog.protocol.message.ErrorCode;
 import io.seglog.protocol.message.Failure;
 import io.seglog.protocol.message.ReadSegmentRequest;
 import io.seglog.protocol.message.SegmentInfo;
+import io.seglog.replication.ActiveReplicas;
 import io.seglog.replication.DataLoopContext;
 import io.seglog.replication.read.SegmentReader;
 import io.seglog.runtime.ConcurrencyLimiter;
@@ -36,6 +37,7 @@ final class SegmentCopier {
   private static final long BACKLOG_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(20);
 
   private final DataLoopContext context;
+  private final ActiveReplicas activeReplicas;
   private final SegmentStore store;
   private final EventLoop eventLoop;
   private final SegmentReader reader;
@@ -51,7 +53,8 @@ final class SegmentCopier {
   private final BatchView batch = new BatchView();
   private final LongAdder copiedBytes;
 
-  SegmentCopier(DataLoopContext context, SegmentReader reader) {
+  SegmentCopier(DataLoopContext context, ActiveReplicas activeReplicas, SegmentReader reader) {
+    this.activeReplicas = activeReplicas;
     this.context = context;
     this.reader = reader;
     store = context.store();
@@ -107,6 +110,10 @@ final class SegmentCopier {
       this.segment = segment;
       this.isNeeded = isNeeded;
       this.callback = callback;
+      // A delayed frame of the old leader may have opened the replica while this copy was queued.
+      if (activeReplicas.isActive(segmentId)) {
+        activeReplicas.releaseSegment(segmentId);
+      }
       StoredSegment replica = store.findSegment(segmentId);
       replacesDamagedReplica = replica != null && replica.isDamaged();
       if (replica == null) {
