@@ -5,10 +5,12 @@ import io.seglog.cli.launcher.LocalBroker;
 import io.seglog.cli.launcher.Ports;
 import io.seglog.protocol.message.BrokerStatus;
 import io.seglog.protocol.message.ClusterHealth;
+import io.seglog.protocol.message.ShardInfo;
 import io.seglog.systemtests.TestCluster;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -106,6 +108,10 @@ public final class FaultCluster extends TestCluster {
           return Optional.of("broker " + broker.id() + " has the status " + status);
         }
       }
+      if (getAdmin().describeCluster().join().getShardsList().stream()
+          .anyMatch(this::dependsOnOneDatacenter)) {
+        return Optional.of("a shard still has half of its voters in one data center");
+      }
       ClusterHealth health = getAdmin().getClusterHealth().join();
       if (health.getCounts().getColocatedCount() > 0) {
         return Optional.of("active segments still have two replicas in one data center");
@@ -134,5 +140,16 @@ public final class FaultCluster extends TestCluster {
       network.unblockLinks();
       super.close();
     }
+  }
+
+  private boolean dependsOnOneDatacenter(ShardInfo shard) {
+    List<String> datacenters =
+        shard.getVoterIdsList().stream()
+            .map(readState()::getBroker)
+            .map(LocalBroker::datacenter)
+            .toList();
+    return datacenters.stream()
+        .anyMatch(
+            datacenter -> 2 * Collections.frequency(datacenters, datacenter) >= datacenters.size());
   }
 }

@@ -144,8 +144,12 @@ final class KafkaClients implements RecordingClients {
         new KafkaProducer<>(config, new ByteArraySerializer(), new ByteArraySerializer());
     producers.add(producer);
     for (TopicPartition partition : partitions) {
-      writers.add(
-          new Writer(producer, shortTimeout, partition, getHistory(partition).openAppendStream()));
+      AppendStream stream = getHistory(partition).openAppendStream();
+      if (shortTimeout) {
+        // After an expiry, the client can renumber batches that a broker has already stored.
+        stream.permitDuplicates();
+      }
+      writers.add(new Writer(producer, shortTimeout, partition, stream));
     }
   }
 

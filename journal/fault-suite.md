@@ -1,0 +1,68 @@
+# Faults on real processes
+
+The simulator replaces sockets, files, threads and Kafka's clients, so it cannot find their bugs. The fault suite runs the same
+workload drivers and history checker against real brokers; a six-method interface, `ClusterAccess`, is all that the drivers needed.
+
+## Partitions
+
+| Option | Assessment |
+|---|---|
+| Firewall rules | Need root and change the host. Not tried. |
+| A network namespace per broker | Real packet loss, but needs user namespaces and a launcher that enters them. Not built. |
+| A relay in the suite | Chosen. `Hello` names the sending broker, and gossip's source port does for UDP. It accepts connections for a dead broker, so runs without partitions bypass it, and test refused connections instead. |
+
+## Bugs
+
+| Symptom | Cause | Change |
+|---|---|---|
+| A Kafka consumer skipped from offset 765 to 1,366, once, during overlapping restarts. | Inferred from the code, not reproduced with the client: a fetch session accepted a switch between topic ids and names, so one partition had two entries, one with an old offset. | The switch gets `FETCH_SESSION_TOPIC_ID_ERROR`, which restarts the session. No gap since. |
+| A Kafka producer made no progress for 60 s while a rack was partitioned. | An isolated broker listed only the brokers that it saw alive, so the client forgot the majority. | A broker that sees half of the members dead lists all, and closes the connection if it can serve no named topic. 52 partitions afterwards: longest wait 6 s. |
+| A busy cluster was reported degraded for 2 minutes after a restart, with 16 segments under-replicated. | A seal waits for two replicas, so some third copy is nearly always outstanding. Lighter runs showed 1 to 7 for up to 59 s. | Those count as a problem only 10 s after the seal. |
+| Repair of a wiped disk took 10, 11, 18, 47 and then over 120 s as small segments accumulated, on an overloaded host. | Four copies at a time, each one round trip. | 32 at a time for segments up to 32 KiB. Simulated at a 100 ms round trip, 1,500 segments now take under 10 s, and did not before. |
+| `broker decommission` failed with `UNKNOWN_BROKER` after doing its work. | Presumably a retry after the last reply was lost. | Open. The command should treat that answer as a success once it has seen progress. |
+| `topic describe` did not show unclean seals. | Found while writing the guarantees. | State `SEALED_UNCLEAN`. |
+
+Three known defects were fixed, each with a test. `Producer.send` blocked a thread on an unavailable topic for the whole delivery
+timeout. Refusing at the existing one-second stall threshold would have failed records during a failover or plain overload, so it
+refuses only after 5 s without any acknowledgement, and only if the producer has other topics. An exception on the client's loop left
+record futures pending; the producer now links all pending records, since an exception can leave one in no queue (cost not
+measured). An exception in a shard leader's request or timer stopped the whole broker.
+
+## Reports that changed the suite
+
+| Report | Finding | Change |
+|---|---|---|
+| Two duplicate Kafka records, each after killing all brokers | Reproduced with a 400 ms delivery timeout and client logs: after an expiry, the Java client gave a timed-out batch a new epoch and sequence 0, and three records of that partition appeared twice. The two original runs had no client logs, so their producer is unknown. | Permitted for the Kafka producer whose records expire, and documented. The other Kafka producer and all native ones stay strict. |
+| Kafka acknowledgements with offset -1 | `DUPLICATE_SEQUENCE_NUMBER` for a retry older than five batches. | The record must be read instead. |
+| `OutOfOrderSequenceException` | Seen on the producer whose records expire, and expiry leaves a sequence gap. | An unknown outcome, for that producer only. |
+| A range, and in another run four shards, stalled for a whole data center outage | Another data center had failed seconds earlier. Replicas and voters had not yet spread again, though the cluster reported no problem. | The suite waits for the spread, and health counts such segments. `cluster status` still does not warn. |
+| A final read timed out | A heap dump showed the reader advancing, with a 6 KiB buffer at a load average of 200. | The timeout restarts while the offset advances, so total time has no bound. |
+
+Two stalls remain unexplained. One range took no append for 120 s during a first data center outage on the overloaded host; a
+false suspicion may have put two of its replicas there. And with 16 workloads on two-core machines, appends to a constantly recreated
+topic expired after 60 s that spanned two power losses. Such topics also gave the longest waits elsewhere, up to 26 s.
+
+## Runs
+
+| Code | Runs | Result |
+|---|---|---|
+| Before the fetch session fix | 16 clusters of 6 or 9 brokers, 4 minutes each, on 8-core machines | 9 clean; the other 7 are among the reports above |
+| With that fix | 16 clusters, 135 s each | 12 clean (27 minutes), 1 cut off during its final read, and 3 reports: a duplicate, the stalled shards, the decommission |
+
+The suite's changes for the first two of those reports have had only short runs.
+
+On separate machines, six brokers with default settings ran on three two-core virtual machines, one per data center, and the clients on
+a fourth. In 150 s, power was cut on one, two, and twice on all three machines, dropping unsynced writes, and one data center was
+partitioned twice, once from the clients too. With 4 workloads per protocol, 143,539 native appends were answered and 48,364 Kafka appends
+acknowledged, without a violation. A first attempt with 16 workloads ended in the stall above, before its final read.
+
+## Named tests
+
+`simulation.guarantees` drives whole brokers through repair, damage, deletion, failing disks, overload and rolling restarts. Two of its
+first expectations were wrong. A flood of producers reaches 4.35 MB of uncommitted data with a 256 KiB buffer, not the guessed 1 MiB:
+each connection delivers a frame before it is paused, and refusals start at half of the buffer plus 4 MiB. The test now requires that
+limit for both 200 and 600 producers. And filling a vacant third replica is not a replacement, so rolling restarts require none at all.
+
+Two earlier test edits were reviewed. The gossip starvation test dropped, for 300 ms pauses, only its check that suspicions occurred;
+its safety assertion is intact. The placement test's tolerance of 0.5 for two layouts covers a real imbalance, with follower shares
+from 0.57 to 1.32 of the mean. That affects balance, and no guarantee.
