@@ -145,10 +145,7 @@ final class KafkaClients implements RecordingClients {
     producers.add(producer);
     for (TopicPartition partition : partitions) {
       AppendStream stream = getHistory(partition).openAppendStream();
-      if (shortTimeout) {
-        // After an expiry, the client can renumber batches that a broker has already stored.
-        stream.permitDuplicates();
-      }
+
       writers.add(new Writer(producer, shortTimeout, partition, stream));
     }
   }
@@ -179,7 +176,11 @@ final class KafkaClients implements RecordingClients {
                   } else if (exception == null) {
                     unansweredPartitions.remove(partition);
                     writer.stream().recordAcknowledgement(recordId, TOPIC_ID, metadata.offset());
-                  } else if (!closed && !(writer.shortTimeout() && isExpiry(exception))) {
+                  } else if (writer.shortTimeout() && isExpiry(exception)) {
+                    // From now on, the client can renumber batches that a broker has already
+                    // stored.
+                    writer.stream().permitDuplicates();
+                  } else if (!closed) {
                     recording.recordException(exception);
                   }
                 });
