@@ -19,7 +19,7 @@ workload drivers and history checker against real brokers; a six-method interfac
 | A Kafka producer made no progress for 60 s while a rack was partitioned. | An isolated broker listed only the brokers that it saw alive, so the client forgot the majority. | A broker that sees half of the members dead lists all, and closes the connection if it can serve no named topic. 52 partitions afterwards: longest wait 6 s. |
 | A busy cluster was reported degraded for 2 minutes after a restart, with 16 segments under-replicated. | A seal waits for two replicas, so some third copy is nearly always outstanding. Lighter runs showed 1 to 7 for up to 59 s. | Those count as a problem only 10 s after the seal. |
 | Repair of a wiped disk took 10, 11, 18, 47 and then over 120 s as small segments accumulated, on an overloaded host. | Four copies at a time, each one round trip. | 32 at a time for segments up to 32 KiB. Simulated at a 100 ms round trip, 1,500 segments now take under 10 s, and did not before. |
-| `broker decommission` failed with `UNKNOWN_BROKER` after doing its work. | Presumably a retry after the last reply was lost. | Open. The command should treat that answer as a success once it has seen progress. |
+| `broker decommission` failed with `UNKNOWN_BROKER` after doing its work. | Presumably a retry after the last reply was lost. | That answer is a success once the command has seen progress. No test of its own. |
 | `topic describe` did not show unclean seals. | Found while writing the guarantees. | State `SEALED_UNCLEAN`. |
 
 Three known defects were fixed, each with a test. `Producer.send` blocked a thread on an unavailable topic for the whole delivery

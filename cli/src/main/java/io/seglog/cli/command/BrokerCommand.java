@@ -4,10 +4,12 @@ import io.seglog.cli.launcher.Polling;
 import io.seglog.cli.output.Terminal;
 import io.seglog.client.SeglogClient;
 import io.seglog.client.admin.Admin;
+import io.seglog.client.common.SeglogException;
 import io.seglog.protocol.message.BrokerDescription;
 import io.seglog.protocol.message.BrokerInfo;
 import io.seglog.protocol.message.BrokerState;
 import io.seglog.protocol.message.DescribeClusterResponse;
+import io.seglog.protocol.message.ErrorCode;
 import io.seglog.protocol.message.Liveness;
 import io.seglog.protocol.message.ManageBrokerRequest;
 import io.seglog.runtime.Address;
@@ -15,6 +17,7 @@ import java.time.Duration;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletionException;
 import java.util.concurrent.atomic.AtomicReference;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -126,8 +129,19 @@ public final class BrokerCommand {
           NO_TIMEOUT,
           POLL_INTERVAL,
           () -> {
-            String work =
-                client.getAdmin().manageBroker(brokerId, action).join().getRemainingWork();
+            String work;
+            try {
+              work = client.getAdmin().manageBroker(brokerId, action).join().getRemainingWork();
+            } catch (CompletionException e) {
+              // The reply to the request that removed the broker is lost if that broker sent it.
+              if (action == ManageBrokerRequest.Action.DECOMMISSION
+                  && !"".equals(lastWork.get())
+                  && e.getCause() instanceof SeglogException cause
+                  && cause.getFailure().getCode() == ErrorCode.UNKNOWN_BROKER) {
+                return true;
+              }
+              throw e;
+            }
             if (!work.isEmpty() && !work.equals(lastWork.getAndSet(work))) {
               terminal.printMessage("Broker %d: %s".formatted(brokerId, work));
             }
