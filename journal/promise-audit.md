@@ -68,7 +68,7 @@ All ran on a shared 32-core host.
 | 7 | Five partitions | 1,038,187 | 2 violations of the sequence rule, which wrongly took the preceding append from any producer |
 | 8, 9 | All 14 | 2,287,752 and 2,143,235 | No violation |
 | 10, on the final code, `b076b66` | All 14 | 2,255,328 | No violation |
-| 11, on `b076b66` | As run 7 | 805,971 | No violation |
+| 11, on `b076b66` | As run 7 | 805,971 | No violation, but no sequence error occurred, so the cause in run 7 is unconfirmed |
 
 All runs used seed 1. Run 10 took two minutes. It also checked 23,212 refused appends, 139,535 with an unknown outcome (3,569 of them
 were stored), 15,238,225 delivered records, 11,471 latest offsets, 12,911 topic operations, 51,797 range commits, 12,498 fetched
