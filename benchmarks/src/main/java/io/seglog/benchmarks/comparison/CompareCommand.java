@@ -93,7 +93,7 @@ public final class CompareCommand implements Callable<Integer> {
           PeerProcesses.HOME.resolve("bin/seglog").toString(),
           "bench",
           "--json",
-          "--brokers=" + PeerProcesses.NODE_COUNT,
+          "--brokers=" + PeerProcesses.BROKER_COUNT,
           "--cores-per-broker=" + PeerProcesses.CORES_PER_NODE,
           "--kafka=" + (contender == Contender.SEGLOG_KAFKA_CLIENT));
     } else {

@@ -1,7 +1,7 @@
 package io.seglog.benchmarks.comparison;
 
+import static io.seglog.benchmarks.comparison.PeerProcesses.BROKER_COUNT;
 import static io.seglog.benchmarks.comparison.PeerProcesses.HOST;
-import static io.seglog.benchmarks.comparison.PeerProcesses.NODE_COUNT;
 
 import java.io.IOException;
 import java.nio.file.Files;
@@ -21,14 +21,14 @@ final class KafkaCluster {
 
   /** Returns the bootstrap servers. With {@code syncsEachWrite}, every append is synced. */
   static String startCluster(PeerProcesses processes, boolean syncsEachWrite) throws IOException {
-    List<Integer> ports = Stream.generate(processes::allocatePort).limit(NODE_COUNT).toList();
+    List<Integer> ports = Stream.generate(processes::allocatePort).limit(BROKER_COUNT).toList();
     List<Integer> controllerPorts =
         Stream.generate(processes::allocatePort).limit(CONTROLLER_COUNT).toList();
     String voters =
         IntStream.range(0, CONTROLLER_COUNT)
             .mapToObj(id -> id + "@" + HOST + ":" + controllerPorts.get(id))
             .collect(Collectors.joining(","));
-    for (int id = 0; id < NODE_COUNT; id++) {
+    for (int id = 0; id < BROKER_COUNT; id++) {
       boolean isController = id < CONTROLLER_COUNT;
       Path dataDirectory = Files.createDirectories(processes.getDataDirectory("broker-" + id));
       Files.writeString(

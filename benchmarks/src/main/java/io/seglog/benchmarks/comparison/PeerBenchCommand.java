@@ -46,7 +46,7 @@ public final class PeerBenchCommand implements Callable<Integer> {
             new PeerProcesses(
                 contender == Contender.PULSAR ? "pulsar" : "kafka", temporaryDirectory);
         Driver driver = startPeer(processes)) {
-      CpuAffinity.pinToRemainingCores(PeerProcesses.NODE_COUNT * PeerProcesses.CORES_PER_NODE);
+      CpuAffinity.pinToRemainingCores(PeerProcesses.BROKER_COUNT * PeerProcesses.CORES_PER_NODE);
       benchmark.runBenchmark(driver, processes::listProcesses);
     }
     return 0;

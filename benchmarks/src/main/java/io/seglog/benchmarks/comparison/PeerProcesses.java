@@ -21,7 +21,7 @@ import java.util.concurrent.CopyOnWriteArrayList;
 
 /** The server processes of one peer system. Closing kills them and deletes their data. */
 final class PeerProcesses implements AutoCloseable {
-  static final int NODE_COUNT = 6;
+  static final int BROKER_COUNT = 6;
   static final int CORES_PER_NODE = 2;
   static final String HOST = "127.0.0.1";
   static final Path HOME = Path.of(System.getProperty("seglog.home"));
@@ -31,7 +31,7 @@ final class PeerProcesses implements AutoCloseable {
   private final Path peerDirectory;
   private final Path directory;
   private final List<Process> processes = new CopyOnWriteArrayList<>();
-  private int nextPort = Ports.findFreeBasePort(2 * NODE_COUNT);
+  private int nextPort = Ports.findFreeBasePort(2 * BROKER_COUNT);
 
   PeerProcesses(String peerName, Path temporaryDirectory) throws IOException {
     peerDirectory = HOME.resolve("benchmarks/peers").resolve(peerName);

@@ -1,7 +1,7 @@
 package io.seglog.benchmarks.comparison;
 
+import static io.seglog.benchmarks.comparison.PeerProcesses.BROKER_COUNT;
 import static io.seglog.benchmarks.comparison.PeerProcesses.HOST;
-import static io.seglog.benchmarks.comparison.PeerProcesses.NODE_COUNT;
 
 import java.io.IOException;
 import java.util.ArrayList;
@@ -37,7 +37,7 @@ final class PulsarCluster {
             "--default-namespace-bundle-number=96"));
     var ports = new ArrayList<Integer>();
     var brokerAddresses = new ArrayList<String>();
-    for (int index = 0; index < NODE_COUNT; index++) {
+    for (int index = 0; index < BROKER_COUNT; index++) {
       int bookiePort = processes.allocatePort();
       int brokerPort = processes.allocatePort();
       String bookieConfig =
