@@ -83,6 +83,11 @@ final class NettyConnection extends ChannelInboundHandlerAdapter implements Conn
       connectedChannel.close();
       return;
     }
+    // Netty closes a channel whose registration fails, as it does on a loop that is stopping.
+    if (!connectedChannel.isOpen()) {
+      reportPeerClose();
+      return;
+    }
     channel = connectedChannel;
     connectedChannel.config().setOption(ChannelOption.TCP_NODELAY, true);
     connectedChannel.config().setOption(ChannelOption.SO_KEEPALIVE, true);
