@@ -62,7 +62,8 @@ class GroupFaultTest {
         session.commitOffsets(
             List.of(CommittedOffset.newBuilder().setOffset(20).build()), callback));
 
-    assertThat(GroupCluster.findError(member.commitOffset(10))).contains(ErrorCode.NOT_COORDINATOR);
+    // A coordinator that is fenced during a commit cannot tell whether it was stored.
+    assertThat(GroupCluster.findError(member.commitOffset(10))).contains(ErrorCode.TIMEOUT);
     assertThat(GroupCluster.findError(member.commitOffset(10))).contains(ErrorCode.UNKNOWN_MEMBER);
     assertThat(cluster.fetchOffsets("clicks")).containsExactly(20L);
     assertThat(cluster.getCoordinatorMetric("group_coordinator_fences")).isOne();
