@@ -72,3 +72,5 @@ of 1,420 seeds (3 were traced), and the simulated operator now repeats it.
 |---|---|---|
 | With all fixes above but the last | About 6,190 | 2 failures: the unreclaimed segment and the slow reader |
 | The same, with the reader stall check | The first 2,000 | No failure |
+| `59031e2` | 20,000 | 1 failure, seed 120836. A follower rejected a batch because a repair had already written it: a delayed frame of the old leader opened the replica while the copy was queued. The copier now releases the replica first, and that seed passes with only this change. |
+| `b076b66` | 20,000, from 103500 | No wrong answer. 1 failure, seed 112969: six offset queries took 3.1 to 3.6 s while a broker left, above the scenario's bound. The cause is not known. |
