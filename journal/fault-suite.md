@@ -48,8 +48,12 @@ topic expired after 60 s that spanned two power losses. Such topics also gave th
 |---|---|---|
 | Before the fetch session fix | 16 clusters of 6 or 9 brokers, 4 minutes each, on 8-core machines | 9 clean; the other 7 are among the reports above |
 | With that fix | 16 clusters, 135 s each | 12 clean (27 minutes), 1 cut off during its final read, and 3 reports: a duplicate, the stalled shards, the decommission |
+| `b076b66`, before the suite's changes for those reports | 12 clusters on separate machines, seeds 540 to 551 | None finished. 9 stopped on port collisions, because those machines' ephemeral range overlaps the launcher's ports. In 3, a shard did not answer for 60 s; the cause was not examined. |
+| `5048ccb`, with those changes and the ports reserved | The same seeds, 160 s each | 12 clean (32 minutes) |
 
-The suite's changes for the first two of those reports have had only short runs.
+Two Kafka tests each timed out once in a full test run. `KafkaFailoverTest` killed a broker of a five-broker cluster right after the previous
+case had restarted another, and a three-voter shard then had no quorum. It now waits until a stop is safe. `JavaClientsTest` polled one
+broker for an expiry, and now follows the range's leader. Both causes are inferred, not reproduced; the assertions are unchanged.
 
 On separate machines, six brokers with default settings ran on three two-core virtual machines, one per data center, and the clients on
 a fourth. In 150 s, power was cut on one, two, and twice on all three machines, dropping unsynced writes, and one data center was

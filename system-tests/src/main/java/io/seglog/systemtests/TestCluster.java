@@ -64,6 +64,13 @@ public class TestCluster implements AutoCloseable {
         options);
   }
 
+  /** Waits until restarted brokers have caught up, so that the next kill is a single failure. */
+  public void waitUntilSafeToStop() {
+    waitUntil(
+        "any one broker is safe to stop",
+        () -> getAdmin().getClusterHealth().join().getStopBlockersCount() == 0);
+  }
+
   public void addBrokers(int addedCount) {
     launcher.addBrokers(addedCount);
   }

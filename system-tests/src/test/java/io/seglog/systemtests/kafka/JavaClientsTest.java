@@ -201,9 +201,15 @@ class JavaClientsTest {
 
       TestCluster.waitUntil(
           "the state of producer 1 expires",
-          () ->
-              topic.produceBatch(leader, 0, WireTopic.createBatch(1, 9, 1)).errorCode()
-                  == Errors.UNKNOWN_PRODUCER_ID.code());
+          () -> {
+            // Load balancing may have moved the range.
+            try (WireClient currentLeader = topic.connectToLeader(0)) {
+              return topic
+                      .produceBatch(currentLeader, 0, WireTopic.createBatch(1, 9, 1))
+                      .errorCode()
+                  == Errors.UNKNOWN_PRODUCER_ID.code();
+            }
+          });
       long endOffset = topic.findEndOffset(0);
       assertThat(
               awaitResult(producer.send(new ProducerRecord<>(topic.name(), "after expiry")))

@@ -46,6 +46,7 @@ class KafkaFailoverTest {
   @AfterEach
   void restartKilledBrokers() {
     CLUSTER.startCluster();
+    CLUSTER.waitUntilSafeToStop();
   }
 
   /** P1 and K5: no duplicate, gap, fatal error or offset reset. */
