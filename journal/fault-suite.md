@@ -52,8 +52,9 @@ topic expired after 60 s that spanned two power losses. Such topics also gave th
 | `5048ccb`, with those changes and the ports reserved | The same seeds, 160 s each | 12 clean (32 minutes) |
 
 Two Kafka tests each timed out once in a full test run. `KafkaFailoverTest` killed a broker of a five-broker cluster right after the previous
-case had restarted another, and a three-voter shard then had no quorum. It now waits until a stop is safe. `JavaClientsTest` polled one
-broker for an expiry, and now follows the range's leader. Both causes are inferred, not reproduced; the assertions are unchanged.
+case had restarted another, and a three-voter shard then had no quorum. It now waits until a stop is safe. `JavaClientsTest` waited for
+producer state to expire. The first guess, a moved leader, was wrong. Between seals, state expires only at its limit, and the test could fall
+just below it, so it now keeps adding producers. Both causes are inferred from logs and code; the assertions are unchanged.
 
 On separate machines, six brokers with default settings ran on three two-core virtual machines, one per data center, and the clients on
 a fourth. In 150 s, power was cut on one, two, and twice on all three machines, dropping unsynced writes, and one data center was

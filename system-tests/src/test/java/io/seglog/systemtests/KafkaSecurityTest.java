@@ -19,6 +19,7 @@ import org.apache.kafka.clients.admin.NewPartitions;
 import org.apache.kafka.clients.admin.NewTopic;
 import org.apache.kafka.clients.admin.OffsetSpec;
 import org.apache.kafka.clients.admin.RecordsToDelete;
+import org.apache.kafka.clients.consumer.CloseOptions;
 import org.apache.kafka.clients.consumer.KafkaConsumer;
 import org.apache.kafka.clients.producer.KafkaProducer;
 import org.apache.kafka.clients.producer.ProducerRecord;
@@ -171,6 +172,8 @@ class KafkaSecurityTest extends SecuredClusterTest {
       files.removeLines("access.conf", "allow revoked");
       assertThatThrownBy(() -> consumer.poll(TestCluster.TIMEOUT))
           .isInstanceOf(TopicAuthorizationException.class);
+      // A close that waits for the broker can receive and throw the same refusal again.
+      consumer.close(CloseOptions.timeout(Duration.ZERO));
     }
   }
 

@@ -10,6 +10,7 @@ import io.seglog.systemtests.TestCluster;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.IntStream;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.AlterConfigOp;
@@ -199,11 +200,14 @@ class JavaClientsTest {
       assertThat(errorCodes.filter(code -> code != 0).findFirst())
           .hasValue(Errors.NOT_ENOUGH_REPLICAS.code());
 
+      var nextProducerId = new AtomicLong(100_000);
       TestCluster.waitUntil(
           "the state of producer 1 expires",
           () -> {
-            // Load balancing may have moved the range.
             try (WireClient currentLeader = topic.connectToLeader(0)) {
+              // Between seals, state expires only while it is at the limit.
+              topic.produceBatch(
+                  currentLeader, 0, WireTopic.createBatch(nextProducerId.getAndIncrement(), 0, 1));
               return topic
                       .produceBatch(currentLeader, 0, WireTopic.createBatch(1, 9, 1))
                       .errorCode()
