@@ -11,6 +11,7 @@ import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.function.IntPredicate;
 import org.apache.kafka.common.protocol.ApiKeys;
 import org.apache.kafka.common.requests.AbstractResponse;
 import org.apache.kafka.common.requests.MetadataRequest;
@@ -33,7 +34,7 @@ final class KafkaMetadataClient implements ConnectionHandler {
   private final RequestHeader header =
       new RequestHeader(ApiKeys.METADATA, METADATA_VERSION, "stampede", 0);
   private CompletableFuture<Integer> leaderFuture = CompletableFuture.completedFuture(-1);
-  private List<Integer> failedBrokerIds = List.of();
+  private IntPredicate isFailedBroker = _ -> false;
   private @Nullable Connection connection;
   private Cancellable timer = Cancellable.NONE;
   private int connectionCount;
@@ -44,14 +45,14 @@ final class KafkaMetadataClient implements ConnectionHandler {
     request = new MetadataRequest.Builder(List.of(topicName), false).build(METADATA_VERSION);
   }
 
-  /** Returns the leader of partition 0, once a response names one outside {@code excludedIds}. */
-  CompletableFuture<Integer> findLeader(List<Integer> excludedIds) {
+  /** Returns the leader of partition 0, once a response names one that is not excluded. */
+  CompletableFuture<Integer> findLeader(IntPredicate isExcluded) {
     var future = new CompletableFuture<Integer>();
     environment
         .eventLoop()
         .execute(() -> {
           leaderFuture = future;
-          failedBrokerIds = excludedIds;
+          isFailedBroker = isExcluded;
           sendRequest();
         });
     return future;
@@ -68,7 +69,7 @@ final class KafkaMetadataClient implements ConnectionHandler {
         .flatMap(topic -> topic.partitions().stream())
         .map(partition -> partition.leaderId())
         .filter(leaderId ->
-            !failedBrokerIds.contains(leaderId) && response.data().brokers().find(leaderId) != null)
+            !isFailedBroker.test(leaderId) && response.data().brokers().find(leaderId) != null)
         .forEach(leaderFuture::complete);
     restartTimer(RETRY_BACKOFF_NANOS, this::sendRequest);
   }

@@ -15,6 +15,7 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
+import java.util.function.IntPredicate;
 import java.util.function.LongSupplier;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
@@ -70,7 +71,7 @@ final class StampedeScenario implements Scenario {
       Collections.shuffle(brokers);
       addClient(index, brokers.subList(0, BOOTSTRAP_BROKER_COUNT));
     }
-    context.waitForOperations(refreshClients(List.of()));
+    context.waitForOperations(refreshClients(_ -> false));
     return _ -> false;
   }
 
@@ -91,8 +92,11 @@ final class StampedeScenario implements Scenario {
   @Override
   public void runClients(FaultPlan plan) {
     plan.sleepUntil(START_DELAY_MILLIS);
+    // If both paused brokers hold the hot segment, it is not recovered, and its leader resumes.
+    IntPredicate isPaused =
+        id -> plan.brokerIds().contains(id) && System.currentTimeMillis() < plan.endEpochMillis();
     context.waitForOperations(
-        refreshClients(plan.brokerIds()).stream()
+        refreshClients(isPaused).stream()
             .map(refresh ->
                 context.timeOperation(
                     Series.BURST, plan.subject(), context.getFaultNanos(), refresh))
@@ -172,7 +176,7 @@ final class StampedeScenario implements Scenario {
   }
 
   /** A native failover needs no lookup, so each client also makes one, as the worst case. */
-  private List<CompletableFuture<?>> refreshClients(List<Integer> failedBrokerIds) {
+  private List<CompletableFuture<?>> refreshClients(IntPredicate isPaused) {
     var refreshes = new ArrayList<CompletableFuture<?>>();
     nativeClients.forEach(client ->
         refreshes.add(
@@ -181,7 +185,7 @@ final class StampedeScenario implements Scenario {
     kafkaClients.forEach(client ->
         refreshes.add(
             client
-                .findLeader(failedBrokerIds)
+                .findLeader(isPaused)
                 .orTimeout(context.config.timeout().toMillis(), TimeUnit.MILLISECONDS)));
     return refreshes;
   }
