@@ -8,6 +8,7 @@ import io.seglog.groups.statemachine.TopicUuids;
 import io.seglog.protocol.ClientMethods;
 import io.seglog.protocol.message.TopicInfo;
 import io.seglog.systemtests.TestCluster;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -175,14 +176,21 @@ record WireTopic(TestCluster cluster, String name, Uuid id) {
             List.of(new FetchTopic().setTopic(name).setTopicId(id).setPartitions(partitions)));
   }
 
+  /** Repeats the fetch as a consumer would, because one may be empty or get a retriable error. */
   RecordBatch fetchFirstBatch(int index) {
-    try (WireClient leader = connectToLeader(index)) {
-      ApiMessage response = leader.callApi(createFetch(List.of(index), 0), FETCH_VERSION);
-      return FetchResponse.recordsOrFail(getFetchResults(response).getFirst())
-          .batches()
-          .iterator()
-          .next();
-    }
+    var batches = new ArrayList<RecordBatch>();
+    TestCluster.waitUntil(
+        "a fetch returns a batch",
+        () -> {
+          try (WireClient leader = connectToLeader(index)) {
+            ApiMessage response = leader.callApi(createFetch(List.of(index), 0), FETCH_VERSION);
+            FetchResponse.recordsOrFail(getFetchResults(response).getFirst())
+                .batches()
+                .forEach(batches::add);
+            return !batches.isEmpty();
+          }
+        });
+    return batches.getFirst();
   }
 
   ListOffsetsRequestData createLatestOffsetRequest() {
