@@ -105,7 +105,7 @@ class GroupFailoverTest {
     for (MemberDriver.Protocol protocol : MemberDriver.Protocol.values()) {
       String name =
           IntStream.range(0, 1000)
-              .mapToObj(index -> protocol + "-" + index)
+              .mapToObj(index -> protocol + "-" + groups.size() + "-" + index)
               .filter(candidate -> coordinatorFilter.test(findCoordinator(candidate)))
               .findFirst()
               .orElseThrow();
