@@ -4,13 +4,14 @@ import io.seglog.storage.SegmentStore.Health;
 import io.seglog.storage.format.StoreDirectory;
 import io.seglog.storage.format.StoreDirectory.FileType;
 import java.io.IOException;
+import java.util.Deque;
 import java.util.List;
 
 /** Tracks free space, and recycles or deletes the data files that have no live extent. */
 final class DiskSpace {
 
-  /** Makes {@link #recentFileCount} the number of log files of about the last 10 seconds. */
-  private static final double DECAY_PER_TICK = 0.975;
+  /** Spare files that were not needed for this long are deleted. */
+  private static final int SPARE_PERIOD_TICKS = 30 * StoreLimits.TICKS_PER_SECOND;
 
   /** One measurement of the file system. */
   record Reading(long freeBytes, long totalBytes) {
@@ -23,11 +24,14 @@ final class DiskSpace {
   private final Inventory inventory;
   private final SharedLog log;
   private final DiskWorker worker;
+  private final FileDeleter deleter;
   private final Runnable healthListener;
   private Reading reading;
   private boolean measuring;
   private long tickCount;
-  private double recentFileCount;
+
+  /** The lowest number of spare files in the current period. */
+  private int unusedSpareCount;
 
   DiskSpace(
       StoreContext context,
@@ -42,6 +46,7 @@ final class DiskSpace {
     this.worker = worker;
     this.reading = reading;
     this.healthListener = healthListener;
+    deleter = new FileDeleter(context, log, worker, this::isLow);
   }
 
   long getFreeBytes() {
@@ -67,15 +72,15 @@ final class DiskSpace {
   }
 
   void recordCompletedFile() {
-    recentFileCount++;
+
     measureDisk();
   }
 
   void handleTick() {
-    recentFileCount *= DECAY_PER_TICK;
+    tickCount++;
     reclaimFiles();
     deleteSurplusSpareFiles();
-    if (++tickCount % StoreLimits.TICKS_PER_SECOND == 0) {
+    if (tickCount % StoreLimits.TICKS_PER_SECOND == 0) {
       measureDisk();
     }
   }
@@ -99,13 +104,10 @@ final class DiskSpace {
   private void reclaimFile(DataFile file) {
     StoreDirectory directory = context.directory();
     context.metrics().reclaimedFiles.increment();
-    if (file.type == FileType.LOG && file.sizeBytes >= context.limits().fileBytes()) {
+    if (!isLow() && file.type == FileType.LOG && file.sizeBytes >= context.limits().fileBytes()) {
       worker.submitTask(
           () -> directory.changeFileType(file.number, FileType.LOG, FileType.SPARE),
-          () -> {
-            inventory.spareFileNumbers.add(file.number);
-            deleteSurplusSpareFiles();
-          },
+          () -> inventory.spareFileNumbers.add(file.number),
           log::failLog);
     } else {
       deleteFile(file.number, file.type);
@@ -114,14 +116,20 @@ final class DiskSpace {
   }
 
   private void deleteSurplusSpareFiles() {
-    long maxSpareCount = isLow() ? 0 : 1 + (long) recentFileCount;
-    while (inventory.spareFileNumbers.size() > maxSpareCount) {
-      deleteFile(inventory.spareFileNumbers.remove(), FileType.SPARE);
+    Deque<Long> spareNumbers = inventory.spareFileNumbers;
+    long maxSpareCount = isLow() ? 0 : 1 + reading.freeBytes / 4 / context.limits().fileBytes();
+    unusedSpareCount = Math.min(unusedSpareCount, spareNumbers.size());
+    if (tickCount % SPARE_PERIOD_TICKS == 0) {
+      maxSpareCount = Math.min(maxSpareCount, 1L + spareNumbers.size() - unusedSpareCount);
+      unusedSpareCount = spareNumbers.size();
+    }
+    while (spareNumbers.size() > maxSpareCount) {
+      deleteFile(spareNumbers.remove(), FileType.SPARE);
     }
   }
 
   private void deleteFile(long number, FileType type) {
-    worker.submitTask(() -> context.directory().deleteFile(number, type), () -> {}, log::failLog);
+    deleter.deleteFile(context.directory().getFilePath(number, type));
   }
 
   private void measureDisk() {

@@ -17,6 +17,10 @@ record StoreContext(
         host.createWorker("seglog-" + role + "-" + directory.path()), environment.eventLoop());
   }
 
+  long getNanoTime() {
+    return environment.clock().getNanoTime();
+  }
+
   AlignedBuffer createBuffer() {
     return new AlignedBuffer(environment.allocator());
   }

@@ -1,0 +1,83 @@
+package io.seglog.storage;
+
+import io.seglog.runtime.Disk;
+import io.seglog.runtime.DiskFile;
+import java.io.IOException;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.function.BooleanSupplier;
+
+/**
+ * Deletes files in order, by truncating them in paced steps. A file system that discards freed
+ * blocks occupies the device for about 20 ms per 64 MiB, and group commits queue behind that.
+ */
+final class FileDeleter {
+  private static final int STEP_BYTES = 4 << 20;
+  private static final int IDLE_TIME_FACTOR = 15;
+  private static final long MAX_IDLE_NANOS = 100_000_000;
+
+  private final StoreContext context;
+  private final SharedLog log;
+  private final DiskWorker worker;
+  private final BooleanSupplier isSpaceLow;
+  private final Deque<String> paths = new ArrayDeque<>();
+
+  FileDeleter(StoreContext context, SharedLog log, DiskWorker worker, BooleanSupplier isSpaceLow) {
+    this.context = context;
+    this.log = log;
+    this.worker = worker;
+    this.isSpaceLow = isSpaceLow;
+  }
+
+  /** Queues {@code path}. A crash can leave any prefix of the file. */
+  void deleteFile(String path) {
+    paths.add(path);
+    if (paths.size() == 1) {
+      startStep();
+    }
+  }
+
+  private void startStep() {
+    if (log.isStopped()) {
+      return;
+    }
+    String path = paths.element();
+    long startNanos = context.getNanoTime();
+    worker.submitQuery(
+        () -> shrinkFile(path), deleted -> scheduleNextStep(startNanos, deleted), log::failLog);
+  }
+
+  private void scheduleNextStep(long startNanos, boolean deleted) {
+    long idleNanos =
+        isSpaceLow.getAsBoolean() ? 0 : IDLE_TIME_FACTOR * (context.getNanoTime() - startNanos);
+    context
+        .environment()
+        .eventLoop()
+        .schedule(
+            Math.min(idleNanos, MAX_IDLE_NANOS),
+            () -> {
+              if (deleted) {
+                paths.remove();
+              }
+              if (!paths.isEmpty()) {
+                startStep();
+              }
+            });
+  }
+
+  /** Frees at most {@link #STEP_BYTES}, and returns whether the file no longer exists. */
+  private boolean shrinkFile(String path) throws IOException {
+    Disk disk = context.directory().disk();
+    if (disk.exists(path)) {
+      try (DiskFile file = disk.openFile(path)) {
+        long remainingBytes = file.getSizeBytes() - STEP_BYTES;
+        if (remainingBytes > 0) {
+          file.truncate(remainingBytes);
+          return false;
+        }
+      }
+      disk.deleteFile(path);
+    }
+    return true;
+  }
+}
