@@ -1,7 +1,5 @@
 package io.seglog.client.producer;
 
-import static java.util.Objects.requireNonNull;
-
 import io.netty.buffer.ByteBuf;
 import io.seglog.client.common.BrokerLink;
 import io.seglog.client.common.ClientContext;
@@ -39,7 +37,8 @@ final class AppendLink extends BrokerLink implements AppendFrames.ReplyHandler {
     return true;
   }
 
-  void sendBatch(PendingBatch batch, RangeRoute route) {
+  /** Returns the frame to which the caller must write {@code batch}. */
+  ByteBuf beginAppend(PendingBatch batch, RangeRoute route) {
     int slot = batchesBySlot.size();
     if (freeSlotCount == 0) {
       batchesBySlot.add(batch);
@@ -47,12 +46,8 @@ final class AppendLink extends BrokerLink implements AppendFrames.ReplyHandler {
       slot = freeSlots[--freeSlotCount];
       batchesBySlot.set(slot, batch);
     }
-    AppendFrames.writeAppend(
-        beginEntry(MessageType.APPEND),
-        slot,
-        route.getEpoch(),
-        route.getRangeId(),
-        requireNonNull(batch.encoded));
+    return AppendFrames.beginAppend(
+        beginEntry(MessageType.APPEND), slot, route.getEpoch(), route.getRangeId());
   }
 
   @Override

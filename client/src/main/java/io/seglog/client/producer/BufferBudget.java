@@ -5,7 +5,9 @@ import io.seglog.protocol.Failures;
 import io.seglog.protocol.message.ErrorCode;
 import io.seglog.protocol.message.Failure;
 import io.seglog.runtime.Clock;
+import java.util.ArrayDeque;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
@@ -24,8 +26,18 @@ final class BufferBudget {
 
   private static final int RETRY_DELAY_MILLIS = 10;
 
+  @SuppressWarnings("ArrayRecordComponent") // Never compared.
+  private record Releases(String[] topics, long[] sizesBytes) {}
+
   private final long capacityBytes;
   private final Map<String, Long> usedBytesByTopic = new HashMap<>();
+
+  /**
+   * The next reservation applies these to {@code usedBytesByTopic}. If the event loop did, the
+   * map's entries would move between two CPU caches for every record.
+   */
+  private final ArrayDeque<Releases> unappliedReleases = new ArrayDeque<>();
+
   private Set<String> stalledTopics = Set.of();
   private Set<String> unavailableTopics = Set.of();
   private long usedBytes;
@@ -47,6 +59,7 @@ final class BufferBudget {
           "record sizeBytes=%d exceeds %d, the most that fits a batch and bufferBytes=%d"
               .formatted(encodedBytes, maxBytes, capacityBytes));
     }
+    applyReleases();
     long sizeBytes = encodedBytes + RECORD_OVERHEAD_BYTES;
     long topicBytes = usedBytesByTopic.getOrDefault(topic, 0L);
     if (topicBytes + sizeBytes > capacityBytes - usedBytes
@@ -87,19 +100,43 @@ final class BufferBudget {
     return failure;
   }
 
-  /** Releases {@code recordCount} reservations whose sizes add up to {@code encodedBytes}. */
-  synchronized void releaseRecords(String topic, int recordCount, long encodedBytes) {
-    long sizeBytes = encodedBytes + (long) recordCount * RECORD_OVERHEAD_BYTES;
-    usedBytes -= sizeBytes;
-    usedBytesByTopic.computeIfPresent(
-        topic, (_, topicBytes) -> topicBytes == sizeBytes ? null : topicBytes - sizeBytes);
-    notifyWaitingThreads();
+  /**
+   * Releases the reservations of {@code firstRecords} and of the other records of their batches.
+   */
+  void releaseRecords(List<PendingRecord> firstRecords) {
+    if (firstRecords.isEmpty()) {
+      return;
+    }
+    var releases = new Releases(new String[firstRecords.size()], new long[firstRecords.size()]);
+    for (int index = 0; index < firstRecords.size(); index++) {
+      releases.topics[index] = firstRecords.get(index).topic;
+      for (PendingRecord record = firstRecords.get(index); record != null; record = record.next) {
+        releases.sizesBytes[index] += record.encodedBytes + RECORD_OVERHEAD_BYTES;
+      }
+    }
+    synchronized (this) {
+      unappliedReleases.add(releases);
+      notifyWaitingThreads();
+    }
   }
 
   synchronized void setTopicStates(Set<String> stalledTopics, Set<String> unavailableTopics) {
     this.stalledTopics = stalledTopics;
     this.unavailableTopics = unavailableTopics;
     notifyWaitingThreads();
+  }
+
+  private void applyReleases() {
+    while (!unappliedReleases.isEmpty()) {
+      Releases releases = unappliedReleases.remove();
+      for (int index = 0; index < releases.topics.length; index++) {
+        long sizeBytes = releases.sizesBytes[index];
+        usedBytes -= sizeBytes;
+        usedBytesByTopic.computeIfPresent(
+            releases.topics[index],
+            (_, topicBytes) -> topicBytes == sizeBytes ? null : topicBytes - sizeBytes);
+      }
+    }
   }
 
   private synchronized void notifyWaitingThreads() {

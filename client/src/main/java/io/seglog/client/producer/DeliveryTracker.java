@@ -21,7 +21,6 @@ final class DeliveryTracker {
 
   /** The common result of a chain of records: a range and an offset, or else a failure. */
   private record Completion(
-      String topic,
       PendingRecord firstRecord,
       @Nullable RangeId rangeId,
       long baseOffset,
@@ -67,21 +66,15 @@ final class DeliveryTracker {
   }
 
   /** Starts tracking a record whose memory is reserved. */
-  PendingRecord trackRecord(int rangeIndex, int encodedBytes, SendCallback callback) {
+  void trackRecord(PendingRecord record) {
     pendingRecordCount++;
-    var record =
-        new PendingRecord(
-            nextSendIndex++,
-            rangeIndex,
-            encodedBytes,
-            clock.getNanoTime() + deliveryTimeoutNanos,
-            callback);
+    record.sendIndex = nextSendIndex++;
+    record.deadlineNanos = clock.getNanoTime() + deliveryTimeoutNanos;
     record.older = newestRecord;
     if (newestRecord != null) {
       newestRecord.newer = record;
     }
     newestRecord = record;
-    return record;
   }
 
   /** Fails every record that has no result, inline, and ignores all later results. */
@@ -97,14 +90,13 @@ final class DeliveryTracker {
     return nextSendIndex;
   }
 
-  void acknowledgeRecords(
-      String topic, PendingRecord firstRecord, RangeId rangeId, long baseOffset) {
-    completions.add(new Completion(topic, firstRecord, rangeId, baseOffset, null));
+  void acknowledgeRecords(PendingRecord firstRecord, RangeId rangeId, long baseOffset) {
+    completions.add(new Completion(firstRecord, rangeId, baseOffset, null));
     callbackTask.requestRun();
   }
 
-  void failRecords(String topic, PendingRecord firstRecord, Failure failure) {
-    completions.add(new Completion(topic, firstRecord, null, 0, failure));
+  void failRecords(PendingRecord firstRecord, Failure failure) {
+    completions.add(new Completion(firstRecord, null, 0, failure));
     callbackTask.requestRun();
   }
 
@@ -119,6 +111,7 @@ final class DeliveryTracker {
   }
 
   private void runCallbacks() {
+    budget.releaseRecords(completions.stream().map(Completion::firstRecord).toList());
     for (int count = completions.size(); count > 0; count--) {
       completeRecords(completions.remove());
     }
@@ -128,7 +121,7 @@ final class DeliveryTracker {
   }
 
   private void completeRecords(Completion completion) {
-    releaseMemory(completion);
+
     if (failed) {
       return;
     }
@@ -163,16 +156,6 @@ final class DeliveryTracker {
     // A promoted record would otherwise keep all later ones alive until an old collection.
     record.older = null;
     record.newer = null;
-  }
-
-  private void releaseMemory(Completion completion) {
-    int recordCount = 0;
-    long encodedBytes = 0;
-    for (PendingRecord record = completion.firstRecord(); record != null; record = record.next) {
-      recordCount++;
-      encodedBytes += record.encodedBytes;
-    }
-    budget.releaseRecords(completion.topic(), recordCount, encodedBytes);
   }
 
   private static void logCallbackException(RuntimeException exception) {

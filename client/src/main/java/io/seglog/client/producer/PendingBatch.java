@@ -5,8 +5,6 @@ import io.seglog.protocol.BatchView;
 import io.seglog.protocol.message.Failure;
 import io.seglog.protocol.record.BatchBuilder;
 import io.seglog.protocol.record.Compression;
-import io.seglog.protocol.record.RecordCursor;
-import io.seglog.runtime.Clock;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
@@ -17,6 +15,8 @@ final class PendingBatch {
    * A batch expires with its last record, which delays the timeout of the first by at most this.
    */
   private static final long MAX_DEADLINE_SPREAD_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
+
+  static final int NO_SEQUENCE = -1;
 
   final RangeWriter writer;
   final PendingRecord firstRecord;
@@ -33,10 +33,13 @@ final class PendingBatch {
   /** The offset that the broker acknowledged, or -1. */
   long baseOffset = -1;
 
-  /** The bytes to send, or null while the batch has no sequence. */
-  @Nullable ByteBuf encoded;
+  int baseSequence = NO_SEQUENCE;
 
-  private final BatchBuilder builder;
+  /** The next batch of the same {@link BatchQueue}. */
+  @Nullable PendingBatch next;
+
+  private int recordCount = 1;
+  private int recordBytes;
   private PendingRecord lastRecord;
   private boolean closed;
 
@@ -44,7 +47,7 @@ final class PendingBatch {
     this.writer = writer;
     this.firstRecord = firstRecord;
     lastRecord = firstRecord;
-    builder = new BatchBuilder(firstRecord.encodedBytes);
+    recordBytes = firstRecord.encodedBytes;
   }
 
   /** Returns whether the batch has never been sent, so that its content can still change. */
@@ -57,7 +60,7 @@ final class PendingBatch {
   }
 
   int getRecordCount() {
-    return builder.getRecordCount();
+    return recordCount;
   }
 
   long getDeadlineNanos() {
@@ -66,48 +69,39 @@ final class PendingBatch {
 
   boolean canAppend(PendingRecord record, int maxBatchBytes) {
     return !closed
-        && builder.getSizeBytes() + record.encodedBytes <= maxBatchBytes
+        && BatchView.HEADER_SIZE_BYTES + recordBytes + record.encodedBytes <= maxBatchBytes
         && record.deadlineNanos - firstRecord.deadlineNanos <= MAX_DEADLINE_SPREAD_NANOS;
   }
 
-  void appendRecord(ProducerRecord content, PendingRecord record, Clock clock) {
-    if (builder.getRecordCount() > 0) {
-      lastRecord.next = record;
-      lastRecord = record;
-    }
-    builder.appendRecord(
-        content.resolveTimestamp(clock), content.key(), content.value(), content.headers());
+  void appendRecord(PendingRecord record) {
+    lastRecord.next = record;
+    lastRecord = record;
+    recordCount++;
+    recordBytes += record.encodedBytes;
   }
 
-  void assignSequence(Compression compression, long producerId, short producerEpoch, int sequence) {
-    if (!closed) {
-      closed = true;
-      builder.compressRecords(compression);
-    }
-    encoded = builder.buildBatch(producerId, producerEpoch, sequence);
+  void assignSequence(int sequence) {
+    closed = true;
+    baseSequence = sequence;
   }
 
-  /** Decodes the records, so that they can be routed again. The batch is unusable afterwards. */
-  void extractRecords(List<UnroutedRecord> destination) {
-    var batch = new BatchView();
-    batch.wrapBuffer(builder.buildBatch(BatchView.NO_PRODUCER_ID, (short) -1, -1), 0);
-    try (var cursor = new RecordCursor()) {
-      cursor.openBatch(batch);
-      PendingRecord record = firstRecord;
-      while (record != null && cursor.nextRecord()) {
-        var content =
-            new ProducerRecord(
-                writer.topicName,
-                record.requestedRangeIndex,
-                cursor.getTimestamp(),
-                cursor.copyKey(),
-                cursor.copyValue(),
-                cursor.copyHeaders());
-        destination.add(new UnroutedRecord(content, record));
-        PendingRecord nextRecord = record.next;
-        record.next = null;
-        record = nextRecord;
-      }
+  void writeBatch(ByteBuf frame, Compression compression, long producerId, short producerEpoch) {
+    var builder = new BatchBuilder(frame, recordBytes);
+    for (PendingRecord record = firstRecord; record != null; record = record.next) {
+      builder.appendRecord(record.timestamp, record.content);
+    }
+    builder.compressRecords(compression);
+    builder.buildBatch(producerId, producerEpoch, baseSequence);
+  }
+
+  /** Unlinks the records, so that they can be routed again. The batch is unusable afterwards. */
+  void extractRecords(List<PendingRecord> destination) {
+    PendingRecord record = firstRecord;
+    while (record != null) {
+      destination.add(record);
+      PendingRecord nextRecord = record.next;
+      record.next = null;
+      record = nextRecord;
     }
   }
 }

@@ -27,8 +27,6 @@ public final class Producer implements ClientLoop.Resource {
   /** Queued bytes at which the event loop takes the records before the linger ends. */
   private static final int TRANSFER_THRESHOLD_BYTES = 128 << 10;
 
-  private record QueuedRecord(ProducerRecord content, int encodedBytes, SendCallback callback) {}
-
   private record FutureCallback(CompletableFuture<RecordPosition> future) implements SendCallback {
     @Override
     public void onAcknowledged(RangeId rangeId, long offset) {
@@ -47,11 +45,11 @@ public final class Producer implements ClientLoop.Resource {
   private @Nullable ProducerCore core;
 
   /** The records that the event loop has taken from the queue, but not yet given to the core. */
-  private Iterator<QueuedRecord> transferredRecords = Collections.emptyIterator();
+  private Iterator<PendingRecord> transferredRecords = Collections.emptyIterator();
 
   // The queue lets the event loop wake once per linger interval instead of once per record.
   private final Object queueLock = new Object();
-  private List<QueuedRecord> queuedRecords = new ArrayList<>();
+  private List<PendingRecord> queuedRecords = new ArrayList<>();
   private long queuedBytes;
   private boolean closed;
 
@@ -89,8 +87,7 @@ public final class Producer implements ClientLoop.Resource {
     Failure refusal =
         budget.awaitReservation(record.topic(), encodedBytes, timeoutNanos, loop.getClock());
     if (refusal == null) {
-      enqueueRecord(
-          new QueuedRecord(record.createSnapshot(loop.getClock()), (int) encodedBytes, callback));
+      enqueueRecord(new PendingRecord(record, callback, loop.getClock()));
       return;
     }
     synchronized (queueLock) {
@@ -133,9 +130,9 @@ public final class Producer implements ClientLoop.Resource {
     getCore().closeAfterError(failure);
   }
 
-  private void refuseRecord(QueuedRecord record, Failure failure) {
-    budget.releaseRecords(record.content().topic(), 1, record.encodedBytes());
-    DeliveryTracker.reportRefusal(record.callback(), failure);
+  private void refuseRecord(PendingRecord record, Failure failure) {
+    budget.releaseRecords(List.of(record));
+    DeliveryTracker.reportRefusal(record.callback, failure);
   }
 
   private boolean markClosed() {
@@ -152,17 +149,17 @@ public final class Producer implements ClientLoop.Resource {
     }
   }
 
-  private void enqueueRecord(QueuedRecord record) {
+  private void enqueueRecord(PendingRecord record) {
     synchronized (queueLock) {
       if (closed) {
-        budget.releaseRecords(record.content().topic(), 1, record.encodedBytes());
+        budget.releaseRecords(List.of(record));
       }
       requireOpen();
       if (queuedRecords.isEmpty()) {
         loop.execute(() -> getCore().scheduleRound());
       }
       queuedRecords.add(record);
-      queuedBytes += record.encodedBytes();
+      queuedBytes += record.encodedBytes;
       if (queuedBytes >= Math.min(TRANSFER_THRESHOLD_BYTES, config.batchBytes())) {
         queuedBytes = 0;
         loop.execute(this::transferQueuedRecords);
@@ -177,9 +174,9 @@ public final class Producer implements ClientLoop.Resource {
     return core;
   }
 
-  private List<QueuedRecord> takeQueuedRecords() {
+  private List<PendingRecord> takeQueuedRecords() {
     synchronized (queueLock) {
-      List<QueuedRecord> records = queuedRecords;
+      List<PendingRecord> records = queuedRecords;
       queuedRecords = new ArrayList<>();
       queuedBytes = 0;
       return records;
@@ -189,8 +186,7 @@ public final class Producer implements ClientLoop.Resource {
   private void transferQueuedRecords() {
     transferredRecords = takeQueuedRecords().iterator();
     while (transferredRecords.hasNext()) {
-      QueuedRecord record = transferredRecords.next();
-      getCore().sendReserved(record.content(), record.encodedBytes(), record.callback());
+      getCore().sendReserved(transferredRecords.next());
     }
     transferredRecords = Collections.emptyIterator();
   }

@@ -63,10 +63,9 @@ public final class ProducerCore implements AutoCloseable {
    * share of the buffer ({@code OVERLOADED}), {@code callback} fails inline.
    */
   public void send(ProducerRecord record, SendCallback callback) {
-    long encodedBytes = record.computeEncodedBytes();
-    Failure refusal = budget.tryReserve(record.topic(), encodedBytes);
+    Failure refusal = budget.tryReserve(record.topic(), record.computeEncodedBytes());
     if (refusal == null) {
-      sendReserved(record, (int) encodedBytes, callback);
+      sendReserved(new PendingRecord(record, callback, context.getEnvironment().clock()));
     } else {
       DeliveryTracker.reportRefusal(callback, refusal);
     }
@@ -88,21 +87,20 @@ public final class ProducerCore implements AutoCloseable {
     context.links().getLinks().forEach(AppendLink::disconnect);
   }
 
-  /** Adds a record for which the caller has reserved {@code encodedBytes} in the budget. */
-  void sendReserved(ProducerRecord content, int encodedBytes, SendCallback callback) {
-    PendingRecord record =
-        context.tracker().trackRecord(content.rangeIndex(), encodedBytes, callback);
-    TopicWriter topic = topicsByName.get(content.topic());
+  /** Adds a record for which the caller has reserved memory in the budget. */
+  void sendReserved(PendingRecord record) {
+    context.tracker().trackRecord(record);
+    TopicWriter topic = topicsByName.get(record.topic);
     if (topic == null) {
-      Failure failure = closed ? CLOSED_FAILURE : TopicNames.validateName(content.topic());
+      Failure failure = closed ? CLOSED_FAILURE : TopicNames.validateName(record.topic);
       if (failure != null) {
-        context.tracker().failRecords(content.topic(), record, failure);
+        context.tracker().failRecords(record, failure);
         return;
       }
-      topic = new TopicWriter(context, content.topic());
-      topicsByName.put(content.topic(), topic);
+      topic = new TopicWriter(context, record.topic);
+      topicsByName.put(record.topic, topic);
     }
-    topic.addRecord(content, record);
+    topic.addRecord(record);
   }
 
   /** Closes the producer after an exception, which may have left records outside every queue. */

@@ -3,8 +3,8 @@ package io.seglog.client.producer;
 import static java.util.Objects.requireNonNull;
 
 import io.seglog.protocol.record.BatchBuilder;
+import io.seglog.protocol.record.RecordContent;
 import io.seglog.protocol.record.RecordHeader;
-import io.seglog.runtime.Clock;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -60,26 +60,6 @@ public record ProducerRecord(
   /** Returns an upper bound of the record's size in a batch. */
   long computeEncodedBytes() {
     return BatchBuilder.MAX_RECORD_PREFIX_BYTES
-        + BatchBuilder.computeContentBytes(key, value, headers);
-  }
-
-  long resolveTimestamp(Clock clock) {
-    return timestamp == CURRENT_TIME ? clock.getEpochMillis() : timestamp;
-  }
-
-  /** Returns a copy that shares no array with this record and has a fixed timestamp. */
-  ProducerRecord createSnapshot(Clock clock) {
-    List<RecordHeader> headerCopies =
-        headers.isEmpty()
-            ? headers
-            : headers.stream()
-                .map(header -> new RecordHeader(header.key(), copyBytes(header.value())))
-                .toList();
-    return new ProducerRecord(
-        topic, rangeIndex, resolveTimestamp(clock), copyBytes(key), copyBytes(value), headerCopies);
-  }
-
-  private static byte @Nullable [] copyBytes(byte @Nullable [] bytes) {
-    return bytes == null ? null : bytes.clone();
+        + RecordContent.computeSizeBytes(key, value, headers);
   }
 }

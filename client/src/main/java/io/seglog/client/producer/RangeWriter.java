@@ -6,8 +6,6 @@ import io.seglog.protocol.message.ErrorCode;
 import io.seglog.protocol.message.Failure;
 import io.seglog.protocol.message.Route;
 import io.seglog.runtime.Cancellable;
-import java.util.ArrayDeque;
-import java.util.Iterator;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -24,13 +22,12 @@ import org.jspecify.annotations.Nullable;
  *   <li>A batch that is possibly stored never gets another sequence. It fails instead.
  * </ol>
  */
-final class RangeWriter extends ExpiryMonitor.RecordQueue {
+final class RangeWriter extends BatchQueue {
   private static final int MAX_IN_FLIGHT_BATCH_COUNT = 5;
 
   private final ProducerContext context;
   private final TopicWriter topic;
   private final RangeRoute route;
-  private final ArrayDeque<PendingBatch> batches = new ArrayDeque<>(2);
 
   private long producerId;
   private short producerEpoch;
@@ -56,28 +53,25 @@ final class RangeWriter extends ExpiryMonitor.RecordQueue {
     producerId = generateProducerId();
   }
 
-  void appendRecord(ProducerRecord content, PendingRecord record, int maxBatchBytes) {
-    PendingBatch batch = batches.peekLast();
-    if (batch == null || !batch.canAppend(record, maxBatchBytes)) {
+  void appendRecord(PendingRecord record, int maxBatchBytes) {
+    if (canExtendBatch(record, maxBatchBytes)) {
+      getLastBatch().appendRecord(record);
+    } else {
       sendFullBatch();
-      batch = new PendingBatch(this, record);
-      batches.add(batch);
+      addBatch(new PendingBatch(this, record));
       context.expiryMonitor().monitorQueue(this);
       markReady();
     }
-    batch.appendRecord(content, record, context.getEnvironment().clock());
   }
 
   /** Returns whether {@code record} would join an existing batch. */
   boolean canExtendBatch(PendingRecord record, int maxBatchBytes) {
-    return !batches.isEmpty() && batches.getLast().canAppend(record, maxBatchBytes);
+    return !isEmpty() && getLastBatch().canAppend(record, maxBatchBytes);
   }
 
   /** Ends the linger of the last batch, if it is unsent, because it will get no further record. */
   void sendFullBatch() {
-    if (!batches.isEmpty()
-        && batches.getLast().isOpen()
-        && batches.size() <= MAX_IN_FLIGHT_BATCH_COUNT) {
+    if (!isEmpty() && getLastBatch().isOpen() && getBatchCount() <= MAX_IN_FLIGHT_BATCH_COUNT) {
       context.scheduler().scheduleImmediateRound();
     }
   }
@@ -90,21 +84,21 @@ final class RangeWriter extends ExpiryMonitor.RecordQueue {
 
   void sendBatches() {
     ready = false;
-    if (recovering || stopped || retry != null || batches.isEmpty()) {
+    if (recovering || stopped || retry != null || isEmpty()) {
       return;
     }
     AppendLink target = selectLink();
     if (target == null) {
-      batches.getFirst().failure = route.createUnroutableFailure();
+      getFirstBatch().failure = route.createUnroutableFailure();
       recoverFromFailure();
       return;
     }
-    Iterator<PendingBatch> iterator = batches.iterator();
-    for (int index = 0; index < MAX_IN_FLIGHT_BATCH_COUNT && iterator.hasNext(); index++) {
-      PendingBatch batch = iterator.next();
+    PendingBatch batch = getFirstBatch();
+    for (int index = 0; index < MAX_IN_FLIGHT_BATCH_COUNT && batch != null; index++) {
       if (!batch.inFlight && !batch.isAcknowledged() && !trySend(batch, target)) {
         return;
       }
+      batch = batch.next;
     }
   }
 
@@ -142,8 +136,9 @@ final class RangeWriter extends ExpiryMonitor.RecordQueue {
    * Removes all batches. Those that are possibly stored fail with an unknown outcome, and the
    * records of the others are added to {@code unsentRecords}.
    */
-  void removeBatches(Failure cause, List<UnroutedRecord> unsentRecords) {
-    for (PendingBatch batch : batches) {
+  void removeBatches(Failure cause, List<PendingRecord> unsentRecords) {
+    while (!isEmpty()) {
+      PendingBatch batch = removeFirstBatch();
       if (batch.isAcknowledged()) {
         reportAcknowledged(batch);
       } else if (batch.possiblyStored || batch.inFlight) {
@@ -152,22 +147,11 @@ final class RangeWriter extends ExpiryMonitor.RecordQueue {
         batch.extractRecords(unsentRecords);
       }
     }
-    batches.clear();
-  }
-
-  @Override
-  boolean isEmpty() {
-    return batches.isEmpty();
-  }
-
-  @Override
-  long getFirstDeadlineNanos() {
-    return batches.getFirst().getDeadlineNanos();
   }
 
   @Override
   void expireFirst() {
-    PendingBatch batch = batches.remove();
+    PendingBatch batch = removeFirstBatch();
     reportFailed(
         batch,
         context
@@ -198,11 +182,15 @@ final class RangeWriter extends ExpiryMonitor.RecordQueue {
     if (!target.checkCapacity(this)) {
       return false;
     }
-    if (batch.encoded == null) {
-      batch.assignSequence(context.config().compression(), producerId, producerEpoch, nextSequence);
+    if (batch.baseSequence == PendingBatch.NO_SEQUENCE) {
+      batch.assignSequence(nextSequence);
       nextSequence = (nextSequence + batch.getRecordCount()) & Integer.MAX_VALUE;
     }
-    target.sendBatch(batch, route);
+    batch.writeBatch(
+        target.beginAppend(batch, route),
+        context.config().compression(),
+        producerId,
+        producerEpoch);
     batch.inFlight = true;
     inFlightCount++;
     return true;
@@ -221,13 +209,13 @@ final class RangeWriter extends ExpiryMonitor.RecordQueue {
 
   /** Completes the acknowledged batches at the front, and sends those that enter the window. */
   private void advanceQueue() {
-    while (!batches.isEmpty() && batches.getFirst().isAcknowledged()) {
-      reportAcknowledged(batches.remove());
+    while (!isEmpty() && getFirstBatch().isAcknowledged()) {
+      reportAcknowledged(removeFirstBatch());
     }
-    int unsentCount = recovering ? 0 : batches.size() - inFlightCount;
+    int unsentCount = recovering ? 0 : getBatchCount() - inFlightCount;
     if (unsentCount > 1) {
       resumeSending();
-    } else if (!batches.isEmpty() && !batches.getLast().inFlight) {
+    } else if (!isEmpty() && !getLastBatch().inFlight) {
       markReady();
     }
   }
@@ -235,8 +223,8 @@ final class RangeWriter extends ExpiryMonitor.RecordQueue {
   private void recoverFromFailure() {
     recovering = false;
     link = null;
-    Failure failure = batches.isEmpty() ? null : batches.getFirst().failure;
-    batches.stream().limit(MAX_IN_FLIGHT_BATCH_COUNT).forEach(batch -> batch.failure = null);
+    Failure failure = isEmpty() ? null : getFirstBatch().failure;
+    streamBatches().limit(MAX_IN_FLIGHT_BATCH_COUNT).forEach(batch -> batch.failure = null);
     if (failure == null) {
       resumeSending(); // The batch that failed has expired.
       return;
@@ -259,8 +247,8 @@ final class RangeWriter extends ExpiryMonitor.RecordQueue {
   }
 
   private void discardFirstBatch(Failure failure) {
-    reportFailed(batches.remove(), failure);
-    if (batches.stream().noneMatch(batch -> batch.possiblyStored)) {
+    reportFailed(removeFirstBatch(), failure);
+    if (streamBatches().noneMatch(batch -> batch.possiblyStored)) {
       restartSequence(failure);
     }
     advanceQueue();
@@ -269,15 +257,15 @@ final class RangeWriter extends ExpiryMonitor.RecordQueue {
 
   private void restartSequence(Failure cause) {
     context.sequenceRestartCount().increment();
-    for (int count = batches.size(); count > 0; count--) {
-      PendingBatch batch = batches.remove();
+    for (int count = getBatchCount(); count > 0; count--) {
+      PendingBatch batch = removeFirstBatch();
       if (batch.isAcknowledged()) {
         reportAcknowledged(batch);
       } else if (batch.possiblyStored) {
         reportFailed(batch, cause);
       } else {
-        batch.encoded = null;
-        batches.add(batch);
+        batch.baseSequence = PendingBatch.NO_SEQUENCE;
+        addBatch(batch);
       }
     }
     nextSequence = 0;
@@ -298,9 +286,7 @@ final class RangeWriter extends ExpiryMonitor.RecordQueue {
   }
 
   private void reportAcknowledged(PendingBatch batch) {
-    context
-        .tracker()
-        .acknowledgeRecords(topicName, batch.firstRecord, route.getRangeId(), batch.baseOffset);
+    context.tracker().acknowledgeRecords(batch.firstRecord, route.getRangeId(), batch.baseOffset);
   }
 
   private void reportFailed(PendingBatch batch, Failure cause) {
@@ -311,7 +297,7 @@ final class RangeWriter extends ExpiryMonitor.RecordQueue {
               ErrorCode.OUTCOME_UNKNOWN,
               "an attempt may have stored the record before " + Failures.formatFailure(cause));
     }
-    context.tracker().failRecords(topicName, batch.firstRecord, failure);
+    context.tracker().failRecords(batch.firstRecord, failure);
   }
 
   /** Each writer has its own id, so a replaced writer's sequences cannot collide with its own. */

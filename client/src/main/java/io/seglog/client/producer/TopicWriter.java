@@ -7,7 +7,6 @@ import io.seglog.protocol.message.ErrorCode;
 import io.seglog.protocol.message.Failure;
 import io.seglog.protocol.message.TopicInfo;
 import io.seglog.protocol.message.TopicKey;
-import io.seglog.protocol.record.KeyPartitioner;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -22,7 +21,7 @@ import org.jspecify.annotations.Nullable;
 final class TopicWriter extends ExpiryMonitor.RecordQueue {
   private final ProducerContext context;
   private final TopicRoutes routes;
-  private final ArrayDeque<UnroutedRecord> unroutedRecords = new ArrayDeque<>(1);
+  private final ArrayDeque<PendingRecord> unroutedRecords = new ArrayDeque<>(1);
 
   /** One writer per range of the topic with {@code topicId}. Empty while the topic is unknown. */
   private final List<RangeWriter> ranges = new ArrayList<>();
@@ -44,12 +43,11 @@ final class TopicWriter extends ExpiryMonitor.RecordQueue {
     routes = new TopicRoutes(context.client(), topicName);
   }
 
-  void addRecord(ProducerRecord content, PendingRecord record) {
-    if (unroutedRecords.isEmpty() && canRoute(content)) {
-      routeRecord(content, record);
+  void addRecord(PendingRecord record) {
+    if (unroutedRecords.isEmpty() && canRoute(record)) {
+      routeRecord(record);
     } else {
-      unroutedRecords.add(
-          new UnroutedRecord(content.createSnapshot(context.getEnvironment().clock()), record));
+      unroutedRecords.add(record);
       lookUpUnroutedRecords();
     }
     // The first record after each sweep triggers a lookup, which finds added ranges.
@@ -96,7 +94,7 @@ final class TopicWriter extends ExpiryMonitor.RecordQueue {
 
   @Override
   long getFirstDeadlineNanos() {
-    return unroutedRecords.getFirst().pending().deadlineNanos;
+    return unroutedRecords.getFirst().deadlineNanos;
   }
 
   @Override
@@ -105,20 +103,20 @@ final class TopicWriter extends ExpiryMonitor.RecordQueue {
         context.expiryMonitor().createExpiryFailure(/* possiblyStored= */ false, lookupFailure));
   }
 
-  private boolean canRoute(ProducerRecord content) {
-    return drainingRangeCount == 0 && Math.max(0, content.rangeIndex()) < ranges.size();
+  private boolean canRoute(PendingRecord record) {
+    return drainingRangeCount == 0 && Math.max(0, record.requestedRangeIndex) < ranges.size();
   }
 
-  private void routeRecord(ProducerRecord content, PendingRecord record) {
-    ranges.get(selectRangeIndex(content, record)).appendRecord(content, record, maxBatchBytes);
+  private void routeRecord(PendingRecord record) {
+    ranges.get(selectRangeIndex(record)).appendRecord(record, maxBatchBytes);
   }
 
-  private int selectRangeIndex(ProducerRecord content, PendingRecord record) {
-    if (content.rangeIndex() != ProducerRecord.ANY_RANGE) {
-      return content.rangeIndex();
+  private int selectRangeIndex(PendingRecord record) {
+    if (record.requestedRangeIndex != ProducerRecord.ANY_RANGE) {
+      return record.requestedRangeIndex;
     }
-    if (content.key() != null) {
-      return KeyPartitioner.selectRangeIndex(content.key(), ranges.size());
+    if (record.keyHash != PendingRecord.NO_KEY_HASH) {
+      return record.keyHash % ranges.size();
     }
     // Records without a key fill one batch at a time.
     if (!ranges.get(stickyRangeIndex).canExtendBatch(record, maxBatchBytes)) {
@@ -179,17 +177,17 @@ final class TopicWriter extends ExpiryMonitor.RecordQueue {
    */
   private void resolveUnroutedRecords(long endSendIndex) {
     while (!isEmpty()) {
-      UnroutedRecord record = unroutedRecords.getFirst();
-      if (canRoute(record.content())) {
+      PendingRecord record = unroutedRecords.getFirst();
+      if (canRoute(record)) {
         unroutedRecords.remove();
-        routeRecord(record.content(), record.pending());
+        routeRecord(record);
         continue;
       }
       Failure failure =
           lookupFailure != null
               ? lookupFailure
-              : routes.findRoute(record.content().rangeIndex()).getFailure();
-      if (Failures.isRetryable(failure) || record.pending().sendIndex >= endSendIndex) {
+              : routes.findRoute(record.requestedRangeIndex).getFailure();
+      if (Failures.isRetryable(failure) || record.sendIndex >= endSendIndex) {
         return;
       }
       failFirstRecord(failure);
@@ -197,14 +195,14 @@ final class TopicWriter extends ExpiryMonitor.RecordQueue {
   }
 
   private void removeRanges(Failure cause) {
-    List<UnroutedRecord> unsentRecords = new ArrayList<>();
+    List<PendingRecord> unsentRecords = new ArrayList<>();
     ranges.forEach(range -> range.removeBatches(cause, unsentRecords));
     ranges.clear();
-    unsentRecords.sort(Comparator.comparingLong(record -> record.pending().sendIndex));
+    unsentRecords.sort(Comparator.comparingLong(record -> record.sendIndex));
     unsentRecords.reversed().forEach(unroutedRecords::addFirst);
   }
 
   private void failFirstRecord(Failure failure) {
-    context.tracker().failRecords(topicName, unroutedRecords.remove().pending(), failure);
+    context.tracker().failRecords(unroutedRecords.remove(), failure);
   }
 }

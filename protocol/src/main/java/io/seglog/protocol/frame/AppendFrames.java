@@ -44,11 +44,11 @@ public final class AppendFrames {
 
   private AppendFrames() {}
 
-  public static void writeAppend(
-      ByteBuf frame, int slot, int routeEpoch, RangeId rangeId, ByteBuf batch) {
+  /** Starts an entry, to which the caller appends one batch. Returns {@code frame}. */
+  public static ByteBuf beginAppend(ByteBuf frame, int slot, int routeEpoch, RangeId rangeId) {
     frame.writeInt((slot << Byte.SIZE) | (routeEpoch & 0xff));
     rangeId.writeTo(frame);
-    frame.writeBytes(batch, batch.readerIndex(), batch.readableBytes());
+    return frame;
   }
 
   public static void readAppends(ByteBuf payload, BatchView batch, AppendHandler handler) {

@@ -2,9 +2,9 @@ package io.seglog.protocol.record;
 
 import static io.seglog.protocol.BatchView.HEADER_SIZE_BYTES;
 
+import com.google.protobuf.CodedOutputStream;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufOutputStream;
-import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
 import io.seglog.protocol.BatchView;
 import java.io.IOException;
@@ -13,37 +13,38 @@ import java.io.UncheckedIOException;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/** Builds one batch in a heap buffer, which needs no release. */
+/** Writes one batch at the end of a buffer. */
 public final class BatchBuilder {
   /** Upper bound of a record's length, attributes, timestamp delta and offset delta. */
   public static final int MAX_RECORD_PREFIX_BYTES = 5 + 1 + 10 + 5;
 
-  private ByteBuf buffer;
+  private final ByteBuf buffer;
+  private final int startIndex;
   private Compression compression = Compression.NONE;
   private int recordCount;
   private long baseTimestamp;
   private long maxTimestamp = Long.MIN_VALUE;
 
-  /** Creates a builder whose buffer grows once the records exceed {@code expectedRecordBytes}. */
+  /** Uses a heap buffer, which grows once the records exceed {@code expectedRecordBytes}. */
   public BatchBuilder(int expectedRecordBytes) {
-    buffer = allocateBuffer(expectedRecordBytes);
+    this(Unpooled.buffer(HEADER_SIZE_BYTES + expectedRecordBytes), expectedRecordBytes);
   }
 
-  /** Returns the encoded size of a record, without the fields of its prefix. */
-  public static long computeContentBytes(
-      byte @Nullable [] key, byte @Nullable [] value, List<RecordHeader> headers) {
-    long sizeBytes =
-        computeFieldBytes(key) + computeFieldBytes(value) + computeVarintBytes(headers.size());
-    for (RecordHeader header : headers) {
-      long keyBytes = ByteBufUtil.utf8Bytes(header.key());
-      sizeBytes += computeVarintBytes(keyBytes) + keyBytes + computeFieldBytes(header.value());
-    }
-    return sizeBytes;
+  /** Starts the batch at the writer index of {@code destination}. */
+  public BatchBuilder(ByteBuf destination, int expectedRecordBytes) {
+    buffer = destination.ensureWritable(HEADER_SIZE_BYTES + expectedRecordBytes);
+    startIndex = buffer.writerIndex();
+    buffer.writerIndex(startIndex + HEADER_SIZE_BYTES);
   }
 
   /** Copies a record into the batch, which must not be compressed yet. */
   public void appendRecord(
       long timestamp, byte @Nullable [] key, byte @Nullable [] value, List<RecordHeader> headers) {
+    appendRecord(timestamp, RecordContent.encodeContent(key, value, headers));
+  }
+
+  /** Like the other overload, for a result of {@link RecordContent#encodeContent}. */
+  public void appendRecord(long timestamp, byte[] content) {
     if (recordCount == 0) {
       baseTimestamp = timestamp;
     }
@@ -51,20 +52,13 @@ public final class BatchBuilder {
     long timestampDelta = timestamp - baseTimestamp;
     writeVarint(
         Byte.BYTES
-            + computeVarintBytes(timestampDelta)
-            + computeVarintBytes(recordCount)
-            + computeContentBytes(key, value, headers));
+            + CodedOutputStream.computeSInt64SizeNoTag(timestampDelta)
+            + CodedOutputStream.computeSInt32SizeNoTag(recordCount)
+            + (long) content.length);
     buffer.writeByte(0); // Record attributes are unused.
     writeVarint(timestampDelta);
     writeVarint(recordCount++);
-    writeField(key);
-    writeField(value);
-    writeVarint(headers.size());
-    for (RecordHeader header : headers) {
-      writeVarint(ByteBufUtil.utf8Bytes(header.key()));
-      ByteBufUtil.writeUtf8(buffer, header.key());
-      writeField(header.value());
-    }
+    buffer.writeBytes(content);
   }
 
   public int getRecordCount() {
@@ -73,7 +67,7 @@ public final class BatchBuilder {
 
   /** Returns the size of the batch so far, header included. */
   public int getSizeBytes() {
-    return buffer.writerIndex();
+    return buffer.writerIndex() - startIndex;
   }
 
   /** Compresses the records unless that saves nothing. Call it at most once. */
@@ -82,27 +76,24 @@ public final class BatchBuilder {
       return;
     }
     int recordBytes = getSizeBytes() - HEADER_SIZE_BYTES;
-    ByteBuf compressed = allocateBuffer(recordBytes / 2);
+    ByteBuf compressed = Unpooled.buffer(recordBytes / 2);
     try (OutputStream output =
         requestedCompression.openCompressor(new ByteBufOutputStream(compressed))) {
-      buffer.getBytes(HEADER_SIZE_BYTES, output, recordBytes);
+      buffer.getBytes(startIndex + HEADER_SIZE_BYTES, output, recordBytes);
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
-    if (compressed.writerIndex() < getSizeBytes()) {
-      buffer = compressed;
+    if (compressed.readableBytes() < recordBytes) {
+      buffer.writerIndex(startIndex + HEADER_SIZE_BYTES).writeBytes(compressed);
       compression = requestedCompression;
     }
   }
 
-  /**
-   * Writes the header and the checksum, and returns the batch. Another call rewrites them in the
-   * same buffer.
-   */
+  /** Writes the header and the checksum, and returns the buffer. Another call rewrites them. */
   public ByteBuf buildBatch(long producerId, short producerEpoch, int baseSequence) {
     int sizeBytes = getSizeBytes();
     buffer
-        .clear()
+        .writerIndex(startIndex)
         .writeLong(0) // The leader assigns the base offset and the leader epoch.
         .writeInt(sizeBytes - BatchView.PREFIX_SIZE_BYTES)
         .writeInt(-1)
@@ -116,39 +107,15 @@ public final class BatchBuilder {
         .writeShort(producerEpoch)
         .writeInt(baseSequence)
         .writeInt(recordCount)
-        .writerIndex(sizeBytes);
+        .writerIndex(startIndex + sizeBytes);
     var view = new BatchView();
-    view.wrapBuffer(buffer, 0);
+    view.wrapBuffer(buffer, startIndex);
     view.updateChecksum();
     return buffer;
   }
 
-  private static ByteBuf allocateBuffer(int recordBytes) {
-    return Unpooled.buffer(HEADER_SIZE_BYTES + recordBytes).writerIndex(HEADER_SIZE_BYTES);
-  }
-
-  private static long computeFieldBytes(byte @Nullable [] field) {
-    return field == null ? 1 : computeVarintBytes(field.length) + field.length;
-  }
-
-  private static long computeVarintBytes(long value) {
-    int bitCount = Long.SIZE - Long.numberOfLeadingZeros(encodeZigZag(value) | 1);
-    return Math.ceilDiv(bitCount, 7);
-  }
-
-  private static long encodeZigZag(long value) {
-    return (value << 1) ^ (value >> 63);
-  }
-
-  private void writeField(byte @Nullable [] field) {
-    writeVarint(field == null ? -1 : field.length);
-    if (field != null) {
-      buffer.writeBytes(field);
-    }
-  }
-
   private void writeVarint(long value) {
-    long bits = encodeZigZag(value);
+    long bits = CodedOutputStream.encodeZigZag64(value);
     for (; (bits >>> 7) != 0; bits >>>= 7) {
       buffer.writeByte((int) bits | 0x80);
     }

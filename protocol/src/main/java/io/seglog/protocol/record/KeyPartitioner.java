@@ -8,7 +8,12 @@ public final class KeyPartitioner {
   private KeyPartitioner() {}
 
   public static int selectRangeIndex(byte[] key, int rangeCount) {
-    return (computeMurmur2(key) & Integer.MAX_VALUE) % rangeCount;
+    return hashKey(key) % rangeCount;
+  }
+
+  /** Returns the non-negative hash whose remainder selects the range. */
+  public static int hashKey(byte[] key) {
+    return computeMurmur2(key) & Integer.MAX_VALUE;
   }
 
   private static int computeMurmur2(byte[] key) {

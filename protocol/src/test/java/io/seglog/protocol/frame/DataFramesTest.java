@@ -108,7 +108,8 @@ class DataFramesTest {
 
   private static ByteBuf encodeAppends() {
     ByteBuf payload = Unpooled.buffer();
-    AppendFrames.writeAppend(payload, AppendFrames.MAX_SLOT_COUNT - 1, 300, RANGE_ID, buildBatch());
+    AppendFrames.beginAppend(payload, AppendFrames.MAX_SLOT_COUNT - 1, 300, RANGE_ID)
+        .writeBytes(buildBatch());
     return payload;
   }
 
