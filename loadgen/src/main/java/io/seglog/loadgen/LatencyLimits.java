@@ -8,9 +8,17 @@ public record LatencyLimits(Duration acknowledgementP99, Duration endToEndP99) {
   private static final double ABORT_FRACTION = 0.011;
 
   public boolean isMetBy(PhaseResult result) {
-    return result.isComplete()
-        && result.acknowledgementMillis().p99() <= acknowledgementP99.toNanos() / 1e6
-        && result.endToEndMillis().p99() <= endToEndP99.toNanos() / 1e6;
+    return result.isComplete() && isMetBy(result.acknowledgementMillis(), result.endToEndMillis());
+  }
+
+  boolean isMetBy(TimelineEntry entry) {
+    return entry.acknowledgedPerSecond() > 0
+        && isMetBy(entry.acknowledgementMillis(), entry.endToEndMillis());
+  }
+
+  private boolean isMetBy(LatencySummary acknowledgementMillis, LatencySummary endToEndMillis) {
+    return acknowledgementMillis.p99() <= acknowledgementP99.toNanos() / 1e6
+        && endToEndMillis.p99() <= endToEndP99.toNanos() / 1e6;
   }
 
   /** Returns whether a phase will miss the limits even if all its remaining records are fast. */

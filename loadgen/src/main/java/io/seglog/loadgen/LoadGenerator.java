@@ -40,6 +40,7 @@ public final class LoadGenerator implements AutoCloseable {
   private final Duration drainTimeout;
   private final CpuMeter brokerCpu;
   private final CpuMeter generatorCpu = new CpuMeter(() -> List.of(ProcessHandle.current()));
+  private final StealTimeMeter stealTime = new StealTimeMeter();
   private final ExecutorService producerThreads =
       Executors.newCachedThreadPool(
           Thread.ofPlatform().name("loadgen-producer-", 0).daemon().factory());
@@ -256,6 +257,7 @@ public final class LoadGenerator implements AutoCloseable {
     clients.drainLatenciesTo(measurement);
     measurement.brokerCpuNanos = brokerCpu.takeCpuNanos();
     measurement.generatorCpuNanos = generatorCpu.takeCpuNanos();
+    measurement.stealNanos = stealTime.takeStealNanos();
     return measurement;
   }
 }

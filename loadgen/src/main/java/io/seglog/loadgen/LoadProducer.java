@@ -19,7 +19,8 @@ final class LoadProducer {
   // Bounds the wake-ups per second. The delay is included in the measured latency.
   private static final long MIN_SLEEP_NANOS = TimeUnit.MICROSECONDS.toNanos(200);
   private static final long BACKLOG_WAIT_NANOS = TimeUnit.MILLISECONDS.toNanos(1);
-  private static final int RECORDS_PER_BACKLOG_CHECK = 64;
+  private static final long MAX_RECORDS_PER_BACKLOG_CHECK = 64;
+  private static final long MAX_BYTES_PER_BACKLOG_CHECK = 64 << 10;
   // How long after the end of a phase a late producer still sends the records that were due.
   private static final long CATCH_UP_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(1);
 
@@ -34,6 +35,7 @@ final class LoadProducer {
   private final String[] topicNames;
   private final int rangesPerTopic;
   private final long runStartNanos;
+  private final long recordsPerBacklogCheck;
   private final LongAdder sentCount = new LongAdder();
   private int uncheckedRecordCount;
   private volatile @Nullable String lastFailure;
@@ -51,6 +53,10 @@ final class LoadProducer {
             .mapToObj(topics::getTopicName)
             .toArray(String[]::new);
     rangesPerTopic = topics.workload().rangesPerTopic();
+    recordsPerBacklogCheck =
+        Math.min(
+            MAX_RECORDS_PER_BACKLOG_CHECK,
+            topics.workload().countValues(MAX_BYTES_PER_BACKLOG_CHECK));
   }
 
   /** Sends until the schedule ends. Returns the number of records that were due and not sent. */
@@ -115,7 +121,7 @@ final class LoadProducer {
 
   /** Returns false, after a short sleep, if the backlog is full. */
   private boolean admitRecord(Schedule schedule) {
-    if (uncheckedRecordCount == RECORDS_PER_BACKLOG_CHECK) {
+    if (uncheckedRecordCount == recordsPerBacklogCheck) {
       if (schedule.backlogFull.getAsBoolean()) {
         LockSupport.parkNanos(BACKLOG_WAIT_NANOS);
         return false;

@@ -10,6 +10,7 @@ final class Measurement {
   long durationNanos;
   long brokerCpuNanos;
   long generatorCpuNanos;
+  long stealNanos;
 
   void addMeasurement(Measurement other) {
     acknowledgements.add(other.acknowledgements);
@@ -18,6 +19,7 @@ final class Measurement {
     durationNanos += other.durationNanos;
     brokerCpuNanos += other.brokerCpuNanos;
     generatorCpuNanos += other.generatorCpuNanos;
+    stealNanos += other.stealNanos;
   }
 
   TimelineEntry summarize(long endNanos) {
@@ -30,7 +32,8 @@ final class Measurement {
         LatencySummary.fromMicros(acknowledgements),
         LatencySummary.fromMicros(reads),
         roundToHundredths(brokerCpuNanos / divisorNanos),
-        roundToHundredths(generatorCpuNanos / divisorNanos));
+        roundToHundredths(generatorCpuNanos / divisorNanos),
+        roundToHundredths(stealNanos / divisorNanos));
   }
 
   private static double roundToHundredths(double value) {

@@ -34,6 +34,12 @@ public record Phase(
     return new Phase("warm-up", duration, maxRecordsPerSecond, WARM_UP_BACKLOG_COUNT, _ -> false);
   }
 
+  /** Returns this phase with a backlog of at most {@code recordCount}. */
+  public Phase limitBacklog(long recordCount) {
+    return new Phase(
+        name, duration, recordsPerSecond, Math.min(maxBacklogCount, recordCount), stopCondition);
+  }
+
   public Phase withStopCondition(Predicate<PhaseStatistics> condition) {
     return new Phase(name, duration, recordsPerSecond, maxBacklogCount, condition);
   }

@@ -13,6 +13,7 @@ import org.jspecify.annotations.Nullable;
  * @param pendingCount acknowledgements and reads still missing at the drain timeout
  * @param longestStallMillis the longest wait of any append, from its intended send time
  * @param brokerCpuCores 0 if the broker processes are unknown
+ * @param stealCpuCores the steal time of the generator's host, which delays every process on it
  */
 public record PhaseResult(
     String name,
@@ -30,6 +31,7 @@ public record PhaseResult(
     double longestStallMillis,
     double brokerCpuCores,
     double generatorCpuCores,
+    double stealCpuCores,
     List<TimelineEntry> timeline) {
 
   /** Returns whether every record that was due has been acknowledged and read. */

@@ -28,6 +28,10 @@ public final class PhaseStatistics {
     return countAbove(total.reads, latency);
   }
 
+  List<TimelineEntry> getTimeline() {
+    return List.copyOf(timeline);
+  }
+
   TimelineEntry addInterval(Measurement interval, boolean loadOffered) {
     total.addMeasurement(interval);
     if (loadOffered) {
@@ -62,7 +66,8 @@ public final class PhaseStatistics {
         Math.max(acknowledgementMillis.max(), LatencySummary.fromMicros(total.failures).max()),
         rates.brokerCpuCores(),
         rates.generatorCpuCores(),
-        List.copyOf(timeline));
+        rates.stealCpuCores(),
+        getTimeline());
   }
 
   private static long countAbove(Histogram histogram, Duration latency) {

@@ -1,6 +1,7 @@
 package io.seglog.loadgen;
 
 import java.time.Duration;
+import java.util.List;
 import java.util.Optional;
 import java.util.function.BooleanSupplier;
 import java.util.function.Function;
@@ -30,7 +31,7 @@ public record RateSearch(
   public Optional<PhaseResult> findSustainedRate(long maxRecordsPerSecond) {
     long rate = bisectRate(maxRecordsPerSecond);
     for (double factor = FIRST_CONFIRMATION_FACTOR; rate > 0; factor = reduceFactor(factor)) {
-      Optional<PhaseResult> result = tryRate("confirmation", confirmationDuration, rate);
+      Optional<PhaseResult> result = confirmRate(rate);
       if (result.isPresent()) {
         return result;
       }
@@ -44,7 +45,7 @@ public record RateSearch(
     long failedRate = maxRecordsPerSecond;
     double factor = FIRST_TRIAL_FACTOR;
     long rate = reduceRate(failedRate, factor);
-    while (rate > 0 && tryRate("trial", trialDuration, rate).isEmpty()) {
+    while (rate > 0 && !runTrial(rate)) {
       failedRate = rate;
       factor = reduceFactor(factor);
       rate = reduceRate(rate, factor);
@@ -55,8 +56,7 @@ public record RateSearch(
     rate = narrowInterval(rate, failedRate);
     // A short disturbance of the host can fail several trials in a row, far below the capacity.
     long higherRate = Math.round((double) rate * RECHECK_FACTOR);
-    while (higherRate < maxRecordsPerSecond
-        && tryRate("trial", trialDuration, higherRate).isPresent()) {
+    while (higherRate < maxRecordsPerSecond && runTrial(higherRate)) {
       rate = narrowInterval(higherRate, maxRecordsPerSecond);
       higherRate = Math.round((double) rate * RECHECK_FACTOR);
     }
@@ -67,7 +67,7 @@ public record RateSearch(
   private long narrowInterval(long rate, long failedRate) {
     while (failedRate > rate * RESOLUTION) {
       long middleRate = Math.round(Math.sqrt((double) rate * failedRate));
-      if (tryRate("trial", trialDuration, middleRate).isPresent()) {
+      if (runTrial(middleRate)) {
         rate = middleRate;
       } else {
         failedRate = middleRate;
@@ -76,14 +76,42 @@ public record RateSearch(
     return rate;
   }
 
-  private Optional<PhaseResult> tryRate(String name, Duration duration, long rate) {
+  /**
+   * A trial passes if most of its seconds meet the limits, and ends once that is decided. The p99
+   * of the whole trial would fail for one pause that is insignificant in the longer confirmation.
+   */
+  private boolean runTrial(long rate) {
+    if (cancelled.getAsBoolean()) {
+      return false;
+    }
+    PhaseResult result =
+        phaseRunner.apply(
+            Phase.createOpenLoop("trial", trialDuration, rate)
+                .withStopCondition(statistics -> isTrialDecided(statistics.getTimeline())));
+    return result.isComplete() && isMajority(countPassedSeconds(result.timeline()));
+  }
+
+  private boolean isTrialDecided(List<TimelineEntry> timeline) {
+    long passedCount = countPassedSeconds(timeline);
+    return isMajority(passedCount) || isMajority(timeline.size() - passedCount);
+  }
+
+  private long countPassedSeconds(List<TimelineEntry> timeline) {
+    return timeline.stream().filter(limits::isMetBy).count();
+  }
+
+  private boolean isMajority(long secondCount) {
+    return 2 * secondCount > trialDuration.toSeconds();
+  }
+
+  private Optional<PhaseResult> confirmRate(long rate) {
     if (cancelled.getAsBoolean()) {
       return Optional.empty();
     }
-    double durationSeconds = duration.toMillis() / 1000.0;
+    double durationSeconds = confirmationDuration.toMillis() / 1000.0;
     PhaseResult result =
         phaseRunner.apply(
-            Phase.createOpenLoop(name, duration, rate)
+            Phase.createOpenLoop("confirmation", confirmationDuration, rate)
                 .withStopCondition(statistics ->
                     limits.isUnreachable(statistics, rate * durationSeconds, readerCount)));
     // The reported duration is rounded to 0.01 s.

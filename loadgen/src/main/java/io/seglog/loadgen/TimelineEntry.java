@@ -13,4 +13,5 @@ public record TimelineEntry(
     LatencySummary acknowledgementMillis,
     LatencySummary endToEndMillis,
     double brokerCpuCores,
-    double generatorCpuCores) {}
+    double generatorCpuCores,
+    double stealCpuCores) {}

@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Function;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -15,6 +16,8 @@ class RateSearchTest {
   private static final LatencyLimits LIMITS =
       new LatencyLimits(Duration.ofMillis(25), Duration.ofMillis(100));
   private static final Duration TRIAL_DURATION = Duration.ofSeconds(5);
+  private static final LatencySummary LOW_LATENCY = new LatencySummary(1, 1, 25, 25, 25);
+  private static final LatencySummary HIGH_LATENCY = new LatencySummary(1, 1, 26, 26, 26);
 
   @ParameterizedTest
   @ValueSource(longs = {700, 25_000, 510_000, 990_000})
@@ -36,6 +39,23 @@ class RateSearchTest {
                 phase, phaseCount.incrementAndGet() > 6 && phase.recordsPerSecond() <= 500_000, 0));
 
     assertThat(result.orElseThrow().acknowledgedPerSecond()).isBetween(475_000L, 500_000L);
+  }
+
+  @Test
+  void ignoresMinorityOfSlowSecondsInTrials() {
+    Optional<PhaseResult> result =
+        findRate(phase ->
+            phase.duration().equals(TRIAL_DURATION)
+                ? createTimedResult(phase, 5, phase.recordsPerSecond() <= 500_000 ? 2 : 3)
+                : createResult(phase, true, 0));
+
+    assertThat(result.orElseThrow().acknowledgedPerSecond()).isBetween(475_000L, 500_000L);
+  }
+
+  @Test
+  void judgesConfirmationByPercentileOfAllRecords() {
+    assertThat(findRate(phase -> createTimedResult(phase, phase.duration().toSeconds(), 1)))
+        .isEmpty();
   }
 
   @Test
@@ -67,14 +87,25 @@ class RateSearchTest {
   }
 
   private static PhaseResult createResult(Phase phase, boolean fast, int skippedSeconds) {
-    double p99Millis = fast ? 25 : 26;
-    var latency = new LatencySummary(1, 1, p99Millis, p99Millis, p99Millis);
+    long secondCount = phase.duration().toSeconds() - skippedSeconds;
+    return createTimedResult(phase, secondCount, fast ? 0 : secondCount);
+  }
+
+  private static PhaseResult createTimedResult(
+      Phase phase, long secondCount, long slowSecondCount) {
     long rate = phase.recordsPerSecond();
-    double durationSeconds = (double) (phase.duration().toSeconds() - skippedSeconds);
+    List<TimelineEntry> timeline =
+        LongStream.rangeClosed(1, secondCount)
+            .mapToObj(second -> {
+              LatencySummary latency = second <= slowSecondCount ? HIGH_LATENCY : LOW_LATENCY;
+              return new TimelineEntry((double) second, rate, rate, 0, latency, latency, 0, 0, 0);
+            })
+            .toList();
+    LatencySummary latency = slowSecondCount > 0 ? HIGH_LATENCY : LOW_LATENCY;
     return new PhaseResult(
         phase.name(),
         0,
-        durationSeconds,
+        (double) secondCount,
         rate,
         rate,
         rate,
@@ -87,6 +118,7 @@ class RateSearchTest {
         0,
         0,
         0,
-        List.of());
+        0,
+        timeline);
   }
 }

@@ -7,6 +7,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.Callable;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
@@ -23,6 +24,21 @@ import picocli.CommandLine.Parameters;
             + " workload.",
     footer = "  bin/compare --workloads main --systems seglog,pulsar -- --duration 20s")
 public final class CompareCommand implements Callable<Integer> {
+  private static final String GENERATOR_HEAP_SIZE = "16g";
+  // With 5 requests in flight, batches stay small and Kafka's brokers saturate at 10,000 records/s.
+  // With 1, a request must have room for all records that wait. See journal/peer-comparison.md.
+  private static final List<String> KAFKA_CLIENT_OPTIONS =
+      List.of(
+          "--kafka-property=max.in.flight.requests.per.connection=1",
+          "--kafka-property=batch.size=131072",
+          "--kafka-property=max.request.size=8388608");
+  // A peer creates and syncs files at each roll, so it rolls only by size. Its readers lag by
+  // several seconds at saturation.
+  private static final List<String> PEER_RETENTION_OPTIONS =
+      List.of(
+          "--workload-set=topic.config.segment.ms=604800000",
+          "--workload-set=topic.config.retention.ms=60000");
+
   @Option(
       names = "--systems",
       split = ",",
@@ -75,7 +91,7 @@ public final class CompareCommand implements Callable<Integer> {
 
   private boolean runBenchmark(Contender contender, String workload) throws IOException {
     System.err.println("== " + contender + " on " + workload);
-    List<String> command = createCommand(contender);
+    List<String> command = createCommand(contender, workload);
     Collections.addAll(command, "--workload", workload, "--keep-topics");
     command.addAll(benchOptions);
     Path resultFile = Files.createTempFile(outputDirectory, contender + ".", ".json");
@@ -85,7 +101,8 @@ public final class CompareCommand implements Callable<Integer> {
     return process.onExit().join().exitValue() == 0;
   }
 
-  private static List<String> createCommand(Contender contender) {
+  private static List<String> createCommand(Contender contender, String workload)
+      throws IOException {
     var command = new ArrayList<String>();
     if (contender == Contender.SEGLOG || contender == Contender.SEGLOG_KAFKA_CLIENT) {
       Collections.addAll(
@@ -97,25 +114,20 @@ public final class CompareCommand implements Callable<Integer> {
           "--cores-per-broker=" + PeerProcesses.CORES_PER_NODE,
           "--kafka=" + (contender == Contender.SEGLOG_KAFKA_CLIENT));
     } else {
+      command.addAll(PeerProcesses.createJavaCommand(GENERATOR_HEAP_SIZE));
       Collections.addAll(
           command,
-          PeerProcesses.JAVA,
-          "-XX:+UseZGC",
           "-Dseglog.home=" + PeerProcesses.HOME,
-          "--enable-native-access=ALL-UNNAMED",
-          "--sun-misc-unsafe-memory-access=allow");
-      command.addAll(PulsarDriver.JVM_OPTIONS);
-      Collections.addAll(
-          command,
           "-cp",
           System.getProperty("java.class.path"),
           PeerBenchCommand.class.getName(),
           contender.toString());
-      // A peer pays for files at each roll, and its readers may lag by seconds at saturation.
-      Collections.addAll(
-          command,
-          "--workload-set=topic.config.segment.ms=604800000",
-          "--workload-set=topic.config.retention.ms=15000");
+      if (Workload.load(workload, Map.of()).topicConfigs().containsKey("segment.ms")) {
+        command.addAll(PEER_RETENTION_OPTIONS);
+      }
+    }
+    if (contender != Contender.SEGLOG && contender != Contender.PULSAR) {
+      command.addAll(KAFKA_CLIENT_OPTIONS);
     }
     return command;
   }

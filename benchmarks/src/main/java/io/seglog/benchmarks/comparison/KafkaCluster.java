@@ -56,6 +56,11 @@ final class KafkaCluster {
                           : ""),
                   "log.dirs",
                   dataDirectory,
+                  // A thread blocks during each fsync.
+                  "num.io.threads",
+                  syncsEachWrite ? 12 : 4,
+                  "num.replica.fetchers",
+                  syncsEachWrite ? 2 : 1,
                   "log.flush.interval.messages",
                   syncsEachWrite ? 1 : Long.MAX_VALUE));
       processes.startJava("broker", id, "3g", "kafka.Kafka", config);

@@ -25,7 +25,8 @@ final class PeerProcesses implements AutoCloseable {
   static final int CORES_PER_NODE = 2;
   static final String HOST = "127.0.0.1";
   static final Path HOME = Path.of(System.getProperty("seglog.home"));
-  static final String JAVA = Path.of(System.getProperty("java.home"), "bin", "java").toString();
+  private static final String JAVA =
+      Path.of(System.getProperty("java.home"), "bin", "java").toString();
   private static final Duration START_TIMEOUT = Duration.ofMinutes(3);
 
   private final Path peerDirectory;
@@ -37,6 +38,24 @@ final class PeerProcesses implements AutoCloseable {
     peerDirectory = HOME.resolve("benchmarks/peers").resolve(peerName);
     directory = Files.createTempDirectory(temporaryDirectory, peerName + "-cluster-");
     Runtime.getRuntime().addShutdownHook(new Thread(this::close));
+  }
+
+  /** Like Seglog's processes, a peer's servers and clients get a pre-touched heap of huge pages. */
+  static List<String> createJavaCommand(String heapSize) {
+    var command =
+        new ArrayList<>(
+            List.of(
+                JAVA,
+                "-Xms" + heapSize,
+                "-Xmx" + heapSize,
+                "-XX:+UseShenandoahGC",
+                "-XX:+AlwaysPreTouch",
+                "-XX:+UseTransparentHugePages",
+                "-XX:+PerfDisableSharedMem",
+                "--enable-native-access=ALL-UNNAMED",
+                "--sun-misc-unsafe-memory-access=allow"));
+    command.addAll(PulsarDriver.JVM_OPTIONS);
+    return command;
   }
 
   int allocatePort() {
@@ -67,18 +86,12 @@ final class PeerProcesses implements AutoCloseable {
   Process startJava(String name, int nodeIndex, String heapSize, String... arguments)
       throws IOException {
     var command = new ArrayList<>(CpuAffinity.createCommandPrefix(nodeIndex, CORES_PER_NODE));
+    command.addAll(createJavaCommand(heapSize));
     Collections.addAll(
         command,
-        JAVA,
-        "-Xms" + heapSize,
-        "-Xmx" + heapSize,
-        "-XX:+UseShenandoahGC",
         "-Dslf4j.provider=org.slf4j.simple.SimpleServiceProvider",
-        "--enable-native-access=ALL-UNNAMED",
-        "--sun-misc-unsafe-memory-access=allow",
         "-cp",
         peerDirectory + "/target/dependency/*");
-    command.addAll(PulsarDriver.JVM_OPTIONS);
     Collections.addAll(command, arguments);
     Process process =
         new ProcessBuilder(command)

@@ -31,6 +31,8 @@ record PulsarDriver(String serviceUrl) implements Driver {
       List.of(
           "-Dio.netty.tryReflectionSetAccessible=true",
           "-Dorg.apache.pulsar.shade.io.netty.tryReflectionSetAccessible=true",
+          "-Dio.netty.leakDetection.level=disabled",
+          "-Dorg.apache.pulsar.shade.io.netty.leakDetection.level=disabled",
           "-Dorg.slf4j.simpleLogger.defaultLogLevel=error",
           "--add-opens=java.base/java.io=ALL-UNNAMED",
           "--add-opens=java.base/java.nio=ALL-UNNAMED",

@@ -30,7 +30,7 @@ public record BenchReport(
     List<BenchEvent.Figure> eventFigures) {
   static final String TIMELINE_HEADER =
       "  second     acks/s    reads/s  failed  ack p50  ack p99  ack max  e2e p99  broker CPU "
-          + " generator CPU";
+          + " generator CPU  steal";
 
   enum Mode {
     SUSTAINED("Sustained rate:"),
@@ -47,7 +47,7 @@ public record BenchReport(
   static String formatTimelineEntry(TimelineEntry entry) {
     return String.format(
         Locale.ROOT,
-        "%8.1f %10d %10d %7d %8.1f %8.1f %8.1f %8.1f %11.2f %14.2f",
+        "%8.1f %10d %10d %7d %8.1f %8.1f %8.1f %8.1f %11.2f %14.2f %6.2f",
         entry.endSeconds(),
         entry.acknowledgedPerSecond(),
         entry.readPerSecond(),
@@ -57,14 +57,15 @@ public record BenchReport(
         entry.acknowledgementMillis().max(),
         entry.endToEndMillis().p99(),
         entry.brokerCpuCores(),
-        entry.generatorCpuCores());
+        entry.generatorCpuCores(),
+        entry.stealCpuCores());
   }
 
   static String formatPhase(PhaseResult phase) {
     return String.format(
         Locale.ROOT,
         "%d records/s for %.0f s, ack p99 %.1f ms (p50 %.1f, max %.0f), end-to-end p99 %.1f ms,"
-            + " broker CPU %.1f, generator CPU %.1f%s",
+            + " broker CPU %.1f, generator CPU %.1f, steal %.1f%s",
         phase.acknowledgedPerSecond(),
         phase.durationSeconds(),
         phase.acknowledgementMillis().p99(),
@@ -73,6 +74,7 @@ public record BenchReport(
         phase.endToEndMillis().p99(),
         phase.brokerCpuCores(),
         phase.generatorCpuCores(),
+        phase.stealCpuCores(),
         phase.isComplete() ? "" : ", incomplete");
   }
 
@@ -121,6 +123,8 @@ public record BenchReport(
         "Broker CPU:",
         result.brokerCpuCores() == 0 ? "not measured" : formatCpu(result.brokerCpuCores()));
     addField(lines, "Generator CPU:", formatCpu(result.generatorCpuCores()));
+    addField(
+        lines, "Steal time:", String.format(Locale.ROOT, "%.2f cores", result.stealCpuCores()));
     if (workload.churnTopicsPerSecond() > 0) {
       addField(
           lines,

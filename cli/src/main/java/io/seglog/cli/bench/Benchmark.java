@@ -24,6 +24,7 @@ import java.util.function.Supplier;
 /** One benchmark through any driver: topic creation, the phases, verification and the report. */
 public final class Benchmark {
   private static final Duration DRAIN_TIMEOUT = Duration.ofSeconds(60);
+  private static final long MAX_BACKLOG_BYTES = 256 << 20;
 
   private final LoadOptions options;
   private final TopicSet topics;
@@ -67,7 +68,7 @@ public final class Benchmark {
   private BenchReport runPhases(LoadGenerator generator) {
     if (options.warmUpDuration.isPositive()) {
       long maxRate = options.rates.stream().max(Long::compare).orElse(Phase.UNLIMITED);
-      runPhase(generator, Phase.createWarmUp(options.warmUpDuration, maxRate));
+      runClosedLoop(generator, Phase.createWarmUp(options.warmUpDuration, maxRate));
     }
     Mode mode =
         !options.rates.isEmpty()
@@ -112,7 +113,7 @@ public final class Benchmark {
   }
 
   private long measureSaturation(LoadGenerator generator, Duration duration) {
-    return runPhase(
+    return runClosedLoop(
             generator, Phase.createSaturation(duration, topics.workload().saturationBacklogCount()))
         .acknowledgedPerSecond();
   }
@@ -128,6 +129,11 @@ public final class Benchmark {
         .findSustainedRate(saturationRate)
         .map(PhaseResult::acknowledgedPerSecond)
         .orElse(0L);
+  }
+
+  private PhaseResult runClosedLoop(LoadGenerator generator, Phase phase) {
+    return runPhase(
+        generator, phase.limitBacklog(topics.workload().countValues(MAX_BACKLOG_BYTES)));
   }
 
   private PhaseResult runPhase(LoadGenerator generator, Phase phase) {

@@ -30,7 +30,7 @@ import org.apache.kafka.common.serialization.LongSerializer;
 /** Drives any server of the Kafka protocol through Kafka's Java client. */
 public final class KafkaDriver implements Driver {
   private static final short REPLICATION_FACTOR = 3;
-  private static final long BATCH_BYTES = 16 << 10;
+  private static final long DEFAULT_BATCH_BYTES = 16 << 10;
   private static final long MIN_BUFFER_BYTES = 32 << 20;
   private static final Duration POLL_TIMEOUT = Duration.ofSeconds(1);
 
@@ -70,9 +70,11 @@ public final class KafkaDriver implements Driver {
 
   @Override
   public Sender openProducer(Workload workload) {
+    long batchBytes =
+        Long.parseLong(commonConfig.getOrDefault("batch.size", DEFAULT_BATCH_BYTES).toString());
     // The client reserves a whole batch for each partition that has a record waiting.
     long bufferBytes =
-        MIN_BUFFER_BYTES + BATCH_BYTES * workload.topicCount() * workload.rangesPerTopic();
+        MIN_BUFFER_BYTES + batchBytes * workload.topicCount() * workload.rangesPerTopic();
     Map<String, Object> config =
         createConfig(
             Map.of(

@@ -103,6 +103,11 @@ public record Workload(
         topicConfigs);
   }
 
+  /** Returns how many values of the mean size fill {@code sizeBytes}, and at least 1. */
+  public long countValues(long sizeBytes) {
+    return Math.max(1, sizeBytes / Math.max(1, meanValueSizeBytes));
+  }
+
   private static Map<String, String> readBuiltInValues(String name) throws IOException {
     try (InputStream resource =
         Objects.requireNonNull(Workload.class.getResourceAsStream(name + ".properties"))) {
