@@ -46,9 +46,19 @@ public final class MetadataSettings {
           "Time that a broker or its disk must be down before its sealed segments are copied to"
               + " other brokers.");
 
+  public static final Setting<Integer> RELAY_MIN_BROKERS =
+      Setting.ofInteger(
+          "metadata.relay.min.brokers",
+          64,
+          1,
+          Integer.MAX_VALUE,
+          "Cluster size from which the brokers of a rack reach each shard through one of them, so"
+              + " that a shard leader has one connection per rack.");
+
   public static final List<Setting<?>> ALL =
       List.of(
           REPAIR_GRACE_PERIOD,
+          RELAY_MIN_BROKERS,
           QUEUE_BYTES,
           CACHE_BYTES,
           STATE_BYTES,

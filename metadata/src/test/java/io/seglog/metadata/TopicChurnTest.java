@@ -35,7 +35,12 @@ class TopicChurnTest {
   void everyLookupReflectsLastAcknowledgedCreateOrDelete(long seed) {
     var cluster =
         new MetadataCluster(
-            seed, 6, 2, Settings.DEFAULTS.withValue(HostingSettings.MIN_COMPACTION_BYTES, "1KiB"));
+            seed,
+            6,
+            2,
+            Settings.DEFAULTS
+                .withValue(HostingSettings.MIN_COMPACTION_BYTES, "1KiB")
+                .withValue(MetadataSettings.RELAY_MIN_BROKERS, seed % 2 == 0 ? 64 : 1));
     List<Requester> requesters =
         IntStream.range(0, 4).mapToObj(index -> new Requester(cluster, "t" + index)).toList();
     requesters.forEach(Requester::createTopic);
@@ -50,7 +55,7 @@ class TopicChurnTest {
   }
 
   static LongStream generateSeeds() {
-    return LongStream.range(0, Long.getLong("seglog.churn.seeds", 3));
+    return LongStream.range(0, Long.getLong("seglog.churn.seeds", 4));
   }
 
   private static void injectFault(MetadataCluster cluster) {

@@ -47,6 +47,7 @@ public enum MessageType {
 
   // Shard requests.
   SHARD_REQUEST(140),
+  RELAY_SHARD_REQUEST(141),
 
   // Replication.
   FENCE(160),

@@ -4,6 +4,7 @@ import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
 import io.seglog.metadata.hosting.ShardApplication;
 import io.seglog.metadata.hosting.ShardGroup;
+import io.seglog.metadata.operation.PendingResponse;
 import io.seglog.metadata.state.Reply;
 import io.seglog.metadata.state.ShardListener;
 import io.seglog.metadata.state.ShardSnapshots;

@@ -5,6 +5,7 @@ import io.seglog.metadata.health.ShardHealthScanner;
 import io.seglog.metadata.hosting.ShardGroup;
 import io.seglog.metadata.operation.OperationClass;
 import io.seglog.metadata.operation.Operations;
+import io.seglog.metadata.operation.PendingResponse;
 import io.seglog.metadata.state.ShardState;
 import io.seglog.metadata.state.Topic;
 import io.seglog.protocol.Result;

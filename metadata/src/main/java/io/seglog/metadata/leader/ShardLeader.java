@@ -1,12 +1,12 @@
 package io.seglog.metadata.leader;
 
-import com.google.protobuf.ByteString;
 import io.seglog.membership.Member;
 import io.seglog.membership.Membership;
 import io.seglog.metadata.hosting.ShardGroup;
 import io.seglog.metadata.operation.OperationClass;
 import io.seglog.metadata.operation.OperationValidator;
 import io.seglog.metadata.operation.Operations;
+import io.seglog.metadata.operation.PendingResponse;
 import io.seglog.metadata.operation.TopicConfigs;
 import io.seglog.metadata.state.Reply;
 import io.seglog.metadata.state.ShardState;
@@ -24,7 +24,6 @@ import io.seglog.protocol.message.ShardInfo;
 import io.seglog.protocol.message.shard.Command;
 import java.util.List;
 import java.util.concurrent.atomic.LongAdder;
-import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** Admits and executes a shard's operations during one term of leadership. */
@@ -105,16 +104,16 @@ final class ShardLeader {
 
   private void executeWrite(
       Operation operation, OperationClass operationClass, PendingResponse response, int index) {
-    Consumer<Result<ByteString>> completion = result -> response.completeOperation(index, result);
+
     Result<Command.Builder> command = createCommand(operation);
     if (command.isFailure()) {
-      completion.accept(Result.ofFailure(command.getFailure()));
+      response.completeOperation(index, Result.ofFailure(command.getFailure()));
       return;
     }
     proposer.proposeCommand(
         operationClass,
         command.getValue().build(),
-        result -> completion.accept(result.flatMap(reply -> encodeReply(reply, response))));
+        result -> response.encodeOutcome(index, result, Reply::buildResult));
   }
 
   /** Adds the inputs that only the leader has, so that every member applies the same ones. */
@@ -148,12 +147,6 @@ final class ShardLeader {
     return leaderIds.isEmpty()
         ? Result.ofFailure(ErrorCode.SHARD_UNAVAILABLE, "no broker accepts new ranges")
         : Result.ofValue(command.addAllLeaderIds(leaderIds));
-  }
-
-  private static Result<ByteString> encodeReply(Reply reply, PendingResponse response) {
-    return response.isFull()
-        ? Result.ofFailure(PendingResponse.RESPONSE_FULL)
-        : Result.ofValue(reply.buildResult().toByteString());
   }
 
   /**

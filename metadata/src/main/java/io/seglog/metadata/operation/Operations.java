@@ -24,6 +24,11 @@ public final class Operations {
   public static final RpcMethod<ShardRequest, ShardResponse> SHARD_REQUEST =
       new RpcMethod<>(MessageType.SHARD_REQUEST, ShardRequest.parser(), ShardResponse.parser());
 
+  /** Asks a broker to pass operations on to the shard's leader, together with those of others. */
+  public static final RpcMethod<ShardRequest, ShardResponse> RELAY_SHARD_REQUEST =
+      new RpcMethod<>(
+          MessageType.RELAY_SHARD_REQUEST, ShardRequest.parser(), ShardResponse.parser());
+
   /** The retry delay of a refusal by a full queue. */
   public static final int OVERLOAD_RETRY_DELAY_MILLIS = 50;
 

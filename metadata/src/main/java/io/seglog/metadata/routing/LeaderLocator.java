@@ -10,7 +10,6 @@ import io.seglog.protocol.message.Operation;
 import io.seglog.protocol.message.ShardInfo;
 import io.seglog.protocol.message.ShardRequest;
 import io.seglog.protocol.message.ShardResponse;
-import io.seglog.runtime.Cancellable;
 import io.seglog.runtime.rpc.Endpoint;
 import io.seglog.runtime.rpc.RpcNode;
 import java.util.List;
@@ -24,7 +23,7 @@ import java.util.function.Consumer;
  * adds no work to a leader that is merely slow.
  */
 final class LeaderLocator {
-  private static final long TICK_NANOS = TimeUnit.MILLISECONDS.toNanos(25);
+
   private static final int SILENT_TICKS_BEFORE_PROBE = 8;
 
   /**
@@ -51,7 +50,6 @@ final class LeaderLocator {
   private long leaderTerm = -1;
   private int silentTickCount;
   private int nextVoterIndex;
-  private Cancellable timer = Cancellable.NONE;
 
   /** {@code leaderListener} runs whenever a hint names a leader to try. */
   LeaderLocator(
@@ -88,12 +86,6 @@ final class LeaderLocator {
   /** Called when the first operation starts to wait. */
   void startMonitoring() {
     silentTickCount = 0;
-    timer = rpc.getEnvironment().eventLoop().scheduleRepeating(TICK_NANOS, this::runTick);
-  }
-
-  /** Called when no operation waits any more. */
-  void stopMonitoring() {
-    timer.cancel();
   }
 
   void onShardChange(ShardInfo newShard) {
@@ -127,7 +119,8 @@ final class LeaderLocator {
         });
   }
 
-  private void runTick() {
+  /** Called at each tick while an operation waits for the leader. */
+  void runTick() {
     silentTickCount++;
     boolean needsProbe =
         !hasLeader()

@@ -16,6 +16,10 @@ import org.jspecify.annotations.Nullable;
 final class PendingOperation {
   final Operation operation;
   final int sizeBytes;
+
+  /** If so, its origin retries a failed outcome, which then delays no other operation. */
+  final boolean isRelayed;
+
   final Consumer<Result<OperationResult>> callback;
   Cancellable timeoutTimer = Cancellable.NONE;
   Cancellable retryTimer = Cancellable.NONE;
@@ -26,8 +30,10 @@ final class PendingOperation {
   private @Nullable Failure lastFailure;
   private boolean hadUnknownOutcome;
 
-  PendingOperation(Operation operation, Consumer<Result<OperationResult>> callback) {
+  PendingOperation(
+      Operation operation, boolean isRelayed, Consumer<Result<OperationResult>> callback) {
     this.operation = operation;
+    this.isRelayed = isRelayed;
     this.callback = callback;
     sizeBytes = Operations.estimateQueuedBytes(operation);
   }

@@ -14,6 +14,7 @@ import io.seglog.protocol.message.OperationResult;
 import io.seglog.protocol.message.ShardInfo;
 import io.seglog.protocol.message.ShardResponse;
 import io.seglog.runtime.Backoff;
+import io.seglog.runtime.Cancellable;
 import io.seglog.runtime.CoalescedTask;
 import io.seglog.runtime.Environment;
 import io.seglog.runtime.rpc.RpcNode;
@@ -23,11 +24,13 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.SequencedSet;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Consumer;
 
 /** Batches and retries this broker's operations on one shard. It has no timer while it is idle. */
 final class ShardClient {
+  private static final long TICK_NANOS = TimeUnit.MILLISECONDS.toNanos(25);
   private static final int MAX_REQUESTS_IN_FLIGHT = 4;
 
   /**
@@ -38,8 +41,11 @@ final class ShardClient {
 
   private static final int MAX_REQUEST_BYTES = 256 << 10;
   private static final Backoff RETRY_BACKOFF = Backoff.ofMillis(5, 200);
-  private static final Failure LEADER_CHANGED =
-      Failures.create(ErrorCode.OUTCOME_UNKNOWN, "the shard's leader changed");
+  private static final Failure TARGET_CHANGED =
+      Failures.create(ErrorCode.OUTCOME_UNKNOWN, "the shard's leader or relay changed");
+
+  /** The target id of a request that goes through the relay. */
+  private static final int RELAY_ID = Integer.MIN_VALUE;
 
   /** The operations of one priority class. */
   private static final class ClassQueue {
@@ -66,11 +72,11 @@ final class ShardClient {
   }
 
   private static final class Request {
-    final int leaderId;
+    final int targetId;
     final List<PendingOperation> operations = new ArrayList<>();
 
-    Request(int leaderId) {
-      this.leaderId = leaderId;
+    Request(int targetId) {
+      this.targetId = targetId;
     }
   }
 
@@ -80,14 +86,18 @@ final class ShardClient {
   private final Map<OperationClass, ClassQueue> queuesByClass = new EnumMap<>(OperationClass.class);
   private final CoalescedTask sendTask;
   private final LeaderLocator locator;
+  private final RelayRoute relayRoute;
   private final LongAdder overloadCount;
   private final LongAdder resendCount;
+  private Cancellable tickTimer = Cancellable.NONE;
   private int pendingCount;
+  private int requestCount;
 
   ShardClient(
       RpcNode rpc,
       Membership membership,
       ProbeLimiter probeLimiter,
+      RelaySelector relaySelector,
       ShardInfo shard,
       long maxQueueBytes) {
     this.maxQueueBytes = maxQueueBytes;
@@ -107,14 +117,19 @@ final class ShardClient {
                 "Shard requests that failed or whose leader was replaced.");
     sendTask = new CoalescedTask(environment.eventLoop(), this::sendRequests);
     locator = new LeaderLocator(rpc, membership, probeLimiter, shard, sendTask::requestRun);
+    relayRoute = new RelayRoute(rpc, relaySelector, probeLimiter, shardId, sendTask::requestRun);
   }
 
   void onShardChange(ShardInfo shard) {
     locator.onShardChange(shard);
   }
 
+  /** {@code isRelayed} says that another broker is the origin of {@code operation}. */
   void submitOperation(
-      Operation operation, long timeoutNanos, Consumer<Result<OperationResult>> callback) {
+      Operation operation,
+      boolean isRelayed,
+      long timeoutNanos,
+      Consumer<Result<OperationResult>> callback) {
     OperationClass operationClass = OperationClass.classifyOperation(operation);
     ClassQueue queue = queuesByClass.computeIfAbsent(operationClass, ClassQueue::new);
     if (queue.sizeBytes >= maxQueueBytes) {
@@ -123,7 +138,7 @@ final class ShardClient {
       environment.eventLoop().execute(() -> callback.accept(Result.ofFailure(failure)));
       return;
     }
-    var pending = new PendingOperation(operation, callback);
+    var pending = new PendingOperation(operation, isRelayed, callback);
     pending.timeoutTimer =
         environment
             .eventLoop()
@@ -135,6 +150,7 @@ final class ShardClient {
     queue.sizeBytes += pending.sizeBytes;
     if (pendingCount++ == 0) {
       locator.startMonitoring();
+      tickTimer = environment.eventLoop().scheduleRepeating(TICK_NANOS, this::runTick);
     }
     enqueueOperation(queue, pending);
   }
@@ -144,24 +160,46 @@ final class ShardClient {
     sendTask.requestRun();
   }
 
+  private void runTick() {
+    if (relayRoute.hasRelay()) {
+      relayRoute.runTick();
+    } else {
+      locator.runTick();
+    }
+  }
+
+  private boolean hasTarget() {
+    return relayRoute.hasRelay() || locator.hasLeader();
+  }
+
+  private int getTargetId() {
+    return relayRoute.hasRelay() ? RELAY_ID : locator.getLeaderId();
+  }
+
+  private void abandonMisdirectedRequests(ClassQueue queue) {
+    for (Request request : List.copyOf(queue.requests)) {
+      if (request.targetId != getTargetId() && (hasTarget() || request.targetId == RELAY_ID)) {
+        handleResponse(queue, request, Result.ofFailure(TARGET_CHANGED));
+      }
+    }
+  }
+
   private void sendRequests() {
-    if (!locator.hasLeader()) {
-      return;
+    if (requestCount > 0) {
+      queuesByClass.values().forEach(this::abandonMisdirectedRequests);
+    }
+    if (requestCount == 0 && pendingCount > 0) {
+      relayRoute.selectRelay();
     }
     for (ClassQueue queue : queuesByClass.values()) {
-      for (Request request : List.copyOf(queue.requests)) {
-        if (request.leaderId != locator.getLeaderId()) {
-          handleResponse(queue, request, Result.ofFailure(LEADER_CHANGED));
-        }
-      }
-      while (queue.canSendRequest()) {
+      while (hasTarget() && queue.canSendRequest()) {
         sendRequest(queue);
       }
     }
   }
 
   private void sendRequest(ClassQueue queue) {
-    var request = new Request(locator.getLeaderId());
+    var request = new Request(getTargetId());
     var operations = new ArrayList<Operation>();
     int requestBytes = 0;
     while (!queue.unsent.isEmpty() && requestBytes < MAX_REQUEST_BYTES) {
@@ -172,13 +210,20 @@ final class ShardClient {
       requestBytes += pending.sizeBytes;
     }
     queue.requests.add(request);
-    locator.callLeader(operations, response -> handleResponse(queue, request, response));
+    requestCount++;
+    Consumer<Result<ShardResponse>> callback = response -> handleResponse(queue, request, response);
+    if (relayRoute.hasRelay()) {
+      relayRoute.callRelay(operations, callback);
+    } else {
+      locator.callLeader(operations, callback);
+    }
   }
 
   private void handleResponse(ClassQueue queue, Request request, Result<ShardResponse> response) {
     if (!queue.requests.remove(request)) {
       return;
     }
+    requestCount--;
     sendTask.requestRun();
     if (response.isFailure()) {
       requeueRequest(queue, request, response.getFailure());
@@ -215,7 +260,9 @@ final class ShardClient {
     pending.recordFailure(failure);
     // RANGE_UNAVAILABLE refuses this particular successor, so only the caller can change the
     // result.
-    if (Failures.isRetryable(failure) && failure.getCode() != ErrorCode.RANGE_UNAVAILABLE) {
+    if (!pending.isRelayed
+        && Failures.isRetryable(failure)
+        && failure.getCode() != ErrorCode.RANGE_UNAVAILABLE) {
       long delayNanos =
           RETRY_BACKOFF.computeDelayNanos(pending.retryCount++, failure, environment.random());
       pending.retryTimer =
@@ -233,7 +280,7 @@ final class ShardClient {
     queue.unsent.remove(pending);
     queue.sizeBytes -= pending.sizeBytes;
     if (--pendingCount == 0) {
-      locator.stopMonitoring();
+      tickTimer.cancel();
     }
     pending.callback.accept(result);
   }

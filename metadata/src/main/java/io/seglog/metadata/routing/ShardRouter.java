@@ -6,6 +6,7 @@ import io.seglog.metadata.MetadataService;
 import io.seglog.metadata.MetadataSettings;
 import io.seglog.metadata.operation.OperationValidator;
 import io.seglog.metadata.operation.Operations;
+import io.seglog.metadata.operation.PendingResponse;
 import io.seglog.protocol.Failures;
 import io.seglog.protocol.Result;
 import io.seglog.protocol.message.ErrorCode;
@@ -13,12 +14,16 @@ import io.seglog.protocol.message.Failure;
 import io.seglog.protocol.message.Operation;
 import io.seglog.protocol.message.OperationResult;
 import io.seglog.protocol.message.ShardInfo;
+import io.seglog.protocol.message.ShardRequest;
+import io.seglog.protocol.message.ShardResponse;
 import io.seglog.runtime.EventLoop;
 import io.seglog.runtime.config.Settings;
+import io.seglog.runtime.rpc.RpcCall;
 import io.seglog.runtime.rpc.RpcNode;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.OptionalInt;
+import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Consumer;
 
 /**
@@ -32,6 +37,8 @@ public final class ShardRouter implements MetadataService {
   private final ShardMap shardMap;
   private final long maxQueueBytes;
   private final LookupCoalescer lookups;
+  private final RelaySelector relaySelector;
+  private final LongAdder relayedCount;
   private final ProbeLimiter probeLimiter = new ProbeLimiter();
   private final Map<Integer, ShardClient> clientsByShard = new HashMap<>();
 
@@ -44,8 +51,20 @@ public final class ShardRouter implements MetadataService {
     lookups =
         new LookupCoalescer(
             rpc.getEnvironment(),
-            this::routeOperation,
+            (lookup, timeoutNanos, callback) ->
+                routeOperation(lookup, /* isRelayed= */ false, timeoutNanos, callback),
             settings.getValue(MetadataSettings.CACHE_BYTES));
+    relaySelector =
+        new RelaySelector(
+            rpc.getEnvironment(),
+            membership,
+            settings.getValue(MetadataSettings.RELAY_MIN_BROKERS));
+    relayedCount =
+        rpc.getEnvironment()
+            .metrics()
+            .registerCounter(
+                "router_relayed_operations", "Metadata operations passed on for other brokers.");
+    rpc.registerMethod(Operations.RELAY_SHARD_REQUEST, this::relayRequest);
     shardMap.addListener(eventLoop, this::onShardChange);
   }
 
@@ -62,18 +81,53 @@ public final class ShardRouter implements MetadataService {
   @Override
   public void submitOperation(
       Operation operation, long timeoutNanos, Consumer<Result<OperationResult>> callback) {
+    acceptOperation(operation, /* isRelayed= */ false, timeoutNanos, callback);
+  }
+
+  /** Refuses unless this broker calls the shard itself, so that relays form no chain. */
+  private void relayRequest(RpcCall<ShardRequest, ShardResponse> call) {
+    ShardRequest request = call.getRequest();
+    ShardInfo shard = shardMap.findShard(request.getShardId());
+    if (shard == null || relaySelector.selectRelay(request.getShardId()) != null) {
+      call.sendFailure(
+          ErrorCode.SHARD_UNAVAILABLE,
+          "the broker is not the relay of shardId=" + request.getShardId());
+      return;
+    }
+    relayedCount.add(request.getOperationsCount());
+    var response = new PendingResponse(call, shard);
+    response.sendIfComplete();
+    for (int index = 0; index < request.getOperationsCount(); index++) {
+      int outcomeIndex = index;
+      // The origin must time out first, so that it bypasses a relay that cannot reach the shard.
+      acceptOperation(
+          request.getOperations(index),
+          /* isRelayed= */ true,
+          RelayRoute.REQUEST_TIMEOUT_NANOS * 5 / 4,
+          result -> response.encodeOutcome(outcomeIndex, result, value -> value));
+    }
+  }
+
+  private void acceptOperation(
+      Operation operation,
+      boolean isRelayed,
+      long timeoutNanos,
+      Consumer<Result<OperationResult>> callback) {
     Failure invalid = OperationValidator.validateOperation(operation);
     if (invalid != null) {
       eventLoop.execute(() -> callback.accept(Result.ofFailure(invalid)));
     } else if (operation.hasLookupTopic()) {
       lookups.lookUpTopic(operation.getLookupTopic(), timeoutNanos, callback);
     } else {
-      routeOperation(operation, timeoutNanos, callback);
+      routeOperation(operation, isRelayed, timeoutNanos, callback);
     }
   }
 
   private void routeOperation(
-      Operation operation, long timeoutNanos, Consumer<Result<OperationResult>> callback) {
+      Operation operation,
+      boolean isRelayed,
+      long timeoutNanos,
+      Consumer<Result<OperationResult>> callback) {
     OptionalInt listedShardId = Operations.findListedShardId(operation);
     ShardInfo shard =
         listedShardId.isPresent()
@@ -87,8 +141,9 @@ public final class ShardRouter implements MetadataService {
     clientsByShard
         .computeIfAbsent(
             shard.getShardId(),
-            _ -> new ShardClient(rpc, membership, probeLimiter, shard, maxQueueBytes))
-        .submitOperation(operation, timeoutNanos, callback);
+            _ ->
+                new ShardClient(rpc, membership, probeLimiter, relaySelector, shard, maxQueueBytes))
+        .submitOperation(operation, isRelayed, timeoutNanos, callback);
   }
 
   private Failure describeMissingShard(OptionalInt listedShardId) {

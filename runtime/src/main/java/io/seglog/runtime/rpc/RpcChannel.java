@@ -232,7 +232,12 @@ public final class RpcChannel {
 
   /** Returns how many consecutive earlier calls of this method found the channel unused. */
   int countIdleSweeps() {
-    return pendingCalls.isEmpty() && unansweredRequestCount == 0 ? idleSweepCount++ : 0;
+    return isIdle() ? idleSweepCount++ : 0;
+  }
+
+  /** Returns whether no call is unanswered, in either direction. */
+  boolean isIdle() {
+    return pendingCalls.isEmpty() && unansweredRequestCount == 0;
   }
 
   void sendAnswer(Frames.Header request, int kind, MessageLite message, ByteBuf attachment) {

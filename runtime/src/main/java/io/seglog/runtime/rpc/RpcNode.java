@@ -16,6 +16,7 @@ import io.seglog.runtime.Connection;
 import io.seglog.runtime.ConnectionHandler;
 import io.seglog.runtime.Environment;
 import java.util.EnumMap;
+import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -29,8 +30,8 @@ import org.jspecify.annotations.Nullable;
 
 /** The handlers and channels of one client, control loop or data loop. */
 public final class RpcNode {
-  /** Idle pooled channels beyond this count close at the next sweep, least recently used first. */
-  private static final int POOL_BUDGET = 256;
+  /** Idle pooled channels beyond this count close, least recently used first. */
+  private static final int POOL_BUDGET = 128;
 
   private static final long IDLE_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(30);
   private static final long SWEEP_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(5);
@@ -135,6 +136,7 @@ public final class RpcNode {
     if (pooledChannel != null && pooledChannel.isOpen()) {
       return pooledChannel;
     }
+    closeExcessChannels(POOL_BUDGET - 1);
     RpcChannel channel = openChannel(endpoint);
     pool.put(endpoint, channel);
     channel.addCloseListener(_ -> pool.remove(endpoint, channel));
@@ -185,13 +187,22 @@ public final class RpcNode {
     }
   }
 
-  private void closeIdleChannels() {
-    int excessCount = pool.size() - POOL_BUDGET;
-    for (RpcChannel channel : pool.values()) {
-      long idleNanos = channel.countIdleSweeps() * SWEEP_INTERVAL_NANOS;
-      if (idleNanos >= IDLE_TIMEOUT_NANOS || (idleNanos > 0 && excessCount > 0)) {
+  private void closeExcessChannels(int maxCount) {
+    Iterator<RpcChannel> channels = pool.values().iterator();
+    while (pool.size() > maxCount && channels.hasNext()) {
+      RpcChannel channel = channels.next();
+      if (channel.isIdle()) {
+        channels.remove();
         channel.close();
-        excessCount--;
+      }
+    }
+  }
+
+  private void closeIdleChannels() {
+    closeExcessChannels(POOL_BUDGET);
+    for (RpcChannel channel : pool.values()) {
+      if (channel.countIdleSweeps() * SWEEP_INTERVAL_NANOS >= IDLE_TIMEOUT_NANOS) {
+        channel.close();
       }
     }
   }

@@ -38,6 +38,10 @@ public record ClusterProfile(
             .withValue(ReplicationSettings.BUFFER_BYTES, sampler.drawLogUniform(64 << 10, 4 << 20))
             .withValue(
                 ReplicationSettings.LEADER_RANGE_BYTES, sampler.drawLogUniform(4 << 10, 4 << 20));
+    // Half of the seeds use relays. Deriving this from a drawn value leaves later draws unchanged.
+    if (settings.getValue(MetadataSettings.CACHE_BYTES) % 2 == 0) {
+      settings = settings.withValue(MetadataSettings.RELAY_MIN_BROKERS, 1);
+    }
     return new ClusterProfile(
         (int) sampler.drawLogUniform(minBrokerCount, maxBrokerCount),
         sampler.drawElement(List.of(1, 2, 3, 3)),

@@ -1,4 +1,4 @@
-package io.seglog.metadata.leader;
+package io.seglog.metadata.operation;
 
 import com.google.protobuf.ByteString;
 import io.seglog.protocol.Failures;
@@ -6,16 +6,18 @@ import io.seglog.protocol.Result;
 import io.seglog.protocol.message.ErrorCode;
 import io.seglog.protocol.message.Failure;
 import io.seglog.protocol.message.OperationOutcome;
+import io.seglog.protocol.message.OperationResult;
 import io.seglog.protocol.message.ShardInfo;
 import io.seglog.protocol.message.ShardRequest;
 import io.seglog.protocol.message.ShardResponse;
 import io.seglog.runtime.rpc.RpcCall;
 import java.util.Collections;
+import java.util.function.Function;
 
 /** Collects the outcomes of one shard request, and keeps the response below the frame limit. */
-final class PendingResponse {
+public final class PendingResponse {
   /** The outcome of an operation whose result no longer fits. The router retries it. */
-  static final Failure RESPONSE_FULL =
+  public static final Failure RESPONSE_FULL =
       Failures.create(ErrorCode.OUTCOME_UNKNOWN, "the shard's response reached its size limit");
 
   /** One more result, of at most 3 MiB, may exceed this limit. */
@@ -26,7 +28,7 @@ final class PendingResponse {
   private int missingCount;
   private int sizeBytes;
 
-  PendingResponse(RpcCall<ShardRequest, ShardResponse> call, ShardInfo shard) {
+  public PendingResponse(RpcCall<ShardRequest, ShardResponse> call, ShardInfo shard) {
     this.call = call;
     missingCount = call.getRequest().getOperationsCount();
     response
@@ -37,15 +39,25 @@ final class PendingResponse {
     }
   }
 
-  boolean isFull() {
+  public boolean isFull() {
     return sizeBytes >= SOFT_LIMIT_BYTES;
   }
 
-  void sendRefusal(Failure refusal) {
+  public void sendRefusal(Failure refusal) {
     call.sendResponse(response.clearOutcomes().setRefusal(refusal).build());
   }
 
-  void completeOperation(int index, Result<ByteString> result) {
+  /** Completes an operation with the message that {@code builder} returns, if that still fits. */
+  public <T> void encodeOutcome(int index, Result<T> result, Function<T, OperationResult> builder) {
+    completeOperation(
+        index,
+        result.flatMap(value ->
+            isFull()
+                ? Result.ofFailure(RESPONSE_FULL)
+                : Result.ofValue(builder.apply(value).toByteString())));
+  }
+
+  public void completeOperation(int index, Result<ByteString> result) {
     var outcome = OperationOutcome.newBuilder();
     if (result.isSuccess()) {
       outcome.setResult(result.getValue());
@@ -58,7 +70,7 @@ final class PendingResponse {
     sendIfComplete();
   }
 
-  void sendIfComplete() {
+  public void sendIfComplete() {
     if (missingCount == 0) {
       call.sendResponse(response.build());
     }

@@ -1,0 +1,121 @@
+package io.seglog.metadata.routing;
+
+import static io.seglog.metadata.MetadataCluster.TIMEOUT_NANOS;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.seglog.metadata.MetadataCluster;
+import io.seglog.metadata.MetadataSettings;
+import io.seglog.metadata.TestBroker;
+import io.seglog.metadata.operation.Operations;
+import io.seglog.protocol.Result;
+import io.seglog.protocol.message.BrokerInfo;
+import io.seglog.protocol.message.OperationResult;
+import io.seglog.runtime.config.Settings;
+import io.seglog.runtime.simulated.SimulatedMachine;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+class RelayTest {
+  private static final Settings SETTINGS =
+      Settings.DEFAULTS.withValue(MetadataSettings.RELAY_MIN_BROKERS, 1);
+
+  private final List<Result<OperationResult>> results = new ArrayList<>();
+
+  @ParameterizedTest
+  @CsvSource({"40,25", "1,63", "1000,16", "5,50"})
+  void groupsPartitionBrokersForAnyRackSize(int rackSize, int expectedGroupCount) {
+    List<BrokerInfo> brokers =
+        IntStream.range(0, 1000)
+            .mapToObj(
+                id -> BrokerInfo.newBuilder().setBrokerId(id).setRack("r" + id / rackSize).build())
+            .toList();
+
+    List<List<Integer>> groups =
+        brokers.stream()
+            .map(broker -> RelaySelector.computeGroup(broker, brokers))
+            .distinct()
+            .toList();
+
+    assertThat(groups).hasSize(expectedGroupCount).allMatch(group -> group.size() <= 64);
+    assertThat(groups.stream().flatMap(List::stream)).hasSize(1000).doesNotHaveDuplicates();
+  }
+
+  @Test
+  void shardReadsOfStampedeFollowGroupCountInsteadOfBrokerCount() {
+    var cluster = new MetadataCluster(1, 30, 1, SETTINGS);
+    cluster.createTopic("hot", 12);
+
+    cluster.brokers.forEach(broker ->
+        broker.router.submitOperation(Operations.createLookup("hot"), TIMEOUT_NANOS, results::add));
+    cluster.runForSeconds(1);
+
+    assertThat(results).hasSize(30).allMatch(result -> result.getValue().hasTopic());
+    assertThat(cluster.sumMetric("shard_reads")).isBetween(3L, 9L);
+  }
+
+  @Test
+  void keepsRelayWhileShardElectsLeader() {
+    var cluster = new MetadataCluster(1, 12, 1, SETTINGS);
+    assertThat(findRelays(cluster)).doesNotContain(cluster.getShardLeader());
+    cluster.getShardLeader().machine.getProcess().setPaused(true);
+
+    assertCreatesSucceed(cluster, cluster.listRunningBrokers(), Duration.ofMillis(1500));
+
+    assertThat(cluster.sumMetric("router_relay_failures")).isZero();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"false,100", "true,900"})
+  void bypassesFailedRelayBeforeRequestTimeout(boolean isSilent, long limitMillis) {
+    var cluster = new MetadataCluster(1, 12, 1, SETTINGS);
+    SimulatedMachine relay = findRelays(cluster).getFirst().machine;
+    if (isSilent) {
+      relay.getProcess().setPaused(true);
+    } else {
+      relay.killProcess();
+    }
+
+    assertCreatesSucceed(cluster, cluster.listRunningBrokers(), Duration.ofMillis(limitMillis));
+  }
+
+  @Test
+  void bypassesRelayThatCannotReachShardLeader() {
+    var cluster = new MetadataCluster(1, 12, 1, SETTINGS);
+    TestBroker relay = findRelays(cluster).getFirst();
+    cluster
+        .simulator
+        .getNetwork()
+        .partitionHosts(
+            List.of(relay.machine.getHostName()),
+            List.of(cluster.getShardLeader().machine.getHostName()));
+
+    assertCreatesSucceed(
+        cluster,
+        cluster.brokers.stream().filter(broker -> !broker.equals(relay)).toList(),
+        Duration.ofMillis(2200));
+
+    assertThat(cluster.sumMetric("router_relay_failures")).isPositive();
+  }
+
+  private static List<TestBroker> findRelays(MetadataCluster cluster) {
+    cluster.brokers.forEach(
+        broker -> cluster.executeOperation(broker, Operations.createLookup("absent")));
+    return cluster.brokers.stream()
+        .filter(broker -> broker.environment.metrics().getValue("router_relayed_operations") > 0)
+        .toList();
+  }
+
+  private void assertCreatesSucceed(
+      MetadataCluster cluster, List<TestBroker> origins, Duration simulatedLimit) {
+    origins.forEach(broker ->
+        broker.router.submitOperation(
+            cluster.generateCreate("t" + broker.getBrokerId(), 1), TIMEOUT_NANOS, results::add));
+    cluster.simulator.runFor(simulatedLimit);
+    assertThat(results).hasSameSizeAs(origins).allMatch(Result::isSuccess);
+  }
+}
