@@ -59,6 +59,7 @@ public enum MessageType {
   PROBE_LEADER(166),
   READ_TAIL(167),
   WRITE_TAIL(168),
+  SUSPEND_HEARTBEATS(179),
 
   // Replica maintenance.
   DELETE_REPLICAS(190),

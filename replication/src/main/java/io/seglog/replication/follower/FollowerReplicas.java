@@ -1,13 +1,17 @@
 package io.seglog.replication.follower;
 
 import io.netty.buffer.ByteBuf;
+import io.seglog.membership.Member;
 import io.seglog.protocol.BatchView;
 import io.seglog.protocol.MalformedDataException;
 import io.seglog.protocol.MessageType;
 import io.seglog.protocol.RangeId;
+import io.seglog.protocol.Result;
 import io.seglog.protocol.SegmentId;
 import io.seglog.protocol.message.AppliedSeal;
 import io.seglog.protocol.message.BrokerIdentity;
+import io.seglog.protocol.message.Empty;
+import io.seglog.protocol.message.Liveness;
 import io.seglog.protocol.message.ProbeLeaderRequest;
 import io.seglog.protocol.message.ProbeLeaderResponse;
 import io.seglog.protocol.message.RangeState;
@@ -67,6 +71,8 @@ public final class FollowerReplicas {
     DataLoopContext loop = context.loop();
     loop.rpc().registerMessage(MessageType.REPLICATE, this::handleFrame);
     loop.rpc().registerMethod(PeerRequests.PROBE_LEADER, this::handleProbe);
+    loop.rpc().registerMethod(PeerRequests.SUSPEND_HEARTBEATS, this::handleSuspension);
+    loop.membership().addListener(context.getEventLoop(), this::onMemberChange);
     loop.store()
         .addCommitListener(() -> monitorsByStream.keySet().forEach(LeaderStream::onStoreChange));
     loop.environment()
@@ -100,10 +106,17 @@ public final class FollowerReplicas {
     return replica == null ? -1 : replica.publishedCommitOffset;
   }
 
-  /** Returns the route of a range whose leader currently replicates it to this broker. */
+  /**
+   * Returns the route of a range whose leader currently replicates it to this broker. The requester
+   * may have found that leader silent, so suspended heartbeats resume.
+   */
   public @Nullable Route findFollowedRoute(RangeId rangeId) {
     FollowerReplica replica = replicasByRange.get(rangeId);
-    return replica != null && replica.isFollowing() ? replica.route : null;
+    if (replica == null || !replica.isFollowing()) {
+      return null;
+    }
+    replica.stream.resumeHeartbeats();
+    return replica.route;
   }
 
   /** Returns the state with which a segment opened, if the failure of its leader is confirmed. */
@@ -263,11 +276,30 @@ public final class FollowerReplicas {
     return stream;
   }
 
+  private void handleSuspension(RpcCall<Empty, Empty> call) {
+    call.getChannel().getState(LeaderStream.class, this::createStream).suspendHeartbeats();
+    call.sendResult(Result.DONE);
+  }
+
+  private void onMemberChange(Member member) {
+    monitorsByStream.forEach((stream, monitor) -> {
+      if (stream.getLeader().getBrokerId() == member.getBrokerId()
+          && (member.liveness() != Liveness.ALIVE
+              || !member.identity().equals(stream.getLeader()))) {
+        monitor.onLeaderSuspected();
+      }
+    });
+  }
+
   private void handleProbe(RpcCall<ProbeLeaderRequest, ProbeLeaderResponse> call) {
     BrokerIdentity leader = call.getRequest().getLeader();
-    boolean receiving =
-        monitorsByStream.keySet().stream()
-            .anyMatch(stream -> stream.isReceiving() && stream.getLeader().equals(leader));
+    boolean receiving = false;
+    for (LeaderStream stream : monitorsByStream.keySet()) {
+      if (stream.isReceiving() && stream.getLeader().equals(leader)) {
+        receiving = true;
+        stream.resumeHeartbeats();
+      }
+    }
     call.sendResponse(
         ProbeLeaderResponse.newBuilder()
             .setBroker(context.loop().identity())

@@ -61,6 +61,15 @@ final class LeaderMonitor {
     probeLeader();
   }
 
+  /** Called when gossip suspects the leader, or reports another incarnation of it. */
+  void onLeaderSuspected() {
+    if (stream.adoptSuspicion()) {
+      unresponsiveTicks = stream.getSilentTicks();
+      respondedToProbe = false;
+      probeLeader();
+    }
+  }
+
   void onTick() {
     unresponsiveTicks = Math.min(unresponsiveTicks + 1, stream.getSilentTicks());
     Timeouts timeouts = context.timeouts();

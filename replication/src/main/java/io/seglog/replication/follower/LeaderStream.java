@@ -48,6 +48,11 @@ final class LeaderStream {
   private long pingCount;
   private long silentTicks;
   private long ticksSinceAcknowledgement;
+  private long suspensionTicksLeft;
+
+  /** Whether the last frame suspended the heartbeats, so that {@code silentTicks} is too low. */
+  private boolean silenceUncounted;
+
   private boolean paused;
 
   LeaderStream(
@@ -87,8 +92,39 @@ final class LeaderStream {
     return replicasBySlot.stream().filter(Objects::nonNull);
   }
 
+  /** Stops sending and expecting heartbeats, at the leader's request. */
+  void suspendHeartbeats() {
+    silentTicks = 0;
+    suspensionTicksLeft = context.timeouts().getSuspensionExpiryTicks();
+    silenceUncounted = true;
+  }
+
+  /** Ends a suspension. The acknowledgement makes a running leader send heartbeats again. */
+  void resumeHeartbeats() {
+    if (suspensionTicksLeft > 0) {
+      suspensionTicksLeft = 0;
+      acknowledgementTask.requestRun();
+    }
+  }
+
+  /**
+   * Counts the silence that gossip has observed instead of this stream. Returns false, and has no
+   * effect, if this stream has counted it too.
+   */
+  boolean adoptSuspicion() {
+    if (!silenceUncounted) {
+      return false;
+    }
+    silenceUncounted = false;
+    silentTicks = Math.max(silentTicks, context.timeouts().getSuspicionTicks());
+    resumeHeartbeats();
+    return true;
+  }
+
   void handleFrame(ByteBuf payload) {
     silentTicks = 0;
+    suspensionTicksLeft = 0;
+    silenceUncounted = false;
     if (!context.isStoreWritable()) {
       channel.close();
       return;
@@ -126,6 +162,11 @@ final class LeaderStream {
     if (usedSlotCount == 0) {
       return;
     }
+    if (suspensionTicksLeft > 1 && channel.isOpen()) {
+      suspensionTicksLeft--;
+      return;
+    }
+    resumeHeartbeats();
     if (!paused || !channel.isOpen()) {
       silentTicks++;
     }

@@ -49,6 +49,7 @@ final class FollowerLink {
   private final BrokerIdentity follower;
   private final RpcChannel channel;
   private final CoalescedTask flushTask;
+  private final HeartbeatSender heartbeats;
   private final Map<SegmentId, ActiveSegment> segmentsById = new LinkedHashMap<>();
   private final Queue<Integer> freeSlots = new ArrayDeque<>();
   private final Queue<PendingAppend> unacknowledgedAppends = new ArrayDeque<>();
@@ -73,6 +74,7 @@ final class FollowerLink {
     this.follower = follower;
     this.channel = channel;
     flushTask = new CoalescedTask(context.getEventLoop(), this::flushFrame);
+    heartbeats = new HeartbeatSender(context, channel);
   }
 
   BrokerIdentity getFollower() {
@@ -138,6 +140,7 @@ final class FollowerLink {
               .formatted(durableBatchCount, getSentBatchCount()));
     }
     silentTicks = 0;
+    heartbeats.resumeHeartbeats();
     // Rejections come first, because the counts include the batches that the follower discarded.
     while (payload.isReadable()) {
       ActiveSegment segment =
@@ -168,10 +171,16 @@ final class FollowerLink {
       return;
     }
     idleTicks = 0;
-    if (context.ticker().getTick() % context.timeouts().getLeaderHeartbeatTicks() == 0) {
-      reserveBytes(0);
+    if (heartbeats.isSuspended()) {
+      silentTicks = 0;
+    } else {
+      checkFollower();
     }
-    checkFollower();
+    heartbeats.onTick();
+  }
+
+  void resumeHeartbeats() {
+    heartbeats.resumeHeartbeats();
   }
 
   /** Closes the link, and takes the follower out of each of its segments. */
@@ -263,6 +272,7 @@ final class FollowerLink {
       current =
           channel.allocateMessage(MessageType.REPLICATE, Math.max(sizeBytes, frameCapacityBytes));
       frame = current;
+      heartbeats.recordFrame();
       flushTask.requestRun();
     }
     return current;

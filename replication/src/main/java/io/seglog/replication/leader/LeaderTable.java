@@ -52,6 +52,9 @@ public final class LeaderTable implements RangeLeaders {
             new LeaderCounters(peers),
             new ProducerExpiry(loop.settings().getValue(ReplicationSettings.PRODUCER_EXPIRY)));
     sweeper = new RangeSweeper(context);
+    loop.membership()
+        .addListener(
+            peers.getEventLoop(), member -> pipeline.resumeHeartbeats(member.getBrokerId()));
     peers.ticker().addTask(pipeline::onTick);
     peers.ticker().addTask(this::onTick);
     loop.membership().addListener(peers.getEventLoop(), _ -> sweeper.requestSweep());

@@ -133,6 +133,15 @@ final class WritePipeline {
   }
 
   /** Returns whether further ticks are needed. */
+  /** Makes the links to a broker detect its failure, after gossip has reported a change. */
+  void resumeHeartbeats(int brokerId) {
+    for (FollowerLink link : linksByKey.values()) {
+      if (link.getFollower().getBrokerId() == brokerId) {
+        link.resumeHeartbeats();
+      }
+    }
+  }
+
   boolean onTick() {
     List.copyOf(linksByKey.values()).forEach(FollowerLink::onTick);
     checkCapacity();

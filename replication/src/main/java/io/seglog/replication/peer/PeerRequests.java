@@ -44,6 +44,10 @@ public final class PeerRequests {
       new RpcMethod<>(
           MessageType.PROBE_LEADER, ProbeLeaderRequest.parser(), ProbeLeaderResponse.parser());
 
+  /** Sent on a replication connection. The leader's next frame ends the suspension. */
+  public static final RpcMethod<Empty, Empty> SUSPEND_HEARTBEATS =
+      new RpcMethod<>(MessageType.SUSPEND_HEARTBEATS, Empty.parser(), Empty.parser());
+
   /** Reads a replica's batches, committed or not. */
   public static final RpcMethod<ReadSegmentRequest, Empty> READ_TAIL =
       new RpcMethod<>(MessageType.READ_TAIL, ReadSegmentRequest.parser(), Empty.parser());

@@ -11,6 +11,20 @@ public record Timeouts(long failureTicks) {
     return failureTicks * 4 / 10;
   }
 
+  /** Time without entries after which a leader suspends the heartbeats of a connection. */
+  public long getHeartbeatLingerTicks() {
+    return failureTicks * 2;
+  }
+
+  public long getSuspensionRenewalTicks() {
+    return failureTicks * 20;
+  }
+
+  /** Time after which a follower ends a suspension of heartbeats that was not renewed. */
+  public long getSuspensionExpiryTicks() {
+    return failureTicks * 30;
+  }
+
   /** Silence after which a peer is suspected: it gets no new segments, and it is probed. */
   public long getSuspicionTicks() {
     return failureTicks * 8 / 10;
