@@ -16,6 +16,14 @@ public interface EventLoop extends Executor {
   Cancellable schedule(long delayNanos, Runnable task);
 
   /**
+   * As {@link #schedule}, for one run of a periodic task. The loop may move the run by up to 25 ms,
+   * so that periodic tasks share wakeups.
+   */
+  default Cancellable scheduleTick(long delayNanos, Runnable task) {
+    return schedule(delayNanos, task);
+  }
+
+  /**
    * Runs {@code task} with a fixed delay between runs. A pause of any length produces one run, so a
    * timeout that is counted in runs excludes this process's own pauses and stretches under load.
    */

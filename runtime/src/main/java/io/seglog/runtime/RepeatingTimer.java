@@ -12,13 +12,13 @@ final class RepeatingTimer implements Cancellable {
     this.eventLoop = eventLoop;
     this.delayNanos = delayNanos;
     this.task = task;
-    nextRun = eventLoop.schedule(delayNanos, this::runTask);
+    nextRun = eventLoop.scheduleTick(delayNanos, this::runTask);
   }
 
   private void runTask() {
     task.run();
     if (!cancelled) {
-      nextRun = eventLoop.schedule(delayNanos, this::runTask);
+      nextRun = eventLoop.scheduleTick(delayNanos, this::runTask);
     }
   }
 

@@ -94,5 +94,10 @@ record ShardContext(
     public Cancellable schedule(long delayNanos, Runnable task) {
       return delegate.schedule(delayNanos, () -> guard.execute(task));
     }
+
+    @Override
+    public Cancellable scheduleTick(long delayNanos, Runnable task) {
+      return delegate.scheduleTick(delayNanos, () -> guard.execute(task));
+    }
   }
 }

@@ -40,7 +40,7 @@ public final class Ticker {
   public void requestTick() {
     if (!scheduled) {
       scheduled = true;
-      eventLoop.schedule(TICK_NANOS, this::runTasks);
+      eventLoop.scheduleTick(TICK_NANOS, this::runTasks);
     }
   }
 

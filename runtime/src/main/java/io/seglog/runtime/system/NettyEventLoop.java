@@ -11,8 +11,11 @@ import java.util.concurrent.TimeUnit;
 
 /** An {@link EventLoop} on one Netty I/O thread. */
 final class NettyEventLoop implements EventLoop {
+  private static final long TICK_GRID_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
+
   private final IoEventLoop ioLoop;
   private final SystemHost host;
+  private final long gridOriginNanos = System.nanoTime();
 
   NettyEventLoop(ThreadFactory threadFactory, SystemHost host) {
     ioLoop =
@@ -34,6 +37,17 @@ final class NettyEventLoop implements EventLoop {
   public Cancellable schedule(long delayNanos, Runnable task) {
     Future<?> timer = ioLoop.schedule(() -> runGuarded(task), delayNanos, TimeUnit.NANOSECONDS);
     return () -> timer.cancel(false);
+  }
+
+  @Override
+  public Cancellable scheduleTick(long delayNanos, Runnable task) {
+    if (delayNanos % TICK_GRID_NANOS != 0) {
+      return schedule(delayNanos, task);
+    }
+    long sinceGridNanos =
+        Math.floorMod(System.nanoTime() - gridOriginNanos + TICK_GRID_NANOS / 2, TICK_GRID_NANOS)
+            - TICK_GRID_NANOS / 2;
+    return schedule(delayNanos - sinceGridNanos, task);
   }
 
   IoEventLoop getIoLoop() {
