@@ -63,7 +63,9 @@ final class LeaderMonitor {
 
   /** Called when gossip suspects the leader, or reports another incarnation of it. */
   void onLeaderSuspected() {
-    if (stream.adoptSuspicion()) {
+    long previousSilentTicks = stream.getSilentTicks();
+    stream.adoptSuspicion();
+    if (stream.getSilentTicks() > previousSilentTicks) {
       unresponsiveTicks = stream.getSilentTicks();
       respondedToProbe = false;
       probeLeader();

@@ -50,8 +50,8 @@ final class LeaderStream {
   private long ticksSinceAcknowledgement;
   private long suspensionTicksLeft;
 
-  /** Whether the last frame suspended the heartbeats, so that {@code silentTicks} is too low. */
-  private boolean silenceUncounted;
+  /** The silence during a suspension of heartbeats, which {@code silentTicks} excludes. */
+  private long suspendedSilentTicks;
 
   private boolean paused;
 
@@ -96,7 +96,7 @@ final class LeaderStream {
   void suspendHeartbeats() {
     silentTicks = 0;
     suspensionTicksLeft = context.timeouts().getSuspensionExpiryTicks();
-    silenceUncounted = true;
+    suspendedSilentTicks = 0;
   }
 
   /** Ends a suspension. The acknowledgement makes a running leader send heartbeats again. */
@@ -107,24 +107,21 @@ final class LeaderStream {
     }
   }
 
-  /**
-   * Counts the silence that gossip has observed instead of this stream. Returns false, and has no
-   * effect, if this stream has counted it too.
-   */
-  boolean adoptSuspicion() {
-    if (!silenceUncounted) {
-      return false;
-    }
-    silenceUncounted = false;
-    silentTicks = Math.max(silentTicks, context.timeouts().getSuspicionTicks());
+  /** Ends a suspension, and counts its silence up to the suspicion timeout after all. */
+  void adoptSuspicion() {
+    long suspicionTicks = context.timeouts().getSuspicionTicks();
+    silentTicks =
+        Math.max(silentTicks, Math.min(silentTicks + suspendedSilentTicks, suspicionTicks));
+    suspendedSilentTicks = 0;
     resumeHeartbeats();
-    return true;
   }
 
   void handleFrame(ByteBuf payload) {
     silentTicks = 0;
-    suspensionTicksLeft = 0;
-    silenceUncounted = false;
+    suspendedSilentTicks = 0;
+    if (!payload.isReadable()) {
+      suspensionTicksLeft = 0;
+    }
     if (!context.isStoreWritable()) {
       channel.close();
       return;
@@ -162,8 +159,9 @@ final class LeaderStream {
     if (usedSlotCount == 0) {
       return;
     }
-    if (suspensionTicksLeft > 1 && channel.isOpen()) {
+    if (suspensionTicksLeft > 1 && channel.isOpen() && !paused) {
       suspensionTicksLeft--;
+      suspendedSilentTicks++;
       return;
     }
     resumeHeartbeats();

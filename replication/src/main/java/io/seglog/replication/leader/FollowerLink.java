@@ -140,7 +140,10 @@ final class FollowerLink {
               .formatted(durableBatchCount, getSentBatchCount()));
     }
     silentTicks = 0;
-    heartbeats.resumeHeartbeats();
+    if (!isAwaitingFollower() && !payload.isReadable()) {
+      // The follower sends heartbeats, so it expects them too.
+      heartbeats.resumeHeartbeats();
+    }
     // Rejections come first, because the counts include the batches that the follower discarded.
     while (payload.isReadable()) {
       ActiveSegment segment =
@@ -160,10 +163,10 @@ final class FollowerLink {
     updateThrottling();
   }
 
-  void onTick() {
+  void onTick(int linkCount) {
     ticksSinceProgress++;
     updateThrottling();
-    if (segmentsById.isEmpty() && unacknowledgedAppends.isEmpty() && roundTrips.isEmpty()) {
+    if (segmentsById.isEmpty() && !isAwaitingFollower()) {
       silentTicks = 0;
       if (++idleTicks >= IDLE_TIMEOUT_TICKS) {
         close("it is idle");
@@ -171,12 +174,16 @@ final class FollowerLink {
       return;
     }
     idleTicks = 0;
-    if (heartbeats.isSuspended()) {
+    if (heartbeats.isSuspended() && !isAwaitingFollower()) {
       silentTicks = 0;
     } else {
       checkFollower();
     }
-    heartbeats.onTick();
+    if (silentTicks >= context.timeouts().getLeaderHeartbeatTicks()) {
+      // Heartbeats distinguish a slow disk from a silent follower.
+      heartbeats.resumeHeartbeats();
+    }
+    heartbeats.onTick(linkCount);
   }
 
   void resumeHeartbeats() {
@@ -205,6 +212,10 @@ final class FollowerLink {
     segmentsById.values().forEach(segment -> segment.dropFollower(this));
     segmentsById.clear();
     completeRoundTrips(sentPingCount);
+  }
+
+  private boolean isAwaitingFollower() {
+    return !unacknowledgedAppends.isEmpty() || !roundTrips.isEmpty();
   }
 
   private void checkFollower() {

@@ -132,7 +132,6 @@ final class WritePipeline {
     throttlingLinkCount += delta;
   }
 
-  /** Returns whether further ticks are needed. */
   /** Makes the links to a broker detect its failure, after gossip has reported a change. */
   void resumeHeartbeats(int brokerId) {
     for (FollowerLink link : linksByKey.values()) {
@@ -142,8 +141,9 @@ final class WritePipeline {
     }
   }
 
+  /** Returns whether further ticks are needed. */
   boolean onTick() {
-    List.copyOf(linksByKey.values()).forEach(FollowerLink::onTick);
+    List.copyOf(linksByKey.values()).forEach(link -> link.onTick(linksByKey.size()));
     checkCapacity();
     return !linksByKey.isEmpty();
   }

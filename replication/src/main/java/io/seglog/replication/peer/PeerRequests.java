@@ -44,7 +44,7 @@ public final class PeerRequests {
       new RpcMethod<>(
           MessageType.PROBE_LEADER, ProbeLeaderRequest.parser(), ProbeLeaderResponse.parser());
 
-  /** Sent on a replication connection. The leader's next frame ends the suspension. */
+  /** Sent on a replication connection. The leader's next heartbeat ends the suspension. */
   public static final RpcMethod<Empty, Empty> SUSPEND_HEARTBEATS =
       new RpcMethod<>(MessageType.SUSPEND_HEARTBEATS, Empty.parser(), Empty.parser());
 

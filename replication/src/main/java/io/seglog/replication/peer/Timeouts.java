@@ -11,11 +11,6 @@ public record Timeouts(long failureTicks) {
     return failureTicks * 4 / 10;
   }
 
-  /** Time without entries after which a leader suspends the heartbeats of a connection. */
-  public long getHeartbeatLingerTicks() {
-    return failureTicks * 2;
-  }
-
   public long getSuspensionRenewalTicks() {
     return failureTicks * 20;
   }
