@@ -1,11 +1,15 @@
 package io.seglog.cli.launcher;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import java.io.IOException;
 import java.net.DatagramSocket;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.ServerSocket;
+import java.nio.file.Path;
 import java.util.OptionalInt;
+import java.util.Scanner;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.stream.IntStream;
 
@@ -14,10 +18,11 @@ public final class Ports {
   public static final String HOST = "127.0.0.1";
   private static final int PORTS_PER_BROKER = 3;
   private static final int MAX_PORT = 65535;
-  // Below Linux's ephemeral range, in which an outgoing connection could take the port of a broker
-  // that is restarting.
-  private static final int FIRST_RANDOM_PORT = 22000;
-  private static final int LAST_RANDOM_PORT = 32000;
+  private static final int RANDOM_PORT_COUNT = 10_000;
+  private static final int LAST_RANDOM_PORT = 32_000;
+  private static final int FIRST_UNPRIVILEGED_PORT = 1024;
+  private static final Path EPHEMERAL_RANGE_FILE =
+      Path.of("/proc/sys/net/ipv4/ip_local_port_range");
   private static final int MAX_ATTEMPT_COUNT = 100;
 
   private Ports() {}
@@ -25,9 +30,10 @@ public final class Ports {
   /** Returns a base port at which the ports of {@code brokerCount} brokers are free. */
   public static int findFreeBasePort(int brokerCount) {
     int portCount = brokerCount * PORTS_PER_BROKER;
-    int candidateCount = LAST_RANDOM_PORT - FIRST_RANDOM_PORT - portCount;
+    int firstPort = findLastRandomPort() - RANDOM_PORT_COUNT;
+    int candidateCount = RANDOM_PORT_COUNT - portCount;
     for (int attempt = 0; attempt < MAX_ATTEMPT_COUNT && candidateCount > 0; attempt++) {
-      int basePort = FIRST_RANDOM_PORT + ThreadLocalRandom.current().nextInt(candidateCount);
+      int basePort = firstPort + ThreadLocalRandom.current().nextInt(candidateCount);
       if (findUsedPort(basePort, portCount).isEmpty()) {
         return basePort;
       }
@@ -56,6 +62,20 @@ public final class Ports {
       throw new LauncherException(
           "port %d of broker %d is in use; stop the process that uses it, or choose other ports with --base-port"
               .formatted(usedPort.getAsInt(), brokerId));
+    }
+  }
+
+  /**
+   * Stays below the ephemeral range, in which a connection could take a restarting broker's port.
+   */
+  private static int findLastRandomPort() {
+    try (var scanner = new Scanner(EPHEMERAL_RANGE_FILE, UTF_8)) {
+      int firstEphemeralPort = scanner.nextInt();
+      return firstEphemeralPort < FIRST_UNPRIVILEGED_PORT + RANDOM_PORT_COUNT
+          ? LAST_RANDOM_PORT
+          : Math.min(firstEphemeralPort, LAST_RANDOM_PORT);
+    } catch (IOException e) {
+      return LAST_RANDOM_PORT;
     }
   }
 

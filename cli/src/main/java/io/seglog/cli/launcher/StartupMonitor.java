@@ -208,8 +208,9 @@ final class StartupMonitor {
     }
   }
 
+  /** Probes the listener that a broker binds last, because it exits if any bind fails. */
   private static boolean isListening(LocalBroker broker) {
-    Address address = Address.parse(broker.address());
+    Address address = Address.parse(broker.httpAddress());
     try (var socket = new Socket()) {
       socket.connect(
           new InetSocketAddress(address.host(), address.port()), (int) REQUEST_TIMEOUT.toMillis());
