@@ -35,6 +35,11 @@ public record Member(
 
   /** Returns whether new segments should be placed on this broker. */
   public boolean acceptsSegments() {
-    return liveness == Liveness.ALIVE && state == BrokerState.ACTIVE && !load.getRefusesSegments();
+    return liveness == Liveness.ALIVE && mayAcceptSegments();
+  }
+
+  /** Like {@link #acceptsSegments}, but also true while the broker is only suspected. */
+  public boolean mayAcceptSegments() {
+    return !isDead() && state == BrokerState.ACTIVE && !load.getRefusesSegments();
   }
 }

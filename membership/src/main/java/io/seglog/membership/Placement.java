@@ -1,5 +1,6 @@
 package io.seglog.membership;
 
+import io.seglog.membership.placement.FailureDomains;
 import java.util.List;
 import java.util.function.IntPredicate;
 import java.util.function.ToLongFunction;
@@ -19,6 +20,15 @@ public interface Placement {
    * Returns fewer than two only if too few brokers are usable.
    */
   List<Member> selectFollowers(Member leader, IntPredicate isExcluded, RandomGenerator random);
+
+  /**
+   * Like {@link #selectFollowers}, but prefers a suspected or excluded peer in another failure
+   * domain to a healthy one in the leader's own. Only confirmed failures thus colocate the two.
+   */
+  List<Member> selectRemoteFollowers(
+      Member leader, IntPredicate isExcluded, RandomGenerator random);
+
+  FailureDomains getFailureDomains();
 
   /** Returns a lightly loaded peer to which the local broker can hand a range, or null. */
   @Nullable Member selectNextLeader(IntPredicate isExcluded, RandomGenerator random);

@@ -13,6 +13,7 @@ interface Scenario {
       case 2 -> new ShardOutageScenario();
       case 3, 4 -> new RollbackScenario();
       case 5 -> new ElasticityScenario();
+      case 6 -> new DatacenterOutageScenario();
       default -> new MixedFaultScenario();
     };
   }

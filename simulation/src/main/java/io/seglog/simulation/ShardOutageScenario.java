@@ -2,7 +2,6 @@ package io.seglog.simulation;
 
 import static java.util.Objects.requireNonNull;
 
-import io.seglog.membership.ShardMap;
 import io.seglog.metadata.hosting.HostingSettings;
 import io.seglog.protocol.TopicNames;
 import io.seglog.protocol.message.ShardInfo;
@@ -42,7 +41,7 @@ final class ShardOutageScenario implements Scenario {
   @Override
   public void runRound(SimulatedCluster cluster, Workload workload) {
     Sampler sampler = cluster.getSampler();
-    ShardInfo shard = sampler.drawElement(getShardMap(cluster).listShards());
+    ShardInfo shard = sampler.drawElement(cluster.getShardMap().listShards());
 
     for (int brokerId :
         sampler.drawElements(shard.getVoterIdsList(), shard.getVoterIdsCount() / 2 + 1)) {
@@ -62,22 +61,12 @@ final class ShardOutageScenario implements Scenario {
 
   private static boolean hasQuorum(SimulatedCluster cluster, String topicName) {
     List<Integer> voterIds =
-        requireNonNull(getShardMap(cluster).findShardByHash(TopicNames.hashName(topicName)))
+        requireNonNull(cluster.getShardMap().findShardByHash(TopicNames.hashName(topicName)))
             .getVoterIdsList();
     long runningCount =
         voterIds.stream()
             .flatMap(id -> cluster.findBroker(id).flatMap(SimulatedBroker::findInstance).stream())
             .count();
     return runningCount > voterIds.size() / 2;
-  }
-
-  private static ShardMap getShardMap(SimulatedCluster cluster) {
-    return cluster.getBrokers().stream()
-        .flatMap(broker -> broker.findInstance().stream())
-        .findFirst()
-        .orElseThrow()
-        .controlLoop()
-        .membership()
-        .getShardMap();
   }
 }

@@ -17,6 +17,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -64,11 +65,30 @@ public class TestCluster implements AutoCloseable {
         options);
   }
 
-  /** Waits until restarted brokers have caught up, so that the next kill is a single failure. */
-  public void waitUntilSafeToStop() {
-    waitUntil(
-        "any one broker is safe to stop",
-        () -> getAdmin().getClusterHealth().join().getStopBlockersCount() == 0);
+  /** Waits until an operator could start the next maintenance step. */
+  public void waitUntilHealthy() {
+    if (!Polling.waitUntil(TIMEOUT, () -> findProblem().isEmpty())) {
+      throw new AssertionError(
+          "the cluster is not healthy after timeout=" + TIMEOUT + ": " + findProblem());
+    }
+  }
+
+  /**
+   * Returns the last paragraph of {@code cluster status}, unless it says healthy and safe to stop.
+   */
+  public Optional<String> findProblem() {
+    requireNoUnexpectedExit();
+    CommandResult status = runCommand("cluster status");
+    return status.output().contains(" is healthy: ")
+            && status.output().contains("Any one broker is safe to stop")
+        ? Optional.empty()
+        : Optional.of(status.output().replaceFirst("(?s).*\n\n", "") + status.error());
+  }
+
+  /** Unlike {@link #findProblem}, also reports new seals, so it needs a cluster without load. */
+  public Optional<String> findMissingCopies() {
+    long count = getAdmin().getClusterHealth().join().getCounts().getUnderReplicatedCount();
+    return count == 0 ? Optional.empty() : Optional.of(count + " segments lack a copy");
   }
 
   public void addBrokers(int addedCount) {

@@ -3,7 +3,6 @@ package io.seglog.systemtests;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.seglog.protocol.message.BrokerIdentity;
-import io.seglog.protocol.message.ClusterHealth;
 import io.seglog.protocol.message.SegmentInfo;
 import java.util.List;
 import java.util.stream.Collectors;
@@ -87,14 +86,9 @@ class OperatorCommandsTest {
   }
 
   private void requireHealthyClusterWithAllRecords() {
+    cluster.waitUntilHealthy();
     TestCluster.waitUntil(
-        "the cluster has no problem",
-        () -> {
-          ClusterHealth health = cluster.getAdmin().getClusterHealth().join();
-          return health.getProblemsCount() == 0
-              && health.getStopBlockersCount() == 0
-              && health.getCounts().getUnderReplicatedCount() == 0;
-        });
+        "every segment has three copies", () -> cluster.findMissingCopies().isEmpty());
     assertThat(listSegments())
         .filteredOn(SegmentInfo::hasEndOffset)
         .extracting(SegmentInfo::getCompleteReplicaMask)

@@ -12,6 +12,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.function.IntPredicate;
 import java.util.function.LongSupplier;
+import java.util.function.Predicate;
 import java.util.function.ToLongFunction;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
@@ -28,12 +29,17 @@ public final class RingPlacement implements Placement {
   /** {@code topologyVersion} must increase after a member is added, lost, removed or relocated. */
   public RingPlacement(Membership membership, LongSupplier topologyVersion) {
     this.membership = membership;
-    topology = new VersionedCache<>(topologyVersion, this::buildTopology);
+    topology =
+        new VersionedCache<>(topologyVersion, () -> new Topology(Topology.listBrokers(membership)));
   }
 
   @Override
   public List<Member> listPeers() {
-    return getPeerSet(membership.getLocalMember()).peers().stream()
+    return listPeers(membership.getLocalMember());
+  }
+
+  private List<Member> listPeers(Member member) {
+    return getPeerSet(member).peers().stream()
         .map(peer -> membership.findMember(peer.getBrokerId()))
         .filter(Objects::nonNull)
         .toList();
@@ -52,6 +58,30 @@ public final class RingPlacement implements Placement {
             || PlacementCosts.prefersFirst(computePairCost(first), computePairCost(second), random)
         ? first
         : second;
+  }
+
+  @Override
+  public List<Member> selectRemoteFollowers(
+      Member leader, IntPredicate isExcluded, RandomGenerator random) {
+    FailureDomains domains = getFailureDomains();
+    Predicate<Member> isColocated =
+        member -> domains.sharesDomain(leader.getBrokerId(), member.getBrokerId());
+    List<Member> healthyFollowers = selectFollowers(leader, isExcluded, random);
+    List<Member> followers = new ArrayList<>(healthyFollowers);
+    if (followers.removeIf(isColocated)) {
+      List<Member> remotePeers =
+          listPeers(leader).stream()
+              .filter(isColocated.negate().and(Member::mayAcceptSegments))
+              .toList();
+      addFollowers(leader, followers, remotePeers, random);
+      addFollowers(leader, followers, healthyFollowers, random);
+    }
+    return followers;
+  }
+
+  @Override
+  public FailureDomains getFailureDomains() {
+    return topology.getValue().getFailureDomains();
   }
 
   @Override
@@ -115,19 +145,39 @@ public final class RingPlacement implements Placement {
     return List.of();
   }
 
-  /** Combines any usable peers when most pairs are unusable, as with a data center down. */
+  /**
+   * Combines any usable peers when most pairs are unusable, as with a data center down. Two
+   * followers in one domain survive its outage, unlike a follower in the leader's domain.
+   */
   private List<Member> selectFallbackFollowers(
       Member leader, IntPredicate isExcluded, RandomGenerator random) {
     List<Member> candidates = listCandidates(leader, FOLLOWER_COUNT, isExcluded);
-    List<BrokerInfo> holders = new ArrayList<>(List.of(leader.info()));
+    FailureDomains domains = getFailureDomains();
+    List<Member> remoteCandidates =
+        candidates.stream()
+            .filter(member -> !domains.sharesDomain(leader.getBrokerId(), member.getBrokerId()))
+            .toList();
     List<Member> followers = new ArrayList<>(FOLLOWER_COUNT);
-    while (followers.size() < FOLLOWER_COUNT && !candidates.isEmpty()) {
-      Member follower = sampleByLoad(filterByMinOverlap(candidates, holders), random);
-      candidates.removeIf(candidate -> candidate.getBrokerId() == follower.getBrokerId());
-      holders.add(follower.info());
-      followers.add(follower);
-    }
+    addFollowers(leader, followers, remoteCandidates, random);
+    addFollowers(leader, followers, candidates, random);
     return followers;
+  }
+
+  /** Fills {@code followers} with the candidates that share the fewest data centers and racks. */
+  private static void addFollowers(
+      Member leader, List<Member> followers, List<Member> candidates, RandomGenerator random) {
+    while (followers.size() < FOLLOWER_COUNT) {
+      List<BrokerInfo> holders = new ArrayList<>(List.of(leader.info()));
+      List<Member> remaining = new ArrayList<>(candidates);
+      for (Member follower : followers) {
+        holders.add(follower.info());
+        remaining.removeIf(candidate -> candidate.getBrokerId() == follower.getBrokerId());
+      }
+      if (remaining.isEmpty()) {
+        return;
+      }
+      followers.add(sampleByLoad(filterByMinOverlap(remaining, holders), random));
+    }
   }
 
   /**
@@ -180,14 +230,6 @@ public final class RingPlacement implements Placement {
 
   private PeerSet getPeerSet(Member member) {
     return topology.getValue().getPeerSet(member.info());
-  }
-
-  private Topology buildTopology() {
-    return new Topology(
-        membership.listMembers().stream()
-            .filter(member -> !membership.isLost(member.identity()))
-            .map(Member::info)
-            .toList());
   }
 
   private static List<Member> filterByMinOverlap(

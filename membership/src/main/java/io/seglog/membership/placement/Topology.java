@@ -1,5 +1,7 @@
 package io.seglog.membership.placement;
 
+import io.seglog.membership.Member;
+import io.seglog.membership.Membership;
 import io.seglog.protocol.Hashes;
 import io.seglog.protocol.message.BrokerInfo;
 import java.util.ArrayList;
@@ -37,11 +39,13 @@ final class Topology {
 
   private final List<BrokerInfo> brokers;
   private final List<List<BrokerInfo>> rings;
+  private final FailureDomains failureDomains;
   private final Function<BrokerInfo, String> domainFunction;
   private final Map<Integer, PeerSet> peerSetsById = new ConcurrentHashMap<>();
 
   Topology(List<BrokerInfo> unorderedBrokers) {
     brokers = unorderedBrokers.stream().sorted(RING_ORDER).toList();
+    failureDomains = new FailureDomains(brokers);
     domainFunction =
         countDistinct(BrokerInfo::getDatacenter) == 1
                 && countDistinct(BrokerInfo::getRack) <= MAX_RACK_RING_COUNT
@@ -52,6 +56,18 @@ final class Topology {
             brokers.stream()
                 .collect(Collectors.groupingBy(domainFunction, TreeMap::new, Collectors.toList()))
                 .values());
+  }
+
+  /** Returns the members that are not lost. */
+  static List<BrokerInfo> listBrokers(Membership membership) {
+    return membership.listMembers().stream()
+        .filter(member -> !membership.isLost(member.identity()))
+        .map(Member::info)
+        .toList();
+  }
+
+  FailureDomains getFailureDomains() {
+    return failureDomains;
   }
 
   /** Returns the brokers of all domains in hash order. */

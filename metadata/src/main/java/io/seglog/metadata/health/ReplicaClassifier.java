@@ -6,6 +6,7 @@ import io.seglog.metadata.MetadataSettings;
 import io.seglog.metadata.state.ReplicaSet;
 import io.seglog.protocol.message.BrokerIdentity;
 import io.seglog.protocol.message.BrokerState;
+import io.seglog.protocol.message.Liveness;
 import io.seglog.runtime.Clock;
 import io.seglog.runtime.config.Settings;
 import java.util.List;
@@ -31,6 +32,11 @@ public record ReplicaClassifier(Membership membership, Clock clock, long gracePe
         replica,
         member ->
             !member.isDead() && member.identity().getIncarnation() == replica.getIncarnation());
+  }
+
+  boolean isRunningUnsuspected(BrokerIdentity replica) {
+    return isRunning(replica)
+        && matchesMember(replica, member -> member.liveness() == Liveness.ALIVE);
   }
 
   public boolean isReadable(BrokerIdentity replica) {

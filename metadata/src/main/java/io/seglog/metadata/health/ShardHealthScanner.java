@@ -1,5 +1,6 @@
 package io.seglog.metadata.health;
 
+import io.seglog.membership.placement.FailureDomains;
 import io.seglog.metadata.state.ReplicaSet;
 import io.seglog.metadata.state.SealedSegments;
 import io.seglog.metadata.state.Topic;
@@ -10,7 +11,6 @@ import io.seglog.protocol.message.SegmentDescription;
 import io.seglog.protocol.message.ShardHealth;
 import io.seglog.protocol.message.StalledRange;
 import java.util.List;
-import java.util.Objects;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.Predicate;
@@ -23,12 +23,14 @@ public final class ShardHealthScanner {
   private static final long COMPLETION_TIMEOUT_MILLIS = 10_000;
 
   private final ReplicaClassifier classifier;
+  private final FailureDomains domains;
   private final ShardHealth.Builder health = ShardHealth.newBuilder();
   private final SegmentCounts.Builder counts = health.getCountsBuilder();
   private final Set<Integer> criticalBrokerIds = new TreeSet<>();
 
   private ShardHealthScanner(ReplicaClassifier classifier) {
     this.classifier = classifier;
+    domains = FailureDomains.of(classifier.membership());
   }
 
   public static ShardHealth scanShard(
@@ -51,16 +53,14 @@ public final class ShardHealthScanner {
   private void addActiveSegment(Topic topic, SegmentDescription description) {
     List<BrokerIdentity> replicas = description.getSegment().getReplicasList();
     counts.setActiveCount(counts.getActiveCount() + 1);
-    if (countDatacenters(replicas) < replicas.size()) {
-      counts.setColocatedCount(counts.getColocatedCount() + 1);
-    }
+    checkColocation(listBrokerIds(replicas, _ -> true));
     countReplicas(replicas, 1);
     for (BrokerIdentity replica : replicas) {
       health.putActiveCountsByBroker(
           replica.getBrokerId(),
           health.getActiveCountsByBrokerOrDefault(replica.getBrokerId(), 0) + 1);
     }
-    List<Integer> runningIds = listBrokerIds(replicas, classifier::isRunning);
+    List<Integer> runningIds = listBrokerIds(replicas, classifier::isRunningUnsuspected);
     if (runningIds.size() < ReplicaSet.FULL_SIZE) {
       criticalBrokerIds.addAll(runningIds);
     }
@@ -105,13 +105,15 @@ public final class ShardHealthScanner {
     }
   }
 
-  private long countDatacenters(List<BrokerIdentity> replicas) {
-    return replicas.stream()
-        .map(replica -> classifier.membership().findMember(replica.getBrokerId()))
-        .filter(Objects::nonNull)
-        .map(member -> member.info().getDatacenter())
-        .distinct()
-        .count();
+  private void checkColocation(List<Integer> brokerIds) {
+    int leaderId = brokerIds.getFirst();
+    if (domains.classifyReplicas(leaderId, brokerIds.subList(1, brokerIds.size()))
+        == FailureDomains.Colocation.LEADER_AND_FOLLOWER) {
+      counts.setColocatedCount(counts.getColocatedCount() + 1);
+      if (!health.getCriticalDomainsList().contains(domains.getDomain(leaderId))) {
+        health.addCriticalDomains(domains.getDomain(leaderId));
+      }
+    }
   }
 
   private void countReplicas(List<BrokerIdentity> replicas, long segmentCount) {

@@ -456,9 +456,10 @@ final class LedRange implements LeaderRange {
   SealAndOpen.Builder planNextState(boolean sealsRecords) {
     boolean busy =
         sealsRecords && activity.getIdleNanos(committedBytes) <= getMaxSegmentAgeNanos() / 2;
+    boolean sealsEmptySegment = state.hasActiveSegment() && !sealsRecords;
     return context
         .planner()
-        .planSuccessor(busy || queue.hasAppends(), committedBytes, rollTarget)
+        .planSuccessor(busy || queue.hasAppends(), sealsEmptySegment, committedBytes, rollTarget)
         .setRange(rangeId.toKey())
         .setExpectedEpoch(state.getEpoch());
   }

@@ -1,12 +1,9 @@
 package io.seglog.replication.leader;
 
-import io.seglog.membership.Member;
-import io.seglog.membership.Membership;
 import io.seglog.protocol.Failures;
 import io.seglog.protocol.message.ErrorCode;
 import io.seglog.replication.peer.Ticker;
 import io.seglog.replication.producer.ProducerTable;
-import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
 
@@ -21,9 +18,6 @@ final class RangeSweeper {
   /** Other rolls mostly follow a failure, when the remaining brokers have the least spare CPU. */
   private static final int MAX_ROLLS_PER_TICK = 16;
 
-  /** Limit on the rolls that only spread replicas over more data centers. */
-  private static final int MAX_SPREADING_ROLLS_PER_SECOND = 32;
-
   private static final int UNLOAD_SECONDS = 30;
   private static final int EXPIRY_INTERVAL_SECONDS = 10;
 
@@ -32,14 +26,13 @@ final class RangeSweeper {
   private static final int ACTIVE_REFRESH_SECONDS = 120;
 
   private final LeaderContext context;
-  private final Membership membership;
+
   private long lastSampleNanos;
   private boolean sweepRequested;
   private long postponementEndTick = Long.MIN_VALUE;
 
   RangeSweeper(LeaderContext context) {
     this.context = context;
-    membership = context.getLoop().membership();
   }
 
   /** Looks for ranges to roll at the next tick. */
@@ -72,8 +65,7 @@ final class RangeSweeper {
     }
     if (sweepRequested && !loadedRanges.isEmpty() && context.getTick() >= postponementEndTick) {
       sweepRequested = false;
-      new RollPass(newSecond ? MAX_SPREADING_ROLLS_PER_SECOND : 0)
-          .startRolls(List.copyOf(loadedRanges));
+      new RollPass().startRolls(List.copyOf(loadedRanges));
     }
   }
 
@@ -117,15 +109,8 @@ final class RangeSweeper {
   /** Compares each segment with the placement that a new segment would get now. */
   private final class RollPass {
     private final boolean handingOver = context.planner().shouldHandOver();
-    private final List<Member> offeredFollowers = context.planner().selectHealthyFollowers();
-    private final String localDatacenter = membership.getLocalMember().info().getDatacenter();
-    private final int offeredDatacenterCount = countRemoteDatacenters(offeredFollowers);
+    private final FollowerOffer offer = new FollowerOffer(context);
     private final long nowNanos = context.getNanoTime();
-    private int remainingSpreadingRolls;
-
-    RollPass(int maxSpreadingRolls) {
-      remainingSpreadingRolls = maxSpreadingRolls;
-    }
 
     void startRolls(List<LedRange> ranges) {
       // A random start keeps the ranges of a failed shard from taking every turn.
@@ -151,37 +136,7 @@ final class RangeSweeper {
       }
       return handingOver
           || nowNanos - segment.getOpenedAtNanos() >= range.getMaxSegmentAgeNanos()
-          || (!offeredFollowers.isEmpty() && needsOtherFollowers(segment));
-    }
-
-    private boolean needsOtherFollowers(ActiveSegment segment) {
-      var followers = new ArrayList<Member>(2);
-      for (FollowerLink link : segment.listLinks()) {
-        Member follower = membership.findMember(link.getFollower().getBrokerId());
-        if (!segment.isLive(link) || follower == null || context.planner().isLeaving(follower)) {
-          return true;
-        }
-        followers.add(follower);
-      }
-      if (offeredFollowers.size() != followers.size()) {
-        return offeredFollowers.size() > followers.size();
-      }
-      return offeredDatacenterCount > countRemoteDatacenters(followers)
-          && remainingSpreadingRolls-- > 0;
-    }
-
-    /** Counts the data centers of at most two followers, other than the local one. */
-    private int countRemoteDatacenters(List<Member> followers) {
-      int count = 0;
-      String previous = localDatacenter;
-      for (Member follower : followers) {
-        String datacenter = follower.info().getDatacenter();
-        if (!datacenter.equals(localDatacenter) && !datacenter.equals(previous)) {
-          count++;
-        }
-        previous = datacenter;
-      }
-      return count;
+          || offer.improvesOn(segment);
     }
   }
 }

@@ -40,9 +40,12 @@ final class SuccessorPlanner {
   /**
    * Plans the state after a seal. Another broker gets the range with no active segment, because
    * only the broker that proposes a segment can know that it has not written to it before.
+   *
+   * @param predecessorEmpty whether the sealed segment committed nothing, possibly because its
+   *     suspected followers had really failed. The successor then gets only healthy ones.
    */
   SealAndOpen.Builder planSuccessor(
-      boolean needsSegment, long ledBytes, @Nullable RollTarget target) {
+      boolean needsSegment, boolean predecessorEmpty, long ledBytes, @Nullable RollTarget target) {
     Member nextLeader = target == null ? null : findUsablePeer(target.leaderId());
     if (nextLeader == null && (ledBytes >= maxLedBytes || !acceptsLocalSegments())) {
       nextLeader = selectNextLeader();
@@ -54,7 +57,8 @@ final class SuccessorPlanner {
     BrokerIdentity local = context.loop().identity();
     var replicas = new ArrayList<BrokerIdentity>();
     if (needsSegment && context.isStoreWritable()) {
-      selectFollowers(target).forEach(follower -> replicas.add(follower.identity()));
+      selectFollowers(target, predecessorEmpty)
+          .forEach(follower -> replicas.add(follower.identity()));
     }
     if (!replicas.isEmpty()) {
       replicas.addFirst(local);
@@ -69,9 +73,9 @@ final class SuccessorPlanner {
     return !acceptsLocalSegments() && selectNextLeader() != null;
   }
 
-  /** Returns the followers that placement offers among the peers that have not failed recently. */
-  List<Member> selectHealthyFollowers() {
-    return placement.selectFollowers(
+  /** Returns followers outside this broker's failure domain if possible, even suspected ones. */
+  List<Member> selectPreferredFollowers() {
+    return placement.selectRemoteFollowers(
         membership.getLocalMember(), context.health()::isExcluded, random);
   }
 
@@ -91,7 +95,7 @@ final class SuccessorPlanner {
     return placement.selectNextLeader(context.health()::isExcluded, random);
   }
 
-  private List<Member> selectFollowers(@Nullable RollTarget target) {
+  private List<Member> selectFollowers(@Nullable RollTarget target, boolean healthyOnly) {
     if (target != null) {
       List<Member> requested =
           target.followerIds().stream()
@@ -103,7 +107,11 @@ final class SuccessorPlanner {
         return requested;
       }
     }
-    List<Member> followers = selectHealthyFollowers();
+    List<Member> followers =
+        healthyOnly
+            ? placement.selectFollowers(
+                membership.getLocalMember(), context.health()::isExcluded, random)
+            : selectPreferredFollowers();
     return followers.isEmpty() ? selectFallbackFollowers() : followers;
   }
 
@@ -123,7 +131,7 @@ final class SuccessorPlanner {
         .toList();
   }
 
-  private @Nullable Member findUsablePeer(int brokerId) {
+  @Nullable Member findUsablePeer(int brokerId) {
     Member member = membership.findMember(brokerId);
     boolean usable =
         member != null

@@ -2,6 +2,7 @@ package io.seglog.server.operations;
 
 import io.seglog.membership.Member;
 import io.seglog.membership.Membership;
+import io.seglog.membership.placement.FailureDomains;
 import io.seglog.metadata.health.ShardHealthScanner;
 import io.seglog.metadata.state.ReplicaSet;
 import io.seglog.protocol.message.ClusterHealth;
@@ -26,13 +27,18 @@ final class HealthReport {
   private static final int MAX_LISTED_ID_COUNT = 12;
 
   private final Membership membership;
+  private final FailureDomains domains;
   private final ClusterHealth.Builder health = ClusterHealth.newBuilder();
   private final Set<Integer> unavailableShardIds = new TreeSet<>();
   private final Set<Integer> awaitedVoterIds = new TreeSet<>();
+  private final Set<Integer> degradedShardIds = new TreeSet<>();
+  private final Set<Integer> colocatedShardIds = new TreeSet<>();
+  private final Set<String> criticalDomains = new TreeSet<>();
   private final List<StalledRange> stalledRanges = new ArrayList<>();
 
   HealthReport(Membership membership) {
     this.membership = membership;
+    domains = FailureDomains.of(membership);
   }
 
   void addUnavailableShard(ShardInfo shard) {
@@ -73,10 +79,20 @@ final class HealthReport {
             health.putActiveCountsByBroker(
                 brokerId, health.getActiveCountsByBrokerOrDefault(brokerId, 0) + count));
     stalledRanges.addAll(shardHealth.getStalledRangesList());
+    criticalDomains.addAll(shardHealth.getCriticalDomainsList());
     blockStops(
         shardHealth.getCriticalBrokerIdsList(), "a segment on it has too few other live replicas");
 
-    List<ShardMemberStatus> voters = members.stream().filter(ShardMemberStatus::getVoter).toList();
+    addVoters(shard, members.stream().filter(ShardMemberStatus::getVoter).toList());
+  }
+
+  private void addVoters(ShardInfo shard, List<ShardMemberStatus> voters) {
+    domains
+        .findDominantDomain(voters.stream().map(voter -> voter.getMember().getBrokerId()).toList())
+        .ifPresent(domain -> {
+          colocatedShardIds.add(shard.getShardId());
+          criticalDomains.add(domain);
+        });
     List<Integer> currentVoterIds =
         voters.stream()
             .filter(voter ->
@@ -85,6 +101,9 @@ final class HealthReport {
                     && voter.getRecoveryState() == RecoveryState.RECOVERED)
             .map(voter -> voter.getMember().getBrokerId())
             .toList();
+    if (currentVoterIds.size() < voters.size()) {
+      degradedShardIds.add(shard.getShardId());
+    }
     if (currentVoterIds.size() - 1 <= voters.size() / 2) {
       boolean hasMajority = currentVoterIds.size() > voters.size() / 2;
       blockStops(
@@ -107,6 +126,7 @@ final class HealthReport {
         .limit(ShardHealthScanner.MAX_STALLED_RANGE_COUNT)
         .forEach(this::addRangeProblem);
     addSegmentProblems(health.getCounts());
+    addColocationProblem();
     addBrokerProblem(
         member -> member.liveness() != Liveness.ALIVE,
         "unreachable brokers: ",
@@ -129,6 +149,26 @@ final class HealthReport {
               ? "wait for the election; if this persists, read the logs of the voters in: seglog"
                   + " shard list"
               : describeAwaitedBrokers(awaitedVoterIds));
+    }
+    if (!degradedShardIds.isEmpty()) {
+      addProblem(
+          false,
+          "shards with a voter that is unreachable or catching up: " + formatIds(degradedShardIds),
+          "wait for its return or replacement; see: seglog shard list");
+    }
+  }
+
+  private void addColocationProblem() {
+    if (!criticalDomains.isEmpty()) {
+      addProblem(
+          false,
+          "%d active segments and %d shards would stall in an outage of %s"
+              .formatted(
+                  health.getCounts().getColocatedCount(),
+                  colocatedShardIds.size(),
+                  formatIds(criticalDomains)),
+          "stop only one broker there at a time; the replicas spread by themselves once brokers"
+              + " elsewhere accept segments");
     }
   }
 
@@ -201,7 +241,7 @@ final class HealthReport {
         .formatted(formatIds(brokerIds));
   }
 
-  private static String formatIds(Collection<Integer> ids) {
+  private static String formatIds(Collection<?> ids) {
     String text =
         ids.stream()
             .limit(MAX_LISTED_ID_COUNT)

@@ -4,9 +4,11 @@ import io.seglog.client.admin.AdminCore;
 import io.seglog.membership.Member;
 import io.seglog.protocol.Result;
 import io.seglog.protocol.message.BrokerState;
+import io.seglog.protocol.message.ClusterHealth;
 import io.seglog.protocol.message.ErrorCode;
 import io.seglog.protocol.message.ManageBrokerRequest;
 import io.seglog.protocol.message.ManageBrokerResponse;
+import io.seglog.runtime.simulated.Simulator;
 import java.time.Duration;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
@@ -20,6 +22,8 @@ import org.slf4j.LoggerFactory;
 public final class Operator {
   private static final Logger LOG = LoggerFactory.getLogger(Operator.class);
   private static final Duration REQUEST_TIMEOUT = Duration.ofSeconds(10);
+  private static final Duration HEALTH_TIMEOUT = Duration.ofMinutes(5);
+  private static final Duration HEALTH_POLL_INTERVAL = Duration.ofMillis(250);
   private static final Duration POLL_INTERVAL = Duration.ofMillis(500);
 
   private final SimulatedCluster cluster;
@@ -42,6 +46,25 @@ public final class Operator {
             cluster.getSimulator().schedule(POLL_INTERVAL, this::initializeCluster);
           }
         });
+  }
+
+  /** Runs the simulation until the cluster reports no problem and no broker as unsafe to stop. */
+  public void waitUntilHealthy() {
+    Simulator simulator = cluster.getSimulator();
+    long deadlineNanos = simulator.getNanoTime() + HEALTH_TIMEOUT.toNanos();
+    while (true) {
+      Result<ClusterHealth> result = simulator.awaitResult(admin::getClusterHealth);
+      if (result.isSuccess()
+          && result.getValue().getProblemsCount() == 0
+          && result.getValue().getStopBlockersCount() == 0) {
+        return;
+      }
+      if (simulator.getNanoTime() > deadlineNanos) {
+        throw new AssertionError(
+            "the cluster is not healthy after timeout=" + HEALTH_TIMEOUT + ": " + result);
+      }
+      simulator.runFor(HEALTH_POLL_INTERVAL);
+    }
   }
 
   /** Starts {@code action}. Returns false if the broker is removed or has another action. */

@@ -3,7 +3,9 @@ package io.seglog.simulation.cluster;
 import io.seglog.client.common.ClientConfig;
 import io.seglog.client.common.ClientContext;
 import io.seglog.history.History;
+import io.seglog.membership.ShardMap;
 import io.seglog.runtime.Address;
+import io.seglog.runtime.config.Setting;
 import io.seglog.runtime.config.Settings;
 import io.seglog.runtime.metrics.Metrics;
 import io.seglog.runtime.simulated.SimulatedMachine;
@@ -18,6 +20,7 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
+import java.util.function.Function;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
@@ -94,6 +97,26 @@ public final class SimulatedCluster implements ClusterAccess {
 
   public Optional<SimulatedBroker> findBroker(int brokerId) {
     return brokers.stream().filter(broker -> broker.getId() == brokerId).findFirst();
+  }
+
+  /** Returns the brokers that agree with {@code broker} in {@code labels}, including itself. */
+  public List<SimulatedBroker> listNeighbors(SimulatedBroker broker, List<Setting<String>> labels) {
+    Function<SimulatedBroker, List<String>> failureDomain =
+        member -> labels.stream().map(member.getSettings()::getValue).toList();
+    return brokers.stream()
+        .filter(other -> failureDomain.apply(other).equals(failureDomain.apply(broker)))
+        .toList();
+  }
+
+  /** Returns the shard map of a running broker. */
+  public ShardMap getShardMap() {
+    return brokers.stream()
+        .flatMap(broker -> broker.findInstance().stream())
+        .findFirst()
+        .orElseThrow()
+        .controlLoop()
+        .membership()
+        .getShardMap();
   }
 
   /** Returns the machines of all brokers and clients. */

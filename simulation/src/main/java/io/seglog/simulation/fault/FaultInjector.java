@@ -2,6 +2,7 @@ package io.seglog.simulation.fault;
 
 import io.seglog.runtime.simulated.SimulatedMachine;
 import io.seglog.runtime.simulated.Simulator;
+import io.seglog.server.BrokerSettings;
 import io.seglog.simulation.cluster.Sampler;
 import io.seglog.simulation.cluster.SimulatedBroker;
 import io.seglog.simulation.cluster.SimulatedCluster;
@@ -75,6 +76,26 @@ public final class FaultInjector {
     Fault fault = injectFault(type, broker, broker.getMachine());
     cluster.getSimulator().runFor(duration);
     revertFault(fault);
+  }
+
+  /** Runs the simulation for {@code duration} while a data center is off, paused or isolated. */
+  public void runWithDatacenterOutage(Duration duration) {
+    List<SimulatedBroker> brokers =
+        cluster.listNeighbors(
+            sampler.drawElement(cluster.getBrokers()), List.of(BrokerSettings.DATACENTER));
+    FaultType type =
+        sampler.drawElement(
+            List.of(FaultType.KILL, FaultType.POWER_LOSS, FaultType.PAUSE, FaultType.PARTITION));
+    if (type == FaultType.PARTITION) {
+      activateFault(
+          type,
+          networkFaults.isolateMachines(
+              brokers.stream().map(SimulatedBroker::getMachine).toList()));
+    } else {
+      brokers.forEach(broker -> injectFault(type, broker, broker.getMachine()));
+    }
+    cluster.getSimulator().runFor(duration);
+    List.copyOf(activeFaults).forEach(this::revertFault);
   }
 
   /**

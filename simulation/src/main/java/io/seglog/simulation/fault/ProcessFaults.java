@@ -9,7 +9,6 @@ import io.seglog.simulation.cluster.SimulatedBroker;
 import io.seglog.simulation.cluster.SimulatedCluster;
 import java.time.Duration;
 import java.util.List;
-import java.util.function.Function;
 
 /** Crashes, pauses and clock jumps. Any number of them may overlap. */
 record ProcessFaults(SimulatedCluster cluster, Sampler sampler) {
@@ -29,12 +28,7 @@ record ProcessFaults(SimulatedCluster cluster, Sampler sampler) {
     List<Setting<String>> sharedLabels =
         List.of(BrokerSettings.DATACENTER, BrokerSettings.RACK)
             .subList(0, sampler.drawInteger(0, 2));
-    Function<SimulatedBroker, List<String>> failureDomain =
-        member -> sharedLabels.stream().map(member.getSettings()::getValue).toList();
-    return cutPower(
-        cluster.getBrokers().stream()
-            .filter(other -> failureDomain.apply(other).equals(failureDomain.apply(broker)))
-            .toList());
+    return cutPower(cluster.listNeighbors(broker, sharedLabels));
   }
 
   Fault crashDuringWrite(SimulatedBroker broker) {

@@ -23,6 +23,7 @@ import io.seglog.protocol.Result;
 import io.seglog.protocol.message.ClusterHealth;
 import io.seglog.protocol.message.DescribeClusterResponse;
 import io.seglog.protocol.message.Failure;
+import io.seglog.protocol.message.ManageBrokerRequest;
 import io.seglog.protocol.message.SegmentInfo;
 import io.seglog.protocol.message.ShardInfo;
 import io.seglog.protocol.message.TopicInfo;
@@ -225,11 +226,18 @@ final class ClusterFixture {
   void awaitHealth() {
     waitUntil(() -> cluster.getBrokers().stream().allMatch(SimulatedBroker::isReady));
     waitUntil(() -> {
-      ClusterHealth health = getHealth();
-      return health.getProblemsCount() == 0
-          && health.getStopBlockersCount() == 0
-          && health.getCounts().getUnderReplicatedCount() == 0;
+      cluster.getOperator().waitUntilHealthy();
+      return getHealth().getCounts().getUnderReplicatedCount() == 0;
     });
+  }
+
+  void decommissionBroker(SimulatedBroker broker) {
+    cluster.getOperator().startAction(broker, ManageBrokerRequest.Action.DECOMMISSION);
+    waitUntil(() -> !cluster.getBrokers().contains(broker));
+  }
+
+  static void setPaused(List<SimulatedBroker> brokers, boolean paused) {
+    brokers.forEach(broker -> broker.getMachine().getProcess().setPaused(paused));
   }
 
   /** Polls {@code condition}, which may itself run the simulator. */

@@ -60,7 +60,9 @@ class DamagedReplicaTest {
 
     assertThat(getMetric(broker, "storage_segments"))
         .isEqualTo(
-            fixture.listSegments().stream().filter(segment -> segment.getSizeBytes() > 0).count());
+            fixture.listSegments().stream()
+                .filter(segment -> fixture.listReplicas(segment).contains(broker))
+                .count());
     assertThat(getMetric(broker, "replicas_deleted")).isPositive();
     assertThat(getMetric(broker, "repair_copied_bytes")).isGreaterThan(100L * RECORD_BYTES);
     assertThat(fixture.getHealth().getProblemsList()).isEmpty();

@@ -1,6 +1,5 @@
 package io.seglog.systemtests.audit;
 
-import io.seglog.cli.launcher.Polling;
 import io.seglog.client.admin.RangeDescription;
 import io.seglog.client.common.TopicRange;
 import io.seglog.protocol.message.BrokerIdentity;
@@ -56,10 +55,7 @@ final class FaultSchedule {
   /** Full replication before the next fault keeps the run within the promises' fault budget. */
   private void awaitRecovery() {
     recorder.awaitProgress(_ -> true);
-    if (!Polling.waitUntil(TestCluster.TIMEOUT, () -> cluster.findProblem().isEmpty())) {
-      throw new AssertionError(
-          "no recovery within " + TestCluster.TIMEOUT + ": " + cluster.findProblem());
-    }
+    cluster.waitUntilHealthy();
   }
 
   private void replaceBroker() throws IOException, InterruptedException {

@@ -3,21 +3,16 @@ package io.seglog.systemtests.fault;
 import io.seglog.cli.launcher.ClusterOptions;
 import io.seglog.cli.launcher.LocalBroker;
 import io.seglog.cli.launcher.Ports;
-import io.seglog.protocol.message.BrokerStatus;
-import io.seglog.protocol.message.ClusterHealth;
-import io.seglog.protocol.message.ShardInfo;
 import io.seglog.systemtests.TestCluster;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
-import java.util.concurrent.CompletionException;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
@@ -92,38 +87,6 @@ public final class FaultCluster extends TestCluster {
     stopBrokers(List.of(brokerId));
   }
 
-  /** Unlike {@link #findProblem}, also reports new seals, so it needs a cluster without load. */
-  Optional<String> findMissingCopies() {
-    long count = getAdmin().getClusterHealth().join().getCounts().getUnderReplicatedCount();
-    return count == 0 ? Optional.empty() : Optional.of(count + " segments lack a copy");
-  }
-
-  /** Describes why the cluster is not yet repaired and ready for another fault. */
-  public Optional<String> findProblem() {
-    requireNoUnexpectedExit();
-    try {
-      for (LocalBroker broker : listMembers()) {
-        BrokerStatus status = getAdmin().getBrokerStatus(broker.id()).join();
-        if (!status.getReady() || status.getStalledRangesCount() > 0) {
-          return Optional.of("broker " + broker.id() + " has the status " + status);
-        }
-      }
-      if (getAdmin().describeCluster().join().getShardsList().stream()
-          .anyMatch(this::dependsOnOneDatacenter)) {
-        return Optional.of("a shard still has half of its voters in one data center");
-      }
-      ClusterHealth health = getAdmin().getClusterHealth().join();
-      if (health.getCounts().getColocatedCount() > 0) {
-        return Optional.of("active segments still have two replicas in one data center");
-      }
-      return health.getProblemsCount() == 0 && health.getStopBlockersCount() == 0
-          ? Optional.empty()
-          : Optional.of(health.getProblemsList() + " " + health.getStopBlockersMap());
-    } catch (CompletionException e) {
-      return Optional.of(e.toString());
-    }
-  }
-
   /** Describes an exception that a broker contained. Unlike metrics, logs survive restarts. */
   Optional<String> findContainedException() throws IOException {
     for (LocalBroker broker : readState().brokers()) {
@@ -140,16 +103,5 @@ public final class FaultCluster extends TestCluster {
       network.unblockLinks();
       super.close();
     }
-  }
-
-  private boolean dependsOnOneDatacenter(ShardInfo shard) {
-    List<String> datacenters =
-        shard.getVoterIdsList().stream()
-            .map(readState()::getBroker)
-            .map(LocalBroker::datacenter)
-            .toList();
-    return datacenters.stream()
-        .anyMatch(
-            datacenter -> 2 * Collections.frequency(datacenters, datacenter) >= datacenters.size());
   }
 }

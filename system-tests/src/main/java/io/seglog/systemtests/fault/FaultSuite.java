@@ -51,6 +51,7 @@ public final class FaultSuite {
     try (FaultCluster cluster = FaultCluster.create(brokerCount, basePort, relayed)) {
       cluster.addRelays(brokerCount);
       cluster.startCluster();
+      recording.setProcessCheck(cluster::requireNoUnexpectedExit);
       List<Violation> violations =
           recordAndCheck(
               cluster.createClientConfig(),

@@ -24,6 +24,13 @@ final class Recording {
   private final History history = new History();
   private final Map<String, Long> eventCounts = new ConcurrentSkipListMap<>();
 
+  private Runnable processCheck = () -> {};
+
+  /** Runs {@code check} during every wait, so that a broker's exit is not reported as a stall. */
+  void setProcessCheck(Runnable check) {
+    processCheck = check;
+  }
+
   History getHistory() {
     return history;
   }
@@ -57,6 +64,7 @@ final class Recording {
     var problem = new AtomicReference<>("a reply");
     BooleanSupplier condition =
         () -> {
+          processCheck.run();
           Optional<String> currentProblem = problemFinder.get();
           currentProblem.ifPresent(problem::set);
           return currentProblem.isEmpty() || history.hasViolations();

@@ -91,7 +91,7 @@ class ForeignClientsTest {
     producers.forEach(CompletableFuture::join);
     List<String> consumedLines = consumer.join().lines().toList();
     CLUSTER.restartBrokers(killedIds);
-    CLUSTER.waitUntilSafeToStop();
+    CLUSTER.waitUntilHealthy();
 
     for (int index = 0; index < codecs.size(); index++) {
       checkPartition(client, topic, index, consumedLines);

@@ -46,7 +46,7 @@ class KafkaFailoverTest {
   @AfterEach
   void restartKilledBrokers() {
     CLUSTER.startCluster();
-    CLUSTER.waitUntilSafeToStop();
+    CLUSTER.waitUntilHealthy();
   }
 
   /** P1 and K5: no duplicate, gap, fatal error or offset reset. */

@@ -11,6 +11,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
@@ -88,7 +89,35 @@ final class ConfigurationPlanner {
   /** Returns the first change of a move that lowers the cost of a voter. */
   Optional<Configuration> planRebalancingMove() {
     int brokerCount = candidates.size() + stayingVoterCount;
-    int maxVoterCount = MAX_LOAD_FACTOR * placement.getTotalVoterCount() / brokerCount;
+    return planMove(MAX_LOAD_FACTOR * placement.getTotalVoterCount() / brokerCount);
+  }
+
+  /** Like {@link #planRebalancingMove}, but accepts any load on the destination. */
+  Optional<Configuration> planSpreadingMove() {
+    return planMove(Integer.MAX_VALUE);
+  }
+
+  /**
+   * Returns the candidates in the data centers with the fewest voters. A move has one voter more
+   * between its promotion and its removal, and 2+2+2 voters survive an outage, unlike 3+2+1.
+   */
+  private List<Member> listDestinations(int maxVoterCount) {
+    TreeMap<Integer, List<Member>> candidatesByPeerCount =
+        candidates.stream()
+            .filter(candidate -> placement.getVoterCount(candidate.getBrokerId()) <= maxVoterCount)
+            .collect(
+                Collectors.groupingBy(
+                    candidate ->
+                        placement.computeCost(candidate, stayingVoters).datacenterPeerCount(),
+                    TreeMap::new,
+                    Collectors.toList()));
+    return candidatesByPeerCount.isEmpty()
+        ? List.of()
+        : candidatesByPeerCount.firstEntry().getValue();
+  }
+
+  private Optional<Configuration> planMove(int maxVoterCount) {
+    List<Member> destinations = listDestinations(maxVoterCount);
     List<Member> voters = new ArrayList<>(stayingVoters);
     voters.sort(placement.createCostOrder(stayingVoters).reversed());
     for (Member voter : voters) {
@@ -96,9 +125,7 @@ final class ConfigurationPlanner {
       otherVoters.remove(voter);
       Comparator<Member> costOrder = placement.createCostOrder(otherVoters);
       Optional<Member> replacement =
-          candidates.stream()
-              .filter(
-                  candidate -> placement.getVoterCount(candidate.getBrokerId()) <= maxVoterCount)
+          destinations.stream()
               .min(costOrder)
               .filter(candidate -> costOrder.compare(candidate, voter) < 0);
       if (replacement.isPresent()) {

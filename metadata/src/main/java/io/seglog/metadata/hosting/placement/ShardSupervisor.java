@@ -3,6 +3,7 @@ package io.seglog.metadata.hosting.placement;
 import io.seglog.membership.Member;
 import io.seglog.membership.Membership;
 import io.seglog.membership.ShardMap;
+import io.seglog.membership.placement.FailureDomains;
 import io.seglog.protocol.message.BrokerIdentity;
 import io.seglog.protocol.message.BrokerState;
 import io.seglog.protocol.message.ShardInfo;
@@ -16,6 +17,8 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
+import java.util.TreeSet;
 import java.util.random.RandomGenerator;
 
 /**
@@ -25,6 +28,7 @@ import java.util.random.RandomGenerator;
 public final class ShardSupervisor {
   private final Membership membership;
   private final ShardMap shardMap;
+
   private final RandomGenerator random;
   private final long replacementDelayTicks;
   private final long rebalanceIntervalTicks;
@@ -72,7 +76,9 @@ public final class ShardSupervisor {
       // Jitter lets each broker see the moves of the others before it makes its own.
       nextRebalanceTick = tick + rebalanceIntervalTicks + random.nextLong(rebalanceIntervalTicks);
       Collections.shuffle(stableShards, random);
-      rebalanceOneShard(stableShards);
+      if (!spreadVoters(stableShards)) {
+        rebalanceOneShard(stableShards);
+      }
     }
   }
 
@@ -88,6 +94,20 @@ public final class ShardSupervisor {
             placement.countLeader(successor.getBrokerId());
           });
     }
+  }
+
+  /** Starts a move in every shard that depends on one failure domain. Returns whether any did. */
+  private boolean spreadVoters(List<LedShard> shards) {
+    FailureDomains domains = FailureDomains.of(membership);
+    boolean started = false;
+    for (LedShard shard : shards) {
+      if (domains.findDominantDomain(listVoterIds(shard, List.of())).isPresent()) {
+        Optional<Configuration> change = createPlanner(shard, List.of()).planSpreadingMove();
+        change.ifPresent(shard.leader()::proposeConfiguration);
+        started |= change.isPresent();
+      }
+    }
+    return started;
   }
 
   private void rebalanceOneShard(List<LedShard> shards) {
@@ -124,6 +144,7 @@ public final class ShardSupervisor {
   /** Returns the members to replace, and excludes the unhealthy ones from being added again. */
   private List<MemberId> findLeavingMembers(LedShard shard, long tick) {
     List<MemberId> leavingMembers = new ArrayList<>();
+    List<MemberId> silentVoters = new ArrayList<>();
     for (MemberId member : Configurations.listMembers(shard.configuration())) {
       Member broker = membership.findMember(member.getBrokerId());
       boolean isUnhealthy = shard.leader().getUnhealthyTicks(member) >= replacementDelayTicks;
@@ -131,11 +152,43 @@ public final class ShardSupervisor {
       if (isUnhealthy && !isLost && broker != null && broker.acceptsSegments()) {
         exclusionEndTicks.put(broker.identity(), tick + replacementDelayTicks);
       }
-      if (isUnhealthy || isLost || (broker != null && mustLeave(broker, shard, member))) {
+      if (isLost || (broker != null && mustLeave(broker, shard, member))) {
         leavingMembers.add(member);
+      } else if (isUnhealthy) {
+        leavingMembers.add(member);
+        if (broker != null && Configurations.isVoter(shard.configuration(), member)) {
+          silentVoters.add(member);
+        }
       }
     }
+    if (!silentVoters.isEmpty()
+        && shard.configuration().getVotersCount() >= ShardPlacement.MAX_VOTER_COUNT) {
+      findRetainedVoter(shard, leavingMembers, silentVoters).ifPresent(leavingMembers::remove);
+    }
     return leavingMembers;
+  }
+
+  /**
+   * Returns the silent voter to keep, because its replacement would give one failure domain a
+   * majority, as during a data center outage. Four live voters of five still tolerate a failure.
+   */
+  private Optional<MemberId> findRetainedVoter(
+      LedShard shard, List<MemberId> leavingMembers, List<MemberId> silentVoters) {
+    Set<Integer> usableIds = new TreeSet<>(listVoterIds(shard, leavingMembers));
+    listEligibleBrokers().forEach(broker -> usableIds.add(broker.getBrokerId()));
+    FailureDomains domains = FailureDomains.of(membership);
+    return silentVoters.stream()
+        .filter(voter ->
+            domains.isNeededForSpread(
+                voter.getBrokerId(), usableIds, ShardPlacement.MAX_VOTER_COUNT))
+        .findFirst();
+  }
+
+  private static List<Integer> listVoterIds(LedShard shard, List<MemberId> excludedMembers) {
+    return shard.configuration().getVotersList().stream()
+        .filter(voter -> !excludedMembers.contains(voter))
+        .map(MemberId::getBrokerId)
+        .toList();
   }
 
   private static boolean mustLeave(Member broker, LedShard shard, MemberId member) {
@@ -145,12 +198,17 @@ public final class ShardSupervisor {
         || (broker.isDead() && !Configurations.isVoter(shard.configuration(), member));
   }
 
+  private List<Member> listEligibleBrokers() {
+    return membership.listMembers().stream()
+        .filter(broker ->
+            broker.acceptsSegments()
+                && !membership.isLost(broker.identity())
+                && !exclusionEndTicks.containsKey(broker.identity()))
+        .toList();
+  }
+
   private ConfigurationPlanner createPlanner(LedShard shard, List<MemberId> leavingMembers) {
-    List<Member> eligibleBrokers = new ArrayList<>(membership.listMembers());
-    eligibleBrokers.removeIf(broker ->
-        !broker.acceptsSegments()
-            || membership.isLost(broker.identity())
-            || exclusionEndTicks.containsKey(broker.identity()));
+    List<Member> eligibleBrokers = new ArrayList<>(listEligibleBrokers());
     Collections.shuffle(eligibleBrokers, random);
     List<ShardInfo> otherShards =
         shardMap.listShards().stream()

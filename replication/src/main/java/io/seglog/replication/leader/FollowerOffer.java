@@ -1,0 +1,56 @@
+package io.seglog.replication.leader;
+
+import io.seglog.membership.Member;
+import io.seglog.membership.Membership;
+import io.seglog.membership.placement.FailureDomains;
+import io.seglog.membership.placement.FailureDomains.Colocation;
+import java.util.ArrayList;
+import java.util.List;
+
+/** The followers that a new segment would get now, for comparison with those of active segments. */
+final class FollowerOffer {
+  private final SuccessorPlanner planner;
+  private final Membership membership;
+  private final FailureDomains domains;
+  private final int localBrokerId;
+  private final int followerCount;
+  private final boolean healthy;
+  private final Colocation colocation;
+
+  FollowerOffer(LeaderContext context) {
+    planner = context.planner();
+    membership = context.getLoop().membership();
+    domains = context.getLoop().placement().getFailureDomains();
+    localBrokerId = context.getLoop().identity().getBrokerId();
+    List<Integer> followerIds =
+        planner.selectPreferredFollowers().stream().map(Member::getBrokerId).toList();
+    followerCount = followerIds.size();
+    healthy = followerIds.stream().allMatch(id -> planner.findUsablePeer(id) != null);
+    colocation = domains.classifyReplicas(localBrokerId, followerIds);
+  }
+
+  /** Returns whether {@code segment} should roll to replace, add or spread its followers. */
+  boolean improvesOn(ActiveSegment segment) {
+    if (followerCount == 0) {
+      return false;
+    }
+    var followerIds = new ArrayList<Integer>(2);
+    boolean hasFailedLink = false;
+    for (FollowerLink link : segment.listLinks()) {
+      Member follower = membership.findMember(link.getFollower().getBrokerId());
+      if (follower == null || planner.isLeaving(follower)) {
+        return true;
+      }
+      hasFailedLink |= !segment.isLive(link);
+      followerIds.add(follower.getBrokerId());
+    }
+    // A roll to a suspected follower would repeat in every sweep if the suspicion is right.
+    return healthy && (hasFailedLink || hasBetterPlacement(followerIds));
+  }
+
+  private boolean hasBetterPlacement(List<Integer> followerIds) {
+    return followerCount == followerIds.size()
+        ? colocation.compareTo(domains.classifyReplicas(localBrokerId, followerIds)) < 0
+        : followerCount > followerIds.size();
+  }
+}

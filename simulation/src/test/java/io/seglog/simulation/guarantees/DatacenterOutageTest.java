@@ -1,0 +1,86 @@
+package io.seglog.simulation.guarantees;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.seglog.metadata.hosting.HostingSettings;
+import io.seglog.protocol.message.ManageBrokerRequest;
+import io.seglog.protocol.message.Problem;
+import io.seglog.server.BrokerSettings;
+import io.seglog.simulation.cluster.SimulatedBroker;
+import java.util.List;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** An outage or a suspicion of one data center must not make the outage of another one fatal. */
+class DatacenterOutageTest {
+  private final ClusterFixture fixture =
+      new ClusterFixture(
+          6, settings -> settings.withValue(HostingSettings.REPLACEMENT_DELAY, "5s"));
+
+  @ParameterizedTest
+  @CsvSource({"2, 0", "2, 1", "20, 0", "20, 1"})
+  void survivesSecondOutageRightAfterTheFirst(int firstOutageSeconds, int secondReplicaIndex) {
+    fixture.appendRecords(1);
+    List<SimulatedBroker> replicas = fixture.listActiveReplicas();
+    List<SimulatedBroker> firstDatacenter = listDatacenter(replicas.getLast());
+    ClusterFixture.setPaused(firstDatacenter, true);
+    fixture.runSeconds(firstOutageSeconds);
+    fixture.appendRecords(20);
+
+    ClusterFixture.setPaused(firstDatacenter, false);
+    ClusterFixture.setPaused(listDatacenter(replicas.get(secondReplicaIndex)), true);
+
+    fixture.appendRecords(20);
+  }
+
+  @Test
+  void leaderThatSuspectsAllRemoteBrokersKeepsItsFollowersRemote() {
+    fixture.appendRecords(1);
+    SimulatedBroker leader = fixture.listActiveReplicas().getFirst();
+
+    for (int i = 0; i < 4; i++) {
+      fixture.simulator.getNetwork().resetConnections(leader.getMachine().getHostName(), 1.0);
+      fixture.appendRecords(20);
+    }
+
+    assertThat(fixture.listSegments())
+        .allSatisfy(segment -> {
+          List<SimulatedBroker> replicas = fixture.listReplicas(segment);
+          assertThat(replicas.subList(1, replicas.size()))
+              .isNotEmpty()
+              .doesNotContainAnyElementsOf(listDatacenter(replicas.getFirst()));
+        });
+  }
+
+  @Test
+  void reportsColocatedReplicasAndVotersUntilTheyHaveSpread() {
+    List<SimulatedBroker> drainedBrokers =
+        Stream.of(2, 4, 5).map(fixture.cluster.getBrokers()::get).toList();
+    drainedBrokers.forEach(broker ->
+        fixture.cluster.getOperator().startAction(broker, ManageBrokerRequest.Action.DRAIN));
+    fixture.waitUntil(() -> fixture.getShard(0).getVoterIdsCount() == 3);
+    for (int index = 0; index < 12; index++) {
+      fixture.sendRecord(fixture.createTopic("load-" + index).getName());
+    }
+    fixture.awaitAppends();
+    assertThat(fixture.getHealth().getProblemsList())
+        .singleElement()
+        .extracting(Problem::getDescription)
+        .asString()
+        .matches(
+            "[1-9]\\d* active segments and 1 shards would stall in an outage of data center dc0");
+
+    drainedBrokers.forEach(broker ->
+        fixture.cluster.getOperator().startAction(broker, ManageBrokerRequest.Action.ACTIVATE));
+    fixture.runSeconds(2);
+    assertThat(fixture.getHealth().getCounts().getColocatedCount()).isZero();
+    fixture.runSeconds(5);
+    assertThat(fixture.getHealth().getProblemsList()).isEmpty();
+  }
+
+  private List<SimulatedBroker> listDatacenter(SimulatedBroker broker) {
+    return fixture.cluster.listNeighbors(broker, List.of(BrokerSettings.DATACENTER));
+  }
+}

@@ -1,0 +1,66 @@
+package io.seglog.simulation.guarantees;
+
+import static java.util.Objects.requireNonNull;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.seglog.metadata.hosting.HostingSettings;
+import io.seglog.protocol.TopicNames;
+import io.seglog.protocol.message.Route;
+import io.seglog.protocol.message.TopicInfo;
+import io.seglog.simulation.cluster.SimulatedBroker;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+/** G4 when a majority of one shard's voters fail at the same moment, with all their segments. */
+class ShardIsolationTest {
+  private static final int TOPIC_COUNT = 60;
+
+  private final ClusterFixture fixture =
+      new ClusterFixture(
+          12, 4, settings -> settings.withValue(HostingSettings.REBALANCE_INTERVAL, "1h"));
+
+  @Test
+  void rangeOfAnotherShardStallsOnlyIfItLosesItsLeaderAndFollower() {
+    List<String> topics =
+        IntStream.range(0, TOPIC_COUNT).mapToObj(index -> "topic-" + index).toList();
+    topics.forEach(fixture::createTopic);
+    topics.forEach(fixture::sendRecord);
+    fixture.awaitAppends();
+    List<Integer> pausedIds = fixture.getShard(0).getVoterIdsList().subList(0, 3);
+    List<String> otherTopics =
+        topics.stream().filter(topic -> !listVoterIds(topic).containsAll(pausedIds)).toList();
+    List<String> unrecoverableTopics =
+        otherTopics.stream().filter(topic -> losesLeaderAndFollower(topic, pausedIds)).toList();
+    List<SimulatedBroker> pausedBrokers =
+        pausedIds.stream().map(id -> fixture.cluster.findBroker(id).orElseThrow()).toList();
+
+    ClusterFixture.setPaused(pausedBrokers, true);
+    topics.forEach(fixture::sendRecord);
+    fixture.runSeconds(5);
+
+    assertThat(unrecoverableTopics).isNotEmpty().hasSizeLessThan(otherTopics.size() / 2);
+    assertThat(otherTopics)
+        .filteredOn(topic -> fixture.getRecordIds(topic).size() < 2)
+        .isEqualTo(unrecoverableTopics);
+
+    ClusterFixture.setPaused(pausedBrokers, false);
+    fixture.awaitAppends();
+    assertThat(fixture.appendFailures).isEmpty();
+    topics.forEach(fixture::verifyRecords);
+  }
+
+  private List<Integer> listVoterIds(String topic) {
+    return requireNonNull(fixture.cluster.getShardMap().findShardByHash(TopicNames.hashName(topic)))
+        .getVoterIdsList();
+  }
+
+  private boolean losesLeaderAndFollower(String topic, List<Integer> pausedIds) {
+    Route route =
+        fixture
+            .<TopicInfo>requireSuccess(callback -> fixture.admin.lookupTopic(topic, callback))
+            .getRoutes(0);
+    return pausedIds.contains(route.getLeaderId())
+        && route.getFollowerIdsList().stream().anyMatch(pausedIds::contains);
+  }
+}
