@@ -156,6 +156,20 @@ public class BrokerLink {
         .onMessage(payload);
   }
 
+  /** Returns whether the broker has answered on the current connection. */
+  final boolean hasAnswered() {
+    return channel != null && channel.getReceivedFrameCount() > 0;
+  }
+
+  /** Opens a connection and pings the broker. Returns false if a connection exists. */
+  final boolean tryConnect() {
+    if (channel != null) {
+      return false;
+    }
+    call(ClientMethods.PING, Empty.getDefaultInstance(), PING_TIMEOUT_NANOS, (_, _) -> {});
+    return true;
+  }
+
   final int getPendingCallCount() {
     return pendingCallCount;
   }
@@ -240,7 +254,7 @@ public class BrokerLink {
     if (probing) {
       minLimitTicks =
           MIN_PROBE_LIMIT_TICKS << Math.min(failedProbeCount, MAX_PROBE_LIMIT_DOUBLINGS);
-    } else if (outage == null && checkedFrameCount == 0 && context.getTimeouts().getCount() > 0.5) {
+    } else if (outage == null && checkedFrameCount == 0 && context.hasRecentTimeout()) {
       // After a failure, all clients of the failed broker connect to the same few survivors.
       minLimitTicks = FAILOVER_CONNECT_LIMIT_TICKS;
     }

@@ -41,7 +41,7 @@ public final class ClientContext implements AutoCloseable {
     falseTimeouts = new DecayingCounter(environment.clock(), TIMEOUT_HALF_LIFE);
     brokers = new BrokerDirectory(config.bootstrapAddresses());
     callLinks = new LinkPool<>(endpoint -> new BrokerLink(this, endpoint));
-    controlClient = new ControlClient(environment, brokers, callLinks);
+    controlClient = new ControlClient(environment, brokers, callLinks, this::hasRecentTimeout);
     rpc.registerMessage(
         MessageType.BROKER_INFO,
         (_, payload) -> brokers.addBroker(Frames.readMessage(payload, BrokerInfo.parser())));
@@ -86,6 +86,10 @@ public final class ClientContext implements AutoCloseable {
   /** Counts the links that failed for silence while they were available. */
   DecayingCounter getTimeouts() {
     return timeouts;
+  }
+
+  boolean hasRecentTimeout() {
+    return timeouts.getCount() > 0.5;
   }
 
   /** Counts the links that failed for silence although their broker was only slow. */

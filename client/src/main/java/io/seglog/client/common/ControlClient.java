@@ -1,6 +1,5 @@
 package io.seglog.client.common;
 
-import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
 import com.google.protobuf.MessageLite;
@@ -21,6 +20,7 @@ import java.util.ArrayDeque;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -38,6 +38,7 @@ public final class ControlClient {
   private static final int MAX_CANDIDATE_COUNT = 16;
   private static final long MAX_ATTEMPT_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(10);
   private static final long MIN_RETRY_TIMEOUT_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
+  private static final long CONNECT_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
   private static final Backoff BACKOFF = Backoff.ofMillis(10, 500);
 
   /** Refusals that say nothing about the effect of an earlier attempt. */
@@ -55,11 +56,19 @@ public final class ControlClient {
   private final LinkPool<BrokerLink> links;
   private final ArrayDeque<Request<?, ?>> queuedRequests = new ArrayDeque<>();
   private final CoalescedTask startTask;
+  private final BooleanSupplier hasRecentTimeout;
+  private long nextConnectNanos;
   private int preferredIndex;
   private int runningAttemptCount;
   private boolean closed;
 
-  ControlClient(Environment environment, BrokerDirectory brokers, LinkPool<BrokerLink> links) {
+  ControlClient(
+      Environment environment,
+      BrokerDirectory brokers,
+      LinkPool<BrokerLink> links,
+      BooleanSupplier hasRecentTimeout) {
+    this.hasRecentTimeout = hasRecentTimeout;
+    nextConnectNanos = environment.clock().getNanoTime();
     this.environment = environment;
     this.brokers = brokers;
     this.links = links;
@@ -125,12 +134,30 @@ public final class ControlClient {
         i < Math.min(addressCount, MAX_CANDIDATE_COUNT) && bestCallCount >= BUSY_CALL_COUNT;
         i++) {
       BrokerLink link = getLink(firstIndex + i);
-      if (link.checkAvailable() && link.getPendingCallCount() < bestCallCount) {
+      if (link.checkAvailable()
+          && checkResponsive(link)
+          && link.getPendingCallCount() < bestCallCount) {
         bestIndex = (firstIndex + i) % addressCount;
         bestCallCount = link.getPendingCallCount();
       }
     }
     return bestIndex;
+  }
+
+  /**
+   * After a timeout, a new connection may be silent for seconds before it fails, and its broker may
+   * have failed too, or left long ago. Requests therefore wait for the first broker that answers,
+   * while connections open at intervals.
+   */
+  private boolean checkResponsive(BrokerLink link) {
+    if (link.hasAnswered() || !hasRecentTimeout.getAsBoolean()) {
+      return true;
+    }
+    long nowNanos = environment.clock().getNanoTime();
+    if (nowNanos - nextConnectNanos >= 0 && link.tryConnect()) {
+      nextConnectNanos = nowNanos + CONNECT_INTERVAL_NANOS;
+    }
+    return false;
   }
 
   private final class Request<Q extends MessageLite, R extends MessageLite> {
@@ -181,10 +208,14 @@ public final class ControlClient {
               : environment.random().nextInt(brokers.getAddresses().size());
       int index = selectBrokerIndex(firstIndex);
       if (index < 0) {
-        Failure outage = requireNonNull(getLink(firstIndex).getOutage());
+        Failure outage = getLink(firstIndex).getOutage();
         scheduleRetry(
             Failures.create(
-                ErrorCode.UNREACHABLE, "no broker is reachable: " + outage.getMessage()));
+                ErrorCode.UNREACHABLE,
+                "no broker is reachable: "
+                    + (outage == null
+                        ? "new connections have not been answered"
+                        : outage.getMessage())));
         return;
       }
       runningAttemptCount++;
