@@ -14,7 +14,7 @@ import org.jspecify.annotations.Nullable;
 public interface LeaderRange {
   /** Observes a range. A range with a listener stays loaded. */
   interface Listener {
-    /** The commit offset advanced. Should only mark the range for a later task. */
+    /** The commit offset advanced. The listener may read the range or remove itself. */
     void onCommit();
 
     /** Called last: the range moved ({@code NOT_LEADER}), was fenced, or was deleted. */

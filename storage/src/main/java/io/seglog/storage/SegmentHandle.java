@@ -16,6 +16,10 @@ final class SegmentHandle implements StoredSegment {
   private final LogStore store;
   private long lastAddress = TailCache.NO_ADDRESS;
   private long lastSkipAddress = TailCache.NO_ADDRESS;
+
+  /** The batch that the previous read found. The next read often starts at it or its successor. */
+  private long readAddress = TailCache.NO_ADDRESS;
+
   private int batchCount;
   private int lastChunkIndex;
 
@@ -140,11 +144,12 @@ final class SegmentHandle implements StoredSegment {
     if (replica.deleted || offset < evictedEndOffset || !cache.isCached(lastAddress)) {
       return TailCache.NO_ADDRESS;
     }
-    long address = cache.findBatch(lastAddress, offset);
+    long address = cache.findBatch(lastAddress, readAddress, offset);
     if (cache.getBaseOffset(address) > offset) {
       evictedEndOffset = cache.getBaseOffset(address);
       return TailCache.NO_ADDRESS;
     }
+    readAddress = address;
     return address;
   }
 }

@@ -86,9 +86,19 @@ final class TailCache {
 
   /**
    * Searches backward from the cached {@code address}. Returns the address of the batch that
-   * contains {@code offset}, or else of the segment's oldest cached batch.
+   * contains {@code offset}, or else of the segment's oldest cached batch. The search is short if
+   * the result is at {@code hintAddress} or follows it directly.
    */
-  long findBatch(long address, long offset) {
+  long findBatch(long address, long hintAddress, long offset) {
+    if (getBaseOffset(address) > offset && isCached(hintAddress)) {
+      long candidate =
+          getBaseOffset(hintAddress) >= offset
+              ? hintAddress
+              : getPage(hintAddress).getLong(getIndex(hintAddress) + NEXT_INDEX);
+      if (getBaseOffset(candidate) == offset) {
+        return candidate;
+      }
+    }
     while (getBaseOffset(address) > offset) {
       ByteBuf page = getPage(address);
       long skipAddress = page.getLong(getIndex(address) + SKIP_INDEX);

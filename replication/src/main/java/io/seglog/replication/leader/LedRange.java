@@ -63,8 +63,9 @@ final class LedRange implements LeaderRange {
 
   private Route route = Route.getDefaultInstance();
 
-  /** A copy, because each acknowledgement needs it, and reading {@code route} misses the cache. */
+  // Copies, because each acknowledgement and push needs them, and the originals miss the cache.
   private int routeEpoch;
+  private long startOffset;
 
   private @Nullable RangeAcquisition acquisition;
   private @Nullable ActiveSegment segment;
@@ -112,7 +113,7 @@ final class LedRange implements LeaderRange {
 
   @Override
   public long getStartOffset() {
-    return state.getStartOffset();
+    return startOffset;
   }
 
   @Override
@@ -405,6 +406,7 @@ final class LedRange implements LeaderRange {
     state = newState.toBuilder().clearProducerState().build();
     route = Routes.createRoute(newState);
     routeEpoch = route.getEpoch();
+    startOffset = newState.getStartOffset();
     lastReadSeconds = context.getSeconds();
   }
 

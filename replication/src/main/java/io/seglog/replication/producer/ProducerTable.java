@@ -36,6 +36,12 @@ public final class ProducerTable {
   private static final int[] NO_ENTRIES = {};
 
   private int[] entries = NO_ENTRIES;
+
+  /**
+   * A copy of {@code entries.length - 1}, so that an entry can load before the array's header has.
+   */
+  private int indexMask;
+
   private int producerCount;
   private boolean incomplete;
 
@@ -234,7 +240,7 @@ public final class ProducerTable {
 
   /** Returns the producer's entry, or the free entry at which it would be inserted. */
   private int probeEntries(long producerId) {
-    int indexMask = entries.length - 1;
+
     int entry = ((int) Hashes.mixBits(producerId) * ENTRY_LENGTH) & indexMask;
     while (entries[entry + HEADER] != 0 && getProducerId(entry) != producerId) {
       entry = (entry + ENTRY_LENGTH) & indexMask;
@@ -257,6 +263,7 @@ public final class ProducerTable {
   private void rebuildTable(int[] retainedEntries) {
     var rebuilt = new ProducerTable();
     rebuilt.entries = new int[computeArrayLength(retainedEntries.length + 1)];
+    rebuilt.indexMask = rebuilt.entries.length - 1;
     for (int entry : retainedEntries) {
       System.arraycopy(
           entries,
@@ -266,6 +273,7 @@ public final class ProducerTable {
           ENTRY_LENGTH);
     }
     entries = rebuilt.entries;
+    indexMask = rebuilt.indexMask;
     producerCount = retainedEntries.length;
   }
 

@@ -3,7 +3,7 @@ package io.seglog.runtime.rpc;
 import io.netty.buffer.ByteBuf;
 import io.seglog.protocol.MessageType;
 import io.seglog.runtime.CoalescedTask;
-import io.seglog.runtime.EventLoop;
+import java.util.concurrent.Executor;
 import org.jspecify.annotations.Nullable;
 
 /** Collects the entries that are written during one loop iteration into one one-way message. */
@@ -20,10 +20,11 @@ public final class MessageBatcher {
   private @Nullable ByteBuf frame;
   private int capacityBytes = MIN_CAPACITY_BYTES;
 
-  public MessageBatcher(EventLoop eventLoop, RpcChannel channel, MessageType type) {
+  /** {@code sendExecutor} runs on the loop of {@code channel}, and decides when a frame ends. */
+  public MessageBatcher(Executor sendExecutor, RpcChannel channel, MessageType type) {
     this.channel = channel;
     this.type = type;
-    sendTask = new CoalescedTask(eventLoop, this::sendFrame);
+    sendTask = new CoalescedTask(sendExecutor, this::sendFrame);
   }
 
   /** Returns the frame to which the caller appends one entry before it calls this object again. */

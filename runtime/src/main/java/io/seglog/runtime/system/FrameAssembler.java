@@ -5,8 +5,8 @@ import static io.seglog.runtime.Connection.LENGTH_PREFIX_BYTES;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufAllocator;
 import io.seglog.protocol.MalformedDataException;
+import io.seglog.runtime.ConnectionHandler;
 import java.util.ArrayDeque;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Splits received bytes into frames on demand, so that delivery can pause or move to another loop
@@ -17,6 +17,7 @@ final class FrameAssembler {
 
   private final ArrayDeque<ByteBuf> chunks = new ArrayDeque<>(2);
   private int bufferedBytes;
+
   private int frameSizeBytes = UNKNOWN_SIZE;
 
   /** Takes ownership of {@code chunk}. */
@@ -32,11 +33,11 @@ final class FrameAssembler {
     }
   }
 
-  /** Returns the next complete frame, which the caller must release, or null. */
-  @Nullable ByteBuf pollFrame(int maxFrameBytes) {
+  /** Passes the next frame to {@code handler}. Returns false if no frame is complete. */
+  boolean deliverFrame(int maxFrameBytes, ConnectionHandler handler) {
     if (frameSizeBytes == UNKNOWN_SIZE) {
       if (bufferedBytes < LENGTH_PREFIX_BYTES) {
-        return null;
+        return false;
       }
       ByteBuf prefix = removeBytes(LENGTH_PREFIX_BYTES);
       frameSizeBytes = prefix.readInt();
@@ -47,11 +48,21 @@ final class FrameAssembler {
       }
     }
     if (bufferedBytes < frameSizeBytes) {
-      return null;
+      return false;
     }
-    ByteBuf frame = removeBytes(frameSizeBytes);
+    int sizeBytes = frameSizeBytes;
     frameSizeBytes = UNKNOWN_SIZE;
-    return frame;
+    if (chunks.getFirst().readableBytes() >= sizeBytes) {
+      deliverInPlace(sizeBytes, handler);
+    } else {
+      ByteBuf frame = removeBytes(sizeBytes);
+      try {
+        handler.onFrame(frame);
+      } finally {
+        frame.release();
+      }
+    }
+    return true;
   }
 
   int getBufferedBytes() {
@@ -62,6 +73,23 @@ final class FrameAssembler {
     chunks.forEach(ByteBuf::release);
     chunks.clear();
     bufferedBytes = 0;
+  }
+
+  /** Narrows the chunk to the frame. A slice would allocate for the checksum of each batch. */
+  private void deliverInPlace(int sizeBytes, ConnectionHandler handler) {
+    // The handler may close the connection, which discards the chunk.
+    ByteBuf chunk = chunks.getFirst().retain();
+    int frameEndIndex = chunk.readerIndex() + sizeBytes;
+    int chunkEndIndex = chunk.writerIndex();
+    bufferedBytes -= sizeBytes;
+    try {
+      handler.onFrame(chunk.writerIndex(frameEndIndex));
+    } finally {
+      chunk.setIndex(frameEndIndex, chunkEndIndex).release();
+      if (!chunks.isEmpty()) {
+        releaseConsumedChunk();
+      }
+    }
   }
 
   private ByteBuf removeBytes(int sizeBytes) {

@@ -296,16 +296,9 @@ final class NettyConnection extends ChannelInboundHandlerAdapter implements Conn
 
   private void deliverFrames() {
     try {
-      ByteBuf frame;
-      while (!closed
-          && !readingPaused
-          && !transferring
-          && (frame = assembler.pollFrame(maxFrameBytes)) != null) {
-        try {
-          requireNonNull(handler).onFrame(frame);
-        } finally {
-          frame.release();
-        }
+      boolean delivered = true;
+      while (delivered && !closed && !readingPaused && !transferring) {
+        delivered = assembler.deliverFrame(maxFrameBytes, requireNonNull(handler));
       }
     } catch (RuntimeException e) {
       LOG.atWarn()

@@ -5,10 +5,20 @@ import io.seglog.protocol.frame.SubscriptionFrames;
 import io.seglog.replication.DataLoopContext;
 import io.seglog.replication.RangeLeaders;
 import io.seglog.replication.RangeReader;
+import io.seglog.runtime.PacedExecutor;
 import io.seglog.runtime.rpc.RpcChannel;
+import java.util.concurrent.Executor;
+import java.util.concurrent.TimeUnit;
 
 /** Handles the append and subscription messages that clients send to one data loop. */
 public final class NativeDataService {
+  /**
+   * A busy loop sends to its consumers at most this often. Otherwise each commit costs one system
+   * call per consumer, during which acknowledgements wait.
+   */
+  private static final long PUSH_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(2);
+
+  private final Executor pushExecutor;
   private final DataLoopContext context;
   private final RangeLeaders leaders;
   private final RangeReader reader;
@@ -19,6 +29,7 @@ public final class NativeDataService {
     this.context = context;
     this.leaders = leaders;
     this.reader = reader;
+    pushExecutor = new PacedExecutor(context.environment(), PUSH_INTERVAL_NANOS);
     counters = new ListenerCounters(context.environment().metrics());
     context
         .rpc()
@@ -43,6 +54,6 @@ public final class NativeDataService {
   }
 
   private SubscriptionSession createSubscriptionSession(RpcChannel channel) {
-    return new SubscriptionSession(context, channel, leaders, reader, counters);
+    return new SubscriptionSession(context, channel, leaders, reader, counters, pushExecutor);
   }
 }

@@ -25,6 +25,7 @@ import java.util.ArrayDeque;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.Executor;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -54,6 +55,7 @@ final class SubscriptionSession implements SubscriptionFrames.CommandHandler {
   /** May be negative, because batches are pushed whole. */
   private long creditBytes;
 
+  private long unreportedBytes;
   private int runningLoadCount;
   private int runningReadCount;
 
@@ -62,13 +64,14 @@ final class SubscriptionSession implements SubscriptionFrames.CommandHandler {
       RpcChannel channel,
       RangeLeaders leaders,
       RangeReader reader,
-      ListenerCounters counters) {
+      ListenerCounters counters,
+      Executor pushExecutor) {
     this.channel = channel;
     this.leaders = leaders;
     this.reader = reader;
     this.counters = counters;
     EventLoop eventLoop = context.environment().eventLoop();
-    pushes = new MessageBatcher(eventLoop, channel, MessageType.PUSH);
+    pushes = new MessageBatcher(pushExecutor, channel, MessageType.PUSH);
     announcer = new BrokerAnnouncer(context.membership(), channel);
     pushTask = new CoalescedTask(eventLoop, this::pushReadySubscriptions);
     channel.addWritableListener(pushTask::requestRun);
@@ -134,11 +137,12 @@ final class SubscriptionSession implements SubscriptionFrames.CommandHandler {
         && !uncachedSubscriptions.isEmpty()) {
       uncachedSubscriptions.remove().startUncachedRead();
     }
-    long initialCreditBytes = creditBytes;
+
     while (canPush() && !readySubscriptions.isEmpty()) {
       readySubscriptions.remove().pushCachedBatches();
     }
-    counters.pushedBytes.add(initialCreditBytes - creditBytes);
+    counters.pushedBytes.add(unreportedBytes);
+    unreportedBytes = 0;
   }
 
   private final class Subscription implements LeaderRange.Listener {
@@ -159,12 +163,18 @@ final class SubscriptionSession implements SubscriptionFrames.CommandHandler {
       nextOffset = offset;
     }
 
+    /** Pushes at once if possible, while the range and the batch are in the CPU cache. */
     @Override
     public void onCommit() {
-      if (!scheduled) {
-        scheduled = true;
-        readySubscriptions.add(this);
+      if (scheduled) {
+        return;
+      }
+      if (readySubscriptions.isEmpty() && uncachedSubscriptions.isEmpty() && canPush()) {
         pushTask.requestRun();
+        scheduled = true;
+        pushCachedBatches();
+      } else {
+        schedulePush();
       }
     }
 
@@ -206,6 +216,7 @@ final class SubscriptionSession implements SubscriptionFrames.CommandHandler {
       nextOffset = reader.readCachedBatches(source, nextOffset, maxBytes, frame);
       int sizeBytes = SubscriptionFrames.endBatches(frame, batchesIndex);
       creditBytes -= sizeBytes;
+      unreportedBytes += sizeBytes;
       if (sizeBytes > 0 || nextOffset == source.getCommitOffset()) {
         scheduleUnlessAtEnd(source);
       } else {
@@ -292,8 +303,14 @@ final class SubscriptionSession implements SubscriptionFrames.CommandHandler {
     private void scheduleUnlessAtEnd(LeaderRange source) {
       scheduled = false;
       if (nextOffset != source.getCommitOffset()) {
-        onCommit();
+        schedulePush();
       }
+    }
+
+    private void schedulePush() {
+      scheduled = true;
+      readySubscriptions.add(this);
+      pushTask.requestRun();
     }
   }
 }
