@@ -39,6 +39,7 @@ final class Assignment {
   private @Nullable RangeRoute route;
   private long nextOffset = UNRESOLVED_OFFSET;
   private long startOffset = UNRESOLVED_OFFSET;
+  private long checkedOffset = UNRESOLVED_OFFSET;
   private boolean stopped;
 
   /** Ends the current subscription, catch-up or retry delay. */
@@ -84,6 +85,13 @@ final class Assignment {
   void stop() {
     stopped = true;
     endCurrentStep();
+  }
+
+  /** Returns whether the next offset has changed since the previous call. */
+  boolean checkProgress() {
+    boolean advanced = nextOffset != checkedOffset;
+    checkedOffset = nextOffset;
+    return advanced;
   }
 
   /** Leaves a leader that a lookup has shown to be replaced, which that leader may not know. */
@@ -209,6 +217,7 @@ final class Assignment {
 
   private void startAtOffset(long offset) {
     startOffset = offset;
+    checkedOffset = offset;
     nextOffset = offset;
     notifyHandler(() -> handler.onStart(range, getRoute().getRangeId(), offset));
     startNextStep();

@@ -18,9 +18,9 @@ import java.util.concurrent.TimeUnit;
  * guarantees. No method calls a handler inline, and handlers may call every method.
  */
 public final class ConsumerCore implements AutoCloseable {
-  private static final long ROUTE_CHECK_TICK_NANOS = TimeUnit.SECONDS.toNanos(1);
-  private static final int ROUTE_CHECK_INTERVAL_TICKS = 5;
-  private static final int MAX_ROUTE_CHECKS_PER_TICK = 200;
+  private static final long ROUTE_CHECK_TICK_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
+  private static final int ROUTE_CHECK_INTERVAL_TICKS = 50;
+  private static final int MAX_ROUTE_CHECKS_PER_TICK = 20;
 
   private record RouteCheck(TopicReader topic, long dueTick) {}
 

@@ -50,7 +50,12 @@ final class TopicReader {
 
   /** Asks the shard whether the subscribed leaders are still current. */
   void checkRoutes() {
-    if (!checkRunning) {
+    boolean allAdvanced = true;
+    for (Assignment assignment : assignmentsByIndex.values()) {
+      allAdvanced &= assignment.checkProgress();
+    }
+    // A replaced leader commits nothing, so a range that advances needs no lookup.
+    if (!checkRunning && !allAdvanced) {
       checkRunning = true;
       routes.lookUpTopic(_ -> {
         checkRunning = false;
