@@ -22,6 +22,7 @@
         <include>seglog</include>
         <include>seglog-certificates</include>
         <include>common.sh</include>
+        <include>broker.jvm-options</include>
       </includes>
     </fileSet>
     <fileSet>

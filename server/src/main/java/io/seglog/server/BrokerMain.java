@@ -46,6 +46,10 @@ public final class BrokerMain {
           haltWithMessage(EXIT_FAILURE, result.getFailure().getMessage());
         }
         HttpListener.startListener(result.getValue());
+        if (BrokerConfig.getCoreCount(settings) > 1) {
+          // The control loop has its own thread, whose bursts would delay the log's writer.
+          result.getValue().getEventLoop().execute(BrokerMain::lowerThreadPriority);
+        }
         BrokerContext context = result.getValue().context();
         LOG.info(
             "broker {} of cluster {} listens on {}",
@@ -61,6 +65,11 @@ public final class BrokerMain {
     } catch (IOException | IllegalArgumentException e) {
       haltWithMessage(EXIT_FAILURE, String.valueOf(e.getMessage()));
     }
+  }
+
+  @SuppressWarnings("ThreadPriorityCheck") // Only latency depends on it.
+  private static void lowerThreadPriority() {
+    Thread.currentThread().setPriority(Thread.MIN_PRIORITY);
   }
 
   private static void stopBroker(Broker broker) {

@@ -1,7 +1,11 @@
 package io.seglog.cli.launcher;
 
 import com.sun.management.OperatingSystemMXBean;
+import java.io.IOException;
+import java.io.InputStreamReader;
+import java.io.UncheckedIOException;
 import java.lang.management.ManagementFactory;
+import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -21,16 +25,7 @@ record JvmSizing(int hostCoreCount, long hostMemoryBytes) {
           "-XX:MinHeapFreeRatio=20",
           "-XX:MaxHeapFreeRatio=40",
           "-XX:TrimNativeHeapInterval=10000");
-  // bin/seglog has the same options for "seglog server". journal/jvm-tuning.md has their effects.
-  private static final List<String> LARGE_NODE_OPTIONS =
-      List.of(
-          "-XX:+AlwaysPreTouch",
-          "-XX:MaxTenuringThreshold=1",
-          "-XX:FreqInlineSize=100",
-          "-XX:InlineSmallCode=1000",
-          "-XX:MaxInlineLevel=9",
-          "-Dio.netty.allocator.type=pooled",
-          "-Dio.netty.buffer.checkAccessible=false");
+
   private static final int YOUNG_MIB_PER_CORE = 24;
   private static final int MAX_CORE_COUNT = 4;
   // With more brokers per core, the optimizing compiler uses more CPU and memory than it saves.
@@ -91,7 +86,7 @@ record JvmSizing(int hostCoreCount, long hostMemoryBytes) {
     if (isSmallNode(options, brokerCount)) {
       jvmOptions.addAll(SMALL_NODE_OPTIONS);
     } else if (!small) {
-      jvmOptions.addAll(LARGE_NODE_OPTIONS);
+      jvmOptions.addAll(readLargeNodeOptions());
       if (System.getProperty("os.name").equals("Linux")) {
         jvmOptions.add(HUGE_PAGES_OPTION);
       }
@@ -99,5 +94,15 @@ record JvmSizing(int hostCoreCount, long hostMemoryBytes) {
     }
     jvmOptions.addAll(options.jvmOptions());
     return jvmOptions;
+  }
+
+  private static List<String> readLargeNodeOptions() {
+    try (var reader =
+        new InputStreamReader(
+            JvmSizing.class.getResourceAsStream("/broker.jvm-options"), StandardCharsets.UTF_8)) {
+      return reader.readAllLines().stream().filter(line -> line.startsWith("-")).toList();
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
   }
 }
