@@ -40,6 +40,15 @@ final class NettyConnection extends ChannelInboundHandlerAdapter implements Conn
   private static final short TLS_ALERT_PREFIX = 0x1503;
   private static final int MIN_READ_BYTES = 2 << 10;
   private static final int MAX_READ_BYTES = 256 << 10;
+
+  /** Under overload, long iterations would accept more appends than they push to consumers. */
+  private static final int MAX_READS_PER_ITERATION = 4;
+
+  /**
+   * This much is sent without waiting for the end of the iteration, while it is in the CPU cache.
+   */
+  private static final int EAGER_FLUSH_BYTES = 64 << 10;
+
   private static final long DRAIN_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(30);
 
   private final Address remoteAddress;
@@ -52,6 +61,7 @@ final class NettyConnection extends ChannelInboundHandlerAdapter implements Conn
   private @Nullable ConnectionHandler handler;
   private @Nullable MemoryAccount memoryAccount;
   private int maxFrameBytes = Frames.MAX_SIZE_BYTES;
+  private int unflushedBytes;
   private boolean flushRequested;
   private boolean readingPaused;
   private volatile boolean transferring;
@@ -97,7 +107,7 @@ final class NettyConnection extends ChannelInboundHandlerAdapter implements Conn
         .setAutoRead(!readingPaused)
         .setRecvByteBufAllocator(
             new AdaptiveRecvByteBufAllocator(MIN_READ_BYTES, MIN_READ_BYTES, MAX_READ_BYTES)
-                .maxMessagesPerRead(16));
+                .maxMessagesPerRead(MAX_READS_PER_ITERATION));
     connectedChannel.pipeline().addLast(this);
     framesBeforeConnect.forEach(this::sendFrame);
     framesBeforeConnect.clear();
@@ -129,8 +139,13 @@ final class NettyConnection extends ChannelInboundHandlerAdapter implements Conn
       framesBeforeConnect.add(frame);
       bytesBeforeConnect += frame.readableBytes();
     } else {
+      unflushedBytes += frame.readableBytes();
       channel.write(
           frame.setInt(0, frame.writerIndex() - LENGTH_PREFIX_BYTES), channel.voidPromise());
+      if (unflushedBytes >= EAGER_FLUSH_BYTES) {
+        unflushedBytes = 0;
+        channel.flush();
+      }
       if (!flushRequested) {
         flushRequested = true;
         eventLoop.execute(flushTask);
@@ -290,6 +305,7 @@ final class NettyConnection extends ChannelInboundHandlerAdapter implements Conn
 
   private void flushFrames() {
     flushRequested = false;
+    unflushedBytes = 0;
     requireNonNull(channel).flush();
     reportMemoryUsage();
   }
