@@ -293,10 +293,10 @@ final class LedRange implements LeaderRange {
   /**
    * Rolls the active segment, or hands over an idle range. It first reads the range, and stops
    * taking appends only once the shard has answered, so that an election does not stall them.
-   * Returns false if a planned roll is already pending.
+   * Returns false if the range is already in a transition.
    */
   boolean startPlannedRoll(@Nullable RollTarget target) {
-    if (rollPending) {
+    if (isInTransition()) {
       return false;
     }
     rollPending = true;

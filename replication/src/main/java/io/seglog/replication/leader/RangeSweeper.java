@@ -1,5 +1,10 @@
 package io.seglog.replication.leader;
 
+import java.util.Comparator;
+import java.util.PriorityQueue;
+import java.util.Queue;
+import io.seglog.membership.Member;
+import io.seglog.membership.Membership;
 import io.seglog.protocol.Failures;
 import io.seglog.protocol.message.ErrorCode;
 import io.seglog.replication.peer.Ticker;
@@ -8,8 +13,8 @@ import java.util.Collection;
 import java.util.List;
 
 /**
- * Visits every loaded range once per second, and at each tick while rolls are overdue. It starts
- * planned rolls at a bounded rate, expires producers, and refreshes or unloads quiet ranges.
+ * Visits every loaded range once per second. It starts planned rolls at a bounded rate, expires
+ * producers, and refreshes or unloads quiet ranges.
  */
 final class RangeSweeper {
   /** Leaves the shards' capacity to the recoveries for which clients are waiting. */
@@ -25,7 +30,16 @@ final class RangeSweeper {
   private static final int IDLE_REFRESH_SECONDS = 15;
   private static final int ACTIVE_REFRESH_SECONDS = 120;
 
+  private record DueRoll(LedRange range, int epoch) {}
+
   private final LeaderContext context;
+
+  /**
+   * Ordered by range id, and thus by shard. The rolls of one tick then share a request and a Raft
+   * commit, which cost far more than the rolls themselves.
+   */
+  private final Queue<DueRoll> dueRolls =
+      new PriorityQueue<>(Comparator.comparing(roll -> roll.range().getRangeId()));
 
   private long lastSampleNanos;
   private boolean sweepRequested;
@@ -41,11 +55,11 @@ final class RangeSweeper {
   }
 
   /**
-   * Requests a sweep after the loss of a replica, but starts no roll for one failure timeout. The
+   * Requests a sweep after the loss of a replica, but starts no roll for the recovery delay. The
    * failed broker also led ranges, whose clients are waiting for the same CPUs and shards.
    */
   void postponeRolls() {
-    long delayTicks = context.peers().timeouts().failureTicks();
+    long delayTicks = context.peers().timeouts().getRecoveryDelayTicks();
     if (context.getTick() > postponementEndTick + delayTicks) {
       postponementEndTick = context.getTick() + delayTicks;
     }
@@ -63,9 +77,30 @@ final class RangeSweeper {
       maintainRanges(List.copyOf(loadedRanges));
       requestSweep();
     }
-    if (sweepRequested && !loadedRanges.isEmpty() && context.getTick() >= postponementEndTick) {
+    if (context.getTick() < postponementEndTick) {
+      return;
+    }
+    if (sweepRequested && dueRolls.isEmpty()) {
       sweepRequested = false;
-      new RollPass().startRolls(List.copyOf(loadedRanges));
+      new RollPass().findDueRolls(loadedRanges);
+    }
+    if (!dueRolls.isEmpty()) {
+      startDueRolls(loadedRanges);
+    }
+  }
+
+  private void startDueRolls(Collection<LedRange> loadedRanges) {
+    // Unfinished recoveries and rolls use up the limit, so slow shards get less optional work.
+    long transitionCount = loadedRanges.stream().filter(LedRange::isInTransition).count();
+    long remainingRolls =
+        context.planner().shouldHandOver()
+            ? MAX_HANDOVERS_PER_TICK
+            : Math.max(1, MAX_ROLLS_PER_TICK - transitionCount);
+    while (remainingRolls > 0 && !dueRolls.isEmpty()) {
+      DueRoll roll = dueRolls.remove();
+      if (roll.range().getEpoch() == roll.epoch() && roll.range().startPlannedRoll(null)) {
+        remainingRolls--;
+      }
     }
   }
 
@@ -112,19 +147,10 @@ final class RangeSweeper {
     private final FollowerOffer offer = new FollowerOffer(context);
     private final long nowNanos = context.getNanoTime();
 
-    void startRolls(List<LedRange> ranges) {
-      // A random start keeps the ranges of a failed shard from taking every turn.
-      int startIndex = context.getLoop().environment().random().nextInt(ranges.size());
-      // Unfinished recoveries and rolls use up the limit, so slow shards get less optional work.
-      int transitionCount = (int) ranges.stream().filter(LedRange::isInTransition).count();
-      int maxRollCount =
-          handingOver ? MAX_HANDOVERS_PER_TICK : Math.max(1, MAX_ROLLS_PER_TICK - transitionCount);
-      int rollCount = 0;
-      for (int i = 0; i < ranges.size(); i++) {
-        LedRange range = ranges.get((startIndex + i) % ranges.size());
-        if (needsRoll(range) && range.startPlannedRoll(null) && ++rollCount == maxRollCount) {
-          requestSweep();
-          return;
+    void findDueRolls(Collection<LedRange> ranges) {
+      for (LedRange range : ranges) {
+        if (needsRoll(range)) {
+          dueRolls.add(new DueRoll(range, range.getEpoch()));
         }
       }
     }
