@@ -145,11 +145,9 @@ public final class FollowerReplicas {
     if (replica == null) {
       return null;
     }
-    int nowSeconds = context.ticker().getSeconds();
     ProducerTable table =
         ProducerSnapshots.restoreTable(replica.decodeState(), replica.openedAtSeconds);
-    ProducerSnapshots.applySnapshot(
-        table, ProducerSnapshots.createSnapshot(replica.producers, nowSeconds), nowSeconds);
+    table.addBatches(replica.producers);
     return table;
   }
 

@@ -1,5 +1,6 @@
 package io.seglog.replication.leader;
 
+import io.seglog.replication.producer.ProducerTable;
 import static java.util.Objects.requireNonNull;
 
 import io.seglog.metadata.operation.TopicConfigs;
@@ -343,8 +344,11 @@ final class LedRange implements LeaderRange {
     proposeEnd(end);
   }
 
-  /** Continues from a state in which no segment that this instance has written is active. */
-  void adoptState(RangeState newState) {
+  /**
+   * Continues from a state in which no segment that this instance has written is active. {@code
+   * producers} is the decoded producer state of {@code newState}, if the caller has it.
+   */
+  void adoptState(RangeState newState, @Nullable ProducerTable producers) {
     retainSealedSegment();
     context.followers().releaseOlderSegment(rangeId, newState.getEpoch());
     boolean local =
@@ -361,7 +365,7 @@ final class LedRange implements LeaderRange {
     refusal = null;
     rollTarget = null;
     if (newState.hasActiveSegment()) {
-      openSegment(newState);
+      openSegment(newState, producers);
     } else {
       enterPhase(Phase.IDLE);
     }
@@ -433,12 +437,12 @@ final class LedRange implements LeaderRange {
     }
   }
 
-  private void openSegment(RangeState newState) {
+  private void openSegment(RangeState newState, @Nullable ProducerTable producers) {
     List<FollowerLink> links =
         context.pipeline().connectFollowers(rangeId, newState.getActiveSegment());
     if (!links.isEmpty()
         && context.followers().checkOpenAllowed(new SegmentId(rangeId, newState.getEpoch()))) {
-      segment = new ActiveSegment(context, this, newState, links);
+      segment = new ActiveSegment(context, this, newState, producers, links);
       context.counters().openedSegments.increment();
       enterPhase(Phase.WRITING);
     } else {
@@ -484,7 +488,7 @@ final class LedRange implements LeaderRange {
             command,
             result -> {
               if (result.isSuccess()) {
-                adoptState(result.getValue());
+                adoptState(result.getValue(), /* producers= */ null);
               } else if (Failures.isRetryable(result.getFailure())) {
                 // If the command was applied, the next proposal or refresh returns its result.
                 enterPhase(Phase.IDLE);
@@ -504,7 +508,7 @@ final class LedRange implements LeaderRange {
     } else if (deleted) {
       endLeadership(result.getFailure());
     } else if (superseded) {
-      adoptState(result.getValue());
+      adoptState(result.getValue(), /* producers= */ null);
     } else if (result.isSuccess()
         && result.getValue().getEpoch() == state.getEpoch()
         && result.getValue().getStartOffset() >= state.getStartOffset()) {

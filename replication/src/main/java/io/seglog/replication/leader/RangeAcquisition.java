@@ -148,7 +148,7 @@ final class RangeAcquisition {
         && (epoch == recoveryEpoch || context.peers().isLocalBroker(state.getLeaderId()))) {
       startAttempt(state);
     } else {
-      range.adoptState(state);
+      range.adoptState(state, /* producers= */ null);
     }
   }
 

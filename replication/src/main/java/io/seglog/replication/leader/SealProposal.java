@@ -29,6 +29,7 @@ final class SealProposal {
   private final List<BrokerIdentity> replicas;
   private final @Nullable ActiveSegment writer;
   private final Seal seal;
+  private final ProducerTable producers;
   private final boolean empty;
   private int retryCount;
 
@@ -45,6 +46,7 @@ final class SealProposal {
     segmentId = new SegmentId(range.getRangeId(), segment.getEpoch());
     replicas = segment.getReplicasList();
     seal = addProducerState(context, end);
+    producers = end.producers();
     empty = seal.getEndOffset() == segment.getBaseOffset();
   }
 
@@ -67,8 +69,10 @@ final class SealProposal {
 
   private void onResult(SealAndOpen command, Result<RangeState> result) {
     if (result.isSuccess()) {
-      announceAppliedEnd(command, result.getValue());
-      range.adoptState(result.getValue());
+      RangeState state = result.getValue();
+      announceAppliedEnd(command, state);
+      boolean sameProducers = state.getProducerState().equals(seal.getProducerState());
+      range.adoptState(state, sameProducers ? producers : null);
       return;
     }
     Failure failure = result.getFailure();

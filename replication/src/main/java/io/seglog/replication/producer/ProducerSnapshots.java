@@ -20,19 +20,15 @@ public final class ProducerSnapshots {
 
   /** Returns the producer state at the sealed end of a range. */
   public static ProducerTable restoreTable(RangeState state, int nowSeconds) {
-    var table = new ProducerTable();
-    if (state.getProducerState().isEmpty() && state.getSealedEndOffset() > 0) {
-      table.markIncomplete();
-    }
-    if (!state.getProducerState().isEmpty()) {
-      try {
-        applySnapshot(table, ProducerSnapshot.parseFrom(state.getProducerState()), nowSeconds);
-      } catch (InvalidProtocolBufferException e) {
-        throw new AssertionError(
-            "producer state at epoch=" + state.getEpoch() + " is malformed", e);
+    try {
+      ProducerTable table = createTable(ProducerSnapshot.parseFrom(state.getProducerState()), nowSeconds);
+      if (state.getProducerState().isEmpty() && state.getSealedEndOffset() > 0) {
+        table.markIncomplete();
       }
+      return table;
+    } catch (InvalidProtocolBufferException e) {
+      throw new AssertionError("producer state at epoch=" + state.getEpoch() + " is malformed", e);
     }
-    return table;
   }
 
   public static ProducerSnapshot createSnapshot(ProducerTable table, int nowSeconds) {
@@ -57,11 +53,9 @@ public final class ProducerSnapshots {
     return snapshot.build();
   }
 
-  /** Adds the batches of {@code snapshot}, which must be newer than those in {@code table}. */
-  public static void applySnapshot(ProducerTable table, ProducerSnapshot snapshot, int nowSeconds) {
+  static ProducerTable createTable(ProducerSnapshot snapshot, int nowSeconds) {
+    var table = new ProducerTable();
     if (snapshot.getIncomplete()) {
-      // An older entry may belong to a producer whose newer batches the snapshot has evicted.
-      table.evictIdleProducers(Integer.MAX_VALUE);
       table.markIncomplete();
     }
     for (ProducerEntry producer : snapshot.getProducersList()) {
@@ -81,5 +75,6 @@ public final class ProducerSnapshots {
         table.addBatch(entry, producer.getRecordCounts(i), offset);
       }
     }
+    return table;
   }
 }

@@ -96,6 +96,27 @@ public final class ProducerTable {
     }
   }
 
+  /** Adds the batches of {@code newer}, which covers the offsets after those of this table. */
+  public void addBatches(ProducerTable newer) {
+    if (newer.incomplete) {
+      // An entry may belong to a producer whose later batches the newer table has evicted.
+      evictIdleProducers(Integer.MAX_VALUE);
+      markIncomplete();
+    }
+    for (int source : newer.listEntries()) {
+      int batchCount = newer.getBatchCount(source);
+      int entry =
+          prepareEntry(
+              newer.getProducerId(source),
+              newer.getEpoch(source),
+              newer.entries[source + NEXT_SEQUENCE + batchCount],
+              newer.getAppendSeconds(source));
+      for (int i = batchCount - 1; i >= 0; i--) {
+        addBatch(entry, newer.getRecordCount(source, i), newer.getBaseOffset(source, i));
+      }
+    }
+  }
+
   /** Removes the batches from {@code endOffset} on, so that their retries are stored. */
   public void truncateTo(long endOffset) {
     for (int entry : listEntries()) {

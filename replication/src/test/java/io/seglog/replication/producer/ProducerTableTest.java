@@ -92,7 +92,7 @@ final class ProducerTableTest {
 
   private static ProducerTable copyThroughSnapshot(ProducerTable source) {
     var target = new ProducerTable();
-    ProducerSnapshots.applySnapshot(target, ProducerSnapshots.createSnapshot(source, 0), 0);
+    target.addBatches(ProducerSnapshots.createTable(ProducerSnapshots.createSnapshot(source, 0), 0));
     return target;
   }
 
