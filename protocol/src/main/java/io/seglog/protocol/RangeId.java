@@ -36,6 +36,14 @@ public record RangeId(long topicHigh, long topicLow, int index) implements Compa
     return (int) (Hashes.mixBits(topicLow + index) >>> 33) % dataLoopCount;
   }
 
+  /**
+   * Returns the index of the follower that recovers this range first when its leader fails. The
+   * followers thus split a leader's ranges, and clients can predict the next leader.
+   */
+  public int getRecovererIndex(int followerCount) {
+    return Math.floorMod(Hashes.mixBits(topicHigh + index), followerCount);
+  }
+
   @Override
   public int compareTo(RangeId other) {
     int order = getTopicId().compareTo(other.getTopicId());

@@ -21,8 +21,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * Decides where and when to send the next request for one range.
  *
- * <p>If the leader is unavailable, a follower is asked: it waits for the recovery, then serves or
- * redirects. The topic is looked up only when that makes no progress.
+ * <p>If the leader is unavailable, the follower that recovers first is asked: it waits for the
+ * recovery, then serves or redirects. The topic is looked up only when that makes no progress.
  */
 public final class RangeRoute {
   private static final Backoff BACKOFF = Backoff.ofMillis(20, 1000);
@@ -40,6 +40,10 @@ public final class RangeRoute {
   private Route route;
   private int epoch;
   private int failureCount;
+
+  /** How many followers were passed over, because requests failed, since the route changed. */
+  private int skippedFollowerCount;
+
   private boolean deleted;
 
   RangeRoute(ClientContext context, TopicRoutes topic, RangeId rangeId, Route route) {
@@ -67,6 +71,7 @@ public final class RangeRoute {
   public void updateRoute(Route newRoute) {
     if (newRoute.getEpoch() > epoch) {
       failureCount = 0;
+      skippedFollowerCount = 0;
       retries.forEach(retry -> retry.restartTimer(0));
     }
     if (newRoute.getEpoch() >= epoch) {
@@ -83,7 +88,9 @@ public final class RangeRoute {
     L link = findAvailableLink(links, route.getLeaderId());
     int followerCount = route.getFollowerIdsCount();
     for (int i = 0; link == null && i < followerCount; i++) {
-      int followerIndex = Math.floorMod(rangeId.index() + failureCount + i, followerCount);
+      int followerIndex =
+          Math.floorMod(
+              rangeId.getRecovererIndex(followerCount) + skippedFollowerCount + i, followerCount);
       link = findAvailableLink(links, route.getFollowerIds(followerIndex));
     }
     // The first retries give a leader that has only dropped a connection time to answer a probe.
@@ -144,6 +151,7 @@ public final class RangeRoute {
                 failureCount / RETRIES_PER_DOUBLING, failure, context.getEnvironment().random());
       }
       if (isLookupNeeded(failure)) {
+        skippedFollowerCount++;
         topic.requestLookup();
       }
     }

@@ -2,13 +2,12 @@ package io.seglog.replication.follower;
 
 import com.google.protobuf.InvalidProtocolBufferException;
 import io.seglog.protocol.BatchView;
-import io.seglog.protocol.Hashes;
 import io.seglog.protocol.MalformedDataException;
-import io.seglog.protocol.RangeId;
 import io.seglog.protocol.SegmentId;
 import io.seglog.protocol.message.RangeState;
 import io.seglog.protocol.message.Route;
 import io.seglog.replication.peer.Routes;
+import io.seglog.replication.peer.Ticker;
 import io.seglog.replication.producer.ProducerSnapshots;
 import io.seglog.replication.producer.ProducerTable;
 import io.seglog.storage.StoredSegment;
@@ -27,22 +26,29 @@ final class FollowerReplica {
 
   long publishedCommitOffset;
 
+  /** When the last batch was stored, or else when the segment opened. */
+  long lastWriteTick;
+
   /** Set once no further batch is accepted from the leader. */
   boolean fenced;
 
   /** Set if the leader's process is gone, or both followers have lost contact with it. */
   boolean failureConfirmed;
 
+  /** Part of the order of {@link RecoverySchedule}, which alone may change it. */
+  boolean urgent;
+
   /** Encoded, because only a recovery reads it, and the parsed form is several times larger. */
   private final byte[] encodedState;
 
   FollowerReplica(
-      RangeState state, StoredSegment stored, LeaderStream stream, int slot, int nowSeconds) {
+      RangeState state, StoredSegment stored, LeaderStream stream, int slot, Ticker ticker) {
     this.stored = stored;
     this.stream = stream;
     this.slot = slot;
     segmentId = stored.getSegmentId();
-    openedAtSeconds = nowSeconds;
+    openedAtSeconds = ticker.getSeconds();
+    lastWriteTick = ticker.getTick();
     publishedCommitOffset = stored.getBaseOffset();
     route = Routes.createRoute(state);
     encodedState = state.toByteArray();
@@ -58,12 +64,14 @@ final class FollowerReplica {
   }
 
   /** Stores the next batch, and returns its write sequence. */
-  long appendBatch(BatchView batch, int nowSeconds) {
+  long appendBatch(BatchView batch, Ticker ticker) {
     if (batch.getBaseOffset() != stored.getEndOffset()) {
       throw new MalformedDataException(
           "segmentId=%s: batch has baseOffset=%d; expected %d"
               .formatted(segmentId, batch.getBaseOffset(), stored.getEndOffset()));
     }
+    lastWriteTick = ticker.getTick();
+    int nowSeconds = ticker.getSeconds();
     int previousCount = producers.getProducerCount();
     producers.recordBatch(batch, nowSeconds);
     int producerCount = producers.getProducerCount();
@@ -80,10 +88,7 @@ final class FollowerReplica {
     return !fenced && stream.isReceiving();
   }
 
-  /** Returns the follower that recovers first, so that the followers split a leader's segments. */
   int getPreferredRecovererId() {
-    RangeId rangeId = segmentId.rangeId();
-    long hash = Hashes.mixBits(rangeId.topicHigh() + rangeId.index());
-    return route.getFollowerIds(Math.floorMod(hash, route.getFollowerIdsCount()));
+    return route.getFollowerIds(segmentId.rangeId().getRecovererIndex(route.getFollowerIdsCount()));
   }
 }

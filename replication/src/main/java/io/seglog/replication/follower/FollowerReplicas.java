@@ -28,6 +28,7 @@ import io.seglog.storage.StoredSegment;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.Map;
+import java.util.SequencedMap;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -57,6 +58,13 @@ public final class FollowerReplicas {
   private final Map<RangeId, FollowerReplica> replicasByRange = new HashMap<>();
   private final Map<RangeId, Integer> fencedEpochsByRange = new HashMap<>();
   private final Map<LeaderStream, LeaderMonitor> monitorsByStream = new LinkedHashMap<>();
+
+  /**
+   * Replicas whose successor opened before the notice of their seal arrived, with the tick at which
+   * each is passed to maintenance. After a recovery, the two use different connections.
+   */
+  private final SequencedMap<SegmentId, Long> sealNoticeDeadlineTicks = new LinkedHashMap<>();
+
   private Consumer<SegmentId> unresolvedListener = _ -> {};
   private long receivedBytes;
 
@@ -125,18 +133,28 @@ public final class FollowerReplicas {
     return replica != null && replica.failureConfirmed ? replica.decodeState() : null;
   }
 
-  /** Returns whether a recovery of the range is expected soon, and if so gives it priority. */
-  public boolean prioritizeRecovery(RangeId rangeId) {
+  /** Returns whether this broker has lost contact with the leader of a range that it follows. */
+  public boolean isRecoveryExpected(RangeId rangeId) {
     FollowerReplica replica = replicasByRange.get(rangeId);
     if (replica == null || replica.isFollowing()) {
       return false;
     }
     LeaderMonitor monitor = monitorsByStream.get(replica.stream);
-    if (!replica.fenced && monitor != null && monitor.isLeaderResponding()) {
-      return false;
+    return replica.fenced || monitor == null || !monitor.isLeaderResponding();
+  }
+
+  /** Returns whether this broker will recover the range unless another broker does so first. */
+  public boolean isRecoveryScheduled(RangeId rangeId) {
+    FollowerReplica replica = replicasByRange.get(rangeId);
+    return replica != null && schedule.containsReplica(replica);
+  }
+
+  /** Records that an append waits for the recovery of a range. */
+  public void prioritizeRecovery(RangeId rangeId) {
+    FollowerReplica replica = replicasByRange.get(rangeId);
+    if (replica != null) {
+      schedule.prioritizeReplica(replica);
     }
-    schedule.prioritizeReplica(replica);
-    return true;
   }
 
   /** Returns the producer state at the end of a replica that this incarnation has followed. */
@@ -185,7 +203,7 @@ public final class FollowerReplicas {
     if (replica == null) {
       stored.appendBatch(batch);
     } else {
-      replica.appendBatch(batch, context.ticker().getSeconds());
+      replica.appendBatch(batch, context.ticker());
     }
   }
 
@@ -200,6 +218,7 @@ public final class FollowerReplicas {
       store.deleteSegment(stored);
     } else if (stored != null && stored.getSealedEndOffset() == StoredSegment.NOT_SEALED) {
       stored.markSealed(seal.getEndOffset());
+      sealNoticeDeadlineTicks.remove(segmentId);
       if (!seal.getListedAsComplete() || stored.getEndOffset() < seal.getEndOffset()) {
         reportUnresolved(segmentId);
       }
@@ -218,7 +237,8 @@ public final class FollowerReplicas {
     FollowerReplica replica = replicasByRange.get(rangeId);
     if (replica != null && replica.segmentId.epoch() < epoch) {
       dropReplica(replica);
-      reportUnresolved(replica.segmentId);
+      sealNoticeDeadlineTicks.put(
+          replica.segmentId, context.ticker().getTick() + context.timeouts().failureTicks());
     }
   }
 
@@ -236,7 +256,7 @@ public final class FollowerReplicas {
     releaseOlderSegment(segmentId.rangeId(), segmentId.epoch());
     StoredSegment stored =
         context.loop().store().createSegment(segmentId, state.getSealedEndOffset());
-    var replica = new FollowerReplica(state, stored, stream, slot, context.ticker().getSeconds());
+    var replica = new FollowerReplica(state, stored, stream, slot, context.ticker());
     replicasByRange.put(segmentId.rangeId(), replica);
     return replica;
   }
@@ -315,6 +335,12 @@ public final class FollowerReplicas {
       monitor.onTick();
     });
     schedule.onTick();
-    return !monitorsByStream.isEmpty() || !replicasByRange.isEmpty();
+    while (!sealNoticeDeadlineTicks.isEmpty()
+        && sealNoticeDeadlineTicks.firstEntry().getValue() <= context.ticker().getTick()) {
+      reportUnresolved(sealNoticeDeadlineTicks.pollFirstEntry().getKey());
+    }
+    return !monitorsByStream.isEmpty()
+        || !replicasByRange.isEmpty()
+        || !sealNoticeDeadlineTicks.isEmpty();
   }
 }

@@ -4,6 +4,7 @@ import io.seglog.protocol.Result;
 import io.seglog.protocol.message.ErrorCode;
 import io.seglog.protocol.message.ProbeLeaderRequest;
 import io.seglog.protocol.message.ProbeLeaderResponse;
+import io.seglog.replication.follower.RecoverySchedule.Evidence;
 import io.seglog.replication.peer.PeerContext;
 import io.seglog.replication.peer.PeerRequests;
 import io.seglog.replication.peer.Timeouts;
@@ -85,7 +86,7 @@ final class LeaderMonitor {
       context.health().reportSilence(stream.getLeader());
     }
     if (stream.getSilentTicks() >= timeouts.getUnconfirmedFailureTicks()) {
-      failAllReplicas(/* confirmed= */ false);
+      failAllReplicas(Evidence.SILENT_HERE);
     } else if (unresponsiveTicks >= failureTimeout.getTicks()) {
       consultOtherFollowers();
     }
@@ -106,16 +107,16 @@ final class LeaderMonitor {
       unresponsiveTicks = 0;
     } else if (result.isSuccess() || result.hasErrorCode(ErrorCode.CONNECTION_REFUSED)) {
       context.health().reportFailure(stream.getLeader());
-      failAllReplicas(/* confirmed= */ true);
+      failAllReplicas(Evidence.PROCESS_GONE);
     } else if (!stream.isOpen() && fastRetryCount++ < FAST_RETRY_COUNT) {
       context.getEventLoop().schedule(FAST_RETRY_DELAY_NANOS, this::probeLeader);
     }
   }
 
-  private void failAllReplicas(boolean confirmed) {
+  private void failAllReplicas(Evidence evidence) {
     failed = true;
     stream.close();
-    stream.streamReplicas().forEach(replica -> schedule.addFailedReplica(replica, confirmed));
+    stream.streamReplicas().forEach(replica -> schedule.addFailedReplica(replica, evidence));
   }
 
   private void consultOtherFollowers() {
@@ -123,7 +124,7 @@ final class LeaderMonitor {
     for (FollowerReplica replica : stream.streamReplicas().toList()) {
       List<Integer> followerIds = replica.route.getFollowerIdsList();
       if (followerIds.size() == 1) {
-        schedule.addFailedReplica(replica, /* confirmed= */ false);
+        schedule.addFailedReplica(replica, Evidence.SILENT_HERE);
       } else if (!schedule.containsReplica(replica)) {
         int otherId = followerIds.get(context.isLocalBroker(followerIds.getFirst()) ? 1 : 0);
         replicasByFollowerId.computeIfAbsent(otherId, _ -> new ArrayList<>()).add(replica);
@@ -138,7 +139,7 @@ final class LeaderMonitor {
     boolean agreed = result.isSuccess() && !result.getValue().getReceivesFromLeader();
     if (agreed && !stream.isReceiving() && !isLeaderResponding()) {
       context.health().reportFailure(stream.getLeader());
-      sharedReplicas.forEach(replica -> schedule.addFailedReplica(replica, /* confirmed= */ true));
+      sharedReplicas.forEach(replica -> schedule.addFailedReplica(replica, Evidence.SILENT_AT_BOTH_FOLLOWERS));
     }
   }
 

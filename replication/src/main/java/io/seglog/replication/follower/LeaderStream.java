@@ -213,7 +213,7 @@ final class LeaderStream {
     if (replica != null && replica.stored.isDeleted()) {
       replicas.fenceSegment(replica.segmentId);
     } else if (replica != null) {
-      lastWriteSequence = replica.appendBatch(batch, context.ticker().getSeconds());
+      lastWriteSequence = replica.appendBatch(batch, context.ticker());
       replica.publishedCommitOffset = commitOffset;
     }
     receivedBatchCount++;

@@ -1,32 +1,63 @@
 package io.seglog.replication.follower;
 
+import java.util.TreeSet;
+import java.util.NavigableSet;
 import io.seglog.protocol.SegmentId;
 import io.seglog.replication.peer.PeerContext;
+import io.seglog.replication.peer.Ticker;
+import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
+import java.util.List;
 import java.util.Map;
-import java.util.Set;
+import java.util.SequencedSet;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 
 /**
  * The follower replicas that have no leader, and when this broker starts to recover each. A replica
  * stays in the schedule until its seal is known or its leader resumes.
+ *
+ * <p>Urgent replicas start first: those that were written recently, or for which an append waits.
+ * Replicas of equal urgency start in the order of their range ids, and thus by shard, so that a
+ * group needs few Raft commits.
  */
 final class RecoverySchedule {
-  /** Recoveries start in groups, so that appends to healthy ranges run between them. */
-  private static final int GROUP_SIZE = 128;
+  /**
+   * One group of recoveries starts per loop iteration. An append to a healthy range takes about
+   * five iterations, so small groups keep its latency low.
+   */
+  private static final int MIN_GROUP_SIZE = Integer.getInteger("G", 48);
 
-  private static final long GROUP_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(5);
+  /** Groups grow with the schedule, so that their number does not. */
+  private static final int SCHEDULED_REPLICAS_PER_GROUP_MEMBER = 64;
+
+  private static final long GROUP_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(1);
 
   /** The other follower may never have received a segment that is younger than this. */
   private static final int NEW_SEGMENT_SECONDS = 3;
 
+  private static final int RECENT_WRITE_TICKS = 3 * Ticker.TICKS_PER_SECOND;
+
+  private static final Comparator<FollowerReplica> START_ORDER =
+      (first, second) ->
+          first.urgent == second.urgent
+              ? first.segmentId.rangeId().compareTo(second.segmentId.rangeId())
+              : Boolean.compare(second.urgent, first.urgent);
+
+  /** Why a leader counts as failed. */
+  enum Evidence {
+    PROCESS_GONE,
+    /** The leader may only be paused, so only urgent replicas start at once. */
+    SILENT_AT_BOTH_FOLLOWERS,
+    SILENT_HERE
+  }
+
   private final PeerContext context;
   private final Consumer<SegmentId> recoveryStarter;
   private final Map<FollowerReplica, Long> startTicks = new LinkedHashMap<>();
-  private final LinkedHashSet<FollowerReplica> dueReplicas = new LinkedHashSet<>();
-  private final Set<FollowerReplica> prioritizedReplicas = new LinkedHashSet<>();
+  private final NavigableSet<FollowerReplica> dueReplicas = new TreeSet<>(START_ORDER);
   private boolean groupScheduled;
 
   RecoverySchedule(PeerContext context, Consumer<SegmentId> recoveryStarter) {
@@ -38,42 +69,48 @@ final class RecoverySchedule {
     return startTicks.containsKey(replica);
   }
 
-  /** Adds a replica whose leader has failed. The preferred follower starts without delay. */
-  void addFailedReplica(FollowerReplica replica, boolean confirmed) {
+  /** Adds a replica whose leader has failed. Its preferred follower starts first. */
+  void addFailedReplica(FollowerReplica replica, Evidence evidence) {
     if (replica.fenced || containsReplica(replica)) {
       return;
     }
+    replica.failureConfirmed = evidence != Evidence.SILENT_HERE;
+    replica.urgent |= context.ticker().getTick() - replica.lastWriteTick <= RECENT_WRITE_TICKS;
+    boolean preferred = context.isLocalBroker(replica.getPreferredRecovererId());
+    if (evidence == Evidence.SILENT_AT_BOTH_FOLLOWERS && !replica.urgent) {
+      startTicks.put(replica, computeStartTick(preferred ? 1 : 2));
+      return;
+    }
     addDelayedReplica(replica);
-    replica.failureConfirmed = confirmed;
-    int recovererId = replica.getPreferredRecovererId();
-    if (context.isLocalBroker(recovererId)) {
-      markDue(replica);
-    } else if (context.ticker().getSeconds() - replica.openedAtSeconds <= NEW_SEGMENT_SECONDS) {
-      context
-          .requests()
-          .requestRecovery(
-              recovererId, replica.segmentId.rangeId(), replica.decodeState().getActiveSegment());
+    if (preferred || context.ticker().getSeconds() - replica.openedAtSeconds <= NEW_SEGMENT_SECONDS) {
+      startAtPreferredFollower(replica);
     }
   }
 
   /** Adds a replica that another broker is expected to seal. */
   void addDelayedReplica(FollowerReplica replica) {
-    startTicks.putIfAbsent(replica, computeDelayedTick());
+    startTicks.putIfAbsent(replica, computeStartTick(1));
   }
 
-  /** Puts a replica for which a client waits ahead of the others. */
+  /** Records that an append waits for the recovery of a replica. */
   void prioritizeReplica(FollowerReplica replica) {
-    prioritizedReplicas.add(replica);
-    if (dueReplicas.contains(replica)) {
-      dueReplicas.addFirst(replica);
+    if (replica.urgent) {
+      return;
+    }
+    boolean due = dueReplicas.remove(replica);
+    replica.urgent = true;
+    if (due) {
+      markDue(replica);
+    } else if (replica.failureConfirmed && !replica.fenced) {
+      startAtPreferredFollower(replica);
     }
   }
 
   void removeReplica(FollowerReplica replica) {
-    replica.failureConfirmed = false;
     startTicks.remove(replica);
     dueReplicas.remove(replica);
-    prioritizedReplicas.remove(replica);
+    replica.failureConfirmed = false;
+    replica.urgent = false;
   }
 
   void onTick() {
@@ -84,12 +121,22 @@ final class RecoverySchedule {
     });
   }
 
-  private void markDue(FollowerReplica replica) {
-    if (prioritizedReplicas.contains(replica)) {
-      dueReplicas.addFirst(replica);
+
+  private void startAtPreferredFollower(FollowerReplica replica) {
+    int recovererId = replica.getPreferredRecovererId();
+    if (context.isLocalBroker(recovererId)) {
+      markDue(replica);
     } else {
-      dueReplicas.add(replica);
+      context
+          .requests()
+          .requestRecovery(
+              recovererId, replica.segmentId.rangeId(), replica.decodeState().getActiveSegment());
     }
+  }
+
+
+  private void markDue(FollowerReplica replica) {
+    dueReplicas.add(replica);
     if (!groupScheduled) {
       groupScheduled = true;
       context.getEventLoop().execute(this::startGroup);
@@ -97,14 +144,9 @@ final class RecoverySchedule {
   }
 
   private void startGroup() {
-    for (int i = 0; i < GROUP_SIZE && !dueReplicas.isEmpty(); i++) {
-      FollowerReplica replica = dueReplicas.removeFirst();
-      if (replica.isFollowing()) {
-        removeReplica(replica);
-      } else {
-        startTicks.put(replica, computeDelayedTick());
-        recoveryStarter.accept(replica.segmentId);
-      }
+    int groupSize = Math.max(MIN_GROUP_SIZE, startTicks.size() / SCHEDULED_REPLICAS_PER_GROUP_MEMBER);
+    for (int i = 0; i < groupSize && !dueReplicas.isEmpty(); i++) {
+      startRecovery(dueReplicas.removeFirst());
     }
     groupScheduled = !dueReplicas.isEmpty();
     if (groupScheduled) {
@@ -112,7 +154,18 @@ final class RecoverySchedule {
     }
   }
 
-  private long computeDelayedTick() {
-    return context.ticker().getTick() + context.timeouts().getRecoveryDelayTicks();
+
+  private void startRecovery(FollowerReplica replica) {
+    if (replica.isFollowing()) {
+      removeReplica(replica);
+    } else {
+      startTicks.put(replica, computeStartTick(1));
+      recoveryStarter.accept(replica.segmentId);
+    }
+  }
+
+  /** Returns the tick that is {@code delayCount} recovery delays from now. */
+  private long computeStartTick(int delayCount) {
+    return context.ticker().getTick() + delayCount * context.timeouts().getRecoveryDelayTicks();
   }
 }

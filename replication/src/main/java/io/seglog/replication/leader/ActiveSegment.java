@@ -61,8 +61,16 @@ final class ActiveSegment {
   private boolean frozen;
   private boolean slotsClosed;
 
-  /** Opens the active segment of {@code state} on all of its replicas. Decodes the producer state if {@code knownProducers} is null. */
-  ActiveSegment(LeaderContext context, LedRange range, RangeState state, @Nullable ProducerTable knownProducers, List<FollowerLink> links) {
+  /**
+   * Opens the active segment of {@code state} on all of its replicas. Decodes the producer state if
+   * {@code knownProducers} is null.
+   */
+  ActiveSegment(
+      LeaderContext context,
+      LedRange range,
+      RangeState state,
+      @Nullable ProducerTable knownProducers,
+      List<FollowerLink> links) {
     this.context = context;
     this.range = range;
     pipeline = context.pipeline();
@@ -72,7 +80,10 @@ final class ActiveSegment {
     endOffset = info.getBaseOffset();
     commitOffset = endOffset;
     stored = context.getLoop().store().createSegment(new SegmentId(rangeId, epoch), endOffset);
-    producers = knownProducers != null ? knownProducers : ProducerSnapshots.restoreTable(state, context.getSeconds());
+    producers =
+        knownProducers != null
+            ? knownProducers
+            : ProducerSnapshots.restoreTable(state, context.getSeconds());
     openedAtNanos = context.getNanoTime();
     liveReplicaMask = (1 << info.getReplicasCount()) - 1;
     applyConfig(state.getConfig());

@@ -1,6 +1,5 @@
 package io.seglog.replication.leader;
 
-import io.seglog.replication.producer.ProducerTable;
 import static java.util.Objects.requireNonNull;
 
 import io.seglog.metadata.operation.TopicConfigs;
@@ -19,6 +18,7 @@ import io.seglog.replication.LeaderRange;
 import io.seglog.replication.RangeLoad;
 import io.seglog.replication.RollTarget;
 import io.seglog.replication.peer.Routes;
+import io.seglog.replication.producer.ProducerTable;
 import io.seglog.replication.recovery.SegmentEnd;
 import io.seglog.storage.StoredSegment;
 import java.util.ArrayList;
@@ -425,7 +425,7 @@ final class LedRange implements LeaderRange {
     } else if (phase == Phase.IDLE && queue.hasAppends()) {
       proposeWithoutSeal();
     } else if (acquisition != null) {
-      acquisition.startForClient();
+      acquisition.startForClient(queue.hasAppends());
     }
   }
 

@@ -66,14 +66,16 @@ final class RangeAcquisition {
    * Starts on behalf of a client. If this broker follows the range and has lost contact with its
    * leader, the shard would only name that leader, so the read is deferred until the recovery.
    */
-  void startForClient() {
-    if (started || deferred) {
-      return;
+  void startForClient(boolean appendWaits) {
+    if (!started && !deferred) {
+      deferred = context.followers().isRecoveryExpected(rangeId);
+      deferralEndTick = context.getTick() + context.peers().timeouts().getRecoveryDelayTicks();
+      if (!deferred) {
+        readRange();
+      }
     }
-    deferred = context.followers().prioritizeRecovery(rangeId);
-    deferralEndTick = context.getTick() + context.peers().timeouts().getRecoveryDelayTicks();
-    if (!deferred) {
-      readRange();
+    if (deferred && appendWaits) {
+      context.followers().prioritizeRecovery(rangeId);
     }
   }
 
@@ -117,9 +119,9 @@ final class RangeAcquisition {
 
   /** Ends a deferral that has expired or has lost its cause. Returns whether one continues. */
   boolean checkDeferral() {
-    if (deferred
-        && (context.getTick() >= deferralEndTick
-            || !context.followers().prioritizeRecovery(rangeId))) {
+    boolean expired =
+        context.getTick() >= deferralEndTick && !context.followers().isRecoveryScheduled(rangeId);
+    if (deferred && (expired || !context.followers().isRecoveryExpected(rangeId))) {
       readRange();
     }
     return deferred;

@@ -1,8 +1,5 @@
 package io.seglog.replication.leader;
 
-import java.util.Comparator;
-import java.util.PriorityQueue;
-import java.util.Queue;
 import io.seglog.membership.Member;
 import io.seglog.membership.Membership;
 import io.seglog.protocol.Failures;
@@ -10,7 +7,10 @@ import io.seglog.protocol.message.ErrorCode;
 import io.seglog.replication.peer.Ticker;
 import io.seglog.replication.producer.ProducerTable;
 import java.util.Collection;
+import java.util.Comparator;
 import java.util.List;
+import java.util.PriorityQueue;
+import java.util.Queue;
 
 /**
  * Visits every loaded range once per second. It starts planned rolls at a bounded rate, expires
@@ -23,6 +23,8 @@ final class RangeSweeper {
   /** Other rolls mostly follow a failure, when the remaining brokers have the least spare CPU. */
   private static final int MAX_ROLLS_PER_TICK = 16;
 
+
+  private static final int MAX_POSTPONEMENT_FACTOR = 3;
   private static final int UNLOAD_SECONDS = 30;
   private static final int EXPIRY_INTERVAL_SECONDS = 10;
 
@@ -43,6 +45,7 @@ final class RangeSweeper {
 
   private long lastSampleNanos;
   private boolean sweepRequested;
+  private long postponementLimitTick;
   private long postponementEndTick = Long.MIN_VALUE;
 
   RangeSweeper(LeaderContext context) {
@@ -55,14 +58,16 @@ final class RangeSweeper {
   }
 
   /**
-   * Requests a sweep after the loss of a replica, but starts no roll for the recovery delay. The
-   * failed broker also led ranges, whose clients are waiting for the same CPUs and shards.
+   * Requests a sweep, but starts no roll for one failure timeout. After the loss of a replica or a
+   * recovery, other clients are waiting for the same CPUs and shards. Repeated calls extend the
+   * delay only up to a limit, so that rolls cannot starve.
    */
   void postponeRolls() {
-    long delayTicks = context.peers().timeouts().getRecoveryDelayTicks();
-    if (context.getTick() > postponementEndTick + delayTicks) {
-      postponementEndTick = context.getTick() + delayTicks;
+    long delayTicks = context.peers().timeouts().failureTicks();
+    if (context.getTick() > postponementEndTick + 2 * delayTicks) {
+      postponementLimitTick = context.getTick() + MAX_POSTPONEMENT_FACTOR * delayTicks;
     }
+    postponementEndTick = Math.min(postponementLimitTick, context.getTick() + delayTicks);
     requestSweep();
   }
 

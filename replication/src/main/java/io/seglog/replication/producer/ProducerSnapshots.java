@@ -21,7 +21,8 @@ public final class ProducerSnapshots {
   /** Returns the producer state at the sealed end of a range. */
   public static ProducerTable restoreTable(RangeState state, int nowSeconds) {
     try {
-      ProducerTable table = createTable(ProducerSnapshot.parseFrom(state.getProducerState()), nowSeconds);
+      ProducerTable table =
+          createTable(ProducerSnapshot.parseFrom(state.getProducerState()), nowSeconds);
       if (state.getProducerState().isEmpty() && state.getSealedEndOffset() > 0) {
         table.markIncomplete();
       }

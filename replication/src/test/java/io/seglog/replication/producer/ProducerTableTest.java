@@ -92,7 +92,8 @@ final class ProducerTableTest {
 
   private static ProducerTable copyThroughSnapshot(ProducerTable source) {
     var target = new ProducerTable();
-    target.addBatches(ProducerSnapshots.createTable(ProducerSnapshots.createSnapshot(source, 0), 0));
+    target.addBatches(
+        ProducerSnapshots.createTable(ProducerSnapshots.createSnapshot(source, 0), 0));
     return target;
   }
 
