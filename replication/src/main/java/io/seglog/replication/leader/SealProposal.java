@@ -62,7 +62,7 @@ final class SealProposal {
         producers, context.admission().isAtProducerLimit(producers), context.getSeconds());
     return end.seal().toBuilder()
         .setProducerState(
-            ProducerSnapshots.createSnapshot(producers, context.getSeconds()).toByteString())
+            ProducerSnapshots.encodeSnapshot(producers, context.getSeconds()))
         .setProducerStateLifetimeMillis(TimeUnit.NANOSECONDS.toMillis(expiry.expiryNanos()))
         .build();
   }

@@ -1,11 +1,19 @@
 package io.seglog.replication.producer;
 
+import com.google.protobuf.WireFormat;
+import com.google.protobuf.CodedOutputStream;
+import com.google.protobuf.CodedInputStream;
+import com.google.protobuf.ByteString;
+import java.io.IOException;
 import com.google.protobuf.InvalidProtocolBufferException;
 import io.seglog.protocol.message.ProducerEntry;
 import io.seglog.protocol.message.ProducerSnapshot;
 import io.seglog.protocol.message.RangeState;
 
-/** Converts between a {@link ProducerTable} and the snapshot that a seal stores in the shard. */
+/**
+ * Converts between a {@link ProducerTable} and the {@link ProducerSnapshot} that a seal stores in
+ * the shard. It creates no message objects, which took a third of a recovery's CPU time.
+ */
 public final class ProducerSnapshots {
   /** Limit on the producers of one range, which keeps a snapshot near 1 MiB. */
   public static final int MAX_PRODUCER_COUNT = 16_384;
@@ -16,66 +24,129 @@ public final class ProducerSnapshots {
    */
   public static final int MIN_RETENTION_SECONDS = 600;
 
+  /** An entry has at most 121 bytes, so each length prefix is one byte. */
+  private static final int MAX_ENTRY_BYTES = 127;
+
   private ProducerSnapshots() {}
 
   /** Returns the producer state at the sealed end of a range. */
   public static ProducerTable restoreTable(RangeState state, int nowSeconds) {
-    try {
-      ProducerTable table =
-          createTable(ProducerSnapshot.parseFrom(state.getProducerState()), nowSeconds);
-      if (state.getProducerState().isEmpty() && state.getSealedEndOffset() > 0) {
-        table.markIncomplete();
-      }
-      return table;
-    } catch (InvalidProtocolBufferException e) {
-      throw new AssertionError("producer state at epoch=" + state.getEpoch() + " is malformed", e);
-    }
-  }
-
-  public static ProducerSnapshot createSnapshot(ProducerTable table, int nowSeconds) {
-    var snapshot = ProducerSnapshot.newBuilder().setIncomplete(table.isIncomplete());
-    for (int entry : table.listEntries()) {
-      var producer =
-          ProducerEntry.newBuilder()
-              .setProducerId(table.getProducerId(entry))
-              .setEpoch(table.getEpoch(entry))
-              .setNextSequence(table.getNextSequence(entry))
-              .setIdleSeconds(nowSeconds - table.getAppendSeconds(entry));
-      long previousOffset = 0;
-      for (int i = table.getBatchCount(entry) - 1; i >= 0; i--) {
-        long offset = table.getBaseOffset(entry, i);
-        producer
-            .addRecordCounts(table.getRecordCount(entry, i))
-            .addOffsetDeltas(offset - previousOffset);
-        previousOffset = offset;
-      }
-      snapshot.addProducers(producer);
-    }
-    return snapshot.build();
-  }
-
-  static ProducerTable createTable(ProducerSnapshot snapshot, int nowSeconds) {
     var table = new ProducerTable();
-    if (snapshot.getIncomplete()) {
+    if (state.getProducerState().isEmpty() && state.getSealedEndOffset() > 0) {
       table.markIncomplete();
     }
-    for (ProducerEntry producer : snapshot.getProducersList()) {
-      int sequence = producer.getNextSequence();
-      for (int i = 0; i < producer.getRecordCountsCount(); i++) {
-        sequence -= producer.getRecordCounts(i);
+    try {
+      CodedInputStream input = state.getProducerState().newCodedInput();
+      for (int tag = input.readTag(); tag != 0; tag = input.readTag()) {
+        int fieldNumber = WireFormat.getTagFieldNumber(tag);
+        if (fieldNumber == ProducerSnapshot.PRODUCERS_FIELD_NUMBER) {
+          readEntry(input, table, nowSeconds);
+        } else if (fieldNumber != ProducerSnapshot.INCOMPLETE_FIELD_NUMBER) {
+          input.skipField(tag);
+        } else if (input.readBool()) {
+          table.markIncomplete();
+        }
       }
-      int entry =
-          table.prepareEntry(
-              producer.getProducerId(),
-              (short) producer.getEpoch(),
-              sequence,
-              nowSeconds - producer.getIdleSeconds());
-      long offset = 0;
-      for (int i = 0; i < producer.getRecordCountsCount(); i++) {
-        offset += producer.getOffsetDeltas(i);
-        table.addBatch(entry, producer.getRecordCounts(i), offset);
-      }
+    } catch (IOException e) {
+      throw new AssertionError("producer state at epoch=" + state.getEpoch() + " is malformed", e);
     }
     return table;
+  }
+
+  public static ByteString encodeSnapshot(ProducerTable table, int nowSeconds) {
+    var bytes = new byte[(table.getProducerCount() + 1) * MAX_ENTRY_BYTES];
+    CodedOutputStream output = CodedOutputStream.newInstance(bytes);
+    try {
+      if (table.isIncomplete()) {
+        output.writeBool(ProducerSnapshot.INCOMPLETE_FIELD_NUMBER, true);
+      }
+      for (int entry : table.listEntries()) {
+        writeEntry(output, bytes, table, entry, nowSeconds);
+      }
+    } catch (IOException e) {
+      throw new AssertionError("an entry exceeds MAX_ENTRY_BYTES=" + MAX_ENTRY_BYTES, e);
+    }
+    return ByteString.copyFrom(bytes, 0, output.getTotalBytesWritten());
+  }
+
+  private static void writeEntry(
+      CodedOutputStream output, byte[] bytes, ProducerTable table, int entry, int nowSeconds)
+      throws IOException {
+    int entryIndex = beginField(output, ProducerSnapshot.PRODUCERS_FIELD_NUMBER);
+    output.writeSFixed64(ProducerEntry.PRODUCER_ID_FIELD_NUMBER, table.getProducerId(entry));
+    if (table.getEpoch(entry) != 0) {
+      output.writeInt32(ProducerEntry.EPOCH_FIELD_NUMBER, table.getEpoch(entry));
+    }
+    output.writeInt32(ProducerEntry.NEXT_SEQUENCE_FIELD_NUMBER, table.getNextSequence(entry));
+    output.writeInt32(ProducerEntry.IDLE_SECONDS_FIELD_NUMBER, nowSeconds - table.getAppendSeconds(entry));
+    int countsIndex = beginField(output, ProducerEntry.RECORD_COUNTS_FIELD_NUMBER);
+    for (int i = table.getBatchCount(entry) - 1; i >= 0; i--) {
+      output.writeInt32NoTag(table.getRecordCount(entry, i));
+    }
+    endField(output, bytes, countsIndex);
+    int deltasIndex = beginField(output, ProducerEntry.OFFSET_DELTAS_FIELD_NUMBER);
+    long previousOffset = 0;
+    for (int i = table.getBatchCount(entry) - 1; i >= 0; i--) {
+      long offset = table.getBaseOffset(entry, i);
+      output.writeInt64NoTag(offset - previousOffset);
+      previousOffset = offset;
+    }
+    endField(output, bytes, deltasIndex);
+    endField(output, bytes, entryIndex);
+  }
+
+  /** Starts a length-delimited field, and returns the index of its content. */
+  private static int beginField(CodedOutputStream output, int fieldNumber) throws IOException {
+    output.writeTag(fieldNumber, WireFormat.WIRETYPE_LENGTH_DELIMITED);
+    output.writeUInt32NoTag(0);
+    return output.getTotalBytesWritten();
+  }
+
+  private static void endField(CodedOutputStream output, byte[] bytes, int contentIndex) {
+    bytes[contentIndex - 1] = (byte) (output.getTotalBytesWritten() - contentIndex);
+  }
+
+  private static void readEntry(CodedInputStream input, ProducerTable table, int nowSeconds)
+      throws IOException {
+    int outerLimit = input.pushLimit(input.readRawVarint32());
+    long producerId = 0;
+    int epoch = 0;
+    int sequence = 0;
+    int idleSeconds = 0;
+    int batchCount = 0;
+    var recordCounts = new long[ProducerTable.RETAINED_BATCH_COUNT];
+    var offsetDeltas = new long[ProducerTable.RETAINED_BATCH_COUNT];
+    for (int tag = input.readTag(); tag != 0; tag = input.readTag()) {
+      switch (WireFormat.getTagFieldNumber(tag)) {
+        case ProducerEntry.PRODUCER_ID_FIELD_NUMBER -> producerId = input.readSFixed64();
+        case ProducerEntry.EPOCH_FIELD_NUMBER -> epoch = input.readInt32();
+        case ProducerEntry.NEXT_SEQUENCE_FIELD_NUMBER -> sequence = input.readInt32();
+        case ProducerEntry.IDLE_SECONDS_FIELD_NUMBER -> idleSeconds = input.readInt32();
+        case ProducerEntry.RECORD_COUNTS_FIELD_NUMBER -> batchCount = readPackedValues(input, recordCounts);
+        case ProducerEntry.OFFSET_DELTAS_FIELD_NUMBER -> readPackedValues(input, offsetDeltas);
+        default -> input.skipField(tag);
+      }
+    }
+    input.popLimit(outerLimit);
+    for (int i = 0; i < batchCount; i++) {
+      sequence -= (int) recordCounts[i];
+    }
+    int entry = table.prepareEntry(producerId, (short) epoch, sequence, nowSeconds - idleSeconds);
+    long offset = 0;
+    for (int i = 0; i < batchCount; i++) {
+      offset += offsetDeltas[i];
+      table.addBatch(entry, (int) recordCounts[i], offset);
+    }
+  }
+
+  /** Reads a packed field into {@code values}, and returns its element count. */
+  private static int readPackedValues(CodedInputStream input, long[] values) throws IOException {
+    int outerLimit = input.pushLimit(input.readRawVarint32());
+    int count = 0;
+    while (!input.isAtEnd()) {
+      values[count++] = input.readInt64();
+    }
+    input.popLimit(outerLimit);
+    return count;
   }
 }

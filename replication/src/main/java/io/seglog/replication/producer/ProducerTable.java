@@ -128,13 +128,16 @@ public final class ProducerTable {
 
   /** Removes the producers whose last append was before {@code limitSeconds}. */
   public void evictIdleProducers(int limitSeconds) {
-    int[] retainedEntries =
-        Arrays.stream(listEntries())
-            .filter(entry -> getAppendSeconds(entry) >= limitSeconds)
-            .toArray();
-    if (retainedEntries.length < producerCount) {
+    int[] startIndexes = listEntries();
+    int retainedCount = 0;
+    for (int entry : startIndexes) {
+      if (getAppendSeconds(entry) >= limitSeconds) {
+        startIndexes[retainedCount++] = entry;
+      }
+    }
+    if (retainedCount < producerCount) {
       incomplete = true;
-      rebuildTable(retainedEntries);
+      rebuildTable(Arrays.copyOf(startIndexes, retainedCount));
     }
   }
 

@@ -105,6 +105,10 @@ final class FenceQuorum {
   }
 
   private int countReplies(Reply reply) {
-    return listBrokerIds(reply).size();
+    int count = 0;
+    for (Reply recorded : replies) {
+      count += recorded == reply ? 1 : 0;
+    }
+    return count;
   }
 }
