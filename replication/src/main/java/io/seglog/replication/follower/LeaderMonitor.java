@@ -139,7 +139,8 @@ final class LeaderMonitor {
     boolean agreed = result.isSuccess() && !result.getValue().getReceivesFromLeader();
     if (agreed && !stream.isReceiving() && !isLeaderResponding()) {
       context.health().reportFailure(stream.getLeader());
-      sharedReplicas.forEach(replica -> schedule.addFailedReplica(replica, Evidence.SILENT_AT_BOTH_FOLLOWERS));
+      sharedReplicas.forEach(
+          replica -> schedule.addFailedReplica(replica, Evidence.SILENT_AT_BOTH_FOLLOWERS));
     }
   }
 

@@ -1,17 +1,13 @@
 package io.seglog.replication.follower;
 
-import java.util.TreeSet;
-import java.util.NavigableSet;
 import io.seglog.protocol.SegmentId;
 import io.seglog.replication.peer.PeerContext;
 import io.seglog.replication.peer.Ticker;
-import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
-import java.util.LinkedHashSet;
-import java.util.List;
 import java.util.Map;
-import java.util.SequencedSet;
+import java.util.NavigableSet;
+import java.util.TreeSet;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 
@@ -28,7 +24,7 @@ final class RecoverySchedule {
    * One group of recoveries starts per loop iteration. An append to a healthy range takes about
    * five iterations, so small groups keep its latency low.
    */
-  private static final int MIN_GROUP_SIZE = Integer.getInteger("G", 48);
+  private static final int MIN_GROUP_SIZE = 48;
 
   /** Groups grow with the schedule, so that their number does not. */
   private static final int SCHEDULED_REPLICAS_PER_GROUP_MEMBER = 64;
@@ -82,7 +78,8 @@ final class RecoverySchedule {
       return;
     }
     addDelayedReplica(replica);
-    if (preferred || context.ticker().getSeconds() - replica.openedAtSeconds <= NEW_SEGMENT_SECONDS) {
+    if (preferred
+        || context.ticker().getSeconds() - replica.openedAtSeconds <= NEW_SEGMENT_SECONDS) {
       startAtPreferredFollower(replica);
     }
   }
@@ -121,7 +118,6 @@ final class RecoverySchedule {
     });
   }
 
-
   private void startAtPreferredFollower(FollowerReplica replica) {
     int recovererId = replica.getPreferredRecovererId();
     if (context.isLocalBroker(recovererId)) {
@@ -134,7 +130,6 @@ final class RecoverySchedule {
     }
   }
 
-
   private void markDue(FollowerReplica replica) {
     dueReplicas.add(replica);
     if (!groupScheduled) {
@@ -144,7 +139,8 @@ final class RecoverySchedule {
   }
 
   private void startGroup() {
-    int groupSize = Math.max(MIN_GROUP_SIZE, startTicks.size() / SCHEDULED_REPLICAS_PER_GROUP_MEMBER);
+    int groupSize =
+        Math.max(MIN_GROUP_SIZE, startTicks.size() / SCHEDULED_REPLICAS_PER_GROUP_MEMBER);
     for (int i = 0; i < groupSize && !dueReplicas.isEmpty(); i++) {
       startRecovery(dueReplicas.removeFirst());
     }
@@ -153,7 +149,6 @@ final class RecoverySchedule {
       context.getEventLoop().schedule(GROUP_INTERVAL_NANOS, this::startGroup);
     }
   }
-
 
   private void startRecovery(FollowerReplica replica) {
     if (replica.isFollowing()) {

@@ -61,8 +61,7 @@ final class SealProposal {
     expiry.evictExpiredProducers(
         producers, context.admission().isAtProducerLimit(producers), context.getSeconds());
     return end.seal().toBuilder()
-        .setProducerState(
-            ProducerSnapshots.encodeSnapshot(producers, context.getSeconds()))
+        .setProducerState(ProducerSnapshots.encodeSnapshot(producers, context.getSeconds()))
         .setProducerStateLifetimeMillis(TimeUnit.NANOSECONDS.toMillis(expiry.expiryNanos()))
         .build();
   }

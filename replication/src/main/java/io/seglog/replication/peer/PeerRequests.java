@@ -14,6 +14,7 @@ import io.seglog.protocol.message.AppliedSeal;
 import io.seglog.protocol.message.BrokerIdentity;
 import io.seglog.protocol.message.Empty;
 import io.seglog.protocol.message.ErrorCode;
+import io.seglog.protocol.message.Failure;
 import io.seglog.protocol.message.FenceRequest;
 import io.seglog.protocol.message.FenceResponse;
 import io.seglog.protocol.message.ProbeLeaderRequest;
@@ -28,7 +29,9 @@ import io.seglog.replication.DataLoopContext;
 import io.seglog.runtime.EventLoop;
 import io.seglog.runtime.rpc.Endpoint;
 import io.seglog.runtime.rpc.RequestBatcher;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
@@ -58,12 +61,16 @@ public final class PeerRequests {
   /** The durable end offset of a fenced replica, or -1 if {@code broker} has no replica. */
   public record FenceReply(BrokerIdentity broker, long endOffset, boolean damaged) {}
 
+  /** Each group of recoveries would otherwise open another socket to the killed leader. */
+  private static final long REFUSAL_LIFETIME_NANOS = TimeUnit.MILLISECONDS.toNanos(200);
+
   private record PendingFence(SegmentId segmentId, Consumer<Result<FenceReply>> callback) {}
 
   private final DataLoopContext loop;
   private final RequestBatcher<PendingFence> fences;
   private final RequestBatcher<AppliedSeal> seals;
   private final RequestBatcher<SegmentDescription> recoveries;
+  private final Map<Endpoint, Failure> refusalsByEndpoint = new HashMap<>();
 
   PeerRequests(DataLoopContext loop) {
     this.loop = loop;
@@ -135,13 +142,8 @@ public final class PeerRequests {
   private void sendFences(Endpoint endpoint, List<PendingFence> items) {
     var request = FenceRequest.newBuilder();
     items.forEach(item -> request.addSegments(item.segmentId().toKey()));
-    loop.rpc()
-        .call(
-            endpoint,
-            ReplicaMethods.FENCE,
-            request.build(),
-            TIMEOUT_NANOS,
-            result -> completeFences(items, result));
+    callPeer(
+        endpoint, ReplicaMethods.FENCE, request.build(), result -> completeFences(items, result));
   }
 
   private static void completeFences(List<PendingFence> items, Result<FenceResponse> result) {
@@ -160,11 +162,36 @@ public final class PeerRequests {
 
   private void sendSeals(Endpoint endpoint, List<AppliedSeal> items) {
     var notice = SealNotice.newBuilder().addAllSeals(items).build();
-    loop.rpc().call(endpoint, SEAL_NOTICE, notice, TIMEOUT_NANOS, _ -> {});
+    callPeer(endpoint, SEAL_NOTICE, notice, _ -> {});
   }
 
   private void sendRecoveries(Endpoint endpoint, List<SegmentDescription> items) {
     var request = RecoverRequest.newBuilder().addAllSegments(items).build();
-    loop.rpc().call(endpoint, ReplicaMethods.RECOVER, request, TIMEOUT_NANOS, _ -> {});
+    callPeer(endpoint, ReplicaMethods.RECOVER, request, _ -> {});
+  }
+
+  /** Fails without a connection attempt if the endpoint has just refused one. */
+  private <Q extends MessageLite, R extends MessageLite> void callPeer(
+      Endpoint endpoint, RpcMethod<Q, R> method, Q request, Consumer<Result<R>> callback) {
+    EventLoop eventLoop = loop.environment().eventLoop();
+    Failure refusal = refusalsByEndpoint.get(endpoint);
+    if (refusal != null) {
+      eventLoop.execute(() -> callback.accept(Result.ofFailure(refusal)));
+      return;
+    }
+    loop.rpc()
+        .call(
+            endpoint,
+            method,
+            request,
+            TIMEOUT_NANOS,
+            result -> {
+              if (result.hasErrorCode(ErrorCode.CONNECTION_REFUSED)
+                  && refusalsByEndpoint.putIfAbsent(endpoint, result.getFailure()) == null) {
+                eventLoop.schedule(
+                    REFUSAL_LIFETIME_NANOS, () -> refusalsByEndpoint.remove(endpoint));
+              }
+              callback.accept(result);
+            });
   }
 }

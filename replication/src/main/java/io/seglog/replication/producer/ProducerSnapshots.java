@@ -1,14 +1,13 @@
 package io.seglog.replication.producer;
 
-import com.google.protobuf.WireFormat;
-import com.google.protobuf.CodedOutputStream;
-import com.google.protobuf.CodedInputStream;
 import com.google.protobuf.ByteString;
-import java.io.IOException;
-import com.google.protobuf.InvalidProtocolBufferException;
+import com.google.protobuf.CodedInputStream;
+import com.google.protobuf.CodedOutputStream;
+import com.google.protobuf.WireFormat;
 import io.seglog.protocol.message.ProducerEntry;
 import io.seglog.protocol.message.ProducerSnapshot;
 import io.seglog.protocol.message.RangeState;
+import java.io.IOException;
 
 /**
  * Converts between a {@link ProducerTable} and the {@link ProducerSnapshot} that a seal stores in
@@ -78,7 +77,8 @@ public final class ProducerSnapshots {
       output.writeInt32(ProducerEntry.EPOCH_FIELD_NUMBER, table.getEpoch(entry));
     }
     output.writeInt32(ProducerEntry.NEXT_SEQUENCE_FIELD_NUMBER, table.getNextSequence(entry));
-    output.writeInt32(ProducerEntry.IDLE_SECONDS_FIELD_NUMBER, nowSeconds - table.getAppendSeconds(entry));
+    output.writeInt32(
+        ProducerEntry.IDLE_SECONDS_FIELD_NUMBER, nowSeconds - table.getAppendSeconds(entry));
     int countsIndex = beginField(output, ProducerEntry.RECORD_COUNTS_FIELD_NUMBER);
     for (int i = table.getBatchCount(entry) - 1; i >= 0; i--) {
       output.writeInt32NoTag(table.getRecordCount(entry, i));
@@ -122,7 +122,8 @@ public final class ProducerSnapshots {
         case ProducerEntry.EPOCH_FIELD_NUMBER -> epoch = input.readInt32();
         case ProducerEntry.NEXT_SEQUENCE_FIELD_NUMBER -> sequence = input.readInt32();
         case ProducerEntry.IDLE_SECONDS_FIELD_NUMBER -> idleSeconds = input.readInt32();
-        case ProducerEntry.RECORD_COUNTS_FIELD_NUMBER -> batchCount = readPackedValues(input, recordCounts);
+        case ProducerEntry.RECORD_COUNTS_FIELD_NUMBER ->
+            batchCount = readPackedValues(input, recordCounts);
         case ProducerEntry.OFFSET_DELTAS_FIELD_NUMBER -> readPackedValues(input, offsetDeltas);
         default -> input.skipField(tag);
       }

@@ -1,13 +1,13 @@
 package io.seglog.replication.producer;
 
-import static org.junit.jupiter.api.Assertions.assertDoesNotThrow;
-import io.seglog.protocol.message.ProducerSnapshot;
-import io.seglog.protocol.message.RangeState;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assertions.assertDoesNotThrow;
 
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.seglog.protocol.BatchView;
+import io.seglog.protocol.message.ProducerSnapshot;
+import io.seglog.protocol.message.RangeState;
 import org.junit.jupiter.api.Test;
 
 final class ProducerTableTest {
@@ -89,18 +89,19 @@ final class ProducerTableTest {
             createBatch(producerId, 1000, i << 20, 1 << 20, (1L << 50) + ((long) i << 27)), 0);
       }
     }
-    assertThat(ProducerSnapshots.encodeSnapshot(table, 80_000).size())
-        .isLessThan(1_200_000);
+    assertThat(ProducerSnapshots.encodeSnapshot(table, 80_000).size()).isLessThan(1_200_000);
   }
 
   /** Passes the snapshot through the generated message, which defines the format. */
   private static ProducerTable copyThroughSnapshot(ProducerTable source) {
     ProducerSnapshot snapshot =
-        assertDoesNotThrow(() -> ProducerSnapshot.parseFrom(ProducerSnapshots.encodeSnapshot(source, 0)));
+        assertDoesNotThrow(
+            () -> ProducerSnapshot.parseFrom(ProducerSnapshots.encodeSnapshot(source, 0)));
     assertThat(snapshot.getProducersCount()).isEqualTo(source.getProducerCount());
     var target = new ProducerTable();
     target.addBatches(
-        ProducerSnapshots.restoreTable(RangeState.newBuilder().setProducerState(snapshot.toByteString()).build(), 0));
+        ProducerSnapshots.restoreTable(
+            RangeState.newBuilder().setProducerState(snapshot.toByteString()).build(), 0));
     return target;
   }
 
