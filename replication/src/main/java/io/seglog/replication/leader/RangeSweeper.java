@@ -1,7 +1,5 @@
 package io.seglog.replication.leader;
 
-import io.seglog.membership.Member;
-import io.seglog.membership.Membership;
 import io.seglog.protocol.Failures;
 import io.seglog.protocol.message.ErrorCode;
 import io.seglog.replication.peer.Ticker;
@@ -22,7 +20,6 @@ final class RangeSweeper {
 
   /** Other rolls mostly follow a failure, when the remaining brokers have the least spare CPU. */
   private static final int MAX_ROLLS_PER_TICK = 16;
-
 
   private static final int MAX_POSTPONEMENT_FACTOR = 3;
   private static final int UNLOAD_SECONDS = 30;
