@@ -90,7 +90,7 @@ final class PendingBatch {
     for (PendingRecord record = firstRecord; record != null; record = record.next) {
       builder.appendRecord(record.timestamp, record.content);
     }
-    builder.compressRecords(compression);
+    builder.compressRecords(compression.selectForSize(recordBytes));
     builder.buildBatch(producerId, producerEpoch, baseSequence);
   }
 

@@ -4,12 +4,8 @@ import static io.seglog.protocol.BatchView.HEADER_SIZE_BYTES;
 
 import com.google.protobuf.CodedOutputStream;
 import io.netty.buffer.ByteBuf;
-import io.netty.buffer.ByteBufOutputStream;
 import io.netty.buffer.Unpooled;
 import io.seglog.protocol.BatchView;
-import java.io.IOException;
-import java.io.OutputStream;
-import java.io.UncheckedIOException;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -76,13 +72,9 @@ public final class BatchBuilder {
       return;
     }
     int recordBytes = getSizeBytes() - HEADER_SIZE_BYTES;
-    ByteBuf compressed = Unpooled.buffer(recordBytes / 2);
-    try (OutputStream output =
-        requestedCompression.openCompressor(new ByteBufOutputStream(compressed))) {
-      buffer.getBytes(startIndex + HEADER_SIZE_BYTES, output, recordBytes);
-    } catch (IOException e) {
-      throw new UncheckedIOException(e);
-    }
+    ByteBuf compressed =
+        requestedCompression.compressBytes(
+            buffer.slice(startIndex + HEADER_SIZE_BYTES, recordBytes));
     if (compressed.readableBytes() < recordBytes) {
       buffer.writerIndex(startIndex + HEADER_SIZE_BYTES).writeBytes(compressed);
       compression = requestedCompression;

@@ -3,6 +3,10 @@ package io.seglog.protocol.record;
 import com.github.luben.zstd.RecyclingBufferPool;
 import com.github.luben.zstd.ZstdInputStreamNoFinalizer;
 import com.github.luben.zstd.ZstdOutputStreamNoFinalizer;
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufInputStream;
+import io.netty.buffer.ByteBufOutputStream;
+import io.netty.buffer.Unpooled;
 import io.seglog.protocol.MalformedDataException;
 import java.io.IOException;
 import java.io.InputStream;
@@ -10,8 +14,6 @@ import java.io.OutputStream;
 import java.io.UncheckedIOException;
 import java.util.zip.GZIPInputStream;
 import java.util.zip.GZIPOutputStream;
-import net.jpountz.lz4.LZ4FrameInputStream;
-import net.jpountz.lz4.LZ4FrameOutputStream;
 
 /** The compression of a batch's records, with Kafka's codes and stream formats. */
 public enum Compression {
@@ -25,6 +27,8 @@ public enum Compression {
   static final int ATTRIBUTE_MASK = 0x07;
 
   private static final int GZIP_BUFFER_BYTES = 8 << 10;
+  // Their setup takes 5 to 25 microseconds per batch in the producer, the broker and each consumer.
+  private static final int MIN_GZIP_AND_ZSTD_INPUT_BYTES = 1 << 10;
   private static final Compression[] VALUES = values();
 
   private final int code;
@@ -37,11 +41,14 @@ public enum Compression {
 
   /** Throws {@link CodecUnavailableException} unless this codec's library works. */
   public void requireAvailable() {
-    try (OutputStream compressor = openCompressor(OutputStream.nullOutputStream())) {
-      compressor.write(0);
-    } catch (IOException e) {
-      throw new UncheckedIOException(e);
-    }
+    compressBytes(Unpooled.wrappedBuffer(new byte[1]));
+  }
+
+  /** Returns this codec, or {@link #NONE} if its setup costs too much for {@code sizeBytes}. */
+  public Compression selectForSize(int sizeBytes) {
+    return (this == GZIP || this == ZSTD) && sizeBytes < MIN_GZIP_AND_ZSTD_INPUT_BYTES
+        ? NONE
+        : this;
   }
 
   static Compression fromAttributes(int attributes) {
@@ -62,45 +69,50 @@ public enum Compression {
     return libraryName;
   }
 
-  OutputStream openCompressor(OutputStream output) throws IOException {
+  /** Consumes {@code input}, and returns its compressed form. */
+  ByteBuf compressBytes(ByteBuf input) {
+    ByteBuf output = Unpooled.buffer(input.readableBytes() / 2);
+    var stream = new ByteBufOutputStream(output);
+    try {
+      switch (this) {
+        case NONE -> output.writeBytes(input);
+        case GZIP -> writeAndClose(input, new GZIPOutputStream(stream, GZIP_BUFFER_BYTES));
+        case SNAPPY -> writeAndClose(input, SnappyStreams.openCompressor(stream));
+        case LZ4 -> Lz4Frames.writeFrame(input, output);
+        case ZSTD -> writeAndClose(input, ZstdStreams.openCompressor(stream));
+      }
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    } catch (LinkageError e) {
+      throw new CodecUnavailableException(this, e);
+    }
+    return output;
+  }
+
+  InputStream openDecompressor(ByteBuf input) throws IOException {
     try {
       return switch (this) {
-        case NONE -> output;
-        case GZIP -> new GZIPOutputStream(output, GZIP_BUFFER_BYTES);
-        case SNAPPY -> SnappyStreams.openCompressor(output);
-        case LZ4 -> Lz4Streams.openCompressor(output);
-        case ZSTD -> ZstdStreams.openCompressor(output);
+        case NONE -> new ByteBufInputStream(input);
+        case GZIP ->
+            new GZIPInputStream(
+                new ByteBufInputStream(input),
+                Math.clamp(input.readableBytes(), 1, GZIP_BUFFER_BYTES));
+        case SNAPPY -> SnappyStreams.openDecompressor(input);
+        case LZ4 -> Lz4Frames.openDecompressor(input);
+        case ZSTD -> ZstdStreams.openDecompressor(new ByteBufInputStream(input));
       };
     } catch (LinkageError e) {
       throw new CodecUnavailableException(this, e);
     }
   }
 
-  InputStream openDecompressor(InputStream input) throws IOException {
-    try {
-      return switch (this) {
-        case NONE -> input;
-        case GZIP -> new GZIPInputStream(input, GZIP_BUFFER_BYTES);
-        case SNAPPY -> SnappyStreams.openDecompressor(input);
-        case LZ4 -> Lz4Streams.openDecompressor(input);
-        case ZSTD -> ZstdStreams.openDecompressor(input);
-      };
-    } catch (LinkageError e) {
-      throw new CodecUnavailableException(this, e);
+  private static void writeAndClose(ByteBuf input, OutputStream compressor) throws IOException {
+    try (compressor) {
+      input.readBytes(compressor, input.readableBytes());
     }
   }
 
   // Each optional library is referenced from its own class, which the JVM links on first use.
-  private static final class Lz4Streams {
-    static OutputStream openCompressor(OutputStream output) throws IOException {
-      return new LZ4FrameOutputStream(output, LZ4FrameOutputStream.BLOCKSIZE.SIZE_64KB);
-    }
-
-    static InputStream openDecompressor(InputStream input) throws IOException {
-      return new LZ4FrameInputStream(input, /* readSingleFrame= */ true);
-    }
-  }
-
   private static final class ZstdStreams {
     static OutputStream openCompressor(OutputStream output) throws IOException {
       return new ZstdOutputStreamNoFinalizer(output, RecyclingBufferPool.INSTANCE);

@@ -3,7 +3,6 @@ package io.seglog.protocol.record;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.netty.buffer.ByteBuf;
-import io.netty.buffer.ByteBufInputStream;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
 import io.seglog.protocol.BatchView;
@@ -28,7 +27,9 @@ public final class RecordCursor implements AutoCloseable {
   public static final int MAX_DECOMPRESSED_BYTES = 64 << 20;
 
   private static final int MAX_LENGTH_FIELD_BYTES = 5;
-  private static final int READ_SIZE_BYTES = 8 << 10;
+  private static final int MIN_READ_BYTES = 1 << 10;
+  private static final int MAX_INITIAL_WINDOW_BYTES = 16 << 10;
+  private static final int EXPECTED_RATIO = 4;
 
   private ByteBuf buffer = Unpooled.EMPTY_BUFFER;
   private @Nullable InputStream decompressor;
@@ -233,14 +234,15 @@ public final class RecordCursor implements AutoCloseable {
   }
 
   private void startDecompression(Compression compression) {
+    int compressedBytes = bufferEndIndex - readIndex;
     try {
-      decompressor =
-          compression.openDecompressor(
-              new ByteBufInputStream(buffer.slice(readIndex, bufferEndIndex - readIndex)));
+      decompressor = compression.openDecompressor(buffer.slice(readIndex, compressedBytes));
     } catch (IOException e) {
       throw createDecompressionException(e);
     }
-    buffer = Unpooled.buffer(2 * READ_SIZE_BYTES);
+    buffer =
+        Unpooled.buffer(
+            Math.min(MAX_INITIAL_WINDOW_BYTES, MIN_READ_BYTES + EXPECTED_RATIO * compressedBytes));
     decompressedBytes = 0;
     readIndex = 0;
     bufferEndIndex = 0;
@@ -256,7 +258,8 @@ public final class RecordCursor implements AutoCloseable {
     try {
       int readBytes = 0;
       while (readBytes >= 0 && buffer.writerIndex() < requiredBytes) {
-        readBytes = buffer.writeBytes(decompressor, READ_SIZE_BYTES);
+        readBytes =
+            buffer.writeBytes(decompressor, Math.max(MIN_READ_BYTES, buffer.writableBytes()));
       }
     } catch (IOException | RuntimeException e) {
       // The codec libraries report some invalid input with unchecked exceptions.

@@ -2,10 +2,8 @@ package io.seglog.protocol.record;
 
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
-import io.netty.buffer.Unpooled;
 import io.seglog.protocol.BatchView;
 import io.seglog.protocol.Frames;
-import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
@@ -30,9 +28,14 @@ final class SnappyStreams {
     return new SnappyOutputStream(output);
   }
 
-  static InputStream openDecompressor(InputStream input) throws IOException {
+  static InputStream openDecompressor(ByteBuf compressed) {
     loadNativeCode();
-    return new BlockStream(Unpooled.wrappedBuffer(input.readAllBytes()));
+    boolean framed =
+        compressed.isReadable(STREAM_HEADER_BYTES)
+            && compressed.getLong(compressed.readerIndex()) == STREAM_MAGIC;
+    compressed.skipBytes(framed ? STREAM_HEADER_BYTES : 0);
+    return new BlockInputStream(
+        () -> compressed.isReadable() ? readBlock(compressed, framed) : null);
   }
 
   private static void loadNativeCode() {
@@ -43,41 +46,16 @@ final class SnappyStreams {
     }
   }
 
-  private static final class BlockStream extends InputStream {
-    private final ByteBuf compressed;
-    private final boolean framed;
-    private InputStream block = InputStream.nullInputStream();
-
-    BlockStream(ByteBuf compressed) {
-      this.compressed = compressed;
-      framed = compressed.isReadable(STREAM_HEADER_BYTES) && compressed.getLong(0) == STREAM_MAGIC;
-      compressed.skipBytes(framed ? STREAM_HEADER_BYTES : 0);
+  private static byte[] readBlock(ByteBuf compressed, boolean framed) throws IOException {
+    int compressedBytes = framed ? compressed.readInt() : compressed.readableBytes();
+    Frames.requireReadable(compressed, compressedBytes, "snappy block");
+    byte[] input = ByteBufUtil.getBytes(compressed.readSlice(compressedBytes));
+    int sizeBytes = Snappy.uncompressedLength(input);
+    if (sizeBytes < 0 || sizeBytes > BatchView.MAX_SIZE_BYTES) {
+      throw new IOException(
+          "snappy block has sizeBytes=%d, outside [0, %d]"
+              .formatted(sizeBytes, BatchView.MAX_SIZE_BYTES));
     }
-
-    @Override
-    public int read() throws IOException {
-      return findReadableBlock().read();
-    }
-
-    @Override
-    public int read(byte[] destination, int index, int maxBytes) throws IOException {
-      return findReadableBlock().read(destination, index, maxBytes);
-    }
-
-    private InputStream findReadableBlock() throws IOException {
-      while (block.available() == 0 && compressed.isReadable()) {
-        int compressedBytes = framed ? compressed.readInt() : compressed.readableBytes();
-        Frames.requireReadable(compressed, compressedBytes, "snappy block");
-        byte[] input = ByteBufUtil.getBytes(compressed.readSlice(compressedBytes));
-        int sizeBytes = Snappy.uncompressedLength(input);
-        if (sizeBytes < 0 || sizeBytes > BatchView.MAX_SIZE_BYTES) {
-          throw new IOException(
-              "snappy block has sizeBytes=%d, outside [0, %d]"
-                  .formatted(sizeBytes, BatchView.MAX_SIZE_BYTES));
-        }
-        block = new ByteArrayInputStream(Snappy.uncompress(input));
-      }
-      return block;
-    }
+    return Snappy.uncompress(input);
   }
 }

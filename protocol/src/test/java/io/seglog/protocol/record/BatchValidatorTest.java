@@ -8,10 +8,12 @@ import io.netty.buffer.ByteBufUtil;
 import io.seglog.protocol.BatchView;
 import io.seglog.protocol.message.ErrorCode;
 import io.seglog.protocol.message.Failure;
+import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Random;
+import net.jpountz.lz4.LZ4FrameOutputStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
@@ -85,6 +87,25 @@ class BatchValidatorTest {
     assertInvalid(buildBatch(Compression.ZSTD, 1, BatchView.MAX_SIZE_BYTES), "record length");
     assertInvalid(buildBatch(Compression.ZSTD, 65, 1 << 20), "decompressed batch size");
     assertThat(validateBatch(buildBatch(Compression.ZSTD, 63, 1 << 20))).isNull();
+  }
+
+  @Test
+  void acceptsLz4FrameWithOtherParameters() throws IOException {
+    var frame = new ByteArrayOutputStream();
+    try (var output = new LZ4FrameOutputStream(frame, LZ4FrameOutputStream.BLOCKSIZE.SIZE_256KB)) {
+      output.write(ByteBufUtil.getBytes(buildBatch().skipBytes(RECORDS_INDEX)));
+    }
+
+    assertThat(validateBatch(replaceRecords(Compression.LZ4, frame.toByteArray()))).isNull();
+  }
+
+  @Test
+  void rejectsEveryTruncationOfLz4Frame() {
+    ByteBuf batch = buildBatch(Compression.LZ4, 3, 100);
+    for (int sizeBytes = RECORDS_INDEX; sizeBytes < batch.writerIndex(); sizeBytes++) {
+      assertThat(validateBatch(repairFraming(batch.copy(0, sizeBytes))).getCode())
+          .isEqualTo(ErrorCode.INVALID_BATCH);
+    }
   }
 
   @Test
