@@ -25,7 +25,7 @@ import java.util.stream.IntStream;
  * records. Call its methods from one thread at a time, unless they state otherwise.
  */
 public final class LoadGenerator implements AutoCloseable {
-  private static final int MAX_PENDING_FILL_COUNT = 500;
+  private static final int MAX_PENDING_FILL_COUNT = 5000;
   private static final long SAMPLE_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(1);
   private static final long DRAIN_POLL_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(10);
 
@@ -107,13 +107,12 @@ public final class LoadGenerator implements AutoCloseable {
 
   /** Gives every range an active segment with one record, and waits until the readers have it. */
   public void fillRanges() {
-    // The window grows gradually, because the first appends also open connections and run cold
-    // code.
+
     for (int topicIndex = 0; topicIndex < topicCount; topicIndex++) {
       clients
           .producers
           .get(topicIndex % clients.producers.size())
-          .fillTopic(topicIndex, Math.min(topicIndex + 1, MAX_PENDING_FILL_COUNT));
+          .fillTopic(topicIndex, MAX_PENDING_FILL_COUNT);
     }
     sampleDrain(() -> clients.countPendingRecords() == 0, this::takeMeasurement);
   }

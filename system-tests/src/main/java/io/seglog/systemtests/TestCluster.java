@@ -143,6 +143,10 @@ public class TestCluster implements AutoCloseable {
     return launcher.readState();
   }
 
+  public LocalCluster getLauncher() {
+    return launcher;
+  }
+
   public Path getDirectory() {
     return launcher.getDirectory();
   }

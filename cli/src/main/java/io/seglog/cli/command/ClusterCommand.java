@@ -97,11 +97,13 @@ public final class ClusterCommand {
     }
     HostShare share = baseOptions.hostShare();
     if (share != null) {
-      if (launch.brokerCount != null || launch.rackCount != null || launch.shardCount != null) {
+      if (launch.rackCount != null || launch.shardCount != null) {
         throw new IllegalArgumentException(
-            "a topology excludes --brokers and --racks; pass --shards to: seglog cluster init");
+            "a topology excludes --racks; pass --shards to: seglog cluster init");
       }
-      brokerCount = share.getBrokerCount();
+      if (!ClusterState.existsIn(options.clusterDirectory)) {
+        brokerCount = share.getBrokerCount();
+      }
     }
     ClusterState state =
         openCluster(options)

@@ -55,6 +55,10 @@ public record HostShare(
                             .collect(joining(", ")))));
   }
 
+  public boolean containsBroker(int brokerId) {
+    return brokerId >= firstBrokerId && brokerId <= lastBrokerId;
+  }
+
   public int getBrokerCount() {
     return lastBrokerId - firstBrokerId + 1;
   }

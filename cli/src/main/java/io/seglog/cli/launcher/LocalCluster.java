@@ -81,10 +81,7 @@ public final class LocalCluster {
   public ClusterState addBrokers(int addedCount) {
     return changeExistingState(() -> {
       ClusterState state = readState();
-      if (state.options().hostShare() != null) {
-        throw new LauncherException(
-            "a topology assigns this cluster's broker ids; add a host to it, and start that host");
-      }
+
       if (findRunningBrokers(state).isEmpty()) {
         throw new LauncherException(
             "the cluster is stopped; first run: seglog cluster start --dir " + directory);
@@ -158,6 +155,12 @@ public final class LocalCluster {
 
   private List<LocalBroker> createBrokers(ClusterOptions options, int firstId, int count)
       throws IOException {
+    HostShare share = options.hostShare();
+    if (share != null && !share.containsBroker(firstId + count - 1)) {
+      throw new LauncherException(
+          "the topology gives host %s only the broker ids %d to %d; start fewer brokers, or add a host"
+              .formatted(share.host(), share.firstBrokerId(), share.lastBrokerId()));
+    }
     Path realDirectory = directory.toRealPath();
     return IntStream.range(firstId, firstId + count)
         .mapToObj(id -> LocalBroker.create(realDirectory, options, id))

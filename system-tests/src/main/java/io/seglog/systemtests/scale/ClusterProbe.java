@@ -15,19 +15,22 @@ import io.seglog.protocol.message.Liveness;
 import io.seglog.protocol.message.ShardInfo;
 import io.seglog.runtime.Environment;
 import io.seglog.runtime.rpc.Endpoint;
+import java.time.Duration;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.TimeUnit;
 import java.util.function.LongSupplier;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 
 /** Blocking queries about the state of a cluster. Thread-safe. */
 final class ClusterProbe {
-  private static final long METRIC_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(3);
+  private static final Duration METRIC_TIMEOUT = Duration.ofSeconds(3);
 
   private final Environment environment;
   private final ClientContext client;
@@ -54,8 +57,12 @@ final class ClusterProbe {
         .toList();
   }
 
+  List<BrokerInfo> listBrokers(Predicate<BrokerInfo> filter) {
+    return listBrokers().stream().filter(filter).toList();
+  }
+
   List<Integer> listBrokerIds(Predicate<BrokerInfo> filter) {
-    return listBrokers().stream().filter(filter).map(BrokerInfo::getBrokerId).toList();
+    return listBrokers(filter).stream().map(BrokerInfo::getBrokerId).toList();
   }
 
   List<ShardInfo> listShards() {
@@ -70,34 +77,56 @@ final class ClusterProbe {
 
   /** Asks each broker directly for a counter. A broker that does not answer has no entry. */
   Map<Integer, Long> readMetric(List<BrokerInfo> brokers, String name) {
-    var valuesByBrokerId = new ConcurrentHashMap<Integer, Long>();
+    return readMetrics(brokers, List.of(name), METRIC_TIMEOUT).entrySet().stream()
+        .collect(Collectors.toMap(Map.Entry::getKey, entry -> entry.getValue().getFirst()));
+  }
+
+  int countAnsweringBrokers(List<BrokerInfo> brokers, Duration timeout) {
+    return readMetrics(brokers, List.of(), timeout).size();
+  }
+
+  /** Returns a function that gives the total increase of a counter since this call. */
+  LongSupplier trackMetric(Predicate<BrokerInfo> filter, String name) {
+    Supplier<List<Long>> increases = trackMetrics(filter, List.of(name));
+    return () -> increases.get().getFirst();
+  }
+
+  Supplier<List<Long>> trackMetrics(Predicate<BrokerInfo> filter, List<String> names) {
+    Map<Integer, List<Long>> startValues = readMetrics(listBrokers(filter), names, METRIC_TIMEOUT);
+    List<Long> zeros = Collections.nCopies(names.size(), 0L);
+    return () -> {
+      Map<Integer, List<Long>> values = readMetrics(listBrokers(filter), names, METRIC_TIMEOUT);
+      return IntStream.range(0, names.size())
+          .mapToObj(index ->
+              values.entrySet().stream()
+                  .mapToLong(entry ->
+                      entry.getValue().get(index)
+                          - startValues.getOrDefault(entry.getKey(), zeros).get(index))
+                  .sum())
+          .toList();
+    };
+  }
+
+  private Map<Integer, List<Long>> readMetrics(
+      List<BrokerInfo> brokers, List<String> names, Duration timeout) {
+    var valuesByBrokerId = new ConcurrentHashMap<Integer, List<Long>>();
     brokers.stream()
         .map(broker ->
-            readMetric(broker, name)
-                .thenAccept(
-                    status -> valuesByBrokerId.put(broker.getBrokerId(), status.getMetricValues(0)))
+            requestStatus(broker, names, timeout)
+                .thenAccept(status ->
+                    valuesByBrokerId.put(broker.getBrokerId(), status.getMetricValuesList()))
                 .exceptionally(_ -> null))
         .toList()
         .forEach(CompletableFuture::join);
     return valuesByBrokerId;
   }
 
-  /** Returns a function that gives the total increase of a counter since this call. */
-  LongSupplier trackMetric(Predicate<BrokerInfo> filter, String name) {
-    Supplier<Map<Integer, Long>> reader =
-        () -> readMetric(listBrokers().stream().filter(filter).toList(), name);
-    Map<Integer, Long> startValues = reader.get();
-    return () ->
-        reader.get().entrySet().stream()
-            .mapToLong(entry -> entry.getValue() - startValues.getOrDefault(entry.getKey(), 0L))
-            .sum();
-  }
-
-  private CompletableFuture<BrokerStatus> readMetric(BrokerInfo broker, String name) {
+  private CompletableFuture<BrokerStatus> requestStatus(
+      BrokerInfo broker, List<String> metricNames, Duration timeout) {
     var request =
         BrokerStatusRequest.newBuilder()
             .setBrokerId(broker.getBrokerId())
-            .addMetricNames(name)
+            .addAllMetricNames(metricNames)
             .build();
     return CheckedClient.submitOperation(
         environment,
@@ -108,7 +137,7 @@ final class ClusterProbe {
                 .call(
                     OperatorMethods.GET_BROKER_STATUS,
                     request,
-                    METRIC_TIMEOUT_NANOS,
+                    timeout.toNanos(),
                     (result, _) -> callback.accept(result)));
   }
 

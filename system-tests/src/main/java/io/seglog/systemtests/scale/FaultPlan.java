@@ -1,5 +1,6 @@
 package io.seglog.systemtests.scale;
 
+import io.seglog.protocol.message.BrokerInfo;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.locks.LockSupport;
@@ -33,6 +34,15 @@ record FaultPlan(
         action, brokerIds, subject, newStartEpochMillis, newStartEpochMillis + duration.toMillis());
   }
 
+  boolean affectsBroker(BrokerInfo broker) {
+    return brokerIds.contains(broker.getBrokerId());
+  }
+
+  /** Returns whether {@code broker} cannot answer the coordinator during the fault. */
+  boolean silencesBroker(BrokerInfo broker) {
+    return (action == Action.PAUSE || action == Action.ISOLATE) && affectsBroker(broker);
+  }
+
   int getDurationSeconds() {
     return (int) (getDurationMillis() / 1000);
   }
@@ -56,7 +66,7 @@ record FaultPlan(
     }
   }
 
-  /** Returns the line from which an operator's script applies the fault to an external cluster. */
+  /** Returns the line that announces the fault. An operator partitions the network from it. */
   String formatInstruction() {
     return "FAULT action=%s start_epoch_millis=%d end_epoch_millis=%d subject=%s brokers=%s"
         .formatted(

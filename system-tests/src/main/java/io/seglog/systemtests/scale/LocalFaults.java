@@ -1,32 +1,53 @@
 package io.seglog.systemtests.scale;
 
-import io.seglog.systemtests.TestCluster;
+import io.seglog.cli.launcher.BrokerProcesses;
+import io.seglog.cli.launcher.ClusterState;
+import io.seglog.cli.launcher.HostShare;
+import io.seglog.cli.launcher.LocalBroker;
+import io.seglog.cli.launcher.LocalCluster;
+import java.util.List;
 
-/** Applies a fault plan to the processes of a local cluster. */
-record LocalFaults(TestCluster cluster) {
-  private static final long STARVATION_PERIOD_MILLIS = 250;
-  private static final long STARVATION_PAUSE_MILLIS = 200;
+/** Applies the part of a fault plan that concerns the broker processes of one host. */
+record LocalFaults(LocalCluster cluster) {
+  // A starved broker runs for 5% of the time.
+  private static final long STARVATION_PERIOD_MILLIS = 200;
+  private static final long STARVATION_PAUSE_MILLIS = 190;
 
-  /** Blocks until the fault has ended. Loopback cannot be partitioned, so isolation is a pause. */
+  /** Blocks until the fault has ended. */
   void applyFault(FaultPlan plan) {
+    ClusterState state = cluster.readState();
+    HostShare share = state.options().hostShare();
+    List<Integer> localIds =
+        plan.brokerIds().stream().filter(id -> share == null || share.containsBroker(id)).toList();
+    if (localIds.isEmpty()) {
+      return;
+    }
+    List<LocalBroker> brokers =
+        state.brokers().stream().filter(broker -> localIds.contains(broker.id())).toList();
     plan.sleepUntil(0);
     switch (plan.action()) {
       case NONE -> {}
-      case START -> cluster.addBrokers(plan.brokerIds().size());
-      case PAUSE, ISOLATE -> pauseUntil(plan, plan.getDurationMillis());
+      case START -> cluster.addBrokers(localIds.size());
+      case PAUSE -> pauseUntil(brokers, plan, plan.getDurationMillis());
+      case ISOLATE -> {
+        // Loopback cannot be partitioned. Between hosts, the operator partitions the network.
+        if (share == null) {
+          pauseUntil(brokers, plan, plan.getDurationMillis());
+        }
+      }
       case STARVE -> {
         while (!plan.hasEnded()) {
           long periodStartMillis = plan.getElapsedMillis();
-          pauseUntil(plan, periodStartMillis + STARVATION_PAUSE_MILLIS);
+          pauseUntil(brokers, plan, periodStartMillis + STARVATION_PAUSE_MILLIS);
           plan.sleepUntil(periodStartMillis + STARVATION_PERIOD_MILLIS);
         }
       }
     }
   }
 
-  private void pauseUntil(FaultPlan plan, long elapsedMillis) {
-    cluster.pauseBrokers(plan.brokerIds());
+  private static void pauseUntil(List<LocalBroker> brokers, FaultPlan plan, long elapsedMillis) {
+    BrokerProcesses.sendSignal(brokers, "STOP");
     plan.sleepUntil(elapsedMillis);
-    cluster.resumeBrokers(plan.brokerIds());
+    BrokerProcesses.sendSignal(brokers, "CONT");
   }
 }

@@ -27,16 +27,18 @@ final class PartExchange {
 
   private record Message(int round, int partIndex, JsonElement value) {}
 
-  private final TopicSet topics;
+  private final int partIndex;
+  private final int partCount;
   private final String topicName;
   private final Producer producer;
   private final io.seglog.client.consumer.Consumer consumer;
   private final Map<Integer, Map<Integer, JsonElement>> valuesByRound = new HashMap<>();
   private int round;
 
-  PartExchange(SeglogClient client, TopicSet topics) {
-    this.topics = topics;
-    topicName = topics.namePrefix() + "exchange";
+  private PartExchange(SeglogClient client, String topicName, int partIndex, int partCount) {
+    this.topicName = topicName;
+    this.partIndex = partIndex;
+    this.partCount = partCount;
     try {
       client.getAdmin().createTopic(topicName, 1, Map.of()).join();
     } catch (CompletionException e) {
@@ -50,23 +52,39 @@ final class PartExchange {
     consumer.assign(new TopicRange(topicName, 0), StartPosition.EARLIEST);
   }
 
+  static PartExchange openForLoadParts(SeglogClient client, TopicSet topics) {
+    return new PartExchange(
+        client, topics.namePrefix() + "exchange", topics.partIndex(), topics.partCount());
+  }
+
+  /** Opens the exchange in which only the coordinator sends, and the broker hosts receive. */
+  static PartExchange openForFaultPlans(SeglogClient client, TopicSet topics) {
+    return new PartExchange(client, topics.namePrefix() + "faults", 0, 1);
+  }
+
   void waitForParts() {
     var _ = exchangeValues(true, Boolean.class);
   }
 
   /** Blocks until every part has made this call, and returns their values in part order. */
   <T> List<T> exchangeValues(T value, Class<T> type) {
-    var message = new Message(++round, topics.partIndex(), Json.GSON.toJsonTree(value));
+    var message = new Message(round + 1, partIndex, Json.GSON.toJsonTree(value));
     producer
         .send(
             ProducerRecord.of(
                 topicName, new byte[0], Json.GSON.toJson(message).getBytes(StandardCharsets.UTF_8)))
         .join();
-    if (!Polling.waitUntil(TIMEOUT, () -> receiveMessages() == topics.partCount())) {
+    return receiveValues(type);
+  }
+
+  /** Blocks until every part has sent its next value, and returns those values in part order. */
+  <T> List<T> receiveValues(Class<T> type) {
+    round++;
+    if (!Polling.waitUntil(TIMEOUT, () -> receiveMessages() == partCount)) {
       throw new CommandException(
           CommandException.RETRYABLE_STATUS,
           "only parts %s of %d reached step %d"
-              .formatted(getValues(round).keySet(), topics.partCount(), round));
+              .formatted(getValues(round).keySet(), partCount, round));
     }
     return getValues(round).values().stream().map(json -> Json.GSON.fromJson(json, type)).toList();
   }

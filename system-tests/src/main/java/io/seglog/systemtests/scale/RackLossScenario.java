@@ -21,11 +21,11 @@ final class RackLossScenario implements Scenario {
   private static final int REPLACEMENT_LIMIT_SECONDS = 10;
   private static final long REPLACEMENT_POLL_MILLIS = 1000;
 
-  /** Each poll makes every shard leader scan its segments, which would show in the repair's p99. */
-  private static final long REPAIR_POLL_MILLIS = 10_000;
+  private static final long REPAIR_POLL_MILLIS = 3000;
 
   private final ScenarioContext context;
   private List<TopicInfo> createdTopics = List.of();
+  private double repairedSeconds = Double.NaN;
 
   RackLossScenario(ScenarioContext context) {
     this.context = context;
@@ -67,7 +67,7 @@ final class RackLossScenario implements Scenario {
             plan,
             REPLACEMENT_POLL_MILLIS,
             health -> countActiveSegments(health, plan.brokerIds()) == 0);
-    double repairedSeconds =
+    repairedSeconds =
         measureSecondsUntil(
             plan,
             REPAIR_POLL_MILLIS,
@@ -77,12 +77,19 @@ final class RackLossScenario implements Scenario {
                         .probe
                         .listBrokerIds(broker -> plan.brokerIds().contains(broker.getBrokerId()))
                         .isEmpty());
-    return List.of(
-        Figure.createInfo("active segments on the rack", (double) orphanedCount),
-        Figure.createAtMost(
-            "all segments replaced (s)", replacedSeconds, REPLACEMENT_LIMIT_SECONDS),
-        Figure.createAtMost(
-            "three copies restored (s)", repairedSeconds, plan.getDurationSeconds()));
+    var figures =
+        new ArrayList<>(
+            List.of(
+                Figure.createInfo("active segments on the rack", (double) orphanedCount),
+                Figure.createAtMost(
+                    "all segments replaced (s)", replacedSeconds, REPLACEMENT_LIMIT_SECONDS),
+                Figure.createAtMost(
+                    "three copies restored (s)", repairedSeconds, plan.getDurationSeconds())));
+    if (plan.getElapsedMillis() < WriteShares.getSampleStartMillis(plan.getDurationMillis())) {
+      figures.addAll(
+          WriteShares.measureShares(context, plan, plan.getDurationMillis()).createFigures());
+    }
+    return figures;
   }
 
   @Override
@@ -101,7 +108,10 @@ final class RackLossScenario implements Scenario {
         Figure.createAtMost(
             "append p99 during repair (ms)",
             timeline.getPercentileMillis(
-                Series.APPEND, REPLACEMENT_LIMIT_SECONDS, plan.getDurationSeconds(), 99),
+                Series.APPEND,
+                REPLACEMENT_LIMIT_SECONDS,
+                Double.isNaN(repairedSeconds) ? plan.getDurationSeconds() : (int) repairedSeconds,
+                99),
             25));
   }
 

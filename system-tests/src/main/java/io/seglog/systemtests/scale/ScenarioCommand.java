@@ -4,13 +4,16 @@ import io.seglog.cli.CommandRunner;
 import io.seglog.cli.command.CommandException;
 import io.seglog.cli.command.Converters;
 import io.seglog.cli.launcher.ClusterOptions;
+import io.seglog.cli.launcher.LocalCluster;
 import io.seglog.cli.launcher.Ports;
 import io.seglog.cli.output.Terminal;
+import io.seglog.client.SeglogClient;
 import io.seglog.client.common.ClientConfig;
 import io.seglog.loadgen.workload.TopicSet;
 import io.seglog.systemtests.TestCluster;
 import io.seglog.systemtests.scale.Figure.Verdict;
 import java.io.IOException;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -36,8 +39,9 @@ import picocli.CommandLine.Parameters;
     sortOptions = false,
     description = {
       "Runs failure scenarios under verified load, and reports each figure against its target.",
-      "Without --bootstrap, starts a local cluster and injects the faults. With it, prints a FAULT"
-          + " line ahead of each fault, for the operator to apply."
+      "Without --bootstrap, starts a local cluster and injects the faults. With it, run the same"
+          + " scenarios with --dir on each broker host. Only the partition of datacenter-loss is"
+          + " left to the operator."
     },
     footer = "  bin/scenario rack-loss --brokers 48")
 public final class ScenarioCommand implements Callable<Integer> {
@@ -50,8 +54,10 @@ public final class ScenarioCommand implements Callable<Integer> {
           Map.of(
               "rack-loss",
               RackLossScenario::new,
-              "elasticity",
-              ElasticityScenario::new,
+              "growth",
+              GrowthScenario::new,
+              "decommission",
+              DecommissionScenario::new,
               "stampede",
               context -> new StampedeScenario(context, false),
               "kafka-stampede",
@@ -69,8 +75,8 @@ public final class ScenarioCommand implements Callable<Integer> {
       arity = "1..*",
       paramLabel = "SCENARIO",
       description =
-          "rack-loss, elasticity, stampede, kafka-stampede, shard-loss, datacenter-loss, steady or"
-              + " starvation. Several run in order. A suffix such as :20s overrides"
+          "rack-loss, growth, decommission, stampede, kafka-stampede, shard-loss, datacenter-loss,"
+              + " steady or starvation. Several run in order. A suffix such as :20s overrides"
               + " --fault-duration.")
   List<String> scenarioNames = new ArrayList<>();
 
@@ -81,6 +87,14 @@ public final class ScenarioCommand implements Callable<Integer> {
       paramLabel = "HOST:PORT[,...]",
       description = "Brokers of an external cluster.")
   @Nullable String bootstrap;
+
+  @Option(
+      names = "--dir",
+      paramLabel = "DIRECTORY",
+      description =
+          "Cluster directory of this broker host. Injects the run's faults into its brokers, and"
+              + " generates no load.")
+  @Nullable Path clusterDirectory;
 
   @Option(
       names = "--shards",
@@ -132,10 +146,10 @@ public final class ScenarioCommand implements Callable<Integer> {
     }
     TopicSet topics = options.resolveDefaults();
     if (bootstrap != null) {
-      return runScenarios(topics, bootstrap, _ -> {});
+      return runOnExternalCluster(topics, bootstrap);
     }
-    if (options.partCount > 1) {
-      throw new IllegalArgumentException("--parts requires --bootstrap");
+    if (options.partCount > 1 || clusterDirectory != null) {
+      throw new IllegalArgumentException("--parts and --dir require --bootstrap");
     }
     try (var cluster = new TestCluster(options.brokerCount, createClusterOptions())) {
       cluster.startCluster();
@@ -143,7 +157,9 @@ public final class ScenarioCommand implements Callable<Integer> {
       try {
         exitStatus =
             runScenarios(
-                topics, cluster.readState().bootstrap(), new LocalFaults(cluster)::applyFault);
+                topics,
+                cluster.readState().bootstrap(),
+                new LocalFaults(cluster.getLauncher())::applyFault);
         return exitStatus;
       } finally {
         if (exitStatus != 0) {
@@ -151,6 +167,35 @@ public final class ScenarioCommand implements Callable<Integer> {
         }
       }
     }
+  }
+
+  private int runOnExternalCluster(TopicSet topics, String addresses) throws IOException {
+    try (SeglogClient client = SeglogClient.connect(createClientConfig(addresses))) {
+      PartExchange plans = PartExchange.openForFaultPlans(client, topics);
+      if (clusterDirectory == null) {
+        return runScenarios(
+            topics,
+            addresses,
+            topics.partIndex() == 0
+                ? plan -> plans.exchangeValues(plan, FaultPlan.class)
+                : _ -> {});
+      }
+      var faults =
+          new LocalFaults(
+              new LocalCluster(
+                  clusterDirectory,
+                  /* detached= */ true,
+                  TestCluster.TIMEOUT,
+                  terminal::printMessage));
+      scenarioNames.forEach(
+          _ -> faults.applyFault(plans.receiveValues(FaultPlan.class).getFirst()));
+      return 0;
+    }
+  }
+
+  private ClientConfig createClientConfig(String addresses) {
+    return ClientConfig.of(addresses)
+        .withTimeout(options.faultDuration.plus(OPERATION_TIMEOUT_MARGIN));
   }
 
   private ClusterOptions createClusterOptions() {
@@ -168,10 +213,8 @@ public final class ScenarioCommand implements Callable<Integer> {
 
   private int runScenarios(TopicSet topics, String addresses, Consumer<FaultPlan> faultInjector)
       throws IOException {
-    ClientConfig config =
-        ClientConfig.of(addresses)
-            .withTimeout(options.faultDuration.plus(OPERATION_TIMEOUT_MARGIN));
-    try (var context = new ScenarioContext(options, topics, config);
+
+    try (var context = new ScenarioContext(options, topics, createClientConfig(addresses));
         var runner = new ScenarioRunner(context, terminal, faultInjector)) {
       for (String argument : scenarioNames) {
         String[] fields = argument.split(":", 2);

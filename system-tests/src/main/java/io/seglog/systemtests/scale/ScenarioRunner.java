@@ -46,18 +46,18 @@ final class ScenarioRunner implements AutoCloseable {
       Executors.newCachedThreadPool(Thread.ofPlatform().daemon().factory());
   private final List<Figure> allFigures = new ArrayList<>();
 
-  /** Creates the topics, and gives each range an active segment. */
+  /** Creates the topics, subscribes to all ranges at once, and gives each an active segment. */
   ScenarioRunner(ScenarioContext context, Terminal terminal, Consumer<FaultPlan> faultInjector) {
     this.context = context;
     this.terminal = terminal;
     this.faultInjector = faultInjector;
     options = context.options;
-    exchange = new PartExchange(context.client, context.topics);
+    exchange = PartExchange.openForLoadParts(context.client, context.topics);
     driver = new TimelineDriver(new NativeDriver(context.config), context);
     runSetupStep("Created the topics", () -> TopicSetup.createTopics(driver, context.topics));
     generator = new LoadGenerator(driver, context.topics, context.config.timeout(), List::of);
-    runSetupStep("Wrote a record to every range", generator::fillRanges);
-    runSetupStep("Subscribed to every range", generator::rereadTopics);
+    generator.rereadTopics();
+    runSetupStep("Wrote and read a record in every range", generator::fillRanges);
   }
 
   void runScenario(String name, Scenario scenario, Duration faultDuration) throws IOException {
@@ -86,7 +86,7 @@ final class ScenarioRunner implements AutoCloseable {
 
   /** Verifies the records and histories of all parts, and returns every figure of the run. */
   List<Figure> finishRun() throws IOException {
-    generator.rereadTopics();
+    runSetupStep("Read every range again", generator::rereadTopics);
     List<PartResult> results =
         exchange.exchangeValues(
             new PartResult(
@@ -147,9 +147,13 @@ final class ScenarioRunner implements AutoCloseable {
 
   private List<Figure> runUnderLoad(Scenario scenario, FaultPlan plan) {
     long endMillis = plan.getDurationMillis() + options.baseline.toMillis();
-    CompletableFuture<List<Figure>> observations =
-        CompletableFuture.supplyAsync(
-            () -> context.isCoordinator() ? scenario.observeCluster(plan) : List.of(), threads);
+    List<CompletableFuture<List<Figure>>> observations =
+        Stream.<Supplier<List<Figure>>>of(
+                () -> scenario.observeCluster(plan),
+                () -> FaultObserver.observeFault(context.probe, plan))
+            .filter(_ -> context.isCoordinator())
+            .map(observer -> CompletableFuture.supplyAsync(observer, threads))
+            .toList();
     List<CompletableFuture<Void>> tasks =
         Stream.<Runnable>of(
                 () -> faultInjector.accept(plan),
@@ -164,7 +168,7 @@ final class ScenarioRunner implements AutoCloseable {
             options.recordsPerSecond),
         _ -> {});
     tasks.forEach(CompletableFuture::join);
-    return observations.join();
+    return observations.stream().flatMap(figures -> figures.join().stream()).toList();
   }
 
   /**

@@ -2,6 +2,7 @@ package io.seglog.systemtests.scale;
 
 import io.seglog.systemtests.scale.FaultPlan.Action;
 import io.seglog.systemtests.scale.Timeline.Series;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.function.LongSupplier;
 
@@ -24,22 +25,22 @@ record SteadyScenario(ScenarioContext context, boolean starved) implements Scena
   @Override
   public List<Figure> observeCluster(FaultPlan plan) {
     ClusterProbe probe = context.probe;
-    LongSupplier recoveries = probe.trackMetric(_ -> true, "replication_recoveries");
-    LongSupplier failedLinks = probe.trackMetric(_ -> true, "replication_failed_links");
+
     LongSupplier deaths = probe.trackMetric(_ -> true, "gossip_members_declared_dead");
     LongSupplier gossipBytes = probe.trackMetric(_ -> true, "gossip_sent_bytes");
     long startMillis = plan.getElapsedMillis();
-    plan.sleepUntil(plan.getDurationMillis());
-    return List.of(
+    var figures =
+        new ArrayList<>(
+            WriteShares.measureShares(context, plan, plan.getDurationMillis()).createFigures());
+    figures.add(
         Figure.createInfo(
             "gossip per broker (B/s)",
             gossipBytes.getAsLong()
                 * 1000.0
                 / (double) (plan.getElapsedMillis() - startMillis)
-                / probe.listBrokers().size()),
-        Figure.createInfo("segments recovered", (double) recoveries.getAsLong()),
-        Figure.createInfo("follower links dropped", (double) failedLinks.getAsLong()),
-        Figure.createAtMost("brokers declared dead", (double) deaths.getAsLong(), 0));
+                / probe.listBrokers().size()));
+    figures.add(Figure.createAtMost("brokers declared dead", (double) deaths.getAsLong(), 0));
+    return figures;
   }
 
   @Override

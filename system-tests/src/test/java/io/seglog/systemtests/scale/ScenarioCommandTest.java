@@ -21,7 +21,8 @@ class ScenarioCommandTest {
           "shard-loss",
           "datacenter-loss",
           "starvation",
-          "elasticity");
+          "growth",
+          "decommission");
   private static final String SMALL_RUN_OPTIONS =
       "--brokers 6 --shards 4 -w topics=40 -w ranges=3 --rate 200 --creations 20 --clients 20"
           + " --churn 3 --warm-up 100ms --baseline 1s --fault-duration 3s --ignore-misses --output";
