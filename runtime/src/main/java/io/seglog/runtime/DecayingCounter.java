@@ -16,7 +16,11 @@ public final class DecayingCounter {
   }
 
   public void addEvent() {
-    count = getCount() + 1;
+    addWeight(1);
+  }
+
+  public void addWeight(double weight) {
+    count = getCount() + weight;
     countNanos = clock.getNanoTime();
   }
 

@@ -14,6 +14,9 @@ public interface Host {
    */
   Executor createWorker(String threadName);
 
+  /** Returns the CPU time of all threads of the process, or 0 if it is unknown. */
+  long getCpuNanos();
+
   /** Stops the process at once, as after an exception on one of its threads. */
   void failProcess(Throwable cause);
 }

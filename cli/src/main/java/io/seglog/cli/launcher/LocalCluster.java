@@ -87,7 +87,7 @@ public final class LocalCluster {
             "the cluster is stopped; first run: seglog cluster start --dir " + directory);
       }
       List<LocalBroker> addedBrokers =
-          createBrokers(state.options(), state.brokers().size(), addedCount);
+          createBrokers(state.options(), state.brokers().getLast().id() + 1, addedCount);
       List<LocalBroker> allBrokers =
           Stream.concat(state.brokers().stream(), addedBrokers.stream()).toList();
       startProcesses(

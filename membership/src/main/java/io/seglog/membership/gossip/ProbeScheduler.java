@@ -4,7 +4,9 @@ import io.seglog.membership.Member;
 import io.seglog.membership.Placement;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.random.RandomGenerator;
 
 /**
@@ -15,6 +17,7 @@ import java.util.random.RandomGenerator;
 final class ProbeScheduler {
   private static final int ESCALATED_SUCCESSOR_COUNT = 6;
   private static final int RECONNECT_INTERVAL_TICKS = 3;
+  private static final int NEW_PEER_INTERVAL_TICKS = 4;
 
   /**
    * Thread wakeups dominate idle CPU time. The value is even, to share a successor probe's tick.
@@ -30,6 +33,8 @@ final class ProbeScheduler {
   private final FailureDetector detector;
   private final RandomGenerator random;
   private final List<Member> remainingPeers = new ArrayList<>();
+  private Set<Integer> knownPeerIds = Set.of();
+  private int knownTableSize;
   private long tickCount;
   private boolean successorOverdue;
 
@@ -61,9 +66,25 @@ final class ProbeScheduler {
     if (idle ? tickCount % IDLE_PEER_INTERVAL_TICKS == 0 : tickCount % 2 == 1) {
       probeNextPeer();
     }
+    if (tickCount % NEW_PEER_INTERVAL_TICKS == 0 && table.getSize() != knownTableSize) {
+      pingNewPeers();
+    }
     if (tickCount % RECONNECT_INTERVAL_TICKS == 0) {
       pingUnreachableMember();
     }
+  }
+
+  /** Only a direct exchange carries a current load, which balancing needs from each peer. */
+  private void pingNewPeers() {
+    knownTableSize = table.getSize();
+    var peerIds = new HashSet<Integer>();
+    for (Member peer : placement.listPeers()) {
+      peerIds.add(peer.getBrokerId());
+      if (!knownPeerIds.contains(peer.getBrokerId())) {
+        detector.sendPing(table.getEntry(peer.getBrokerId()));
+      }
+    }
+    knownPeerIds = peerIds;
   }
 
   private void probeSuccessors(int count) {

@@ -19,6 +19,9 @@ public final class PlacementCosts {
 
   private static final double MIN_FREE_DISK_FRACTION = 0.01;
 
+  /** A broker that lacks CPU time stays a candidate, because all of them may. */
+  private static final double STARVATION_FACTOR = 100;
+
   private PlacementCosts() {}
 
   /** Returns 0 if {@code candidate} shares no data center, and so no rack, with any holder. */
@@ -41,7 +44,8 @@ public final class PlacementCosts {
         load.getTotalDiskBytes() > 0
             ? (double) load.getFreeDiskBytes() / load.getTotalDiskBytes()
             : 1;
-    return (BASE_BYTES_PER_SECOND + Math.max(0, bytesPerSecond))
+    return (load.getCpuStarved() ? STARVATION_FACTOR : 1)
+        * (BASE_BYTES_PER_SECOND + Math.max(0, bytesPerSecond))
         / Math.clamp(freeFraction, MIN_FREE_DISK_FRACTION, 1);
   }
 

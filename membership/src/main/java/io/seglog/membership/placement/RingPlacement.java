@@ -120,16 +120,29 @@ public final class RingPlacement implements Placement {
             .filter(Objects::nonNull)
             .map(Member::info)
             .toList();
-    List<BrokerInfo> brokers = topology.getValue().getBrokers();
-    List<Member> candidates =
-        collectUsable(brokers, 0, brokers.size(), isExcluded.or(holderIds::contains));
     // Rendezvous hashing on the holders spreads equal costs over the cluster.
     long holdersHash = Hashes.mixBits(holderIds.hashCode());
-    return filterByMinOverlap(candidates, holders).stream()
-        .min(
-            Comparator.comparingLong(cost)
-                .thenComparingLong(member -> Hashes.mixBits(holdersHash + member.getBrokerId())))
-        .orElse(null);
+    Comparator<Member> costOrder =
+        Comparator.comparingLong(cost)
+            .thenComparingLong(member -> Hashes.mixBits(holdersHash + member.getBrokerId()));
+    Member best = null;
+    int minOverlap = Integer.MAX_VALUE;
+    for (BrokerInfo broker : topology.getValue().getBrokers()) {
+      Member candidate = findUsable(broker.getBrokerId(), isExcluded);
+      boolean cheaper =
+          candidate != null && (best == null || costOrder.compare(candidate, best) < 0);
+      // Overlaps compare names, so they are computed only for the few candidates that can win.
+      if (candidate != null
+          && (cheaper || minOverlap > 0)
+          && !holderIds.contains(broker.getBrokerId())) {
+        int overlap = PlacementCosts.computeOverlap(holders, broker);
+        if (overlap < minOverlap || (overlap == minOverlap && cheaper)) {
+          best = candidate;
+          minOverlap = overlap;
+        }
+      }
+    }
+    return best;
   }
 
   private List<Member> sampleUsablePair(

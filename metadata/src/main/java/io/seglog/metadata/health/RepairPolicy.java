@@ -30,6 +30,11 @@ public final class RepairPolicy {
     failedDatacenters = classifier.findFailedDatacenters();
   }
 
+  /** Returns false if a complete copy on {@code replica} is no reason for a repair. */
+  public boolean isSuspect(BrokerIdentity replica) {
+    return !classifier.keepsCopies(replica);
+  }
+
   /** Returns nothing if {@code replicaSet} needs no repair. */
   public Optional<Step> selectStep(ReplicaSet replicaSet) {
     List<BrokerIdentity> replicas = replicaSet.replicas();

@@ -49,15 +49,17 @@ public record ReplicaClassifier(Membership membership, Clock clock, long gracePe
         && !isLeaving(replica);
   }
 
+  boolean keepsCopies(BrokerIdentity replica) {
+    return isReadable(replica) && !isLeaving(replica);
+  }
+
   private boolean isLeaving(BrokerIdentity replica) {
     return matchesMember(replica, member -> member.state() == BrokerState.DECOMMISSIONING);
   }
 
   /** Returns whether the replica holds a usable copy, or will make one, and keeps it. */
   public boolean isHealthy(BrokerIdentity replica, ReplicaSet replicaSet) {
-    return replicaSet.isComplete(replica)
-        ? isReadable(replica) && !isLeaving(replica)
-        : isWritable(replica);
+    return replicaSet.isComplete(replica) ? keepsCopies(replica) : isWritable(replica);
   }
 
   /** Returns whether the broker is down, and either only recently or with its whole data center. */

@@ -2,7 +2,7 @@ package io.seglog.metadata.health;
 
 import io.seglog.membership.placement.FailureDomains;
 import io.seglog.metadata.state.ReplicaSet;
-import io.seglog.metadata.state.SealedSegments;
+import io.seglog.metadata.state.SealedSegmentCounts;
 import io.seglog.metadata.state.Topic;
 import io.seglog.metadata.state.TopicTable;
 import io.seglog.protocol.message.BrokerIdentity;
@@ -10,9 +10,12 @@ import io.seglog.protocol.message.SegmentCounts;
 import io.seglog.protocol.message.SegmentDescription;
 import io.seglog.protocol.message.ShardHealth;
 import io.seglog.protocol.message.StalledRange;
+import io.seglog.runtime.EventLoop;
+import io.seglog.runtime.SlicedIteration;
 import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.function.Consumer;
 import java.util.function.Predicate;
 
 /** Counts the segments of one shard that are stalled, under-replicated or unreadable. */
@@ -33,21 +36,45 @@ public final class ShardHealthScanner {
     domains = FailureDomains.of(classifier.membership());
   }
 
-  public static ShardHealth scanShard(
-      TopicTable topics, ReplicaClassifier classifier, long nowMillis) {
+  /** Reads each topic at some time between this call and {@code callback}. */
+  public static void scanShard(
+      EventLoop eventLoop,
+      TopicTable topics,
+      ReplicaClassifier classifier,
+      long nowMillis,
+      Consumer<ShardHealth> callback) {
     var scanner = new ShardHealthScanner(classifier);
     scanner.health.setLeaderId(classifier.membership().getLocalMember().getBrokerId());
     scanner.counts.setTopicCount(topics.listTopics().size()).setRangeCount(topics.getRangeCount());
-    for (Topic topic : topics.listTopics()) {
-      topic.listActiveSegments().forEach(segment -> scanner.addActiveSegment(topic, segment));
-    }
-    var sealedSegments = new SealedSegments(topics);
-    sealedSegments.countSegmentsByReplicaSet(_ -> true).forEach(scanner::addSealedSegments);
-    sealedSegments
-        .countSegmentsByReplicaSet(
-            sealedAtMillis -> Math.abs(nowMillis - sealedAtMillis) < COMPLETION_TIMEOUT_MILLIS)
-        .forEach(scanner::addRecentSegments);
-    return scanner.health.addAllCriticalBrokerIds(scanner.criticalBrokerIds).build();
+    var sealedCounts =
+        new SealedSegmentCounts(
+            topics,
+            sealedAtMillis -> Math.abs(nowMillis - sealedAtMillis) < COMPLETION_TIMEOUT_MILLIS);
+    SlicedIteration.visitItems(
+        eventLoop,
+        List.copyOf(topics.listTopics()).iterator(),
+        topic -> {
+          topic.listActiveSegments().forEach(segment -> scanner.addActiveSegment(topic, segment));
+          sealedCounts.addTopic(topic);
+          return topic.getRangeCount();
+        },
+        () ->
+            SlicedIteration.visitItems(
+                eventLoop,
+                sealedCounts.iterateCounts(),
+                count -> {
+                  scanner.addSealedSegments(count.replicaSet(), count.segmentCount());
+                  if (count.recent()) {
+                    scanner.addRecentSegments(count.replicaSet(), count.segmentCount());
+                  }
+                  return 1;
+                },
+                () ->
+                    callback.accept(
+                        scanner
+                            .health
+                            .addAllCriticalBrokerIds(scanner.criticalBrokerIds)
+                            .build())));
   }
 
   private void addActiveSegment(Topic topic, SegmentDescription description) {

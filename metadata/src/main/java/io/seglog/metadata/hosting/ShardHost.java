@@ -1,5 +1,6 @@
 package io.seglog.metadata.hosting;
 
+import io.seglog.membership.Member;
 import io.seglog.membership.Membership;
 import io.seglog.membership.ShardMap;
 import io.seglog.metadata.hosting.bootstrap.PlanAcceptor;
@@ -155,10 +156,12 @@ public final class ShardHost {
   /** The tick makes every replica flush afterwards, which also covers the supervisor's changes. */
   private void onTick() {
     tick++;
+    Member local = context.membership().getLocalMember();
     boolean lowPriority =
         stopping
+            || local.load().getCpuStarved()
             || !isStorageHealthy()
-            || context.membership().getLocalMember().state() != BrokerState.ACTIVE;
+            || local.state() != BrokerState.ACTIVE;
     replicas.onTick(tick, lowPriority);
     if (tick % SUPERVISION_TICKS == 0) {
       List<LedShard> ledShards = listLedShards();

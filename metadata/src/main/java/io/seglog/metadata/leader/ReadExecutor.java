@@ -13,7 +13,6 @@ import io.seglog.protocol.message.LookupTopic;
 import io.seglog.protocol.message.Operation;
 import io.seglog.protocol.message.OperationResult;
 import io.seglog.protocol.message.RangeKey;
-import io.seglog.protocol.message.ShardHealth;
 import java.util.List;
 import java.util.concurrent.atomic.LongAdder;
 
@@ -116,12 +115,20 @@ final class ReadExecutor {
       read.complete(
           state.getTopics().resolveTopic(lookup).map(topic -> encodeLookup(lookup, topic)));
     } else if (read.operation().hasGetShardHealth()) {
-      ShardHealth health =
-          ShardHealthScanner.scanShard(
-              state.getTopics(), context.replicaClassifier(), context.getEpochMillis());
-      read.complete(
-          Result.ofValue(
-              OperationResult.newBuilder().setShardHealth(health).build().toByteString()));
+      ShardHealthScanner.scanShard(
+          context.getEventLoop(),
+          state.getTopics(),
+          context.replicaClassifier(),
+          context.getEpochMillis(),
+          health ->
+              read.complete(
+                  closed
+                      ? Result.ofFailure(ShardLeader.NOT_LEADER)
+                      : Result.ofValue(
+                          OperationResult.newBuilder()
+                              .setShardHealth(health)
+                              .build()
+                              .toByteString())));
     } else {
       read.complete(state.executeRead(read.operation()).map(OperationResult::toByteString));
     }

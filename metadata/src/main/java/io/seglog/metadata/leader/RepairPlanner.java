@@ -11,8 +11,11 @@ import io.seglog.protocol.SegmentId;
 import io.seglog.protocol.message.RepairOrder;
 import io.seglog.protocol.message.RepairRequest;
 import io.seglog.protocol.message.SegmentCursor;
+import io.seglog.runtime.Cancellable;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Optional;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.LongAdder;
 
 /**
@@ -24,7 +27,11 @@ final class RepairPlanner {
   /** Lets a replica that was only slow at the seal report itself complete. */
   private static final int SCAN_DELAY_TICKS = 2;
 
-  private static final int MAX_ORDERS_PER_TICK = 1024;
+  private static final int MAX_ORDERS_PER_PAGE = 24;
+  private static final long PAGE_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(20);
+
+  /** Each order costs this leader about six operations, on a thread that may also serve appends. */
+  private static final long ORDER_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(5);
 
   /** Segments share destinations by bucket, which bounds the connections that a repair opens. */
   private static final int NAME_HASH_BUCKET_SHIFT = 22;
@@ -37,7 +44,8 @@ final class RepairPlanner {
   private final SealedSegments segments;
   private final ReplicaBatcher<RepairOrder> orders;
   private final LongAdder degradedSetCount;
-  private Optional<SegmentCursor> cursor = Optional.empty();
+  private Cancellable pageTimer = Cancellable.NONE;
+  private boolean scanning;
   private boolean scanRequested = true;
   private int ticksUntilScan = SCAN_DELAY_TICKS;
 
@@ -60,20 +68,24 @@ final class RepairPlanner {
   }
 
   void runTick() {
-    if (cursor.isEmpty() && scanRequested && --ticksUntilScan == 0) {
+    if (!scanning && scanRequested && --ticksUntilScan == 0) {
       scanRequested = false;
       ticksUntilScan = SCAN_DELAY_TICKS;
-      cursor = Optional.of(SegmentCursor.getDefaultInstance());
+      scanPage(SegmentCursor.getDefaultInstance());
     }
-    cursor = cursor.flatMap(this::scanPage);
   }
 
-  private Optional<SegmentCursor> scanPage(SegmentCursor start) {
+  void close() {
+    pageTimer.cancel();
+  }
+
+  private void scanPage(SegmentCursor start) {
     var policy = new RepairPolicy(context.replicaClassifier());
     SealedSegments.Page<RepairPolicy.Step> page =
         segments.findSegments(
             start,
-            MAX_ORDERS_PER_TICK,
+            MAX_ORDERS_PER_PAGE,
+            policy::isSuspect,
             replicaSet -> {
               Optional<RepairPolicy.Step> step = policy.selectStep(replicaSet);
               if (step.isPresent()) {
@@ -82,8 +94,21 @@ final class RepairPlanner {
               }
               return step.filter(value -> !(value instanceof RepairPolicy.Wait));
             });
+    sendOrders(page.matches());
+    scanning = page.next().isPresent();
+    if (scanning) {
+      pageTimer =
+          context
+              .getEventLoop()
+              .schedule(
+                  PAGE_INTERVAL_NANOS + page.matches().size() * ORDER_INTERVAL_NANOS,
+                  () -> scanPage(page.next().orElseThrow()));
+    }
+  }
+
+  private void sendOrders(List<SealedSegments.Match<RepairPolicy.Step>> matches) {
     var destinations = new HashMap<DestinationKey, Optional<Member>>();
-    for (SealedSegments.Match<RepairPolicy.Step> match : page.matches()) {
+    for (SealedSegments.Match<RepairPolicy.Step> match : matches) {
       SegmentId segmentId = match.segmentId();
       var order = RepairOrder.newBuilder().setSegment(segmentId.toKey());
       if (match.value() instanceof RepairPolicy.Complete(int brokerId)) {
@@ -97,7 +122,6 @@ final class RepairPlanner {
                 member -> orders.addItem(member.getBrokerId(), segmentId.rangeId(), order.build()));
       }
     }
-    return page.next();
   }
 
   private Optional<Member> selectDestination(DestinationKey key) {

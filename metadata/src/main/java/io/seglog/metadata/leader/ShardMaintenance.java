@@ -101,6 +101,7 @@ final class ShardMaintenance implements ShardListener {
 
   void close() {
     timer.cancel();
+    repairPlanner.close();
   }
 
   private void runTick() {

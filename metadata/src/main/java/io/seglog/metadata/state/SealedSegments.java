@@ -1,24 +1,25 @@
 package io.seglog.metadata.state;
 
 import io.seglog.protocol.SegmentId;
+import io.seglog.protocol.message.BrokerIdentity;
 import io.seglog.protocol.message.ListReplicas;
 import io.seglog.protocol.message.ReplicaPage;
 import io.seglog.protocol.message.SegmentCursor;
 import java.util.ArrayList;
 import java.util.HashMap;
-import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
 import java.util.function.Function;
 import java.util.function.LongPredicate;
+import java.util.function.Predicate;
 
 /**
  * Selects a shard's sealed segments by their replica sets. Many segments share a set, so a scan
  * decodes each distinct set once and reads only one word of the other segments.
  */
 public record SealedSegments(TopicTable topics) {
-  /** Bounds the time for which one page occupies the event loop. */
+  // These bound the time for which one page occupies the event loop.
+  private static final int MAX_DECODED_SET_COUNT = 256;
   private static final int MAX_EXAMINED_COUNT = 100_000;
 
   /** A selected segment, and what the selector returned for its replica set. */
@@ -27,12 +28,17 @@ public record SealedSegments(TopicTable topics) {
   /** The matches before {@code next}, which is empty after the last segment. */
   public record Page<T>(List<Match<T>> matches, Optional<SegmentCursor> next) {}
 
+  /** Skips the sets of three complete replicas, none of which passes {@code replicaFilter}. */
   public <T> Page<T> findSegments(
-      SegmentCursor start, int limit, Function<ReplicaSet, Optional<T>> selector) {
+      SegmentCursor start,
+      int limit,
+      Predicate<BrokerIdentity> replicaFilter,
+      Function<ReplicaSet, Optional<T>> selector) {
     var matches = new ArrayList<Match<T>>();
     var valuesByPackedSet = new HashMap<Long, Optional<T>>();
     Function<Long, Optional<T>> packedSelector =
         selector.compose(topics.getStorages()::unpackReplicaSet);
+    LongPredicate setFilter = topics.getStorages().createSetFilter(replicaFilter);
     int examinedCount = 0;
     for (Topic topic : topics.listTopicsFrom(start.getTopicName())) {
       SegmentCursor topicStart =
@@ -49,14 +55,19 @@ public record SealedSegments(TopicTable topics) {
                 ? chain.findIndexByOffset(topicStart.getOffset())
                 : 0;
         for (; index < chain.getSegmentCount(); index++) {
-          if (matches.size() == limit || ++examinedCount > MAX_EXAMINED_COUNT) {
+          if (matches.size() == limit
+              || valuesByPackedSet.size() == MAX_DECODED_SET_COUNT
+              || ++examinedCount > MAX_EXAMINED_COUNT) {
             var next =
                 SegmentCursor.newBuilder().setTopicName(topic.getName()).setRangeIndex(rangeIndex);
             return new Page<>(
                 matches, Optional.of(next.setOffset(chain.getBaseOffset(index)).build()));
           }
+          long packedSet = chain.getPackedReplicaSet(index);
           Optional<T> value =
-              valuesByPackedSet.computeIfAbsent(chain.getPackedReplicaSet(index), packedSelector);
+              setFilter.test(packedSet)
+                  ? valuesByPackedSet.computeIfAbsent(packedSet, packedSelector)
+                  : Optional.empty();
           if (value.isPresent()) {
             matches.add(
                 new Match<>(
@@ -69,30 +80,12 @@ public record SealedSegments(TopicTable topics) {
     return new Page<>(matches, Optional.empty());
   }
 
-  /** Counts the segments whose seal time, in epoch milliseconds, passes {@code sealTimeFilter}. */
-  public Map<ReplicaSet, Long> countSegmentsByReplicaSet(LongPredicate sealTimeFilter) {
-    var countsByPackedSet = new HashMap<Long, Long>();
-    for (Topic topic : topics.listTopics()) {
-      for (int rangeIndex = 0; rangeIndex < topic.getRangeCount(); rangeIndex++) {
-        SegmentChain chain = topic.getRange(rangeIndex).getChain();
-        for (int index = 0; chain != null && index < chain.getSegmentCount(); index++) {
-          if (sealTimeFilter.test(chain.getSealedAtMillis(index))) {
-            countsByPackedSet.merge(chain.getPackedReplicaSet(index), 1L, Long::sum);
-          }
-        }
-      }
-    }
-    var countsBySet = new LinkedHashMap<ReplicaSet, Long>();
-    countsByPackedSet.forEach((packedSet, count) ->
-        countsBySet.put(topics.getStorages().unpackReplicaSet(packedSet), count));
-    return countsBySet;
-  }
-
   ReplicaPage listReplicas(ListReplicas request, int limit) {
     Page<ReplicaSet> page =
         findSegments(
             request.getStart(),
             limit,
+            replica -> replica.getStorageId() == request.getStorageId(),
             replicaSet ->
                 Optional.of(replicaSet).filter(set -> set.findIndex(request.getStorageId()) >= 0));
     var response = ReplicaPage.newBuilder();

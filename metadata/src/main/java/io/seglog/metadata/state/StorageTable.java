@@ -2,9 +2,12 @@ package io.seglog.metadata.state;
 
 import io.seglog.protocol.message.BrokerIdentity;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.LongPredicate;
+import java.util.function.Predicate;
 
 /**
  * Numbers the data directories that the shard's segments have named, so that a replica list fits
@@ -55,6 +58,25 @@ final class StorageTable {
   ReplicaSet unpackReplicaSet(long word) {
     return new ReplicaSet(
         unpackReplicas(word), (int) (word >>> PACKED_BIT_COUNT) & ReplicaSet.FULL_MASK);
+  }
+
+  /**
+   * Returns a test for packed sets that lack a complete replica, or have one that passes {@code
+   * filter}.
+   */
+  LongPredicate createSetFilter(Predicate<BrokerIdentity> filter) {
+    var numbers = new BitSet();
+    for (int index = 0; index < storages.size(); index++) {
+      numbers.set(index + 1, filter.test(storages.get(index)));
+    }
+    numbers.set(0);
+    return word -> {
+      boolean passes = ((word >>> PACKED_BIT_COUNT) & ReplicaSet.FULL_MASK) != ReplicaSet.FULL_MASK;
+      for (int shift = 0; shift < PACKED_BIT_COUNT; shift += BITS_PER_REPLICA) {
+        passes |= numbers.get((int) (word >>> shift) & MAX_NUMBER);
+      }
+      return passes;
+    };
   }
 
   private int assignNumber(BrokerIdentity replica) {

@@ -2,22 +2,35 @@ package io.seglog.replication.leader;
 
 /** The write rate and idle time of one range, sampled about once per second. */
 final class RangeActivity {
-  /** Weight of a new sample in the exponential moving average. */
-  private static final double SMOOTHING_FACTOR = 0.3;
+  /** The weight that older samples keep at each new one, while every sample has a write. */
+  private static final float FAST_DECAY = 0.7f;
+
+  /** The same for a range that is written less often, whose rate needs a longer history. */
+  private static final float SLOW_DECAY = 0.97f;
+
+  /** One write predicts no further ones, so a rate needs the weight of more than one. */
+  private static final float MIN_WRITTEN_SAMPLE_COUNT = 1.2f;
 
   private long sampledBytes;
-  private double bytesPerSecond;
   private long idleNanos;
+
+  // Sums over the samples, with decaying weights.
+  private float recentBytes;
+  private float recentSeconds;
+  private float writtenSampleCount;
 
   void addSample(long totalBytes, long elapsedNanos) {
     long newBytes = totalBytes - sampledBytes;
     sampledBytes = totalBytes;
-    bytesPerSecond += SMOOTHING_FACTOR * (newBytes * 1e9 / elapsedNanos - bytesPerSecond);
+    float decay = newBytes > 0 && idleNanos == 0 ? FAST_DECAY : SLOW_DECAY;
+    recentBytes = decay * recentBytes + (float) newBytes;
+    recentSeconds = decay * recentSeconds + (float) elapsedNanos / 1e9f;
+    writtenSampleCount = SLOW_DECAY * writtenSampleCount + (newBytes > 0 ? 1 : 0);
     idleNanos = newBytes > 0 ? 0 : idleNanos + elapsedNanos;
   }
 
   long getBytesPerSecond() {
-    return (long) bytesPerSecond;
+    return writtenSampleCount < MIN_WRITTEN_SAMPLE_COUNT ? 0 : (long) (recentBytes / recentSeconds);
   }
 
   /** Returns the time since the last commit, or since the range was loaded. */

@@ -40,7 +40,7 @@ final class RangeSweeper {
   private final Queue<DueRoll> dueRolls =
       new PriorityQueue<>(Comparator.comparing(roll -> roll.range().getRangeId()));
 
-  private long lastSampleNanos;
+  private final DecommissionPace decommissionPace = new DecommissionPace(); private long lastSampleNanos;
   private boolean sweepRequested;
   private long postponementLimitTick;
   private long postponementEndTick = Long.MIN_VALUE;
@@ -76,7 +76,7 @@ final class RangeSweeper {
   void onTick(Collection<LedRange> loadedRanges) {
     boolean newSecond = context.getTick() % Ticker.TICKS_PER_SECOND == 0;
     if (newSecond) {
-      maintainRanges(List.copyOf(loadedRanges));
+      maintainRanges(List.copyOf(loadedRanges)); decommissionPace.advanceSecond(context.getLoop().membership());
       requestSweep();
     }
     if (context.getTick() < postponementEndTick) {
@@ -146,7 +146,7 @@ final class RangeSweeper {
   /** Compares each segment with the placement that a new segment would get now. */
   private final class RollPass {
     private final boolean handingOver = context.planner().shouldHandOver();
-    private final FollowerOffer offer = new FollowerOffer(context);
+    private final FollowerOffer offer = new FollowerOffer(context, decommissionPace);
     private final long nowNanos = context.getNanoTime();
 
     void findDueRolls(Collection<LedRange> ranges) {
@@ -159,11 +159,9 @@ final class RangeSweeper {
 
     private boolean needsRoll(LedRange range) {
       ActiveSegment segment = range.getSegment();
-      if (range.getPhase() != LedRange.Phase.WRITING || segment == null) {
-        return handingOver && range.getPhase() == LedRange.Phase.IDLE;
+      boolean handoverDue = handingOver && decommissionPace.isRollDue(context.getLoop().membership().getLocalMember(), range.getRangeId()); if (range.getPhase() != LedRange.Phase.WRITING || segment == null) { return handoverDue && range.getPhase() == LedRange.Phase.IDLE;
       }
-      return handingOver
-          || nowNanos - segment.getOpenedAtNanos() >= range.getMaxSegmentAgeNanos()
+      return handoverDue || nowNanos - segment.getOpenedAtNanos() >= range.getMaxSegmentAgeNanos()
           || offer.improvesOn(segment);
     }
   }

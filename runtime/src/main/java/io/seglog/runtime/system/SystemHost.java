@@ -7,6 +7,7 @@ import io.seglog.runtime.Environment;
 import io.seglog.runtime.Host;
 import io.seglog.runtime.metrics.Metrics;
 import java.security.SecureRandom;
+import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.Executor;
@@ -77,6 +78,11 @@ public final class SystemHost implements Host, AutoCloseable {
             new ThreadPoolExecutor.DiscardPolicy());
     workers.add(worker);
     return task -> worker.execute(() -> runGuarded(task));
+  }
+
+  @Override
+  public long getCpuNanos() {
+    return ProcessHandle.current().info().totalCpuDuration().orElse(Duration.ZERO).toNanos();
   }
 
   @Override

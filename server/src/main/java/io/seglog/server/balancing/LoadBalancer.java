@@ -23,29 +23,25 @@ import java.util.function.LongConsumer;
 import java.util.stream.Stream;
 
 /**
- * Asks peers to move load to or from this broker while it is far from their mean. Only this broker
- * asks for itself, one peer at a time, so stale gossip cannot make many leaders overload it at
- * once.
+ * Asks peers to move load to or from this broker while it is far from their median. Only this
+ * broker asks for itself, one peer at a time, so stale gossip cannot make many leaders overload it
+ * at once.
  */
 public final class LoadBalancer {
   private static final RpcMethod<MoveLoadRequest, MoveLoadResponse> MOVE_LOAD =
       new RpcMethod<>(MessageType.MOVE_LOAD, MoveLoadRequest.parser(), MoveLoadResponse.parser());
-  private static final long CHECK_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(2);
+  private static final long CHECK_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(1);
+  private static final long REQUEST_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(2);
   private static final int MAX_REQUESTS_PER_ROUND = 8;
-  private static final long MIN_MEAN_BYTES_PER_SECOND = 256;
-  private static final double TOLERATED_SHARE_OF_MEAN = 0.15;
 
-  /** Random arrivals of 600-byte batches vary a smoothed rate by about 13 times its square root. */
-  private static final double NOISE_FACTOR = 40;
-
-  /** Even at a low rate, a broker with less than this share of the mean is not merely unlucky. */
-  private static final double MIN_SHARE_OF_MEAN = 0.1;
+  /** A gain is spread over this many leaders, so that none of them becomes underloaded in turn. */
+  private static final int MIN_SOURCE_COUNT = 4;
 
   private final RpcNode rpc;
   private final MembershipService membership;
   private final LoadMover mover;
   private final Role role;
-  private int lastDirection;
+  private final ImbalanceDetector detector = new ImbalanceDetector();
 
   private LoadBalancer(Broker broker, LoadMover mover, Role role) {
     this.mover = mover;
@@ -81,20 +77,20 @@ public final class LoadBalancer {
   /** Reports the change that it caused. {@code pendingChange} is not yet in the measured load. */
   private void runRound(long pendingChange, LongConsumer callback) {
     Member local = membership.getLocalMember();
-    List<Member> peers =
-        membership.getPlacement().listPeers().stream().filter(Member::acceptsSegments).toList();
-    long load = MovePlanner.getLoad(local, role) + pendingChange;
-    long meanLoad = computeMeanLoad(local, peers);
-    int direction =
-        local.acceptsSegments() && isImbalanced(load, meanLoad) ? Long.signum(meanLoad - load) : 0;
-    // Acting on every second check also lets the smoothed rates settle after a move.
-    if (direction == 0 || direction != lastDirection) {
-      lastDirection = direction;
+    List<Member> peers = membership.getPlacement().listPeers();
+    long measuredLoad = MovePlanner.getLoad(local, role);
+    if (local.load().getCpuStarved() && measuredLoad > 0) {
+      shedAllLoad(role == Role.LEADER ? List.of(local) : peers);
+    }
+    long goalLoad = computeMedianLoad(local, peers);
+    if (!MovePlanner.acceptsLoad(local)
+        || !detector.checkLoad(measuredLoad, goalLoad - pendingChange)) {
       callback.accept(0);
       return;
     }
-    lastDirection = 0;
-    var leaders = new ArrayList<>(role == Role.LEADER && direction < 0 ? List.of(local) : peers);
+    long load = measuredLoad + pendingChange;
+    var leaders = new ArrayList<>(role == Role.LEADER && load > goalLoad ? List.of(local) : peers);
+    leaders.removeIf(leader -> !leader.acceptsSegments());
     Collections.shuffle(leaders, rpc.getEnvironment().random());
     if (role == Role.LEADER) {
       leaders.sort(Comparator.comparingLong(leader -> -MovePlanner.getLoad(leader, role)));
@@ -102,60 +98,71 @@ public final class LoadBalancer {
     sendRequests(
         leaders.stream().limit(MAX_REQUESTS_PER_ROUND).iterator(),
         load,
-        meanLoad,
+        goalLoad,
         finalLoad -> callback.accept(finalLoad - load));
   }
 
+  /** Asks all leaders at once, because each round trip of a starved broker is slow. */
+  private void shedAllLoad(List<Member> leaders) {
+    MoveLoadRequest request = createRequest(0, Integer.MIN_VALUE).setRequesterStarved(true).build();
+    leaders.stream()
+        .filter(Member::acceptsSegments)
+        .forEach(leader -> sendRequest(leader, request, _ -> {}));
+  }
+
   private void sendRequests(
-      Iterator<Member> leaders, long load, long meanLoad, LongConsumer callback) {
-    if (!leaders.hasNext() || Math.abs(meanLoad - load) < meanLoad / 20) {
+      Iterator<Member> leaders, long load, long goalLoad, LongConsumer callback) {
+    if (!leaders.hasNext()
+        || (double) Math.abs(goalLoad - load) < ImbalanceDetector.computeTolerance(goalLoad) / 2) {
       callback.accept(load);
       return;
     }
-    // A gain is spread over several leaders, so that none of them becomes underloaded in turn.
-    var request =
-        MoveLoadRequest.newBuilder()
-            .setRequesterId(membership.getLocalMember().getBrokerId())
-            .setRole(role)
-            .setRequesterBytesPerSecond(load)
-            .setChangeBytesPerSecond(Math.min(meanLoad - load, meanLoad / 2))
-            .build();
-    Consumer<Result<MoveLoadResponse>> nextStep =
+    sendRequest(
+        leaders.next(),
+        createRequest(load, Math.min(goalLoad - load, goalLoad / MIN_SOURCE_COUNT)).build(),
         result ->
             sendRequests(
                 leaders,
                 load + (result.isSuccess() ? result.getValue().getChangeBytesPerSecond() : 0),
-                meanLoad,
-                callback);
-    Member leader = leaders.next();
+                goalLoad,
+                callback));
+  }
+
+  private MoveLoadRequest.Builder createRequest(long load, long change) {
+    return MoveLoadRequest.newBuilder()
+        .setRequesterId(membership.getLocalMember().getBrokerId())
+        .setRole(role)
+        .setRequesterBytesPerSecond(load)
+        .setChangeBytesPerSecond(change);
+  }
+
+  private void sendRequest(
+      Member leader, MoveLoadRequest request, Consumer<Result<MoveLoadResponse>> callback) {
     if (leader.getBrokerId() == request.getRequesterId()) {
-      mover.moveLoad(request, nextStep);
+      mover.moveLoad(request, callback);
     } else {
       rpc.call(
           Endpoint.ofControlLoop(leader.info()),
           MOVE_LOAD,
           request,
-          CHECK_INTERVAL_NANOS,
-          nextStep);
+          REQUEST_TIMEOUT_NANOS,
+          callback);
     }
   }
 
-  /** Each data center holds one replica of every segment, so total load is compared within it. */
-  private long computeMeanLoad(Member local, List<Member> peers) {
-    return (long)
-        Stream.concat(Stream.of(local), peers.stream())
+  /**
+   * Each data center holds one replica of every segment, so total load is compared within it. The
+   * mean would be out of reach wherever one range exceeds a broker's share.
+   */
+  private long computeMedianLoad(Member local, List<Member> peers) {
+    long[] loads =
+        Stream.concat(Stream.of(local), peers.stream().filter(MovePlanner::acceptsLoad))
             .filter(member ->
                 role == Role.LEADER
                     || member.info().getDatacenter().equals(local.info().getDatacenter()))
             .mapToLong(member -> MovePlanner.getLoad(member, role))
-            .average()
-            .orElseThrow();
-  }
-
-  private static boolean isImbalanced(long load, long meanLoad) {
-    double mean = (double) meanLoad;
-    double tolerance = Math.max(TOLERATED_SHARE_OF_MEAN * mean, NOISE_FACTOR * Math.sqrt(mean));
-    return meanLoad >= MIN_MEAN_BYTES_PER_SECOND
-        && (Math.abs((double) load - mean) > tolerance || (double) load < MIN_SHARE_OF_MEAN * mean);
+            .sorted()
+            .toArray();
+    return (loads[(loads.length - 1) / 2] + loads[loads.length / 2]) / 2;
   }
 }

@@ -4,11 +4,14 @@ import io.seglog.membership.Member;
 import io.seglog.membership.gossip.MembershipService;
 import io.seglog.protocol.Result;
 import io.seglog.protocol.message.MoveLoadRequest;
+import io.seglog.protocol.message.MoveLoadRequest.Role;
 import io.seglog.protocol.message.MoveLoadResponse;
 import io.seglog.replication.RangeLoad;
 import io.seglog.server.Broker;
 import io.seglog.server.DataLoop;
+import java.util.EnumMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.TreeSet;
 import java.util.concurrent.atomic.LongAdder;
@@ -19,6 +22,7 @@ final class LoadMover {
   private final Broker broker;
   private final MembershipService membership;
   private final LongAdder rollCount;
+  private final Map<Role, RecentMoves> recentMovesByRole = new EnumMap<>(Role.class);
 
   LoadMover(Broker broker) {
     this.broker = broker;
@@ -36,8 +40,12 @@ final class LoadMover {
         (loop, done) -> done.accept(loop.replication().listRangeLoads()),
         rangesByLoop -> {
           List<RangeLoad> ranges = rangesByLoop.stream().flatMap(List::stream).toList();
+          RecentMoves recentMoves =
+              recentMovesByRole.computeIfAbsent(
+                  request.getRole(),
+                  _ -> new RecentMoves(broker.controlLoop().environment().clock()));
           List<MovePlanner.Move> moves =
-              new MovePlanner(request, listMembers(request, ranges)).planMoves(ranges);
+              new MovePlanner(request, listMembers(request, ranges), recentMoves).planMoves(ranges);
           broker.<Long>queryDataLoops(
               (loop, done) -> done.accept(startRolls(loop, moves)),
               rates -> {

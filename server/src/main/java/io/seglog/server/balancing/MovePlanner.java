@@ -21,34 +21,27 @@ import java.util.stream.Stream;
 
 /** Chooses the rolls that answer one {@link MoveLoadRequest}, hottest range first. */
 final class MovePlanner {
-  private static final int MAX_MOVE_COUNT = 128;
+  /**
+   * A range must add this share to the rate moved so far, which ends a plan before the cold tail.
+   */
+  private static final double MIN_SHARE_OF_MOVED_RATE = 1.0 / 128;
 
   /** A range that nearly equals the difference of two loads would only swap them. */
   private static final double MAX_SHARE_OF_DIFFERENCE = 0.8;
-
-  /** Loads within this ratio count as equal, so that noise moves nothing. */
-  private static final double MIN_LOAD_RATIO = 1.1;
-
-  /**
-   * A rate below both limits is mostly the trace of one recent batch, and does not predict the
-   * range's load. Such ranges move only to a broker that has little more than half of the mean
-   * load.
-   */
-  private static final double COLD_BYTES_PER_SECOND = 512;
-
-  private static final double COLD_SHARE_OF_LOAD = 0.05;
 
   record Move(RangeId rangeId, RollTarget target, long bytesPerSecond) {}
 
   private record Substitution(int sourceId, int destinationId) {}
 
   private final MoveLoadRequest request;
+  private final RecentMoves recentMoves;
   private final Map<Integer, Member> membersById = new LinkedHashMap<>();
   private final Map<Integer, Long> loadsByBroker = new HashMap<>();
 
   /** {@code members} are the local broker, its peers and the requester. */
-  MovePlanner(MoveLoadRequest request, List<Member> members) {
+  MovePlanner(MoveLoadRequest request, List<Member> members, RecentMoves recentMoves) {
     this.request = request;
+    this.recentMoves = recentMoves;
     for (Member member : members) {
       membersById.put(member.getBrokerId(), member);
       loadsByBroker.put(member.getBrokerId(), getLoad(member, request.getRole()));
@@ -62,24 +55,29 @@ final class MovePlanner {
         : member.load().getWriteBytesPerSecond();
   }
 
+  static boolean acceptsLoad(Member member) {
+    return member.acceptsSegments() && !member.load().getCpuStarved();
+  }
+
   List<Move> planMoves(List<RangeLoad> ranges) {
     var moves = new ArrayList<Move>();
-    long remainingRate = Math.abs(request.getChangeBytesPerSecond());
+    long requestedRate = Math.abs(request.getChangeBytesPerSecond());
+    long movedRate = 0;
     for (RangeLoad range :
         ranges.stream()
             .sorted(Comparator.comparingLong(RangeLoad::bytesPerSecond).reversed())
             .toList()) {
       long rate = range.bytesPerSecond();
-      if (rate == 0 || moves.size() == MAX_MOVE_COUNT) {
+      if ((double) rate < MIN_SHARE_OF_MOVED_RATE * (double) movedRate) {
         break;
       }
       // A range of twice the remaining rate would leave the requester no closer to its goal.
       Optional<Substitution> substitution =
-          rate < 2 * remainingRate ? selectSubstitution(range) : Optional.empty();
+          rate < 2 * (requestedRate - movedRate) ? selectSubstitution(range) : Optional.empty();
       if (substitution.isPresent()) {
-        loadsByBroker.merge(substitution.get().sourceId(), -rate, Long::sum);
-        loadsByBroker.merge(substitution.get().destinationId(), rate, Long::sum);
-        remainingRate -= rate;
+        recentMoves.addMove(
+            substitution.get().sourceId(), substitution.get().destinationId(), rate);
+        movedRate += rate;
         moves.add(new Move(range.rangeId(), createTarget(range.route(), substitution.get()), rate));
       }
     }
@@ -99,7 +97,8 @@ final class MovePlanner {
                 .filter(membersById::containsKey)
                 .map(sourceId -> new Substitution(sourceId, requesterId))
             : membersById.keySet().stream()
-                .filter(_ -> roleHolderIds.contains(requesterId))
+                .filter(destinationId ->
+                    destinationId != requesterId && roleHolderIds.contains(requesterId))
                 .map(destinationId -> new Substitution(requesterId, destinationId));
     return candidates
         .filter(candidate ->
@@ -111,21 +110,18 @@ final class MovePlanner {
   }
 
   private boolean improvesBalance(Substitution substitution, long rate) {
-    double sourceLoad = (double) getEstimatedLoad(substitution.sourceId());
-    double destinationLoad = (double) getEstimatedLoad(substitution.destinationId());
-    boolean cold = (double) rate < Math.min(COLD_BYTES_PER_SECOND, COLD_SHARE_OF_LOAD * sourceLoad);
-    if (cold && request.getChangeBytesPerSecond() < request.getRequesterBytesPerSecond() * 3 / 4) {
-      return false;
-    }
-    return sourceLoad > MIN_LOAD_RATIO * destinationLoad
-        && (double) rate <= MAX_SHARE_OF_DIFFERENCE * (sourceLoad - destinationLoad);
+    long sourceLoad = getEstimatedLoad(substitution.sourceId());
+    double difference = (double) (sourceLoad - getEstimatedLoad(substitution.destinationId()));
+    return request.getRequesterStarved()
+        || (difference > ImbalanceDetector.computeTolerance(sourceLoad)
+            && (double) rate <= MAX_SHARE_OF_DIFFERENCE * difference);
   }
 
   /** A new leader chooses its own followers. A new follower must keep the replicas as far apart. */
   private boolean isAllowed(Route route, Substitution substitution) {
     Member source = membersById.get(substitution.sourceId());
     Member destination = membersById.get(substitution.destinationId());
-    if (source == null || destination == null || !destination.acceptsSegments()) {
+    if (source == null || destination == null || !acceptsLoad(destination)) {
       return false;
     }
     if (request.getRole() == Role.LEADER) {
@@ -156,6 +152,6 @@ final class MovePlanner {
   }
 
   private long getEstimatedLoad(int brokerId) {
-    return loadsByBroker.getOrDefault(brokerId, 0L);
+    return loadsByBroker.getOrDefault(brokerId, 0L) + recentMoves.getChange(brokerId);
   }
 }

@@ -12,14 +12,17 @@ import java.util.concurrent.TimeUnit;
 final class LoadReporter {
   private static final long INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
 
-  /** Weight of the newest sample in the smoothed rates. */
-  private static final double SAMPLE_WEIGHT = 0.25;
+  private static final long MAX_JITTER_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
+
+  /** The weight of all earlier samples in a smoothed rate, as a duration. */
+  private static final long SMOOTHING_NANOS = TimeUnit.MILLISECONDS.toNanos(1500);
 
   private final Broker broker;
   private final Clock clock;
   private final long gracePeriodNanos;
   private final SmoothedRate leaderRate = new SmoothedRate();
   private final SmoothedRate followerRate = new SmoothedRate();
+  private final StarvationDetector starvation;
   private long lastSampleNanos;
   private long storageDownNanos;
 
@@ -28,6 +31,9 @@ final class LoadReporter {
     clock = broker.controlLoop().environment().clock();
     gracePeriodNanos = broker.context().settings().getValue(MetadataSettings.REPAIR_GRACE_PERIOD);
     lastSampleNanos = clock.getNanoTime() - INTERVAL_NANOS;
+    starvation =
+        new StarvationDetector(
+            broker.context().host()::getCpuNanos, broker.controlLoop().environment().metrics());
   }
 
   void sampleLoad() {
@@ -47,7 +53,8 @@ final class LoadReporter {
     SegmentStore.Health health = LoopStatus.findWorstHealth(statuses);
     boolean isStorageDown =
         health == SegmentStore.Health.HUNG || health == SegmentStore.Health.FAILED;
-    storageDownNanos = isStorageDown ? storageDownNanos + INTERVAL_NANOS : 0;
+    storageDownNanos =
+        isStorageDown ? storageDownNanos + Math.min(elapsedNanos, INTERVAL_NANOS) : 0;
     broker
         .controlLoop()
         .membership()
@@ -63,8 +70,27 @@ final class LoadReporter {
                     health != SegmentStore.Health.HEALTHY
                         || !broker.controlLoop().shardHost().isStorageHealthy())
                 .setStorageFailed(storageDownNanos > gracePeriodNanos)
+                .setCpuStarved(starvation.isStarved())
                 .build());
-    broker.getEventLoop().schedule(INTERVAL_NANOS, this::sampleLoad);
+    scheduleSample();
+  }
+
+  /**
+   * Jitter keeps the timer out of phase with a CPU quota, whose period it would otherwise follow.
+   */
+  private void scheduleSample() {
+    long intervalNanos = starvation.isUndecided() ? INTERVAL_NANOS / 5 : INTERVAL_NANOS;
+    long delayNanos =
+        intervalNanos + broker.controlLoop().environment().random().nextLong(MAX_JITTER_NANOS);
+    long dueNanos = clock.getNanoTime() + delayNanos;
+    broker
+        .getEventLoop()
+        .schedule(
+            delayNanos,
+            () -> {
+              starvation.addSample(clock.getNanoTime(), clock.getNanoTime() - dueNanos);
+              sampleLoad();
+            });
   }
 
   private static final class SmoothedRate {
@@ -74,7 +100,10 @@ final class LoadReporter {
     long addSample(long total, long elapsedNanos) {
       double samplePerSecond = (double) (total - lastTotal) / (double) elapsedNanos * 1e9;
       lastTotal = total;
-      perSecond += SAMPLE_WEIGHT * (samplePerSecond - perSecond);
+      perSecond +=
+          (double) elapsedNanos
+              / (double) (elapsedNanos + SMOOTHING_NANOS)
+              * (samplePerSecond - perSecond);
       return Math.round(perSecond);
     }
   }

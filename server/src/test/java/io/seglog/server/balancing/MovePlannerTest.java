@@ -14,16 +14,24 @@ import io.seglog.protocol.message.MoveLoadRequest.Role;
 import io.seglog.protocol.message.Route;
 import io.seglog.replication.RangeLoad;
 import io.seglog.replication.RollTarget;
+import io.seglog.runtime.simulated.Simulator;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 /** Broker i is in data center i % 3. Broker 0 leads every range, with followers 1 and 2. */
 class MovePlannerTest {
+  /** Rates in the tests are in this unit, which is far above the noise. */
+  private static final long RATE_UNIT = 1 << 20;
+
+  private final RecentMoves recentMoves =
+      new RecentMoves(new Simulator(1).createEnvironment("host").clock());
+  private boolean requesterStarved;
+
   @Test
   void handsHottestRangesThatFitToNewBroker() {
     assertThat(planMoves(Role.LEADER, 3, 300, List.of(1300, 0, 0, 0), 700, 100, 200, 50, 250))
-        .extracting(MovePlanner.Move::bytesPerSecond)
+        .extracting(move -> move.bytesPerSecond() / RATE_UNIT)
         .containsExactly(250L, 50L);
   }
 
@@ -40,9 +48,18 @@ class MovePlannerTest {
   }
 
   @Test
-  void keepsRangesWhoseRateIsNoise() {
-    assertThat(planMoves(Role.FOLLOWER, 2, -9000, List.of(5000, 5000, 9000, 0, 0, 5000), 100, 100))
-        .isEmpty();
+  void movesSurplusOnceIfBothBrokersAsk() {
+    List<Integer> loads = List.of(1200, 1000, 1000, 800);
+    assertThat(planMoves(Role.LEADER, 0, -200, loads, 100, 100, 100, 100)).hasSize(2);
+    assertThat(planMoves(Role.LEADER, 3, 200, loads, 100, 100)).isEmpty();
+  }
+
+  @Test
+  void movesLoadOfStarvedBrokerToBusierOnes() {
+    requesterStarved = true;
+    assertThat(planMoves(Role.LEADER, 0, -1000, List.of(300, 900, 800), 200, 100))
+        .extracting(move -> move.target().leaderId())
+        .containsExactly(2, 1);
   }
 
   @Test
@@ -55,24 +72,26 @@ class MovePlannerTest {
         .containsOnly(new RollTarget(0, List.of(1, 5)));
   }
 
-  private static List<MovePlanner.Move> planMoves(
+  private List<MovePlanner.Move> planMoves(
       Role role, int requesterId, long change, List<Integer> loads, long... rangeRates) {
     var request =
         MoveLoadRequest.newBuilder()
             .setRole(role)
             .setRequesterId(requesterId)
-            .setRequesterBytesPerSecond(loads.get(requesterId))
-            .setChangeBytesPerSecond(change);
+            .setRequesterBytesPerSecond(RATE_UNIT * loads.get(requesterId))
+            .setRequesterStarved(requesterStarved)
+            .setChangeBytesPerSecond(RATE_UNIT * change);
     Route route = Route.newBuilder().addFollowerIds(1).addFollowerIds(2).build();
     return new MovePlanner(
             request.build(),
             IntStream.range(0, loads.size())
-                .mapToObj(id -> createMember(id, loads.get(id)))
-                .toList())
+                .mapToObj(id -> createMember(id, RATE_UNIT * loads.get(id)))
+                .toList(),
+            recentMoves)
         .planMoves(
             IntStream.range(0, rangeRates.length)
-                .mapToObj(
-                    index -> new RangeLoad(new RangeId(1, 1, index), route, rangeRates[index]))
+                .mapToObj(index ->
+                    new RangeLoad(new RangeId(1, 1, index), route, RATE_UNIT * rangeRates[index]))
                 .toList());
   }
 

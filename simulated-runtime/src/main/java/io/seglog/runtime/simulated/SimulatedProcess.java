@@ -49,6 +49,11 @@ public final class SimulatedProcess implements Host {
   }
 
   @Override
+  public long getCpuNanos() {
+    return 0;
+  }
+
+  @Override
   public void failProcess(Throwable cause) {
     if (alive) {
       machine.killProcess();

@@ -8,10 +8,8 @@ import io.seglog.cli.launcher.LocalCluster;
 import java.util.List;
 
 /** Applies the part of a fault plan that concerns the broker processes of one host. */
-record LocalFaults(LocalCluster cluster) {
-  // A starved broker runs for 5% of the time.
-  private static final long STARVATION_PERIOD_MILLIS = 200;
-  private static final long STARVATION_PAUSE_MILLIS = 190;
+record LocalFaults(LocalCluster cluster, int starvedCpuPercent) {
+  private static final long STARVATION_PERIOD_MILLIS = 250;
 
   /** Blocks until the fault has ended. */
   void applyFault(FaultPlan plan) {
@@ -38,7 +36,10 @@ record LocalFaults(LocalCluster cluster) {
       case STARVE -> {
         while (!plan.hasEnded()) {
           long periodStartMillis = plan.getElapsedMillis();
-          pauseUntil(brokers, plan, periodStartMillis + STARVATION_PAUSE_MILLIS);
+          pauseUntil(
+              brokers,
+              plan,
+              periodStartMillis + STARVATION_PERIOD_MILLIS * (100 - starvedCpuPercent) / 100);
           plan.sleepUntil(periodStartMillis + STARVATION_PERIOD_MILLIS);
         }
       }

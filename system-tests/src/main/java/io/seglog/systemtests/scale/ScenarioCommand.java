@@ -159,7 +159,7 @@ public final class ScenarioCommand implements Callable<Integer> {
             runScenarios(
                 topics,
                 cluster.readState().bootstrap(),
-                new LocalFaults(cluster.getLauncher())::applyFault);
+                new LocalFaults(cluster.getLauncher(), options.starvedCpuPercent)::applyFault);
         return exitStatus;
       } finally {
         if (exitStatus != 0) {
@@ -186,7 +186,8 @@ public final class ScenarioCommand implements Callable<Integer> {
                   clusterDirectory,
                   /* detached= */ true,
                   TestCluster.TIMEOUT,
-                  terminal::printMessage));
+                  terminal::printMessage),
+              options.starvedCpuPercent);
       scenarioNames.forEach(
           _ -> faults.applyFault(plans.receiveValues(FaultPlan.class).getFirst()));
       return 0;

@@ -54,6 +54,13 @@ final class ScenarioOptions {
   int churnPerSecond;
 
   @Option(
+      names = "--starved-cpu",
+      paramLabel = "PERCENT",
+      converter = Converters.Count.class,
+      description = "Share of the time for which a starved broker runs. Default: ${DEFAULT-VALUE}")
+  int starvedCpuPercent = 20;
+
+  @Option(
       names = "-w",
       paramLabel = "KEY=VALUE",
       description =

@@ -1,0 +1,45 @@
+package io.seglog.metadata.state;
+
+import java.util.HashMap;
+import java.util.Iterator;
+import java.util.Map;
+import java.util.function.LongPredicate;
+
+/** Counts sealed segments by replica set, so that a scan decodes and judges each set only once. */
+public final class SealedSegmentCounts {
+  /** The top bit of a packed replica set is free. */
+  private static final long RECENT_FLAG = Long.MIN_VALUE;
+
+  /** The recent segments of a replica set, or its other ones. */
+  public record Count(ReplicaSet replicaSet, boolean recent, long segmentCount) {}
+
+  private final StorageTable storages;
+  private final LongPredicate isRecent;
+  private final Map<Long, Long> countsByKey = new HashMap<>();
+
+  /** {@code isRecent} tests a seal time in epoch milliseconds. */
+  public SealedSegmentCounts(TopicTable topics, LongPredicate isRecent) {
+    storages = topics.getStorages();
+    this.isRecent = isRecent;
+  }
+
+  public void addTopic(Topic topic) {
+    for (int rangeIndex = 0; rangeIndex < topic.getRangeCount(); rangeIndex++) {
+      SegmentChain chain = topic.getRange(rangeIndex).getChain();
+      for (int index = 0; chain != null && index < chain.getSegmentCount(); index++) {
+        long flag = isRecent.test(chain.getSealedAtMillis(index)) ? RECENT_FLAG : 0;
+        countsByKey.merge(chain.getPackedReplicaSet(index) | flag, 1L, Long::sum);
+      }
+    }
+  }
+
+  public Iterator<Count> iterateCounts() {
+    return countsByKey.entrySet().stream()
+        .map(entry ->
+            new Count(
+                storages.unpackReplicaSet(entry.getKey()),
+                (entry.getKey() & RECENT_FLAG) != 0,
+                entry.getValue()))
+        .iterator();
+  }
+}

@@ -1,0 +1,32 @@
+package io.seglog.runtime;
+
+import java.util.Iterator;
+import java.util.concurrent.TimeUnit;
+import java.util.function.ToIntFunction;
+
+/** Spreads a long iteration over many tasks, so that the event loop serves requests in between. */
+public final class SlicedIteration {
+  private static final int SLICE_SIZE = 512;
+  private static final long PAUSE_NANOS = TimeUnit.MILLISECONDS.toNanos(1);
+
+  private SlicedIteration() {}
+
+  /**
+   * Visits all {@code items}, then runs {@code callback}. The first slice runs inline. The
+   * collection must not change meanwhile.
+   *
+   * @param visitor returns the size of the item, in units of a few microseconds of work
+   */
+  public static <T> void visitItems(
+      EventLoop eventLoop, Iterator<T> items, ToIntFunction<T> visitor, Runnable callback) {
+    int sliceSize = 0;
+    while (sliceSize < SLICE_SIZE && items.hasNext()) {
+      sliceSize += visitor.applyAsInt(items.next());
+    }
+    if (items.hasNext()) {
+      eventLoop.schedule(PAUSE_NANOS, () -> visitItems(eventLoop, items, visitor, callback));
+    } else {
+      callback.run();
+    }
+  }
+}

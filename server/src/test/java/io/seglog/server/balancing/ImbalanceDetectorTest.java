@@ -1,0 +1,45 @@
+package io.seglog.server.balancing;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.function.IntToLongFunction;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+class ImbalanceDetectorTest {
+  private static final long GOAL_LOAD = 100_000_000;
+
+  @Test
+  void actsOnLargeDeviationSoonerThanOnSmallOne() {
+    assertThat(findFirstAction(GOAL_LOAD, _ -> 0)).isEqualTo(1);
+    assertThat(findFirstAction(GOAL_LOAD, _ -> 94_000_000)).isEqualTo(4);
+  }
+
+  @Test
+  void toleratesSmallDeviation() {
+    assertThat(findFirstAction(GOAL_LOAD, _ -> 103_000_000)).isEqualTo(-1);
+  }
+
+  @Test
+  void toleratesNoiseOfLowRateButNotZeroLoad() {
+    assertThat(findFirstAction(10_000, _ -> 7000)).isEqualTo(-1);
+    assertThat(findFirstAction(1000, _ -> 0)).isEqualTo(1);
+  }
+
+  @Test
+  void waitsWhileSmoothedLoadApproachesGoal() {
+    assertThat(
+            findFirstAction(
+                GOAL_LOAD, check -> (long) (GOAL_LOAD * (1 - Math.pow(0.56, check + 1)))))
+        .isEqualTo(-1);
+  }
+
+  /** Returns the index of the first of 30 checks that acts, or -1. */
+  private static int findFirstAction(long goalLoad, IntToLongFunction loadByCheck) {
+    var detector = new ImbalanceDetector();
+    return IntStream.range(0, 30)
+        .filter(check -> detector.checkLoad(loadByCheck.applyAsLong(check), goalLoad))
+        .findFirst()
+        .orElse(-1);
+  }
+}
