@@ -6,7 +6,7 @@ import java.util.function.ToIntFunction;
 
 /** Spreads a long iteration over many tasks, so that the event loop serves requests in between. */
 public final class SlicedIteration {
-  private static final int SLICE_SIZE = 512;
+  private static final int SLICE_SIZE = 1024;
   private static final long PAUSE_NANOS = TimeUnit.MILLISECONDS.toNanos(1);
 
   private SlicedIteration() {}

@@ -12,9 +12,14 @@ import io.seglog.protocol.message.RepairOrder;
 import io.seglog.protocol.message.RepairRequest;
 import io.seglog.protocol.message.SegmentCursor;
 import io.seglog.runtime.Cancellable;
+import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
+import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.LongAdder;
 
@@ -27,8 +32,13 @@ final class RepairPlanner {
   /** Lets a replica that was only slow at the seal report itself complete. */
   private static final int SCAN_DELAY_TICKS = 2;
 
-  private static final int MAX_ORDERS_PER_PAGE = 24;
-  private static final long PAGE_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(20);
+  private static final int MAX_ORDERS_PER_PAGE = 32;
+  private static final long PAGE_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(10);
+
+  /**
+   * A destination shares its shard requests and its fsyncs among the orders that arrive together.
+   */
+  private static final int ORDERS_PER_BATCH = 16;
 
   /** Each order costs this leader about six operations, on a thread that may also serve appends. */
   private static final long ORDER_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(5);
@@ -44,7 +54,9 @@ final class RepairPlanner {
   private final SealedSegments segments;
   private final ReplicaBatcher<RepairOrder> orders;
   private final LongAdder degradedSetCount;
-  private Cancellable pageTimer = Cancellable.NONE;
+  private final Map<Integer, List<RepairOrder>> unsentOrdersByBrokerId = new TreeMap<>();
+  private Optional<SegmentCursor> cursor = Optional.empty();
+  private Cancellable stepTimer = Cancellable.NONE;
   private boolean scanning;
   private boolean scanRequested = true;
   private int ticksUntilScan = SCAN_DELAY_TICKS;
@@ -71,15 +83,50 @@ final class RepairPlanner {
     if (!scanning && scanRequested && --ticksUntilScan == 0) {
       scanRequested = false;
       ticksUntilScan = SCAN_DELAY_TICKS;
-      scanPage(SegmentCursor.getDefaultInstance());
+      cursor = Optional.of(SegmentCursor.getDefaultInstance());
+      runStep();
     }
   }
 
   void close() {
-    pageTimer.cancel();
+    stepTimer.cancel();
   }
 
-  private void scanPage(SegmentCursor start) {
+  /** Scans a page unless a full batch is waiting, and sends at most one batch. */
+  private void runStep() {
+    boolean expectsMoreOrders =
+        cursor.isPresent()
+            && findLargestBatch(ORDERS_PER_BATCH).isEmpty()
+            && scanPage(cursor.get()) == MAX_ORDERS_PER_PAGE;
+    int sentCount =
+        findLargestBatch(expectsMoreOrders ? ORDERS_PER_BATCH : 1).map(this::sendBatch).orElse(0);
+    scanning = cursor.isPresent() || !unsentOrdersByBrokerId.isEmpty();
+    if (scanning) {
+      stepTimer =
+          context
+              .getEventLoop()
+              .schedule(
+                  Math.max(PAGE_INTERVAL_NANOS, sentCount * ORDER_INTERVAL_NANOS), this::runStep);
+    }
+  }
+
+  /** Returns the broker with the most unsent orders, if they are at least {@code minCount}. */
+  private Optional<Integer> findLargestBatch(int minCount) {
+    return unsentOrdersByBrokerId.entrySet().stream()
+        .filter(entry -> entry.getValue().size() >= minCount)
+        .max(Comparator.comparingInt(entry -> entry.getValue().size()))
+        .map(Map.Entry::getKey);
+  }
+
+  private int sendBatch(int brokerId) {
+    List<RepairOrder> batch = Objects.requireNonNull(unsentOrdersByBrokerId.remove(brokerId));
+    batch.forEach(
+        order -> orders.addItem(brokerId, SegmentId.fromKey(order.getSegment()).rangeId(), order));
+    return batch.size();
+  }
+
+  /** Returns the number of segments that need an order. */
+  private int scanPage(SegmentCursor start) {
     var policy = new RepairPolicy(context.replicaClassifier());
     SealedSegments.Page<RepairPolicy.Step> page =
         segments.findSegments(
@@ -94,34 +141,30 @@ final class RepairPlanner {
               }
               return step.filter(value -> !(value instanceof RepairPolicy.Wait));
             });
-    sendOrders(page.matches());
-    scanning = page.next().isPresent();
-    if (scanning) {
-      pageTimer =
-          context
-              .getEventLoop()
-              .schedule(
-                  PAGE_INTERVAL_NANOS + page.matches().size() * ORDER_INTERVAL_NANOS,
-                  () -> scanPage(page.next().orElseThrow()));
-    }
+    createOrders(page.matches());
+    cursor = page.next();
+    return page.matches().size();
   }
 
-  private void sendOrders(List<SealedSegments.Match<RepairPolicy.Step>> matches) {
+  private void createOrders(List<SealedSegments.Match<RepairPolicy.Step>> matches) {
     var destinations = new HashMap<DestinationKey, Optional<Member>>();
     for (SealedSegments.Match<RepairPolicy.Step> match : matches) {
       SegmentId segmentId = match.segmentId();
       var order = RepairOrder.newBuilder().setSegment(segmentId.toKey());
       if (match.value() instanceof RepairPolicy.Complete(int brokerId)) {
-        orders.addItem(brokerId, segmentId.rangeId(), order.build());
+        addOrder(brokerId, order.build());
       } else if (match.value() instanceof RepairPolicy.Replace step) {
         order.setReplacedStorageId(step.replacedStorageId());
         destinations
             .computeIfAbsent(
                 new DestinationKey(step, computeBucket(segmentId)), this::selectDestination)
-            .ifPresent(
-                member -> orders.addItem(member.getBrokerId(), segmentId.rangeId(), order.build()));
+            .ifPresent(member -> addOrder(member.getBrokerId(), order.build()));
       }
     }
+  }
+
+  private void addOrder(int brokerId, RepairOrder order) {
+    unsentOrdersByBrokerId.computeIfAbsent(brokerId, _ -> new ArrayList<>()).add(order);
   }
 
   private Optional<Member> selectDestination(DestinationKey key) {

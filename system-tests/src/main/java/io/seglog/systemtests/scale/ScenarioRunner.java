@@ -219,6 +219,7 @@ final class ScenarioRunner implements AutoCloseable {
             "failed appends",
             timeline.countOperations(Series.FAILURE, Integer.MIN_VALUE, Timeline.END_SECOND)));
     reportFigures(name, figures);
+    Files.writeString(options.outputDirectory.resolve(name + ".csv"), timeline.formatTable());
     String title =
         "%s: %d brokers, %d topics, %d records/s"
             .formatted(

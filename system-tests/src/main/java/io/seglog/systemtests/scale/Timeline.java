@@ -95,6 +95,26 @@ final class Timeline {
         .sum();
   }
 
+  /** Returns the latencies of each second as CSV. */
+  String formatTable() {
+    var table = new StringBuilder("series,second,count,p50_ms,p99_ms,max_ms\n");
+    for (Series series : Series.values()) {
+      for (int second : listSeconds(series)) {
+        table
+            .append(series)
+            .append(',')
+            .append(second)
+            .append(',')
+            .append(countOperations(series, second, second + 1));
+        for (int percentile : List.of(50, 99, 100)) {
+          table.append(',').append(getPercentileMillis(series, second, second + 1, percentile));
+        }
+        table.append('\n');
+      }
+    }
+    return table.toString();
+  }
+
   synchronized Bucket[] encodeBuckets() {
     var buckets = new ArrayList<Bucket>();
     microsBySeries.forEach((series, histograms) ->
