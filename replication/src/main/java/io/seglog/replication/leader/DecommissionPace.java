@@ -21,7 +21,8 @@ final class DecommissionPace {
 
   private record Schedule(int startSeconds, int durationSeconds) {}
 
-  private final Map<Integer, Schedule> schedulesByBrokerId = new HashMap<>(); private int nowSeconds;
+  private final Map<Integer, Schedule> schedulesByBrokerId = new HashMap<>();
+  private int nowSeconds;
 
   /** Returns whether the range's roll away from {@code broker}, which is leaving, should start. */
   boolean isRollDue(Member broker, RangeId rangeId) {
@@ -43,7 +44,8 @@ final class DecommissionPace {
   }
 
   /** Also forgets the brokers that have left, or have been activated again. */
-  void advanceSecond(Membership membership) { nowSeconds++;
+  void advanceSecond(Membership membership) {
+    nowSeconds++;
     schedulesByBrokerId.keySet().removeIf(brokerId -> !isPaced(membership.findMember(brokerId)));
   }
 

@@ -10,14 +10,16 @@ import java.util.List;
 /** The followers that a new segment would get now, for comparison with those of active segments. */
 final class FollowerOffer {
   private final SuccessorPlanner planner;
-  private final Membership membership; private final DecommissionPace decommissionPace;
+  private final Membership membership;
+  private final DecommissionPace decommissionPace;
   private final FailureDomains domains;
   private final int localBrokerId;
   private final int followerCount;
   private final boolean healthy;
   private final Colocation colocation;
 
-  FollowerOffer(LeaderContext context, DecommissionPace decommissionPace) { this.decommissionPace = decommissionPace;
+  FollowerOffer(LeaderContext context, DecommissionPace decommissionPace) {
+    this.decommissionPace = decommissionPace;
     planner = context.planner();
     membership = context.getLoop().membership();
     domains = context.getLoop().placement().getFailureDomains();
@@ -38,7 +40,9 @@ final class FollowerOffer {
     boolean hasFailedLink = false;
     for (FollowerLink link : segment.listLinks()) {
       Member follower = membership.findMember(link.getFollower().getBrokerId());
-      if (follower == null || (planner.isLeaving(follower) && decommissionPace.isRollDue(follower, segment.getSegmentId().rangeId()))) {
+      if (follower == null
+          || (planner.isLeaving(follower)
+              && decommissionPace.isRollDue(follower, segment.getSegmentId().rangeId()))) {
         return true;
       }
       hasFailedLink |= !segment.isLive(link);

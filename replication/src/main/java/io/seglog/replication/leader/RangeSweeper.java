@@ -40,7 +40,8 @@ final class RangeSweeper {
   private final Queue<DueRoll> dueRolls =
       new PriorityQueue<>(Comparator.comparing(roll -> roll.range().getRangeId()));
 
-  private final DecommissionPace decommissionPace = new DecommissionPace(); private long lastSampleNanos;
+  private final DecommissionPace decommissionPace = new DecommissionPace();
+  private long lastSampleNanos;
   private boolean sweepRequested;
   private long postponementLimitTick;
   private long postponementEndTick = Long.MIN_VALUE;
@@ -76,7 +77,8 @@ final class RangeSweeper {
   void onTick(Collection<LedRange> loadedRanges) {
     boolean newSecond = context.getTick() % Ticker.TICKS_PER_SECOND == 0;
     if (newSecond) {
-      maintainRanges(List.copyOf(loadedRanges)); decommissionPace.advanceSecond(context.getLoop().membership());
+      maintainRanges(List.copyOf(loadedRanges));
+      decommissionPace.advanceSecond(context.getLoop().membership());
       requestSweep();
     }
     if (context.getTick() < postponementEndTick) {
@@ -159,9 +161,15 @@ final class RangeSweeper {
 
     private boolean needsRoll(LedRange range) {
       ActiveSegment segment = range.getSegment();
-      boolean handoverDue = handingOver && decommissionPace.isRollDue(context.getLoop().membership().getLocalMember(), range.getRangeId()); if (range.getPhase() != LedRange.Phase.WRITING || segment == null) { return handoverDue && range.getPhase() == LedRange.Phase.IDLE;
+      boolean handoverDue =
+          handingOver
+              && decommissionPace.isRollDue(
+                  context.getLoop().membership().getLocalMember(), range.getRangeId());
+      if (range.getPhase() != LedRange.Phase.WRITING || segment == null) {
+        return handoverDue && range.getPhase() == LedRange.Phase.IDLE;
       }
-      return handoverDue || nowNanos - segment.getOpenedAtNanos() >= range.getMaxSegmentAgeNanos()
+      return handoverDue
+          || nowNanos - segment.getOpenedAtNanos() >= range.getMaxSegmentAgeNanos()
           || offer.improvesOn(segment);
     }
   }
