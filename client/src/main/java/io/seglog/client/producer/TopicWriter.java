@@ -16,7 +16,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * Assigns the records of one topic name to ranges. Records wait here, in order, while the topic is
  * looked up. When the topic turns out to be deleted, the records that no broker stored return here,
- * and go to the recreated topic if there is one.
+ * and go to the recreated topic if there is one. A record follows at most one recreation.
  */
 final class TopicWriter extends ExpiryMonitor.RecordQueue {
   private final ProducerContext context;
@@ -30,6 +30,10 @@ final class TopicWriter extends ExpiryMonitor.RecordQueue {
   private int maxBatchBytes;
   private int stickyRangeIndex;
   private boolean lookupRunning;
+
+  /** The topic with {@code topicId} existed after every record with a lower index was sent. */
+  private long confirmedEndSendIndex;
+
   private @Nullable Failure lookupFailure;
 
   /** Ranges of a deleted topic that still await replies. No record is routed meanwhile. */
@@ -72,9 +76,14 @@ final class TopicWriter extends ExpiryMonitor.RecordQueue {
 
   void handleDrainedRange() {
     if (drainingRangeCount > 0 && --drainingRangeCount == 0) {
-      removeRanges(
+      Failure failure =
           Failures.create(
-              ErrorCode.UNKNOWN_TOPIC, "topic " + Failures.quoteText(topicName) + " was deleted"));
+              ErrorCode.UNKNOWN_TOPIC, "topic " + Failures.quoteText(topicName) + " was deleted");
+      removeRanges(failure);
+      // The name had no topic at some time after these records were sent.
+      while (!isEmpty() && unroutedRecords.getFirst().sendIndex < confirmedEndSendIndex) {
+        failFirstRecord(failure);
+      }
       lookUpUnroutedRecords();
     }
   }
@@ -157,6 +166,7 @@ final class TopicWriter extends ExpiryMonitor.RecordQueue {
     }
     if (result.isSuccess()) {
       applyTopic(result.getValue());
+      confirmedEndSendIndex = endSendIndex;
     }
     resolveUnroutedRecords(endSendIndex);
     lookUpUnroutedRecords();
