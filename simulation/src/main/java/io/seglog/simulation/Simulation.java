@@ -27,7 +27,7 @@ public final class Simulation {
   private static final Logger LOG = LoggerFactory.getLogger(Simulation.class);
   private static final Duration POLL_INTERVAL = Duration.ofMillis(500);
   private static final Duration PROGRESS_TIMEOUT = Duration.ofMinutes(2);
-  private static final Duration CATCH_UP_TIMEOUT = Duration.ofMinutes(10);
+
   private static final Duration READER_STALL_TIMEOUT = Duration.ofSeconds(30);
 
   private final long seed;
@@ -146,10 +146,10 @@ public final class Simulation {
         .findFirst();
   }
 
-  /** A reader with a tiny buffer on a slow network may need minutes, but must never stall. */
+  /** Readers must catch up in time, and must not stall on the way. */
   private void awaitReaders() {
     Set<String> earlierStates = new HashSet<>();
-    long deadlineNanos = simulator.getNanoTime() + CATCH_UP_TIMEOUT.toNanos();
+    long deadlineNanos = simulator.getNanoTime() + PROGRESS_TIMEOUT.toNanos();
     while (workload.findLaggingReader().isPresent() && simulator.getNanoTime() < deadlineNanos) {
       workload.findLaggingReader().ifPresent(earlierStates::add);
       awaitAbsence(

@@ -159,6 +159,11 @@ final class ClusterFixture {
 
   /** Starts a consumer at offset 0 that verifies each value and puts its id in {@code readIds}. */
   ConsumerCore startConsumer(String topic, ConsumerConfig config, Map<Long, Long> readIds) {
+    return startConsumer(client, topic, config, readIds);
+  }
+
+  static ConsumerCore startConsumer(
+      ClientContext client, String topic, ConsumerConfig config, Map<Long, Long> readIds) {
     var consumer =
         new ConsumerCore(
             client,

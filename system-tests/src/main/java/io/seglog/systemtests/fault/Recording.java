@@ -22,6 +22,7 @@ final class Recording {
   private static final Duration POLL_INTERVAL = Duration.ofMillis(250);
 
   private final History history = new History();
+  private final long creationNanos = System.nanoTime();
   private final Map<String, Long> eventCounts = new ConcurrentSkipListMap<>();
 
   private Runnable processCheck = () -> {};
@@ -48,11 +49,17 @@ final class Recording {
   }
 
   /**
-   * Waits until {@code lagFinder} describes no reader. The timeout restarts whenever the described
-   * offset changes, because the backlog grows with the duration of the run.
+   * Waits until {@code lagFinder} describes no reader. The backlog grows with the run, so readers
+   * get as long again as the run has lasted, but the usual timeout to advance at all.
    */
   void awaitReaders(Supplier<Optional<String>> lagFinder) {
+    long deadlineNanos =
+        System.nanoTime()
+            + Math.max(TestCluster.TIMEOUT.toNanos(), System.nanoTime() - creationNanos);
     for (Optional<String> lag = lagFinder.get(); lag.isPresent(); lag = lagFinder.get()) {
+      if (System.nanoTime() - deadlineNanos > 0) {
+        history.addViolation(Violation.Kind.UNAVAILABLE, "slower than the producers: " + lag.get());
+      }
       String description = lag.get();
       awaitAbsence(() -> lagFinder.get().filter(description::equals));
     }

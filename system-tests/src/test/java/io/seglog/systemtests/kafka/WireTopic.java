@@ -176,7 +176,7 @@ record WireTopic(TestCluster cluster, String name, Uuid id) {
             List.of(new FetchTopic().setTopic(name).setTopicId(id).setPartitions(partitions)));
   }
 
-  /** Repeats the fetch as a consumer would, because one may be empty or get a retriable error. */
+  /** Repeats the fetch as a consumer would, because one may be empty or meet a new leader. */
   RecordBatch fetchFirstBatch(int index) {
     var batches = new ArrayList<RecordBatch>();
     TestCluster.waitUntil(
@@ -184,9 +184,10 @@ record WireTopic(TestCluster cluster, String name, Uuid id) {
         () -> {
           try (WireClient leader = connectToLeader(index)) {
             ApiMessage response = leader.callApi(createFetch(List.of(index), 0), FETCH_VERSION);
-            FetchResponse.recordsOrFail(getFetchResults(response).getFirst())
-                .batches()
-                .forEach(batches::add);
+            var result = getFetchResults(response).getFirst();
+            assertThat(Errors.forCode(result.errorCode()))
+                .isIn(Errors.NONE, Errors.NOT_LEADER_OR_FOLLOWER);
+            FetchResponse.recordsOrFail(result).batches().forEach(batches::add);
             return !batches.isEmpty();
           }
         });
