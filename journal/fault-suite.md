@@ -35,12 +35,33 @@ measured). An exception in a shard leader's request or timer stopped the whole b
 | Two duplicate Kafka records, each after killing all brokers | Reproduced with a 400 ms delivery timeout and client logs: after an expiry, the Java client gave a timed-out batch a new epoch and sequence 0, and three records of that partition appeared twice. The two original runs had no client logs, so their producer is unknown. | Permitted for the short-timeout Kafka producer after its first expiry on a partition. This check is weaker than before: it would miss a broker's deduplication bug there. The other Kafka producer and all native ones stay strict. |
 | Kafka acknowledgements with offset -1 | `DUPLICATE_SEQUENCE_NUMBER` for a retry older than five batches. | The record must be read instead. |
 | `OutOfOrderSequenceException` | Seen on the producer whose records expire, and expiry leaves a sequence gap. | An unknown outcome, for that producer only. |
-| A range, and in another run four shards, stalled for a whole data center outage | Another data center had failed seconds earlier. Replicas and voters had not yet spread again, though the cluster reported no problem. | The suite waits for the spread, and health counts such segments. `cluster status` still does not warn. |
-| A final read timed out | A heap dump showed the reader advancing, with a 6 KiB buffer at a load average of 200. | The timeout restarts while the offset advances, so total time has no bound. |
+| A range, and in another run four shards, stalled for a whole data center outage | Another data center had failed seconds earlier. Replicas and voters had not yet spread again, though the cluster reported no problem. | At first the suite waited for the spread, which hid the defect. It is fixed ([datacenter-outages.md](datacenter-outages.md)), and the suite waits only for `cluster status`. |
+| A final read timed out | A heap dump showed the reader advancing, with a 6 KiB buffer at a load average of 200. | The reader must advance every 2 minutes, and finish within 2 minutes or the duration of the run, whichever is longer. |
 
-Two stalls remain unexplained. One range took no append for 120 s during a first data center outage on the overloaded host; a
-false suspicion may have put two of its replicas there. And with 16 workloads on two-core machines, appends to a constantly recreated
-topic expired after 60 s that spanned two power losses. Such topics also gave the longest waits elsewhere, up to 26 s.
+## Stalls that were examined later
+
+**A shard did not answer for 60 s (seeds 542, 546 and 547).** These were blamed on concentrated voters, because they disappeared when the
+suite began to wait for the spread. That was wrong: the same run also reserved the brokers' ports. All three logs show a restart of all
+brokers, after which broker 8 was not running, and shards rightly wait for every voter after a full restart. Repeating full restarts on that
+commit reproduced the stall twice in 15 runs. Both times, an outgoing connection had taken broker 8's HTTP port. A broker binds that
+port last and exits if it cannot, but the launcher had already seen its native port and reported success. Earlier brokers were still
+being watched, which is why it was always the last one. The launcher now waits for the HTTP port and picks ports below the ephemeral range, and
+the suite reports an exited broker during every wait.
+
+**One range took no append for 120 s in a first data center outage, on an overloaded host.** No broker log survives, so the cause is inferred. A
+leader whose connections had failed trusted only the brokers of its own data center, and put a follower there. `DatacenterOutageTest`
+reproduces that placement with connection resets alone.
+
+**Appends to a constantly recreated topic expired after 60 s.** The error named no failed attempt, so the records had just been assigned to
+a new topic of that name. The producer moved unsent records to each new topic without limit, and a slow one never caught up. In
+`RecreatedTopicTest`, 18 of 20 records expired that way. A record now fails with `UNKNOWN_TOPIC` if a topic that existed after its send is deleted.
+Repeating the original load (16 workloads, saturated CPUs) did not reach 60 s, but showed why a producer can be that slow: one drained its backlog
+from a restart at about 90 records/s, barely above its send rate, and its latency grew to 33 s over three restarts.
+
+**In the 1,000-broker shard loss, one append to another shard's topic waited for the whole fault.** `ShardIsolationTest` pauses three voters
+of a shard at once. The ranges of other shards that stall are exactly those with their leader and a follower among the three. One replica
+cannot know what the other two committed, so this is the price of G1, and has nothing to do with the shard. Placement could avoid pairs of
+brokers that vote together, but only in large clusters and only for this particular triple failure. It was not built.
 
 ## Runs
 
@@ -48,7 +69,7 @@ topic expired after 60 s that spanned two power losses. Such topics also gave th
 |---|---|---|
 | Before the fetch session fix | 16 clusters of 6 or 9 brokers, 4 minutes each, on 8-core machines | 9 clean; the other 7 are among the reports above |
 | With that fix | 16 clusters, 135 s each | 12 clean (27 minutes), 1 cut off during its final read, and 3 reports: a duplicate, the stalled shards, the decommission |
-| `b076b66`, before the suite's changes for those reports | 12 clusters on separate machines, seeds 540 to 551 | None finished. 9 stopped on port collisions, because those machines' ephemeral range overlaps the launcher's ports. In 3, a shard did not answer for 60 s; the cause was not examined. |
+| `b076b66`, before the suite's changes for those reports | 12 clusters on separate machines, seeds 540 to 551 | None finished. 9 stopped on port collisions, because those machines' ephemeral range overlaps the launcher's ports. So did the other 3, which showed it as a shard that did not answer for 60 s. |
 | `5048ccb`, with those changes and the ports reserved | The same seeds, 160 s each | 12 clean (32 minutes) |
 
 Two Kafka tests each timed out once in a full test run. `KafkaFailoverTest` killed a broker of a five-broker cluster right after the previous

@@ -42,7 +42,7 @@ where two replicas share a ring. A broker cannot follow its own rack, and a hash
 in some windows. Interleaving racks in the ring should fix it, at the cost of more replaced links. It was not tried.
 
 If 8 random pairs are all unusable, as with a data center down, followers are chosen one by one from the usable
-peers, and then from the whole cluster.
+peers, and then from the whole cluster. [datacenter-outages.md](datacenter-outages.md) explains their order.
 
 ## Load
 

@@ -1,0 +1,62 @@
+# Surviving the second data center outage
+
+## Problem
+
+With one replica in each of three data centers, any one can fail. But while one was down, or only suspected, new segments and
+replacement voters went to the other two, and stayed there for a while. The next outage then stalled them until it ended:
+
+- One paused rack failed 752 appends on an overloaded host. About 45 segments had two replicas in it.
+- In the fault suite, a pause of one broker followed by a data center outage stalled ranges for 60 s. Two successive outages stopped four
+  of eight shards. `cluster status` said healthy each time.
+
+## Which layouts stall
+
+The first plan was to avoid any two replicas in one data center. Going through the seal rules showed that only one layout is fatal:
+
+| Leader; followers | A fails | B fails |
+|---|---|---|
+| A; B, C | The followers recover | The leader continues |
+| A; B, B | The followers recover | The leader seals at its commit offset, which needs no follower |
+| A; A, B | **One fence reply is no quorum** | The leader continues |
+
+Placement treated the last two as equally good, and preferred the fatal one whenever B's brokers shared a rack and A's did not.
+It was also biased towards it. A leader avoids a peer for 3 to 24 s after their connection fails, and it has connections only to other
+data centers. So after a pause of the leader itself, the only peers that it trusted were its own neighbors.
+
+## Options for segments
+
+Only the last was built; the others were rejected by reasoning.
+
+| Option | Assessment |
+|---|---|
+| Leave the third replica vacant while a data center is missing | Survives every outage. But repair would copy a third of all writes from disk, and a recovery must first copy the whole segment. |
+| Keep choosing the suspected data center until gossip declares it dead | Needs no second roll after a false suspicion. But in a real outage every recovered range would open with a dead follower and roll twice, and the fatal layout returns after 3 s. |
+| Keep followers out of the leader's data center | Chosen. With C missing, both go to B. Traffic between data centers stays as in normal operation. |
+
+If too few remote peers are healthy, the leader takes suspected ones before its neighbors. It does not roll a working segment to them,
+which would repeat in every sweep. If a segment commits nothing, its successor gets only healthy followers, so a right suspicion costs one
+follower timeout (1.5 s). The rolls that spread replicas again had their own limit of 32 per second, or about a minute for 1,875 led ranges.
+They now share the limit of other planned rolls, which slows down by itself when shards do.
+
+The cost: if B goes silent before its segments have spread, they wait 1.5 s for the follower timeout.
+
+## Voters
+
+- A five-voter shard keeps a silent voter if replacing it would put three voters in one data center. Of two voters in the failed data center,
+  it replaces one, and four live voters tolerate another failure. Six brokers used to shrink to three voters in two data centers.
+- A three-voter shard, which exists only below six brokers, still replaces it. Two live voters would tolerate no failure for the whole
+  outage, which is worse than a few seconds of concentration after it.
+- Rebalancing had the same defect on a healthy cluster. A move within a data center went through 3+2+1 voters, which need that data
+  center for a majority. A move now adds its voter where there are fewest, and goes through 2+2+2.
+- Concentrated shards all start to spread in one rebalancing interval, instead of one shard per interval.
+
+## Status
+
+`cluster status` is degraded while one outage would stall a segment, or a shard whose voters could be spread, and it names the data
+center. It is also degraded while a voter is unreachable or catching up, and a suspected replica no longer counts towards a safe stop. With
+fewer than three data centers, all of this applies to racks. The fault suite waits for nothing but this command's output.
+
+## Evidence
+
+`DatacenterOutageTest` starts the second outage at the moment the first ends. With the new placement and voter rules removed, three of its six
+cases fail. One simulator seed in twenty now runs two successive outages, and requires every operation to finish within 10 s.
