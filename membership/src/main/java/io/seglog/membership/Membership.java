@@ -20,9 +20,7 @@ public interface Membership {
 
   /**
    * Returns whether the storage id of {@code broker} is excluded for good, because an operator
-   * declared it lost or its broker returned with a new one. Once true, it stays true. Asking about
-   * a storage id that gossip never saw makes it lost within seconds, if its broker is running on
-   * another one.
+   * declared it lost or its broker returned with a new one. Once true, it stays true.
    */
   boolean isLost(BrokerIdentity broker);
 

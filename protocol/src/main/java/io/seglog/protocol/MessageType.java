@@ -40,6 +40,7 @@ public enum MessageType {
   // Membership: 100 to 119.
   SYNC_GOSSIP_STATE(100),
   IDENTIFY_BROKER(101),
+  STORE_GOSSIP_STATE(102),
 
   // Raft hosting.
   SHARD_MESSAGES(120),

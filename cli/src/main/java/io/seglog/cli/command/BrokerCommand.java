@@ -4,12 +4,10 @@ import io.seglog.cli.launcher.Polling;
 import io.seglog.cli.output.Terminal;
 import io.seglog.client.SeglogClient;
 import io.seglog.client.admin.Admin;
-import io.seglog.client.common.SeglogException;
 import io.seglog.protocol.message.BrokerDescription;
 import io.seglog.protocol.message.BrokerInfo;
 import io.seglog.protocol.message.BrokerState;
 import io.seglog.protocol.message.DescribeClusterResponse;
-import io.seglog.protocol.message.ErrorCode;
 import io.seglog.protocol.message.Liveness;
 import io.seglog.protocol.message.ManageBrokerRequest;
 import io.seglog.runtime.Address;
@@ -17,10 +15,11 @@ import java.time.Duration;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
-import java.util.concurrent.CompletionException;
 import java.util.concurrent.atomic.AtomicReference;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
 /** {@code seglog broker}. */
@@ -42,6 +41,10 @@ public final class BrokerCommand {
   static final class Target {
     @Parameters(paramLabel = "ID", converter = Converters.Index.class, description = "Broker id.")
     int brokerId;
+
+    ManageBrokerRequest.Builder createRequest(ManageBrokerRequest.Action action) {
+      return ManageBrokerRequest.newBuilder().setBrokerId(brokerId).setAction(action);
+    }
   }
 
   private static final Duration POLL_INTERVAL = Duration.ofMillis(500);
@@ -80,7 +83,7 @@ public final class BrokerCommand {
       },
       footer = "  seglog broker drain 3")
   void drainBroker(@Mixin Target target, @Mixin ClientOptions options) {
-    runAction(target.brokerId, ManageBrokerRequest.Action.DRAIN, "is drained", options);
+    runAction(target.createRequest(ManageBrokerRequest.Action.DRAIN), "is drained", options);
   }
 
   @Command(
@@ -88,7 +91,7 @@ public final class BrokerCommand {
       description = {"Ends a drain or a decommission."},
       footer = "  seglog broker activate 3")
   void activateBroker(@Mixin Target target, @Mixin ClientOptions options) {
-    runAction(target.brokerId, ManageBrokerRequest.Action.ACTIVATE, "is active", options);
+    runAction(target.createRequest(ManageBrokerRequest.Action.ACTIVATE), "is active", options);
   }
 
   @Command(
@@ -100,8 +103,7 @@ public final class BrokerCommand {
       footer = "  seglog broker decommission 3")
   void decommissionBroker(@Mixin Target target, @Mixin ClientOptions options) {
     runAction(
-        target.brokerId,
-        ManageBrokerRequest.Action.DECOMMISSION,
+        target.createRequest(ManageBrokerRequest.Action.DECOMMISSION),
         "is removed and can be switched off",
         options);
   }
@@ -113,35 +115,37 @@ public final class BrokerCommand {
         "This asserts that the other brokers run on their current disks, not on older copies."
       },
       footer = "  seglog broker declare-lost 3")
-  void declareLost(@Mixin Target target, @Mixin ClientOptions options) {
+  void declareLost(
+      @Mixin Target target,
+      @Option(
+              names = "--storage-id",
+              paramLabel = "HEX",
+              converter = Converters.StorageId.class,
+              description = "Excludes this earlier disk of the broker, as named in a broker's log.")
+          @Nullable Long storageId,
+      @Mixin ClientOptions options) {
+    var request = target.createRequest(ManageBrokerRequest.Action.DECLARE_LOST);
+    if (storageId != null) {
+      request.setStorageId(storageId);
+    }
     runAction(
-        target.brokerId,
-        ManageBrokerRequest.Action.DECLARE_LOST,
-        "is declared lost; it can rejoin only with an empty data directory",
+        request,
+        storageId != null
+            ? "has lost the disk with storage id " + Long.toHexString(storageId)
+            : "is declared lost; it can rejoin only with an empty data directory",
         options);
   }
 
   private void runAction(
-      int brokerId, ManageBrokerRequest.Action action, String outcome, ClientOptions options) {
+      ManageBrokerRequest.Builder request, String outcome, ClientOptions options) {
+    int brokerId = request.getBrokerId();
     try (SeglogClient client = options.connectClient()) {
       var lastWork = new AtomicReference<>("");
       Polling.waitUntil(
           NO_TIMEOUT,
           POLL_INTERVAL,
           () -> {
-            String work;
-            try {
-              work = client.getAdmin().manageBroker(brokerId, action).join().getRemainingWork();
-            } catch (CompletionException e) {
-              // The reply to the request that removed the broker is lost if that broker sent it.
-              if (action == ManageBrokerRequest.Action.DECOMMISSION
-                  && !"".equals(lastWork.get())
-                  && e.getCause() instanceof SeglogException cause
-                  && cause.getFailure().getCode() == ErrorCode.UNKNOWN_BROKER) {
-                return true;
-              }
-              throw e;
-            }
+            String work = client.getAdmin().manageBroker(request.build()).join().getRemainingWork();
             if (!work.isEmpty() && !work.equals(lastWork.getAndSet(work))) {
               terminal.printMessage("Broker %d: %s".formatted(brokerId, work));
             }

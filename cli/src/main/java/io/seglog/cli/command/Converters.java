@@ -39,6 +39,14 @@ public final class Converters {
     }
   }
 
+  /** A storage id in hexadecimal, as logs show it. */
+  public static final class StorageId implements ITypeConverter<Long> {
+    @Override
+    public Long convert(String text) {
+      return parseValue(() -> Long.parseUnsignedLong(text, 16));
+    }
+  }
+
   /** Records per second. */
   public static final class Rate implements ITypeConverter<Long> {
     @Override

@@ -117,6 +117,13 @@ public final class Admin {
   }
 
   /**
+   * As {@link #manageBroker(int, ManageBrokerRequest.Action)}, for a request with further fields.
+   */
+  public CompletableFuture<ManageBrokerResponse> manageBroker(ManageBrokerRequest request) {
+    return loop.submitOperation(callback -> getCore().manageBroker(request, callback));
+  }
+
+  /**
    * Seals a range's active segment after two of its replicas were declared lost. Acknowledged
    * records that only they held are lost, and their offsets are reused. The segment stays marked as
    * unclean.

@@ -200,11 +200,13 @@ public final class AdminCore {
       int brokerId,
       ManageBrokerRequest.Action action,
       Consumer<Result<ManageBrokerResponse>> callback) {
-    control.call(
-        OperatorMethods.MANAGE_BROKER,
-        ManageBrokerRequest.newBuilder().setBrokerId(brokerId).setAction(action).build(),
-        timeoutNanos,
-        callback);
+    manageBroker(
+        ManageBrokerRequest.newBuilder().setBrokerId(brokerId).setAction(action).build(), callback);
+  }
+
+  public void manageBroker(
+      ManageBrokerRequest request, Consumer<Result<ManageBrokerResponse>> callback) {
+    control.call(OperatorMethods.MANAGE_BROKER, request, timeoutNanos, callback);
   }
 
   public void sealUncleanly(TopicRange range, Consumer<Result<Empty>> callback) {

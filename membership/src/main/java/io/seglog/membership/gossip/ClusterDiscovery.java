@@ -13,6 +13,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -36,6 +37,7 @@ final class ClusterDiscovery {
   private final Runnable completionListener;
   private final List<Address> remoteSeeds;
   private final Set<Address> seedsWithoutClusterMismatch;
+  private @Nullable Address responderAddress;
   private boolean complete;
   private int attemptCount;
   private int pendingAttemptCount;
@@ -66,6 +68,16 @@ final class ClusterDiscovery {
   /** Returns whether another broker's state has been merged, or no other broker is known. */
   boolean isComplete() {
     return complete;
+  }
+
+  /** Returns the broker that supplied the state and one more seed. Empty for the first broker. */
+  List<Address> selectContacts() {
+    if (responderAddress == null) {
+      return List.of();
+    }
+    return remoteSeeds.isEmpty()
+        ? List.of(responderAddress)
+        : List.of(responderAddress, selectNextSeed());
   }
 
   void handleTick() {
@@ -105,6 +117,7 @@ final class ClusterDiscovery {
     } else if (result.getValue().equals(local.getIdentity())) {
       remoteSeeds.remove(address);
     } else {
+      responderAddress = address;
       completeDiscovery();
     }
   }

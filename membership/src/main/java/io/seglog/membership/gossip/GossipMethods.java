@@ -5,6 +5,7 @@ import io.seglog.protocol.MessageType;
 import io.seglog.protocol.Result;
 import io.seglog.protocol.RpcMethod;
 import io.seglog.protocol.message.Empty;
+import io.seglog.protocol.message.GossipState;
 import io.seglog.protocol.message.IdentifyBrokerResponse;
 import io.seglog.protocol.message.SyncGossipStateRequest;
 import io.seglog.protocol.message.SyncGossipStateResponse;
@@ -23,6 +24,9 @@ final class GossipMethods {
           SyncGossipStateRequest.parser(),
           SyncGossipStateResponse.parser());
 
+  static final RpcMethod<GossipState, SyncGossipStateResponse> STORE_GOSSIP_STATE =
+      new RpcMethod<>(
+          MessageType.STORE_GOSSIP_STATE, GossipState.parser(), SyncGossipStateResponse.parser());
   static final RpcMethod<Empty, IdentifyBrokerResponse> IDENTIFY_BROKER =
       new RpcMethod<>(MessageType.IDENTIFY_BROKER, Empty.parser(), IdentifyBrokerResponse.parser());
 

@@ -42,6 +42,7 @@ final class IdentityConflictResolver {
   private final Set<Long> unresolvedIncarnations = new HashSet<>();
   private final LongAdder replacedStorageCount;
   private final LongAdder duplicateCount;
+  private boolean localStorageKnown;
 
   IdentityConflictResolver(
       LocalMember local,
@@ -77,7 +78,13 @@ final class IdentityConflictResolver {
     return !unresolvedIncarnations.isEmpty();
   }
 
+  /** Returns whether another broker has a record of an earlier process on this data directory. */
+  boolean isLocalStorageKnown() {
+    return localStorageKnown;
+  }
+
   void resolveConflict(MemberRecord other) {
+    localStorageKnown |= hasLocalStorage(other);
     boolean superseded =
         local.hasJoined()
             && hasLocalStorage(other)

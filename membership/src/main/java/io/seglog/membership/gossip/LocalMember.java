@@ -4,6 +4,7 @@ import io.seglog.membership.Member;
 import io.seglog.protocol.message.BrokerIdentity;
 import io.seglog.protocol.message.BrokerLoad;
 import io.seglog.protocol.message.BrokerState;
+import io.seglog.protocol.message.LostStorage;
 import io.seglog.protocol.message.MemberRecord;
 import io.seglog.runtime.Host;
 import java.util.random.RandomGenerator;
@@ -48,6 +49,10 @@ final class LocalMember {
 
   int getBrokerId() {
     return identity.getBrokerId();
+  }
+
+  boolean hasStorage(LostStorage lostStorage) {
+    return new MemberTable.StorageKey(lostStorage).equals(new MemberTable.StorageKey(identity));
   }
 
   MemberEntry getEntry() {

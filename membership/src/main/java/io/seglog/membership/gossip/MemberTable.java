@@ -10,11 +10,9 @@ import io.seglog.protocol.message.MemberRecord;
 import io.seglog.runtime.Clock;
 import java.util.Collection;
 import java.util.Comparator;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.LongAdder;
 import org.jspecify.annotations.Nullable;
@@ -39,7 +37,7 @@ final class MemberTable {
   private final Clock clock;
   private final Map<Integer, MemberEntry> entriesById = new ConcurrentHashMap<>();
   private final Map<StorageKey, LostStorage> lostStorages = new ConcurrentHashMap<>();
-  private final Set<StorageKey> replacedStorages = new HashSet<>();
+
   private final BrokerIdSet aliveIds = new BrokerIdSet();
   private final BrokerIdSet unreachableIds = new BrokerIdSet();
   private final Listeners<Member> listeners = new Listeners<>();
@@ -97,12 +95,11 @@ final class MemberTable {
     return findLostStorage(broker) != null;
   }
 
-  /** Returns whether the storage id is lost, or this process has stored a record with it. */
-  boolean isKnownStorage(BrokerIdentity broker) {
-    MemberEntry entry = findEntry(broker.getBrokerId());
-    return (entry != null && entry.member().identity().getStorageId() == broker.getStorageId())
-        || replacedStorages.contains(new StorageKey(broker))
-        || isLost(broker);
+  /** Returns whether the storage id is lost or belongs to a member. */
+  boolean isKnownStorage(StorageKey key) {
+    MemberEntry entry = findEntry(key.brokerId());
+    return (entry != null && entry.member().identity().getStorageId() == key.storageId())
+        || lostStorages.containsKey(key);
   }
 
   Collection<LostStorage> getLostStorages() {
@@ -150,11 +147,9 @@ final class MemberTable {
     entriesById.put(member.getBrokerId(), entry);
     checksum ^= entry.computeChecksum() ^ (previous == null ? 0 : previous.computeChecksum());
     changeCount.increment();
-    if (previous != null
-        && previous.member().identity().getStorageId() != member.identity().getStorageId()) {
-      replacedStorages.add(new StorageKey(previous.member().identity()));
-      topologyChangeCount.increment();
-    } else if (previous == null || !previous.member().info().equals(member.info())) {
+    if (previous == null
+        || previous.member().identity().getStorageId() != member.identity().getStorageId()
+        || !previous.member().info().equals(member.info())) {
       topologyChangeCount.increment();
     }
     if (previous == null || isReportedChange(previous, record)) {

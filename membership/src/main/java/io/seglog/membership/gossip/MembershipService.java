@@ -15,7 +15,6 @@ import io.seglog.protocol.message.BrokerState;
 import io.seglog.protocol.message.DescribeClusterRequest;
 import io.seglog.protocol.message.DescribeClusterResponse;
 import io.seglog.protocol.message.Empty;
-import io.seglog.protocol.message.ErrorCode;
 import io.seglog.protocol.message.GossipDatagram;
 import io.seglog.protocol.message.LostStorage;
 import io.seglog.protocol.message.MemberRecord;
@@ -29,6 +28,7 @@ import io.seglog.runtime.metrics.Metrics;
 import io.seglog.runtime.rpc.RpcNode;
 import java.io.IOException;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Consumer;
@@ -61,6 +61,8 @@ public final class MembershipService implements Membership {
   private final ClusterDiscovery discovery;
   private final ClusterDescriber describer;
   private final HintStore hints;
+  private final StorageRegistration registration;
+  private final StorageExcluder excluder;
   private final Set<Integer> idsReportedInTick = ConcurrentHashMap.newKeySet();
 
   private long lastTickNanos;
@@ -96,7 +98,7 @@ public final class MembershipService implements Membership {
     suspicionTimer = new SuspicionTimer(table, detector, health, environment);
     conflictResolver =
         new IdentityConflictResolver(local, table, disseminator, rpcNode, this::joinIfAdmitted);
-    unknownStorageReporter = new UnknownStorageReporter(localId, table, detector, conflictResolver);
+    unknownStorageReporter = new UnknownStorageReporter(table, environment.metrics());
     merger = new StateMerger(local, table, shards, disseminator, detector, conflictResolver);
     synchronizer = new StateSynchronizer(local, digest, merger, rpcNode);
     discovery =
@@ -104,6 +106,9 @@ public final class MembershipService implements Membership {
             seeds, local, table, synchronizer, sender, random, this::joinIfAdmitted);
     hints = new HintStore(disk, host.createWorker("membership-hints"), environment, local, digest);
     hints.loadHints();
+    var replicator = new StateReplicator(local, table, merger, hints, rpcNode);
+    registration = new StorageRegistration(local, table, hints, replicator, this::joinIfAdmitted);
+    excluder = new StorageExcluder(local, table, merger, hints, replicator);
 
     describer = new ClusterDescriber(clusterId, this, shards);
     rpcNode.registerMethod(
@@ -142,21 +147,28 @@ public final class MembershipService implements Membership {
   }
 
   /**
-   * Permanently excludes the current storage id of another broker, which stops if it is running.
-   * Needs no shard. The exclusion is persisted and gossiped shortly after this method returns.
+   * Permanently excludes a storage id, whose broker stops if it is running. Needs no shard.
+   * Succeeds once two brokers have stored the exclusion; {@code callback} runs on the control loop.
    */
-  public Result<Empty> declareLost(int brokerId) {
-    return excludeStorage(brokerId, /* removed= */ false);
+  public void declareLost(BrokerIdentity broker, Consumer<Result<Empty>> callback) {
+    excludeStorage(MemberTable.createLostStorage(broker, /* removed= */ false), callback);
   }
 
-  /** As {@link #declareLost}, and deletes the member from every table. Ends a decommission. */
-  public Result<Empty> removeMember(int brokerId) {
-    return excludeStorage(brokerId, /* removed= */ true);
+  /** As {@link #declareLost}, and deletes the member from every table. May be repeated. */
+  public void removeMember(BrokerIdentity broker, Consumer<Result<Empty>> callback) {
+    excludeStorage(MemberTable.createLostStorage(broker, /* removed= */ true), callback);
   }
 
-  /** Succeeds once a power loss cannot undo the earlier exclusions. Control loop only. */
-  public void awaitDurability(Consumer<Result<Empty>> callback) {
-    environment.eventLoop().execute(() -> hints.awaitDurability(callback));
+  /** Returns a storage id with which {@code brokerId} was removed. */
+  public Optional<BrokerIdentity> findRemovedStorage(int brokerId) {
+    return table.getLostStorages().stream()
+        .filter(lost -> lost.getBrokerId() == brokerId && lost.getRemoved())
+        .findFirst()
+        .map(lost ->
+            BrokerIdentity.newBuilder()
+                .setBrokerId(brokerId)
+                .setStorageId(lost.getStorageId())
+                .build());
   }
 
   @Override
@@ -177,11 +189,8 @@ public final class MembershipService implements Membership {
 
   @Override
   public boolean isLost(BrokerIdentity broker) {
-    boolean lost = table.isLost(broker);
-    if (!lost) {
-      unknownStorageReporter.checkStorage(broker);
-    }
-    return lost;
+    unknownStorageReporter.checkStorage(broker);
+    return table.isLost(broker);
   }
 
   @Override
@@ -211,33 +220,23 @@ public final class MembershipService implements Membership {
     environment.eventLoop().execute(() -> local.setLoad(load));
   }
 
-  private Result<Empty> excludeStorage(int brokerId, boolean removed) {
-    Member member = findMember(brokerId);
-    if (member == null) {
-      return Result.ofFailure(
-          ErrorCode.UNKNOWN_BROKER, "brokerId=" + brokerId + " is not a member");
-    }
-    if (brokerId == local.getBrokerId()) {
-      return Result.ofFailure(
-          ErrorCode.INVALID_REQUEST,
-          "brokerId=" + brokerId + " cannot exclude itself; send the request to another broker");
-    }
-    LostStorage lostStorage = MemberTable.createLostStorage(member.identity(), removed);
-    environment
-        .eventLoop()
-        .execute(() -> {
-          merger.mergeLostStorage(lostStorage, /* isRumor= */ true);
-          hints.saveImmediately();
-        });
-    return Result.DONE;
+  private void excludeStorage(LostStorage lostStorage, Consumer<Result<Empty>> callback) {
+    environment.eventLoop().execute(() -> excluder.excludeStorage(lostStorage, callback));
   }
 
   private void joinIfAdmitted() {
-    if (discovery.isComplete()
-        && !conflictResolver.hasUnresolvedConflict()
-        && !local.hasJoined()
-        && !local.hasFailed()) {
+    if (local.hasJoined()
+        || local.hasFailed()
+        || registration.isRunning()
+        || !discovery.isComplete()
+        || conflictResolver.hasUnresolvedConflict()) {
+      return;
+    }
+    List<Address> contacts = discovery.selectContacts();
+    if (registration.isComplete() || conflictResolver.isLocalStorageKnown() || contacts.isEmpty()) {
       local.joinCluster();
+    } else {
+      registration.startAttempt(contacts);
     }
   }
 
@@ -249,6 +248,7 @@ public final class MembershipService implements Membership {
     lastTickNanos = nowNanos;
     idsReportedInTick.clear();
     discovery.handleTick();
+    joinIfAdmitted();
     if (local.hasJoined()) {
       local.handleTick();
       detector.handleTick();

@@ -1,11 +1,14 @@
 package io.seglog.membership.gossip;
 
+import io.seglog.protocol.Result;
 import io.seglog.protocol.message.BrokerIdentity;
+import io.seglog.protocol.message.ErrorCode;
 import io.seglog.protocol.message.GossipDatagram;
 import io.seglog.protocol.message.GossipState;
 import io.seglog.protocol.message.Liveness;
 import io.seglog.protocol.message.LostStorage;
 import io.seglog.protocol.message.MemberRecord;
+import io.seglog.protocol.message.SyncGossipStateResponse;
 import io.seglog.runtime.rpc.Endpoint;
 
 /**
@@ -54,9 +57,18 @@ final class StateMerger {
     mergeState(state, /* isRumor= */ false);
   }
 
+  /** Validates and merges the state of {@code response}, and returns its responder. */
+  Result<BrokerIdentity> mergeResponse(SyncGossipStateResponse response) {
+    if (!GossipCodec.isValidState(response.getState())) {
+      return Result.ofFailure(
+          ErrorCode.DATA_DAMAGED, "response has a member or shard with an invalid field");
+    }
+    mergeSyncedState(response.getState());
+    return Result.ofValue(response.getResponder());
+  }
+
   void mergeLostStorage(LostStorage lostStorage, boolean isRumor) {
-    if (lostStorage.getBrokerId() == local.getBrokerId()
-        && lostStorage.getStorageId() == local.getIdentity().getStorageId()) {
+    if (local.hasStorage(lostStorage)) {
       local.failProcess(
           "the data directory of broker.id=%d (storageId=%x) was %s. Start with an empty data directory to rejoin."
               .formatted(

@@ -69,19 +69,7 @@ final class StateSynchronizer {
         address,
         GossipMethods.SYNC_GOSSIP_STATE,
         request,
-        result -> callback.accept(mergeResponse(result)));
-  }
-
-  private Result<BrokerIdentity> mergeResponse(Result<SyncGossipStateResponse> result) {
-    if (result.isSuccess()) {
-      GossipState state = result.getValue().getState();
-      if (!GossipCodec.isValidState(state)) {
-        return Result.ofFailure(
-            ErrorCode.DATA_DAMAGED, "response has a member or shard with an invalid field");
-      }
-      merger.mergeSyncedState(state);
-    }
-    return result.map(SyncGossipStateResponse::getResponder);
+        result -> callback.accept(result.flatMap(merger::mergeResponse)));
   }
 
   private void answerRequest(RpcCall<SyncGossipStateRequest, SyncGossipStateResponse> call) {

@@ -1,47 +1,44 @@
 package io.seglog.membership.gossip;
 
-import io.seglog.membership.Member;
+import io.seglog.membership.gossip.MemberTable.StorageKey;
 import io.seglog.protocol.message.BrokerIdentity;
-import io.seglog.protocol.message.Liveness;
+import io.seglog.runtime.metrics.Metrics;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.LongAdder;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
- * Handles a storage id that a Raft configuration or a segment names but no member table has, as
- * after a power loss that preceded every hint write. It is presented as a predecessor to the broker
- * that now has its broker id, whose {@link IdentityConflictResolver} declares it lost.
+ * Warns about a storage id that a Raft configuration or a segment names, but that no member has.
+ * Its address is unknown, so only an operator can tell a lost disk from an unreachable one.
  */
 final class UnknownStorageReporter {
-  /** Lets gossip first correct a stale local table, or stop a process with a duplicate id. */
-  private static final int REPORT_INTERVAL_TICKS = 32;
+  private static final Logger LOG = LoggerFactory.getLogger(UnknownStorageReporter.class);
 
-  private static final int MAX_PENDING_COUNT = 1024;
+  /** Lets gossip first correct a stale local table, or stop a process with a duplicate id. */
+  private static final int REPORT_DELAY_TICKS = 200;
+
+  private static final int MAX_PENDING_COUNT = 16;
 
   private final MemberTable table;
-  private final FailureDetector detector;
-  private final IdentityConflictResolver conflictResolver;
-  private final int localId;
-  private final Map<MemberTable.StorageKey, Integer> ageTicksByStorage = new ConcurrentHashMap<>();
+  private final Map<StorageKey, Integer> ageTicksByStorage = new ConcurrentHashMap<>();
+  private final LongAdder reportCount;
 
-  UnknownStorageReporter(
-      int localId,
-      MemberTable table,
-      FailureDetector detector,
-      IdentityConflictResolver conflictResolver) {
-    this.localId = localId;
+  UnknownStorageReporter(MemberTable table, Metrics metrics) {
     this.table = table;
-    this.detector = detector;
-    this.conflictResolver = conflictResolver;
+    reportCount =
+        metrics.registerCounter(
+            "gossip_unknown_storages", "Warnings about a data directory that no member has.");
   }
 
-  /** Records the storage id of {@code broker} if its member has another one. Thread-safe. */
+  /** Thread-safe. */
   void checkStorage(BrokerIdentity broker) {
-    MemberEntry entry = table.findEntry(broker.getBrokerId());
-    if (entry != null
-        && entry.member().identity().getStorageId() != broker.getStorageId()
-        && broker.getStorageId() != 0
+    var key = new StorageKey(broker);
+    if (!table.isKnownStorage(key)
+        && key.storageId() != 0
         && ageTicksByStorage.size() < MAX_PENDING_COUNT) {
-      ageTicksByStorage.putIfAbsent(new MemberTable.StorageKey(broker), 0);
+      ageTicksByStorage.putIfAbsent(key, 0);
     }
   }
 
@@ -49,29 +46,17 @@ final class UnknownStorageReporter {
     ageTicksByStorage.keySet().forEach(this::advanceReport);
   }
 
-  private void advanceReport(MemberTable.StorageKey key) {
-    // The incarnation is unknown; any nonzero value that differs between storage ids serves.
-    BrokerIdentity identity =
-        BrokerIdentity.newBuilder()
-            .setBrokerId(key.brokerId())
-            .setStorageId(key.storageId())
-            .setIncarnation(key.storageId())
-            .build();
-    MemberEntry current = table.findEntry(key.brokerId());
-    if (current == null || table.isKnownStorage(identity)) {
+  private void advanceReport(StorageKey key) {
+    if (table.isKnownStorage(key)) {
       ageTicksByStorage.remove(key);
-    } else if (current.isAlive()
-        && ageTicksByStorage.merge(key, 1, Integer::sum) % REPORT_INTERVAL_TICKS == 0) {
-      Member member = current.member();
-      var predecessor =
-          new MemberEntry(
-              new Member(identity, member.info(), Liveness.DEAD, 0, member.state(), member.load()),
-              0);
-      if (key.brokerId() == localId) {
-        conflictResolver.resolveConflict(predecessor.toRecord());
-      } else {
-        detector.sendPingWithRecord(predecessor);
-      }
+    } else if (ageTicksByStorage.merge(key, 1, Integer::sum) == REPORT_DELAY_TICKS) {
+      ageTicksByStorage.remove(key);
+      reportCount.increment();
+      LOG.warn(
+          "a shard or segment names a data directory that no member has; if it is permanently"
+              + " lost, run: seglog broker declare-lost {} --storage-id {}",
+          key.brokerId(),
+          Long.toHexString(key.storageId()));
     }
   }
 }

@@ -17,7 +17,6 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junit.jupiter.params.provider.ValueSource;
 
 /** Restarts, old and empty disks, duplicate broker ids and lost storage ids. */
 class BrokerIdentityTest {
@@ -49,7 +48,7 @@ class BrokerIdentityTest {
     observer.getService().getShardMap().mergeShard(shard);
     subject.getService().setLocalState(BrokerState.DECOMMISSIONING);
     subject.getService().setLocalState(BrokerState.STOPPING);
-    observer.getService().declareLost(0);
+    assertThat(declareLost(cluster.nodes.get(0).getIdentity()).isSuccess()).isTrue();
     cluster.runSeconds(3);
     cluster.nodes.forEach(node -> node.machine.cutPower());
     cluster.nodes.subList(3, 6).forEach(GossipNode::startProcess);
@@ -64,9 +63,9 @@ class BrokerIdentityTest {
   void durableExclusionSurvivesImmediatePowerLoss() {
     BrokerIdentity lostIdentity = subject.getIdentity();
     subject.machine.cutPower();
-    observer.getService().declareLost(lostIdentity.getBrokerId());
-    Result<Empty> result = cluster.simulator.awaitResult(observer.getService()::awaitDurability);
-    cluster.nodes.forEach(node -> node.machine.cutPower(UnsyncedDataPolicy.DROP_ALL));
+
+    Result<Empty> result = declareLost(lostIdentity);
+    cutAllPower();
     observer.startProcess();
 
     assertThat(result.isSuccess()).isTrue();
@@ -120,16 +119,68 @@ class BrokerIdentityTest {
     assertThat(subject.refusal).isNull();
   }
 
-  @ParameterizedTest
-  @ValueSource(ints = {3, 4})
-  void declaresQueriedStorageLostIfNoTableHasIt(int queryingBrokerId) {
-    BrokerIdentity unknown = original.toBuilder().setStorageId(123).clearIncarnation().build();
-    assertThat(cluster.nodes.get(queryingBrokerId).getService().isLost(unknown)).isFalse();
+  @Test
+  void exclusionSurvivesRollbackOfTheBrokerThatAcknowledgedIt() {
+    SimulatedDisk.Snapshot snapshot = observer.machine.getDisk().createSnapshot();
+    subject.machine.cutPower();
 
+    assertThat(declareLost(original).isSuccess()).isTrue();
+    cutAllPower();
+    observer.machine.getDisk().restoreSnapshot(snapshot);
+    startAllExcept(subject);
+
+    assertThat(cluster.listRunningNodes()).allMatch(node -> node.getService().isLost(original));
+  }
+
+  @Test
+  void doesNotAcknowledgeExclusionThatOnlyOneBrokerHasStored() {
+    cluster.simulator.getNetwork().isolateHost(observer.machine.getHostName());
+
+    assertThat(declareLost(original).hasErrorCode(ErrorCode.OUTCOME_UNKNOWN)).isTrue();
+  }
+
+  @Test
+  void remembersBrokerThatJoinedJustBeforeTotalPowerLoss() {
+    var newNode =
+        new GossipNode(
+            cluster.simulator,
+            subject.info.toBuilder().setBrokerId(9).setHost("broker-9").build(),
+            subject.seeds);
+    cluster.nodes.add(newNode);
+
+    BrokerIdentity identity = joinAndCutAllPower(newNode);
+    startAllExcept(newNode);
+
+    assertThat(observer.getMember(newNode).identity()).isEqualTo(identity);
+  }
+
+  @Test
+  void declaresStorageLostThatJoinedJustBeforeTotalPowerLossAndWasWiped() {
+    subject.wipeDisk();
+    BrokerIdentity secondDisk = joinAndCutAllPower(subject);
+    subject.wipeDisk();
+
+    cluster.nodes.forEach(GossipNode::startProcess);
     cluster.runSeconds(7);
 
-    assertThat(cluster.nodes).allMatch(node -> node.getService().isLost(unknown));
-    assertOriginalIsNotLost();
+    assertThat(cluster.nodes)
+        .allMatch(node -> node.getService().isLost(original))
+        .allMatch(node -> node.getService().isLost(secondDisk))
+        .noneMatch(node -> node.getService().isLost(subject.getIdentity()));
+  }
+
+  @Test
+  void keepsUnreachableStorageWhoseIdIsTakenThroughAnEmptyTable() {
+    GossipNode duplicate = cluster.addNodeWithSameId(subject);
+    duplicate.seeds = List.of();
+    duplicate.startProcess();
+    cluster.runSeconds(1);
+
+    assertThat(duplicate.getService().isLost(original)).isFalse();
+    cluster.runSeconds(40);
+
+    assertThat(duplicate.getService().isLost(original)).isFalse();
+    assertThat(duplicate.getMetric("gossip_unknown_storages")).isEqualTo(1);
   }
 
   @ParameterizedTest
@@ -186,7 +237,7 @@ class BrokerIdentityTest {
     assertStartIsRefused(replacement, "seglog broker declare-lost 4");
     assertOriginalIsNotLost();
 
-    assertThat(observer.getService().declareLost(4).isSuccess()).isTrue();
+    assertThat(declareLost(original).isSuccess()).isTrue();
     cluster.awaitAll(node -> node.getService().isLost(original));
     replacement.startProcess();
 
@@ -198,7 +249,7 @@ class BrokerIdentityTest {
   void keepsRemovedMemberOutDespiteStaleHints() {
     GossipNode stale = cluster.nodes.get(5);
     stale.machine.killProcess();
-    observer.getService().removeMember(4);
+    observer.getService().removeMember(original, _ -> {});
     cluster.runSeconds(2);
     assertThat(subject.refusal).hasMessageContaining("removed from the cluster");
 
@@ -211,10 +262,8 @@ class BrokerIdentityTest {
   }
 
   @Test
-  void rejectsDeclareLostOfUnknownOrLocalBroker() {
-    assertThat(observer.getService().declareLost(77).hasErrorCode(ErrorCode.UNKNOWN_BROKER))
-        .isTrue();
-    assertThat(observer.getService().declareLost(3).hasErrorCode(ErrorCode.INVALID_REQUEST))
+  void rejectsDeclareLostOfLocalBroker() {
+    assertThat(declareLost(observer.getIdentity()).hasErrorCode(ErrorCode.INVALID_REQUEST))
         .isTrue();
   }
 
@@ -225,6 +274,29 @@ class BrokerIdentityTest {
 
     assertStartIsRefused(subject, "every seed belongs to another cluster");
     assertThat(observer.getService().isLost(original)).isFalse();
+  }
+
+  private Result<Empty> declareLost(BrokerIdentity broker) {
+    return cluster.simulator.awaitResult(
+        callback -> observer.getService().declareLost(broker, callback));
+  }
+
+  private BrokerIdentity joinAndCutAllPower(GossipNode node) {
+    node.startProcess();
+    cluster.simulator.runUntil(node.getService()::isReady, Duration.ofSeconds(5));
+    cutAllPower();
+    return node.getIdentity();
+  }
+
+  private void cutAllPower() {
+    cluster.nodes.forEach(node -> node.machine.cutPower(UnsyncedDataPolicy.DROP_ALL));
+  }
+
+  private void startAllExcept(GossipNode absentNode) {
+    cluster.nodes.stream()
+        .filter(node -> !node.equals(absentNode))
+        .forEach(GossipNode::startProcess);
+    cluster.runSeconds(7);
   }
 
   private void assertStartIsRefused(GossipNode node, String expectedMessage) {

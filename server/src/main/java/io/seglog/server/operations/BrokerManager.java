@@ -5,6 +5,7 @@ import io.seglog.membership.gossip.MembershipService;
 import io.seglog.metadata.state.ReplicaSet;
 import io.seglog.protocol.OperatorMethods;
 import io.seglog.protocol.Result;
+import io.seglog.protocol.message.BrokerIdentity;
 import io.seglog.protocol.message.BrokerState;
 import io.seglog.protocol.message.BrokerStatus;
 import io.seglog.protocol.message.ClusterHealth;
@@ -28,19 +29,44 @@ record BrokerManager(
   void manageBroker(ManageBrokerRequest request, Consumer<Result<ManageBrokerResponse>> callback) {
     int brokerId = request.getBrokerId();
     Member member = membership.findMember(brokerId);
-    if (member == null) {
-      callback.accept(BrokerCaller.createUnknownBrokerResult(brokerId));
-      return;
+    if (request.getAction() == ManageBrokerRequest.Action.DECLARE_LOST
+        && request.hasStorageId()
+        && (member == null || member.identity().getStorageId() != request.getStorageId())) {
+      membership.declareLost(
+          BrokerIdentity.newBuilder()
+              .setBrokerId(brokerId)
+              .setStorageId(request.getStorageId())
+              .build(),
+          reportCompletion(callback));
+    } else if (member == null) {
+      manageFormerMember(request, callback);
+    } else {
+      manageMember(request, member, callback);
     }
+  }
+
+  /** Repeats a removal, whose reply may have been lost or which may be on too few disks. */
+  private void manageFormerMember(
+      ManageBrokerRequest request, Consumer<Result<ManageBrokerResponse>> callback) {
+    boolean isExclusion =
+        request.getAction() == ManageBrokerRequest.Action.DECOMMISSION
+            || request.getAction() == ManageBrokerRequest.Action.DECLARE_LOST;
+    membership
+        .findRemovedStorage(request.getBrokerId())
+        .filter(_ -> isExclusion)
+        .ifPresentOrElse(
+            storage -> membership.removeMember(storage, reportCompletion(callback)),
+            () -> callback.accept(BrokerCaller.createUnknownBrokerResult(request.getBrokerId())));
+  }
+
+  private void manageMember(
+      ManageBrokerRequest request, Member member, Consumer<Result<ManageBrokerResponse>> callback) {
+    int brokerId = member.getBrokerId();
     switch (request.getAction()) {
-      case ACTIVATE ->
-          setState(
-              brokerId,
-              BrokerState.ACTIVE,
-              Result.forwardFailure(callback, _ -> callback.accept(COMPLETE)));
+      case ACTIVATE -> setState(brokerId, BrokerState.ACTIVE, reportCompletion(callback));
       case DRAIN -> drainBroker(brokerId, callback);
-      case DECOMMISSION -> decommissionBroker(request, member, deferUntilDurable(callback));
-      case DECLARE_LOST -> deferUntilDurable(callback).accept(declareLost(member));
+      case DECOMMISSION -> decommissionBroker(request, member, callback);
+      case DECLARE_LOST -> declareLost(request, member, callback);
       case ACTION_UNSPECIFIED, UNRECOGNIZED ->
           callback.accept(
               Result.ofFailure(
@@ -48,16 +74,9 @@ record BrokerManager(
     }
   }
 
-  /** Reports completion only after the exclusion is on disk, since nobody repeats it afterwards. */
-  private Consumer<Result<ManageBrokerResponse>> deferUntilDurable(
+  private static <T> Consumer<Result<T>> reportCompletion(
       Consumer<Result<ManageBrokerResponse>> callback) {
-    return result -> {
-      if (result.equals(COMPLETE)) {
-        membership.awaitDurability(saved -> callback.accept(saved.flatMap(_ -> COMPLETE)));
-      } else {
-        callback.accept(result);
-      }
-    };
+    return Result.forwardFailure(callback, _ -> callback.accept(COMPLETE));
   }
 
   private void drainBroker(int brokerId, Consumer<Result<ManageBrokerResponse>> callback) {
@@ -77,16 +96,11 @@ record BrokerManager(
     int brokerId = member.getBrokerId();
     Result<List<Member>> otherMembers = requireOtherMembers(brokerId, ReplicaSet.FULL_SIZE);
     if (membership.isLost(member.identity())) {
-      callback.accept(removeMember(brokerId));
+      membership.removeMember(member.identity(), reportCompletion(callback));
     } else if (otherMembers.isFailure()) {
       callback.accept(Result.ofFailure(otherMembers.getFailure()));
     } else if (caller.isLocal(brokerId)) {
-      // The removal stops the broker, so another one must gossip it.
-      caller.callBroker(
-          otherMembers.getValue().getFirst().getBrokerId(),
-          OperatorMethods.MANAGE_BROKER,
-          request,
-          callback);
+      forwardRequest(request, callback);
     } else {
       setState(
           brokerId,
@@ -94,13 +108,27 @@ record BrokerManager(
           Result.forwardFailure(
               callback,
               status ->
-                  healthService.getHealth(result ->
-                      callback.accept(
-                          result.flatMap(health -> removeIfEmpty(brokerId, status, health))))));
+                  healthService.getHealth(
+                      Result.forwardFailure(
+                          callback, health -> removeIfEmpty(member, status, health, callback)))));
     }
   }
 
-  private Result<ManageBrokerResponse> removeIfEmpty(
+  private void removeIfEmpty(
+      Member member,
+      BrokerStatus status,
+      ClusterHealth health,
+      Consumer<Result<ManageBrokerResponse>> callback) {
+    Result<ManageBrokerResponse> progress =
+        describeDecommissionProgress(member.getBrokerId(), status, health);
+    if (progress.equals(COMPLETE)) {
+      membership.removeMember(member.identity(), reportCompletion(callback));
+    } else {
+      callback.accept(progress);
+    }
+  }
+
+  private static Result<ManageBrokerResponse> describeDecommissionProgress(
       int brokerId, BrokerStatus status, ClusterHealth health) {
     if (!isDrained(status)) {
       return describeDrainProgress(status);
@@ -115,24 +143,39 @@ record BrokerManager(
           "%d segments and %d shard replicas to move"
               .formatted(segmentCount, status.getHostedShardCount()));
     }
-    return removeMember(brokerId);
+    return COMPLETE;
   }
 
-  private Result<ManageBrokerResponse> removeMember(int brokerId) {
-    return membership.removeMember(brokerId).flatMap(_ -> COMPLETE);
-  }
-
-  private Result<ManageBrokerResponse> declareLost(Member member) {
-    if (member.liveness() == Liveness.ALIVE
-        && !member.load().getRefusesSegments()
-        && !membership.isLost(member.identity())) {
+  private void declareLost(
+      ManageBrokerRequest request, Member member, Consumer<Result<ManageBrokerResponse>> callback) {
+    int brokerId = member.getBrokerId();
+    if (member.liveness() == Liveness.ALIVE && !member.load().getRefusesSegments()) {
       // Retryable, because gossip may not have noticed the failure yet.
-      return Result.ofFailure(
-          ErrorCode.REPLICA_UNAVAILABLE,
-          "broker %1$d is running; stop it first, or run: seglog broker decommission %1$d"
-              .formatted(member.getBrokerId()));
+      callback.accept(
+          Result.ofFailure(
+              ErrorCode.REPLICA_UNAVAILABLE,
+              "broker %1$d is running; stop it first, or run: seglog broker decommission %1$d"
+                  .formatted(brokerId)));
+    } else if (caller.isLocal(brokerId)) {
+      forwardRequest(request, callback);
+    } else {
+      membership.declareLost(member.identity(), reportCompletion(callback));
     }
-    return membership.declareLost(member.getBrokerId()).flatMap(_ -> COMPLETE);
+  }
+
+  /** An exclusion stops its broker, so another one must store and gossip it. */
+  private void forwardRequest(
+      ManageBrokerRequest request, Consumer<Result<ManageBrokerResponse>> callback) {
+    Result<List<Member>> otherMembers = requireOtherMembers(request.getBrokerId(), 1);
+    if (otherMembers.isFailure()) {
+      callback.accept(Result.ofFailure(otherMembers.getFailure()));
+    } else {
+      caller.callBroker(
+          otherMembers.getValue().getFirst().getBrokerId(),
+          OperatorMethods.MANAGE_BROKER,
+          request,
+          callback);
+    }
   }
 
   private Result<List<Member>> requireOtherMembers(int brokerId, int minimumCount) {

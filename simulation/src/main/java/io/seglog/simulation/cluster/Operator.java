@@ -95,8 +95,8 @@ public final class Operator {
   }
 
   /**
-   * An exclusion names the disk that the answering broker knew, and is at first stored only there.
-   * It must be repeated if either disk was replaced at that time, as the health report then says.
+   * An exclusion names the disk that the answering broker knew. It must be repeated if that disk
+   * was being replaced, as the health report then says.
    */
   private void repeatExclusionIfListed(SimulatedBroker broker) {
     for (SimulatedBroker other : cluster.getBrokers()) {

@@ -1,0 +1,124 @@
+package io.seglog.membership.gossip;
+
+import io.seglog.protocol.Result;
+import io.seglog.protocol.message.ErrorCode;
+import io.seglog.protocol.message.GossipState;
+import io.seglog.protocol.message.MemberRecord;
+import io.seglog.protocol.message.SyncGossipStateResponse;
+import io.seglog.runtime.Address;
+import io.seglog.runtime.rpc.RpcCall;
+import io.seglog.runtime.rpc.RpcNode;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.TimeUnit;
+import java.util.function.IntConsumer;
+import java.util.stream.Stream;
+
+/**
+ * Writes state to the hint files of a few other brokers. Gossip alone would leave it in memory for
+ * a while, where a power loss erases it, or on one disk, which may be rolled back.
+ */
+final class StateReplicator {
+  private static final int MAX_RECEIVER_COUNT = 4;
+  private static final int TARGET_COPY_COUNT = 2;
+
+  /** Limits the wait for further copies after the first, since a receiver may have just failed. */
+  private static final long EXTRA_COPY_TIMEOUT_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
+
+  private final LocalMember local;
+  private final MemberTable table;
+  private final StateMerger merger;
+  private final HintStore hints;
+  private final RpcNode rpcNode;
+
+  StateReplicator(
+      LocalMember local, MemberTable table, StateMerger merger, HintStore hints, RpcNode rpcNode) {
+    this.local = local;
+    this.table = table;
+    this.merger = merger;
+    this.hints = hints;
+    this.rpcNode = rpcNode;
+    rpcNode.registerMethod(GossipMethods.STORE_GOSSIP_STATE, this::answerRequest);
+  }
+
+  /**
+   * Sends {@code state} to ALIVE members and, if they are too few, to {@code extraAddresses}.
+   * Reports the number of other brokers that have made it durable.
+   */
+  void replicateState(GossipState state, List<Address> extraAddresses, IntConsumer callback) {
+    Stream<Address> memberAddresses =
+        table
+            .getAliveIds()
+            .sampleIds(MAX_RECEIVER_COUNT, rpcNode.getEnvironment().random())
+            .stream()
+            .map(brokerId -> table.getEntry(brokerId).getAddress());
+    List<Address> addresses =
+        Stream.concat(memberAddresses, extraAddresses.stream())
+            .distinct()
+            .limit(MAX_RECEIVER_COUNT)
+            .toList();
+    var attempt = new Attempt(addresses.size(), callback);
+    attempt.finishIfComplete();
+    for (Address address : addresses) {
+      GossipMethods.callOnNewChannel(
+          rpcNode, address, GossipMethods.STORE_GOSSIP_STATE, state, attempt::handleResult);
+    }
+  }
+
+  /** The response has each local record that conflicts with a member of the request. */
+  private void answerRequest(RpcCall<GossipState, SyncGossipStateResponse> call) {
+    GossipState state = call.getRequest();
+    if (!GossipCodec.isValidState(state)) {
+      call.sendFailure(ErrorCode.INVALID_REQUEST, "request has an item with an invalid field");
+      return;
+    }
+    // A sender that has not joined cannot gossip these.
+    state.getLostStoragesList().forEach(lost -> merger.mergeLostStorage(lost, /* isRumor= */ true));
+    merger.mergeSyncedState(state);
+    var response = SyncGossipStateResponse.newBuilder().setResponder(local.getIdentity());
+    for (MemberRecord record : state.getMembersList()) {
+      MemberEntry entry = table.findEntry(record.getIdentity().getBrokerId());
+      if (entry != null && !entry.hasIdentity(record.getIdentity())) {
+        response.getStateBuilder().addMembers(entry.toRecord());
+      }
+    }
+    hints.awaitDurability(result -> call.sendResult(result.map(_ -> response.build())));
+  }
+
+  private final class Attempt {
+    private final IntConsumer callback;
+    private final Set<Integer> holderIds = new HashSet<>();
+    private int pendingCallCount;
+    private boolean finished;
+
+    Attempt(int callCount, IntConsumer callback) {
+      pendingCallCount = callCount;
+      this.callback = callback;
+    }
+
+    void handleResult(Result<SyncGossipStateResponse> result) {
+      pendingCallCount--;
+      var responder = result.flatMap(merger::mergeResponse);
+      // Two addresses may be aliases of each other, or of the local one.
+      if (responder.isSuccess() && responder.getValue().getBrokerId() != local.getBrokerId()) {
+        holderIds.add(responder.getValue().getBrokerId());
+        rpcNode.getEnvironment().eventLoop().schedule(EXTRA_COPY_TIMEOUT_NANOS, this::reportCopies);
+      }
+      finishIfComplete();
+    }
+
+    void finishIfComplete() {
+      if (pendingCallCount == 0 || holderIds.size() >= TARGET_COPY_COUNT) {
+        reportCopies();
+      }
+    }
+
+    private void reportCopies() {
+      if (!finished) {
+        finished = true;
+        callback.accept(holderIds.size());
+      }
+    }
+  }
+}
