@@ -1,5 +1,6 @@
 package io.seglog.metadata.hosting;
 
+import io.seglog.protocol.message.BrokerIdentity;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
@@ -159,7 +160,9 @@ class ShardFailoverTest {
     assertThat(status.getProblem()).contains("brokers [1] restarted", "declare-lost");
     assertThat(cluster.brokers.get(1).shardHost.isCaughtUp()).isFalse();
 
-    assertThat(survivor.membership.declareLost(2).isSuccess()).isTrue();
+    BrokerIdentity lostBroker = cluster.brokers.get(2).membership.getLocalMember().identity();
+Result<Empty> result = cluster.simulator.awaitResult(callback -> survivor.membership.declareLost(lostBroker, callback));
+assertThat(result.isSuccess()).isTrue();
     cluster.commitCommands(0, 1);
   }
 

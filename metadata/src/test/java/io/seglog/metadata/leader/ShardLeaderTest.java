@@ -243,7 +243,7 @@ class ShardLeaderTest {
   private void declareLost(TestBroker broker) {
     broker.machine.killProcess();
     cluster.runForSeconds(20);
-    cluster.getShardLeader().membership.declareLost(broker.getBrokerId());
+    cluster.getShardLeader().membership.declareLost(broker.identity, _ -> {});
     cluster.runForSeconds(1);
   }
 }
