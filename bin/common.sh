@@ -58,16 +58,25 @@ build_module() {
   ) 9<"$SEGLOG_HOME/pom.xml"
 }
 
-# Usage: run_main MODULE [JVM_OPTION]... MAIN_CLASS [ARGUMENT]...
-run_main() {
-  local module=$1 class_path="$SEGLOG_HOME/lib/*"
-  shift
+# Finds the JDK, builds module $1 if necessary, and sets class_path.
+prepare_java() {
   find_jdk
+  class_path="$SEGLOG_HOME/lib/*"
   if [[ -e "$SEGLOG_HOME/pom.xml" ]]; then
-    build_module "$module"
-    class_path="$SEGLOG_HOME/$module/target/*:$SEGLOG_HOME/$module/target/lib/*"
+    build_module "$1"
+    class_path="$SEGLOG_HOME/$1/target/*:$SEGLOG_HOME/$1/target/lib/*"
   fi
+}
+
+# Replaces the shell with the JVM that prepare_java has found.
+run_java() {
   # shellcheck disable=SC2086 # SEGLOG_JAVA_OPTIONS holds several options.
   exec "$JAVA_HOME/bin/java" --enable-native-access=ALL-UNNAMED --sun-misc-unsafe-memory-access=allow \
     -Dio.netty.leakDetection.level=disabled "-Dseglog.home=$SEGLOG_HOME" -cp "$class_path" ${SEGLOG_JAVA_OPTIONS:-} "$@"
+}
+
+# Usage: run_main MODULE [JVM_OPTION]... MAIN_CLASS [ARGUMENT]...
+run_main() {
+  prepare_java "$1"
+  run_java "${@:2}"
 }

@@ -23,6 +23,7 @@
         <include>seglog-certificates</include>
         <include>common.sh</include>
         <include>broker.jvm-options</include>
+        <include>class-archive.sh</include>
       </includes>
     </fileSet>
     <fileSet>
