@@ -54,8 +54,10 @@ final class KafkaAdapter {
   }
 
   /** Starts serving {@code connection}, and releases {@code firstFrame}. */
-  ConnectionHandler adoptConnection(Connection connection, ByteBuf firstFrame) {
+  ConnectionHandler adoptConnection(
+      Connection connection, ByteBuf firstFrame, Runnable closeListener) {
     var handler = new KafkaConnection(environment, connection, registry, memoryBytes);
+    handler.addCloseListener(closeListener);
     connectionInitializer.accept(handler);
     try {
       handler.onFrame(firstFrame);

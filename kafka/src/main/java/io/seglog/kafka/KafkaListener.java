@@ -6,6 +6,7 @@ import io.seglog.protocol.message.Failure;
 import io.seglog.runtime.Cancellable;
 import io.seglog.runtime.Connection;
 import io.seglog.runtime.ConnectionHandler;
+import io.seglog.runtime.ConnectionLimiter;
 import io.seglog.runtime.rpc.RpcAcceptor;
 import org.jspecify.annotations.Nullable;
 
@@ -15,13 +16,15 @@ import org.jspecify.annotations.Nullable;
  */
 public final class KafkaListener {
   private final BrokerServices broker;
+  private final ConnectionLimiter limiter;
 
   /** Element i is confined to data loop i. */
   private final @Nullable KafkaAdapter[] adapters;
 
   private int nextLoopIndex;
 
-  public KafkaListener(BrokerServices broker) {
+  public KafkaListener(BrokerServices broker, ConnectionLimiter limiter) {
+    this.limiter = limiter;
     this.broker = broker;
     adapters = new KafkaAdapter[broker.dataLoops().size()];
   }
@@ -32,19 +35,28 @@ public final class KafkaListener {
     nextLoopIndex = (loopIndex + 1) % adapters.length;
     Cancellable timeout =
         broker.security() == null ? Cancellable.NONE : limitUnauthenticatedConnection(connection);
+    limiter.beginHandshake(connection);
     return new ConnectionHandler() {
       @Override
       public void onFrame(ByteBuf frame) {
         timeout.cancel();
+        limiter.endHandshake(connection);
+        if (limiter.admitClient() != null) {
+          // The protocol has no refusal for a connection; clients reconnect with a backoff.
+          connection.close();
+          return;
+        }
         ByteBuf firstFrame = frame.copy();
         connection.transferTo(
             broker.dataLoops().get(loopIndex).getEventLoop(),
-            moved -> getAdapter(loopIndex).adoptConnection(moved, firstFrame));
+            moved ->
+                getAdapter(loopIndex).adoptConnection(moved, firstFrame, limiter::releaseClient));
       }
 
       @Override
       public void onClose(Failure cause) {
         timeout.cancel();
+        limiter.endHandshake(connection);
       }
     };
   }

@@ -22,8 +22,9 @@ public final class MetadataSettings {
           "metadata.state.bytes",
           "8GiB",
           "1KiB",
-          "Memory for topics and ranges, divided among the shards that a broker hosts. A shard"
-              + " refuses new ones beyond its share, and committed offsets beyond half of it.");
+          "Memory for topics, ranges, segments and producer state, divided among the shards that a"
+              + " broker hosts. A shard refuses new topics beyond its share, and committed offsets"
+              + " beyond half of it.");
   public static final Setting<Integer> SHARD_MAX_RANGES =
       Setting.ofInteger(
           "metadata.shard.max.ranges",

@@ -12,6 +12,7 @@ import io.seglog.runtime.Address;
 import io.seglog.runtime.config.Setting;
 import io.seglog.runtime.config.Settings;
 import io.seglog.runtime.config.SettingsFile;
+import io.seglog.runtime.system.SystemHost;
 import io.seglog.security.SecuritySettings;
 import io.seglog.storage.StorageSettings;
 import java.io.IOException;
@@ -61,7 +62,8 @@ public final class BrokerConfig {
         settings = settings.withValue(directory, file.toAbsolutePath().resolveSibling(path));
       }
     }
-    return MemoryBudgets.applyDefaults(settings, Runtime.getRuntime().maxMemory());
+    return MemoryBudgets.applyDefaults(
+        settings, Runtime.getRuntime().maxMemory(), SystemHost.getMaxDescriptorCount());
   }
 
   /** Throws {@link IllegalArgumentException} for an unknown key or an invalid value. */

@@ -62,6 +62,23 @@ public final class BrokerSettings {
           "Event loops for appends and reads; 0 derives it from cores. Fixed when the data"
               + " directory is formatted.");
 
+  public static final Setting<Integer> MAX_CONNECTIONS =
+      Setting.ofInteger(
+          "connections.max",
+          1_000_000,
+          1,
+          Integer.MAX_VALUE,
+          "Client connections of both protocols. The default is lowered to fit the heap and three"
+              + " quarters of the file descriptor limit.");
+  public static final Setting<Integer> MAX_SUBSCRIPTIONS =
+      Setting.ofInteger(
+          "subscriptions.max",
+          10_000_000,
+          1,
+          Integer.MAX_VALUE,
+          "Subscriptions of native consumers, one per consumer and range, divided among the data"
+              + " loops. The default is lowered to fit the heap.");
+
   public static final List<Setting<?>> REQUIRED = List.of(BROKER_ID, CLUSTER_ID, DATA_DIRECTORY);
   public static final List<Setting<?>> ALL =
       List.of(
@@ -77,7 +94,9 @@ public final class BrokerSettings {
           RACK,
           SEEDS,
           CORE_COUNT,
-          DATA_LOOP_COUNT);
+          DATA_LOOP_COUNT,
+          MAX_CONNECTIONS,
+          MAX_SUBSCRIPTIONS);
 
   private BrokerSettings() {}
 

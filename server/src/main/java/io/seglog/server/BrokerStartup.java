@@ -7,6 +7,7 @@ import io.seglog.protocol.Result;
 import io.seglog.protocol.message.ErrorCode;
 import io.seglog.runtime.Address;
 import io.seglog.runtime.Connection;
+import io.seglog.runtime.ConnectionLimiter;
 import io.seglog.runtime.Disk;
 import io.seglog.runtime.Environment;
 import io.seglog.runtime.FanOut;
@@ -107,12 +108,16 @@ final class BrokerStartup {
     LoadBalancer.startBalancing(broker);
     var nodesByService = new ArrayList<RpcNode>(List.of(broker.controlLoop().rpc()));
     broker.dataLoops().forEach(dataLoop -> nodesByService.add(dataLoop.context().rpc()));
+    var limiter =
+        new ConnectionLimiter(
+            settings.getValue(BrokerSettings.MAX_CONNECTIONS), controlEnvironment.metrics());
     var acceptor =
         new RpcAcceptor(
             controlEnvironment.eventLoop(),
             broker.context().clusterId(),
             nodesByService,
-            createAuthenticatorFactory(broker));
+            createAuthenticatorFactory(broker),
+            limiter);
     Address address = BrokerConfig.getListenAddress(settings, BrokerSettings.PORT);
     try {
       // Unlike controlEnvironment, the loop's own environment has TLS if security is on.
@@ -120,7 +125,7 @@ final class BrokerStartup {
       network.listen(address, acceptor::acceptConnection);
       network.listen(
           BrokerConfig.getListenAddress(settings, BrokerSettings.KAFKA_PORT),
-          createKafkaListener(broker)::acceptConnection);
+          createKafkaListener(broker, limiter)::acceptConnection);
       broker.controlLoop().membership().startGossip(address);
     } catch (IOException e) {
       reportFailure(ErrorCode.INVALID_CONFIG, e);
@@ -129,7 +134,7 @@ final class BrokerStartup {
     callback.accept(Result.ofValue(broker));
   }
 
-  private static KafkaListener createKafkaListener(Broker broker) {
+  private static KafkaListener createKafkaListener(Broker broker, ConnectionLimiter limiter) {
     ControlLoop control = broker.controlLoop();
     List<RangeServices> dataLoops =
         broker.dataLoops().stream()
@@ -144,7 +149,8 @@ final class BrokerStartup {
             control.membership().getShardMap(),
             broker.getEventLoop(),
             control.groups(),
-            broker.context().security()));
+            broker.context().security()),
+        limiter);
   }
 
   private static Function<Connection, PeerAuthenticator> createAuthenticatorFactory(Broker broker) {

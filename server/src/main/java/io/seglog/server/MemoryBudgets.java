@@ -6,6 +6,7 @@ import io.seglog.metadata.MetadataSettings;
 import io.seglog.replication.ReplicationSettings;
 import io.seglog.runtime.config.Setting;
 import io.seglog.runtime.config.Settings;
+import io.seglog.security.SecuritySettings;
 import io.seglog.storage.StorageSettings;
 import java.util.List;
 
@@ -36,26 +37,44 @@ final class MemoryBudgets {
           new Budget(MetadataSettings.QUEUE_BYTES, 32, Kind.BUFFERS),
           new Budget(MetadataSettings.CACHE_BYTES, 64, Kind.BUFFERS));
 
+  private static final int CONNECTION_SIZE_BYTES = 3 << 10;
+  private static final int TLS_CONNECTION_SIZE_BYTES = 16 << 10;
+  private static final int SUBSCRIPTION_SIZE_BYTES = 128;
+
   private MemoryBudgets() {}
 
   /** Returns {@code settings} with a value for each budget that it does not set. */
-  static Settings applyDefaults(Settings settings, long maxHeapBytes) {
+  static Settings applyDefaults(Settings settings, long maxHeapBytes, long maxDescriptorCount) {
     Settings result = settings;
     for (Budget budget : BUDGETS) {
-      if (!settings.valuesByKey().containsKey(budget.setting.key())) {
-        long shareBytes = maxHeapBytes / budget.heapDivisor;
-        long limitBytes =
-            switch (budget.kind) {
-              case BUFFERS -> Long.highestOneBit(shareBytes);
-              case BUFFERS_PER_LOOP ->
-                  Long.highestOneBit(shareBytes / BrokerConfig.getDataLoopCount(settings));
-              case STATE -> shareBytes;
-            };
-        result =
-            result.withValue(
-                budget.setting, Math.min(settings.getValue(budget.setting), limitBytes));
-      }
+
+      long shareBytes = maxHeapBytes / budget.heapDivisor;
+      long limitBytes =
+          switch (budget.kind) {
+            case BUFFERS -> Long.highestOneBit(shareBytes);
+            case BUFFERS_PER_LOOP ->
+                Long.highestOneBit(shareBytes / BrokerConfig.getDataLoopCount(settings));
+            case STATE -> shareBytes;
+          };
+      result = limitDefault(result, budget.setting, limitBytes);
     }
-    return result;
+    int connectionSizeBytes =
+        settings.getValue(SecuritySettings.DIRECTORY).isEmpty()
+            ? CONNECTION_SIZE_BYTES
+            : TLS_CONNECTION_SIZE_BYTES;
+    result =
+        limitDefault(
+            result,
+            BrokerSettings.MAX_CONNECTIONS,
+            Math.min(maxHeapBytes / 4 / connectionSizeBytes, maxDescriptorCount / 4 * 3));
+    return limitDefault(
+        result, BrokerSettings.MAX_SUBSCRIPTIONS, maxHeapBytes / 8 / SUBSCRIPTION_SIZE_BYTES);
+  }
+
+  private static Settings limitDefault(
+      Settings settings, Setting<? extends Number> setting, long limit) {
+    return settings.valuesByKey().containsKey(setting.key())
+        ? settings
+        : settings.withValue(setting, Math.min(settings.getValue(setting).longValue(), limit));
   }
 }

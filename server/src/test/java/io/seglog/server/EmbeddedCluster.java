@@ -19,6 +19,7 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.TimeUnit;
+import java.util.function.UnaryOperator;
 
 /** Three brokers in the test's JVM, with real sockets and files and two data loops each. */
 public final class EmbeddedCluster implements AutoCloseable {
@@ -30,8 +31,13 @@ public final class EmbeddedCluster implements AutoCloseable {
   private final List<Throwable> fatalErrors = new CopyOnWriteArrayList<>();
 
   public EmbeddedCluster(Path directory) throws IOException {
+    this(directory, UnaryOperator.identity());
+  }
+
+  public EmbeddedCluster(Path directory, UnaryOperator<Settings> overrides) throws IOException {
     for (int brokerId = 0; brokerId < BROKER_COUNT; brokerId++) {
-      startBroker(brokerId, Files.createDirectories(directory.resolve("broker" + brokerId)));
+      startBroker(
+          brokerId, Files.createDirectories(directory.resolve("broker" + brokerId)), overrides);
     }
     try (SeglogClient client = createClient()) {
       client.getAdmin().initializeCluster(SHARD_COUNT, BROKER_COUNT).join();
@@ -63,7 +69,8 @@ public final class EmbeddedCluster implements AutoCloseable {
     assertThat(fatalErrors).isEmpty();
   }
 
-  private void startBroker(int brokerId, Path dataDirectory) throws IOException {
+  private void startBroker(int brokerId, Path dataDirectory, UnaryOperator<Settings> overrides)
+      throws IOException {
     addresses.add(new Address("127.0.0.1", findFreePort()));
     Settings settings =
         BrokerConfig.validateSettings(
@@ -81,7 +88,8 @@ public final class EmbeddedCluster implements AutoCloseable {
     var host = new SystemHost(fatalErrors::add);
     hosts.add(host);
     var startup = new CompletableFuture<Result<Broker>>();
-    Broker.start(host, new FileSystemDisk(dataDirectory), settings, startup::complete);
+    Broker.start(
+        host, new FileSystemDisk(dataDirectory), overrides.apply(settings), startup::complete);
     assertThat(startup.orTimeout(1, TimeUnit.MINUTES).join()).matches(Result::isSuccess);
   }
 

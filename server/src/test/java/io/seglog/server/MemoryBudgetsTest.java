@@ -14,7 +14,9 @@ class MemoryBudgetsTest {
   void dividesPerLoopBudgetsAmongTheDataLoops() {
     Settings settings =
         MemoryBudgets.applyDefaults(
-            Settings.DEFAULTS.withValue(BrokerSettings.DATA_LOOP_COUNT, 16), HEAP_BYTES);
+            Settings.DEFAULTS.withValue(BrokerSettings.DATA_LOOP_COUNT, 16),
+            HEAP_BYTES,
+            Long.MAX_VALUE);
 
     assertThat(16 * settings.getValue(ReplicationSettings.PRODUCER_STATE_BYTES))
         .isLessThan(HEAP_BYTES / 2);
@@ -25,9 +27,22 @@ class MemoryBudgetsTest {
     Settings settings =
         MemoryBudgets.applyDefaults(
             Settings.DEFAULTS.withValue(ReplicationSettings.RANGE_STATE_BYTES, HEAP_BYTES),
-            HEAP_BYTES);
+            HEAP_BYTES,
+            Long.MAX_VALUE);
 
     assertThat(settings.getValue(ReplicationSettings.RANGE_STATE_BYTES)).isEqualTo(HEAP_BYTES);
     assertThat(settings.getValue(MetadataSettings.STATE_BYTES)).isLessThan(HEAP_BYTES / 2);
+  }
+
+  @Test
+  void limitsConnectionsByHeapAndByFileDescriptors() {
+    assertThat(
+            MemoryBudgets.applyDefaults(Settings.DEFAULTS, 128 << 20, 100_000)
+                .getValue(BrokerSettings.MAX_CONNECTIONS))
+        .isBetween(10_000, 20_000);
+    assertThat(
+            MemoryBudgets.applyDefaults(Settings.DEFAULTS, HEAP_BYTES, 4096)
+                .getValue(BrokerSettings.MAX_CONNECTIONS))
+        .isEqualTo(3072);
   }
 }

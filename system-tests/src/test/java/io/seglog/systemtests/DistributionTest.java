@@ -1,12 +1,12 @@
 package io.seglog.systemtests;
 
-import org.junit.jupiter.api.BeforeEach;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.seglog.cli.launcher.Ports;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -16,26 +16,32 @@ class DistributionTest {
 
   private Path home;
 
-@BeforeEach void unpackArchive() throws IOException { home = Files.createDirectory(directory.resolve("seglog home"));
+  @BeforeEach
+  void unpackArchive() throws IOException {
+    home = Files.createDirectory(directory.resolve("seglog home"));
     try (var archives =
         Files.newDirectoryStream(Programs.HOME.resolve("distribution/target"), "*.tar.gz")) {
       runScript(home, "tar --strip-components=1 -xzf \"$0\"", archives.iterator().next());
-    } }
+    }
+  }
 
-@Test
-void createsUsableClassArchiveDespiteConcurrentAndInterruptedRuns() {
-String script = """
-    export SEGLOG_JAVA_OPTIONS=-Xshare:on XDG_CACHE_HOME=$PWD/cache SEGLOG_BOOTSTRAP=127.0.0.1:$0
-    for seconds in 0.8 1.0 1.2 1.4 1.6 1.8; do timeout $seconds bin/seglog broker list 2>&1 & done
-    wait
-    until compgen -G 'cache/seglog/broker-*.jsa' >/dev/null; do bin/seglog broker list --timeout 1s 2>/dev/null; done
-    bin/seglog broker list --timeout 10ms 2>/dev/null
-    echo "status=$?"
-    """;
+  @Test
+  void createsUsableClassArchiveDespiteConcurrentAndInterruptedRuns() {
+    String script =
+        """
+        export SEGLOG_JAVA_OPTIONS=-Xshare:on XDG_CACHE_HOME=$PWD/cache SEGLOG_BOOTSTRAP=127.0.0.1:$0
+        for seconds in 0.8 1.0 1.2 1.4 1.6 1.8; do timeout $seconds bin/seglog broker list 2>&1 & done
+        wait
+        until compgen -G 'cache/seglog/broker-*.jsa' >/dev/null; do bin/seglog broker list --timeout 1s 2>/dev/null; done
+        bin/seglog broker list --timeout 10ms 2>/dev/null
+        echo "status=$?"
+        """;
 
-assertThat(runScript(home, script, Ports.findFreeBasePort(1))).isEqualTo("status=75\n"); }
+    assertThat(runScript(home, script, Ports.findFreeBasePort(1))).isEqualTo("status=75\n");
+  }
 
-@Test void runsClusterFromPathWithSpace() {
+  @Test
+  void runsClusterFromPathWithSpace() {
     try {
       runScript(
           home,

@@ -1,7 +1,7 @@
 package io.seglog.cli.launcher;
 
 import com.sun.management.OperatingSystemMXBean;
-import com.sun.management.UnixOperatingSystemMXBean;
+import io.seglog.runtime.system.SystemHost;
 import java.io.IOException;
 import java.lang.management.ManagementFactory;
 import java.nio.file.Files;
@@ -24,9 +24,7 @@ record HostCapacity(
     return new HostCapacity(
         Math.min(
             system.getTotalMemorySize(), readKernelLimit("/proc/meminfo", "MemAvailable:") << 10),
-        system instanceof UnixOperatingSystemMXBean unix
-            ? unix.getMaxFileDescriptorCount()
-            : UNLIMITED,
+        Math.min(SystemHost.getMaxDescriptorCount(), UNLIMITED),
         readKernelLimit("/proc/sys/fs/file-max", ""));
   }
 

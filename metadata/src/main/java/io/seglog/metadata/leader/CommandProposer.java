@@ -41,6 +41,11 @@ final class CommandProposer {
     return scheduler.getQueuedBytes(operationClass);
   }
 
+  /** Returns the highest version that every member applies. */
+  int getCommandVersion() {
+    return Math.clamp(group.getCommonCommandVersion(), 1, ShardState.COMMAND_VERSION);
+  }
+
   void proposeCommand(
       OperationClass operationClass, Command command, Consumer<Result<Reply>> callback) {
     scheduler.addItem(
@@ -55,9 +60,9 @@ final class CommandProposer {
   private void proposeBatch(List<Proposal> proposals, Runnable onDone) {
     var batch =
         CommandBatch.newBuilder()
-            .setVersion(Math.clamp(group.getCommonCommandVersion(), 1, ShardState.COMMAND_VERSION))
+            .setVersion(getCommandVersion())
             .setTimeMillis(context.getEpochMillis())
-            .setMaxRangeCount(context.capacity().computeMaxRangeCount(topics.listTopics().size()))
+            .setMaxRangeCount(context.capacity().computeMaxRangeCount(topics))
             .setMaxHistoryEntryCount(context.capacity().computeMaxHistoryEntryCount())
             .setMaxOffsetBytes(context.capacity().computeMaxOffsetBytes());
     proposals.forEach(proposal -> batch.addCommands(proposal.command()));

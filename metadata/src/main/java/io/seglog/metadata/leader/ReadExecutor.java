@@ -29,12 +29,18 @@ final class ReadExecutor {
   private final ShardGroup<?> group;
   private final ShardState state;
   private final RangeLeaderAssigner assigner;
+  private final RangeBudget budget;
   private final BatchScheduler<Read> scheduler;
   private final LongAdder readCount;
   private boolean closed;
 
   ReadExecutor(
-      ShardContext context, ShardGroup<?> group, ShardState state, RangeLeaderAssigner assigner) {
+      ShardContext context,
+      ShardGroup<?> group,
+      ShardState state,
+      RangeLeaderAssigner assigner,
+      RangeBudget budget) {
+    this.budget = budget;
     this.group = group;
     this.state = state;
     this.assigner = assigner;
@@ -130,7 +136,10 @@ final class ReadExecutor {
                               .build()
                               .toByteString())));
     } else {
-      read.complete(state.executeRead(read.operation()).map(OperationResult::toByteString));
+      read.complete(
+          state
+              .executeRead(read.operation())
+              .map(result -> budget.addRestrictions(read.operation(), result).toByteString()));
     }
   }
 

@@ -1,6 +1,7 @@
 package io.seglog.metadata.leader;
 
 import io.seglog.metadata.MetadataSettings;
+import io.seglog.metadata.state.TopicTable;
 import io.seglog.runtime.config.Settings;
 import java.util.function.IntSupplier;
 
@@ -28,9 +29,20 @@ final class ShardCapacity {
     this.hostedShardCount = hostedShardCount;
   }
 
-  long computeMaxRangeCount(int topicCount) {
-    return Math.clamp(
-        (computeShareBytes() - topicCount * TOPIC_SIZE_BYTES) / RANGE_SIZE_BYTES, 0, maxRangeCount);
+  long computeMaxRangeCount(TopicTable topics) {
+    long freeBytes =
+        computeShareBytes() - computeTopicBytes(topics) - topics.getRangeMemory().getTotalBytes();
+    return Math.clamp(freeBytes / RANGE_SIZE_BYTES, 0, maxRangeCount);
+  }
+
+  /**
+   * Returns the limit on segments, and on producer state. It includes a quarter of the share that
+   * no topic can take, so a shard that refuses topics still accepts appends.
+   */
+  long computeRangeBudgetBytes(TopicTable topics) {
+    long shareBytes = computeShareBytes();
+    long usedBytes = computeTopicBytes(topics) + topics.getRangeCount() * RANGE_SIZE_BYTES;
+    return shareBytes / 4 + Math.max(0, shareBytes - usedBytes);
   }
 
   long computeMaxOffsetBytes() {
@@ -40,6 +52,10 @@ final class ShardCapacity {
   /** Lets the three request histories together take a quarter of the share. */
   long computeMaxHistoryEntryCount() {
     return Math.max(1, computeShareBytes() / 4 / (3 * HISTORY_ENTRY_SIZE_BYTES));
+  }
+
+  private static long computeTopicBytes(TopicTable topics) {
+    return topics.listTopics().size() * TOPIC_SIZE_BYTES;
   }
 
   private long computeShareBytes() {

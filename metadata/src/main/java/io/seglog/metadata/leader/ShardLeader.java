@@ -35,6 +35,7 @@ final class ShardLeader {
   private final ShardGroup<List<Result<Reply>>> group;
   private final CommandProposer proposer;
   private final RangeLeaderAssigner assigner;
+  private final RangeBudget budget;
   private final ReadExecutor reads;
   private final ShardMaintenance maintenance;
   private final LongAdder overloadCount;
@@ -44,8 +45,9 @@ final class ShardLeader {
     this.group = group;
     proposer = new CommandProposer(context, group, state.getTopics());
     assigner = new RangeLeaderAssigner(context, proposer);
-    reads = new ReadExecutor(context, group, state, assigner);
-    maintenance = new ShardMaintenance(context, state, proposer);
+    budget = new RangeBudget(context, state.getTopics());
+    reads = new ReadExecutor(context, group, state, assigner, budget);
+    maintenance = new ShardMaintenance(context, state, proposer, budget);
     overloadCount =
         context.registerCounter(
             "shard_overload_refusals", "Operations refused by a full queue of a shard leader.");
@@ -113,7 +115,7 @@ final class ShardLeader {
     proposer.proposeCommand(
         operationClass,
         command.getValue().build(),
-        result -> response.encodeOutcome(index, result, Reply::buildResult));
+        result -> response.encodeOutcome(index, result, reply -> budget.addRestrictions(operation, reply.buildResult())));
   }
 
   /** Adds the inputs that only the leader has, so that every member applies the same ones. */
@@ -128,11 +130,15 @@ final class ShardLeader {
         AlterTopic alter = operation.getAlterTopic();
         yield addTopicInputs(command, alter.getConfigChangesList(), alter.getRangeCount());
       }
-      case SEAL_AND_OPEN -> {
-        List<BrokerIdentity> successor = operation.getSealAndOpen().getSuccessorReplicasList();
-        yield Result.ofValue(
-            command.setSuccessorIsLost(successor.stream().anyMatch(this::mayBeLost)));
-      }
+      case SEAL_AND_OPEN ->
+          budget
+              .admitCommand(
+                  operation.getSealAndOpen(), proposer.getQueuedBytes(OperationClass.SEAL))
+              .map(request ->
+                  command
+                      .setOperation(operation.toBuilder().setSealAndOpen(request))
+                      .setSuccessorIsLost(
+                          request.getSuccessorReplicasList().stream().anyMatch(this::mayBeLost)));
       default -> Result.ofValue(command);
     };
   }

@@ -29,9 +29,11 @@ final class ShardMaintenance implements ShardListener {
   private final RetentionScheduler retention;
   private final RecoveryBackstop backstop;
   private final RepairPlanner repairPlanner;
+  private final ProducerStateEvictor evictor;
   private final Cancellable timer;
 
-  ShardMaintenance(ShardContext context, ShardState state, CommandProposer proposer) {
+  ShardMaintenance(
+      ShardContext context, ShardState state, CommandProposer proposer, RangeBudget budget) {
     changeNotices =
         ReplicaBatcher.ofNotices(
             context,
@@ -46,6 +48,7 @@ final class ShardMaintenance implements ShardListener {
     retention = new RetentionScheduler(context, proposer);
     backstop = new RecoveryBackstop(context, state.getTopics());
     repairPlanner = new RepairPlanner(context, state.getTopics());
+    evictor = new ProducerStateEvictor(context, state.getTopics(), budget, proposer);
     for (Topic topic : state.getTopics().listTopics()) {
       retention.scheduleTopic(topic.getId(), state.computeExpiryMillis(topic));
       if (topic.isDeleting()) {
@@ -109,5 +112,6 @@ final class ShardMaintenance implements ShardListener {
     retention.proposeDueTopics();
     backstop.runTick();
     repairPlanner.runTick();
+    evictor.runTick();
   }
 }

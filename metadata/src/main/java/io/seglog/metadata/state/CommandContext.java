@@ -10,6 +10,7 @@ record CommandContext(
     long maxRangeCount,
     long maxOffsetBytes,
     long maxHistoryEntryCount,
+    RangeMemory rangeMemory,
     ShardListener listener) {
   Consumer<SegmentInfo> createDeletionReporter(RangeId rangeId) {
     return segment -> listener.onSegmentDeleted(rangeId, segment);

@@ -21,6 +21,12 @@ import org.jspecify.annotations.Nullable;
 
 /** The state of one range. A range that never opened a segment is this object alone. */
 public final class Range {
+  /**
+   * Idle time after which producer state may be evicted to free memory. It is five times the
+   * default delivery timeout of the native and the Kafka producer.
+   */
+  public static final int MIN_PRODUCER_RETENTION_SECONDS = 600;
+
   private int epoch;
   private int leaderId;
   private long startOffset;
@@ -60,6 +66,14 @@ public final class Range {
   /** Returns whether the range has no active segment. */
   public boolean isIdle() {
     return activeSegment == null;
+  }
+
+  public int getSealedSegmentCount() {
+    return chain == null ? 0 : chain.getSegmentCount();
+  }
+
+  public int getProducerStateBytes() {
+    return producerState.size();
   }
 
   Optional<SegmentInfo> findActiveSegment() {
@@ -142,8 +156,12 @@ public final class Range {
       advanceStartOffset(chain.getBaseOffset(1), onDeleted);
     }
     if (getProducerStateExpiryMillis() <= timeMillis) {
-      producerState = ByteString.EMPTY;
+      clearProducerState();
     }
+  }
+
+  void clearProducerState() {
+    producerState = ByteString.EMPTY;
   }
 
   /** Returns the segments that {@code request} selects, without regard to its limit. */

@@ -12,6 +12,7 @@ import io.seglog.protocol.message.SegmentInfo;
 import io.seglog.protocol.message.SegmentKey;
 import io.seglog.protocol.message.TrimRange;
 import io.seglog.protocol.message.UpdateReplica;
+import io.seglog.protocol.message.shard.EvictProducerState;
 import io.seglog.protocol.message.shard.MoveLeaders;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -41,6 +42,10 @@ final class RangeCommands {
     }
     List<BrokerIdentity> successor = request.getSuccessorReplicasList();
     String openError = successor.isEmpty() ? null : validateOpen(topic, range, successorIsLost);
+    if (openError != null && !request.hasSeal()) {
+      return Result.ofFailure(ErrorCode.RANGE_UNAVAILABLE, "range " + rangeId + ": " + openError);
+    }
+    context.rangeMemory().removeRange(range);
     if (request.hasSeal()) {
       range.sealSegment(
           storages,
@@ -48,8 +53,6 @@ final class RangeCommands {
           context.timeMillis(),
           context.createDeletionReporter(rangeId));
       reportIfIncomplete(request.getSeal().getCompleteReplicaMask(), context);
-    } else if (openError != null) {
-      return Result.ofFailure(ErrorCode.RANGE_UNAVAILABLE, "range " + rangeId + ": " + openError);
     }
     if (successor.isEmpty()) {
       range.startIdleEpoch(request.getIdleLeaderId());
@@ -59,6 +62,7 @@ final class RangeCommands {
       range.startActiveEpoch(storages, successor, context.timeMillis());
       context.listener().onSegmentOpened(successor.getFirst());
     }
+    context.rangeMemory().addRange(range);
     topic.incrementVersion();
     context.reportRangeExpiry(topic, rangeId.index());
     return reply;
@@ -74,7 +78,13 @@ final class RangeCommands {
               .formatted(trim.getStartOffset(), range.getSealedEndOffset(), rangeId));
     }
     if (trim.getStartOffset() > range.getStartOffset()) {
-      range.advanceStartOffset(trim.getStartOffset(), context.createDeletionReporter(rangeId));
+      context
+          .rangeMemory()
+          .updateRange(
+              range,
+              () ->
+                  range.advanceStartOffset(
+                      trim.getStartOffset(), context.createDeletionReporter(rangeId)));
       context.reportRangeChange(topic, rangeId.index());
     }
     return Result.ofValue(
@@ -95,6 +105,17 @@ final class RangeCommands {
     return Reply.EMPTY;
   }
 
+  static Result<Reply> evictProducerState(
+      Topic topic, EvictProducerState request, CommandContext context) {
+    for (EvictProducerState.IdleRange idleRange : request.getRangesList()) {
+      Range range = topic.getRange(idleRange.getRangeIndex());
+      if (range.isIdle() && range.getEpoch() == idleRange.getExpectedEpoch()) {
+        context.rangeMemory().updateRange(range, range::clearProducerState);
+      }
+    }
+    return Reply.EMPTY;
+  }
+
   static void updateReplica(Topic topic, UpdateReplica update, CommandContext context) {
     SegmentKey key = update.getReplica().getSegment();
     SegmentChain chain = topic.getRange(key.getRange().getIndex()).getChain();
@@ -110,10 +131,12 @@ final class RangeCommands {
     for (int index = 0; index < topic.getRangeCount(); index++) {
       Range range = topic.getRange(index);
       long oldStartOffset = range.getStartOffset();
-      range.applyRetention(
-          topic.getConfig(),
-          context.timeMillis(),
-          context.createDeletionReporter(topic.getId().getRangeId(index)));
+      var onDeleted = context.createDeletionReporter(topic.getId().getRangeId(index));
+      context
+          .rangeMemory()
+          .updateRange(
+              range,
+              () -> range.applyRetention(topic.getConfig(), context.timeMillis(), onDeleted));
       if (range.getStartOffset() != oldStartOffset) {
         context.reportRangeChange(topic, index);
       }

@@ -34,7 +34,10 @@ import java.util.Optional;
 /** The replicated state of one shard. Equal sequences of commands give equal snapshots. */
 public final class ShardState {
   /** The highest version of {@link CommandBatch} that this release applies. */
-  public static final int COMMAND_VERSION = 1;
+  public static final int COMMAND_VERSION = 2;
+
+  /** The first version with {@code EvictProducerState}. */
+  public static final int EVICTION_COMMAND_VERSION = 2;
 
   /** The answer to a delete until its topic is removed. The requester retries. */
   public static final Failure DELETE_PENDING =
@@ -74,6 +77,7 @@ public final class ShardState {
             batch.getMaxRangeCount(),
             batch.getMaxOffsetBytes(),
             batch.getMaxHistoryEntryCount(),
+            topics.getRangeMemory(),
             listener);
     var results = new ArrayList<Result<Reply>>(batch.getCommandsCount());
     batch.getCommandsList().forEach(command -> results.add(applyCommand(command, context)));
@@ -164,6 +168,12 @@ public final class ShardState {
           topics
               .resolveTopic(command.getApplyRetention())
               .flatMap(topic -> applyRetention(topic, context));
+      case EVICT_PRODUCER_STATE ->
+          topics
+              .resolveTopic(command.getEvictProducerState().getTopicId())
+              .flatMap(topic ->
+                  RangeCommands.evictProducerState(
+                      topic, command.getEvictProducerState(), context));
       case KIND_NOT_SET -> throw new MalformedDataException("command kind is unknown");
     };
   }

@@ -39,6 +39,7 @@ public final class TopicTable {
   private final Map<TopicId, Topic> topicsById = new HashMap<>();
   private final int[] epochFloors = new int[EPOCH_FLOOR_COUNT];
   private final StorageTable storages;
+  private final RangeMemory rangeMemory = new RangeMemory();
   private long rangeCount;
 
   TopicTable(int shardId, ShardRecord record) {
@@ -61,6 +62,10 @@ public final class TopicTable {
 
   public long getRangeCount() {
     return rangeCount;
+  }
+
+  public RangeMemory getRangeMemory() {
+    return rangeMemory;
   }
 
   public Result<Topic> resolveTopic(LookupTopic lookup) {
@@ -139,6 +144,9 @@ public final class TopicTable {
     topicsByName.put(topic.getName(), topic);
     topicsById.put(topic.getId(), topic);
     rangeCount += topic.getRangeCount();
+    for (int index = 0; index < topic.getRangeCount(); index++) {
+      rangeMemory.addRange(topic.getRange(index));
+    }
     return topic;
   }
 
@@ -153,6 +161,7 @@ public final class TopicTable {
     rangeCount -= topic.getRangeCount();
     int floorIndex = getFloorIndex(topic.getId());
     for (int index = 0; index < topic.getRangeCount(); index++) {
+      rangeMemory.removeRange(topic.getRange(index));
       epochFloors[floorIndex] =
           Math.max(epochFloors[floorIndex], topic.getRange(index).getEpoch() + 1);
     }

@@ -1,10 +1,10 @@
 package io.seglog.metadata.hosting;
 
-import io.seglog.protocol.message.BrokerIdentity;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
 import io.seglog.protocol.Result;
+import io.seglog.protocol.message.BrokerIdentity;
 import io.seglog.protocol.message.Empty;
 import io.seglog.protocol.message.ErrorCode;
 import io.seglog.protocol.message.raft.ShardReplicaStatus;
@@ -161,8 +161,10 @@ class ShardFailoverTest {
     assertThat(cluster.brokers.get(1).shardHost.isCaughtUp()).isFalse();
 
     BrokerIdentity lostBroker = cluster.brokers.get(2).membership.getLocalMember().identity();
-Result<Empty> result = cluster.simulator.awaitResult(callback -> survivor.membership.declareLost(lostBroker, callback));
-assertThat(result.isSuccess()).isTrue();
+    Result<Empty> result =
+        cluster.simulator.awaitResult(
+            callback -> survivor.membership.declareLost(lostBroker, callback));
+    assertThat(result.isSuccess()).isTrue();
     cluster.commitCommands(0, 1);
   }
 

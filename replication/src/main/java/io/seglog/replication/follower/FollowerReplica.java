@@ -1,6 +1,7 @@
 package io.seglog.replication.follower;
 
 import com.google.protobuf.InvalidProtocolBufferException;
+import io.seglog.metadata.state.Range;
 import io.seglog.protocol.BatchView;
 import io.seglog.protocol.MalformedDataException;
 import io.seglog.protocol.SegmentId;
@@ -78,7 +79,7 @@ final class FollowerReplica {
     // The leader admits more producers than its limit only by evicting idle ones, so do the same.
     if (producerCount > previousCount
         && producerCount % ProducerSnapshots.MAX_PRODUCER_COUNT == 0) {
-      producers.evictIdleProducers(nowSeconds - ProducerSnapshots.MIN_RETENTION_SECONDS);
+      producers.evictIdleProducers(nowSeconds - Range.MIN_PRODUCER_RETENTION_SECONDS);
     }
     return stored.appendBatch(batch);
   }

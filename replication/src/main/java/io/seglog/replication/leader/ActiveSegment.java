@@ -86,7 +86,7 @@ final class ActiveSegment {
             : ProducerSnapshots.restoreTable(state, context.getSeconds());
     openedAtNanos = context.getNanoTime();
     liveReplicaMask = (1 << info.getReplicasCount()) - 1;
-    applyConfig(state.getConfig());
+    applyLimits(state);
     var request = OpenReplica.newBuilder().setRange(rangeId.toKey()).setState(state).build();
     firstLink = links.getFirst();
     firstSlot = firstLink.openSlot(this, request);
@@ -131,7 +131,9 @@ final class ActiveSegment {
     return Integer.bitCount(liveReplicaMask) - (pipeline.isStoreWritable() ? 0 : 1) >= QUORUM_SIZE;
   }
 
-  void applyConfig(TopicConfig config) {
+  void applyLimits(RangeState state) {
+    producers.setShardLimit(state.getMaxProducerCount());
+    TopicConfig config = state.getConfig();
     maxSizeBytes = config.getSegmentBytes();
     maxBatchBytes = config.getMaxBatchBytes();
   }
@@ -242,7 +244,7 @@ final class ActiveSegment {
 
   private boolean exceedsSizeLimit(long newSizeBytes) {
     return newSizeBytes > maxSizeBytes
-        && (!context.admission().isAtSegmentLimit()
+        && (!range.isAtSegmentLimit()
             || newSizeBytes > TopicConfigs.DEFAULT_CONFIG.getSegmentBytes());
   }
 

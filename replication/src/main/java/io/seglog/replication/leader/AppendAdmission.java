@@ -4,9 +4,9 @@ import io.seglog.protocol.BatchView;
 import io.seglog.protocol.Failures;
 import io.seglog.protocol.message.ErrorCode;
 import io.seglog.protocol.message.Failure;
+import io.seglog.protocol.message.RangeState;
 import io.seglog.replication.ReplicationSettings;
 import io.seglog.replication.peer.PeerContext;
-import io.seglog.replication.producer.ProducerSnapshots;
 import io.seglog.replication.producer.ProducerTable;
 import io.seglog.replication.producer.SequenceStatus;
 import io.seglog.storage.SegmentStore;
@@ -98,11 +98,13 @@ final class AppendAdmission {
   }
 
   /**
-   * Returns whether the store holds so many replicas that segments must reach the default size or
-   * age. A topic with tiny segments would otherwise fill the heap long before the disk.
+   * Returns whether the store or the shard holds so many segments that new ones must reach the
+   * default size or age. A topic with tiny segments would otherwise fill the heap long before the
+   * disk.
    */
-  boolean isAtSegmentLimit() {
-    return store.getSegmentCount() >= MAX_SEGMENTS_PER_RANGE * maxRangeCount;
+  boolean isAtSegmentLimit(RangeState state) {
+    return state.getRequiresFullSegments()
+        || store.getSegmentCount() >= MAX_SEGMENTS_PER_RANGE * maxRangeCount;
   }
 
   void releaseQueuedBytes(int sizeBytes) {
@@ -111,8 +113,7 @@ final class AppendAdmission {
 
   /** Returns whether a new producer of this range would be refused. */
   boolean isAtProducerLimit(ProducerTable producers) {
-    return producerCount >= maxProducerCount
-        || producers.getProducerCount() >= ProducerSnapshots.MAX_PRODUCER_COUNT;
+    return producerCount >= maxProducerCount || producers.isFull();
   }
 
   /** Corrects the count of entries in all tables, which otherwise only grows. */

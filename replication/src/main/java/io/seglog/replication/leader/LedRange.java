@@ -185,9 +185,12 @@ final class LedRange implements LeaderRange {
         : state.hasActiveSegment() && state.getEpoch() == epoch;
   }
 
+  boolean isAtSegmentLimit() {
+    return context.admission().isAtSegmentLimit(state);
+  }
+
   long getMaxSegmentAgeNanos() {
-    long minAgeMillis =
-        context.admission().isAtSegmentLimit() ? TopicConfigs.DEFAULT_CONFIG.getSegmentMillis() : 0;
+    long minAgeMillis = isAtSegmentLimit() ? TopicConfigs.DEFAULT_CONFIG.getSegmentMillis() : 0;
     return TimeUnit.MILLISECONDS.toNanos(
         Math.max(minAgeMillis, state.getConfig().getSegmentMillis()));
   }
@@ -514,7 +517,7 @@ final class LedRange implements LeaderRange {
         && result.getValue().getStartOffset() >= state.getStartOffset()) {
       setState(result.getValue());
       if (segment != null) {
-        segment.applyConfig(state.getConfig());
+        segment.applyLimits(state);
       }
     }
   }

@@ -1,6 +1,6 @@
 package io.seglog.replication.leader;
 
-import io.seglog.replication.producer.ProducerSnapshots;
+import io.seglog.metadata.state.Range;
 import io.seglog.replication.producer.ProducerTable;
 import java.util.concurrent.TimeUnit;
 
@@ -8,7 +8,7 @@ import java.util.concurrent.TimeUnit;
 record ProducerExpiry(long expiryNanos) {
   /** If {@code atLimit} is set, it also evicts those that are past the minimum retention. */
   void evictExpiredProducers(ProducerTable producers, boolean atLimit, int nowSeconds) {
-    int maxSeconds = atLimit ? ProducerSnapshots.MIN_RETENTION_SECONDS : Integer.MAX_VALUE;
+    int maxSeconds = atLimit ? Range.MIN_PRODUCER_RETENTION_SECONDS : Integer.MAX_VALUE;
     producers.evictIdleProducers(
         nowSeconds - Math.clamp(TimeUnit.NANOSECONDS.toSeconds(expiryNanos), 1, maxSeconds));
   }

@@ -17,11 +17,7 @@ public final class ProducerSnapshots {
   /** Limit on the producers of one range, which keeps a snapshot near 1 MiB. */
   public static final int MAX_PRODUCER_COUNT = 16_384;
 
-  /**
-   * Idle time after which a producer may be evicted to admit a new one. It is five times the
-   * default delivery timeout of the native and the Kafka producer.
-   */
-  public static final int MIN_RETENTION_SECONDS = 600;
+  
 
   /** An entry has at most 121 bytes, so each length prefix is one byte. */
   private static final int MAX_ENTRY_BYTES = 127;

@@ -43,10 +43,24 @@ public final class ProducerTable {
   private int indexMask;
 
   private int producerCount;
+  private int maxProducerCount = ProducerSnapshots.MAX_PRODUCER_COUNT;
   private boolean incomplete;
 
   public int getProducerCount() {
     return producerCount;
+  }
+
+  /** Returns whether the range must admit no new producer. */
+  public boolean isFull() {
+    return producerCount >= maxProducerCount;
+  }
+
+  /** Applies the shard's limit on new producers, which is 0 if it has none. */
+  public void setShardLimit(int producerLimit) {
+    maxProducerCount =
+        producerLimit == 0
+            ? ProducerSnapshots.MAX_PRODUCER_COUNT
+            : Math.min(producerLimit, ProducerSnapshots.MAX_PRODUCER_COUNT);
   }
 
   /** Classifies a batch without changing the table. */

@@ -39,7 +39,8 @@ public final class MessageBatcher {
     return frame;
   }
 
-  private void sendFrame() {
+  /** Sends the entries so far, which makes them count toward the limit on connection memory. */
+  public void sendFrame() {
     ByteBuf completeFrame = frame;
     if (completeFrame != null) {
       frame = null;

@@ -14,7 +14,9 @@ import io.seglog.protocol.message.SaslMessage;
 import io.seglog.runtime.Cancellable;
 import io.seglog.runtime.Connection;
 import io.seglog.runtime.ConnectionHandler;
+import io.seglog.runtime.ConnectionLimiter;
 import io.seglog.runtime.EventLoop;
+import io.seglog.runtime.metrics.Metrics;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
@@ -30,10 +32,16 @@ public final class RpcAcceptor {
   private final String clusterId;
   private final List<RpcNode> nodesByService;
   private final Function<Connection, PeerAuthenticator> authenticatorFactory;
+  private final ConnectionLimiter limiter;
 
-  /** Creates an acceptor without authentication, for a listener on {@code eventLoop}. */
+  /** Creates an acceptor without authentication or limits, for a listener on {@code eventLoop}. */
   public RpcAcceptor(EventLoop eventLoop, String clusterId, List<RpcNode> nodesByService) {
-    this(eventLoop, clusterId, nodesByService, _ -> PeerAuthenticator.NONE);
+    this(
+        eventLoop,
+        clusterId,
+        nodesByService,
+        _ -> PeerAuthenticator.NONE,
+        new ConnectionLimiter(Integer.MAX_VALUE, new Metrics()));
   }
 
   /** {@code authenticatorFactory} is called at the first frame of each connection. */
@@ -41,7 +49,9 @@ public final class RpcAcceptor {
       EventLoop eventLoop,
       String clusterId,
       List<RpcNode> nodesByService,
-      Function<Connection, PeerAuthenticator> authenticatorFactory) {
+      Function<Connection, PeerAuthenticator> authenticatorFactory,
+      ConnectionLimiter limiter) {
+    this.limiter = limiter;
     this.authenticatorFactory = authenticatorFactory;
     this.eventLoop = eventLoop;
     this.clusterId = clusterId;
@@ -61,6 +71,7 @@ public final class RpcAcceptor {
     Handshake(Connection connection) {
       this.connection = connection;
       timer = eventLoop.schedule(HANDSHAKE_TIMEOUT_NANOS, connection::close);
+      limiter.beginHandshake(connection);
     }
 
     @Override
@@ -86,7 +97,12 @@ public final class RpcAcceptor {
 
     @Override
     public void onClose(Failure cause) {
+      endHandshake();
+    }
+
+    private void endHandshake() {
       timer.cancel();
+      limiter.endHandshake(connection);
     }
 
     private void handleHello(PeerAuthenticator peer, Hello hello) {
@@ -112,13 +128,21 @@ public final class RpcAcceptor {
     }
 
     private void openChannel(Hello hello, Consumer<RpcChannel> initializer) {
-      timer.cancel();
+      endHandshake();
+      Failure refusal = hello.hasBroker() ? null : limiter.admitClient();
+      if (refusal != null) {
+        refuseConnection(refusal);
+        return;
+      }
       RpcNode node = nodesByService.get(hello.getService());
       connection.setMaxFrameBytes(Frames.MAX_SIZE_BYTES);
       connection.transferTo(
           node.getEnvironment().eventLoop(),
           moved -> {
             RpcChannel channel = node.trackChannel(new RpcChannel(node, hello, _ -> moved));
+            if (!hello.hasBroker()) {
+              channel.addCloseListener(_ -> limiter.releaseClient());
+            }
             initializer.accept(channel);
             return channel.getConnectionHandler();
           });

@@ -69,6 +69,14 @@ final class FrameAssembler {
     return bufferedBytes;
   }
 
+  /** Returns the buffered bytes, and the consumed part of the receive buffer that they retain. */
+  int getRetainedBytes() {
+    ByteBuf firstChunk = chunks.peekFirst();
+    return firstChunk == null
+        ? 0
+        : bufferedBytes + firstChunk.capacity() - firstChunk.readableBytes();
+  }
+
   void discardChunks() {
     chunks.forEach(ByteBuf::release);
     chunks.clear();

@@ -150,6 +150,10 @@ final class NettyConnection extends ChannelInboundHandlerAdapter implements Conn
         flushRequested = true;
         eventLoop.execute(flushTask);
       }
+      if (memoryAccount != null && memoryAccount.account.isMemoryScarce()) {
+        // One iteration may write to thousands of connections before the first of them is flushed.
+        channel.flush();
+      }
       reportMemoryUsage();
     }
   }
@@ -376,42 +380,43 @@ final class NettyConnection extends ChannelInboundHandlerAdapter implements Conn
     eventLoop.execute(() -> requireNonNull(handler).onClose(Failures.create(code, message)));
   }
 
-  private final class MemoryAccount implements ConnectionMemory.Holder {
+  private final class MemoryAccount {
     private static final long RECHECK_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
 
-    private final ConnectionMemory memory;
-    private long reportedBytes;
+    private final ConnectionMemory.Account account;
     private boolean recheckScheduled;
 
     MemoryAccount(ConnectionMemory memory) {
-      this.memory = memory;
+      account = memory.openAccount(this::evictConnection);
     }
 
     void updateUsage() {
-      long usedBytes =
-          closed
-              ? 0
-              : (assembler.getBufferedBytes() + getUnsentBytes())
-                  & -ConnectionMemory.GRANULARITY_BYTES;
-      if (usedBytes != reportedBytes) {
-        reportedBytes = usedBytes;
-        memory.setUsedBytes(this, usedBytes);
+      if (closed) {
+        account.close();
+      } else {
+        account.setUsedBytes(getHeldBytes());
       }
       // No event reports that the socket has taken the remainder of a flush.
-      if (reportedBytes > 0 && !recheckScheduled && !flushRequested && getUnsentBytes() > 0) {
+      if (account.getUsedBytes() > 0
+          && !recheckScheduled
+          && !flushRequested
+          && getUnsentBytes() > 0) {
         recheckScheduled = true;
         eventLoop.schedule(RECHECK_DELAY_NANOS, () -> runOnCurrentLoop(this::recheckUsage));
       }
     }
 
-    @Override
-    public void evictConnection() {
+    private long getHeldBytes() {
+      return assembler.getRetainedBytes() + getUnsentBytes();
+    }
+
+    private void evictConnection() {
       runOnCurrentLoop(() -> {
         LOG.warn(
             "closing the connection to {}: connection buffers are at their limit, and it holds the"
                 + " most, bufferedBytes={}",
             remoteAddress,
-            reportedBytes);
+            getHeldBytes());
         close();
       });
     }

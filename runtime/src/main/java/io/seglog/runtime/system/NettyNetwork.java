@@ -149,8 +149,8 @@ final class NettyNetwork implements Network {
     if (tls != null) {
       tls.secureAcceptedChannel(channel, connection.getRemoteAddress());
     }
-    connection.attachChannel(channel);
     connection.limitMemory(connectionMemory);
+    connection.attachChannel(channel);
     connection.setHandler(acceptor.apply(connection));
   }
 

@@ -1,11 +1,13 @@
 package io.seglog.runtime.system;
 
+import com.sun.management.UnixOperatingSystemMXBean;
 import io.netty.buffer.ByteBufAllocator;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import io.seglog.protocol.Frames;
 import io.seglog.runtime.Environment;
 import io.seglog.runtime.Host;
 import io.seglog.runtime.metrics.Metrics;
+import java.lang.management.ManagementFactory;
 import java.security.SecureRandom;
 import java.time.Duration;
 import java.util.List;
@@ -23,6 +25,7 @@ public final class SystemHost implements Host, AutoCloseable {
   private static final long CLOSE_TIMEOUT_SECONDS = 5;
   private static final long WORKER_IDLE_TIMEOUT_SECONDS = 30;
   private static final int SEED_SIZE_BYTES = 32;
+  private static final long MIN_CONNECTION_MEMORY_BYTES = Frames.MAX_SIZE_BYTES + (1L << 20);
 
   private final Consumer<Throwable> fatalErrorHandler;
   private final Metrics metrics = new Metrics();
@@ -35,7 +38,9 @@ public final class SystemHost implements Host, AutoCloseable {
   /** Creates a host that reports each uncaught exception to {@code fatalErrorHandler}. */
   public SystemHost(Consumer<Throwable> fatalErrorHandler) {
     // The JVM's limit on direct memory defaults to the maximum heap size.
-    this(fatalErrorHandler, Math.max(Frames.MAX_SIZE_BYTES, Runtime.getRuntime().maxMemory() / 4));
+    this(
+        fatalErrorHandler,
+        Math.max(MIN_CONNECTION_MEMORY_BYTES, Runtime.getRuntime().maxMemory() / 4));
   }
 
   SystemHost(Consumer<Throwable> fatalErrorHandler, long connectionMemoryBytes) {
@@ -43,6 +48,13 @@ public final class SystemHost implements Host, AutoCloseable {
     this.fatalErrorHandler = fatalErrorHandler;
     resolver = new HostResolver(createWorker("seglog-resolver"));
     handshakeWorker = createWorker("seglog-tls");
+  }
+
+  /** Returns the limit of this process on open file descriptors. */
+  public static long getMaxDescriptorCount() {
+    return ManagementFactory.getOperatingSystemMXBean() instanceof UnixOperatingSystemMXBean unix
+        ? unix.getMaxFileDescriptorCount()
+        : Long.MAX_VALUE;
   }
 
   public Metrics getMetrics() {

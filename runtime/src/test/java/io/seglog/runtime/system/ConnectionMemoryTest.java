@@ -12,6 +12,7 @@ import java.io.DataOutputStream;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.Socket;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
@@ -82,6 +83,23 @@ class ConnectionMemoryTest {
       sendIncompleteFrame(smallSender, MIB);
 
       assertThat(firstClosedPort.get()).isEqualTo(largeSender.getLocalPort());
+    }
+  }
+
+  @Test
+  void evictsOneOfManyPeersWithSmallIncompleteFrames() throws Exception {
+    List<Socket> sockets = new ArrayList<>();
+    try {
+      while (sockets.size() < 200) {
+        sockets.add(openSocket());
+        sendIncompleteFrame(sockets.getLast(), 30 << 10);
+      }
+
+      assertThat(sockets).extracting(Socket::getLocalPort).contains(firstClosedPort.get());
+    } finally {
+      for (Socket socket : sockets) {
+        socket.close();
+      }
     }
   }
 

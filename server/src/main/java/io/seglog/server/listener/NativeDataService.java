@@ -1,5 +1,7 @@
 package io.seglog.server.listener;
 
+import io.seglog.server.BrokerSettings;
+import java.util.concurrent.Semaphore;
 import io.seglog.protocol.MessageType;
 import io.seglog.protocol.frame.SubscriptionFrames;
 import io.seglog.replication.DataLoopContext;
@@ -23,6 +25,7 @@ public final class NativeDataService {
   private final RangeLeaders leaders;
   private final RangeReader reader;
   private final ListenerCounters counters;
+  private final Semaphore subscriptionPermits;
 
   /** Registers the handlers with the loop's {@code RpcNode}. */
   public NativeDataService(DataLoopContext context, RangeLeaders leaders, RangeReader reader) {
@@ -31,6 +34,11 @@ public final class NativeDataService {
     this.reader = reader;
     pushExecutor = new PacedExecutor(context.environment(), PUSH_INTERVAL_NANOS);
     counters = new ListenerCounters(context.environment().metrics());
+    subscriptionPermits =
+        new Semaphore(
+            Math.ceilDiv(
+                context.settings().getValue(BrokerSettings.MAX_SUBSCRIPTIONS),
+                context.loopCount()));
     context
         .rpc()
         .registerMessage(
@@ -54,6 +62,6 @@ public final class NativeDataService {
   }
 
   private SubscriptionSession createSubscriptionSession(RpcChannel channel) {
-    return new SubscriptionSession(context, channel, leaders, reader, counters, pushExecutor);
+    return new SubscriptionSession(context, channel, leaders, reader, counters, pushExecutor, subscriptionPermits);
   }
 }

@@ -1,5 +1,6 @@
 package io.seglog.server.listener;
 
+import java.util.concurrent.Semaphore;
 import io.netty.buffer.ByteBuf;
 import io.seglog.protocol.Failures;
 import io.seglog.protocol.Frames;
@@ -45,6 +46,10 @@ final class SubscriptionSession implements SubscriptionFrames.CommandHandler {
   private final RangeLeaders leaders;
   private final RangeReader reader;
   private final ListenerCounters counters;
+
+  /** Has one permit for each further subscription that the data loop may hold. */
+  private final Semaphore subscriptionPermits;
+
   private final MessageBatcher pushes;
   private final BrokerAnnouncer announcer;
   private final CoalescedTask pushTask;
@@ -65,7 +70,7 @@ final class SubscriptionSession implements SubscriptionFrames.CommandHandler {
       RangeLeaders leaders,
       RangeReader reader,
       ListenerCounters counters,
-      Executor pushExecutor) {
+      Executor pushExecutor, Semaphore subscriptionPermits) { this.subscriptionPermits = subscriptionPermits;
     this.channel = channel;
     this.leaders = leaders;
     this.reader = reader;
@@ -86,11 +91,13 @@ final class SubscriptionSession implements SubscriptionFrames.CommandHandler {
       throw new MalformedDataException("subscriptionId=" + subscriptionId + " is in use");
     }
     if (Math.max(subscriptionsById.size(), runningLoadCount) > MAX_SUBSCRIPTION_COUNT) {
-      subscription.endWithFailure(
-          Failures.createOverloaded(
-              "connection has reached its limit of " + MAX_SUBSCRIPTION_COUNT + " subscriptions",
-              OVERLOAD_RETRY_DELAY_MILLIS));
+      refuseSubscription(
+          subscription,
+          "connection has reached its limit of " + MAX_SUBSCRIPTION_COUNT + " subscriptions");
+    } else if (!subscriptionPermits.tryAcquire()) {
+      refuseSubscription(subscription, "the broker has reached subscriptions.max");
     } else {
+      subscription.holdsPermit = true;
       runningLoadCount++;
       loadAuthorizedRange(rangeId, subscription::handleLoadedRange);
     }
@@ -111,6 +118,10 @@ final class SubscriptionSession implements SubscriptionFrames.CommandHandler {
     }
     creditBytes += grantedBytes;
     pushTask.requestRun();
+  }
+
+  private static void refuseSubscription(Subscription subscription, String message) {
+    subscription.endWithFailure(Failures.createOverloaded(message, OVERLOAD_RETRY_DELAY_MILLIS));
   }
 
   private void loadAuthorizedRange(RangeId rangeId, Consumer<Result<LeaderRange>> callback) {
@@ -156,6 +167,7 @@ final class SubscriptionSession implements SubscriptionFrames.CommandHandler {
     /** Whether the subscription is in one of the queues, or has a read in progress. */
     private boolean scheduled;
 
+    private boolean holdsPermit;
     private boolean ended;
 
     Subscription(int id, long offset) {
@@ -247,6 +259,10 @@ final class SubscriptionSession implements SubscriptionFrames.CommandHandler {
     void cancel() {
       ended = true;
       subscriptionsById.remove(id);
+      if (holdsPermit) {
+        holdsPermit = false;
+        subscriptionPermits.release();
+      }
       if (range != null) {
         range.removeListener(this);
         range = null;

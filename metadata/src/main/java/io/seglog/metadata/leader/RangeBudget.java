@@ -1,0 +1,135 @@
+package io.seglog.metadata.leader;
+
+import io.seglog.metadata.state.Range;
+import io.seglog.metadata.state.RangeMemory;
+import io.seglog.metadata.state.Topic;
+import io.seglog.metadata.state.TopicTable;
+import io.seglog.protocol.Failures;
+import io.seglog.protocol.Result;
+import io.seglog.protocol.message.Operation;
+import io.seglog.protocol.message.OperationResult;
+import io.seglog.protocol.message.RangeKey;
+import io.seglog.protocol.message.SealAndOpen;
+import java.util.concurrent.atomic.LongAdder;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Keeps a shard's segments and producer state within {@link ShardCapacity#computeRangeBudgetBytes}.
+ *
+ * <p>Once either takes half of the budget, range leaders are told to restrict the ranges that hold
+ * more than an equal share of that half. Only at the whole budget does the shard refuse anything.
+ * The leader decides before it proposes, so the members' heap sizes cannot make them diverge.
+ */
+final class RangeBudget {
+  /** Encoded size of a producer with five batches. */
+  private static final int PRODUCER_SIZE_BYTES = 48;
+
+  private static final int MIN_PRODUCER_SHARE = 16;
+  private static final int MIN_SEGMENT_SHARE = 16;
+  private static final int RETRY_DELAY_MILLIS = 1000;
+
+  private final ShardCapacity capacity;
+  private final TopicTable topics;
+  private final RangeMemory memory;
+  private final LongAdder refusalCount;
+
+  RangeBudget(ShardContext context, TopicTable topics) {
+    this.topics = topics;
+    capacity = context.capacity();
+    memory = topics.getRangeMemory();
+    refusalCount =
+        context.registerCounter(
+            "shard_memory_refusals",
+            "Segment openings and seals refused at the limit of metadata.state.bytes.");
+  }
+
+  boolean isProducerStateRestricted() {
+    return memory.getProducerStateBytes() >= computeBudgetBytes() / 2;
+  }
+
+  /**
+   * Returns the command to propose, which lacks the successor if the budget is exhausted.
+   *
+   * @param queuedBytes size of the admitted commands that are not yet proposed
+   */
+  Result<SealAndOpen> admitCommand(SealAndOpen request, long queuedBytes) {
+    Range range = findRange(request.getRange());
+    if (range == null || request.getExpectedEpoch() < range.getEpoch()) {
+      // The command changes nothing, and its proposer needs the reply.
+      return Result.ofValue(request);
+    }
+    long budgetBytes = computeBudgetBytes();
+    long newStateBytes = request.getSeal().getProducerState().size();
+    long growthBytes = newStateBytes - range.getProducerStateBytes();
+    // Sealing without the state would store a retry twice, so the seal waits for an eviction.
+    if (growthBytes > 0
+        && newStateBytes > (long) computeProducerShare() * PRODUCER_SIZE_BYTES
+        && memory.getProducerStateBytes() - range.getProducerStateBytes() + queuedBytes
+            >= budgetBytes) {
+      return refuseCommand(budgetBytes);
+    }
+    if (request.getSuccessorReplicasCount() == 0 || memory.getSegmentBytes() < budgetBytes) {
+      return Result.ofValue(request);
+    }
+    if (!request.hasSeal()) {
+      return refuseCommand(budgetBytes);
+    }
+    return Result.ofValue(
+        request.toBuilder()
+            .setIdleLeaderId(request.getSuccessorReplicas(0).getBrokerId())
+            .clearSuccessorReplicas()
+            .build());
+  }
+
+  /** Adds the current restrictions to the result of {@code operation}, if it is a range's state. */
+  OperationResult addRestrictions(Operation operation, OperationResult result) {
+    if (!result.hasRange() || memory.getTotalBytes() < computeBudgetBytes() / 2) {
+      return result;
+    }
+    Range range =
+        findRange(
+            operation.hasGetRange()
+                ? operation.getGetRange().getRange()
+                : operation.getSealAndOpen().getRange());
+    boolean requiresFullSegments =
+        memory.getSegmentBytes() >= computeBudgetBytes() / 2
+            && range != null
+            && range.getSealedSegmentCount()
+                >= computeShare(RangeMemory.SEALED_SEGMENT_SIZE_BYTES, MIN_SEGMENT_SHARE);
+
+    OperationResult.Builder restricted = result.toBuilder();
+    restricted
+        .getRangeBuilder()
+        .setRequiresFullSegments(requiresFullSegments)
+        .setMaxProducerCount(isProducerStateRestricted() ? computeProducerShare() : 0);
+    return restricted.build();
+  }
+
+  private Result<SealAndOpen> refuseCommand(long budgetBytes) {
+    refusalCount.increment();
+    return Result.ofFailure(
+        Failures.createOverloaded(
+            "the topic's shard holds segmentBytes=%d and producerStateBytes=%d, and metadata.state.bytes leaves %d for each"
+                .formatted(memory.getSegmentBytes(), memory.getProducerStateBytes(), budgetBytes),
+            RETRY_DELAY_MILLIS));
+  }
+
+  private @Nullable Range findRange(RangeKey key) {
+    Result<Topic> topic = topics.resolveTopic(key);
+    return topic.isSuccess() ? topic.getValue().getRange(key.getIndex()) : null;
+  }
+
+  private int computeProducerShare() {
+    return computeShare(PRODUCER_SIZE_BYTES, MIN_PRODUCER_SHARE);
+  }
+
+  /** Returns the items per range with which all ranges together would take half of the budget. */
+  private int computeShare(int itemSizeBytes, int minCount) {
+    long shareBytes = computeBudgetBytes() / 2 / Math.max(1, topics.getRangeCount());
+    return Math.clamp(shareBytes / itemSizeBytes, minCount, Integer.MAX_VALUE);
+  }
+
+  private long computeBudgetBytes() {
+    return capacity.computeRangeBudgetBytes(topics);
+  }
+}

@@ -1,0 +1,65 @@
+package io.seglog.runtime;
+
+import io.seglog.protocol.Failures;
+import io.seglog.protocol.message.Failure;
+import io.seglog.runtime.metrics.Metrics;
+import java.util.LinkedHashSet;
+import java.util.SequencedSet;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.LongAdder;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Bounds the accepted connections of a broker's listeners. Clients above the limit are refused, and
+ * brokers never are. A new connection may be from either, so it displaces the oldest unidentified
+ * one instead of being refused. Confined to the listeners' loop, except for {@link #releaseClient}.
+ */
+public final class ConnectionLimiter {
+  private static final int MIN_HANDSHAKE_RESERVE = 64;
+  private static final int HANDSHAKE_RESERVE_DIVISOR = 8;
+  private static final int RETRY_DELAY_MILLIS = 1000;
+
+  private final int maxClientCount;
+  private final long maxTotalCount;
+  private final SequencedSet<Connection> handshakes = new LinkedHashSet<>();
+  private final AtomicInteger clientCount = new AtomicInteger();
+  private final LongAdder refusalCount;
+
+  public ConnectionLimiter(int maxClientCount, Metrics metrics) {
+    this.maxClientCount = maxClientCount;
+    maxTotalCount =
+        (long) maxClientCount
+            + Math.max(MIN_HANDSHAKE_RESERVE, maxClientCount / HANDSHAKE_RESERVE_DIVISOR);
+    refusalCount =
+        metrics.registerCounter(
+            "refused_connections", "Connections closed at the limit of connections.max.");
+  }
+
+  /** Counts a connection whose peer is not yet known. */
+  public void beginHandshake(Connection connection) {
+    handshakes.add(connection);
+    if (handshakes.size() + clientCount.longValue() > maxTotalCount) {
+      refusalCount.increment();
+      handshakes.removeFirst().close();
+    }
+  }
+
+  public void endHandshake(Connection connection) {
+    handshakes.remove(connection);
+  }
+
+  /** Counts a client until {@link #releaseClient}, or returns why it is refused. */
+  public @Nullable Failure admitClient() {
+    if (clientCount.get() < maxClientCount) {
+      clientCount.incrementAndGet();
+      return null;
+    }
+    refusalCount.increment();
+    return Failures.createOverloaded(
+        "the broker has reached connections.max=" + maxClientCount, RETRY_DELAY_MILLIS);
+  }
+
+  public void releaseClient() {
+    clientCount.decrementAndGet();
+  }
+}

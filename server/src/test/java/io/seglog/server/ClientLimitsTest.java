@@ -1,0 +1,100 @@
+package io.seglog.server;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.seglog.client.SeglogClient;
+import io.seglog.client.common.ClientConfig;
+import io.seglog.client.common.SeglogException;
+import io.seglog.client.common.TopicRange;
+import io.seglog.client.consumer.Consumer;
+import io.seglog.client.consumer.StartPosition;
+import io.seglog.client.producer.ProducerRecord;
+import io.seglog.runtime.config.Setting;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.Socket;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
+@Timeout(120)
+class ClientLimitsTest {
+  private static final Duration LONG_TIMEOUT = Duration.ofMinutes(1);
+
+  @TempDir Path directory;
+  private final List<Socket> sockets = new ArrayList<>();
+
+  @AfterEach
+  void closeSockets() throws IOException {
+    for (Socket socket : sockets) {
+      socket.close();
+    }
+  }
+
+  @Test
+  void refusesClientAboveTheConnectionLimitUntilAnotherCloses() throws IOException {
+    try (EmbeddedCluster cluster = startCluster(BrokerSettings.MAX_CONNECTIONS, 1);
+        var refusedClient =
+            SeglogClient.connect(
+                ClientConfig.of(cluster.getAddress(0).toString())
+                    .withTimeout(Duration.ofSeconds(1)))) {
+      try (SeglogClient firstClient = cluster.createClient()) {
+        firstClient.getAdmin().describeCluster().join();
+
+        assertThatThrownBy(refusedClient.getAdmin().describeCluster()::join)
+            .hasCauseInstanceOf(SeglogException.class);
+      }
+      try (SeglogClient laterClient = cluster.createClient()) {
+        assertThat(laterClient.getAdmin().describeCluster().join().getBrokersCount()).isEqualTo(3);
+      }
+    }
+  }
+
+  @Test
+  void closesOldestSilentConnectionToAdmitNewOne() throws IOException {
+    try (EmbeddedCluster cluster = startCluster(BrokerSettings.MAX_CONNECTIONS, 10);
+        SeglogClient client = cluster.createClient()) {
+      while (sockets.size() < 100) {
+        sockets.add(new Socket(InetAddress.getLoopbackAddress(), cluster.getAddress(0).port()));
+      }
+
+      assertThat(client.getAdmin().describeCluster().join().getBrokersCount()).isEqualTo(3);
+      assertThat(cluster.sumMetric("refused_connections")).isGreaterThanOrEqualTo(26);
+      assertThat(sockets.getFirst().getInputStream().read()).isEqualTo(-1);
+    }
+  }
+
+  @Test
+  void delaysSubscriptionAboveTheLimitUntilAnotherEnds() throws IOException {
+    try (EmbeddedCluster cluster = startCluster(BrokerSettings.MAX_SUBSCRIPTIONS, 1);
+        SeglogClient client = cluster.createClient()) {
+      client.getAdmin().createTopic("t", 1, Map.of()).join();
+      client.createProducer().send(ProducerRecord.of("t", null, new byte[1])).join();
+      Consumer firstConsumer = subscribeConsumer(client);
+      assertThat(firstConsumer.poll(LONG_TIMEOUT)).hasSize(1);
+
+      Consumer secondConsumer = subscribeConsumer(client);
+
+      assertThat(secondConsumer.poll(Duration.ofMillis(500))).isEmpty();
+      firstConsumer.close();
+      assertThat(secondConsumer.poll(LONG_TIMEOUT)).hasSize(1);
+    }
+  }
+
+  private static Consumer subscribeConsumer(SeglogClient client) {
+    Consumer consumer = client.createConsumer();
+    consumer.assign(new TopicRange("t", 0), StartPosition.EARLIEST);
+    return consumer;
+  }
+
+  private EmbeddedCluster startCluster(Setting<Integer> setting, int value) throws IOException {
+    return new EmbeddedCluster(directory, settings -> settings.withValue(setting, value));
+  }
+}
