@@ -4,6 +4,7 @@ import io.seglog.protocol.MalformedDataException;
 import io.seglog.protocol.Result;
 import io.seglog.protocol.message.Empty;
 import io.seglog.protocol.message.ErrorCode;
+import io.seglog.protocol.message.MemberRecord;
 import io.seglog.protocol.message.MembershipHints;
 import io.seglog.runtime.AtomicFile;
 import io.seglog.runtime.Disk;
@@ -12,6 +13,8 @@ import io.seglog.runtime.EventLoop;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
 import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Consumer;
@@ -41,6 +44,7 @@ final class HintStore {
   private final LocalMember local;
   private final StateDigest digest;
   private final LongAdder failureCount;
+  private final Map<Integer, MemberRecord> joiningMembersById = new TreeMap<>();
   private List<Consumer<Result<Empty>>> nextWriteCallbacks = new ArrayList<>();
   private List<Consumer<Result<Empty>>> currentWriteCallbacks = List.of();
   private long savedVersion = UNSAVED_VERSION;
@@ -78,6 +82,11 @@ final class HintStore {
     local.supersedeVersion(hints.getLocalVersion());
   }
 
+  /** Writes {@code record} with the table until the table has a member that supersedes it. */
+  void addJoiningMember(MemberRecord record) {
+    joiningMembersById.put(record.getIdentity().getBrokerId(), record);
+  }
+
   void handleTick() {
     remainingIntervalTicks = Math.max(0, remainingIntervalTicks - 1);
     saveIfDue();
@@ -112,11 +121,24 @@ final class HintStore {
         MIN_INTERVAL_TICKS + digest.table().getSize() / MEMBERS_PER_INTERVAL_TICK;
     MembershipHints hints =
         MembershipHints.newBuilder()
-            .setState(digest.collectState(_ -> true, brokerId -> brokerId != local.getBrokerId()))
+            .setState(collectState())
             .setLocalVersion(local.getEntry().version())
             .setLocalState(local.getPersistentState())
             .build();
     worker.execute(() -> writeHints(hints));
+  }
+
+  private GossipState.Builder collectState() {
+    joiningMembersById.values().removeIf(this::isSuperseded);
+    return digest.collectState(_ -> true, brokerId -> brokerId != local.getBrokerId()).toBuilder()
+        .addAllMembers(joiningMembersById.values());
+  }
+
+  private boolean isSuperseded(MemberRecord joiningMember) {
+    MemberTable table = digest.table();
+    MemberEntry entry = table.findEntry(joiningMember.getIdentity().getBrokerId());
+    return table.isLost(joiningMember.getIdentity())
+        || (entry != null && !table.isLost(entry.member().identity()));
   }
 
   private void writeHints(MembershipHints hints) {

@@ -75,9 +75,10 @@ final class StateReplicator {
     }
     // A sender that has not joined cannot gossip these.
     state.getLostStoragesList().forEach(lost -> merger.mergeLostStorage(lost, /* isRumor= */ true));
-    merger.mergeSyncedState(state);
+
     var response = SyncGossipStateResponse.newBuilder().setResponder(local.getIdentity());
     for (MemberRecord record : state.getMembersList()) {
+      hints.addJoiningMember(record);
       MemberEntry entry = table.findEntry(record.getIdentity().getBrokerId());
       if (entry != null && !entry.hasIdentity(record.getIdentity())) {
         response.getStateBuilder().addMembers(entry.toRecord());

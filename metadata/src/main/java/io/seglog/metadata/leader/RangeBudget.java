@@ -4,8 +4,8 @@ import io.seglog.metadata.state.Range;
 import io.seglog.metadata.state.RangeMemory;
 import io.seglog.metadata.state.Topic;
 import io.seglog.metadata.state.TopicTable;
-import io.seglog.protocol.Failures;
 import io.seglog.protocol.Result;
+import io.seglog.protocol.message.ErrorCode;
 import io.seglog.protocol.message.Operation;
 import io.seglog.protocol.message.OperationResult;
 import io.seglog.protocol.message.RangeKey;
@@ -26,7 +26,6 @@ final class RangeBudget {
 
   private static final int MIN_PRODUCER_SHARE = 16;
   private static final int MIN_SEGMENT_SHARE = 16;
-  private static final int RETRY_DELAY_MILLIS = 1000;
 
   private final ShardCapacity capacity;
   private final TopicTable topics;
@@ -105,13 +104,15 @@ final class RangeBudget {
     return restricted.build();
   }
 
+  /**
+   * A router would retry {@code OVERLOADED} in its queue, and so block the seals of other ranges.
+   */
   private Result<SealAndOpen> refuseCommand(long budgetBytes) {
     refusalCount.increment();
     return Result.ofFailure(
-        Failures.createOverloaded(
-            "the topic's shard holds segmentBytes=%d and producerStateBytes=%d, and metadata.state.bytes leaves %d for each"
-                .formatted(memory.getSegmentBytes(), memory.getProducerStateBytes(), budgetBytes),
-            RETRY_DELAY_MILLIS));
+        ErrorCode.RANGE_UNAVAILABLE,
+        "the topic's shard holds segmentBytes=%d and producerStateBytes=%d, and metadata.state.bytes leaves %d for each"
+            .formatted(memory.getSegmentBytes(), memory.getProducerStateBytes(), budgetBytes));
   }
 
   private @Nullable Range findRange(RangeKey key) {

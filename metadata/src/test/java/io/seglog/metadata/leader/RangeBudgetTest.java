@@ -38,7 +38,7 @@ class RangeBudgetTest {
   void refusesLargeProducerStateUntilIdleStateIsEvicted() {
     sealWithProducerState(0, 20_000);
 
-    assertFailure(sealWithProducerState(1, 8000), ErrorCode.OVERLOADED);
+    assertFailure(sealWithProducerState(1, 8000), ErrorCode.RANGE_UNAVAILABLE);
     assertThat(sealWithProducerState(2, 100).isSuccess()).isTrue();
     cluster.runForSeconds(570);
     assertThat(getRange(0).getProducerState().size()).isEqualTo(20_000);
@@ -73,7 +73,7 @@ class RangeBudgetTest {
     assertThat(state.getSealedEndOffset()).isBetween(380L, 420L);
     assertThat(state.getRequiresFullSegments()).isTrue();
     assertThat(getRange(1).getRequiresFullSegments()).isFalse();
-    assertFailure(openSegment(1), ErrorCode.OVERLOADED);
+    assertFailure(openSegment(1), ErrorCode.RANGE_UNAVAILABLE);
     cluster.executeOperation(buildTrim(topicId.getRangeId(0), 300));
     assertThat(openSegment(1).getValue().hasActiveSegment()).isTrue();
   }
