@@ -4,6 +4,7 @@ import io.seglog.protocol.MalformedDataException;
 import io.seglog.protocol.Result;
 import io.seglog.protocol.message.Empty;
 import io.seglog.protocol.message.ErrorCode;
+import io.seglog.protocol.message.GossipState;
 import io.seglog.protocol.message.MemberRecord;
 import io.seglog.protocol.message.MembershipHints;
 import io.seglog.runtime.AtomicFile;

@@ -1,7 +1,6 @@
 package io.seglog.simulation.cluster;
 
 import io.seglog.client.admin.AdminCore;
-import io.seglog.membership.Member;
 import io.seglog.protocol.Result;
 import io.seglog.protocol.message.BrokerState;
 import io.seglog.protocol.message.ClusterHealth;
@@ -11,10 +10,8 @@ import io.seglog.protocol.message.ManageBrokerResponse;
 import io.seglog.runtime.simulated.Simulator;
 import java.time.Duration;
 import java.util.LinkedHashMap;
-import java.util.LinkedHashSet;
 import java.util.Map;
 import java.util.Optional;
-import java.util.Set;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -29,8 +26,6 @@ public final class Operator {
   private final SimulatedCluster cluster;
   private final AdminCore admin;
   private final Map<SimulatedBroker, String> remainingWorkByBroker = new LinkedHashMap<>();
-
-  private final Set<SimulatedBroker> removedBrokers = new LinkedHashSet<>();
 
   Operator(SimulatedCluster cluster) {
     this.cluster = cluster;
@@ -90,28 +85,8 @@ public final class Operator {
         startAction(broker, ManageBrokerRequest.Action.ACTIVATE);
       }
     }
-    removedBrokers.forEach(this::repeatExclusionIfListed);
-    return remainingWorkByBroker.entrySet().stream().map(Object::toString).findFirst();
-  }
 
-  /**
-   * An exclusion names the disk that the answering broker knew. It must be repeated if that disk
-   * was being replaced, as the health report then says.
-   */
-  private void repeatExclusionIfListed(SimulatedBroker broker) {
-    for (SimulatedBroker other : cluster.getBrokers()) {
-      other
-          .findMembership()
-          .ifPresent(view -> {
-            Member member = view.findMember(broker.getId());
-            if (member != null
-                && !view.isLost(member.identity())
-                && remainingWorkByBroker.putIfAbsent(broker, "is still listed") == null) {
-              cluster.countEvent("repeated_exclusions");
-              sendRequest(broker, ManageBrokerRequest.Action.DECLARE_LOST);
-            }
-          });
-    }
+    return remainingWorkByBroker.entrySet().stream().map(Object::toString).findFirst();
   }
 
   private void sendRequest(SimulatedBroker broker, ManageBrokerRequest.Action action) {
@@ -125,9 +100,7 @@ public final class Operator {
             if (action == ManageBrokerRequest.Action.DECOMMISSION) {
               cluster.removeBroker(broker);
             }
-            if (!cluster.getBrokers().contains(broker)) {
-              removedBrokers.add(broker);
-            }
+
           } else {
             remainingWorkByBroker.put(
                 broker, action + ": " + result.map(ManageBrokerResponse::getRemainingWork));
