@@ -12,7 +12,6 @@ import io.seglog.runtime.Address;
 import io.seglog.runtime.config.Setting;
 import io.seglog.runtime.config.Settings;
 import io.seglog.runtime.config.SettingsFile;
-import io.seglog.runtime.system.SystemHost;
 import io.seglog.security.SecuritySettings;
 import io.seglog.storage.StorageSettings;
 import java.io.IOException;
@@ -62,8 +61,7 @@ public final class BrokerConfig {
         settings = settings.withValue(directory, file.toAbsolutePath().resolveSibling(path));
       }
     }
-    return MemoryBudgets.applyDefaults(
-        settings, Runtime.getRuntime().maxMemory(), SystemHost.getMaxDescriptorCount());
+    return settings;
   }
 
   /** Throws {@link IllegalArgumentException} for an unknown key or an invalid value. */

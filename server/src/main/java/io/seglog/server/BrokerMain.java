@@ -2,6 +2,7 @@ package io.seglog.server;
 
 import io.seglog.membership.gossip.MembershipRefusedException;
 import io.seglog.protocol.Result;
+import io.seglog.runtime.Disk;
 import io.seglog.runtime.config.Settings;
 import io.seglog.runtime.system.FileSystemDisk;
 import io.seglog.runtime.system.SystemHost;
@@ -40,7 +41,11 @@ public final class BrokerMain {
       try (var disk =
           new FileSystemDisk(Path.of(settings.getValue(BrokerSettings.DATA_DIRECTORY)))) {
         var startup = new CompletableFuture<Result<Broker>>();
-        Broker.start(new SystemHost(BrokerMain::haltAfterError), disk, settings, startup::complete);
+        Broker.start(
+            new SystemHost(BrokerMain::haltAfterError),
+            disk,
+            applyHostDefaults(settings, disk),
+            startup::complete);
         Result<Broker> result = startup.join();
         if (result.isFailure()) {
           haltWithMessage(EXIT_FAILURE, result.getFailure().getMessage());
@@ -70,6 +75,13 @@ public final class BrokerMain {
   @SuppressWarnings("ThreadPriorityCheck") // Only latency depends on it.
   private static void lowerThreadPriority() {
     Thread.currentThread().setPriority(Thread.MIN_PRIORITY);
+  }
+
+  private static Settings applyHostDefaults(Settings settings, Disk disk) throws IOException {
+    return MemoryBudgets.applyDefaults(
+        IdentityFile.applyDataLoopCount(disk, settings),
+        Runtime.getRuntime().maxMemory(),
+        SystemHost.getMaxDescriptorCount());
   }
 
   private static void stopBroker(Broker broker) {

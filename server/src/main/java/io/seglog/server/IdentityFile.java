@@ -4,10 +4,12 @@ import io.seglog.protocol.MalformedDataException;
 import io.seglog.protocol.message.StorageIdentity;
 import io.seglog.runtime.AtomicFile;
 import io.seglog.runtime.Disk;
+import io.seglog.runtime.config.Settings;
 import java.io.IOException;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /** Ties a data directory to one broker of one cluster. */
 final class IdentityFile {
@@ -22,20 +24,13 @@ final class IdentityFile {
 
   /** Returns the stored identity, or formats an empty directory with {@code newIdentity}. */
   static StorageIdentity loadIdentity(Disk disk, StorageIdentity newIdentity) throws IOException {
-    var file = new AtomicFile(disk, FILE_NAME, VERSION);
-    Optional<byte[]> payload;
-    try {
-      payload = file.readPayload();
-    } catch (MalformedDataException e) {
-      throw new IOException(
-          "data directory %s: %s. %s".formatted(disk, e.getMessage(), RESET_ADVICE), e);
-    }
-    if (payload.isEmpty()) {
+    StorageIdentity identity = readIdentity(disk);
+    if (identity == null) {
       requireEmptyDirectory(disk);
-      file.writePayload(newIdentity.toByteArray());
+      new AtomicFile(disk, FILE_NAME, VERSION).writePayload(newIdentity.toByteArray());
       return newIdentity;
     }
-    StorageIdentity identity = StorageIdentity.parseFrom(payload.get());
+
     if (!identity.getClusterId().equals(newIdentity.getClusterId())
         || identity.getBrokerId() != newIdentity.getBrokerId()) {
       throw new IOException(
@@ -45,6 +40,24 @@ final class IdentityFile {
     // The process that wrote the file may have been killed before it synced the directory.
     disk.syncDirectory("");
     return identity;
+  }
+
+  /** Returns {@code settings} with the data loop count of the directory, if it is formatted. */
+  static Settings applyDataLoopCount(Disk disk, Settings settings) throws IOException {
+    StorageIdentity identity = readIdentity(disk);
+    return identity == null
+        ? settings
+        : settings.withValue(BrokerSettings.DATA_LOOP_COUNT, identity.getDataLoopCount());
+  }
+
+  private static @Nullable StorageIdentity readIdentity(Disk disk) throws IOException {
+    try {
+      Optional<byte[]> payload = new AtomicFile(disk, FILE_NAME, VERSION).readPayload();
+      return payload.isEmpty() ? null : StorageIdentity.parseFrom(payload.get());
+    } catch (MalformedDataException e) {
+      throw new IOException(
+          "data directory %s: %s. %s".formatted(disk, e.getMessage(), RESET_ADVICE), e);
+    }
   }
 
   private static void requireEmptyDirectory(Disk disk) throws IOException {

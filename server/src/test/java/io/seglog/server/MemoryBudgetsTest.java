@@ -3,9 +3,14 @@ package io.seglog.server;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.seglog.metadata.MetadataSettings;
+import io.seglog.protocol.message.StorageIdentity;
 import io.seglog.replication.ReplicationSettings;
 import io.seglog.runtime.config.Settings;
+import io.seglog.runtime.system.FileSystemDisk;
+import java.io.IOException;
+import java.nio.file.Path;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 
 class MemoryBudgetsTest {
   private static final long HEAP_BYTES = 1L << 30;
@@ -44,5 +49,19 @@ class MemoryBudgetsTest {
             MemoryBudgets.applyDefaults(Settings.DEFAULTS, HEAP_BYTES, 4096)
                 .getValue(BrokerSettings.MAX_CONNECTIONS))
         .isEqualTo(3072);
+  }
+
+  @Test
+  void usesTheDataLoopCountWithWhichTheDirectoryWasFormatted(@TempDir Path directory)
+      throws IOException {
+    try (var disk = new FileSystemDisk(directory)) {
+      IdentityFile.loadIdentity(disk, StorageIdentity.newBuilder().setDataLoopCount(16).build());
+
+      Settings settings =
+          IdentityFile.applyDataLoopCount(
+              disk, Settings.DEFAULTS.withValue(BrokerSettings.CORE_COUNT, 2));
+
+      assertThat(BrokerConfig.getDataLoopCount(settings)).isEqualTo(16);
+    }
   }
 }

@@ -37,6 +37,24 @@ public final class TopicCommand {
     }
   }
 
+  /** The range to which a subcommand applies. */
+  static final class RangeTarget {
+    @Parameters(paramLabel = "NAME", description = NAME_DESCRIPTION)
+    String topic = "";
+
+    @Option(
+        names = "--range",
+        paramLabel = "INDEX",
+        required = true,
+        converter = Converters.Index.class,
+        description = "Index of the range.")
+    int index;
+
+    TopicRange toRange() {
+      return new TopicRange(topic, index);
+    }
+  }
+
   private final Terminal terminal;
 
   public TopicCommand(Terminal terminal) {
@@ -195,14 +213,7 @@ public final class TopicCommand {
       description = "Deletes the records of a range before an offset.",
       footer = "  seglog topic trim clicks --range 0 --before-offset 1000")
   void trimRange(
-      @Parameters(paramLabel = "NAME", description = NAME_DESCRIPTION) String name,
-      @Option(
-              names = "--range",
-              paramLabel = "INDEX",
-              required = true,
-              converter = Converters.Index.class,
-              description = "Range to trim.")
-          int rangeIndex,
+      @Mixin RangeTarget target,
       @Option(
               names = "--before-offset",
               paramLabel = "OFFSET",
@@ -211,12 +222,11 @@ public final class TopicCommand {
               description = "First offset to keep.")
           long offset,
       @Mixin ClientOptions options) {
-    long startOffset =
-        options.callAdmin(admin -> admin.trimRange(new TopicRange(name, rangeIndex), offset));
+    long startOffset = options.callAdmin(admin -> admin.trimRange(target.toRange(), offset));
     terminal.printResult(
         options.json,
         Map.of("start_offset", startOffset),
-        "Range %d of %s starts at offset %d".formatted(rangeIndex, name, startOffset));
+        "Range %d of %s starts at offset %d".formatted(target.index, target.topic, startOffset));
   }
 
   @Command(
@@ -227,14 +237,7 @@ public final class TopicCommand {
       },
       footer = "  seglog topic seal-unclean clicks --range 0 --accept-data-loss")
   void sealUncleanly(
-      @Parameters(paramLabel = "NAME", description = NAME_DESCRIPTION) String name,
-      @Option(
-              names = "--range",
-              paramLabel = "INDEX",
-              required = true,
-              converter = Converters.Index.class,
-              description = "Range to seal.")
-          int rangeIndex,
+      @Mixin RangeTarget target,
       @Option(
               names = "--accept-data-loss",
               arity = "0",
@@ -242,11 +245,11 @@ public final class TopicCommand {
               description = "Confirms the seal.")
           boolean unusedConfirmation,
       @Mixin ClientOptions options) {
-    options.callAdmin(admin -> admin.sealUncleanly(new TopicRange(name, rangeIndex)));
+    options.callAdmin(admin -> admin.sealUncleanly(target.toRange()));
     terminal.printResult(
         options.json,
         Map.of("sealed", true),
-        "Range %d of %s is sealed".formatted(rangeIndex, name));
+        "Range %d of %s is sealed".formatted(target.index, target.topic));
   }
 
   private void printTopic(ClientOptions options, String verb, TopicInfo topic) {

@@ -28,6 +28,7 @@ import io.seglog.protocol.message.ManageBrokerRequest;
 import io.seglog.protocol.message.ManageBrokerResponse;
 import io.seglog.protocol.message.Operation;
 import io.seglog.protocol.message.OperationResult;
+import io.seglog.protocol.message.RangeKey;
 import io.seglog.protocol.message.TopicInfo;
 import io.seglog.protocol.message.TrimRange;
 import io.seglog.runtime.Environment;
@@ -142,7 +143,7 @@ public final class AdminCore {
         topic -> {
           var request =
               TrimRange.newBuilder()
-                  .setRange(TopicId.fromKey(topic.getTopicId()).getRangeId(range.index()).toKey())
+                  .setRange(createRangeKey(topic, range))
                   .setStartOffset(startOffset);
           executeOperation(
               Operation.newBuilder().setTrimRange(request),
@@ -210,16 +211,15 @@ public final class AdminCore {
   }
 
   public void sealUncleanly(TopicRange range, Consumer<Result<Empty>> callback) {
-    lookupTopic(
+    resolveTopic(
         range.topic(),
-        Result.forwardFailure(
-            callback,
-            topic ->
-                control.call(
-                    OperatorMethods.SEAL_UNCLEANLY,
-                    TopicId.fromKey(topic.getTopicId()).getRangeId(range.index()).toKey(),
-                    timeoutNanos,
-                    callback)));
+        callback,
+        topic ->
+            control.call(
+                OperatorMethods.SEAL_UNCLEANLY,
+                createRangeKey(topic, range),
+                timeoutNanos,
+                callback));
   }
 
   public void initializeCluster(
@@ -232,6 +232,10 @@ public final class AdminCore {
             .build(),
         timeoutNanos,
         callback);
+  }
+
+  private static RangeKey createRangeKey(TopicInfo topic, TopicRange range) {
+    return TopicId.fromKey(topic.getTopicId()).getRangeId(range.index()).toKey();
   }
 
   private static List<ConfigEntry> encodeConfig(Map<String, String> config) {

@@ -66,7 +66,7 @@ final class StateReplicator {
     }
   }
 
-  /** The response has each local record that conflicts with a member of the request. */
+  /** The response has each member that has a broker id of the request and another storage id. */
   private void answerRequest(RpcCall<GossipState, SyncGossipStateResponse> call) {
     GossipState state = call.getRequest();
     if (!GossipCodec.isValidState(state)) {
@@ -79,12 +79,20 @@ final class StateReplicator {
     var response = SyncGossipStateResponse.newBuilder().setResponder(local.getIdentity());
     for (MemberRecord record : state.getMembersList()) {
       hints.addJoiningMember(record);
-      MemberEntry entry = table.findEntry(record.getIdentity().getBrokerId());
-      if (entry != null && !entry.hasIdentity(record.getIdentity())) {
-        response.getStateBuilder().addMembers(entry.toRecord());
-      }
+      addConflictingRecord(new MemberTable.StorageKey(record.getIdentity()), response);
     }
+    state
+        .getLostStoragesList()
+        .forEach(lost -> addConflictingRecord(new MemberTable.StorageKey(lost), response));
     hints.awaitDurability(result -> call.sendResult(result.map(_ -> response.build())));
+  }
+
+  private void addConflictingRecord(
+      MemberTable.StorageKey key, SyncGossipStateResponse.Builder response) {
+    MemberEntry entry = table.findEntry(key.brokerId());
+    if (entry != null && entry.member().identity().getStorageId() != key.storageId()) {
+      response.getStateBuilder().addMembers(entry.toRecord());
+    }
   }
 
   private final class Attempt {

@@ -9,6 +9,7 @@ import io.seglog.protocol.message.BrokerIdentity;
 import io.seglog.protocol.message.BrokerState;
 import io.seglog.protocol.message.BrokerStatus;
 import io.seglog.protocol.message.ClusterHealth;
+import io.seglog.protocol.message.Empty;
 import io.seglog.protocol.message.ErrorCode;
 import io.seglog.protocol.message.Liveness;
 import io.seglog.protocol.message.ManageBrokerRequest;
@@ -79,6 +80,20 @@ record BrokerManager(
     return Result.forwardFailure(callback, _ -> callback.accept(COMPLETE));
   }
 
+  /** The brokers that store an exclusion may reveal that the local table named an earlier disk. */
+  private Consumer<Result<Empty>> reportExclusion(
+      int brokerId, Consumer<Result<ManageBrokerResponse>> callback) {
+    return Result.forwardFailure(
+        callback,
+        _ -> {
+          Member current = membership.findMember(brokerId);
+          callback.accept(
+              current == null || membership.isLost(current.identity())
+                  ? COMPLETE
+                  : describeRemainingWork("it has a newer data directory"));
+        });
+  }
+
   private void drainBroker(int brokerId, Consumer<Result<ManageBrokerResponse>> callback) {
     Result<List<Member>> otherMembers = requireOtherMembers(brokerId, ReplicaSet.FULL_SIZE - 1);
     if (otherMembers.isFailure()) {
@@ -96,7 +111,7 @@ record BrokerManager(
     int brokerId = member.getBrokerId();
     Result<List<Member>> otherMembers = requireOtherMembers(brokerId, ReplicaSet.FULL_SIZE);
     if (membership.isLost(member.identity())) {
-      membership.removeMember(member.identity(), reportCompletion(callback));
+      membership.removeMember(member.identity(), reportExclusion(member.getBrokerId(), callback));
     } else if (otherMembers.isFailure()) {
       callback.accept(Result.ofFailure(otherMembers.getFailure()));
     } else if (caller.isLocal(brokerId)) {
@@ -122,7 +137,7 @@ record BrokerManager(
     Result<ManageBrokerResponse> progress =
         describeDecommissionProgress(member.getBrokerId(), status, health);
     if (progress.equals(COMPLETE)) {
-      membership.removeMember(member.identity(), reportCompletion(callback));
+      membership.removeMember(member.identity(), reportExclusion(member.getBrokerId(), callback));
     } else {
       callback.accept(progress);
     }
@@ -159,7 +174,7 @@ record BrokerManager(
     } else if (caller.isLocal(brokerId)) {
       forwardRequest(request, callback);
     } else {
-      membership.declareLost(member.identity(), reportCompletion(callback));
+      membership.declareLost(member.identity(), reportExclusion(member.getBrokerId(), callback));
     }
   }
 

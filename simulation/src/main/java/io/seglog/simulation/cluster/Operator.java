@@ -1,6 +1,8 @@
 package io.seglog.simulation.cluster;
 
 import io.seglog.client.admin.AdminCore;
+import io.seglog.membership.Member;
+import io.seglog.membership.Membership;
 import io.seglog.protocol.Result;
 import io.seglog.protocol.message.BrokerState;
 import io.seglog.protocol.message.ClusterHealth;
@@ -10,8 +12,11 @@ import io.seglog.protocol.message.ManageBrokerResponse;
 import io.seglog.runtime.simulated.Simulator;
 import java.time.Duration;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
+import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -26,6 +31,11 @@ public final class Operator {
   private final SimulatedCluster cluster;
   private final AdminCore admin;
   private final Map<SimulatedBroker, String> remainingWorkByBroker = new LinkedHashMap<>();
+
+  /**
+   * Removed brokers whose last disk was still joining, so that the removal named an earlier one.
+   */
+  private final Set<SimulatedBroker> rejoinedBrokers = new LinkedHashSet<>();
 
   Operator(SimulatedCluster cluster) {
     this.cluster = cluster;
@@ -86,7 +96,32 @@ public final class Operator {
       }
     }
 
+    rejoinedBrokers.forEach(this::declareLostIfListed);
     return remainingWorkByBroker.entrySet().stream().map(Object::toString).findFirst();
+  }
+
+  private void declareLostIfListed(SimulatedBroker broker) {
+    boolean listed =
+        streamViews()
+            .anyMatch(view -> {
+              Member member = view.findMember(broker.getId());
+              return member != null && !view.isLost(member.identity());
+            });
+    if (listed && remainingWorkByBroker.putIfAbsent(broker, "is still listed") == null) {
+      cluster.countEvent("repeated_exclusions");
+      sendRequest(broker, ManageBrokerRequest.Action.DECLARE_LOST);
+    }
+  }
+
+  private boolean isLastDiskExcluded(SimulatedBroker broker) {
+    return broker
+        .findLastIdentity()
+        .filter(identity -> streamViews().anyMatch(view -> view.isLost(identity)))
+        .isPresent();
+  }
+
+  private Stream<Membership> streamViews() {
+    return cluster.getBrokers().stream().flatMap(broker -> broker.findMembership().stream());
   }
 
   private void sendRequest(SimulatedBroker broker, ManageBrokerRequest.Action action) {
@@ -99,6 +134,10 @@ public final class Operator {
             remainingWorkByBroker.remove(broker);
             if (action == ManageBrokerRequest.Action.DECOMMISSION) {
               cluster.removeBroker(broker);
+            }
+            rejoinedBrokers.remove(broker);
+            if (!cluster.getBrokers().contains(broker) && !isLastDiskExcluded(broker)) {
+              rejoinedBrokers.add(broker);
             }
 
           } else {

@@ -5,6 +5,7 @@ import io.seglog.history.Violation;
 import io.seglog.membership.Membership;
 import io.seglog.membership.gossip.MembershipRefusedException;
 import io.seglog.protocol.Result;
+import io.seglog.protocol.message.BrokerIdentity;
 import io.seglog.protocol.message.ErrorCode;
 import io.seglog.runtime.config.Settings;
 import io.seglog.runtime.simulated.SimulatedMachine;
@@ -63,6 +64,13 @@ public final class SimulatedBroker {
 
   public Optional<Membership> findMembership() {
     return findInstance().map(instance -> instance.controlLoop().membership());
+  }
+
+  /**
+   * Returns the identity of the latest process, also if it has stopped, unless it failed to start.
+   */
+  Optional<BrokerIdentity> findLastIdentity() {
+    return Optional.ofNullable(broker).map(instance -> instance.context().identity());
   }
 
   public boolean isReady() {
