@@ -31,7 +31,7 @@ final class ShardCapacity {
 
   long computeMaxRangeCount(TopicTable topics) {
     long freeBytes =
-        computeShareBytes() - computeTopicBytes(topics) - topics.getRangeMemory().getTotalBytes();
+        computeShareBytes() - computeTopicBytes(topics) - topics.getRangeMemory().getSegmentBytes();
     return Math.clamp(freeBytes / RANGE_SIZE_BYTES, 0, maxRangeCount);
   }
 

@@ -115,7 +115,9 @@ final class ShardLeader {
     proposer.proposeCommand(
         operationClass,
         command.getValue().build(),
-        result -> response.encodeOutcome(index, result, reply -> budget.addRestrictions(operation, reply.buildResult())));
+        result ->
+            response.encodeOutcome(
+                index, result, reply -> budget.addRestrictions(operation, reply.buildResult())));
   }
 
   /** Adds the inputs that only the leader has, so that every member applies the same ones. */

@@ -17,8 +17,6 @@ public final class ProducerSnapshots {
   /** Limit on the producers of one range, which keeps a snapshot near 1 MiB. */
   public static final int MAX_PRODUCER_COUNT = 16_384;
 
-  
-
   /** An entry has at most 121 bytes, so each length prefix is one byte. */
   private static final int MAX_ENTRY_BYTES = 127;
 

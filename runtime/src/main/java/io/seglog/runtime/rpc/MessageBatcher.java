@@ -39,7 +39,11 @@ public final class MessageBatcher {
     return frame;
   }
 
-  /** Sends the entries so far, which makes them count toward the limit on connection memory. */
+  public int getAllocatedBytes() {
+    return frame == null ? 0 : frame.capacity();
+  }
+
+  /** Sends the entries so far, without waiting for the executor. */
   public void sendFrame() {
     ByteBuf completeFrame = frame;
     if (completeFrame != null) {

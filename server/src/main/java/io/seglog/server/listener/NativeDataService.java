@@ -1,7 +1,5 @@
 package io.seglog.server.listener;
 
-import io.seglog.server.BrokerSettings;
-import java.util.concurrent.Semaphore;
 import io.seglog.protocol.MessageType;
 import io.seglog.protocol.frame.SubscriptionFrames;
 import io.seglog.replication.DataLoopContext;
@@ -9,6 +7,7 @@ import io.seglog.replication.RangeLeaders;
 import io.seglog.replication.RangeReader;
 import io.seglog.runtime.PacedExecutor;
 import io.seglog.runtime.rpc.RpcChannel;
+import io.seglog.server.BrokerSettings;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 
@@ -25,7 +24,7 @@ public final class NativeDataService {
   private final RangeLeaders leaders;
   private final RangeReader reader;
   private final ListenerCounters counters;
-  private final Semaphore subscriptionPermits;
+  private final SubscriptionBudget subscriptionBudget;
 
   /** Registers the handlers with the loop's {@code RpcNode}. */
   public NativeDataService(DataLoopContext context, RangeLeaders leaders, RangeReader reader) {
@@ -34,11 +33,11 @@ public final class NativeDataService {
     this.reader = reader;
     pushExecutor = new PacedExecutor(context.environment(), PUSH_INTERVAL_NANOS);
     counters = new ListenerCounters(context.environment().metrics());
-    subscriptionPermits =
-        new Semaphore(
+    subscriptionBudget =
+        new SubscriptionBudget(
             Math.ceilDiv(
-                context.settings().getValue(BrokerSettings.MAX_SUBSCRIPTIONS),
-                context.loopCount()));
+                context.settings().getValue(BrokerSettings.MAX_SUBSCRIPTIONS), context.loopCount()),
+            pushExecutor);
     context
         .rpc()
         .registerMessage(
@@ -62,6 +61,7 @@ public final class NativeDataService {
   }
 
   private SubscriptionSession createSubscriptionSession(RpcChannel channel) {
-    return new SubscriptionSession(context, channel, leaders, reader, counters, pushExecutor, subscriptionPermits);
+    return new SubscriptionSession(
+        context, channel, leaders, reader, counters, pushExecutor, subscriptionBudget);
   }
 }

@@ -1,6 +1,5 @@
 package io.seglog.server.listener;
 
-import java.util.concurrent.Semaphore;
 import io.netty.buffer.ByteBuf;
 import io.seglog.protocol.Failures;
 import io.seglog.protocol.Frames;
@@ -47,8 +46,7 @@ final class SubscriptionSession implements SubscriptionFrames.CommandHandler {
   private final RangeReader reader;
   private final ListenerCounters counters;
 
-  /** Has one permit for each further subscription that the data loop may hold. */
-  private final Semaphore subscriptionPermits;
+  private final SubscriptionBudget budget;
 
   private final MessageBatcher pushes;
   private final BrokerAnnouncer announcer;
@@ -70,7 +68,9 @@ final class SubscriptionSession implements SubscriptionFrames.CommandHandler {
       RangeLeaders leaders,
       RangeReader reader,
       ListenerCounters counters,
-      Executor pushExecutor, Semaphore subscriptionPermits) { this.subscriptionPermits = subscriptionPermits;
+      Executor pushExecutor,
+      SubscriptionBudget budget) {
+    this.budget = budget;
     this.channel = channel;
     this.leaders = leaders;
     this.reader = reader;
@@ -94,10 +94,10 @@ final class SubscriptionSession implements SubscriptionFrames.CommandHandler {
       refuseSubscription(
           subscription,
           "connection has reached its limit of " + MAX_SUBSCRIPTION_COUNT + " subscriptions");
-    } else if (!subscriptionPermits.tryAcquire()) {
+    } else if (!budget.tryAddSubscription()) {
       refuseSubscription(subscription, "the broker has reached subscriptions.max");
     } else {
-      subscription.holdsPermit = true;
+      subscription.counted = true;
       runningLoadCount++;
       loadAuthorizedRange(rangeId, subscription::handleLoadedRange);
     }
@@ -167,7 +167,7 @@ final class SubscriptionSession implements SubscriptionFrames.CommandHandler {
     /** Whether the subscription is in one of the queues, or has a read in progress. */
     private boolean scheduled;
 
-    private boolean holdsPermit;
+    private boolean counted;
     private boolean ended;
 
     Subscription(int id, long offset) {
@@ -222,11 +222,13 @@ final class SubscriptionSession implements SubscriptionFrames.CommandHandler {
                     .formatted(nextOffset, source.getStartOffset())));
         return;
       }
+      int allocatedBytes = pushes.getAllocatedBytes();
       ByteBuf frame = pushes.beginEntry();
       int batchesIndex = SubscriptionFrames.beginBatches(frame, id);
       int maxBytes = (int) Math.min(creditBytes, MAX_CACHED_READ_BYTES);
       nextOffset = reader.readCachedBatches(source, nextOffset, maxBytes, frame);
       int sizeBytes = SubscriptionFrames.endBatches(frame, batchesIndex);
+      budget.countFrameGrowth(pushes, allocatedBytes);
       creditBytes -= sizeBytes;
       unreportedBytes += sizeBytes;
       if (sizeBytes > 0 || nextOffset == source.getCommitOffset()) {
@@ -259,9 +261,9 @@ final class SubscriptionSession implements SubscriptionFrames.CommandHandler {
     void cancel() {
       ended = true;
       subscriptionsById.remove(id);
-      if (holdsPermit) {
-        holdsPermit = false;
-        subscriptionPermits.release();
+      if (counted) {
+        counted = false;
+        budget.removeSubscription();
       }
       if (range != null) {
         range.removeListener(this);
@@ -298,10 +300,12 @@ final class SubscriptionSession implements SubscriptionFrames.CommandHandler {
     }
 
     private void pushBatches(ByteBuf batches) {
+      int allocatedBytes = pushes.getAllocatedBytes();
       ByteBuf frame = pushes.beginEntry();
       int batchesIndex = SubscriptionFrames.beginBatches(frame, id);
       frame.writeBytes(batches, 0, batches.readableBytes());
       int sizeBytes = SubscriptionFrames.endBatches(frame, batchesIndex);
+      budget.countFrameGrowth(pushes, allocatedBytes);
       creditBytes -= sizeBytes;
       counters.pushedBytes.add(sizeBytes);
       nextOffset = Frames.findEndOffset(batches, nextOffset);
