@@ -49,6 +49,7 @@ public enum MessageType {
   // Shard requests.
   SHARD_REQUEST(140),
   RELAY_SHARD_REQUEST(141),
+  READ_REPLICA_TOPIC(149),
 
   // Replication.
   FENCE(160),

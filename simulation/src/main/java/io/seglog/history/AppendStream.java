@@ -29,7 +29,6 @@ public final class AppendStream {
 
   private byte[] flags = new byte[positions.length];
   private int recordCount;
-  private boolean duplicatesPermitted;
 
   AppendStream(RangeHistory range, int streamId) {
     this.range = range;
@@ -66,15 +65,6 @@ public final class AppendStream {
     }
   }
 
-  /**
-   * Declares that the producer may resend a record under another sequence. Its first copy counts.
-   */
-  public void permitDuplicates() {
-    synchronized (range.topic) {
-      duplicatesPermitted = true;
-    }
-  }
-
   /** Records a failure. Unless its outcome is unknown, the record must never be stored. */
   public void recordFailure(long recordId, Failure failure) {
     if (!Failures.isOutcomeUnknown(failure)) {
@@ -99,9 +89,7 @@ public final class AppendStream {
     long previousOffset = previousPosition & RangeLog.MAX_OFFSET;
     positions[sequence] = log.encodePosition(offset);
     int deletionIndex = range.topic.getDeletionIndex(log.getTopicId());
-    if (hasFlag(sequence, STORED) && duplicatesPermitted) {
-      positions[sequence] = Math.min(previousPosition, positions[sequence]);
-    } else if (hasFlag(sequence, STORED)) {
+    if (hasFlag(sequence, STORED)) {
       addViolation(
           Violation.Kind.DUPLICATE_RECORD, sequence, "is also at offset=" + previousOffset);
     } else if (previousPosition == log.encodePosition(previousOffset) && offset < previousOffset) {

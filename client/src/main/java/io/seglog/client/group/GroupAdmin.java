@@ -60,8 +60,8 @@ public final class GroupAdmin {
   /** Sets the offsets at which a group resumes, or fails with {@code GROUP_NOT_EMPTY}. */
   public CompletableFuture<Empty> resetOffsets(String group, Map<TopicRange, Long> offsets) {
     GroupCommitRequest request = GroupOffsetMessages.createCommit(group, offsets).build();
-    return callMethod(GroupMethods.COMMIT_OFFSETS, request, GroupOffsetMessages::checkTopics)
-        .thenApply(_ -> Empty.getDefaultInstance());
+    return loop.submitOperation(
+        callback -> new OffsetReset(loop.getContext(), request, callback).startAttempt());
   }
 
   private <Q extends MessageLite, R extends MessageLite> CompletableFuture<R> callMethod(

@@ -3,6 +3,7 @@ package io.seglog.groups.coordinator;
 import io.seglog.groups.query.ShardAccess;
 import io.seglog.metadata.offsets.OffsetSession;
 import io.seglog.protocol.Result;
+import io.seglog.protocol.message.CommitTicket;
 import io.seglog.protocol.message.GroupTopic;
 import io.seglog.runtime.EventLoop;
 import io.seglog.runtime.config.Settings;
@@ -11,11 +12,17 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Consumer;
 
-/** What the groups of one coordinator share. */
+/**
+ * What the groups of one coordinator share.
+ *
+ * @param rejoinTimeoutNanos the time within which the members of an earlier coordinator join this
+ *     one
+ */
 record CoordinatorContext(
     ShardAccess shards,
     CoordinatorLocator locator,
     long retentionMillis,
+    long rejoinTimeoutNanos,
     MemoryAccount memory,
     LongAdder committedOffsetCount,
     LongAdder refusedCommitCount,
@@ -33,6 +40,8 @@ record CoordinatorContext(
         shards,
         locator,
         TimeUnit.NANOSECONDS.toMillis(settings.getValue(GroupSettings.OFFSET_RETENTION)),
+        // By default 45 s, the session timeout of a classic Kafka consumer.
+        settings.getValue(GroupSettings.SESSION_TIMEOUT) / 2 * 3,
         memory,
         metrics.registerCounter(
             "group_committed_offsets", "Range offsets in acknowledged commits."),
@@ -52,11 +61,24 @@ record CoordinatorContext(
     return shards.environment().eventLoop();
   }
 
+  long getNanoTime() {
+    return shards.environment().clock().getNanoTime();
+  }
+
+  CommitTicket createTicket(long nanoTime) {
+    return CommitTicket.newBuilder()
+        .setCoordinatorIncarnation(
+            locator.membership().getLocalMember().identity().getIncarnation())
+        .setNanos(nanoTime)
+        .build();
+  }
+
   void openSession(GroupTopic key, Consumer<Result<OffsetSession>> callback) {
     OffsetSession.openSession(
         shards.environment(),
         shards.metadata(),
         key,
+        locator.membership().getLocalMember().getBrokerId(),
         retentionMillis,
         ShardAccess.TIMEOUT_NANOS,
         callback);

@@ -5,6 +5,7 @@ import io.seglog.groups.query.ShardAccess;
 import io.seglog.groups.statemachine.StateMachineFactory;
 import io.seglog.protocol.Failures;
 import io.seglog.protocol.Result;
+import io.seglog.protocol.message.CommitTicket;
 import io.seglog.protocol.message.Empty;
 import io.seglog.protocol.message.ErrorCode;
 import io.seglog.protocol.message.Failure;
@@ -84,6 +85,11 @@ public final class GroupCoordinator {
         .accept(acquireGroup(request.getGroup()));
   }
 
+  /** Returns the ticket of commits that were sent after {@code nanoTime} on this broker's clock. */
+  public CommitTicket createTicket(long nanoTime) {
+    return context.createTicket(nanoTime);
+  }
+
   /** Describes the members. The result has no summary if the group is not in memory. */
   public Result<GroupDescription> describeMembers(String name) {
     int brokerId = context.locator().membership().getLocalMember().getBrokerId();
@@ -109,12 +115,49 @@ public final class GroupCoordinator {
    * Deletes the offsets of a group without members. It needs every shard, since any may hold some.
    */
   public void deleteGroup(String name, Consumer<Result<Empty>> callback) {
-    Result<Optional<HostedGroup>> hosted =
-        findGroup(name)
-            .flatMap(group ->
-                group.filter(HostedGroup::hasMembers).isPresent()
-                    ? Result.ofFailure(createNotEmptyFailure(name))
-                    : Result.ofValue(group));
+    Result.<Optional<HostedGroup>, Empty>forwardFailure(
+            callback,
+            _ ->
+                checkEarlierMembers(
+                    name, Result.forwardFailure(callback, _ -> deleteEmptyGroup(name, callback))))
+        .accept(findEmptyGroup(name));
+  }
+
+  private Result<Optional<HostedGroup>> findEmptyGroup(String name) {
+    return findGroup(name)
+        .flatMap(group ->
+            group.filter(HostedGroup::hasMembers).isPresent()
+                ? Result.ofFailure(createNotEmptyFailure(name))
+                : Result.ofValue(group));
+  }
+
+  /** Fails while members of an earlier coordinator may still join. */
+  private void checkEarlierMembers(String name, Consumer<Result<Empty>> callback) {
+    context
+        .shards()
+        .listAllEntries(
+            name,
+            Result.forwardFailure(
+                callback,
+                entries -> {
+                  List<String> topicNames =
+                      entries.stream()
+                          .filter(GroupTopicSummary::getHasMembers)
+                          .map(GroupTopicSummary::getTopicName)
+                          .toList();
+                  if (topicNames.isEmpty()) {
+                    callback.accept(Result.DONE);
+                    return;
+                  }
+                  Result.<HostedGroup, Empty>forwardFailure(
+                          callback,
+                          group -> group.getTopics().checkEarlierMembers(topicNames, callback))
+                      .accept(acquireGroup(name));
+                }));
+  }
+
+  private void deleteEmptyGroup(String name, Consumer<Result<Empty>> callback) {
+    Result<Optional<HostedGroup>> hosted = findEmptyGroup(name);
     if (hosted.isFailure()) {
       callback.accept(Result.ofFailure(hosted.getFailure()));
       return;

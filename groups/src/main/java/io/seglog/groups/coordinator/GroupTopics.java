@@ -2,6 +2,8 @@ package io.seglog.groups.coordinator;
 
 import com.google.re2j.Pattern;
 import io.seglog.groups.query.ShardAccess;
+import io.seglog.protocol.Result;
+import io.seglog.protocol.message.Empty;
 import io.seglog.protocol.message.TopicSummary;
 import io.seglog.runtime.FanOut;
 import java.util.Collection;
@@ -10,6 +12,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.function.Consumer;
 import java.util.stream.Collectors;
 
 /** The topics to which one group subscribes or has recently committed. */
@@ -80,10 +83,30 @@ final class GroupTopics {
         topic.refreshTopic();
       } else {
         topicsByName.remove(name);
-        topic.close();
+        topic.closeAsUnused();
         group.getStateMachine().setTopic(name, null);
       }
     }
+  }
+
+  /**
+   * Fails if one of {@code names} is unavailable, or awaits the members of an earlier coordinator.
+   */
+  void checkEarlierMembers(List<String> names, Consumer<Result<Empty>> callback) {
+    awaitTopics(
+        names,
+        () -> {
+          boolean uncertain =
+              names.stream()
+                  .map(this::trackTopic)
+                  .anyMatch(
+                      topic -> topic.awaitsEarlierMembers() || topic.getOpenTopic().isFailure());
+          callback.accept(uncertain ? Result.ofFailure(HostedGroup.AWAITING_MEMBERS) : Result.DONE);
+        });
+  }
+
+  void storeMemberPresence() {
+    topicsByName.values().forEach(TrackedTopic::storeMemberPresence);
   }
 
   void close() {

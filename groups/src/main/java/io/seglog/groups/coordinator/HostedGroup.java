@@ -7,6 +7,7 @@ import io.seglog.protocol.Failures;
 import io.seglog.protocol.message.ErrorCode;
 import io.seglog.protocol.message.Failure;
 import io.seglog.runtime.Cancellable;
+import io.seglog.runtime.CoalescedTask;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import org.slf4j.Logger;
@@ -19,6 +20,13 @@ import org.slf4j.LoggerFactory;
 public final class HostedGroup implements GroupStateMachine.Owner {
   static final Failure DISCARDED =
       Failures.create(ErrorCode.NOT_COORDINATOR, "the broker has stopped coordinating the group");
+
+  /** Retryable, because the members either join soon or time out. */
+  static final Failure AWAITING_MEMBERS =
+      Failures.create(
+          ErrorCode.COORDINATOR_LOADING,
+          "the group had members before its coordinator moved, and their sessions have not timed"
+              + " out yet");
 
   /** Estimated heap of a group with no members and no topics. */
   static final int BASE_SIZE_BYTES = 8192;
@@ -38,7 +46,9 @@ public final class HostedGroup implements GroupStateMachine.Owner {
   private final GroupMembers members;
   private final ClassicMembership classicMembership;
   private final Cancellable tickTimer;
+  private final CoalescedTask activityCheck;
   private int idleTickCount;
+  private boolean wasActive;
   private boolean isDiscarded;
 
   HostedGroup(
@@ -54,6 +64,7 @@ public final class HostedGroup implements GroupStateMachine.Owner {
     topics = new GroupTopics(context, this);
     members = new GroupMembers(this);
     classicMembership = new ClassicMembership(context.getEventLoop(), this);
+    activityCheck = new CoalescedTask(context.getEventLoop(), this::checkActivity);
     tickTimer = context.getEventLoop().scheduleRepeating(TICK_NANOS, this::maintainGroup);
   }
 
@@ -98,9 +109,13 @@ public final class HostedGroup implements GroupStateMachine.Owner {
     return members;
   }
 
+  /** Returns whether the group has members or pending joins, each of which has a timer. */
+  boolean isActive() {
+    return stateMachine.getTimerCount() > 0;
+  }
+
   boolean hasMembers() {
-    return stateMachine.getTimerCount() > 0
-        && !GroupDescriptions.listMemberIds(stateMachine).isEmpty();
+    return isActive() && !GroupDescriptions.listMemberIds(stateMachine).isEmpty();
   }
 
   boolean isDiscarded() {
@@ -115,6 +130,7 @@ public final class HostedGroup implements GroupStateMachine.Owner {
 
   void recordUse() {
     idleTickCount = 0;
+    activityCheck.requestRun();
   }
 
   /** Forgets the members that have left or expired, and returns the topics of the others. */
@@ -135,8 +151,16 @@ public final class HostedGroup implements GroupStateMachine.Owner {
     }
   }
 
+  private void checkActivity() {
+    if (wasActive != isActive()) {
+      wasActive = isActive();
+      topics.storeMemberPresence();
+    }
+  }
+
   private void maintainGroup() {
-    idleTickCount = stateMachine.getTimerCount() > 0 ? 0 : idleTickCount + 1;
+    checkActivity();
+    idleTickCount = isActive() ? 0 : idleTickCount + 1;
     if (idleTickCount >= MAX_IDLE_TICKS
         || context.locator().checkLocalCoordinator(name).isFailure()) {
       discardGroup();

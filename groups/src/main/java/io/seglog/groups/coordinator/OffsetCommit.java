@@ -5,6 +5,7 @@ import io.seglog.groups.statemachine.GroupErrors;
 import io.seglog.protocol.Failures;
 import io.seglog.protocol.Result;
 import io.seglog.protocol.TopicId;
+import io.seglog.protocol.message.CommitTicket;
 import io.seglog.protocol.message.CommittedOffset;
 import io.seglog.protocol.message.CommittingMember;
 import io.seglog.protocol.message.Empty;
@@ -34,9 +35,13 @@ record OffsetCommit(CoordinatorContext context, HostedGroup group, GroupCommitRe
           topic.awaitResolution(() ->
               commitTopic(topic, offsets, result -> done.accept(completeTopic(offsets, result))));
         },
-        topics ->
-            callback.accept(
-                Result.ofValue(GroupOffsetsResponse.newBuilder().addAllTopics(topics).build())));
+        topics -> {
+          var response = GroupOffsetsResponse.newBuilder().addAllTopics(topics);
+          if (!request.hasMember()) {
+            response.setTicket(context.createTicket(context.getNanoTime()));
+          }
+          callback.accept(Result.ofValue(response.build()));
+        });
   }
 
   private void checkRequest() {
@@ -64,7 +69,13 @@ record OffsetCommit(CoordinatorContext context, HostedGroup group, GroupCommitRe
     Result<TrackedTopic.OpenTopic> result =
         topic
             .getOpenTopic()
-            .flatMap(open -> runCheck(() -> checkTopic(open.topic(), offsets)).map(_ -> open));
+            .flatMap(open ->
+                runCheck(() -> checkTopic(open.topic(), offsets))
+                    .flatMap(_ ->
+                        request.hasMember()
+                            ? Result.DONE
+                            : admitExternalCommit(topic, open.topic(), offsets))
+                    .map(_ -> open));
     if (result.isSuccess()) {
       topic.commitOffsets(result.getValue().session(), offsets.getOffsetsList(), callback);
     } else if (request.hasMember()
@@ -82,6 +93,28 @@ record OffsetCommit(CoordinatorContext context, HostedGroup group, GroupCommitRe
     } else {
       callback.accept(Result.ofFailure(result.getFailure()));
     }
+  }
+
+  private Result<Empty> admitExternalCommit(
+      TrackedTopic topic, AssignableTopic description, TopicOffsets offsets) {
+    if (topic.awaitsEarlierMembers()) {
+      return Result.ofFailure(HostedGroup.AWAITING_MEMBERS);
+    }
+    CommitTicket now = context.createTicket(context.getNanoTime());
+    CommitTicket ticket = request.hasTicket() ? request.getTicket() : now;
+    List<CommittedOffset> existingRanges =
+        offsets.getOffsetsList().stream()
+            .filter(offset ->
+                offset.getRangeIndex() >= 0
+                    && offset.getRangeIndex() < description.partitionCount())
+            .toList();
+    if (ticket.getCoordinatorIncarnation() == now.getCoordinatorIncarnation()
+        && now.getNanos() - ticket.getNanos() >= 0
+        && topic.getCommitOrder().admitCommit(ticket.getNanos(), existingRanges)) {
+      return Result.DONE;
+    }
+    context.refusedCommitCount().increment();
+    return Result.ofFailure(ErrorCode.STALE_EPOCH, "a later commit may have overtaken this one");
   }
 
   /** Kafka's KIP-848 consumer treats {@code REBALANCE_IN_PROGRESS} as a fatal error of a commit. */

@@ -20,6 +20,7 @@ import io.seglog.protocol.message.TopicInfo;
 import io.seglog.runtime.Cancellable;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.OptionalLong;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -59,6 +60,11 @@ final class TrackedTopic {
   private @Nullable Failure failure;
 
   private Cancellable retryTimer = Cancellable.NONE;
+  private CommitOrder commitOrder = new CommitOrder(OptionalLong.empty());
+
+  /** Present while members of an earlier coordinator may still join. */
+  private @Nullable Cancellable rejoinTimer;
+
   private int failedRefreshCount;
   private int unusedTickCount;
   private boolean isRefreshing;
@@ -95,6 +101,21 @@ final class TrackedTopic {
 
   Result<OpenTopic> getOpenTopic() {
     return failure == null ? Result.ofValue(requireNonNull(openTopic)) : Result.ofFailure(failure);
+  }
+
+  boolean awaitsEarlierMembers() {
+    return rejoinTimer != null;
+  }
+
+  CommitOrder getCommitOrder() {
+    return commitOrder;
+  }
+
+  /** Stores whether the group may have members, for the next coordinator. */
+  void storeMemberPresence() {
+    if (openTopic != null) {
+      openTopic.session().setHasMembers(group.isActive() || awaitsEarlierMembers());
+    }
   }
 
   /** Returns for how many consecutive ticks the topic has been unused. */
@@ -146,6 +167,14 @@ final class TrackedTopic {
             Operation.newBuilder().setLookupTopic(lookup).build(),
             ShardAccess.TIMEOUT_NANOS,
             Result.forwardFailure(callback, result -> handleLookup(result, callback)));
+  }
+
+  /** Closes a topic that no member reads, so that no later session waits for members. */
+  void closeAsUnused() {
+    if (openTopic != null) {
+      openTopic.session().setHasMembers(awaitsEarlierMembers());
+    }
+    close();
   }
 
   void close() {
@@ -212,12 +241,33 @@ final class TrackedTopic {
   }
 
   private void recordSuccess(OpenTopic current) {
-    if (openTopic != null && !openTopic.session().equals(current.session())) {
+    if (openTopic == null || !openTopic.session().equals(current.session())) {
       closeSession();
+      adoptSession(current.session());
     }
     openTopic = current;
     failure = null;
     failedRefreshCount = 0;
+    storeMemberPresence();
+  }
+
+  private void adoptSession(OffsetSession session) {
+    commitOrder =
+        new CommitOrder(
+            session.hasCoordinatorChanged()
+                ? OptionalLong.of(context.getNanoTime())
+                : OptionalLong.empty());
+    if (session.hasMembers()) {
+      rejoinTimer =
+          context
+              .getEventLoop()
+              .schedule(
+                  context.rejoinTimeoutNanos(),
+                  () -> {
+                    rejoinTimer = null;
+                    storeMemberPresence();
+                  });
+    }
   }
 
   private void recordFailure(Failure cause) {
@@ -240,6 +290,10 @@ final class TrackedTopic {
   }
 
   private void closeSession() {
+    if (rejoinTimer != null) {
+      rejoinTimer.cancel();
+      rejoinTimer = null;
+    }
     if (openTopic != null) {
       openTopic.session().close();
       openTopic = null;

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import java.util.EnumMap;
 import java.util.Map;
 import java.util.function.Consumer;
+import org.apache.kafka.common.message.ApiVersionsRequestData;
 import org.apache.kafka.common.message.ApiVersionsResponseData;
 import org.apache.kafka.common.protocol.ApiKeys;
 import org.apache.kafka.common.protocol.Errors;
@@ -66,7 +67,11 @@ public final class ApiRegistry {
   }
 
   private void negotiateVersions(KafkaCall<ApiVersionsRequest> call) {
-    call.getConnection().setClientSoftwareName(call.getRequest().data().clientSoftwareName());
+    ApiVersionsRequestData request = call.getRequest().data();
+    call.getConnection()
+        .setClientLibrary(
+            ClientLibrary.identifyLibrary(
+                request.clientSoftwareName(), request.clientSoftwareVersion()));
     call.sendResponse(
         listVersions(call.getRequest().isValid() ? Errors.NONE : Errors.INVALID_REQUEST));
   }

@@ -17,9 +17,11 @@ import io.seglog.security.TopicAuthorizer;
 import java.nio.ByteBuffer;
 import java.security.cert.X509Certificate;
 import java.util.ArrayList;
+import java.util.EnumSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import org.apache.kafka.common.message.RequestHeaderData;
@@ -48,8 +50,10 @@ public final class KafkaConnection implements ConnectionHandler {
   private final ResponseQueue responses;
   private final Map<Class<?>, Object> statesByClass = new LinkedHashMap<>(4);
   private final List<Runnable> closeListeners = new ArrayList<>(0);
-  private String clientSoftwareName = "";
+  private ClientLibrary clientLibrary = ClientLibrary.OTHER;
+  private final Set<ApiKeys> usedApis = EnumSet.noneOf(ApiKeys.class);
   private final Throttle throttle;
+  private final long startNanos;
   private CallGuard guard = (_, handler) -> handler.run();
   private @Nullable TopicAuthorizer authorizer;
   private @Nullable Consumer<byte[]> tokenHandler;
@@ -63,6 +67,7 @@ public final class KafkaConnection implements ConnectionHandler {
     this.connection = connection;
     this.registry = registry;
     this.maxRequestHeapBytes = maxRequestHeapBytes;
+    startNanos = environment.clock().getNanoTime();
     responses = new ResponseQueue(connection);
     throttle = new Throttle(environment, this::updateReading);
     // A producer with acks=0 closes as soon as its socket has taken the last request.
@@ -107,13 +112,23 @@ public final class KafkaConnection implements ConnectionHandler {
     return connection.getRemoteAddress();
   }
 
-  /** Returns the library that the client named in ApiVersions, or an empty string. */
-  public String getClientSoftwareName() {
-    return clientSoftwareName;
+  /** Returns when the first request arrived. */
+  public long getStartNanos() {
+    return startNanos;
   }
 
-  void setClientSoftwareName(String clientSoftwareName) {
-    this.clientSoftwareName = clientSoftwareName;
+  /** Returns the library that the client named in ApiVersions. */
+  public ClientLibrary getClientLibrary() {
+    return clientLibrary;
+  }
+
+  void setClientLibrary(ClientLibrary clientLibrary) {
+    this.clientLibrary = clientLibrary;
+  }
+
+  /** Returns whether the client has sent a request with {@code key} before the current one. */
+  public boolean hasUsedApi(ApiKeys key) {
+    return usedApis.contains(key);
   }
 
   /** Returns what a handler keeps for this connection, which {@code factory} creates once. */
@@ -227,6 +242,7 @@ public final class KafkaConnection implements ConnectionHandler {
             this, header, request, responses.reserveSlot(buffer.limit() + reader.getHeapBytes()));
     // The guard may replace the registry, so the field is read only when the handler runs.
     guard.admitCall(call, () -> registry.dispatchCall(call));
+    usedApis.add(header.apiKey());
   }
 
   private void updateReading() {

@@ -3,6 +3,7 @@ package io.seglog.kafka.fetch;
 import io.seglog.kafka.cluster.AdapterContext;
 import io.seglog.kafka.cluster.KafkaErrors;
 import io.seglog.kafka.cluster.RangeServices;
+import io.seglog.kafka.cluster.ShardMonitor;
 import io.seglog.kafka.cluster.TopicDirectory;
 import io.seglog.kafka.cluster.TopicSelector;
 import io.seglog.kafka.connection.ApiRegistry;
@@ -158,7 +159,7 @@ public record OffsetHandler(AdapterContext context, TopicDirectory directory) {
                   .getMetadata()
                   .submitOperation(
                       Operation.newBuilder().setListSegments(request).build(),
-                      TopicDirectory.LOOKUP_TIMEOUT_NANOS,
+                      ShardMonitor.LOOKUP_TIMEOUT_NANOS,
                       result -> callback.accept(result.map(OperationResult::getSegmentPage)));
             }));
   }
@@ -194,11 +195,14 @@ public record OffsetHandler(AdapterContext context, TopicDirectory directory) {
           context
               .getEventLoop()
               .schedule(
-                  directory.getProbeDelayNanos(),
+                  ShardMonitor.PROBE_DELAY_NANOS,
                   () ->
-                      directory.probeShard(
-                          rangeId.getTopicId(),
-                          () -> reportResult(Result.ofFailure(TopicDirectory.SHARD_UNAVAILABLE))));
+                      directory
+                          .getShardMonitor()
+                          .probeShard(
+                              rangeId.getTopicId(),
+                              () ->
+                                  reportResult(Result.ofFailure(ShardMonitor.SHARD_UNAVAILABLE))));
       RangeServices owner = context.getOwnerLoop(rangeId);
       Consumer<Result<FindOffsetResponse>> done =
           context.getEventLoop().bindCallback(this::reportResult);

@@ -5,9 +5,12 @@ import io.seglog.groups.coordinator.HostedGroup;
 import io.seglog.groups.statemachine.GroupErrors;
 import io.seglog.groups.statemachine.MemberClient;
 import io.seglog.kafka.connection.ApiRegistry;
+import io.seglog.kafka.connection.ClientLibrary;
 import io.seglog.kafka.connection.KafkaCall;
+import io.seglog.kafka.connection.KafkaConnection;
 import io.seglog.protocol.Result;
 import io.seglog.runtime.EventLoop;
+import java.util.OptionalLong;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -48,9 +51,16 @@ public record GroupApis(ApiRegistry registry, EventLoop connectionLoop, GroupSer
         new FindCoordinatorHandler(groups.getLocator())::findCoordinators);
     registerMembershipApis();
     // Version 10 of OffsetCommit and OffsetFetch replaces topic names with ids.
-    var commits = new OffsetCommitHandler(groups.getLocalCoordinator());
-    registerApi(ApiKeys.OFFSET_COMMIT, 9, OffsetCommitRequest.class, commits::commitOffsets);
-    registerApi(ApiKeys.OFFSET_DELETE, 0, OffsetDeleteRequest.class, commits::deleteOffsets);
+    registry.registerApi(
+        ApiKeys.OFFSET_COMMIT,
+        9,
+        OffsetCommitRequest.class,
+        call -> dispatchCall(call, getCommitHandler(call)::commitOffsets));
+    registry.registerApi(
+        ApiKeys.OFFSET_DELETE,
+        0,
+        OffsetDeleteRequest.class,
+        call -> dispatchCall(call, getCommitHandler(call)::deleteOffsets));
     registerApi(
         ApiKeys.OFFSET_FETCH,
         9,
@@ -66,6 +76,23 @@ public record GroupApis(ApiRegistry registry, EventLoop connectionLoop, GroupSer
         admin::describeConsumerGroups);
     registerApi(ApiKeys.LIST_GROUPS, 5, ListGroupsRequest.class, admin::listGroups);
     registerApi(ApiKeys.DELETE_GROUPS, 3, DeleteGroupsRequest.class, admin::deleteGroups);
+  }
+
+  private OffsetCommitHandler getCommitHandler(KafkaCall<?> call) {
+    return call.getConnection().getState(OffsetCommitHandler.class, this::createCommitHandler);
+  }
+
+  private OffsetCommitHandler createCommitHandler(KafkaConnection connection) {
+    // librdkafka's admin client does not repeat a commit after a disconnect.
+    OptionalLong startNanos =
+        connection.getClientLibrary() == ClientLibrary.JAVA
+            ? OptionalLong.of(connection.getStartNanos())
+            : OptionalLong.empty();
+    return new OffsetCommitHandler(
+        new CommitSession(
+            groups.getLocalCoordinator(),
+            startNanos,
+            () -> connectionLoop.execute(connection::close)));
   }
 
   private void registerMembershipApis() {

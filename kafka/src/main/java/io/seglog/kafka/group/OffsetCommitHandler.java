@@ -2,7 +2,6 @@ package io.seglog.kafka.group;
 
 import static java.util.Objects.requireNonNullElse;
 
-import io.seglog.groups.coordinator.GroupCoordinator;
 import io.seglog.groups.statemachine.GroupErrors;
 import io.seglog.metadata.operation.OperationValidator;
 import io.seglog.protocol.Result;
@@ -29,7 +28,7 @@ import org.apache.kafka.common.requests.OffsetCommitRequest;
 import org.apache.kafka.common.requests.OffsetDeleteRequest;
 
 /** OffsetCommit, and OffsetDelete, which is a commit of absent offsets. */
-record OffsetCommitHandler(GroupCoordinator coordinator) {
+record OffsetCommitHandler(CommitSession session) {
   void commitOffsets(OffsetCommitRequest request, Consumer<Result<ApiMessage>> callback) {
     OffsetCommitRequestData data = request.data();
     var commit = GroupCommitRequest.newBuilder().setGroup(data.groupId());
@@ -51,8 +50,8 @@ record OffsetCommitHandler(GroupCoordinator coordinator) {
                   .map(OffsetCommitHandler::toOffset)
                   .toList());
     }
-    coordinator.commitOffsets(
-        commit.build(),
+    session.commitOffsets(
+        commit,
         result -> callback.accept(result.map(outcome -> createCommitResponse(data, outcome))));
   }
 
@@ -65,8 +64,8 @@ record OffsetCommitHandler(GroupCoordinator coordinator) {
           .forEach(
               partition -> offsets.addOffsetsBuilder().setRangeIndex(partition.partitionIndex()));
     }
-    coordinator.commitOffsets(
-        commit.build(),
+    session.commitOffsets(
+        commit,
         result ->
             callback.accept(result.map(outcome -> createDeleteResponse(request.data(), outcome))));
   }

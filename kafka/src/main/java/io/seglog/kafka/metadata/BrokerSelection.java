@@ -1,5 +1,6 @@
 package io.seglog.kafka.metadata;
 
+import io.seglog.kafka.connection.ClientLibrary;
 import io.seglog.membership.Member;
 import java.util.HashSet;
 import java.util.List;
@@ -12,7 +13,7 @@ import org.apache.kafka.common.message.MetadataResponseData.MetadataResponseTopi
  * large cluster it gets those that it needs, and keeps each one for as long as that broker lives.
  */
 final class BrokerSelection {
-  private static final String JAVA_CLIENT_NAME = "apache-kafka-java";
+
   private static final int MAX_UNTRIMMED_COUNT = 64;
 
   /** Brokers that are listed so that a client can refresh when all of its leaders fail. */
@@ -33,12 +34,12 @@ final class BrokerSelection {
   List<Member> selectBrokers(
       List<Member> members,
       int localId,
-      String clientSoftwareName,
+      ClientLibrary library,
       List<MetadataResponseTopic> namedTopics) {
 
     if (members.size() <= MAX_UNTRIMMED_COUNT
         || namedTopics.isEmpty()
-        || !clientSoftwareName.equals(JAVA_CLIENT_NAME)) {
+        || library != ClientLibrary.JAVA) {
       return filterLiveMembers(members);
     }
 

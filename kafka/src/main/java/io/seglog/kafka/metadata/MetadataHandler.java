@@ -13,9 +13,14 @@ import io.seglog.membership.Member;
 import io.seglog.membership.Membership;
 import io.seglog.metadata.admin.TopicAdmin;
 import io.seglog.protocol.message.BrokerInfo;
+import io.seglog.protocol.message.TopicInfo;
 import io.seglog.runtime.FanOut;
 import io.seglog.security.TopicAuthorizer;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
+import java.util.function.Consumer;
+import java.util.stream.Stream;
 import org.apache.kafka.clients.admin.EndpointType;
 import org.apache.kafka.common.message.DescribeClusterRequestData;
 import org.apache.kafka.common.message.DescribeClusterResponseData;
@@ -34,10 +39,28 @@ import org.apache.kafka.common.requests.MetadataRequest;
  * broker executes admin requests. A broker's Kafka rack is its data center.
  */
 public final class MetadataHandler {
+  /**
+   * Decides whether a request may get route hints. The Java client's lookups report the error of a
+   * topic that has two entries, but librdkafka's do not. Those either name one topic, or come from
+   * an admin client, which neither asks for a coordinator nor names topics as soon as it connects.
+   */
+  private record HintPolicy(KafkaConnection connection, boolean firstRequestNamedTopics) {
+    boolean acceptsHints(int topicCount) {
+      return switch (connection.getClientLibrary()) {
+        case JAVA -> true;
+        case LIBRDKAFKA ->
+            topicCount > 1
+                && (firstRequestNamedTopics || connection.hasUsedApi(ApiKeys.FIND_COORDINATOR));
+        case OTHER -> false;
+      };
+    }
+  }
+
   private final AdapterContext context;
   private final Membership membership;
   private final TopicDescriber describer;
   private final TopicCatalog catalog;
+  private final RouteHints routeHints;
   private final TopicAdmin admin;
   private final boolean autoCreatesTopics;
 
@@ -47,6 +70,7 @@ public final class MetadataHandler {
     membership = context.getMembership();
     describer = new TopicDescriber(context, directory, creator);
     catalog = new TopicCatalog(context, directory, describer);
+    routeHints = new RouteHints(context, directory);
     autoCreatesTopics = context.getSettings().getValue(KafkaSettings.AUTO_CREATE_TOPICS);
   }
 
@@ -58,6 +82,7 @@ public final class MetadataHandler {
     context = shared.context;
     membership = shared.membership;
     catalog = shared.catalog;
+    routeHints = shared.routeHints;
     autoCreatesTopics = shared.autoCreatesTopics;
     admin = operations.admin();
     describer = new TopicDescriber(context, operations.directory(), new TopicCreator(operations));
@@ -81,6 +106,13 @@ public final class MetadataHandler {
       return;
     }
     MetadataRequest request = call.getRequest();
+    HintPolicy hintPolicy =
+        call.getConnection()
+            .getState(
+                HintPolicy.class,
+                connection ->
+                    new HintPolicy(
+                        connection, !request.isAllTopics() && !request.data().topics().isEmpty()));
     if (request.isAllTopics()) {
       describeAllTopics(call);
       return;
@@ -93,12 +125,45 @@ public final class MetadataHandler {
         autoCreatesTopics && request.allowAutoTopicCreation()
             ? describer::describeOrCreateTopic
             : describer::describeTopic,
-        topics -> sendNamedTopics(call, topics));
+        topics -> {
+          if (hintPolicy.acceptsHints(topics.size())) {
+            addRouteHints(topics, entries -> sendNamedTopics(call, topics, entries));
+          } else {
+            sendNamedTopics(call, topics, topics);
+          }
+        });
+  }
+
+  /**
+   * Adds a second entry, with the last known routes, for each unavailable topic. Without routes,
+   * producers and consumers block on it.
+   */
+  private void addRouteHints(
+      List<MetadataResponseTopic> topics, Consumer<List<MetadataResponseTopic>> callback) {
+    var unavailableNames = new ArrayList<String>();
+    for (MetadataResponseTopic topic : topics) {
+      if (topic.errorCode() == Errors.LEADER_NOT_AVAILABLE.code() && !topic.name().isEmpty()) {
+        unavailableNames.add(topic.name());
+      } else {
+        routeHints.removeHint(topic.name());
+      }
+    }
+    FanOut.<String, Optional<TopicInfo>>collectValues(
+        unavailableNames,
+        routeHints::findRoutes,
+        hints ->
+            callback.accept(
+                Stream.concat(
+                        topics.stream(),
+                        hints.stream().flatMap(Optional::stream).map(describer::describeRoutes))
+                    .toList()));
   }
 
   /** A client asks only the brokers that it was last told about, and prefers an open connection. */
   private void sendNamedTopics(
-      KafkaCall<MetadataRequest> call, List<MetadataResponseTopic> topics) {
+      KafkaCall<MetadataRequest> call,
+      List<MetadataResponseTopic> topics,
+      List<MetadataResponseTopic> entries) {
     List<Member> members =
         membership.listMembers().stream()
             .filter(member -> !member.isDead() || !membership.isLost(member.identity()))
@@ -109,15 +174,14 @@ public final class MetadataHandler {
           connection.getState(BrokerSelection.class, _ -> new BrokerSelection());
       sendMetadata(
           call,
-          selection.selectBrokers(
-              members, getLocalId(), connection.getClientSoftwareName(), topics),
-          topics);
+          selection.selectBrokers(members, getLocalId(), connection.getClientLibrary(), entries),
+          entries);
     } else if (!topics.isEmpty()
         && topics.stream()
             .allMatch(topic -> topic.errorCode() == Errors.LEADER_NOT_AVAILABLE.code())) {
       call.closeConnection();
     } else {
-      sendMetadata(call, members, topics);
+      sendMetadata(call, members, entries);
     }
   }
 

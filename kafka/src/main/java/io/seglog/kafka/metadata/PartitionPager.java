@@ -1,6 +1,6 @@
 package io.seglog.kafka.metadata;
 
-import io.seglog.kafka.cluster.TopicDirectory;
+import io.seglog.kafka.cluster.ShardMonitor;
 import io.seglog.kafka.cluster.TopicSelector;
 import io.seglog.kafka.connection.KafkaCall;
 import io.seglog.metadata.admin.TopicAdmin;
@@ -37,7 +37,7 @@ record PartitionPager(TopicDescriber describer, TopicAdmin admin) {
         "",
         firstName,
         MAX_TOPIC_COUNT + 1,
-        TopicDirectory.LOOKUP_TIMEOUT_NANOS,
+        ShardMonitor.LOOKUP_TIMEOUT_NANOS,
         result -> {
           if (result.isSuccess()) {
             result.getValue().items().forEach(summary -> names.add(summary.getName()));

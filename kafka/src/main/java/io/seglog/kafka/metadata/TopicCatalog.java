@@ -2,6 +2,7 @@ package io.seglog.kafka.metadata;
 
 import io.seglog.groups.statemachine.TopicUuids;
 import io.seglog.kafka.cluster.AdapterContext;
+import io.seglog.kafka.cluster.ShardMonitor;
 import io.seglog.kafka.cluster.TopicDirectory;
 import io.seglog.kafka.cluster.TopicSelector;
 import io.seglog.kafka.connection.KafkaSettings;
@@ -84,7 +85,7 @@ final class TopicCatalog {
         "",
         "",
         maxTopicCount,
-        TopicDirectory.LOOKUP_TIMEOUT_NANOS,
+        ShardMonitor.LOOKUP_TIMEOUT_NANOS,
         Result.forwardFailure(done, listing -> describeListing(listing, done)));
   }
 
@@ -120,7 +121,10 @@ final class TopicCatalog {
     for (TopicSummary summary : lastSummaries) {
       if (listing
           .unavailableShardIds()
-          .contains(directory.getShardId(TopicId.fromKey(summary.getTopicId()).getNameHash()))) {
+          .contains(
+              directory
+                  .getShardMonitor()
+                  .getShardId(TopicId.fromKey(summary.getTopicId()).getNameHash()))) {
         summariesByName.put(summary.getName(), summary);
       }
     }

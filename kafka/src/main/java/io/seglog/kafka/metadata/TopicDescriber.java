@@ -85,7 +85,7 @@ record TopicDescriber(AdapterContext context, TopicDirectory directory, TopicCre
         && context.getNanoTime() - leader.livenessSinceNanos() < FAILOVER_TIMEOUT_NANOS;
   }
 
-  private MetadataResponseTopic describeRoutes(TopicInfo topic) {
+  MetadataResponseTopic describeRoutes(TopicInfo topic) {
     var partitions = new ArrayList<MetadataResponsePartition>(topic.getRoutesCount());
     for (Route route : topic.getRoutesList()) {
       partitions.add(describeRoute(route).setPartitionIndex(partitions.size()));

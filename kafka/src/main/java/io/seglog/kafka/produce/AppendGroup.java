@@ -1,11 +1,8 @@
 package io.seglog.kafka.produce;
 
-import static java.util.Objects.requireNonNull;
-
 import io.seglog.kafka.cluster.AdapterContext;
 import io.seglog.kafka.cluster.RangeServices;
 import io.seglog.kafka.connection.KafkaConnection;
-import io.seglog.protocol.BatchView;
 import io.seglog.protocol.message.Failure;
 import io.seglog.replication.AppendListener;
 import io.seglog.replication.LeaderRange;
@@ -13,12 +10,19 @@ import io.seglog.replication.RangeLeaders;
 import java.util.ArrayList;
 import java.util.List;
 
-/** The appends of one request that one loop owns. They reach that loop in one task. */
+/**
+ * The appends of one request that one loop owns. They reach that loop in one task, and their
+ * results return in one task.
+ */
 final class AppendGroup implements AppendListener {
   private final AdapterContext context;
   private final RangeServices owner;
   private final KafkaConnection connection;
   private final List<PartitionAppend> appends = new ArrayList<>();
+
+  // Confined to the loop of the owner.
+  private List<Runnable> heldReports = new ArrayList<>();
+  private boolean holdsReports = true;
 
   AppendGroup(AdapterContext context, RangeServices owner, KafkaConnection connection) {
     this.context = context;
@@ -34,26 +38,55 @@ final class AppendGroup implements AppendListener {
     context.runOnLoop(owner, this::appendBatches);
   }
 
+  /** Reports each result from now on without waiting for the others. */
+  void stopHoldingReports() {
+    context.runOnLoop(
+        owner,
+        () -> {
+          holdsReports = false;
+          sendReports();
+        });
+  }
+
+  @Override
+  public boolean isOldestPendingBatch(int tag) {
+    return appends.get(tag).isOldestPending();
+  }
+
+  @Override
+  public boolean mayAwaitSegment(int tag) {
+    return !appends.get(tag).isShardUnavailable();
+  }
+
   @Override
   public void onAppendCommitted(int tag, long baseOffset, LeaderRange range) {
     long startOffset = range.getStartOffset();
-    context.returnFromLoop(owner, () -> appends.get(tag).reportCommit(baseOffset, startOffset));
+    addReport(() -> appends.get(tag).reportCommit(baseOffset, startOffset));
   }
 
   @Override
   public void onAppendFailed(int tag, Failure failure) {
-    context.returnFromLoop(owner, () -> appends.get(tag).reportFailure(failure));
+    addReport(() -> appends.get(tag).reportFailure(failure));
+  }
+
+  private void addReport(Runnable report) {
+    heldReports.add(report);
+    if (!holdsReports || heldReports.size() == appends.size()) {
+      sendReports();
+    }
+  }
+
+  private void sendReports() {
+    List<Runnable> reports = heldReports;
+    heldReports = new ArrayList<>();
+    context.returnFromLoop(owner, () -> reports.forEach(Runnable::run));
   }
 
   private void appendBatches() {
-    RangeLeaders leaders = owner.leaders();
-    var view = new BatchView();
     for (int tag = 0; tag < appends.size(); tag++) {
-      PartitionAppend append = appends.get(tag);
-      view.wrapBuffer(append.getBatch(), 0);
-      leaders.appendBatch(requireNonNull(append.getRangeId()), view, this, tag);
-      append.releaseBatch();
+      appends.get(tag).submitBatch(owner, this, tag);
     }
+    RangeLeaders leaders = owner.leaders();
     if (leaders.isBacklogged()) {
       context.returnFromLoop(owner, connection::pauseReading);
       leaders.awaitCapacity(() -> context.returnFromLoop(owner, connection::resumeReading));

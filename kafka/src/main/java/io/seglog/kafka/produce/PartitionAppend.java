@@ -1,29 +1,44 @@
 package io.seglog.kafka.produce;
 
+import static java.util.Objects.requireNonNull;
+
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufAllocator;
+import io.seglog.kafka.cluster.RangeServices;
 import io.seglog.kafka.cluster.TopicSelector;
+import io.seglog.kafka.produce.ReportedOutcomes.OffsetInterval;
+import io.seglog.protocol.BatchView;
 import io.seglog.protocol.RangeId;
-import io.seglog.protocol.TopicId;
 import io.seglog.protocol.message.Failure;
+import io.seglog.replication.AppendListener;
 import org.apache.kafka.common.message.ProduceResponseData.PartitionProduceResponse;
 import org.jspecify.annotations.Nullable;
 
-/** One batch of a Produce request. The loop that owns its range uses only the id and the batch. */
+/** One batch of a Produce request. Its result is confined to the loop of the connection. */
 final class PartitionAppend {
   private final PendingProduce produce;
   private final TopicSelector topic;
   private final PartitionProduceResponse response;
   private ByteBuf batch;
   private boolean copied;
-  private boolean reported;
   private @Nullable RangeId rangeId;
+  private @Nullable BatchSequence sequence;
+  private @Nullable ReportedOutcomes outcomes;
+  private @Nullable OffsetInterval completedOffsets;
+  private boolean shardUnavailable;
+  private boolean oldestPending;
+  private boolean reported;
+  private @Nullable Failure failure;
 
   PartitionAppend(PendingProduce produce, TopicSelector topic, int partitionIndex, ByteBuf batch) {
     this.produce = produce;
     this.topic = topic;
     this.batch = batch;
     response = new PartitionProduceResponse().setIndex(partitionIndex);
+  }
+
+  PendingProduce getProduce() {
+    return produce;
   }
 
   TopicSelector getTopic() {
@@ -34,21 +49,59 @@ final class PartitionAppend {
     return response;
   }
 
-  ByteBuf getBatch() {
-    return batch;
-  }
-
+  /** Returns null unless the batch is valid and its topic is known. */
   @Nullable RangeId getRangeId() {
     return rangeId;
+  }
+
+  /** Returns null unless the batch has a range and an idempotent producer. */
+  @Nullable BatchSequence getSequence() {
+    return sequence;
+  }
+
+  /** Requires a sequence. */
+  ReportedOutcomes getOutcomes() {
+    return requireNonNull(outcomes);
+  }
+
+  @Nullable Failure getFailure() {
+    return failure;
   }
 
   boolean isReported() {
     return reported;
   }
 
-  RangeId assignRange(TopicId topicId) {
-    rangeId = topicId.getRangeId(response.index());
-    return rangeId;
+  boolean isOldestPending() {
+    return oldestPending;
+  }
+
+  boolean isShardUnavailable() {
+    return shardUnavailable;
+  }
+
+  /** Sets everything that {@link #submitBatch} needs, which may run on another loop. */
+  void prepareSubmission(RangeId range, boolean isShardUnavailable, ProduceResponder responder) {
+    rangeId = range;
+    shardUnavailable = isShardUnavailable;
+    sequence = BatchSequence.readSequence(createView());
+    if (sequence != null) {
+      outcomes = responder.getOutcomes(range);
+      oldestPending = outcomes.recordSubmission(sequence);
+      completedOffsets =
+          sequence.startsLaterEpoch() ? outcomes.getCompletedOffsets(sequence.producerId()) : null;
+    }
+  }
+
+  /** Appends and releases the batch. Called on the loop of {@code owner}. */
+  void submitBatch(RangeServices owner, AppendListener listener, int tag) {
+    if (completedOffsets == null) {
+      owner.leaders().appendBatch(requireNonNull(rangeId), createView(), listener, tag);
+    } else {
+      new EpochStartAppend(owner, requireNonNull(rangeId), batch, completedOffsets, listener)
+          .appendBatch(tag);
+    }
+    releaseBatch();
   }
 
   /** Makes the batch outlive the request's frame, until {@link #releaseBatch}. */
@@ -74,11 +127,17 @@ final class PartitionAppend {
   }
 
   /** Only the first report counts: the leader's result may follow a timeout. */
-  void reportFailure(Failure failure) {
+  void reportFailure(Failure cause) {
     if (!reported) {
       reported = true;
-      produce.describeFailure(this, failure);
+      failure = cause;
       produce.completeStep();
     }
+  }
+
+  private BatchView createView() {
+    var view = new BatchView();
+    view.wrapBuffer(batch, 0);
+    return view;
   }
 }

@@ -2,50 +2,61 @@ package io.seglog.kafka.produce;
 
 import io.netty.buffer.ByteBuf;
 import io.seglog.kafka.cluster.AdapterContext;
-import io.seglog.kafka.cluster.KafkaErrors;
-import io.seglog.kafka.cluster.LeaderHints;
-import io.seglog.kafka.cluster.TopicDirectory;
+import io.seglog.kafka.cluster.RangeServices;
+import io.seglog.kafka.cluster.ShardMonitor;
 import io.seglog.kafka.cluster.TopicSelector;
 import io.seglog.kafka.connection.KafkaCall;
 import io.seglog.protocol.Failures;
 import io.seglog.protocol.RangeId;
-import io.seglog.protocol.message.BrokerInfo;
 import io.seglog.protocol.message.ErrorCode;
 import io.seglog.protocol.message.Failure;
-import io.seglog.runtime.Cancellable;
 import java.util.ArrayList;
 import java.util.List;
 import org.apache.kafka.common.message.ProduceResponseData;
-import org.apache.kafka.common.message.ProduceResponseData.PartitionProduceResponse;
 import org.apache.kafka.common.message.ProduceResponseData.TopicProduceResponse;
-import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.common.requests.ProduceRequest;
-import org.apache.kafka.common.requests.ProduceResponse;
+import org.jspecify.annotations.Nullable;
 
-/** Collects the results of one Produce request, and responds once every batch has one. */
+/** Submits the appends of one Produce request, and collects their results. */
 final class PendingProduce {
-  private static final int FIRST_LEADER_HINT_VERSION = 10;
   private static final Failure SHARD_TIMEOUT =
       Failures.create(ErrorCode.TIMEOUT, "the append waits for an unavailable metadata shard");
 
   private final AdapterContext context;
-  private final TopicDirectory directory;
   private final KafkaCall<ProduceRequest> call;
+  private final ProduceResponder responder;
   private final ProduceResponseData response = new ProduceResponseData();
   private final List<PartitionAppend> appends = new ArrayList<>();
-  private final LeaderHints hints;
-  private Cancellable probeTimer = Cancellable.NONE;
-  private boolean failed;
+  private final List<AppendGroup> submittedGroups = new ArrayList<>(2);
 
-  /** The appends without a result, plus one until {@link #awaitAppends}. */
+  /** The groups that await {@link #submitGroups}, indexed by owner loop. */
+  private final @Nullable AppendGroup[] groups;
+
+  /** The appends without a result, plus one until the whole request is read. */
   private int pendingStepCount = 1;
 
-  PendingProduce(AdapterContext context, TopicDirectory directory, KafkaCall<ProduceRequest> call) {
+  PendingProduce(
+      AdapterContext context, KafkaCall<ProduceRequest> call, ProduceResponder responder) {
     this.context = context;
-    this.directory = directory;
     this.call = call;
-    hints =
-        new LeaderHints(context.getMembership(), call.getVersion() >= FIRST_LEADER_HINT_VERSION);
+    this.responder = responder;
+    groups = new AppendGroup[context.broker().dataLoops().size()];
+  }
+
+  KafkaCall<ProduceRequest> getCall() {
+    return call;
+  }
+
+  ProduceResponseData getResponse() {
+    return response;
+  }
+
+  List<PartitionAppend> getAppends() {
+    return appends;
+  }
+
+  boolean isComplete() {
+    return pendingStepCount == 0;
   }
 
   TopicProduceResponse addTopic(TopicSelector topic) {
@@ -61,74 +72,45 @@ final class PendingProduce {
     return append;
   }
 
-  /** Called after the last {@link #addAppend}. */
-  void awaitAppends() {
-    if (pendingStepCount > 1) {
-      probeTimer =
-          context.getEventLoop().schedule(directory.getProbeDelayNanos(), this::probeShards);
+  void addToGroup(PartitionAppend append, RangeServices owner) {
+    if (!context.isLocal(owner)) {
+      append.copyBatch(context.getEnvironment().allocator());
     }
-    completeStep();
+    int loopIndex = owner.context().loopIndex();
+    AppendGroup group = groups[loopIndex];
+    if (group == null) {
+      group = new AppendGroup(context, owner, call.getConnection());
+      groups[loopIndex] = group;
+    }
+    group.addAppend(append);
   }
 
-  void describeFailure(PartitionAppend append, Failure cause) {
-    failed = true;
-    Failure failure =
-        append.getRangeId() == null
-            ? cause
-            : directory.handleRangeFailure(append.getTopic(), cause);
-    Errors error = KafkaErrors.toProduceError(failure, append.getTopic());
-    PartitionProduceResponse partition = append.getResponse();
-    partition
-        .setBaseOffset(ProduceResponse.INVALID_OFFSET)
-        .setErrorCode(error.code())
-        .setErrorMessage(failure.getMessage());
-    if (error == Errors.UNKNOWN_PRODUCER_ID) {
-      // Without a start offset, the Java client repeats the batch instead of starting a new epoch.
-      partition.setLogStartOffset(0);
-    }
-    if (hints.addLeader(failure)) {
-      partition
-          .currentLeader()
-          .setLeaderId(failure.getRoute().getLeaderId())
-          .setLeaderEpoch(failure.getRoute().getEpoch());
+  void submitGroups() {
+    for (int loopIndex = 0; loopIndex < groups.length; loopIndex++) {
+      AppendGroup group = groups[loopIndex];
+      if (group != null) {
+        groups[loopIndex] = null;
+        submittedGroups.add(group);
+        group.submitAppends();
+      }
     }
   }
 
   void completeStep() {
-    if (--pendingStepCount > 0) {
-      return;
+    if (--pendingStepCount == 0) {
+      responder.sendCompleteResponses();
     }
-    probeTimer.cancel();
-    if (call.getRequest().acks() != 0) {
-      sendResponse();
-    } else if (failed) {
-      // Only a closed connection makes a producer with acks=0 refresh its metadata.
-      call.closeConnection();
-    } else {
-      call.skipResponse();
-    }
-  }
-
-  private void sendResponse() {
-    for (BrokerInfo broker : hints.getBrokers()) {
-      response
-          .nodeEndpoints()
-          .add(
-              new ProduceResponseData.NodeEndpoint()
-                  .setNodeId(broker.getBrokerId())
-                  .setHost(broker.getHost())
-                  .setPort(broker.getKafkaPort())
-                  .setRack(broker.getDatacenter()));
-    }
-    call.sendResponse(response);
   }
 
   /** A slow append keeps waiting unless its shard is down, because a timeout causes a retry. */
-  private void probeShards() {
+  void probeShards(ShardMonitor shards) {
+    List<AppendGroup> slowGroups = List.copyOf(submittedGroups);
+    submittedGroups.clear();
+    slowGroups.forEach(AppendGroup::stopHoldingReports);
     for (PartitionAppend append : appends) {
       RangeId rangeId = append.getRangeId();
-      if (rangeId != null && !append.isReported()) {
-        directory.probeShard(rangeId.getTopicId(), () -> append.reportFailure(SHARD_TIMEOUT));
+      if (rangeId != null && !append.isReported() && !slowGroups.isEmpty()) {
+        shards.probeShard(rangeId.getTopicId(), () -> append.reportFailure(SHARD_TIMEOUT));
       }
     }
   }

@@ -5,11 +5,11 @@ import static java.util.Objects.requireNonNull;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.seglog.kafka.cluster.AdapterContext;
-import io.seglog.kafka.cluster.RangeServices;
 import io.seglog.kafka.cluster.TopicDirectory;
 import io.seglog.kafka.cluster.TopicSelector;
 import io.seglog.kafka.connection.KafkaCall;
 import io.seglog.kafka.connection.KafkaConnection;
+import io.seglog.protocol.RangeId;
 import io.seglog.protocol.Result;
 import io.seglog.protocol.TopicId;
 import io.seglog.protocol.message.Failure;
@@ -26,7 +26,6 @@ import org.apache.kafka.common.message.ProduceResponseData.TopicProduceResponse;
 import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.common.record.internal.MemoryRecords;
 import org.apache.kafka.common.requests.ProduceRequest;
-import org.jspecify.annotations.Nullable;
 
 /** Validates the batches of one connection, and passes those of each topic on in arrival order. */
 final class ProduceSession {
@@ -40,8 +39,7 @@ final class ProduceSession {
   /** The appends that wait for a lookup of their topic's id. */
   private final Map<TopicSelector, List<PartitionAppend>> unresolvedAppends = new HashMap<>();
 
-  /** Indexed by owner loop; empty between calls. */
-  private final @Nullable AppendGroup[] groups;
+  private final ProduceResponder responder;
 
   ProduceSession(AdapterContext context, TopicDirectory directory, KafkaConnection connection) {
     this.context = context;
@@ -49,7 +47,7 @@ final class ProduceSession {
     this.connection = connection;
     startNanos = context.getNanoTime();
     validator = new AppendValidator(context.getEnvironment().clock());
-    groups = new AppendGroup[context.broker().dataLoops().size()];
+    responder = new ProduceResponder(context, this.directory);
     invalidBatchCount =
         context.registerCounter(
             "kafka_invalid_batches", "Batches from Kafka producers that failed validation.");
@@ -62,12 +60,12 @@ final class ProduceSession {
           Errors.INVALID_REQUIRED_ACKS.exception("acks=" + acks + " must be in [-1, 1]"));
       return;
     }
-    var produce = new PendingProduce(context, directory, call);
+    PendingProduce produce = responder.startProduce(call);
     for (TopicProduceData topicData : call.getRequest().data().topicData()) {
       addTopic(produce, topicData);
     }
-    submitGroups();
-    produce.awaitAppends();
+    produce.submitGroups();
+    produce.completeStep();
   }
 
   private void addTopic(PendingProduce produce, TopicProduceData topicData) {
@@ -110,35 +108,24 @@ final class ProduceSession {
     for (PartitionAppend append : requireNonNull(unresolvedAppends.remove(topic))) {
       if (result.isSuccess()) {
         addToGroup(append, result.getValue());
+        append.getProduce().submitGroups();
       } else {
         append.releaseBatch();
         append.reportFailure(result.getFailure());
       }
     }
-    submitGroups();
   }
 
   private void addToGroup(PartitionAppend append, TopicId topicId) {
-    RangeServices owner = context.getOwnerLoop(append.assignRange(topicId));
-    if (!context.isLocal(owner)) {
-      append.copyBatch(context.getEnvironment().allocator());
+    RangeId rangeId = topicId.getRangeId(append.getResponse().index());
+    append.prepareSubmission(
+        rangeId, directory.getShardMonitor().checkUnavailable(topicId.getNameHash()), responder);
+    BatchSequence sequence = append.getSequence();
+    if (sequence != null && sequence.startsLaterEpoch()) {
+      // Later batches would be out of order until this one is stored. The responder resumes
+      // reading.
+      connection.pauseReading();
     }
-    int loopIndex = owner.context().loopIndex();
-    AppendGroup group = groups[loopIndex];
-    if (group == null) {
-      group = new AppendGroup(context, owner, connection);
-      groups[loopIndex] = group;
-    }
-    group.addAppend(append);
-  }
-
-  private void submitGroups() {
-    for (int loopIndex = 0; loopIndex < groups.length; loopIndex++) {
-      AppendGroup group = groups[loopIndex];
-      if (group != null) {
-        groups[loopIndex] = null;
-        group.submitAppends();
-      }
-    }
+    append.getProduce().addToGroup(append, context.getOwnerLoop(rangeId));
   }
 }

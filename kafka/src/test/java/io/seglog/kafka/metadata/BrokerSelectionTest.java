@@ -2,6 +2,7 @@ package io.seglog.kafka.metadata;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.seglog.kafka.connection.ClientLibrary;
 import io.seglog.membership.Member;
 import io.seglog.protocol.message.BrokerIdentity;
 import io.seglog.protocol.message.BrokerInfo;
@@ -18,7 +19,7 @@ import org.junit.jupiter.api.Test;
 class BrokerSelectionTest {
   private static final int LOCAL_ID = 3;
   private static final int DEAD_ID = 999;
-  private static final String JAVA_CLIENT = "apache-kafka-java";
+  private static final ClientLibrary JAVA_CLIENT = ClientLibrary.JAVA;
   private static final List<Member> MEMBERS =
       IntStream.range(0, 1000).mapToObj(BrokerSelectionTest::createMember).toList();
 
@@ -36,14 +37,14 @@ class BrokerSelectionTest {
 
   @Test
   void listsAllLiveBrokersToOtherClientsAndWithoutNamedTopics() {
-    assertThat(selectIds("librdkafka", List.of(createTopic(10))))
+    assertThat(selectIds(ClientLibrary.LIBRDKAFKA, List.of(createTopic(10))))
         .hasSize(999)
         .doesNotContain(DEAD_ID)
         .isEqualTo(selectIds(JAVA_CLIENT, List.of()));
   }
 
-  private List<Integer> selectIds(String clientName, List<MetadataResponseTopic> topics) {
-    return selection.selectBrokers(MEMBERS, LOCAL_ID, clientName, topics).stream()
+  private List<Integer> selectIds(ClientLibrary library, List<MetadataResponseTopic> topics) {
+    return selection.selectBrokers(MEMBERS, LOCAL_ID, library, topics).stream()
         .map(Member::getBrokerId)
         .toList();
   }

@@ -9,10 +9,15 @@ import io.seglog.metadata.state.Reply;
 import io.seglog.metadata.state.ShardListener;
 import io.seglog.metadata.state.ShardSnapshots;
 import io.seglog.metadata.state.ShardState;
+import io.seglog.metadata.state.TopicTable;
 import io.seglog.protocol.MalformedDataException;
 import io.seglog.protocol.Result;
+import io.seglog.protocol.message.ErrorCode;
+import io.seglog.protocol.message.LookupTopic;
+import io.seglog.protocol.message.ShardInfo;
 import io.seglog.protocol.message.ShardRequest;
 import io.seglog.protocol.message.ShardResponse;
+import io.seglog.protocol.message.TopicInfo;
 import io.seglog.protocol.message.shard.CommandBatch;
 import io.seglog.runtime.rpc.RpcCall;
 import java.util.List;
@@ -86,6 +91,22 @@ final class HostedShard implements ShardApplication<List<Result<Reply>>> {
       group.runGuarded(
           () -> currentLeader.executeOperations(call.getRequest().getOperationsList(), response));
     }
+  }
+
+  boolean ownsHash(int nameHash) {
+    ShardInfo shard = group.getShardInfo();
+    return nameHash >= shard.getFirstHash() && nameHash <= shard.getLastHash();
+  }
+
+  /** Reads this replica's state, in which a topic whose deletion has started counts as absent. */
+  Result<TopicInfo> readAppliedTopic(LookupTopic lookup) {
+    TopicTable topics = state.getTopics();
+    return topics
+        .resolveTopic(lookup)
+        .flatMap(topic ->
+            topic.isDeleting()
+                ? Result.ofFailure(ErrorCode.UNKNOWN_TOPIC, ShardState.DELETE_PENDING.getMessage())
+                : Result.ofValue(topics.describeTopic(topic).getTopic()));
   }
 
   void onMemberChange() {

@@ -8,8 +8,11 @@ import io.seglog.metadata.operation.Operations;
 import io.seglog.metadata.state.Reply;
 import io.seglog.metadata.state.ShardState;
 import io.seglog.protocol.Result;
+import io.seglog.protocol.TopicNames;
+import io.seglog.protocol.message.LookupTopic;
 import io.seglog.protocol.message.ShardRequest;
 import io.seglog.protocol.message.ShardResponse;
+import io.seglog.protocol.message.TopicInfo;
 import io.seglog.runtime.config.Settings;
 import io.seglog.runtime.rpc.RpcCall;
 import io.seglog.runtime.rpc.RpcNode;
@@ -27,6 +30,9 @@ public final class ShardServer implements ShardApplication.Factory<List<Result<R
         new ShardContext(
             rpc, membership, placement, settings, new ShardCapacity(settings, shardsById::size));
     rpc.registerMethod(Operations.SHARD_REQUEST, this::dispatchRequest);
+    rpc.registerMethod(
+        Operations.READ_REPLICA_TOPIC,
+        call -> call.sendResult(readReplicaTopic(call.getRequest())));
     membership.addListener(
         context.getEventLoop(),
         _ -> List.copyOf(shardsById.values()).forEach(HostedShard::onMemberChange));
@@ -54,5 +60,14 @@ public final class ShardServer implements ShardApplication.Factory<List<Result<R
     } else {
       shard.handleRequest(call);
     }
+  }
+
+  private Result<TopicInfo> readReplicaTopic(LookupTopic lookup) {
+    int nameHash = TopicNames.hashName(lookup.getName());
+    return shardsById.values().stream()
+        .filter(shard -> shard.ownsHash(nameHash))
+        .findFirst()
+        .map(shard -> shard.readAppliedTopic(lookup))
+        .orElseGet(() -> Result.ofFailure(ShardLeader.NOT_LEADER));
   }
 }

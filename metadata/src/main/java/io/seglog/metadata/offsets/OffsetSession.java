@@ -29,6 +29,7 @@ import java.util.Objects;
 import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The exclusive right to commit one group's offsets in one topic. Opening a session fences all
@@ -49,6 +50,7 @@ public final class OffsetSession {
   private final MetadataService metadata;
   private final GroupEpoch writer;
   private final long timeoutNanos;
+  private final boolean coordinatorChanged;
   private final CoalescedTask sendTask;
   private final Deque<Commit> queue = new ArrayDeque<>();
 
@@ -60,16 +62,28 @@ public final class OffsetSession {
   private long lastSequence;
   private boolean isRequestInFlight;
   private boolean isRefreshDue;
+  private boolean hasMembers;
+
+  /** The value of {@code hasMembers} that the shard is known to hold, or null. */
+  private @Nullable Boolean confirmedHasMembers;
 
   /** How many commits at the head of the queue are sent alone, to find the one that is invalid. */
   private int isolatedCommitCount;
 
   private OffsetSession(
-      EventLoop eventLoop, MetadataService metadata, GroupEpoch writer, long timeoutNanos) {
+      EventLoop eventLoop,
+      MetadataService metadata,
+      GroupTopic key,
+      GroupOffsets stored,
+      long timeoutNanos) {
     this.eventLoop = eventLoop;
     this.metadata = metadata;
-    this.writer = writer;
     this.timeoutNanos = timeoutNanos;
+    writer = GroupEpoch.newBuilder().setKey(key).setEpoch(stored.getEpoch()).build();
+    coordinatorChanged = stored.getCoordinatorChanged();
+    hasMembers = stored.getHasMembers();
+    confirmedHasMembers = hasMembers;
+    stored.getOffsetsList().forEach(this::confirmOffset);
     sendTask = new CoalescedTask(eventLoop, this::sendCommits);
   }
 
@@ -82,6 +96,7 @@ public final class OffsetSession {
       Environment environment,
       MetadataService metadata,
       GroupTopic key,
+      int coordinatorId,
       long retentionMillis,
       long timeoutNanos,
       Consumer<Result<OffsetSession>> callback) {
@@ -89,6 +104,7 @@ public final class OffsetSession {
         AdvanceGroupEpoch.newBuilder()
             .setKey(key)
             .setRequestId(environment.random().nextLong())
+            .setCoordinatorId(coordinatorId)
             .setRetentionMillis(retentionMillis);
     metadata.submitOperation(
         Operation.newBuilder().setAdvanceGroupEpoch(advance).build(),
@@ -96,14 +112,35 @@ public final class OffsetSession {
         Result.forwardFailure(
             callback,
             result -> {
-              GroupOffsets stored = result.getGroupOffsets();
-              var writer = GroupEpoch.newBuilder().setKey(key).setEpoch(stored.getEpoch()).build();
               var session =
-                  new OffsetSession(environment.eventLoop(), metadata, writer, timeoutNanos);
-              stored.getOffsetsList().forEach(session::confirmOffset);
+                  new OffsetSession(
+                      environment.eventLoop(),
+                      metadata,
+                      key,
+                      result.getGroupOffsets(),
+                      timeoutNanos);
               session.startRefreshing(retentionMillis);
               callback.accept(Result.ofValue(session));
             }));
+  }
+
+  /** Returns whether another broker opened the previous session. */
+  public boolean hasCoordinatorChanged() {
+    return coordinatorChanged;
+  }
+
+  /** Returns the last value that this or an earlier session has set. */
+  public boolean hasMembers() {
+    return hasMembers;
+  }
+
+  /** Stores, with the next request, whether the group has members. */
+  public void setHasMembers(boolean newValue) {
+    if (hasMembers != newValue) {
+      hasMembers = newValue;
+      isRefreshDue = true;
+      sendTask.requestRun();
+    }
   }
 
   /** Stores all of {@code offsets} or none. An entry with no offset deletes its range's value. */
@@ -171,15 +208,21 @@ public final class OffsetSession {
         .removeIf(offset -> Objects.equals(offset, confirmedOffsets.get(offset.getRangeIndex())));
     // Until this request succeeds, the shard may hold either the old or the new values.
     changes.keySet().forEach(confirmedOffsets::remove);
+    Operation request = createRequest(changes.values());
+    boolean sentHasMembers = hasMembers;
+    if (!Objects.equals(confirmedHasMembers, hasMembers)) {
+      confirmedHasMembers = null;
+    }
     isRequestInFlight = true;
     metadata.submitOperation(
-        createRequest(changes.values()),
+        request,
         timeoutNanos,
         result -> {
           isRequestInFlight = false;
           sendTask.requestRun();
           if (result.isSuccess()) {
             changes.values().forEach(this::confirmOffset);
+            confirmedHasMembers = sentHasMembers;
           }
           completeCommits(commits, result.flatMap(_ -> Result.DONE));
         });
@@ -196,7 +239,7 @@ public final class OffsetSession {
   }
 
   private Operation createRequest(Collection<CommittedOffset> changes) {
-    if (changes.isEmpty() && !isRefreshDue) {
+    if (changes.isEmpty() && !isRefreshDue && Objects.equals(confirmedHasMembers, hasMembers)) {
       return Operation.newBuilder().setCheckGroupEpoch(writer).build();
     }
     isRefreshDue = false;
@@ -204,6 +247,7 @@ public final class OffsetSession {
         CommitOffsets.newBuilder()
             .setWriter(writer)
             .setSequence(++lastSequence)
+            .setHasMembers(hasMembers)
             .addAllOffsets(changes);
     return Operation.newBuilder().setCommitOffsets(commit).build();
   }

@@ -16,6 +16,7 @@ import io.seglog.protocol.message.RangeKey;
 import io.seglog.protocol.message.ShardInfo;
 import io.seglog.protocol.message.ShardRequest;
 import io.seglog.protocol.message.ShardResponse;
+import io.seglog.protocol.message.TopicInfo;
 import io.seglog.protocol.message.TopicKey;
 import java.util.OptionalInt;
 
@@ -28,6 +29,9 @@ public final class Operations {
   public static final RpcMethod<ShardRequest, ShardResponse> RELAY_SHARD_REQUEST =
       new RpcMethod<>(
           MessageType.RELAY_SHARD_REQUEST, ShardRequest.parser(), ShardResponse.parser());
+  /** Reads a topic from any replica of its shard, without a quorum. The result may be stale. */
+  public static final RpcMethod<LookupTopic, TopicInfo> READ_REPLICA_TOPIC =
+      new RpcMethod<>(MessageType.READ_REPLICA_TOPIC, LookupTopic.parser(), TopicInfo.parser());
 
   /** The retry delay of a refusal by a full queue. */
   public static final int OVERLOAD_RETRY_DELAY_MILLIS = 50;

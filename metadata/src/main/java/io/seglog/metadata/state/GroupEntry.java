@@ -21,6 +21,8 @@ final class GroupEntry {
   private long epoch;
   private long lastSequence;
   private long expiryMillis;
+  private boolean hasMembers;
+  private boolean coordinatorChanged;
   private long sizeBytes = EMPTY_SIZE_BYTES;
 
   GroupEntry(GroupRecord record) {
@@ -28,6 +30,8 @@ final class GroupEntry {
     epoch = record.getOffsets().getEpoch();
     lastSequence = record.getLastSequence();
     expiryMillis = record.getExpiryMillis();
+    hasMembers = record.getOffsets().getHasMembers();
+    coordinatorChanged = record.getOffsets().getCoordinatorChanged();
     record.getOffsets().getOffsetsList().forEach(this::storeOffset);
   }
 
@@ -47,6 +51,10 @@ final class GroupEntry {
     return sizeBytes;
   }
 
+  boolean hasMembers() {
+    return hasMembers;
+  }
+
   int getOffsetCount() {
     return offsetsByRange.size();
   }
@@ -57,6 +65,7 @@ final class GroupEntry {
   }
 
   void startEpoch(AdvanceGroupEpoch newAdvance, long newEpoch, long timeMillis) {
+    coordinatorChanged = advance.getCoordinatorId() != newAdvance.getCoordinatorId();
     advance = newAdvance;
     epoch = newEpoch;
     applyCommit(CommitOffsets.getDefaultInstance(), timeMillis);
@@ -70,12 +79,20 @@ final class GroupEntry {
 
   void applyCommit(CommitOffsets commit, long timeMillis) {
     commit.getOffsetsList().forEach(this::storeOffset);
+    if (commit.hasHasMembers()) {
+      hasMembers = commit.getHasMembers();
+    }
     lastSequence = commit.getSequence();
     expiryMillis = Expiry.computeExpiryMillis(timeMillis, advance.getRetentionMillis());
   }
 
   GroupOffsets toOffsets() {
-    return GroupOffsets.newBuilder().setEpoch(epoch).addAllOffsets(offsetsByRange.values()).build();
+    return GroupOffsets.newBuilder()
+        .setEpoch(epoch)
+        .setHasMembers(hasMembers)
+        .setCoordinatorChanged(coordinatorChanged)
+        .addAllOffsets(offsetsByRange.values())
+        .build();
   }
 
   GroupRecord toRecord() {

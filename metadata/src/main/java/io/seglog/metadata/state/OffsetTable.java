@@ -134,6 +134,7 @@ final class OffsetTable {
           GroupTopicSummary.newBuilder()
               .setKey(key)
               .setTopicName(topicName)
+              .setHasMembers(entry.hasMembers())
               .setOffsetCount(entry.getOffsetCount()));
     }
     return page.build();

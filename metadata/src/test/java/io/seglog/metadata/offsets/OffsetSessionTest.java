@@ -109,6 +109,7 @@ class OffsetSessionTest {
                 broker.environment,
                 broker.router,
                 key,
+                /* coordinatorId= */ 0,
                 RETENTION_SECONDS * 1000L,
                 TIMEOUT_NANOS,
                 callback));

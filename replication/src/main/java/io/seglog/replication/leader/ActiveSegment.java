@@ -145,9 +145,19 @@ final class ActiveSegment {
       answerRetry(batch, listener, tag);
       return true;
     }
+    if ((status == SequenceStatus.OUT_OF_ORDER || status == SequenceStatus.UNKNOWN_PRODUCER)
+        && !producers.hasProducer(batch.getProducerId())
+        && listener.isOldestPendingBatch(tag)) {
+      status = SequenceStatus.NEW_PRODUCER;
+    }
     Failure refusal = context.admission().checkBatch(batch, status, producers, maxBatchBytes);
     if (refusal != null) {
       listener.onAppendFailed(tag, refusal);
+      return true;
+    }
+    if (status == SequenceStatus.NEW_EPOCH
+        && !listener.admitNewEpoch(
+            tag, range, producers.listRetainedOffsets(batch.getProducerId()))) {
       return true;
     }
     boolean full = sizeBytes > 0 && exceedsSizeLimit(sizeBytes + batch.getSizeBytes());

@@ -58,7 +58,9 @@ final class AppendAdmission {
   /** Returns why a batch that is not a retry must be refused, or null. */
   @Nullable Failure checkBatch(
       BatchView batch, SequenceStatus status, ProducerTable producers, int maxBatchBytes) {
-    if (status != SequenceStatus.NEXT && status != SequenceStatus.NEW_PRODUCER) {
+    if (status != SequenceStatus.NEXT
+        && status != SequenceStatus.NEW_PRODUCER
+        && status != SequenceStatus.NEW_EPOCH) {
       return describeSequenceFailure(batch, status);
     }
     if (batch.getSizeBytes() > maxBatchBytes) {
@@ -149,7 +151,7 @@ final class AppendAdmission {
       case STALE_EPOCH ->
           Failures.create(ErrorCode.STALE_EPOCH, prefix + "the producer has a newer epoch");
       case WINDOW_FULL -> createOverloadFailure(prefix + "five earlier batches are not committed");
-      case NEXT, NEW_PRODUCER, RETRY ->
+      case NEXT, NEW_PRODUCER, NEW_EPOCH, RETRY ->
           throw new AssertionError("status=" + status + " is not a failure");
     };
   }

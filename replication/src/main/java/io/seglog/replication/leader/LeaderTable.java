@@ -69,6 +69,11 @@ public final class LeaderTable implements RangeLeaders {
   @Override
   public void appendBatch(RangeId rangeId, BatchView batch, AppendListener listener, int tag) {
     LedRange range = rangesById.get(rangeId);
+    if ((range == null || !range.isWritable()) && !listener.mayAwaitSegment(tag)) {
+      listener.onAppendFailed(
+          tag, Failures.create(ErrorCode.RANGE_UNAVAILABLE, "the range has no writable segment"));
+      return;
+    }
     if (range == null) {
       Failure refusal = checkLoadNeeded(rangeId);
       if (refusal != null) {

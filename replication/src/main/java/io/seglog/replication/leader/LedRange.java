@@ -211,6 +211,11 @@ final class LedRange implements LeaderRange {
     activity.addSample(committedBytes, elapsedNanos);
   }
 
+  /** Returns whether appends currently bypass the queue. */
+  boolean isWritable() {
+    return writableSegment != null;
+  }
+
   void appendBatch(BatchView batch, AppendListener listener, int tag) {
     if (writableSegment != null && writableSegment.tryAppend(batch, listener, tag)) {
       return;

@@ -63,6 +63,10 @@ public final class ProducerTable {
             : Math.min(producerLimit, ProducerSnapshots.MAX_PRODUCER_COUNT);
   }
 
+  public boolean hasProducer(long producerId) {
+    return findEntry(producerId) != NO_ENTRY;
+  }
+
   /** Classifies a batch without changing the table. */
   public SequenceStatus checkSequence(BatchView batch, long commitOffset) {
     long producerId = batch.getProducerId();
@@ -83,7 +87,10 @@ public final class ProducerTable {
       return SequenceStatus.STALE_EPOCH;
     }
     if (epoch > getEpoch(entry)) {
-      return sequence == 0 ? SequenceStatus.NEXT : SequenceStatus.OUT_OF_ORDER;
+      if (sequence != 0) {
+        return SequenceStatus.OUT_OF_ORDER;
+      }
+      return getBatchCount(entry) == 0 ? SequenceStatus.NEXT : SequenceStatus.NEW_EPOCH;
     }
     if (sequence != getNextSequence(entry)) {
       return classifyUnexpectedSequence(entry, batch);
@@ -98,6 +105,14 @@ public final class ProducerTable {
   public long getOriginalOffset(BatchView batch) {
     int entry = findEntry(batch.getProducerId());
     return getBaseOffset(entry, findBatchIndex(entry, batch));
+  }
+
+  /** Returns the base offsets of the retained batches of a known producer, oldest first. */
+  public long[] listRetainedOffsets(long producerId) {
+    int entry = findEntry(producerId);
+    var offsets = new long[getBatchCount(entry)];
+    Arrays.setAll(offsets, index -> getBaseOffset(entry, offsets.length - 1 - index));
+    return offsets;
   }
 
   /** Records a batch that has its offset. */

@@ -6,6 +6,8 @@ public enum SequenceStatus {
   NEXT,
   /** The first batch of a producer that has no entry. */
   NEW_PRODUCER,
+  /** The first batch of a higher epoch, after retained batches of a lower one. */
+  NEW_EPOCH,
   /** A retry of a retained batch. */
   RETRY,
   /** A retry of a committed batch whose offset is no longer retained. */

@@ -31,7 +31,8 @@ final class ProducerTableTest {
     table.recordBatch(createBatch(1, 3, 0, 2, 0), 0);
     assertThat(table.checkSequence(createBatch(1, 4, 2, 1, 0), 2))
         .isEqualTo(SequenceStatus.OUT_OF_ORDER);
-    assertThat(table.checkSequence(createBatch(1, 4, 0, 2, 0), 2)).isEqualTo(SequenceStatus.NEXT);
+    assertThat(table.checkSequence(createBatch(1, 4, 0, 2, 0), 2))
+        .isEqualTo(SequenceStatus.NEW_EPOCH);
 
     table.recordBatch(createBatch(1, 4, 0, 2, 2), 0);
     assertThat(table.checkSequence(createBatch(1, 3, 2, 1, 0), 4))

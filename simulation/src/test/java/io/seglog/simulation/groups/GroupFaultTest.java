@@ -55,6 +55,7 @@ class GroupFaultTest {
                 other.environment(),
                 other.router(),
                 key,
+                /* coordinatorId= */ 99,
                 600_000,
                 ShardAccess.TIMEOUT_NANOS,
                 callback));

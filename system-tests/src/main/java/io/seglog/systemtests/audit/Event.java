@@ -16,7 +16,10 @@ sealed interface Event {
     ACKNOWLEDGED,
     REFUSED,
     UNKNOWN,
-    /** Kafka's unknown outcome for a batch that timed out while its predecessor was missing. */
+    /**
+     * Kafka's unknown outcome for a batch that timed out or was renumbered after its predecessor
+     * failed.
+     */
     SEQUENCE_GAP
   }
 

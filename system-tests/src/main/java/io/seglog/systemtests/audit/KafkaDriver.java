@@ -1,8 +1,13 @@
 package io.seglog.systemtests.audit;
 
 import io.seglog.client.common.TopicRange;
+import io.seglog.membership.Member;
 import io.seglog.protocol.TopicId;
+import io.seglog.systemtests.audit.Driver.Delivery;
+import io.seglog.systemtests.audit.Driver.FailureType;
 import io.seglog.systemtests.audit.Event.Outcome;
+import java.io.Reader;
+import java.io.Writer;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -29,6 +34,7 @@ import org.apache.kafka.common.errors.OutOfOrderSequenceException;
 import org.apache.kafka.common.errors.RebalanceInProgressException;
 import org.apache.kafka.common.errors.RetriableException;
 import org.apache.kafka.common.errors.TopicExistsException;
+import org.apache.kafka.common.errors.UnknownServerException;
 import org.apache.kafka.common.errors.UnknownTopicOrPartitionException;
 import org.apache.kafka.common.serialization.ByteArrayDeserializer;
 import org.apache.kafka.common.serialization.ByteArraySerializer;
@@ -173,19 +179,16 @@ final class KafkaDriver implements Driver {
     return switch (failure) {
       case TopicExistsException _ -> FailureType.TOPIC_EXISTS;
       case UnknownTopicOrPartitionException _ -> FailureType.UNKNOWN_TOPIC;
-      case RetriableException _,
-          OutOfOrderSequenceException _,
-          CommitFailedException _,
-          RebalanceInProgressException _ ->
+      case RetriableException _, CommitFailedException _, RebalanceInProgressException _ ->
           FailureType.RETRYABLE;
-      default -> FailureType.PERMANENT;
+      default -> isSequenceFailure(failure) ? FailureType.RETRYABLE : FailureType.PERMANENT;
     };
   }
 
   /** The library reports only the last attempt, so no failure excludes an effect. */
   @Override
   public Outcome getOutcome(Throwable failure) {
-    return failure instanceof OutOfOrderSequenceException ? Outcome.SEQUENCE_GAP : Outcome.UNKNOWN;
+    return isSequenceFailure(failure) ? Outcome.SEQUENCE_GAP : Outcome.UNKNOWN;
   }
 
   @Override
@@ -261,5 +264,11 @@ final class KafkaDriver implements Driver {
     public void close() {
       consumer.close();
     }
+  }
+
+  private static boolean isSequenceFailure(Throwable failure) {
+    return failure instanceof OutOfOrderSequenceException
+        || (failure instanceof UnknownServerException
+            && String.valueOf(failure.getMessage()).contains("restarted its sequence"));
   }
 }

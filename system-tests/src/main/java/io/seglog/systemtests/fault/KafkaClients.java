@@ -20,6 +20,7 @@ import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.locks.LockSupport;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.NewTopic;
@@ -31,6 +32,8 @@ import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.errors.OutOfOrderSequenceException;
 import org.apache.kafka.common.errors.RetriableException;
+import org.apache.kafka.common.errors.UnknownServerException;
+import org.apache.kafka.common.errors.UnknownTopicIdException;
 import org.apache.kafka.common.errors.UnknownTopicOrPartitionException;
 import org.apache.kafka.common.serialization.ByteArrayDeserializer;
 import org.apache.kafka.common.serialization.ByteArraySerializer;
@@ -53,7 +56,8 @@ final class KafkaClients implements RecordingClients {
       KafkaProducer<byte[], byte[]> producer,
       boolean shortTimeout,
       TopicPartition partition,
-      AppendStream stream) {}
+      AppendStream stream,
+      AtomicBoolean hasExpiredRecord) {}
 
   private final Recording recording;
   private final String bootstrap;
@@ -146,7 +150,7 @@ final class KafkaClients implements RecordingClients {
     for (TopicPartition partition : partitions) {
       AppendStream stream = getHistory(partition).openAppendStream();
 
-      writers.add(new Writer(producer, shortTimeout, partition, stream));
+      writers.add(new Writer(producer, shortTimeout, partition, stream, new AtomicBoolean()));
     }
   }
 
@@ -176,22 +180,30 @@ final class KafkaClients implements RecordingClients {
                   } else if (exception == null) {
                     unansweredPartitions.remove(partition);
                     writer.stream().recordAcknowledgement(recordId, TOPIC_ID, metadata.offset());
-                  } else if (writer.shortTimeout() && isExpiry(exception)) {
-                    // From now on, the client can renumber batches that a broker has already
-                    // stored.
-                    writer.stream().permitDuplicates();
-                  } else if (!closed) {
+                  } else if (!closed
+                      && !(writer.shortTimeout() && checkExpiry(writer, exception))) {
                     recording.recordException(exception);
                   }
                 });
   }
 
   /**
-   * An expired batch leaves a sequence gap, which fails later batches that also cannot be retried.
+   * An expired batch leaves a sequence gap. Later batches then fail if they have expired too, or if
+   * the client renumbers them although they may be stored.
    */
-  private static boolean isExpiry(Exception exception) {
-    return exception instanceof RetriableException
-        || exception instanceof OutOfOrderSequenceException;
+  private static boolean checkExpiry(Writer writer, Exception exception) {
+    return switch (exception) {
+      case UnknownTopicOrPartitionException _, UnknownTopicIdException _ -> false;
+      case RetriableException _ -> {
+        writer.hasExpiredRecord().set(true);
+        yield true;
+      }
+      case OutOfOrderSequenceException _ -> writer.hasExpiredRecord().get();
+      case UnknownServerException _ ->
+          writer.hasExpiredRecord().get()
+              && String.valueOf(exception.getMessage()).startsWith("the outcome is unknown");
+      default -> false;
+    };
   }
 
   private void queryLatestOffset() {

@@ -4,8 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.seglog.protocol.message.Route;
 import io.seglog.systemtests.ClusterExtension;
-import io.seglog.systemtests.Programs;
 import io.seglog.systemtests.TestCluster;
+import java.io.IOException;
 import java.util.Base64;
 import java.util.List;
 import java.util.Map;
@@ -17,6 +17,7 @@ import java.util.stream.Stream;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.message.FindCoordinatorRequestData;
 import org.apache.kafka.common.message.FindCoordinatorResponseData;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
@@ -32,15 +33,14 @@ class ForeignClientsTest {
       new ClusterExtension(5, Map.of("data.loops", "2", "replication.leader.range.bytes", "8KiB"));
 
   enum Client {
-    LIBRDKAFKA("/usr/bin/python3", "librdkafka_client.py"),
-    KAFKA_PYTHON("/usr/bin/python3", "kafka_python_client.py"),
-    KAFKAJS("node", "kafkajs_client.cjs");
+    LIBRDKAFKA("librdkafka_client.py"),
+    KAFKA_PYTHON("kafka_python_client.py"),
+    KAFKAJS("kafkajs_client.cjs");
 
-    private final String interpreter;
     private final String script;
 
-    Client(String interpreter, String script) {
-      this.interpreter = interpreter;
+    Client(String script) {
+
       this.script = script;
     }
 
@@ -50,18 +50,12 @@ class ForeignClientsTest {
     }
 
     CompletableFuture<String> startCommand(String input, String... arguments) {
-      var builder =
-          new ProcessBuilder(
-              interpreter,
-              Programs.HOME.resolve("system-tests/src/test/clients").resolve(script).toString(),
-              CLUSTER.readState().kafkaBootstrap(),
-              name());
-      builder.command().addAll(List.of(arguments));
-      builder
-          .environment()
-          .put("NODE_PATH", Programs.HOME.resolve(".tools/node_modules").toString());
-      return CompletableFuture.supplyAsync(
-          () -> Programs.runProgram(builder, input).requireSuccess(), Thread::startVirtualThread);
+      return ClientScripts.startScript(
+          script,
+          input,
+          Stream.concat(
+                  Stream.of(CLUSTER.readState().kafkaBootstrap(), name()), Stream.of(arguments))
+              .toList());
     }
   }
 
@@ -98,6 +92,27 @@ class ForeignClientsTest {
     }
     client.startCommand("", "delete").join();
     CLUSTER.runCommand("topic describe " + topic.name()).requireFailure(1, "UNKNOWN_TOPIC");
+  }
+
+  /**
+   * G2: after a timeout or a failed batch, librdkafka renumbers every batch that has no response.
+   */
+  @Test
+  void storesRenumberedLibrdkafkaBatchOnce() throws IOException {
+    WireTopic topic = WireTopic.createTopic(CLUSTER, 1, Map.of());
+    try (var proxy = new RenumberingProxy(CLUSTER, topic.findLeaderId(0))) {
+      ClientScripts.runLibrdkafkaScenario(
+          "produce_across_failure", proxy.getAddress(), topic.name());
+    }
+    assertThat(topic.readValues()).containsExactly("first", "second", "third", "fourth");
+  }
+
+  @Test
+  void continuesLibrdkafkaProducerAfterTopicIsRecreated() {
+    WireTopic topic = WireTopic.createTopic(CLUSTER, 1, Map.of());
+    ClientScripts.runLibrdkafkaScenario(
+        "produce_across_recreation", CLUSTER.readState().kafkaBootstrap(), topic.name());
+    assertThat(topic.readValues()).containsExactly("new");
   }
 
   /**

@@ -64,7 +64,7 @@ record JavaClients(TestCluster cluster) {
 
   private Map<String, Object> createConfig(Map<String, Object> overrides) {
     var config = new HashMap<>(overrides);
-    config.put("bootstrap.servers", cluster.readState().kafkaBootstrap());
+    config.putIfAbsent("bootstrap.servers", cluster.readState().kafkaBootstrap());
     return config;
   }
 }

@@ -5,10 +5,13 @@ import static io.seglog.systemtests.kafka.WireTopic.checkSuccessOrRetriable;
 import static io.seglog.systemtests.kafka.WireTopic.createBatch;
 import static io.seglog.systemtests.kafka.WireTopic.getFetchResults;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.seglog.protocol.message.ShardInfo;
 import io.seglog.systemtests.ClusterExtension;
 import io.seglog.systemtests.TestCluster;
+import java.io.IOException;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -19,6 +22,7 @@ import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.clients.producer.RecordMetadata;
+import org.apache.kafka.common.errors.RetriableException;
 import org.apache.kafka.common.message.FetchRequestData;
 import org.apache.kafka.common.message.ListOffsetsResponseData;
 import org.apache.kafka.common.message.MetadataRequestData;
@@ -166,6 +170,30 @@ class KafkaFailoverTest {
     assertThat(topic.findEndOffset(0)).isEqualTo(2);
   }
 
+  /**
+   * G2: when a batch fails for good, as at its delivery timeout, the Java producer renumbers the
+   * later ones. Here they are stored, and their responses are lost.
+   */
+  @Test
+  void storesRenumberedBatchesOnce() throws IOException {
+    WireTopic topic = WireTopic.createTopic(CLUSTER, 1, Map.of());
+    List<String> values = Stream.of("a", "b", "c", "d").map(value -> value.repeat(100)).toList();
+    try (var proxy = new RenumberingProxy(CLUSTER, topic.findLeaderId(0));
+        var producer =
+            clients.createProducer(
+                Map.of("bootstrap.servers", proxy.getAddress(), "batch.size", 0))) {
+      var sends =
+          values.subList(0, 3).stream()
+              .map(value -> producer.send(new ProducerRecord<>(topic.name(), value)))
+              .toList();
+      assertThat(sends.subList(1, 3))
+          .allSatisfy(
+              send -> assertThatThrownBy(send::get).hasMessageContaining("the outcome is unknown"));
+      JavaClients.awaitResult(producer.send(new ProducerRecord<>(topic.name(), values.getLast())));
+    }
+    assertThat(topic.readValues()).isEqualTo(values);
+  }
+
   /** G4, K4 (dead brokers are not listed) and K6 (all topics are listed while a shard is down). */
   @Test
   void servesHealthyTopicOfMixedRequestsWhileShardIsDown() {
@@ -222,6 +250,32 @@ class KafkaFailoverTest {
       assertThat(Errors.forCode(fetched.getFirst().errorCode()))
           .isIn(Errors.NONE, Errors.NOT_LEADER_OR_FOLLOWER);
       assertThat(FetchResponse.recordsOrFail(fetched.getLast()).records()).isNotEmpty();
+    }
+    checkJavaClientsDuringOutage(healthy.name(), affected.name());
+    assertThat(
+            ClientScripts.runLibrdkafkaScenario(
+                "consume_during_outage",
+                CLUSTER.readState().kafkaBootstrap(),
+                healthy.name(),
+                affected.name()))
+        .containsExactly(healthy.name(), "LEADER_NOT_AVAILABLE");
+  }
+
+  /**
+   * A new producer does not block on the affected topic, and every lookup of it is refused (G3).
+   */
+  private void checkJavaClientsDuringOutage(String healthyName, String affectedName) {
+    var producer = clients.createProducer(Map.of("delivery.timeout.ms", Integer.MAX_VALUE));
+    try (var admin = clients.createAdmin();
+        var consumer = clients.createConsumer(healthyName, "none")) {
+      assertThat(producer.send(new ProducerRecord<>(affectedName, "waiting"))).isNotDone();
+      JavaClients.awaitResult(producer.send(new ProducerRecord<>(healthyName, "stored")));
+      assertThatThrownBy(admin.describeTopics(List.of(affectedName)).allTopicNames()::get)
+          .hasCauseInstanceOf(RetriableException.class);
+      assertThatThrownBy(() -> consumer.partitionsFor(affectedName, Duration.ofSeconds(1)))
+          .isInstanceOf(RetriableException.class);
+    } finally {
+      producer.close(Duration.ZERO);
     }
   }
 

@@ -52,11 +52,14 @@ public final class WireClient implements AutoCloseable {
     }
     ByteBuffer body =
         RequestUtils.serialize(header.data(), header.headerVersion(), request, (short) version);
-    sendBytes(
-        ByteBuffer.allocate(Integer.BYTES + body.remaining())
-            .putInt(body.remaining())
-            .put(body)
-            .array());
+    sendBytes(createFrame(body));
+  }
+
+  static byte[] createFrame(ByteBuffer body) {
+    return ByteBuffer.allocate(Integer.BYTES + body.remaining())
+        .putInt(body.remaining())
+        .put(body)
+        .array();
   }
 
   /** Returns the next response, which must have the correlation id of the oldest request. */

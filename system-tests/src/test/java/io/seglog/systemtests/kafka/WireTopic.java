@@ -102,6 +102,13 @@ record WireTopic(TestCluster cluster, String name, Uuid id) {
         .getOffset();
   }
 
+  /** Returns all values of partition 0. */
+  List<String> readValues() {
+    try (var consumer = new JavaClients(cluster).createConsumer(name, "none")) {
+      return JavaClients.pollValues(consumer, (int) findEndOffset(0));
+    }
+  }
+
   Set<Integer> listSegmentLeaderIds(int index) {
     JsonObject topic =
         cluster.runCommand("topic describe --json " + name).parseJson().getAsJsonObject();

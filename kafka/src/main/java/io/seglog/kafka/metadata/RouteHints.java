@@ -1,0 +1,131 @@
+package io.seglog.kafka.metadata;
+
+import io.seglog.kafka.cluster.AdapterContext;
+import io.seglog.kafka.cluster.TopicDirectory;
+import io.seglog.membership.Member;
+import io.seglog.metadata.operation.Operations;
+import io.seglog.protocol.Result;
+import io.seglog.protocol.TopicNames;
+import io.seglog.protocol.message.ErrorCode;
+import io.seglog.protocol.message.LookupTopic;
+import io.seglog.protocol.message.TopicInfo;
+import io.seglog.protocol.message.TopicKey;
+import io.seglog.runtime.FanOut;
+import io.seglog.runtime.LruCache;
+import io.seglog.runtime.rpc.Endpoint;
+import io.seglog.runtime.rpc.RpcNode;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.LongAdder;
+import java.util.function.Consumer;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Finds the last known routes of a topic whose shard has no quorum. They may be stale, and the
+ * topic may be deleted, so they never answer a lookup. The leaders that they name validate each
+ * request.
+ */
+final class RouteHints {
+  private static final long REPLICA_TIMEOUT_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
+  private static final long HINT_LIFETIME_NANOS = TimeUnit.SECONDS.toNanos(5);
+  private static final int BYTES_PER_HINT = 256;
+
+  /** {@code topic} is empty if no source knows the topic, or one knows that it is deleted. */
+  private record Hint(Optional<TopicInfo> topic, long expiryNanos) {}
+
+  private final AdapterContext context;
+  private final TopicDirectory directory;
+  private final LruCache<String, Hint> hintsByName;
+  private final LongAdder hintCount;
+
+  RouteHints(AdapterContext context, TopicDirectory directory) {
+    this.context = context;
+    this.directory = directory;
+    hintsByName =
+        new LruCache<>(
+            context.getLoopMemoryBytes() / 4,
+            hint ->
+                BYTES_PER_HINT + hint.topic().map(TopicDirectory::estimateHeapBytes).orElse(0L));
+    hintCount =
+        context.registerCounter(
+            "kafka_route_hints",
+            "Topics of unavailable shards whose last known routes were requested.");
+  }
+
+  /** Drops the hint of a topic whose shard has answered, so that it cannot serve a later outage. */
+  void removeHint(String name) {
+    hintsByName.removeValue(name);
+  }
+
+  /** Reports inline unless this is the outage's first request for {@code name}. */
+  void findRoutes(String name, Consumer<Optional<TopicInfo>> callback) {
+    hintCount.increment();
+    Hint hint = hintsByName.findValue(name);
+    long expiredNanos = hint == null ? Long.MAX_VALUE : context.getNanoTime() - hint.expiryNanos();
+    if (hint == null || expiredNanos > HINT_LIFETIME_NANOS) {
+      queryReplicas(name, callback);
+      return;
+    }
+    if (expiredNanos > 0) {
+      storeHint(name, hint.topic());
+      queryReplicas(name, _ -> {});
+    }
+    callback.accept(hint.topic());
+  }
+
+  /**
+   * Returns the newest description, unless a replica lacks the topic or two replicas disagree on
+   * its id.
+   */
+  static Optional<TopicInfo> selectRoutes(
+      List<Result<TopicInfo>> replies, @Nullable TopicInfo cached) {
+    List<TopicInfo> topics =
+        Stream.concat(
+                replies.stream().filter(Result::isSuccess).map(Result::getValue),
+                Stream.ofNullable(cached))
+            .toList();
+    if (topics.isEmpty()
+        || replies.stream().anyMatch(reply -> reply.hasErrorCode(ErrorCode.UNKNOWN_TOPIC))) {
+      return Optional.empty();
+    }
+    TopicKey topicId = topics.getFirst().getTopicId();
+    boolean replicasAgree =
+        replies.stream()
+            .allMatch(reply -> reply.isFailure() || reply.getValue().getTopicId().equals(topicId));
+    return topics.stream()
+        .filter(topic -> replicasAgree && topic.getTopicId().equals(topicId))
+        .max(Comparator.comparingLong(TopicInfo::getVersion));
+  }
+
+  private void queryReplicas(String name, Consumer<Optional<TopicInfo>> callback) {
+    LookupTopic lookup = LookupTopic.newBuilder().setName(name).build();
+    List<Member> voters =
+        Stream.ofNullable(context.broker().shardMap().findShardByHash(TopicNames.hashName(name)))
+            .flatMap(shard -> shard.getVoterIdsList().stream())
+            .flatMap(brokerId -> Stream.ofNullable(context.getMembership().findMember(brokerId)))
+            .filter(member -> !member.isDead())
+            .toList();
+    RpcNode rpc = context.localLoop().context().rpc();
+    FanOut.<Member, Result<TopicInfo>>collectValues(
+        voters,
+        (voter, done) ->
+            rpc.call(
+                Endpoint.ofControlLoop(voter.info()),
+                Operations.READ_REPLICA_TOPIC,
+                lookup,
+                REPLICA_TIMEOUT_NANOS,
+                done),
+        replies -> {
+          Optional<TopicInfo> topic = selectRoutes(replies, directory.findCachedTopic(name));
+          storeHint(name, topic);
+          callback.accept(topic);
+        });
+  }
+
+  private void storeHint(String name, Optional<TopicInfo> topic) {
+    hintsByName.putValue(name, new Hint(topic, context.getNanoTime() + HINT_LIFETIME_NANOS));
+  }
+}

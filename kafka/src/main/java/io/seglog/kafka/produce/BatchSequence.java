@@ -1,0 +1,29 @@
+package io.seglog.kafka.produce;
+
+import io.seglog.protocol.BatchView;
+import org.jspecify.annotations.Nullable;
+
+/** The position of a batch among those of an idempotent producer in one partition. */
+record BatchSequence(long producerId, short epoch, int baseSequence, int recordCount) {
+  /** Returns null if the producer of {@code batch} is not idempotent. */
+  static @Nullable BatchSequence readSequence(BatchView batch) {
+    return batch.getProducerId() == BatchView.NO_PRODUCER_ID
+        ? null
+        : new BatchSequence(
+            batch.getProducerId(),
+            batch.getProducerEpoch(),
+            batch.getBaseSequence(),
+            batch.getRecordCount());
+  }
+
+  boolean startsLaterEpoch() {
+    return baseSequence == 0 && epoch > 0;
+  }
+
+  boolean isSuccessorOf(@Nullable BatchSequence previous) {
+    return previous != null
+        && producerId == previous.producerId
+        && epoch == previous.epoch
+        && baseSequence == ((previous.baseSequence + previous.recordCount) & Integer.MAX_VALUE);
+  }
+}
