@@ -100,7 +100,7 @@ final class NettyConnection extends ChannelInboundHandlerAdapter implements Conn
     }
     channel = connectedChannel;
     connectedChannel.config().setOption(ChannelOption.TCP_NODELAY, true);
-    connectedChannel.config().setOption(ChannelOption.SO_KEEPALIVE, true);
+    Transport.enableKeepAlive(connectedChannel);
     connectedChannel
         .config()
         .setWriteBufferWaterMark(WATER_MARK)

@@ -8,6 +8,7 @@ import io.seglog.runtime.Environment;
 import io.seglog.runtime.Host;
 import io.seglog.runtime.metrics.Metrics;
 import java.lang.management.ManagementFactory;
+import java.net.InetAddress;
 import java.security.SecureRandom;
 import java.time.Duration;
 import java.util.List;
@@ -46,7 +47,9 @@ public final class SystemHost implements Host, AutoCloseable {
   SystemHost(Consumer<Throwable> fatalErrorHandler, long connectionMemoryBytes) {
     connectionMemory = new ConnectionMemory(connectionMemoryBytes);
     this.fatalErrorHandler = fatalErrorHandler;
-    resolver = new HostResolver(createWorker("seglog-resolver"));
+    resolver =
+        new HostResolver(
+            InetAddress::getByName, createWorker("seglog-resolver"), new SystemClock());
     handshakeWorker = createWorker("seglog-tls");
   }
 

@@ -1,6 +1,7 @@
 package io.seglog.runtime.system;
 
 import io.netty.channel.Channel;
+import io.netty.channel.ChannelOption;
 import io.netty.channel.IoHandlerFactory;
 import io.netty.channel.ServerChannel;
 import io.netty.channel.epoll.Epoll;
@@ -16,6 +17,8 @@ import io.netty.channel.socket.nio.NioSocketChannel;
 /** Selects Netty's epoll transport where its native library loads, and NIO elsewhere. */
 final class Transport {
   private static final boolean USES_EPOLL = Epoll.isAvailable();
+  private static final int KEEPALIVE_IDLE_SECONDS = 60;
+  private static final int KEEPALIVE_INTERVAL_SECONDS = 10;
 
   private Transport() {}
 
@@ -33,5 +36,18 @@ final class Transport {
 
   static Channel createDatagramChannel() {
     return USES_EPOLL ? new EpollDatagramChannel() : new NioDatagramChannel();
+  }
+
+  /**
+   * With Linux's defaults, a client that lost power would count as connected for over two hours.
+   */
+  static void enableKeepAlive(Channel channel) {
+    channel.config().setOption(ChannelOption.SO_KEEPALIVE, true);
+    if (channel instanceof EpollSocketChannel socket) {
+      socket
+          .config()
+          .setTcpKeepIdle(KEEPALIVE_IDLE_SECONDS)
+          .setTcpKeepIntvl(KEEPALIVE_INTERVAL_SECONDS);
+    }
   }
 }
