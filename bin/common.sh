@@ -68,8 +68,18 @@ prepare_java() {
   fi
 }
 
+# The JVM decodes arguments with the locale's character set, which in the C locale destroys non-ASCII
+# text. It reports a full disk or a refused connection only as a message, which must be in English.
+set_java_locale() {
+  local character_locale=${LC_ALL:-${LC_CTYPE:-${LANG:-C}}}
+  [[ ! $character_locale =~ ^(C|POSIX|.*\.(UTF|utf)-?8)$ ]] || character_locale=C.UTF-8
+  unset "${!LC_@}" LANGUAGE
+  export LANG=C LC_CTYPE=$character_locale
+}
+
 # Replaces the shell with the JVM that prepare_java has found.
 run_java() {
+  [[ $OSTYPE != linux* ]] || set_java_locale
   # shellcheck disable=SC2086 # SEGLOG_JAVA_OPTIONS holds several options.
   exec "$JAVA_HOME/bin/java" --enable-native-access=ALL-UNNAMED --sun-misc-unsafe-memory-access=allow \
     -Dio.netty.leakDetection.level=disabled "-Dseglog.home=$SEGLOG_HOME" -cp "$class_path" ${SEGLOG_JAVA_OPTIONS:-} "$@"

@@ -54,6 +54,14 @@ class DistributionTest {
       assertThat(
               runScript(home, "bin/seglog consume \"$0\" --from-beginning --until-end", "numbers"))
           .isEqualTo("1\n2\n3\n");
+      runScript(
+          home, "echo 4 | LC_ALL=C bin/seglog produce \"$0\" --header $'h=\\xc3\\xbc'", "numbers");
+      assertThat(
+              runScript(
+                  home,
+                  "bin/seglog consume \"$0\" --from-offset 3 --until-end --print-headers",
+                  "numbers"))
+          .isEqualTo("h=ü\t4\n");
     } finally {
       runScript(home, "bin/seglog cluster stop", "");
     }

@@ -43,7 +43,10 @@ public final class Converters {
   public static final class StorageId implements ITypeConverter<Long> {
     @Override
     public Long convert(String text) {
-      return parseValue(() -> Long.parseUnsignedLong(text, 16));
+      if (!text.matches("\\p{XDigit}{1,16}")) {
+        throw new TypeConversionException("expected 1 to 16 hexadecimal digits");
+      }
+      return Long.parseUnsignedLong(text, 16);
     }
   }
 
