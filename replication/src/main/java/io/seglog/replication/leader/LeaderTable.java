@@ -36,6 +36,8 @@ public final class LeaderTable implements RangeLeaders {
   private final Map<RangeId, LedRange> rangesById = new LinkedHashMap<>();
   private final Set<LedRange> waitingRanges = new LinkedHashSet<>();
 
+  private int idleRangeCount;
+
   public LeaderTable(PeerContext peers, FollowerReplicas followers, Recoveries recoveries) {
     DataLoopContext loop = peers.loop();
     pipeline = new WritePipeline(peers, this::onStoreFailure);
@@ -118,10 +120,7 @@ public final class LeaderTable implements RangeLeaders {
   }
 
   public int countActiveRanges() {
-    return (int)
-        rangesById.values().stream()
-            .filter(range -> range.getPhase() != LedRange.Phase.IDLE)
-            .count();
+    return rangesById.size() - idleRangeCount;
   }
 
   public long getCommittedBytes() {
@@ -201,6 +200,10 @@ public final class LeaderTable implements RangeLeaders {
             result.hasErrorCode(ErrorCode.NOT_LEADER)
                 ? Result.DONE
                 : result.map(_ -> Empty.getDefaultInstance())));
+  }
+
+  void addIdleRanges(int count) {
+    idleRangeCount += count;
   }
 
   void addWaitingRange(LedRange range) {

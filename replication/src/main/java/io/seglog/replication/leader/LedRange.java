@@ -410,6 +410,7 @@ final class LedRange implements LeaderRange {
       acquisition = null;
       context.recoveries().clearBlockage(rangeId);
     }
+    context.table().addIdleRanges((newPhase == Phase.IDLE ? 1 : 0) - (phase == Phase.IDLE ? 1 : 0));
     phase = newPhase;
     writableSegment = null;
   }

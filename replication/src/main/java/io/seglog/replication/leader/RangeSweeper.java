@@ -22,6 +22,10 @@ final class RangeSweeper {
   private static final int MAX_ROLLS_PER_TICK = 16;
 
   private static final int MAX_POSTPONEMENT_FACTOR = 3;
+  // Placement is checked every second for a while after a change, and otherwise less often.
+  private static final int UNSETTLED_SECONDS = 30;
+  private static final int SETTLED_SWEEP_SECONDS = 10;
+
   private static final int UNLOAD_SECONDS = 30;
   private static final int EXPIRY_INTERVAL_SECONDS = 10;
 
@@ -32,6 +36,7 @@ final class RangeSweeper {
   private record DueRoll(LedRange range, int epoch) {}
 
   private final LeaderContext context;
+  private final int refreshPhaseSeconds;
 
   /**
    * Ordered by range id, and thus by shard. The rolls of one tick then share a request and a Raft
@@ -43,15 +48,19 @@ final class RangeSweeper {
   private final DecommissionPace decommissionPace = new DecommissionPace();
   private long lastSampleNanos;
   private boolean sweepRequested;
+  private int unsettledSecondsLeft;
   private long postponementLimitTick;
   private long postponementEndTick = Long.MIN_VALUE;
 
   RangeSweeper(LeaderContext context) {
     this.context = context;
+    refreshPhaseSeconds =
+        Math.floorMod(context.getLoop().identity().getIncarnation(), ACTIVE_REFRESH_SECONDS);
   }
 
   /** Looks for ranges to roll at the next tick. */
   void requestSweep() {
+    unsettledSecondsLeft = UNSETTLED_SECONDS;
     sweepRequested = true;
   }
 
@@ -79,7 +88,11 @@ final class RangeSweeper {
     if (newSecond) {
       maintainRanges(List.copyOf(loadedRanges));
       decommissionPace.advanceSecond(context.getLoop().membership());
-      requestSweep();
+      unsettledSecondsLeft = Math.max(0, unsettledSecondsLeft - 1);
+      sweepRequested |=
+          unsettledSecondsLeft > 0
+              || context.getSeconds() % SETTLED_SWEEP_SECONDS == 0
+              || context.planner().shouldHandOver();
     }
     if (context.getTick() < postponementEndTick) {
       return;
@@ -116,6 +129,7 @@ final class RangeSweeper {
       range.sampleActivity(elapsedNanos);
       ActiveSegment segment = range.getSegment();
       if (segment != null) {
+        sweepRequested |= isAtAgeLimit(range, segment, lastSampleNanos);
         expireProducers(segment.getProducers());
         producerCount += segment.getProducers().getProducerCount();
       }
@@ -133,14 +147,34 @@ final class RangeSweeper {
     }
   }
 
-  private static void refreshOrUnload(LedRange range) {
+  private static boolean isAtAgeLimit(LedRange range, ActiveSegment segment, long nowNanos) {
+    return nowNanos - segment.getOpenedAtNanos() >= range.getMaxSegmentAgeNanos();
+  }
+
+  /**
+   * Active ranges are refreshed in the order of their name hashes, so the reads of one second share
+   * a request to one or two shards. Each broker is at another point of that order.
+   */
+  private boolean isRefreshDue(LedRange range, boolean idle) {
+    int ageSeconds = range.getSecondsSinceShardRead();
+    if (idle) {
+      return ageSeconds >= IDLE_REFRESH_SECONDS;
+    }
+    long hashSeconds =
+        (long) range.getRangeId().getTopicId().getNameHash()
+            * ACTIVE_REFRESH_SECONDS
+            / Integer.MAX_VALUE;
+    return ageSeconds
+        > Math.floorMod(
+            context.getSeconds() + refreshPhaseSeconds - hashSeconds, ACTIVE_REFRESH_SECONDS);
+  }
+
+  private void refreshOrUnload(LedRange range) {
     boolean idle = range.getPhase() == LedRange.Phase.IDLE;
     if (idle && range.getUnusedSeconds() >= UNLOAD_SECONDS) {
       range.endLeadership(
           Failures.create(ErrorCode.RANGE_UNAVAILABLE, "the idle range was unloaded"));
-    } else if ((idle || range.getPhase() == LedRange.Phase.WRITING)
-        && range.getSecondsSinceShardRead()
-            >= (idle ? IDLE_REFRESH_SECONDS : ACTIVE_REFRESH_SECONDS)) {
+    } else if ((idle || range.getPhase() == LedRange.Phase.WRITING) && isRefreshDue(range, idle)) {
       range.refreshState(_ -> {});
     }
   }
@@ -168,9 +202,7 @@ final class RangeSweeper {
       if (range.getPhase() != LedRange.Phase.WRITING || segment == null) {
         return handoverDue && range.getPhase() == LedRange.Phase.IDLE;
       }
-      return handoverDue
-          || nowNanos - segment.getOpenedAtNanos() >= range.getMaxSegmentAgeNanos()
-          || offer.improvesOn(segment);
+      return handoverDue || isAtAgeLimit(range, segment, nowNanos) || offer.improvesOn(segment);
     }
   }
 }
