@@ -1,9 +1,14 @@
 package io.seglog.raft;
 
+import io.seglog.protocol.message.raft.Configuration;
+import io.seglog.protocol.message.raft.LogPosition;
 import io.seglog.protocol.message.raft.MemberId;
 import io.seglog.protocol.message.raft.RaftEntry;
 import io.seglog.protocol.message.raft.RaftMessage;
 import io.seglog.protocol.message.raft.RecoveryState;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** The state that one incarnation of a member keeps in every role. */
@@ -16,6 +21,7 @@ final class LocalMember {
   final PersistentState storage;
   final PeerContacts contacts = new PeerContacts();
 
+  private final List<Consumer<RaftSnapshot>> snapshotCallbacks = new ArrayList<>();
   private long commitIndex;
   private long appliedIndex;
   private long committedRejoinIndex = Long.MAX_VALUE;
@@ -106,11 +112,20 @@ final class LocalMember {
     }
   }
 
-  RaftSnapshot createSnapshot() {
-    return new RaftSnapshot(
-        log.getPosition(appliedIndex),
-        log.getConfigurationAt(appliedIndex),
-        driver.createSnapshotChunks());
+  /** Reports the snapshot that is being encoded, or else a new one of the applied entries. */
+  void requestSnapshot(Consumer<RaftSnapshot> callback) {
+    snapshotCallbacks.add(callback);
+    if (snapshotCallbacks.size() > 1) {
+      return;
+    }
+    LogPosition position = log.getPosition(appliedIndex);
+    Configuration configuration = log.getConfigurationAt(appliedIndex);
+    driver.encodeSnapshot(chunks -> {
+      var snapshot = new RaftSnapshot(position, configuration, chunks);
+      List<Consumer<RaftSnapshot>> callbacks = List.copyOf(snapshotCallbacks);
+      snapshotCallbacks.clear();
+      callbacks.forEach(waiter -> waiter.accept(snapshot));
+    });
   }
 
   void installSnapshot(RaftSnapshot snapshot) {

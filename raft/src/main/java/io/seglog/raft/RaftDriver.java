@@ -7,6 +7,7 @@ import io.seglog.protocol.message.raft.RaftEntry;
 import io.seglog.protocol.message.raft.RaftMessage;
 import io.seglog.protocol.message.raft.RaftRecord;
 import java.util.List;
+import java.util.function.Consumer;
 
 /** The network, the storage and the application of one {@link RaftNode}. */
 public interface RaftDriver {
@@ -25,8 +26,11 @@ public interface RaftDriver {
   /** Applies a committed entry of any type. It may propose further entries. */
   void applyEntry(long index, RaftEntry entry);
 
-  /** Encodes the application's state as of the last applied entry. */
-  List<ByteString> createSnapshotChunks();
+  /**
+   * Starts to encode the application's state as of the last applied entry. The callbacks run later,
+   * in call order, as inputs of the node.
+   */
+  void encodeSnapshot(Consumer<List<ByteString>> callback);
 
   /** Replaces the application's state with a snapshot from the leader. */
   void restoreSnapshot(RaftSnapshot snapshot);

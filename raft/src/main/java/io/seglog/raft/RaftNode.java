@@ -27,6 +27,7 @@ public final class RaftNode {
   private final Election election;
   private @Nullable Leader leader;
   private @Nullable Follower follower;
+  private boolean compacting;
 
   /**
    * Starts from {@code stored}, whose snapshot the owner must restore into the application. {@code
@@ -270,16 +271,28 @@ public final class RaftNode {
     long previousIndex = local.storage.getSnapshotIndex();
     long thresholdBytes =
         Math.max(local.options.minCompactionBytes(), local.storage.getSnapshotBytes());
-    if (log.getSizeBytes(previousIndex, local.getAppliedIndex()) <= thresholdBytes
+    if (compacting
+        || log.getSizeBytes(previousIndex, local.getAppliedIndex()) <= thresholdBytes
         || local.storage.getDurableIndex() <= previousIndex) {
       return;
     }
-    local.storage.writeSnapshot(local.createSnapshot());
+    compacting = true;
+    local.requestSnapshot(this::compactLog);
+  }
+
+  private void compactLog(RaftSnapshot snapshot) {
+    compacting = false;
+    long previousIndex = local.storage.getSnapshotIndex();
+    if (snapshot.getLastIndex() <= previousIndex) {
+      // A snapshot from the leader has been installed meanwhile.
+      return;
+    }
+    local.storage.writeSnapshot(snapshot);
     local.driver.countEvent(RaftEvent.SNAPSHOTS_CREATED);
     log.compactThrough(
         leader == null
-            ? local.getAppliedIndex()
-            : Math.max(previousIndex, leader.getMaxCompactionIndex()));
+            ? snapshot.getLastIndex()
+            : Math.clamp(leader.getMaxCompactionIndex(), previousIndex, snapshot.getLastIndex()));
   }
 
   private ShardMemberStatus describeMember(MemberId member) {

@@ -29,6 +29,7 @@ final class Replicator {
   private @Nullable RaftSnapshot snapshot;
   private @Nullable SnapshotChunk dueChunk;
   private boolean heartbeatDue = true;
+  private boolean snapshotRequested;
   private boolean rejoinAppended;
   private long unhealthyTicks;
 
@@ -140,10 +141,25 @@ final class Replicator {
     }
   }
 
-  /** The follower rejects each chunk but the last, so exactly one chunk is in flight. */
-  private SnapshotChunk selectNextChunk(AppendRejection rejection) {
+  private void requestSnapshot() {
+    if (!snapshotRequested) {
+      snapshotRequested = true;
+      local.requestSnapshot(encoded -> {
+        snapshotRequested = false;
+        snapshot = needsSnapshot() ? encoded : null;
+        requestHeartbeat();
+      });
+    }
+  }
+
+  /**
+   * The follower rejects each chunk but the last, so exactly one chunk is in flight. Returns null
+   * until a snapshot is encoded; the follower then rejects a heartbeat.
+   */
+  private @Nullable SnapshotChunk selectNextChunk(AppendRejection rejection) {
     if (snapshot == null || snapshot.getLastIndex() < log.getBaseIndex()) {
-      snapshot = local.createSnapshot();
+      requestSnapshot();
+      return null;
     }
     int chunkIndex =
         rejection.getSnapshotIndex() == snapshot.getLastIndex()

@@ -14,6 +14,7 @@ import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.Consumer;
 import java.util.stream.Gatherers;
 
 /** One member with an in-memory disk. Its application is the list of all applied entries. */
@@ -130,11 +131,13 @@ final class TestMember implements RaftDriver {
   }
 
   @Override
-  public List<ByteString> createSnapshotChunks() {
-    return appliedEntries.stream()
-        .gather(Gatherers.windowFixed(ENTRIES_PER_CHUNK))
-        .map(entries -> ByteString.copyFromUtf8(String.join("\n", entries)))
-        .toList();
+  public void encodeSnapshot(Consumer<List<ByteString>> callback) {
+    List<ByteString> chunks =
+        appliedEntries.stream()
+            .gather(Gatherers.windowFixed(ENTRIES_PER_CHUNK))
+            .map(entries -> ByteString.copyFromUtf8(String.join("\n", entries)))
+            .toList();
+    pendingWrites.add(() -> callback.accept(chunks));
   }
 
   @Override

@@ -6,6 +6,7 @@ import io.seglog.metadata.hosting.store.RaftStore;
 import io.seglog.protocol.message.raft.MemberId;
 import io.seglog.raft.RaftOptions;
 import io.seglog.runtime.Environment;
+import java.util.concurrent.Executor;
 
 /** What the shard replicas of one broker share. */
 record HostingContext(
@@ -13,6 +14,7 @@ record HostingContext(
     MemberId localId,
     RaftOptions options,
     RaftStore store,
+    Executor snapshotWorker,
     PeerTransport transport,
     Membership membership,
     ShardMap shardMap,

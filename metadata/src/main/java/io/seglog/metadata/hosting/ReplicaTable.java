@@ -22,6 +22,7 @@ import io.seglog.raft.RaftOptions;
 import io.seglog.raft.StoredState;
 import io.seglog.runtime.Disk;
 import io.seglog.runtime.Environment;
+import io.seglog.runtime.Host;
 import io.seglog.runtime.rpc.RpcChannel;
 import io.seglog.runtime.rpc.RpcNode;
 import java.io.IOException;
@@ -29,7 +30,6 @@ import java.util.Collection;
 import java.util.Map;
 import java.util.SortedMap;
 import java.util.TreeMap;
-import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -58,7 +58,7 @@ final class ReplicaTable implements RaftStore.Owner {
 
   ReplicaTable(
       RpcNode rpcNode,
-      Executor worker,
+      Host host,
       Disk disk,
       long minCompactionBytes,
       Membership membership,
@@ -72,7 +72,12 @@ final class ReplicaTable implements RaftStore.Owner {
             ShardPlacement.toMemberId(membership.getLocalMember().identity()),
             new RaftOptions(factory.getMaxCommandVersion(), minCompactionBytes, MAX_APPEND_BYTES),
             new RaftStore(
-                environment, worker, disk, JOURNAL_SIZE_FACTOR * minCompactionBytes, this),
+                environment,
+                host.createWorker("raft-journal"),
+                disk,
+                JOURNAL_SIZE_FACTOR * minCompactionBytes,
+                this),
+            host.createWorker("raft-snapshot"),
             new PeerTransport(rpcNode, membership, this::onBrokerStopped),
             membership,
             shardMap,

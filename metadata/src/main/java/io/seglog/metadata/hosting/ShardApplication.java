@@ -2,6 +2,7 @@ package io.seglog.metadata.hosting;
 
 import com.google.protobuf.ByteString;
 import java.util.List;
+import java.util.function.Supplier;
 
 /**
  * The replicated state of one shard replica. An exception from any method stops this replica, and
@@ -21,10 +22,13 @@ public interface ShardApplication<R> {
   /** Applies a committed command deterministically. */
   R applyCommand(ByteString command);
 
-  /** Encodes the state deterministically, in chunks of about 1 MiB at most. */
-  List<ByteString> createSnapshot();
+  /**
+   * Captures the state. The result runs on a worker while further commands are applied, and encodes
+   * that state deterministically, in chunks of about 1 MiB at most.
+   */
+  Supplier<List<ByteString>> captureSnapshot();
 
-  /** Replaces the state with the result of {@link #createSnapshot}. */
+  /** Replaces the state with the chunks from {@link #captureSnapshot}. */
   void restoreSnapshot(List<ByteString> chunks);
 
   /** Called when {@link ShardGroup#isLeader} changes. */

@@ -33,7 +33,7 @@ import java.util.List;
 import java.util.function.Consumer;
 
 /**
- * Runs all shard replicas of one broker, with one timer, one worker, one journal and one outgoing
+ * Runs all shard replicas of one broker, with one timer, two workers, one journal and one outgoing
  * connection per peer. Serves INITIALIZE_CLUSTER and DESCRIBE_SHARD_REPLICAS.
  */
 public final class ShardHost {
@@ -86,7 +86,7 @@ public final class ShardHost {
     var replicas =
         new ReplicaTable(
             rpcNode,
-            host.createWorker("raft-journal"),
+            host,
             disk,
             settings.getValue(HostingSettings.MIN_COMPACTION_BYTES),
             membership,

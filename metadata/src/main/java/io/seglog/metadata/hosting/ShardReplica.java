@@ -24,7 +24,9 @@ import io.seglog.raft.RaftSnapshot;
 import io.seglog.raft.StoredState;
 import io.seglog.runtime.CoalescedTask;
 import io.seglog.runtime.Environment;
+import io.seglog.runtime.EventLoop;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -325,8 +327,15 @@ final class ShardReplica<R> implements ShardGroup<R> {
     }
 
     @Override
-    public List<ByteString> createSnapshotChunks() {
-      return getApplication().createSnapshot();
+    public void encodeSnapshot(Consumer<List<ByteString>> callback) {
+      CompletableFuture<List<ByteString>> encoding =
+          CompletableFuture.supplyAsync(
+              getApplication().captureSnapshot(), context.snapshotWorker());
+      EventLoop eventLoop = context.environment().eventLoop();
+      // join rethrows an exception of the worker, which stops this replica only.
+      var _ =
+          encoding.whenComplete(
+              (_, _) -> eventLoop.execute(() -> updateNode(_ -> callback.accept(encoding.join()))));
     }
 
     @Override

@@ -22,6 +22,7 @@ import io.seglog.protocol.message.shard.CommandBatch;
 import io.seglog.runtime.rpc.RpcCall;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -58,8 +59,8 @@ final class HostedShard implements ShardApplication<List<Result<Reply>>> {
   }
 
   @Override
-  public List<ByteString> createSnapshot() {
-    return ShardSnapshots.encodeState(state);
+  public Supplier<List<ByteString>> captureSnapshot() {
+    return ShardSnapshots.captureState(state);
   }
 
   @Override

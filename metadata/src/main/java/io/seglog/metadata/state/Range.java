@@ -55,6 +55,16 @@ public final class Range {
     producerStateExpiryMillis = record.getProducerStateExpiryMillis();
   }
 
+  /** Creates a copy that later changes of {@code source} do not affect. */
+  Range(Range source) {
+    this(source.epoch, source.leaderId);
+    startOffset = source.startOffset;
+    activeSegment = source.activeSegment;
+    chain = source.chain == null ? null : new SegmentChain(source.chain);
+    producerState = source.producerState;
+    producerStateExpiryMillis = source.producerStateExpiryMillis;
+  }
+
   public int getEpoch() {
     return epoch;
   }

@@ -8,9 +8,12 @@ import io.seglog.protocol.TopicId;
 import io.seglog.protocol.message.ErrorCode;
 import io.seglog.protocol.message.Failure;
 import io.seglog.protocol.message.shard.HistoryRecord;
+import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.List;
 import java.util.PriorityQueue;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -90,9 +93,16 @@ final class RequestHistory {
     }
   }
 
-  HistoryRecord toRecord() {
+  /** Returns a task that sorts and encodes the current entries. */
+  Supplier<HistoryRecord> captureRecord() {
+    var entries = new ArrayList<>(evictionQueue);
+    long capturedHorizonMillis = horizonMillis;
+    return () -> createRecord(entries, capturedHorizonMillis);
+  }
+
+  private static HistoryRecord createRecord(List<Entry> entries, long horizonMillis) {
     var record = HistoryRecord.newBuilder().setHorizonMillis(horizonMillis);
-    evictionQueue.stream()
+    entries.stream()
         .sorted(EVICTION_ORDER)
         .forEach(entry ->
             record

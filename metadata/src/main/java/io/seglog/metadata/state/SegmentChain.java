@@ -33,7 +33,7 @@ final class SegmentChain {
   private static final long UNCLEAN_FLAG = Long.MIN_VALUE;
 
   private final StorageTable storages;
-  private final List<long[]> pages = new ArrayList<>(1);
+  private final List<long[]> pages;
   private int segmentCount;
   private long sizeBytes;
   private long baseOffset;
@@ -41,6 +41,7 @@ final class SegmentChain {
 
   SegmentChain(StorageTable storages, ChainRecord record) {
     this.storages = storages;
+    pages = new ArrayList<>(1);
     baseOffset = record.getBaseOffset();
     lastRemovedEpoch = record.getLastRemovedEpoch();
     long[] words = new long[WORDS_PER_SEGMENT];
@@ -48,6 +49,16 @@ final class SegmentChain {
       Arrays.setAll(words, field -> record.getWords(segmentCount * WORDS_PER_SEGMENT + field));
       appendWords(words);
     }
+  }
+
+  /** Creates a copy that shares the pages, which never change. */
+  SegmentChain(SegmentChain source) {
+    storages = source.storages;
+    pages = new ArrayList<>(source.pages);
+    segmentCount = source.segmentCount;
+    sizeBytes = source.sizeBytes;
+    baseOffset = source.baseOffset;
+    lastRemovedEpoch = source.lastRemovedEpoch;
   }
 
   ChainRecord toRecord() {
@@ -95,7 +106,8 @@ final class SegmentChain {
   /** Changes the replicas of the segment with {@code epoch}, which must exist. */
   void setReplicaSet(int epoch, ReplicaSet replicaSet) {
     int wordIndex = (countSegmentsThrough(epoch) - 1) * WORDS_PER_SEGMENT + FLAGS_AND_REPLICAS;
-    long[] page = getPage(wordIndex);
+    long[] page = pages.get(getPageIndex(wordIndex)).clone();
+    pages.set(getPageIndex(wordIndex), page);
     int indexInPage = getIndexInPage(wordIndex);
     page[indexInPage] = (page[indexInPage] & UNCLEAN_FLAG) | storages.packReplicaSet(replicaSet);
   }
@@ -187,12 +199,12 @@ final class SegmentChain {
 
   private long getWord(int index, int field) {
     int wordIndex = index * WORDS_PER_SEGMENT + field;
-    return getPage(wordIndex)[getIndexInPage(wordIndex)];
+    return pages.get(getPageIndex(wordIndex))[getIndexInPage(wordIndex)];
   }
 
-  private long[] getPage(int wordIndex) {
+  private int getPageIndex(int wordIndex) {
     int firstLength = pages.getFirst().length;
-    return pages.get(wordIndex < firstLength ? 0 : 1 + (wordIndex - firstLength) / WORDS_PER_PAGE);
+    return wordIndex < firstLength ? 0 : 1 + (wordIndex - firstLength) / WORDS_PER_PAGE;
   }
 
   private int getIndexInPage(int wordIndex) {

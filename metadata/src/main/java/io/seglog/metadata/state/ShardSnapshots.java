@@ -3,6 +3,7 @@ package io.seglog.metadata.state;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.CodedInputStream;
 import com.google.protobuf.CodedOutputStream;
+import com.google.protobuf.MessageLite;
 import io.seglog.protocol.MalformedDataException;
 import io.seglog.protocol.message.shard.GroupRecord;
 import io.seglog.protocol.message.shard.ShardRecord;
@@ -11,6 +12,7 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Supplier;
 
 /**
  * Encodes a {@link ShardState} as a stream of length-delimited records, cut into chunks without
@@ -22,10 +24,32 @@ public final class ShardSnapshots {
 
   private ShardSnapshots() {}
 
-  public static List<ByteString> encodeState(ShardState state) {
+  /**
+   * Copies the mutable parts of {@code state}, which shares its segment pages and producer state
+   * with the copy. The result encodes the copy, on any thread.
+   */
+  public static Supplier<List<ByteString>> captureState(ShardState state) {
+    var records = new ArrayList<Supplier<? extends MessageLite>>();
+    Supplier<ShardRecord.Builder> header = state.captureHeader();
+    records.add(() -> header.get().setVersion(VERSION).build());
+    for (Topic topic : state.getTopics().listTopics()) {
+      records.add(new Topic(topic)::toRecord);
+    }
+    for (GroupEntry entry : state.getOffsets().listEntries()) {
+      GroupRecord record = entry.toRecord();
+      records.add(() -> record);
+    }
+    return () -> encodeRecords(records);
+  }
+
+  private static List<ByteString> encodeRecords(List<Supplier<? extends MessageLite>> records) {
     ByteString.Output output = ByteString.newOutput();
     try {
-      writeRecords(state, CodedOutputStream.newInstance(output));
+      CodedOutputStream codedOutput = CodedOutputStream.newInstance(output);
+      for (Supplier<? extends MessageLite> record : records) {
+        codedOutput.writeMessageNoTag(record.get());
+      }
+      codedOutput.flush();
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
@@ -44,19 +68,6 @@ public final class ShardSnapshots {
     } catch (IOException e) {
       throw new MalformedDataException("snapshot of shardId=" + shardId + " is malformed", e);
     }
-  }
-
-  private static void writeRecords(ShardState state, CodedOutputStream output) throws IOException {
-    var header = ShardRecord.newBuilder().setVersion(VERSION);
-    state.writeTo(header);
-    output.writeMessageNoTag(header.build());
-    for (Topic topic : state.getTopics().listTopics()) {
-      output.writeMessageNoTag(topic.toRecord());
-    }
-    for (GroupEntry entry : state.getOffsets().listEntries()) {
-      output.writeMessageNoTag(entry.toRecord());
-    }
-    output.flush();
   }
 
   private static ShardState readRecords(int shardId, CodedInputStream input) throws IOException {

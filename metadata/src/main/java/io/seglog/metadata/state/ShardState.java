@@ -30,6 +30,7 @@ import io.seglog.protocol.message.shard.ShardRecord;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.Supplier;
 
 /** The replicated state of one shard. Equal sequences of commands give equal snapshots. */
 public final class ShardState {
@@ -145,11 +146,12 @@ public final class ShardState {
     return offsets;
   }
 
-  /** Writes everything but the topics and the group entries. */
-  void writeTo(ShardRecord.Builder record) {
+  /** Captures everything but the topics and the group entries. */
+  Supplier<ShardRecord.Builder> captureHeader() {
+    var record = ShardRecord.newBuilder();
     topics.writeTo(record);
     offsets.writeTo(record);
-    topicCommands.writeTo(record);
+    return topicCommands.captureHistories(record);
   }
 
   private Result<Reply> applyCommand(Command command, CommandContext context) {

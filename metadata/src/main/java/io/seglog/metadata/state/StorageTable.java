@@ -6,6 +6,7 @@ import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.LongPredicate;
 import java.util.function.Predicate;
 
@@ -20,7 +21,9 @@ final class StorageTable {
 
   private record Key(int brokerId, long storageId) {}
 
-  private final List<BrokerIdentity> storages = new ArrayList<>();
+  /** Also read by the worker that encodes a snapshot. */
+  private final List<BrokerIdentity> storages = new CopyOnWriteArrayList<>();
+
   private final Map<Key, Integer> numbersByKey = new HashMap<>();
 
   StorageTable(List<BrokerIdentity> initialStorages) {

@@ -45,6 +45,20 @@ public final class Topic {
     record.getRangesList().forEach(range -> ranges.add(new Range(storages, range)));
   }
 
+  /** Creates a copy that later changes of {@code source} do not affect. */
+  Topic(Topic source) {
+    name = source.name;
+    id = source.id;
+    issuedAtMillis = source.issuedAtMillis;
+    firstEpoch = source.firstEpoch;
+    version = source.version;
+    configOverrides = source.configOverrides;
+    config = source.config;
+    deleteRequestId = source.deleteRequestId;
+    ranges.addAll(source.ranges);
+    ranges.replaceAll(Range::new);
+  }
+
   public String getName() {
     return name;
   }

@@ -13,7 +13,9 @@ import io.seglog.protocol.message.OperationResult;
 import io.seglog.protocol.message.TopicConfig;
 import io.seglog.protocol.message.TopicInfo;
 import io.seglog.protocol.message.shard.Command;
+import io.seglog.protocol.message.shard.HistoryRecord;
 import io.seglog.protocol.message.shard.ShardRecord;
+import java.util.function.Supplier;
 
 /** Creates, alters and deletes topics. Each request takes effect at most once. */
 final class TopicCommands {
@@ -34,11 +36,16 @@ final class TopicCommands {
     deletes = new RequestHistory(record.getDeletes());
   }
 
-  void writeTo(ShardRecord.Builder record) {
-    record
-        .setCreates(creates.toRecord())
-        .setAlters(alters.toRecord())
-        .setDeletes(deletes.toRecord());
+  /** Returns a task that adds the current histories to {@code record}. */
+  Supplier<ShardRecord.Builder> captureHistories(ShardRecord.Builder record) {
+    Supplier<HistoryRecord> createRecord = creates.captureRecord();
+    Supplier<HistoryRecord> alterRecord = alters.captureRecord();
+    Supplier<HistoryRecord> deleteRecord = deletes.captureRecord();
+    return () ->
+        record
+            .setCreates(createRecord.get())
+            .setAlters(alterRecord.get())
+            .setDeletes(deleteRecord.get());
   }
 
   Result<Reply> createTopic(Command command, CommandContext context) {

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.google.protobuf.ByteString;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Supplier;
 import java.util.stream.Gatherers;
 
 /** Stores its commands in order, and compares each with the history of the other replicas. */
@@ -40,11 +41,13 @@ final class RecordingApplication implements ShardApplication<Integer> {
   }
 
   @Override
-  public List<ByteString> createSnapshot() {
-    return commands.stream()
-        .gather(Gatherers.windowFixed(COMMANDS_PER_CHUNK))
-        .map(chunk -> ByteString.copyFromUtf8(String.join(",", chunk)))
-        .toList();
+  public Supplier<List<ByteString>> captureSnapshot() {
+    List<String> capturedCommands = List.copyOf(commands);
+    return () ->
+        capturedCommands.stream()
+            .gather(Gatherers.windowFixed(COMMANDS_PER_CHUNK))
+            .map(chunk -> ByteString.copyFromUtf8(String.join(",", chunk)))
+            .toList();
   }
 
   @Override

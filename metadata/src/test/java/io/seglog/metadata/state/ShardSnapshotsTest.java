@@ -27,6 +27,7 @@ import io.seglog.protocol.message.shard.CommandBatch;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
+import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
 import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
@@ -48,9 +49,26 @@ class ShardSnapshotsTest {
       restarting.appliedBatches.clear();
       restarting.restoreFromSnapshot();
 
-      assertThat(ShardSnapshots.encodeState(restarting.state))
-          .isEqualTo(ShardSnapshots.encodeState(uninterrupted));
+      assertThat(ShardSnapshots.captureState(restarting.state).get())
+          .isEqualTo(ShardSnapshots.captureState(uninterrupted).get());
       assertThat(readState(restarting.state)).isEqualTo(readState(uninterrupted));
+    }
+  }
+
+  @Property(tries = 50)
+  void laterCommandsDoNotChangeCapturedState(@ForAll long seed) {
+    var random = new SplittableRandom(seed);
+    var shard = new TestShard();
+    for (int round = 0; round < 10; round++) {
+      List<ByteString> expectedChunks = ShardSnapshots.captureState(shard.state).get();
+      Supplier<List<ByteString>> encoder = ShardSnapshots.captureState(shard.state);
+
+      for (int count = 0; count < 30; count++) {
+        applyRandomCommand(shard, random);
+      }
+      shard.state.getTopics().listTopics().forEach(topic -> replaceFirstReplicaSet(topic, random));
+
+      assertThat(encoder.get()).isEqualTo(expectedChunks);
     }
   }
 
@@ -61,7 +79,7 @@ class ShardSnapshotsTest {
       shard.createTopic("t" + index, OperationValidator.MAX_RANGE_COUNT);
     }
 
-    assertThat(ShardSnapshots.encodeState(shard.state))
+    assertThat(ShardSnapshots.captureState(shard.state).get())
         .hasSizeGreaterThan(1)
         .allMatch(chunk -> chunk.size() <= 1 << 20);
     shard.restoreFromSnapshot();
@@ -72,7 +90,7 @@ class ShardSnapshotsTest {
   void rejectsTruncatedSnapshot() {
     var shard = new TestShard();
     shard.createRange(1);
-    ByteString snapshot = ShardSnapshots.encodeState(shard.state).getFirst();
+    ByteString snapshot = ShardSnapshots.captureState(shard.state).get().getFirst();
 
     for (int sizeBytes = 0; sizeBytes < snapshot.size(); sizeBytes++) {
       List<ByteString> truncated = List.of(snapshot.substring(0, sizeBytes));
@@ -142,6 +160,15 @@ class ShardSnapshotsTest {
                   random.nextInt(9),
                   buildOffset(random.nextInt(3), random.nextLong())));
       default -> applyRandomRoll(shard, rangeId, random);
+    }
+  }
+
+  private static void replaceFirstReplicaSet(Topic topic, RandomGenerator random) {
+    SegmentChain chain = topic.getRange(0).getChain();
+    if (chain != null && chain.getSegmentCount() > 0) {
+      chain.setReplicaSet(
+          chain.getEpoch(0),
+          new ReplicaSet(TestShard.createReplicas(1, 2, random.nextInt(3, 99)), 1));
     }
   }
 

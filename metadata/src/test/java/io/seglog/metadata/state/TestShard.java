@@ -153,6 +153,6 @@ final class TestShard implements ShardListener {
   }
 
   void restoreFromSnapshot() {
-    state = ShardSnapshots.decodeState(0, ShardSnapshots.encodeState(state));
+    state = ShardSnapshots.decodeState(0, ShardSnapshots.captureState(state).get());
   }
 }
