@@ -16,6 +16,7 @@ final class BlockFile implements Closeable {
   private final DiskFile file;
   private final long salt;
   private long endPosition;
+  private long allocatedBytes;
 
   /** Takes ownership of {@code file}. */
   BlockFile(DiskFile file, long salt) {
@@ -46,12 +47,26 @@ final class BlockFile implements Closeable {
       writeBlock(block);
     }
     writeEndMarker();
+    allocatedBytes = endPosition + BlockFormat.BLOCK_HEADER_BYTES;
     file.sync();
   }
 
-  /** Durably appends one block, over the end marker. */
-  void appendBlock(ByteString block) throws IOException {
+  /**
+   * Durably appends one block, over the end marker. If the file has to grow, it also gets {@code
+   * growthBytes} of zeros. Later blocks overwrite them, so their syncs change no file system
+   * metadata.
+   */
+  void appendBlock(ByteString block, int growthBytes) throws IOException {
     writeBlock(block);
+    if (endPosition + BlockFormat.BLOCK_HEADER_BYTES > allocatedBytes) {
+      // A large write creates large page cache folios, and each block would dirty a whole one.
+      for (int offset = 0; offset < growthBytes; offset += Disk.BLOCK_SIZE_BYTES) {
+        file.write(
+            ByteBuffer.allocate(Math.min(Disk.BLOCK_SIZE_BYTES, growthBytes - offset)),
+            endPosition + offset);
+      }
+      allocatedBytes = endPosition + growthBytes;
+    }
     file.sync();
     // The marker shows that the last block was synced, and needs no sync of its own.
     writeEndMarker();

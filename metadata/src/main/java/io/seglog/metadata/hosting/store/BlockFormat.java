@@ -98,6 +98,8 @@ final class BlockFormat {
   private static boolean isValidHeader(ByteBuffer file, long salt, int position) {
     return position <= file.limit() - BLOCK_HEADER_BYTES
         && file.getInt(position) >= END_MARKER_LENGTH
+        // Skips the checksum for each position of the preallocated zeros.
+        && (file.getLong(position) != 0 || file.getInt(position + Long.BYTES) != 0)
         && file.slice(position, BLOCK_HEADER_BYTES)
             .equals(encodeHeader(salt, position, file.getInt(position), file.getInt(position + 4)));
   }

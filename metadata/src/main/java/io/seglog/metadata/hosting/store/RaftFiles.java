@@ -72,8 +72,8 @@ final class RaftFiles {
     return Objects.requireNonNull(journal).getSizeBytes();
   }
 
-  void appendBatch(JournalBatch batch) throws IOException {
-    Objects.requireNonNull(journal).appendBlock(batch.toByteString());
+  void appendBatch(JournalBatch batch, int growthBytes) throws IOException {
+    Objects.requireNonNull(journal).appendBlock(batch.toByteString(), growthBytes);
   }
 
   void replaceJournal(SortedMap<Integer, RaftRecord> checkpointsByShard) throws IOException {

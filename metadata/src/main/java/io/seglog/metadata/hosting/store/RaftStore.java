@@ -33,6 +33,8 @@ public final class RaftStore {
   /** A write that runs for this many ticks marks the disk as stalled. */
   private static final int STALL_TICKS = 15;
 
+  private static final int MAX_JOURNAL_GROWTH_BYTES = 512 << 10;
+
   private static final Logger LOG = LoggerFactory.getLogger(RaftStore.class);
 
   /** The host of the replicas. */
@@ -145,7 +147,8 @@ public final class RaftStore {
 
   private OpenBatch startBatch() {
     var batch = new OpenBatch(JournalBatch.newBuilder(), new ArrayList<>());
-    enqueueWrite(() -> files.appendBatch(batch.records().build()), batch.callbacks());
+    int growthBytes = (int) Math.min(minRewriteBytes / 16, MAX_JOURNAL_GROWTH_BYTES);
+    enqueueWrite(() -> files.appendBatch(batch.records().build(), growthBytes), batch.callbacks());
     openBatch = batch;
     return batch;
   }
