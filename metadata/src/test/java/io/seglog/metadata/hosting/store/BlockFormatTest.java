@@ -18,6 +18,13 @@ import net.jqwik.api.constraints.Size;
 import org.junit.jupiter.api.Test;
 
 class BlockFormatTest {
+  @Property(tries = 100)
+  void ignoresPreallocatedZeros(@ForAll @Size(max = 6) List<byte[]> payloads, @ForAll Random random)
+      throws IOException {
+    assertThat(parseBytes(encodeFile(payloads, random.nextLong(), 1 << random.nextInt(14))))
+        .isEqualTo(new BlockFormat.Contents(toBlocks(payloads), false));
+  }
+
   @Property(tries = 200)
   void parsesWrittenBlocks(@ForAll @Size(max = 6) List<byte[]> payloads, @ForAll long salt)
       throws IOException {
@@ -104,12 +111,17 @@ class BlockFormatTest {
   }
 
   private static byte[] encodeFile(List<byte[]> payloads, long salt) throws IOException {
+    return encodeFile(payloads, salt, 0);
+  }
+
+  private static byte[] encodeFile(List<byte[]> payloads, long salt, int growthBytes)
+      throws IOException {
     DiskFile diskFile =
         new Simulator(1).addMachine("host").getDisk().openFile("file", Disk.OpenOption.CREATE);
     try (var file = new BlockFile(diskFile, salt)) {
       file.writeContents(List.of());
       for (ByteString block : toBlocks(payloads)) {
-        file.appendBlock(block);
+        file.appendBlock(block, growthBytes);
       }
       var bytes = new byte[(int) diskFile.getSizeBytes()];
       diskFile.read(ByteBuffer.wrap(bytes), 0);
