@@ -40,6 +40,11 @@ public record AtomicFile(Disk disk, String path, int version) {
    * @throws IOException if it cannot be read or has another version
    */
   public Optional<byte[]> readPayload() throws IOException {
+    return readPayload(version);
+  }
+
+  /** Also accepts the versions from {@code oldestVersion}, whose payloads have the same layout. */
+  public Optional<byte[]> readPayload(int oldestVersion) throws IOException {
     if (!disk.exists(path)) {
       return Optional.empty();
     }
@@ -56,7 +61,7 @@ public record AtomicFile(Disk disk, String path, int version) {
       throw new MalformedDataException("file " + path + " is damaged: its checksum does not match");
     }
     int storedVersion = contents.getInt();
-    if (storedVersion != version) {
+    if (storedVersion < oldestVersion || storedVersion > version) {
       throw new IOException(
           "file %s has version=%d; this release reads version=%d"
               .formatted(path, storedVersion, version));

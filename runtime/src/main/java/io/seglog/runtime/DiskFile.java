@@ -3,11 +3,21 @@ package io.seglog.runtime;
 import java.io.Closeable;
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.util.List;
 
 /** An open file of a {@link Disk}. Thread-safe; every call blocks. */
 public interface DiskFile extends Closeable {
+  /** Consecutive bytes of a file. */
+  record Region(long position, int sizeBytes) {}
+
   /** Fills {@code destination}, stopping early only at the end of the file; returns the count. */
   int read(ByteBuffer destination, long position) throws IOException;
+
+  /**
+   * Starts to load {@code regions} into the page cache concurrently, and returns without waiting.
+   * Reading them afterward triggers no read-ahead of other blocks.
+   */
+  void prefetchRegions(List<Region> regions) throws IOException;
 
   /** Writes all remaining bytes of {@code source}, and extends the file if necessary. */
   void write(ByteBuffer source, long position) throws IOException;

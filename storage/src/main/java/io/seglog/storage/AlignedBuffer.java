@@ -12,11 +12,18 @@ final class AlignedBuffer implements AutoCloseable {
   private static final int MAX_HEADROOM_BYTES = 256 << 10;
 
   private final ByteBufAllocator allocator;
+  private final int alignmentBytes;
   private ByteBuf allocation = Unpooled.EMPTY_BUFFER;
   private ByteBuffer alignedView = ByteBuffer.allocate(0);
 
   AlignedBuffer(ByteBufAllocator allocator) {
+    this(allocator, Disk.BLOCK_SIZE_BYTES);
+  }
+
+  /** {@code alignmentBytes} is a power of two, and at least the block size. */
+  AlignedBuffer(ByteBufAllocator allocator, int alignmentBytes) {
     this.allocator = allocator;
+    this.alignmentBytes = alignmentBytes;
   }
 
   /** Returns {@code sizeBytes}, rounded up to whole blocks, and invalidates earlier results. */
@@ -24,12 +31,12 @@ final class AlignedBuffer implements AutoCloseable {
     int alignedBytes = Frame.alignToBlock(sizeBytes);
     if (alignedView.capacity() < alignedBytes) {
       close();
-      // The headroom is at least the one block that alignment can cost.
-      int capacity = alignedBytes + Math.min(alignedBytes, MAX_HEADROOM_BYTES);
+      int usableBytes = alignedBytes + Math.min(alignedBytes, MAX_HEADROOM_BYTES);
+      int capacity = (Math.ceilDiv(usableBytes, alignmentBytes) + 1) * alignmentBytes;
       allocation = allocator.buffer(capacity, capacity);
       ByteBuffer view = allocation.nioBuffer(0, capacity);
       // The JDK copies a heap buffer to aligned memory by itself.
-      alignedView = view.isDirect() ? view.alignedSlice(Disk.BLOCK_SIZE_BYTES) : view.slice();
+      alignedView = view.isDirect() ? view.alignedSlice(alignmentBytes) : view.slice();
     }
     return alignedView.slice(0, alignedBytes);
   }

@@ -11,10 +11,12 @@ import java.util.function.Consumer;
  * worker does both in log order, so checkpoints are monotonic and never ahead of an index.
  */
 final class Checkpointer {
-  private static final int MAX_REPLAY_FILE_COUNT = 4;
+  private static final int USUAL_REPLAY_FILE_COUNT = 4;
+  private static final int MAX_REPLAY_FILE_COUNT = 16;
 
-  /** Below {@link #MAX_REPLAY_FILE_COUNT}, the log bytes that justify writing one catalog byte. */
+  // The log bytes that justify writing one catalog byte, below and from the usual file count.
   private static final int LOG_BYTES_PER_CATALOG_BYTE = 512;
+  private static final int MIN_LOG_BYTES_PER_CATALOG_BYTE = 32;
 
   private final StoreContext context;
   private final Inventory inventory;
@@ -38,52 +40,55 @@ final class Checkpointer {
 
   /** Captures the state at the end of {@code file}. The result stores it, once that is durable. */
   Runnable prepareFileCompletion(DataFile file) {
-    List<Extent> extents = file.listLiveExtents();
+    file.completionTick = inventory.files.tickCount;
     replayFiles.add(file);
     if (!isCheckpointDue()) {
-      return () -> writeIndex(file, extents);
+      return () -> writeIndex(file);
     }
-    Catalog catalog = inventory.toCatalog();
+    Inventory.Checkpoint checkpoint = inventory.takeCheckpoint(file.name.number() + 1);
     List<DataFile> coveredFiles = List.copyOf(replayFiles);
     replayFiles.clear();
     return () -> {
-      writeIndex(file, extents);
-      writeCatalog(catalog, coveredFiles);
+      writeIndex(file);
+      writeCatalog(checkpoint, coveredFiles);
     };
   }
 
   private boolean isCheckpointDue() {
-    long catalogBytes = (long) inventory.getReplicas().size() * Catalog.ENTRY_BYTES;
+    long catalogBytes = (long) inventory.getReplicaCount() * Catalog.ENTRY_BYTES;
     long replayBytes = (long) replayFiles.size() * context.limits().fileBytes();
+    int requiredRatio =
+        replayFiles.size() < USUAL_REPLAY_FILE_COUNT
+            ? LOG_BYTES_PER_CATALOG_BYTE
+            : MIN_LOG_BYTES_PER_CATALOG_BYTE;
     return replayFiles.size() >= MAX_REPLAY_FILE_COUNT
-        || replayBytes >= catalogBytes * LOG_BYTES_PER_CATALOG_BYTE;
+        || replayBytes >= catalogBytes * requiredRatio;
   }
 
-  private void writeIndex(DataFile file, List<Extent> extents) {
-    submitTask(() -> IndexFile.writeIndex(context, file, extents), file::markIndexed);
+  private void writeIndex(DataFile file) {
+    submitStep(() -> context.indexes().finishIndex(file), usage -> file.usage = usage);
   }
 
-  private void writeCatalog(Catalog catalog, List<DataFile> coveredFiles) {
-    submitTask(
+  private void writeCatalog(Inventory.Checkpoint checkpoint, List<DataFile> coveredFiles) {
+    submitStep(
         () -> {
-          context.directory().syncEntries();
-          catalog.writeTo(context.directory());
-        },
-        () -> {
+          checkpoint.writeTo(context.directory());
           context.metrics().checkpoints.increment();
-          inventory.checkpointedFiles.addAll(coveredFiles);
-        });
+          return coveredFiles;
+        },
+        files -> files.forEach(file -> file.checkpointed = true));
   }
 
-  private void submitTask(DiskWorker.Task task, Runnable onSuccess) {
-    worker.submitTask(
+  private <T> void submitStep(DiskWorker.Query<T> step, Consumer<T> onSuccess) {
+    worker.submitQuery(
         () -> {
           if (hasIncompleteTask) {
             throw new IOException("an earlier checkpoint step failed");
           }
           hasIncompleteTask = true;
-          task.run();
+          T result = step.call();
           hasIncompleteTask = false;
+          return result;
         },
         onSuccess,
         errorHandler);

@@ -1,126 +1,217 @@
 package io.seglog.storage;
 
-import io.seglog.protocol.MalformedDataException;
 import io.seglog.runtime.Disk;
 import io.seglog.runtime.DiskFile;
-import io.seglog.storage.ChunkTable.Location;
 import io.seglog.storage.format.Checksums;
 import io.seglog.storage.format.Frame;
-import io.seglog.storage.format.StoreDirectory.FileType;
+import io.seglog.storage.index.ChunkTable;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.NoSuchFileException;
 import java.util.ArrayList;
-import java.util.LinkedHashSet;
+import java.util.Arrays;
 import java.util.List;
-import java.util.Set;
 
 /**
- * Reads and verifies chunks for one task on a worker, and collects the segments that turn out to be
- * damaged. It keeps no file open between calls, so descriptors are bounded by the worker count.
+ * Reads and verifies a set of chunks of one data file on a worker, with one request for nearby
+ * chunks. It allocates nothing per chunk, and keeps no file open between calls.
  */
 final class ChunkReader {
   /** Reading a gap of this size costs an SSD about as much as one more request. */
   static final int REQUEST_COST_BYTES = 32 << 10;
 
-  /** A request to copy the payload of {@code source} to {@code destinationIndex}. */
-  record Transfer(Location source, int destinationIndex) {
-    private int getEndPosition() {
-      return source.position() + Frame.CHUNK_HEADER_BYTES + source.payloadBytes();
-    }
+  private static final int FIELD_COUNT = 3;
+
+  /** Receives each chunk that is missing or fails verification. */
+  interface DamageHandler {
+    void handleDamage(long segmentNumber, int destinationIndex, int payloadBytes);
   }
 
+  /** Where the payloads go, and the memory through which they are read. */
+  record Target(ByteBuffer payloads, AlignedBuffer regionBuffer, DamageHandler damageHandler) {}
+
+  final DataFile dataFile;
   private final StoreContext context;
-  private final Set<Long> damagedSegmentNumbers = new LinkedHashSet<>();
 
-  ChunkReader(StoreContext context) {
+  /** For each chunk, its file position followed by its 32-bit index in {@link #fields}. */
+  private long[] keys = new long[8];
+
+  /** For each chunk: segment number, base offset, and destination index with payload size. */
+  private long[] fields = new long[keys.length * FIELD_COUNT];
+
+  private int chunkCount;
+  private int nextChunk;
+  private int requestCount;
+
+  ChunkReader(StoreContext context, DataFile dataFile) {
     this.context = context;
+    this.dataFile = dataFile;
   }
 
-  /** Returns the segments for which an earlier call had an incomplete result. */
-  Set<Long> getDamagedSegmentNumbers() {
-    return damagedSegmentNumbers;
+  /** Makes room for a total of {@code capacity} chunks. */
+  void reserveChunks(int capacity) {
+    keys = Arrays.copyOf(keys, capacity);
+    fields = Arrays.copyOf(fields, capacity * FIELD_COUNT);
   }
 
-  /** Returns the chunks of {@code extents}, from the index file of {@code dataFile}. */
-  List<Location> readLocations(DataFile dataFile, List<Extent> extents) throws IOException {
-    List<Location> locations = new ArrayList<>();
-    try (DiskFile file = context.directory().openFile(dataFile.number, FileType.INDEX)) {
-      for (Extent extent : extents) {
-        try {
-          locations.addAll(IndexFile.readChunkTable(file, extent));
-        } catch (MalformedDataException e) {
-          damagedSegmentNumbers.add(extent.segmentNumber);
-        }
-      }
-    } catch (NoSuchFileException e) {
-      extents.forEach(extent -> damagedSegmentNumbers.add(extent.segmentNumber));
+  /** Adds the current chunk of {@code table}, before the first read. */
+  void addChunk(ChunkTable table, int destinationIndex) {
+    if (chunkCount == keys.length) {
+      reserveChunks(2 * chunkCount + 1);
     }
-    return locations;
+    int index = chunkCount * FIELD_COUNT;
+    keys[chunkCount++] = ((long) table.getPosition() << Integer.SIZE) | index;
+    fields[index] = table.getSegmentNumber();
+    fields[index + 1] = table.getBaseOffset();
+    fields[index + 2] = ((long) destinationIndex << Integer.SIZE) | table.getPayloadBytes();
   }
 
-  /**
-   * Performs {@code transfers}, which are in position order, with one read for nearby chunks.
-   * Returns the number of reads.
-   */
-  int copyChunks(
-      DataFile dataFile,
-      List<Transfer> transfers,
-      ByteBuffer destination,
-      Disk.OpenOption... options)
-      throws IOException {
-    int requestCount = 0;
-    try (DiskFile file = context.directory().openFile(dataFile.number, dataFile.type, options);
-        AlignedBuffer buffer = context.createBuffer()) {
-      int startIndex = 0;
-      while (startIndex < transfers.size()) {
-        int endIndex = findRegionEnd(transfers, startIndex);
-        copyRegion(file, buffer, transfers.subList(startIndex, endIndex), destination);
-        startIndex = endIndex;
-        requestCount++;
-      }
-    } catch (NoSuchFileException e) {
-      transfers.forEach(
-          transfer -> damagedSegmentNumbers.add(transfer.source.extent().segmentNumber));
-    }
+  boolean hasRemainingChunks() {
+    return nextChunk < chunkCount;
+  }
+
+  /** Returns the number of device requests so far, had nothing been in the page cache. */
+  int getRequestCount() {
     return requestCount;
   }
 
-  private int findRegionEnd(List<Transfer> transfers, int startIndex) {
-    int limitPosition =
-        transfers.get(startIndex).source.position() + context.limits().getMaxReadBytes();
-    int index = startIndex + 1;
-    while (index < transfers.size()
-        && transfers.get(index).getEndPosition() <= limitPosition
-        && transfers.get(index).source.position() - transfers.get(index - 1).getEndPosition()
-            <= REQUEST_COST_BYTES) {
-      index++;
+  /** Copies the next chunks with sequential direct reads that cost about {@code maxCostBytes}. */
+  void copyNextChunks(Target target, long maxCostBytes) throws IOException {
+    sortChunks();
+    try (DiskFile file = context.directory().openDataFile(dataFile.name, Disk.OpenOption.DIRECT)) {
+      for (long costBytes = 0; hasRemainingChunks() && costBytes < maxCostBytes; requestCount++) {
+        costBytes +=
+            REQUEST_COST_BYTES
+                + copyRegion(
+                    file, findRegionEnd(nextChunk, chunkCount, REQUEST_COST_BYTES), target);
+      }
+    } catch (NoSuchFileException e) {
+      reportRemainingChunks(target);
     }
-    return index;
   }
 
-  private void copyRegion(
-      DiskFile file, AlignedBuffer buffer, List<Transfer> transfers, ByteBuffer destination)
-      throws IOException {
-    int startPosition = transfers.getFirst().source.position() & -Disk.BLOCK_SIZE_BYTES;
-    ByteBuffer region = buffer.reserveBytes(transfers.getLast().getEndPosition() - startPosition);
+  /**
+   * Copies all chunks. Scattered ones go through the page cache, which reads several at a time and
+   * keeps the blocks for the other segments in them.
+   */
+  void copyAllChunks(Target target) throws IOException {
+    sortChunks();
+    // A file without an index file may still get direct writes, which must not race with the cache.
+    if (dataFile.indexBuilder != null || !isScattered()) {
+      copyNextChunks(target, Long.MAX_VALUE);
+      return;
+    }
+    try (DiskFile file = context.directory().openDataFile(dataFile.name)) {
+      while (hasRemainingChunks()) {
+        int endChunk = prefetchChunks(file);
+        while (nextChunk < endChunk) {
+          copyRegion(file, findRegionEnd(nextChunk, endChunk, Disk.BLOCK_SIZE_BYTES), target);
+        }
+      }
+    } catch (NoSuchFileException e) {
+      reportRemainingChunks(target);
+    }
+  }
+
+  private void sortChunks() {
+    if (nextChunk == 0) {
+      Arrays.sort(keys, 0, chunkCount);
+    }
+  }
+
+  /** Returns whether a gap, and not only the size limit, divides the chunks into requests. */
+  private boolean isScattered() {
+    for (int chunk = 1; chunk < chunkCount; chunk++) {
+      if (getPosition(chunk) - getEndPosition(chunk - 1) > REQUEST_COST_BYTES) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  /** Starts as many requests as may precede a group commit, and returns the chunk after them. */
+  private int prefetchChunks(DiskFile file) throws IOException {
+    List<DiskFile.Region> regions = new ArrayList<>();
+    int chunk = nextChunk;
+    for (int costBytes = 0;
+        chunk < chunkCount && costBytes < context.limits().getMaxReadBytes();
+        requestCount++) {
+      int position = getPosition(chunk);
+      chunk = findRegionEnd(chunk, chunkCount, REQUEST_COST_BYTES);
+      int sizeBytes = getEndPosition(chunk - 1) - position;
+      regions.add(new DiskFile.Region(position, sizeBytes));
+      costBytes += REQUEST_COST_BYTES + sizeBytes;
+    }
+    file.prefetchRegions(regions);
+    return chunk;
+  }
+
+  private int findRegionEnd(int firstChunk, int limitChunk, int maxGapBytes) {
+    int limitPosition = getPosition(firstChunk) + context.limits().getMaxReadBytes();
+    int chunk = firstChunk + 1;
+    while (chunk < limitChunk
+        && getEndPosition(chunk) <= limitPosition
+        && getPosition(chunk) - getEndPosition(chunk - 1) <= maxGapBytes) {
+      chunk++;
+    }
+    return chunk;
+  }
+
+  /** Copies the chunks before {@code endChunk} with one read, and returns its size. */
+  private int copyRegion(DiskFile file, int endChunk, Target target) throws IOException {
+    int startPosition = getPosition(nextChunk) & -Disk.BLOCK_SIZE_BYTES;
+    ByteBuffer region =
+        target.regionBuffer.reserveBytes(getEndPosition(endChunk - 1) - startPosition);
     int readBytes = file.read(region, startPosition);
     context.metrics().readBytes.add(readBytes);
     var checksums = new Checksums(region);
-    for (Transfer transfer : transfers) {
-      Location source = transfer.source;
-      int index = source.position() - startPosition;
-      if (transfer.getEndPosition() <= startPosition + readBytes
-          && checksums.isChunkValid(index, source.payloadBytes(), source.extent().segmentNumber)
-          && region.getLong(index + Frame.CHUNK_HEADER_BYTES) == source.baseOffset()) {
-        destination.put(
-            transfer.destinationIndex,
-            region,
-            index + Frame.CHUNK_HEADER_BYTES,
-            source.payloadBytes());
+    for (; nextChunk < endChunk; nextChunk++) {
+      int index = getPosition(nextChunk) - startPosition;
+      int payloadIndex = index + Frame.CHUNK_HEADER_BYTES;
+      int payloadBytes = getPayloadBytes(nextChunk);
+      if (payloadIndex + payloadBytes <= readBytes
+          && checksums.isChunkValid(index, payloadBytes, getSegmentNumber(nextChunk))
+          && region.getLong(payloadIndex) == getBaseOffset(nextChunk)) {
+        target.payloads.put(getDestinationIndex(nextChunk), region, payloadIndex, payloadBytes);
       } else {
-        damagedSegmentNumbers.add(source.extent().segmentNumber);
+        reportNextChunk(target);
       }
     }
+    return readBytes;
+  }
+
+  private void reportRemainingChunks(Target target) {
+    for (; hasRemainingChunks(); nextChunk++) {
+      reportNextChunk(target);
+    }
+  }
+
+  private void reportNextChunk(Target target) {
+    target.damageHandler.handleDamage(
+        getSegmentNumber(nextChunk), getDestinationIndex(nextChunk), getPayloadBytes(nextChunk));
+  }
+
+  private int getPosition(int chunk) {
+    return (int) (keys[chunk] >> Integer.SIZE);
+  }
+
+  private int getEndPosition(int chunk) {
+    return getPosition(chunk) + Frame.CHUNK_HEADER_BYTES + getPayloadBytes(chunk);
+  }
+
+  private long getSegmentNumber(int chunk) {
+    return fields[(int) keys[chunk]];
+  }
+
+  private long getBaseOffset(int chunk) {
+    return fields[(int) keys[chunk] + 1];
+  }
+
+  private int getDestinationIndex(int chunk) {
+    return (int) (fields[(int) keys[chunk] + 2] >> Integer.SIZE);
+  }
+
+  private int getPayloadBytes(int chunk) {
+    return (int) fields[(int) keys[chunk] + 2];
   }
 }

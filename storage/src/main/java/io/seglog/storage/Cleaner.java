@@ -3,147 +3,165 @@ package io.seglog.storage;
 import io.seglog.storage.format.StoreDirectory.FileType;
 import java.io.IOException;
 import java.util.List;
-import java.util.Set;
 import java.util.function.Consumer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Moves the extents that {@link CleaningPolicy} selects into pack files, one file at a time. */
+/** Replaces the files that {@link CleaningPolicy} selects with pack files, one pack at a time. */
 final class Cleaner {
   private static final Logger LOGGER = LoggerFactory.getLogger(Cleaner.class);
-  private static final int RETRY_TICK_COUNT = 40;
+  private static final int RETRY_DELAY_TICKS = 10 * StoreLimits.TICKS_PER_SECOND;
+  private static final int BUFFER_RETENTION_TICKS = 10 * StoreLimits.TICKS_PER_SECOND;
+  private static final int IDLE_TIME_FACTOR = 1;
 
   private final StoreContext context;
   private final Inventory inventory;
   private final DiskSpace space;
-  private final Runnable backlogListener;
+  private final SharedLog log;
   private final CleaningPolicy policy;
   private final Consumer<Replica> damageHandler;
-  private final Consumer<IOException> errorHandler;
   private final DiskWorker worker;
+  private final AlignedBuffer sortBuffer;
+  private final AlignedBuffer transferBuffer;
   private boolean running;
-  private boolean backlogged;
   private boolean closed;
-  private int remainingRetryTicks;
+  private long retryTick;
+  private long bufferReleaseTick = Long.MAX_VALUE;
 
   Cleaner(
       StoreContext context,
       Inventory inventory,
       DiskSpace space,
-      Consumer<Replica> damageHandler,
-      Consumer<IOException> errorHandler,
-      Runnable backlogListener) {
+      SharedLog log,
+      CleaningPolicy policy,
+      Consumer<Replica> damageHandler) {
     this.context = context;
     this.inventory = inventory;
     this.space = space;
-    this.errorHandler = errorHandler;
-    this.backlogListener = backlogListener;
+    this.log = log;
+    this.policy = policy;
     this.damageHandler = damageHandler;
-    policy = new CleaningPolicy(context.limits(), inventory, space);
     worker = context.createWorker("cleaner");
+    sortBuffer = context.createBuffer();
+    transferBuffer = context.createLongLivedBuffer();
   }
 
-  /** {@code appendedBytes} is the payload that the log took since the previous tick. */
-  void handleTick(long appendedBytes) {
-    policy.handleTick(appendedBytes);
-    if (remainingRetryTicks > 0) {
-      remainingRetryTicks--;
-    } else {
-      startPass();
+  /** Starts a pass if one is due and none is running. */
+  void startPass() {
+    if (running || closed || inventory.files.tickCount < retryTick) {
+      return;
     }
-  }
-
-  /** Returns whether appends must wait for the running pass. */
-  boolean isBacklogged() {
-    return backlogged;
-  }
-
-  void close(Runnable callback) {
-    closed = true;
-    worker.awaitTasks(callback);
-  }
-
-  private void startPass() {
-    List<Extent> sources = running || closed ? List.of() : policy.selectExtents();
+    List<DataFile> sources = policy.selectFiles();
     if (sources.isEmpty()) {
+      if (inventory.files.tickCount >= bufferReleaseTick) {
+        releaseBuffers();
+      }
       return;
     }
     running = true;
-    backlogged = policy.isBacklogged();
-    sources.forEach(extent -> extent.file.readerCount++);
-    DataFile packFile = inventory.allocateFile(FileType.PACK);
+    sources.forEach(file -> file.readerCount++);
+    var writer =
+        new PackWriter(
+            context,
+            inventory.files.allocatePackFile(sources),
+            sources,
+            sortBuffer,
+            transferBuffer);
+    worker.submitTask(
+        () -> writer.planPack(inventory),
+        () -> startStep(writer),
+        error -> abortPass(writer, error));
+  }
+
+  /** Abandons the running pass, whose partial files the next recovery deletes. */
+  void close(Runnable callback) {
+    closed = true;
+    releaseBuffers();
+    worker.awaitTasks(callback);
+  }
+
+  private void startStep(PackWriter writer) {
+    if (closed || log.isStopped()) {
+      return;
+    }
+    long startNanos = context.getNanoTime();
     worker.submitQuery(
-        () -> new PackWriter(context, packFile, inventory.getFileTag(packFile)).writePack(sources),
-        outcome -> {
-          if (outcome.damagedSegmentNumbers().isEmpty()) {
-            publishPack(packFile, outcome.extents(), sources);
+        writer::runStep,
+        complete -> {
+          if (complete) {
+            publishPack(writer);
           } else {
-            reportDamage(outcome.damagedSegmentNumbers());
-            finishPass(sources);
+            space.awaitNextStep(startNanos, IDLE_TIME_FACTOR, () -> startStep(writer));
           }
         },
-        error -> {
-          scheduleRetry(error);
-          finishPass(sources);
-        });
+        error -> abortPass(writer, error));
   }
 
   /**
-   * Makes the pack file visible to recovery. An error here stops the store: the file may exist, and
-   * a retry could write extents that partly overlap its own.
+   * Waits until the deletes and the damage, for which the pack file omits batches, are durable. An
+   * error then stops the store, because it is unknown which files a recovery would use.
    */
-  private void publishPack(DataFile packFile, List<Extent> extents, List<Extent> sources) {
-    worker.submitTask(
-        () -> {
-          context.directory().changeFileType(packFile.number, FileType.PARTIAL_PACK, FileType.PACK);
-          context.directory().syncEntries();
-        },
-        () -> {
-          attachExtents(packFile, extents);
-          finishPass(sources);
-        },
-        errorHandler);
-  }
-
-  private void attachExtents(DataFile packFile, List<Extent> extents) {
-    context.metrics().cleanerPasses.increment();
-    inventory.checkpointedFiles.add(packFile);
-    for (Extent extent : extents) {
-      Replica replica = inventory.findReplica(extent.segmentNumber);
-      if (replica != null) {
-        replica.putExtent(extent);
-      }
-    }
-  }
-
-  private void reportDamage(Set<Long> segmentNumbers) {
-    for (long segmentNumber : segmentNumbers) {
+  private void publishPack(PackWriter writer) {
+    for (long segmentNumber : writer.damagedSegmentNumbers) {
       Replica replica = inventory.findReplica(segmentNumber);
       if (replica != null) {
         damageHandler.accept(replica);
       }
     }
+    log.awaitDurability(result -> {
+      if (result.isSuccess() && !closed) {
+        worker.submitTask(writer::publishPack, () -> attachPack(writer), log::failLog);
+      }
+    });
   }
 
-  private void finishPass(List<Extent> sources) {
-    running = false;
-    backlogged = false;
-    sources.forEach(extent -> extent.file.readerCount--);
-    space.reclaimFiles();
-    // With little space, the next pass waits for a tick, by which time the sources are deleted.
-    if (remainingRetryTicks == 0 && !space.isLow()) {
-      startPass();
-    }
-    backlogListener.run();
+  private void attachPack(PackWriter writer) {
+    context.metrics().cleanerPasses.increment();
+    DataFile packFile = writer.packFile;
+    packFile.checkpointed = true;
+    packFile.completionTick = inventory.files.tickCount;
+    // The deletes during the pass were recorded in the sources.
+    packFile.uncountedDeletedBytes = packFile.usage.sizeBytes();
+    inventory.files.addPackFile(packFile);
+    finishPass(writer);
   }
 
   /** A failed pass changed no source, and its retry writes a new file, so the store continues. */
-  private void scheduleRetry(IOException error) {
+  private void abortPass(PackWriter writer, IOException error) {
     LOGGER.warn(
         "The cleaner of {} failed and will retry: {}",
         context.directory().path(),
         error.toString());
     context.metrics().ioErrors.increment();
-    remainingRetryTicks = RETRY_TICK_COUNT;
+    retryTick = inventory.files.tickCount + RETRY_DELAY_TICKS;
+    worker.submitTask(
+        () -> {
+          for (FileType type : List.of(FileType.PARTIAL_PACK, FileType.PARTIAL_INDEX)) {
+            context.directory().deleteFile(writer.packFile.name.number(), type);
+          }
+        },
+        () -> finishPass(writer),
+        _ -> finishPass(writer));
+  }
+
+  private void finishPass(PackWriter writer) {
+    running = false;
+    bufferReleaseTick = inventory.files.tickCount + BUFFER_RETENTION_TICKS;
+    writer.sources.forEach(file -> file.readerCount--);
+    space.reclaimFiles();
+    // With little space, the next pass waits for a tick, by which time the sources are deleted.
+    if (!space.isLow()) {
+      startPass();
+    }
+  }
+
+  private void releaseBuffers() {
+    bufferReleaseTick = Long.MAX_VALUE;
+    worker
+        .executor()
+        .execute(() -> {
+          sortBuffer.close();
+          transferBuffer.close();
+        });
   }
 }

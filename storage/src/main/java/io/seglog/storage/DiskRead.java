@@ -2,133 +2,181 @@ package io.seglog.storage;
 
 import io.netty.buffer.ByteBuf;
 import io.seglog.protocol.BatchView;
-import io.seglog.runtime.Disk;
-import io.seglog.storage.ChunkReader.Transfer;
-import io.seglog.storage.ChunkTable.Location;
+import io.seglog.storage.index.ChunkTable;
+import io.seglog.storage.index.Extent;
 import java.io.IOException;
-import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
-import org.jspecify.annotations.Nullable;
 
 /** One read of batches that left the tail cache. The loop plans it, and a worker performs it. */
 final class DiskRead {
   // These two limits bound the time for which a read of a sparse segment occupies a worker.
-  private static final int MAX_EXTENT_COUNT = 64;
-  private static final int MAX_COST = 2048;
+  private static final int MAX_FILE_COUNT = 64;
+  private static final int MAX_CHUNK_COUNT = 512;
 
-  /** The cost of a chunk that is read from the device. One from the page cache costs 1. */
-  private static final int DIRECT_CHUNK_COST = 32;
+  /** The offsets of a span, and the files that may hold it. */
+  private record Source(long baseOffset, long endOffset, List<DataFile> files) {}
 
-  private static final Disk.OpenOption[] BUFFERED_OPTIONS = {};
-  private static final Disk.OpenOption[] DIRECT_OPTIONS = {Disk.OpenOption.DIRECT};
-
-  /** An extent to read, with its chunks if its file has no index file yet. */
-  private static final class Source {
-    final Extent extent;
-    final @Nullable List<Location> locations;
-    final List<Transfer> transfers = new ArrayList<>();
-    final boolean prefetched;
-    int requestCount;
-
-    Source(Extent extent) {
-      this.extent = extent;
-      locations = extent.file.hasIndexFile() ? null : extent.file.listDurableChunks(extent);
-      prefetched = FilePrefetcher.isPrefetched(extent.file);
-    }
+  /** How the batches of a span in one file relate to the offset that is searched. */
+  private enum Match {
+    ABSENT,
+    EARLIER,
+    FOUND,
+    LATER
   }
 
   private final StoreContext context;
+  private final long segmentNumber;
   private final long offset;
   private final long limitOffset;
   private final int maxBytes;
   private final List<Source> sources = new ArrayList<>();
+  private final List<ChunkReader> readers = new ArrayList<>();
+  private long nextOffset;
+  private int sizeBytes;
+  private int skippedBytes;
+  private int chunkCount;
+  private boolean damaged;
 
-  /** Selects the extents to read, and retains their files until {@link #releaseFiles}. */
-  DiskRead(StoreContext context, Replica replica, long offset, long limitOffset, int maxBytes) {
+  /** Selects the files to search, and retains them until {@link #releaseFiles}. */
+  DiskRead(StoreContext context, DataFiles files, ReadScheduler.Request request) {
     this.context = context;
-    this.offset = offset;
-    this.limitOffset = limitOffset;
-    this.maxBytes = maxBytes;
-    long nextOffset = offset;
+    segmentNumber = request.replica().number;
+    offset = request.offset();
+    limitOffset = request.limitOffset();
+    maxBytes = request.maxBytes();
+    nextOffset = offset;
+    long plannedOffset = offset;
     long plannedBytes = 0;
-    for (Extent extent : replica.getExtentsFrom(offset)) {
-      if (extent.baseOffset > nextOffset) {
+    int fileCount = 0;
+    for (Span span : request.replica().getSpansFrom(offset)) {
+      if (span.baseOffset > plannedOffset) {
         break;
       }
-      extent.file.readerCount++;
-      sources.add(new Source(extent));
-      nextOffset = extent.getEndOffset();
-      plannedBytes += extent.baseOffset < offset ? 0 : extent.sizeBytes;
-      if (nextOffset >= limitOffset
-          || plannedBytes >= maxBytes
-          || sources.size() == MAX_EXTENT_COUNT) {
+      List<DataFile> spanFiles =
+          List.copyOf(files.findFiles(span.firstLogNumber, span.lastLogNumber));
+      spanFiles.forEach(file -> file.readerCount++);
+      sources.add(new Source(span.baseOffset, span.endOffset, spanFiles));
+      plannedOffset = span.endOffset;
+      plannedBytes += span.baseOffset < offset ? 0 : span.sizeBytes;
+      fileCount += spanFiles.size();
+      if (plannedOffset >= limitOffset || plannedBytes >= maxBytes || fileCount >= MAX_FILE_COUNT) {
         break;
       }
     }
   }
 
   void releaseFiles(FilePrefetcher prefetcher) {
-    for (Source source : sources) {
-      prefetcher.recordRequests(source.extent.file, source.requestCount);
-      source.extent.file.readerCount--;
-    }
+    readers.forEach(reader -> prefetcher.recordRead(reader.dataFile, reader.getRequestCount()));
+    sources.forEach(source -> source.files.forEach(file -> file.readerCount--));
   }
 
   /** Returns the batches, which the caller must release, or nothing if they are damaged. Blocks. */
   Optional<ByteBuf> readBatches() throws IOException {
-    var reader = new ChunkReader(context);
-    int sizeBytes = planTransfers(reader);
+    for (Source source : sources) {
+      if (!isComplete() && nextOffset >= source.baseOffset) {
+        selectChunks(source);
+      }
+    }
     if (sizeBytes == 0) {
       return Optional.empty();
     }
     ByteBuf batches = context.environment().allocator().buffer(sizeBytes).writerIndex(sizeBytes);
-    try {
-      ByteBuffer destination = batches.nioBuffer().slice();
-      for (Source source : sources) {
-        if (!source.transfers.isEmpty()) {
-          source.requestCount =
-              reader.copyChunks(
-                  source.extent.file,
-                  source.transfers,
-                  destination,
-                  source.prefetched ? BUFFERED_OPTIONS : DIRECT_OPTIONS);
-        }
+    try (AlignedBuffer regionBuffer = context.createBuffer()) {
+      var target =
+          new ChunkReader.Target(
+              batches.nioBuffer().slice(), regionBuffer, (_, _, _) -> damaged = true);
+      for (ChunkReader reader : readers) {
+        reader.copyAllChunks(target);
       }
-      return reader.getDamagedSegmentNumbers().isEmpty()
-          ? Optional.of(trimBatches(batches).retain())
-          : Optional.empty();
+      return damaged ? Optional.empty() : Optional.of(trimBatches(batches).retain());
     } finally {
       batches.release();
     }
   }
 
-  /** Selects the chunks to read, and returns the total size of their payloads. */
-  private int planTransfers(ChunkReader reader) throws IOException {
-    int sizeBytes = 0;
-    int skippedBytes = 0;
-    int cost = 0;
-    for (Source source : sources) {
-      List<Location> locations =
-          source.locations != null
-              ? source.locations
-              : reader.readLocations(source.extent.file, List.of(source.extent));
-      for (Location location : locations) {
-        if (location.getEndOffset() > offset) {
-          source.transfers.add(new Transfer(location, sizeBytes));
-          sizeBytes += location.payloadBytes();
-          cost += source.prefetched ? 1 : DIRECT_CHUNK_COST;
-          skippedBytes += location.baseOffset() < offset ? location.payloadBytes() : 0;
-          if (location.getEndOffset() >= limitOffset
-              || sizeBytes - skippedBytes >= maxBytes
-              || cost >= MAX_COST) {
-            return sizeBytes;
-          }
+  private boolean isComplete() {
+    return chunkCount > 0
+        && (nextOffset >= limitOffset
+            || sizeBytes - skippedBytes >= maxBytes
+            || chunkCount >= MAX_CHUNK_COUNT);
+  }
+
+  private void selectChunks(Source source) throws IOException {
+    int firstIndex = searchFirstFile(source);
+    int endIndex = Math.min(source.files.size(), firstIndex + MAX_FILE_COUNT);
+    for (int index = firstIndex + 1;
+        index < endIndex && nextOffset < source.endOffset && !isComplete();
+        index++) {
+      searchFile(source, index);
+    }
+  }
+
+  /**
+   * Bisects the files for the one that holds {@link #nextOffset}. Returns its index, or the number
+   * of files.
+   */
+  private int searchFirstFile(Source source) throws IOException {
+    if (source.files.isEmpty() || searchFile(source, 0) == Match.FOUND) {
+      return 0;
+    }
+    int low = 1;
+    int high = source.files.size();
+    while (low < high) {
+      int middle = (low + high) >>> 1;
+      int index = middle;
+      Match match = searchFile(source, index);
+      while (match == Match.ABSENT && index + 1 < high) {
+        match = searchFile(source, ++index);
+      }
+      switch (match) {
+        case FOUND -> {
+          return index;
         }
+        case EARLIER -> low = index + 1;
+        case ABSENT, LATER -> high = middle;
       }
     }
-    return sizeBytes;
+    return source.files.size();
+  }
+
+  /** Selects the chunks of one file from {@link #nextOffset}, if it holds that offset. */
+  private Match searchFile(Source source, int fileIndex) throws IOException {
+    DataFile file = source.files.get(fileIndex);
+    long searchedOffset = nextOffset;
+    return context
+        .indexes()
+        .queryIndex(
+            file,
+            index -> {
+              Match match = Match.ABSENT;
+              for (Extent extent : index.findExtents(segmentNumber)) {
+                if (extent.baseOffset() > nextOffset) {
+                  match = Match.LATER;
+                } else if (extent.getEndOffset() <= nextOffset) {
+                  match = Match.EARLIER;
+                } else if (!isComplete()) {
+                  addChunks(file, index.readTable(extent));
+                }
+              }
+              return nextOffset > searchedOffset ? Match.FOUND : match;
+            });
+  }
+
+  private void addChunks(DataFile file, ChunkTable table) {
+    while (!isComplete() && table.advanceCursor()) {
+      if (chunkCount == 0 ? table.getEndOffset() > offset : table.getBaseOffset() == nextOffset) {
+        if (readers.isEmpty() || !readers.getLast().dataFile.equals(file)) {
+          readers.add(new ChunkReader(context, file));
+        }
+        readers.getLast().addChunk(table, sizeBytes);
+        chunkCount++;
+        sizeBytes += table.getPayloadBytes();
+        skippedBytes += table.getBaseOffset() < offset ? table.getPayloadBytes() : 0;
+        nextOffset = table.getEndOffset();
+      }
+    }
   }
 
   /** Returns the slice of whole chunks that the request covers. */

@@ -21,37 +21,37 @@ final class DiskSpace {
   }
 
   private final StoreContext context;
-  private final Inventory inventory;
+  private final DataFiles files;
   private final SharedLog log;
   private final DiskWorker worker;
+  private final DiskPacer pacer;
   private final FileDeleter deleter;
   private final Runnable healthListener;
   private Reading reading;
   private boolean measuring;
-  private long tickCount;
 
   /** The lowest number of spare files in the current period. */
   private int unusedSpareCount;
 
   DiskSpace(
       StoreContext context,
-      Inventory inventory,
+      DataFiles files,
       SharedLog log,
       DiskWorker worker,
       Reading reading,
       Runnable healthListener) {
     this.context = context;
-    this.inventory = inventory;
+    this.files = files;
     this.log = log;
     this.worker = worker;
     this.reading = reading;
     this.healthListener = healthListener;
-    deleter = new FileDeleter(context, log, worker, this::isLow);
+    pacer = new DiskPacer(context, log);
+    deleter = new FileDeleter(context, log, worker, this);
   }
 
   long getFreeBytes() {
-    return reading.freeBytes
-        + (long) inventory.spareFileNumbers.size() * context.limits().fileBytes();
+    return reading.freeBytes + (long) files.spareNumbers.size() * context.limits().fileBytes();
   }
 
   long getTotalBytes() {
@@ -71,27 +71,33 @@ final class DiskSpace {
     return reading.freeBytes / 3 < context.limits().reservedBytes();
   }
 
+  /** Paces work that frees space like {@link DiskPacer#awaitNextStep}, unless space is low. */
+  void awaitNextStep(long startNanos, int minIdleFactor, Runnable callback) {
+    if (isLow()) {
+      callback.run();
+    } else {
+      pacer.awaitNextStep(startNanos, minIdleFactor, callback);
+    }
+  }
+
   void recordCompletedFile() {
 
     measureDisk();
   }
 
   void handleTick() {
-    tickCount++;
     reclaimFiles();
     deleteSurplusSpareFiles();
-    if (tickCount % StoreLimits.TICKS_PER_SECOND == 0) {
+    if (files.tickCount % StoreLimits.TICKS_PER_SECOND == 0) {
       measureDisk();
     }
   }
 
   void reclaimFiles() {
-    List<DataFile> unusedFiles =
-        inventory.checkpointedFiles.stream()
-            .filter(file -> file.getLiveExtentCount() == 0 && file.readerCount == 0)
-            .toList();
-    for (DataFile file : unusedFiles) {
-      inventory.checkpointedFiles.remove(file);
+    List<DataFile> unreadFiles =
+        files.unusedFiles.stream().filter(file -> file.readerCount == 0).toList();
+    files.unusedFiles.removeIf(file -> file.readerCount == 0);
+    for (DataFile file : unreadFiles) {
       // A crash would otherwise undo the deletes that released the file, but not its removal.
       log.awaitDurability(result -> {
         if (result.isSuccess()) {
@@ -104,22 +110,22 @@ final class DiskSpace {
   private void reclaimFile(DataFile file) {
     StoreDirectory directory = context.directory();
     context.metrics().reclaimedFiles.increment();
-    if (!isLow() && file.type == FileType.LOG && file.sizeBytes >= context.limits().fileBytes()) {
+    if (!isLow() && file.name.isLog() && file.sizeBytes >= context.limits().fileBytes()) {
       worker.submitTask(
-          () -> directory.changeFileType(file.number, FileType.LOG, FileType.SPARE),
-          () -> inventory.spareFileNumbers.add(file.number),
+          () -> directory.changeFileType(file.name.number(), FileType.LOG, FileType.SPARE),
+          () -> files.spareNumbers.add(file.name.number()),
           log::failLog);
     } else {
-      deleteFile(file.number, file.type);
+      deleter.deleteFile(directory.getDataFilePath(file.name));
     }
-    deleteFile(file.number, FileType.INDEX);
+    deleteFile(file.name.number(), FileType.INDEX);
   }
 
   private void deleteSurplusSpareFiles() {
-    Deque<Long> spareNumbers = inventory.spareFileNumbers;
+    Deque<Long> spareNumbers = files.spareNumbers;
     long maxSpareCount = isLow() ? 0 : 1 + reading.freeBytes / 4 / context.limits().fileBytes();
     unusedSpareCount = Math.min(unusedSpareCount, spareNumbers.size());
-    if (tickCount % SPARE_PERIOD_TICKS == 0) {
+    if (files.tickCount % SPARE_PERIOD_TICKS == 0) {
       maxSpareCount = Math.min(maxSpareCount, 1L + spareNumbers.size() - unusedSpareCount);
       unusedSpareCount = spareNumbers.size();
     }

@@ -5,7 +5,6 @@ import io.seglog.runtime.DiskFile;
 import java.io.IOException;
 import java.util.ArrayDeque;
 import java.util.Deque;
-import java.util.function.BooleanSupplier;
 
 /**
  * Deletes files in order, by truncating them in paced steps. A file system that discards freed
@@ -13,20 +12,19 @@ import java.util.function.BooleanSupplier;
  */
 final class FileDeleter {
   private static final int STEP_BYTES = 4 << 20;
-  private static final int IDLE_TIME_FACTOR = 15;
-  private static final long MAX_IDLE_NANOS = 100_000_000;
+  private static final int IDLE_TIME_FACTOR = 10;
 
   private final StoreContext context;
   private final SharedLog log;
   private final DiskWorker worker;
-  private final BooleanSupplier isSpaceLow;
+  private final DiskSpace space;
   private final Deque<String> paths = new ArrayDeque<>();
 
-  FileDeleter(StoreContext context, SharedLog log, DiskWorker worker, BooleanSupplier isSpaceLow) {
+  FileDeleter(StoreContext context, SharedLog log, DiskWorker worker, DiskSpace space) {
     this.context = context;
     this.log = log;
     this.worker = worker;
-    this.isSpaceLow = isSpaceLow;
+    this.space = space;
   }
 
   /** Queues {@code path}. A crash can leave any prefix of the file. */
@@ -44,25 +42,18 @@ final class FileDeleter {
     String path = paths.element();
     long startNanos = context.getNanoTime();
     worker.submitQuery(
-        () -> shrinkFile(path), deleted -> scheduleNextStep(startNanos, deleted), log::failLog);
+        () -> shrinkFile(path),
+        deleted -> space.awaitNextStep(startNanos, IDLE_TIME_FACTOR, () -> finishStep(deleted)),
+        log::failLog);
   }
 
-  private void scheduleNextStep(long startNanos, boolean deleted) {
-    long idleNanos =
-        isSpaceLow.getAsBoolean() ? 0 : IDLE_TIME_FACTOR * (context.getNanoTime() - startNanos);
-    context
-        .environment()
-        .eventLoop()
-        .schedule(
-            Math.min(idleNanos, MAX_IDLE_NANOS),
-            () -> {
-              if (deleted) {
-                paths.remove();
-              }
-              if (!paths.isEmpty()) {
-                startStep();
-              }
-            });
+  private void finishStep(boolean deleted) {
+    if (deleted) {
+      paths.remove();
+    }
+    if (!paths.isEmpty()) {
+      startStep();
+    }
   }
 
   /** Frees at most {@link #STEP_BYTES}, and returns whether the file no longer exists. */

@@ -2,63 +2,58 @@ package io.seglog.storage;
 
 import io.seglog.runtime.DiskFile;
 import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
 import java.util.Deque;
+import java.util.List;
 import java.util.function.Consumer;
 
 /**
- * Loads a data file into the page cache once small reads of it have cost a quarter of a sequential
- * read. Many segments that catch up together then read at the disk's bandwidth instead of its
- * request rate, while a single sparse segment still reads only its own blocks.
+ * Loads a log file into the page cache once many small reads of it have cost a quarter of a
+ * sequential read. Many segments that catch up together then read at the disk's bandwidth instead
+ * of its request rate, while a few segments still read only their own blocks.
  */
 final class FilePrefetcher {
   /** A file is loaded at most once per period, which bounds the waste if the cache is too small. */
   private static final int PERIOD_TICKS = 60 * StoreLimits.TICKS_PER_SECOND;
 
+  /** The few fast segments of a file stay below this, although they need many requests. */
+  private static final int FILE_BYTES_PER_READ = 1 << 20;
+
+  /** Enlarges the steps while no group commit can queue behind them. */
+  private static final int IDLE_STEP_FACTOR = 16;
+
   private final StoreContext context;
+  private final DataFiles files;
   private final Consumer<IOException> errorHandler;
-  private final ReadThrottle throttle;
+  private final DiskPacer pacer;
   private final DiskWorker worker;
-  private final int readBytes;
-  private final Deque<DataFile> files = new ArrayDeque<>();
+  private final Deque<DataFile> queuedFiles = new ArrayDeque<>();
   private boolean closed;
 
-  FilePrefetcher(StoreContext context, ReadThrottle throttle, Consumer<IOException> errorHandler) {
-    this.throttle = throttle;
+  FilePrefetcher(
+      StoreContext context, DataFiles files, DiskPacer pacer, Consumer<IOException> errorHandler) {
     this.context = context;
+    this.files = files;
+    this.pacer = pacer;
     this.errorHandler = errorHandler;
-    readBytes = context.limits().getMaxReadBytes();
     worker = context.createWorker("prefetch");
   }
 
-  /**
-   * Returns whether to read {@code file} through the page cache. Other files get direct reads,
-   * because a cache miss can start the kernel's read-ahead, which queues many MiB in front of a
-   * group commit.
-   */
-  static boolean isPrefetched(DataFile file) {
-    return file.prefetched && !hasPeriodEnded(file);
-  }
-
-  private static boolean hasPeriodEnded(DataFile file) {
-    return file.ageTicks - file.requestPeriodStartTicks >= PERIOD_TICKS;
-  }
-
-  /** Accounts for {@code requestCount} reads of {@code file}. */
-  void recordRequests(DataFile file, int requestCount) {
-    if (!file.hasIndexFile()) {
-      // The file may still get direct writes, which must not race with buffered reads.
+  /** Accounts for one read that needed {@code requestCount} regions of {@code file}. */
+  void recordRead(DataFile file, int requestCount) {
+    if (!file.name.isLog() || file.indexBuilder != null) {
       return;
     }
-    if (hasPeriodEnded(file)) {
-      file.prefetched = false;
-      file.requestPeriodStartTicks = file.ageTicks;
+    if (files.tickCount - file.requestPeriodStartTick >= PERIOD_TICKS) {
+      file.requestPeriodStartTick = files.tickCount;
+      file.readCount = 0;
       file.requestCount = 0;
     }
-    int thresholdCount = 1 + file.sizeBytes / 4 / ChunkReader.REQUEST_COST_BYTES;
-    if (file.requestCount < thresholdCount) {
+    if (!isWorthLoading(file)) {
+      file.readCount++;
       file.requestCount += requestCount;
-      if (file.requestCount >= thresholdCount) {
+      if (isWorthLoading(file)) {
         enqueueFile(file);
       }
     }
@@ -69,30 +64,32 @@ final class FilePrefetcher {
     worker.awaitTasks(callback);
   }
 
+  private static boolean isWorthLoading(DataFile file) {
+    return file.readCount > file.sizeBytes / FILE_BYTES_PER_READ
+        && file.requestCount > file.sizeBytes / 4 / ChunkReader.REQUEST_COST_BYTES;
+  }
+
   private void enqueueFile(DataFile file) {
     context.metrics().prefetchedFiles.increment();
     file.readerCount++;
-    files.add(file);
-    if (files.size() == 1) {
-      readBackward(file.sizeBytes);
+    queuedFiles.add(file);
+    if (queuedFiles.size() == 1) {
+      loadFrom(0);
     }
   }
 
-  /**
-   * Reads the first queued file from {@code endPosition} to its start, which avoids the kernel's
-   * read-ahead.
-   */
-  private void readBackward(int endPosition) {
-    if (endPosition == 0) {
-      files.element().prefetched = true;
+  private void loadFrom(int position) {
+    DataFile file = queuedFiles.element();
+    if (position == file.sizeBytes) {
       finishFile();
     } else if (!closed) {
-      DataFile file = files.element();
-      int position = (endPosition - 1) / readBytes * readBytes;
-      long startNanos = context.environment().clock().getNanoTime();
+      int stepBytes =
+          context.limits().getMaxReadBytes() * (pacer.hasRecentCommits() ? 1 : IDLE_STEP_FACTOR);
+      int sizeBytes = Math.min(stepBytes, file.sizeBytes - position);
+      long startNanos = context.getNanoTime();
       worker.submitTask(
-          () -> readRegion(file, position),
-          () -> throttle.awaitNextRead(startNanos, () -> readBackward(position)),
+          () -> loadRegion(file, position, sizeBytes),
+          () -> pacer.awaitNextStep(startNanos, 0, () -> loadFrom(position + sizeBytes)),
           error -> {
             finishFile();
             errorHandler.accept(error);
@@ -101,16 +98,18 @@ final class FilePrefetcher {
   }
 
   private void finishFile() {
-    files.remove().readerCount--;
-    if (!files.isEmpty()) {
-      readBackward(files.element().sizeBytes);
+    queuedFiles.remove().readerCount--;
+    if (!queuedFiles.isEmpty()) {
+      loadFrom(0);
     }
   }
 
-  private void readRegion(DataFile dataFile, int position) throws IOException {
-    try (DiskFile file = context.directory().openFile(dataFile.number, dataFile.type);
-        AlignedBuffer buffer = context.createBuffer()) {
-      context.metrics().readBytes.add(file.read(buffer.reserveBytes(readBytes), position));
+  private void loadRegion(DataFile dataFile, int position, int sizeBytes) throws IOException {
+    try (DiskFile file = context.directory().openDataFile(dataFile.name)) {
+      file.prefetchRegions(List.of(new DiskFile.Region(position, sizeBytes)));
+      // Reading the last byte waits for the device without copying the region.
+      file.read(ByteBuffer.allocate(1), position + sizeBytes - 1L);
+      context.metrics().readBytes.add(sizeBytes);
     }
   }
 }

@@ -2,16 +2,21 @@ package io.seglog.storage;
 
 import io.seglog.protocol.SegmentId;
 import io.seglog.storage.format.Catalog;
+import io.seglog.storage.format.CatalogWriter;
 import io.seglog.storage.format.SegmentEvent;
-import io.seglog.storage.format.StoreDirectory.FileType;
-import java.util.ArrayDeque;
-import java.util.Collection;
-import java.util.Deque;
+import io.seglog.storage.format.StoreDirectory;
+import io.seglog.storage.index.Extent;
+import io.seglog.storage.index.IndexFile;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashMap;
-import java.util.LinkedHashMap;
-import java.util.LinkedHashSet;
+import java.util.HashSet;
+import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -19,52 +24,98 @@ import org.jspecify.annotations.Nullable;
  * change the replicas through {@link #applyEvent}, so a replay reproduces the state.
  */
 final class Inventory {
-  /** The data files that recovery does not replay, which may be cleaned and reclaimed. */
-  final Set<DataFile> checkpointedFiles = new LinkedHashSet<>();
+  /** The replicas that changed between two checkpoints, with the header of the second. */
+  record Checkpoint(CatalogWriter writer, Catalog changes, Set<Long> deletedSegmentNumbers) {
+    /** Blocks. Checkpoints must be written in order, and none after a failure. */
+    void writeTo(StoreDirectory directory) throws IOException {
+      directory.syncEntries();
+      writer.writeCatalog(directory, changes, deletedSegmentNumbers);
+    }
+  }
 
-  final Deque<Long> spareFileNumbers = new ArrayDeque<>();
-  long nextFileNumber;
+  final DataFiles files;
   long nextFrameSequence;
 
   private final long salt;
-  private final Map<Long, Replica> replicasByNumber = new LinkedHashMap<>();
+  private final int maxSpanBytes;
+
+  /** Workers read it to find the live extents of a file. */
+  private final Map<Long, Replica> replicasByNumber = new ConcurrentHashMap<>();
+
   private final Map<SegmentId, Replica> publishedReplicas = new HashMap<>();
+  private final List<Replica> changedReplicas = new ArrayList<>();
+  private final CatalogWriter catalogWriter = new CatalogWriter();
   private long nextSegmentNumber;
 
-  Inventory(Catalog catalog) {
+  Inventory(Catalog catalog, StoreLimits limits) {
     salt = catalog.salt();
-    nextFileNumber = catalog.replayFileNumber();
+    maxSpanBytes = limits.getMaxSpanBytes();
+    files = new DataFiles(salt, catalog.replayFileNumber());
     nextFrameSequence = catalog.nextFrameSequence();
     nextSegmentNumber = catalog.nextSegmentNumber();
     catalog.segments().forEach(state -> addReplica(Replica.fromState(state)));
   }
 
-  /** Returns a checkpoint. Every write so far must be in a log file that takes no more frames. */
-  Catalog toCatalog() {
-    return new Catalog(
-        salt,
-        nextFileNumber,
-        nextFrameSequence,
-        nextSegmentNumber,
-        getReplicas().stream().map(Replica::toState).toList());
+  /** Every write so far must be in a log file before {@code replayFileNumber}. */
+  Checkpoint takeCheckpoint(long replayFileNumber) {
+    List<Catalog.SegmentState> states = new ArrayList<>(changedReplicas.size());
+    Set<Long> deletedNumbers = new HashSet<>();
+    for (Replica replica : changedReplicas) {
+      replica.changed = false;
+      if (replica.deleted) {
+        deletedNumbers.add(replica.number);
+      } else {
+        states.add(replica.toState());
+      }
+    }
+    changedReplicas.clear();
+    var changes = new Catalog(salt, replayFileNumber, nextFrameSequence, nextSegmentNumber, states);
+    return new Checkpoint(catalogWriter, changes, deletedNumbers);
   }
 
-  /** Returns the value that marks the frames of {@code file}. Thread-safe. */
-  long getFileTag(DataFile file) {
-    return salt + file.number;
+  /** Accounts for batches with offsets [baseOffset, endOffset) that were added to a log file. */
+  void recordAppend(
+      Replica replica,
+      DataFile file,
+      long baseOffset,
+      long endOffset,
+      int sizeBytes,
+      long maxTimestamp) {
+    replica.advanceEnd(endOffset, sizeBytes, maxTimestamp);
+    replica.recordLocation(file.name, baseOffset, endOffset, sizeBytes, maxTimestamp, maxSpanBytes);
+    markChanged(replica);
   }
 
-  DataFile allocateFile(FileType type) {
-    return new DataFile(nextFileNumber++, type);
+  /** Adds an extent of a checkpointed file to the spans of its replica. */
+  void recordExtent(DataFile file, Extent extent) {
+    Objects.requireNonNull(findReplica(extent.segmentNumber()))
+        .recordLocation(
+            file.name,
+            extent.baseOffset(),
+            extent.getEndOffset(),
+            extent.sizeBytes(),
+            extent.maxTimestamp(),
+            maxSpanBytes);
+  }
+
+  /** Returns the extents of the replicas that are not deleted. Thread-safe, and blocks. */
+  List<Extent> listLiveExtents(IndexFile index) throws IOException {
+    return index.listExtents(replicasByNumber::containsKey);
+  }
+
+  int getReplicaCount() {
+    return replicasByNumber.size();
   }
 
   long getNextSegmentNumber() {
     return nextSegmentNumber;
   }
 
-  /** Returns a view of all replicas, unpublished ones included, in the order of their numbers. */
-  Collection<Replica> getReplicas() {
-    return replicasByNumber.values();
+  /** Returns all replicas, unpublished ones included, in the order of their numbers. */
+  List<Replica> listReplicas() {
+    return replicasByNumber.values().stream()
+        .sorted(Comparator.comparingLong(replica -> replica.number))
+        .toList();
   }
 
   @Nullable Replica findReplica(long segmentNumber) {
@@ -88,17 +139,29 @@ final class Inventory {
       case MARK_DAMAGED -> replica.damaged = true;
       case DELETE -> removeReplica(replica);
     }
+    markChanged(replica);
     return replica;
   }
 
   void removeReplica(Replica replica) {
     replicasByNumber.remove(replica.number);
     publishedReplicas.remove(replica.segmentId, replica);
-    replica.markDeleted();
+    replica.deleted = true;
+    replica.getSpansFrom(replica.baseOffset).forEach(files::recordDeletedSpan);
+    replica.clearSpans();
+    markChanged(replica);
+  }
+
+  private void markChanged(Replica replica) {
+    if (!replica.changed) {
+      replica.changed = true;
+      changedReplicas.add(replica);
+    }
   }
 
   private void addReplica(Replica replica) {
     replicasByNumber.put(replica.number, replica);
+    markChanged(replica);
     if (replica.published) {
       publishReplica(replica);
     }

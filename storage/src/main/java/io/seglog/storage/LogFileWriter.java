@@ -2,8 +2,6 @@ package io.seglog.storage;
 
 import io.seglog.runtime.Disk.OpenOption;
 import io.seglog.runtime.DiskFile;
-import io.seglog.storage.format.StoreDirectory;
-import io.seglog.storage.format.StoreDirectory.FileType;
 import java.io.Closeable;
 import java.io.IOException;
 import java.util.Objects;
@@ -17,29 +15,19 @@ final class LogFileWriter implements Closeable {
 
   LogFileWriter(StoreContext context) {
     this.context = context;
-    buffer = context.createBuffer();
+    buffer = context.createLongLivedBuffer();
   }
 
-  /** Switches to a new log file with a durable directory entry, reusing a spare file if given. */
-  void startFile(long fileNumber, @Nullable Long spareFileNumber) throws IOException {
-    closeFile();
-    StoreDirectory directory = context.directory();
-    if (spareFileNumber != null) {
-      directory
-          .disk()
-          .renameFile(
-              directory.getFilePath(spareFileNumber, FileType.SPARE),
-              directory.getFilePath(fileNumber, FileType.LOG));
-      context.metrics().recycledFiles.increment();
+  void writeFrame(PendingFrame frame, NewLogFile logFile, int position) throws IOException {
+    if (position == 0) {
+      closeFile();
+      logFile.createEntry();
+      file =
+          context
+              .directory()
+              .openDataFile(logFile.file.name, OpenOption.DIRECT, OpenOption.SYNC_WRITES);
     }
-    file =
-        directory.openFile(
-            fileNumber, FileType.LOG, OpenOption.CREATE, OpenOption.DIRECT, OpenOption.SYNC_WRITES);
-    directory.syncEntries();
-  }
-
-  void writeFrame(PendingFrame frame, long fileTag, int position) throws IOException {
-    Objects.requireNonNull(file).write(frame.encodeFrame(buffer, fileTag), position);
+    frame.writeFrame(Objects.requireNonNull(file), logFile.file, position, buffer);
     context.metrics().writtenBytes.add(frame.getSizeBytes());
     if (frame.getPayloadBytes() > context.limits().cacheBytes()) {
       // One oversized batch must not raise the memory use of a small broker permanently.

@@ -31,8 +31,8 @@ final class LogReplay {
     if (lastFrame != null) {
       applyFrame(lastFrame.file, lastFrame.frame);
     }
-    if (frame.sequence() != inventory.nextFrameSequence) {
-      recoverLostFrame(file, frame);
+    if (frame.header().sequence() != inventory.nextFrameSequence) {
+      recoverLostFrames(file, frame.header());
     }
     lastFrame = new LocatedFrame(file, frame);
   }
@@ -48,16 +48,17 @@ final class LogReplay {
     suspectReplicas.forEach(replica -> replica.damaged = true);
   }
 
-  private void recoverLostFrame(DataFile file, Frame nextFrame) {
-    if (nextFrame.sequence() != inventory.nextFrameSequence + 1) {
+  private void recoverLostFrames(DataFile file, Frame.Header nextFrame) {
+    if (nextFrame.firstRepeatedSequence() > inventory.nextFrameSequence
+        || nextFrame.sequence() < inventory.nextFrameSequence) {
       // Opening the store could report a replica that these frames created as absent.
       throw new MalformedDataException(
           "the synced frames with sequences [%d, %d) are unreadable, in or before log fileNumber=%d"
-              .formatted(inventory.nextFrameSequence, nextFrame.sequence(), file.number));
+              .formatted(inventory.nextFrameSequence, nextFrame.sequence(), file.name.number()));
     }
-    metrics.lostFrames.increment();
+    metrics.lostFrames.add(nextFrame.sequence() - inventory.nextFrameSequence);
     nextFrame.repeatedEvents().forEach(inventory::applyEvent);
-    for (Replica replica : inventory.getReplicas()) {
+    for (Replica replica : inventory.listReplicas()) {
       if (replica.sealedEndOffset == StoredSegment.NOT_SEALED
           || replica.endOffset < replica.sealedEndOffset) {
         suspectReplicas.add(replica);
@@ -66,9 +67,9 @@ final class LogReplay {
   }
 
   private void applyFrame(DataFile file, Frame frame) {
-    inventory.nextFrameSequence = frame.sequence() + 1;
+    inventory.nextFrameSequence = frame.header().sequence() + 1;
 
-    frame.events().forEach(inventory::applyEvent);
+    frame.header().events().forEach(inventory::applyEvent);
     for (Frame.Chunk chunk : frame.chunks()) {
       Replica replica = inventory.findReplica(chunk.segmentNumber());
       if (replica != null) {
@@ -82,10 +83,15 @@ final class LogReplay {
     suspectReplicas.remove(replica);
     replica.damaged |= !chunk.intact() || chunk.baseOffset() != replica.endOffset;
     long baseOffset = chunk.intact() ? chunk.baseOffset() : replica.endOffset;
-    replica.advanceEnd(
-        baseOffset + chunk.recordCount(), chunk.payloadBytes(), chunk.maxTimestamp());
+    inventory.recordAppend(
+        replica,
+        file,
+        baseOffset,
+        baseOffset + chunk.recordCount(),
+        chunk.payloadBytes(),
+        chunk.maxTimestamp());
     if (chunk.intact()) {
-      replica.addChunk(file, chunk);
+      file.getIndexBuilder().addChunk(chunk);
     }
   }
 }

@@ -21,6 +21,9 @@ import org.slf4j.LoggerFactory;
 final class LogStore implements SegmentStore, SharedLog.Listener {
   private static final Logger LOGGER = LoggerFactory.getLogger(LogStore.class);
 
+  /** Maintenance scans the list of files, so a longer list is scanned less often. */
+  private static final int SCANNED_FILES_PER_TICK = 4096;
+
   final StoreContext context;
   final TailCache cache;
   final SharedLog log;
@@ -29,6 +32,8 @@ final class LogStore implements SegmentStore, SharedLog.Listener {
   private final DiskWorker maintenanceWorker;
   private final Checkpointer checkpointer;
   private final DiskSpace space;
+  private final UsageCounter usageCounter;
+  private final CleaningPolicy cleaningPolicy;
   private final Cleaner cleaner;
   private final Cancellable timer;
   private final Map<SegmentId, SegmentHandle> publishedSegments = new LinkedHashMap<>();
@@ -46,17 +51,23 @@ final class LogStore implements SegmentStore, SharedLog.Listener {
     this.inventory = inventory;
     this.maintenanceWorker = maintenanceWorker;
     cache = new TailCache(context.environment().allocator(), context.limits());
-    log = new SharedLog(context, inventory, cache, this);
+    log = new SharedLog(context, inventory, cache, maintenanceWorker, this);
     reads =
         new ReadScheduler(
-            context, new ReadThrottle(context, log), this::markDamaged, this::handleReadError);
+            context,
+            inventory.files,
+            new DiskPacer(context, log),
+            this::markDamaged,
+            this::handleReadError);
     checkpointer = new Checkpointer(context, inventory, maintenanceWorker, log::failLog);
     space =
-        new DiskSpace(context, inventory, log, maintenanceWorker, reading, this::handleProgress);
-    cleaner =
-        new Cleaner(
-            context, inventory, space, this::markDamaged, log::failLog, this::handleProgress);
-    for (Replica replica : inventory.getReplicas()) {
+        new DiskSpace(
+            context, inventory.files, log, maintenanceWorker, reading, this::handleProgress);
+    usageCounter =
+        new UsageCounter(context, inventory, space, maintenanceWorker, this::handleReadError);
+    cleaningPolicy = new CleaningPolicy(context.limits(), inventory.files, space);
+    cleaner = new Cleaner(context, inventory, space, log, cleaningPolicy, this::markDamaged);
+    for (Replica replica : inventory.listReplicas()) {
       publishedSegments.put(replica.segmentId, new SegmentHandle(this, replica));
     }
     timer =
@@ -132,7 +143,7 @@ final class LogStore implements SegmentStore, SharedLog.Listener {
 
   @Override
   public boolean isBacklogged() {
-    return log.isBacklogged() || cleaner.isBacklogged();
+    return log.isBacklogged();
   }
 
   @Override
@@ -161,6 +172,7 @@ final class LogStore implements SegmentStore, SharedLog.Listener {
   @Override
   public void close(Runnable callback) {
     timer.cancel();
+    usageCounter.close();
     Runnable releaseMemory =
         () -> {
           cache.releasePages();
@@ -201,10 +213,17 @@ final class LogStore implements SegmentStore, SharedLog.Listener {
   }
 
   private void handleTick() {
-    if (!log.isStopped()) {
-      log.handleTick();
-      space.handleTick();
-      cleaner.handleTick(log.takeAppendedBytes());
+    if (log.isStopped()) {
+      return;
+    }
+    long tickCount = ++inventory.files.tickCount;
+    log.handleTick();
+    space.handleTick();
+    cleaningPolicy.handleTick(log.takeAppendedBytes() + reads.takeDeliveredBytes());
+    int scanPeriodTicks = 1 + inventory.files.getFiles().size() / SCANNED_FILES_PER_TICK;
+    if (tickCount % scanPeriodTicks == 0 || space.isLow()) {
+      usageCounter.startRound(scanPeriodTicks);
+      cleaner.startPass();
     }
   }
 

@@ -1,176 +1,209 @@
 package io.seglog.storage;
 
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
+import io.seglog.protocol.BatchView;
 import io.seglog.runtime.Disk.OpenOption;
 import io.seglog.runtime.DiskFile;
-import io.seglog.storage.ChunkReader.Transfer;
-import io.seglog.storage.ChunkTable.Location;
-import io.seglog.storage.format.Frame;
-import io.seglog.storage.format.FrameEncoder;
 import io.seglog.storage.format.StoreDirectory;
 import io.seglog.storage.format.StoreDirectory.FileType;
+import io.seglog.storage.index.ChunkTable;
+import io.seglog.storage.index.Extent;
+import io.seglog.storage.index.IndexFile;
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Comparator;
-import java.util.LinkedHashMap;
+import java.util.Deque;
+import java.util.LinkedHashSet;
 import java.util.List;
-import java.util.Map;
 import java.util.Set;
-import java.util.function.Function;
-import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 
 /**
- * Copies extents into one new pack file, sorted by segment and offset. Runs on a worker.
- *
- * <p>Each new extent is a union of whole source extents. Two extents of a segment are therefore
- * always nested or disjoint, and recovery can choose among the copies without a record of the move.
+ * Copies the live batches of consecutive data files into one pack file, sorted by segment and
+ * offset. It gathers them in memory, file by file, and then writes frames. Its steps run on one
+ * worker, and each is short so that the cleaner can pace them.
  */
 final class PackWriter {
-  /** A group commit can queue behind one such write in the device. */
-  private static final int WRITE_BYTES = 1 << 20;
+  /** A group commit can queue behind one write of this size in the device. */
+  private static final int FRAME_BYTES = 512 << 10;
 
-  /** The new extents, or else the segments whose damage prevented writing the file. */
-  record Outcome(List<Extent> extents, Set<Long> damagedSegmentNumbers) {}
+  private static final int READ_STEP_BYTES = 2 << 20;
+  private static final int FRAMES_PER_STEP = 2;
 
-  private static final class MergedChunk {
-    final List<Location> sources = new ArrayList<>();
-    final long segmentNumber;
-    final boolean startsExtent;
-    int payloadBytes;
-    int recordCount;
+  /** The bytes of a batch that its length field does not count: the base offset and itself. */
+  private static final int BATCH_PREFIX_BYTES = Long.BYTES + Integer.BYTES;
 
-    MergedChunk(long segmentNumber, boolean startsExtent) {
-      this.segmentNumber = segmentNumber;
-      this.startsExtent = startsExtent;
-    }
+  private static final class SourceExtent {
+    final Extent extent;
+    int destinationIndex;
 
-    boolean canAppend(Location source) {
-      return Frame.fitsInChunk(
-          payloadBytes + source.payloadBytes(), (long) recordCount + source.recordCount());
-    }
-
-    void appendSource(Location source) {
-      sources.add(source);
-      payloadBytes += source.payloadBytes();
-      recordCount += source.recordCount();
+    SourceExtent(Extent extent) {
+      this.extent = extent;
     }
   }
+
+  private record SourceFile(DataFile file, List<SourceExtent> extents) {}
+
+  final DataFile packFile;
+  final List<DataFile> sources;
+
+  /** The segments that had unreadable chunks, which the pack file omits. */
+  final Set<Long> damagedSegmentNumbers = new LinkedHashSet<>();
 
   private final StoreContext context;
-  private final DataFile packFile;
-  private final long fileTag;
-  private final ChunkReader reader;
-  private final List<MergedChunk> chunks = new ArrayList<>();
-  private long extentBaseOffset;
-  private int extentBytes;
+  private final AlignedBuffer sortBuffer;
+  private final AlignedBuffer transferBuffer;
+  private final Deque<SourceFile> unreadFiles = new ArrayDeque<>();
+  private final Deque<SourceExtent> unwrittenExtents = new ArrayDeque<>();
+  private final BatchView batch = new BatchView();
+  private ByteBuffer batches = ByteBuffer.allocate(0);
+  private @Nullable ChunkReader reader;
+  private int nextBatchIndex;
+  private long writtenEndOffset;
 
-  PackWriter(StoreContext context, DataFile packFile, long fileTag) {
+  PackWriter(
+      StoreContext context,
+      DataFile packFile,
+      List<DataFile> sources,
+      AlignedBuffer sortBuffer,
+      AlignedBuffer transferBuffer) {
     this.context = context;
     this.packFile = packFile;
-    this.fileTag = fileTag;
-    reader = new ChunkReader(context);
+    this.sources = sources;
+    this.sortBuffer = sortBuffer;
+    this.transferBuffer = transferBuffer;
   }
 
-  /** Writes and syncs the pack file, under its partial name, and its index. */
-  Outcome writePack(List<Extent> sources) throws IOException {
-    readLocations(sources).forEach(this::addSource);
-    int payloadBytes = chunks.stream().mapToInt(chunk -> chunk.payloadBytes).sum();
-    try (AlignedBuffer memory = context.createBuffer()) {
-      ByteBuffer buffer =
-          memory.reserveBytes(Frame.computeSizeBytes(0, chunks.size(), payloadBytes));
-      copyPayloads(buffer);
-      if (!reader.getDamagedSegmentNumbers().isEmpty()) {
-        return new Outcome(List.of(), reader.getDamagedSegmentNumbers());
-      }
-      var encoder = new FrameEncoder(buffer, fileTag, 0, List.of(), List.of(), chunks.size());
-      for (MergedChunk chunk : chunks) {
-        encoder.finishChunk(
-            chunk.segmentNumber, chunk.payloadBytes, chunk.recordCount, chunk.startsExtent);
-      }
-      ByteBuffer contents = encoder.finishFrame();
-      packFile.sizeBytes = contents.limit();
-      List<Extent> extents = packFile.addFrames(Frame.parseFrames(contents, fileTag));
-      writeFiles(contents, extents);
-      return new Outcome(extents, Set.of());
+  /** Selects the extents of the replicas in {@code inventory}. Precedes the first step. */
+  void planPack(Inventory inventory) throws IOException {
+    List<SourceExtent> allExtents = new ArrayList<>();
+    for (DataFile file : sources) {
+      List<SourceExtent> extents =
+          context.indexes().queryIndexFile(file, inventory::listLiveExtents).stream()
+              .map(SourceExtent::new)
+              .toList();
+      unreadFiles.add(new SourceFile(file, extents));
+      allExtents.addAll(extents);
     }
+    allExtents.sort(Comparator.comparing(source -> source.extent, Extent.ORDER));
+    int sizeBytes = 0;
+    for (SourceExtent source : allExtents) {
+      source.destinationIndex = sizeBytes;
+      sizeBytes += source.extent.sizeBytes();
+    }
+    unwrittenExtents.addAll(allExtents);
+    batches = sortBuffer.reserveBytes(sizeBytes);
   }
 
-  private List<Location> readLocations(List<Extent> sources) throws IOException {
-    List<Location> locations = new ArrayList<>();
-    for (var entry : groupByFile(sources, extent -> extent.file).entrySet()) {
-      locations.addAll(reader.readLocations(entry.getKey(), entry.getValue()));
+  /**
+   * Reads or writes the next part. Returns true once the pack file, under its partial name, and its
+   * index are synced.
+   */
+  boolean runStep() throws IOException {
+    if ((reader == null || !reader.hasRemainingChunks()) && !unreadFiles.isEmpty()) {
+      SourceFile source = unreadFiles.remove();
+      reader = context.indexes().queryIndexFile(source.file, index -> createReader(source, index));
     }
-    locations.sort(
-        Comparator.comparingLong((Location location) -> location.extent().segmentNumber)
-            .thenComparingLong(Location::baseOffset));
-    return locations;
+    if (reader != null && reader.hasRemainingChunks()) {
+      reader.copyNextChunks(
+          new ChunkReader.Target(batches, transferBuffer, this::omitChunk), READ_STEP_BYTES);
+      return false;
+    }
+    reader = null;
+    return unreadFiles.isEmpty() && writeFrames();
   }
 
-  private void addSource(Location source) {
-    Extent extent = source.extent();
-    boolean startsExtent = source.baseOffset() == extent.baseOffset && !canMergeExtent(extent);
-    if (startsExtent) {
-      extentBaseOffset = extent.baseOffset;
-      extentBytes = 0;
-    }
-    if (startsExtent || !chunks.getLast().canAppend(source)) {
-      chunks.add(new MergedChunk(extent.segmentNumber, startsExtent));
-    }
-    chunks.getLast().appendSource(source);
-    extentBytes += source.payloadBytes();
-  }
-
-  private boolean canMergeExtent(Extent extent) {
-    return !chunks.isEmpty()
-        && chunks.getLast().segmentNumber == extent.segmentNumber
-        && chunks.getLast().sources.getLast().getEndOffset() == extent.baseOffset
-        && Extent.fitsInExtent(
-            extentBytes + extent.sizeBytes, extent.getEndOffset() - extentBaseOffset);
-  }
-
-  private void copyPayloads(ByteBuffer buffer) throws IOException {
-    List<Transfer> transfers = new ArrayList<>();
-    int index = FrameEncoder.getFirstChunkIndex(0, chunks.size());
-    for (MergedChunk chunk : chunks) {
-      index += Frame.CHUNK_HEADER_BYTES;
-      for (Location source : chunk.sources) {
-        transfers.add(new Transfer(source, index));
-        index += source.payloadBytes();
-      }
-    }
-    for (var entry :
-        groupByFile(transfers, transfer -> transfer.source().extent().file).entrySet()) {
-      entry.getValue().sort(Comparator.comparingInt(transfer -> transfer.source().position()));
-      reader.copyChunks(entry.getKey(), entry.getValue(), buffer, OpenOption.DIRECT);
-    }
-  }
-
-  private void writeFiles(ByteBuffer contents, List<Extent> extents) throws IOException {
+  /** Makes the complete pack file visible to recovery, which then ignores its sources. */
+  void publishPack() throws IOException {
     StoreDirectory directory = context.directory();
+    directory
+        .disk()
+        .renameFile(
+            directory.getFilePath(packFile.name.number(), FileType.PARTIAL_PACK),
+            directory.getDataFilePath(packFile.name));
+    directory.syncEntries();
+  }
+
+  private ChunkReader createReader(SourceFile source, IndexFile index) throws IOException {
+    var newReader = new ChunkReader(context, source.file);
+    newReader.reserveChunks(
+        source.extents.stream().mapToInt(entry -> entry.extent.chunkCount()).sum());
+    for (SourceExtent entry : source.extents) {
+      int destinationIndex = entry.destinationIndex;
+      for (ChunkTable table = index.readTable(entry.extent); table.advanceCursor(); ) {
+        newReader.addChunk(table, destinationIndex);
+        destinationIndex += table.getPayloadBytes();
+      }
+    }
+    return newReader;
+  }
+
+  /** Fills the chunk's space with a batch header whose negative offset makes it a duplicate. */
+  private void omitChunk(long segmentNumber, int destinationIndex, int payloadBytes) {
+    damagedSegmentNumbers.add(segmentNumber);
+    batches
+        .putLong(destinationIndex, -1)
+        .putInt(destinationIndex + Long.BYTES, payloadBytes - BATCH_PREFIX_BYTES);
+  }
+
+  private boolean writeFrames() throws IOException {
     try (DiskFile file =
-        directory.openFile(
-            packFile.number, FileType.PARTIAL_PACK, OpenOption.CREATE, OpenOption.DIRECT)) {
-      for (int position = 0; position < contents.limit(); position += WRITE_BYTES) {
-        file.write(
-            contents.slice(position, Math.min(WRITE_BYTES, contents.limit() - position)), position);
+        context
+            .directory()
+            .openFile(
+                packFile.name.number(),
+                FileType.PARTIAL_PACK,
+                OpenOption.CREATE,
+                OpenOption.DIRECT)) {
+      for (int i = 0; i < FRAMES_PER_STEP && !unwrittenExtents.isEmpty(); i++) {
+        PendingFrame frame = collectFrame();
+        frame.writeFrame(file, packFile, packFile.sizeBytes, transferBuffer);
+        packFile.sizeBytes += frame.getSizeBytes();
+        context.metrics().writtenBytes.add(frame.getSizeBytes());
+      }
+      if (!unwrittenExtents.isEmpty()) {
+        return false;
       }
       file.sync();
-      IndexFile.writeIndex(context, packFile, extents);
-    } catch (IOException e) {
-      directory.deleteFile(packFile.number, FileType.PARTIAL_PACK);
-      directory.deleteFile(packFile.number, FileType.PARTIAL_INDEX);
-      throw e;
     }
-    context.metrics().writtenBytes.add(contents.limit());
-
-    packFile.markIndexed();
+    packFile.usage = context.indexes().finishIndex(packFile);
+    return true;
   }
 
-  private static <T> Map<DataFile, List<T>> groupByFile(
-      List<T> items, Function<T, DataFile> getFile) {
-    return items.stream()
-        .collect(
-            Collectors.groupingBy(
-                getFile, LinkedHashMap::new, Collectors.toCollection(ArrayList::new)));
+  private PendingFrame collectFrame() {
+    var frame = new PendingFrame(0);
+    ByteBuf source = Unpooled.wrappedBuffer(batches);
+    int chunkIndex = PendingFrame.NO_CHUNK;
+    while (!unwrittenExtents.isEmpty() && frame.getPayloadBytes() < FRAME_BYTES) {
+      SourceExtent entry = unwrittenExtents.element();
+      batch.wrapBuffer(source, nextBatchIndex);
+      // The pack files of format version 1 can hold several copies of a batch.
+      if (batch.getBaseOffset() >= writtenEndOffset) {
+        chunkIndex =
+            frame.addBatch(entry.extent.segmentNumber(), 0, chunkIndex, batch, nextBatchIndex);
+        writtenEndOffset = batch.getEndOffset();
+      } else {
+        // The batches of a chunk must be adjacent in memory.
+        chunkIndex = PendingFrame.NO_CHUNK;
+      }
+      nextBatchIndex += batch.getSizeBytes();
+      if (nextBatchIndex == entry.destinationIndex + entry.extent.sizeBytes()) {
+        finishExtent();
+      }
+    }
+    frame.closeFrame((address, sizeBytes, destination, destinationIndex) ->
+        destination.put(destinationIndex, batches, (int) address, sizeBytes));
+    return frame;
+  }
+
+  private void finishExtent() {
+    long segmentNumber = unwrittenExtents.remove().extent.segmentNumber();
+    SourceExtent next = unwrittenExtents.peek();
+    if (next != null && next.extent.segmentNumber() != segmentNumber) {
+      writtenEndOffset = 0;
+    }
   }
 }

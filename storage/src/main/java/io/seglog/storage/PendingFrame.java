@@ -1,98 +1,122 @@
 package io.seglog.storage;
 
 import io.seglog.protocol.BatchView;
+import io.seglog.runtime.DiskFile;
 import io.seglog.storage.format.Frame;
 import io.seglog.storage.format.FrameEncoder;
 import io.seglog.storage.format.SegmentEvent;
+import io.seglog.storage.index.IndexBuilder;
+import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 
 /**
- * The writes of one group commit, with the batches grouped by segment. The loop fills and closes
- * it; then the log worker encodes it, copying the batches from the tail cache.
+ * The events and batches of one frame, with the batches grouped by segment. One thread fills and
+ * closes it; then a worker writes it, copying the batches from their source.
  */
 final class PendingFrame {
-  private final List<SegmentEvent> repeatedEvents;
-  private final List<SegmentEvent> events = new ArrayList<>();
-  private final List<PendingChunk> chunks;
-  private TailCache.PinnedPages pages = new TailCache.PinnedPages(0, List.of());
-  private long lastAddress = TailCache.NO_ADDRESS;
-  private int payloadBytes;
-  private long sequence;
+  /** A chunk index that makes {@link #addBatch} start a chunk. */
+  static final int NO_CHUNK = Integer.MAX_VALUE;
+
+  private static final int INDEX_BITS = 24;
+
+  /** Memory that holds the batches until the frame is written. */
+  interface BatchSource {
+    /** Copies {@code sizeBytes} of one segment's batches, starting at {@code address}. */
+    void copyBatches(long address, int sizeBytes, ByteBuffer destination, int destinationIndex);
+  }
 
   private static final class PendingChunk {
-    final Replica replica;
-    // A copy, so that the log worker does not read a cache line that the loop writes.
     final long segmentNumber;
+    final int rateClass;
     final long firstAddress;
     final long baseOffset;
     long maxTimestamp = -1;
     int payloadBytes;
     int recordCount;
-    int sortKey;
 
-    PendingChunk(Replica replica, long firstAddress, long baseOffset) {
-      this.replica = replica;
+    PendingChunk(long segmentNumber, int rateClass, long firstAddress, long baseOffset) {
+      this.segmentNumber = segmentNumber;
+      this.rateClass = rateClass;
       this.firstAddress = firstAddress;
       this.baseOffset = baseOffset;
-      segmentNumber = replica.number;
     }
 
-    boolean canAppend(Replica batchReplica, BatchView batch) {
-      return segmentNumber == batchReplica.number
+    boolean canAppend(BatchView batch) {
+      return batch.getBaseOffset() == baseOffset + recordCount
           && Frame.fitsInChunk(
               payloadBytes + batch.getSizeBytes(), (long) recordCount + batch.getRecordCount());
     }
 
     Frame.Chunk toChunk(int position) {
       return new Frame.Chunk(
-          segmentNumber,
-          position,
-          payloadBytes,
-          recordCount,
-          false,
-          true,
-          baseOffset,
-          maxTimestamp);
+          segmentNumber, position, payloadBytes, recordCount, true, baseOffset, maxTimestamp);
     }
   }
 
-  PendingFrame() {
-    repeatedEvents = List.of();
+  private final Frame.Header header;
+  private final List<PendingChunk> chunks;
+  private @Nullable BatchSource source;
+  private long lastAddress = TailCache.NO_ADDRESS;
+  private int payloadBytes;
+
+  /** Creates a frame that has no predecessor whose events a recovery could need. */
+  PendingFrame(long sequence) {
+    header = new Frame.Header(sequence, sequence, List.of(), new ArrayList<>());
     chunks = new ArrayList<>();
   }
 
   PendingFrame(PendingFrame previousFrame) {
-    repeatedEvents = previousFrame.events;
-    chunks = new ArrayList<>(previousFrame.chunks.size());
+    Frame.Header previous = previousFrame.header;
+    long firstRepeatedSequence =
+        previous.repeatedEvents().isEmpty()
+            ? previous.firstRepeatedSequence()
+            : previous.sequence();
+    header =
+        new Frame.Header(
+            previous.sequence() + 1, firstRepeatedSequence, previous.events(), new ArrayList<>());
+    chunks = new ArrayList<>(2 * previousFrame.chunks.size());
   }
 
   void addEvent(SegmentEvent event) {
-    events.add(event);
+    header.events().add(event);
   }
 
   /**
-   * Adds the batch at cache address {@code address}, and returns the index of its chunk.
+   * Adds the batch at {@code address} of the source, and returns the index of its chunk.
    *
-   * @param chunkIndex the result for the replica's previous batch, possibly in an earlier frame
+   * @param rateClass see {@link Replica#estimateRateClass}
+   * @param chunkIndex the result for the segment's previous batch, possibly in an earlier frame
    */
-  int addBatch(Replica replica, int chunkIndex, BatchView batch, long address) {
-    if (chunkIndex >= chunks.size() || !chunks.get(chunkIndex).canAppend(replica, batch)) {
+  int addBatch(long segmentNumber, int rateClass, int chunkIndex, BatchView batch, long address) {
+    PendingChunk chunk = chunkIndex < chunks.size() ? chunks.get(chunkIndex) : null;
+    if (chunk == null || chunk.segmentNumber != segmentNumber) {
       chunkIndex = chunks.size();
-      chunks.add(new PendingChunk(replica, address, batch.getBaseOffset()));
+      chunk = addChunk(segmentNumber, rateClass, batch, address);
+    } else if (!chunk.canAppend(batch)) {
+      // An equal class keeps the segment's chunks in offset order.
+      chunkIndex = chunks.size();
+      chunk = addChunk(segmentNumber, chunk.rateClass, batch, address);
     }
-    PendingChunk chunk = chunks.get(chunkIndex);
-    chunk.payloadBytes += batch.getSizeBytes();
+    int batchBytes = batch.getSizeBytes();
+    chunk.payloadBytes += batchBytes;
     chunk.recordCount += batch.getRecordCount();
     chunk.maxTimestamp = Math.max(chunk.maxTimestamp, batch.getMaxTimestamp());
-    payloadBytes += batch.getSizeBytes();
+    payloadBytes += batchBytes;
     lastAddress = address;
     return chunkIndex;
   }
 
   boolean isEmpty() {
-    return events.isEmpty() && chunks.isEmpty();
+    return header.events().isEmpty() && chunks.isEmpty();
+  }
+
+  long getSequence() {
+    return header.sequence();
   }
 
   int getPayloadBytes() {
@@ -101,58 +125,61 @@ final class PendingFrame {
 
   /** Returns the size of the batches and events, which counts toward the write backlog. */
   int getContentBytes() {
-    return payloadBytes + events.size() * SegmentEvent.SIZE_BYTES;
+    return payloadBytes + header.events().size() * SegmentEvent.SIZE_BYTES;
   }
 
   int getSizeBytes() {
-    return Frame.computeSizeBytes(getEventCount(), chunks.size(), payloadBytes);
+    return Frame.computeSizeBytes(header.getEventCount(), chunks.size(), payloadBytes);
+  }
+
+  long getFirstAddress() {
+    return chunks.isEmpty() ? TailCache.NO_ADDRESS : chunks.getFirst().firstAddress;
   }
 
   long getLastAddress() {
     return lastAddress;
   }
 
-  /** Closes the frame, and adds its chunks to the index at their future positions. */
-  void assignLocation(long frameSequence, DataFile file, int framePosition, TailCache cache) {
-    sequence = frameSequence;
-    if (!chunks.isEmpty()) {
-      pages = cache.pinPages(chunks.getFirst().firstAddress);
+  void closeFrame(BatchSource batchSource) {
+    source = batchSource;
+  }
+
+  /** Writes the frame to the open {@code dataFile}, and then adds it to that file's index. */
+  void writeFrame(DiskFile file, DataFile dataFile, int position, AlignedBuffer memory)
+      throws IOException {
+    PendingChunk[] sortedChunks = sortChunks();
+    ByteBuffer buffer = memory.reserveBytes(getSizeBytes());
+    var encoder = new FrameEncoder(buffer, dataFile.tag, header, chunks.size());
+    int chunkPosition = position + encoder.getPayloadIndex() - Frame.CHUNK_HEADER_BYTES;
+    for (PendingChunk chunk : sortedChunks) {
+      Objects.requireNonNull(source)
+          .copyBatches(chunk.firstAddress, chunk.payloadBytes, buffer, encoder.getPayloadIndex());
+      encoder.finishChunk(chunk.segmentNumber, chunk.payloadBytes, chunk.recordCount);
     }
-    sortChunks();
-    int position = framePosition + FrameEncoder.getFirstChunkIndex(getEventCount(), chunks.size());
-    for (PendingChunk chunk : chunks) {
-      if (!chunk.replica.deleted) {
-        chunk.replica.addChunk(file, chunk.toChunk(position));
-      }
-      position += Frame.CHUNK_HEADER_BYTES + chunk.payloadBytes;
+    file.write(encoder.finishFrame(), position);
+    IndexBuilder index = dataFile.getIndexBuilder();
+    for (PendingChunk chunk : sortedChunks) {
+      index.addChunk(chunk.toChunk(chunkPosition));
+      chunkPosition += Frame.CHUNK_HEADER_BYTES + chunk.payloadBytes;
     }
   }
 
-  ByteBuffer encodeFrame(AlignedBuffer memory, long fileTag) {
-    ByteBuffer buffer = memory.reserveBytes(getSizeBytes());
-    var encoder =
-        new FrameEncoder(buffer, fileTag, sequence, repeatedEvents, events, chunks.size());
-    for (PendingChunk chunk : chunks) {
-      pages.copyBatches(chunk.firstAddress, chunk.payloadBytes, buffer, encoder.getPayloadIndex());
-      encoder.finishChunk(chunk.segmentNumber, chunk.payloadBytes, chunk.recordCount, false);
-    }
-    return encoder.finishFrame();
+  private PendingChunk addChunk(long segmentNumber, int rateClass, BatchView batch, long address) {
+    chunks.add(new PendingChunk(segmentNumber, rateClass, address, batch.getBaseOffset()));
+    return chunks.getLast();
   }
 
   /**
    * Makes the chunks of slow segments adjacent, also across each pair of frames. They outlive those
-   * of fast segments, so the cleaner then reads a few regions instead of the whole file. The sort
-   * is stable, which keeps each segment's chunks in offset order.
+   * of fast segments, so the cleaner then reads a few regions instead of the whole file.
    */
-  private void sortChunks() {
-    int direction = sequence % 2 == 0 ? 1 : -1;
-    for (PendingChunk chunk : chunks) {
-      chunk.sortKey = direction * chunk.replica.estimateRateClass(sequence);
-    }
-    chunks.sort((first, second) -> Integer.compare(first.sortKey, second.sortKey));
-  }
-
-  private int getEventCount() {
-    return repeatedEvents.size() + events.size();
+  private PendingChunk[] sortChunks() {
+    int direction = header.sequence() % 2 == 0 ? 1 : -1;
+    int[] keys = new int[chunks.size()];
+    Arrays.setAll(keys, index -> ((direction * chunks.get(index).rateClass) << INDEX_BITS) | index);
+    Arrays.sort(keys);
+    var sortedChunks = new PendingChunk[keys.length];
+    Arrays.setAll(sortedChunks, index -> chunks.get(keys[index] & ((1 << INDEX_BITS) - 1)));
+    return sortedChunks;
   }
 }

@@ -16,6 +16,9 @@ final class ReadScheduler {
   private static final int MAX_QUEUED_READS = 16_384;
   private static final int RETRY_DELAY_MILLIS = 50;
 
+  /** Bounds the device requests that group commits queue behind. */
+  private static final int MAX_RUNNING_READS_DURING_APPENDS = 2;
+
   /** The arguments of {@link StoredSegment#readBatches}. */
   record Request(
       Replica replica,
@@ -35,26 +38,30 @@ final class ReadScheduler {
   private final StoreContext context;
   private final Consumer<Replica> damageHandler;
   private final Consumer<IOException> errorHandler;
-  private final ReadThrottle throttle;
+  private final DataFiles files;
+  private final DiskPacer pacer;
   private final FilePrefetcher prefetcher;
   private final Deque<Request> requests = new ArrayDeque<>();
 
   /** A stack, so that a light load keeps only one thread alive. */
   private final Deque<DiskWorker> idleWorkers = new ArrayDeque<>();
 
+  private long deliveredBytes;
   private boolean closed;
   private @Nullable Runnable closeCallback;
 
   ReadScheduler(
       StoreContext context,
-      ReadThrottle throttle,
+      DataFiles files,
+      DiskPacer pacer,
       Consumer<Replica> damageHandler,
       Consumer<IOException> errorHandler) {
     this.context = context;
     this.damageHandler = damageHandler;
     this.errorHandler = errorHandler;
-    this.throttle = throttle;
-    prefetcher = new FilePrefetcher(context, throttle, errorHandler);
+    this.files = files;
+    this.pacer = pacer;
+    prefetcher = new FilePrefetcher(context, files, pacer, errorHandler);
     for (int i = 0; i < context.limits().readThreadCount(); i++) {
       idleWorkers.add(context.createWorker("read-" + i));
     }
@@ -74,6 +81,13 @@ final class ReadScheduler {
     }
   }
 
+  /** Returns the size of the batches that were read since the previous call. */
+  long takeDeliveredBytes() {
+    long takenBytes = deliveredBytes;
+    deliveredBytes = 0;
+    return takenBytes;
+  }
+
   /** Refuses new reads, and runs {@code callback} once the accepted ones are complete. */
   void close(Runnable callback) {
     closed = true;
@@ -81,8 +95,14 @@ final class ReadScheduler {
     dispatchReads();
   }
 
+  private boolean canStartRead() {
+    int runningCount = context.limits().readThreadCount() - idleWorkers.size();
+    return !idleWorkers.isEmpty()
+        && (runningCount < MAX_RUNNING_READS_DURING_APPENDS || !pacer.hasRecentCommits());
+  }
+
   private void dispatchReads() {
-    while (!requests.isEmpty() && !idleWorkers.isEmpty()) {
+    while (!requests.isEmpty() && canStartRead()) {
       startRead(requests.remove(), idleWorkers.pop());
     }
     if (closeCallback != null && idleWorkers.size() == context.limits().readThreadCount()) {
@@ -93,10 +113,8 @@ final class ReadScheduler {
 
   private void startRead(Request request, DiskWorker worker) {
     context.metrics().diskReads.increment();
-    var read =
-        new DiskRead(
-            context, request.replica, request.offset, request.limitOffset, request.maxBytes);
-    long startNanos = context.environment().clock().getNanoTime();
+    var read = new DiskRead(context, files, request);
+    long startNanos = context.getNanoTime();
     worker.submitQuery(
         read::readBatches,
         batches -> {
@@ -113,8 +131,12 @@ final class ReadScheduler {
 
   private void finishRead(DiskRead read, DiskWorker worker, long startNanos) {
     read.releaseFiles(prefetcher);
-    throttle.awaitNextRead(
+    if (pacer.areCommitsSlow()) {
+      context.metrics().throttledReads.increment();
+    }
+    pacer.awaitNextStep(
         startNanos,
+        0,
         () -> {
           idleWorkers.push(worker);
           dispatchReads();
@@ -125,6 +147,7 @@ final class ReadScheduler {
     if (request.replica.deleted) {
       request.failRead(ErrorCode.REPLICA_UNAVAILABLE, "the replica was deleted");
     } else if (batches.isPresent()) {
+      deliveredBytes += batches.get().readableBytes();
       request.callback.accept(Result.ofValue(batches.get()));
     } else {
       damageHandler.accept(request.replica);

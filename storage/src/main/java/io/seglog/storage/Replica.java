@@ -2,15 +2,20 @@ package io.seglog.storage;
 
 import io.seglog.protocol.SegmentId;
 import io.seglog.storage.format.Catalog;
-import io.seglog.storage.format.Frame;
+import io.seglog.storage.format.DataFileName;
+import io.seglog.storage.index.Searches;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/** The recoverable state of one segment replica: its attributes and its extents in offset order. */
+/** The recoverable state of one segment replica: its attributes and its spans in offset order. */
 final class Replica {
   /** Keeps the first batch of a slow segment from counting as a high rate. */
   private static final int MIN_AGE_FRAMES = 16;
+
+  private static final long FIRST_SPAN_WIDTH_FILES = 256;
+  private static final int SPANS_PER_WIDTH_DOUBLING = 4;
 
   final long number;
   final SegmentId segmentId;
@@ -23,11 +28,14 @@ final class Replica {
   boolean damaged;
   boolean deleted;
 
-  /** Disjoint. Gaps exist only in a damaged replica, and for batches not yet in a closed frame. */
-  private final List<Extent> extents = new ArrayList<>(0);
+  /** Whether the next checkpoint must store the replica. */
+  boolean changed;
 
-  /** The extent that took the last chunk, referenced directly to avoid two cache misses. */
-  private @Nullable Extent openExtent;
+  /** Gaps exist only in a damaged replica. */
+  private final List<Span> spans = new ArrayList<>(0);
+
+  /** Referenced directly to avoid two cache misses for each batch. */
+  private @Nullable Span lastSpan;
 
   /** The first frame of this process that has a chunk of the replica, or -1. */
   private long firstFrameSequence = -1;
@@ -75,32 +83,57 @@ final class Replica {
     if (firstFrameSequence < 0) {
       firstFrameSequence = frameSequence;
     }
-    return Math.getExponent(
-        (double) sizeBytes / (double) (frameSequence - firstFrameSequence + MIN_AGE_FRAMES));
+    float frameCount = (float) (frameSequence - firstFrameSequence + MIN_AGE_FRAMES);
+    return Math.getExponent((float) sizeBytes / frameCount);
   }
 
-  /** Records the location in a log file of the batches that follow the last extent. */
-  void addChunk(DataFile file, Frame.Chunk chunk) {
-    Extent extent = file.addChunk(openExtent, chunk);
-    if (!extent.live) {
-      openExtent = extent;
-      extents.add(extent);
-      file.retainExtent(extent);
+  /** Records that {@code file} holds the batches with offsets [firstOffset, limitOffset). */
+  void recordLocation(
+      DataFileName file,
+      long firstOffset,
+      long limitOffset,
+      int addedBytes,
+      long addedMaxTimestamp,
+      int maxSpanBytes) {
+    Span span = lastSpan;
+    if (span == null
+        || span.endOffset != firstOffset
+        || addedBytes > maxSpanBytes - span.sizeBytes
+        || (span.lastLogNumber != file.lastLogNumber() && isTooWide(span, file))) {
+      span = new Span(firstOffset, file.firstLogNumber());
+      spans.add(span);
+      lastSpan = span;
     }
+    span.endOffset = limitOffset;
+    span.lastLogNumber = file.lastLogNumber();
+    span.sizeBytes += addedBytes;
+    span.maxTimestamp = Math.max(span.maxTimestamp, addedMaxTimestamp);
   }
 
-  /** Inserts {@code extent}, and releases the extents whose offsets it covers. */
-  void putExtent(Extent extent) {
-    List<Extent> coveredExtents =
-        extents.subList(findExtentIndex(extent.baseOffset), findExtentIndex(extent.getEndOffset()));
-    releaseExtents(coveredExtents);
-    coveredExtents.add(extent);
-    extent.file.retainExtent(extent);
+  /**
+   * Marks the replica as damaged unless its spans cover all its offsets. Also sorts them and drops
+   * redundant ones, because the pack files of format version 1 are not in log order.
+   */
+  void validateSpans() {
+    List<Span> candidates = new ArrayList<>(spans);
+    candidates.sort(Comparator.comparingLong(span -> span.baseOffset));
+    clearSpans();
+    long nextOffset = baseOffset;
+    for (Span span : candidates) {
+      if (span.endOffset > nextOffset) {
+        damaged |= span.baseOffset > nextOffset;
+        spans.add(span);
+        nextOffset = span.endOffset;
+      }
+    }
+    damaged |= nextOffset != endOffset;
   }
 
-  /** Returns a view of the extents that end after {@code offset}. */
-  List<Extent> getExtentsFrom(long offset) {
-    return extents.subList(findExtentIndex(offset), extents.size());
+  /** Returns a view of the spans that end after {@code offset}. */
+  List<Span> getSpansFrom(long offset) {
+    int firstIndex =
+        Searches.findFirstIndex(spans.size(), index -> spans.get(index).endOffset > offset);
+    return spans.subList(firstIndex, spans.size());
   }
 
   /** Returns an offset before which every batch has a maximum timestamp below {@code timestamp}. */
@@ -109,38 +142,23 @@ final class Replica {
       return endOffset;
     }
     long offset = baseOffset;
-    for (Extent extent : extents) {
-      if (extent.baseOffset != offset || extent.maxTimestamp >= timestamp) {
+    for (Span span : spans) {
+      if (span.baseOffset > offset || span.maxTimestamp >= timestamp) {
         break;
       }
-      offset = extent.getEndOffset();
+      offset = span.endOffset;
     }
     return offset;
   }
 
-  void markDeleted() {
-    deleted = true;
-    openExtent = null;
-    releaseExtents(extents);
+  void clearSpans() {
+    spans.clear();
+    lastSpan = null;
   }
 
-  private static void releaseExtents(List<Extent> releasedExtents) {
-    releasedExtents.forEach(extent -> extent.file.releaseExtent(extent));
-    releasedExtents.clear();
-  }
-
-  /** Returns the index of the first extent that ends after {@code offset}. */
-  private int findExtentIndex(long offset) {
-    int low = 0;
-    int high = extents.size();
-    while (low < high) {
-      int middle = (low + high) >>> 1;
-      if (extents.get(middle).getEndOffset() > offset) {
-        high = middle;
-      } else {
-        low = middle + 1;
-      }
-    }
-    return low;
+  /** The limit grows with the span count, so a slow segment has a logarithmic number of spans. */
+  private boolean isTooWide(Span span, DataFileName file) {
+    int doublingCount = Math.min(spans.size() / SPANS_PER_WIDTH_DOUBLING, Integer.SIZE);
+    return file.lastLogNumber() - span.firstLogNumber >= FIRST_SPAN_WIDTH_FILES << doublingCount;
   }
 }

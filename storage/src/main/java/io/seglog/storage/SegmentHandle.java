@@ -78,7 +78,6 @@ final class SegmentHandle implements StoredSegment {
     if (hasSkipLink) {
       lastSkipAddress = lastAddress;
     }
-    replica.advanceEnd(batch.getEndOffset(), batch.getSizeBytes(), batch.getMaxTimestamp());
     lastChunkIndex = store.log.appendBatch(replica, lastChunkIndex, batch, lastAddress);
     return store.log.getLastSequence();
   }

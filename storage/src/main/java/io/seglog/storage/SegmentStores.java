@@ -32,13 +32,15 @@ public final class SegmentStores {
       int loopCount,
       Consumer<Result<SegmentStore>> callback) {
     var directory = new StoreDirectory(disk, "segments-" + loopIndex);
+    var metrics = new StoreMetrics(environment.metrics());
     var context =
         new StoreContext(
             host,
             environment,
             directory,
             StoreLimits.fromSettings(settings, loopCount),
-            new StoreMetrics(environment.metrics()));
+            metrics,
+            new IndexFiles(directory, environment.allocator(), metrics));
     long newSalt = environment.random().nextLong();
     DiskWorker worker = context.createWorker("maintenance");
     worker.submitQuery(
@@ -62,8 +64,8 @@ public final class SegmentStores {
     } catch (MalformedDataException e) {
       return Result.ofFailure(
           ErrorCode.DATA_DAMAGED,
-          "store %s is damaged: %s. Start the broker with an empty data directory, so that its replicas are repaired from other brokers"
-              .formatted(context.directory().path(), e.getMessage()));
+          "store %s is damaged: %s. Check that `seglog cluster status` shows all other brokers as alive, run `mv %s %<s.damaged`, and start the broker: its replicas are then repaired from the others. Delete the damaged directory once the cluster is healthy"
+              .formatted(context.directory().path(), e.getMessage(), context.directory().disk()));
     }
   }
 }

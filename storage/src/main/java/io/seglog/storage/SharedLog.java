@@ -6,7 +6,6 @@ import io.seglog.protocol.message.Empty;
 import io.seglog.protocol.message.ErrorCode;
 import io.seglog.runtime.CoalescedTask;
 import io.seglog.storage.format.SegmentEvent;
-import io.seglog.storage.format.StoreDirectory.FileType;
 import java.io.IOException;
 import java.util.ArrayDeque;
 import java.util.Deque;
@@ -39,7 +38,7 @@ final class SharedLog {
 
   private record Commit(
       PendingFrame frame,
-      DataFile file,
+      NewLogFile logFile,
       int position,
       long lastSequence,
       @Nullable Runnable fileCompletion) {}
@@ -51,6 +50,7 @@ final class SharedLog {
   private final TailCache cache;
   private final Listener listener;
   private final DiskWorker worker;
+  private final DiskWorker maintenanceWorker;
   private final LogFileWriter fileWriter;
   private final CoalescedTask commitTask;
   private final int maxFrameBytes;
@@ -60,8 +60,9 @@ final class SharedLog {
   private final Deque<Commit> commits = new ArrayDeque<>();
 
   private final Deque<Waiter> waiters = new ArrayDeque<>();
-  private PendingFrame openFrame = new PendingFrame();
-  private @Nullable DataFile openFile;
+  private PendingFrame openFrame;
+  private @Nullable NewLogFile openFile;
+  private @Nullable NewLogFile nextFile;
   private int nextPosition;
   private long closedFrameBytes;
   private long appendedBytes;
@@ -73,11 +74,18 @@ final class SharedLog {
   private long ticksSinceProgress;
   private @Nullable Result<Empty> failure;
 
-  SharedLog(StoreContext context, Inventory inventory, TailCache cache, Listener listener) {
+  SharedLog(
+      StoreContext context,
+      Inventory inventory,
+      TailCache cache,
+      DiskWorker maintenanceWorker,
+      Listener listener) {
     this.context = context;
     this.inventory = inventory;
     this.cache = cache;
     this.listener = listener;
+    this.maintenanceWorker = maintenanceWorker;
+    openFrame = new PendingFrame(inventory.nextFrameSequence);
     worker = context.createWorker("log");
     fileWriter = new LogFileWriter(context);
     maxFrameBytes = context.limits().getMaxFrameBytes();
@@ -85,9 +93,20 @@ final class SharedLog {
     commitTask = new CoalescedTask(context.environment().eventLoop(), this::startCommit);
   }
 
-  /** Logs a cached batch. The parameters and result are those of {@link PendingFrame#addBatch}. */
+  /**
+   * Adds a cached batch to its replica and to the log. The parameters and result are those of
+   * {@link PendingFrame#addBatch}.
+   */
   int appendBatch(Replica replica, int chunkIndex, BatchView batch, long address) {
-    int newChunkIndex = openFrame.addBatch(replica, chunkIndex, batch, address);
+    inventory.recordAppend(
+        replica,
+        getOpenFile().file,
+        replica.endOffset,
+        batch.getEndOffset(),
+        batch.getSizeBytes(),
+        batch.getMaxTimestamp());
+    int rateClass = replica.estimateRateClass(inventory.nextFrameSequence);
+    int newChunkIndex = openFrame.addBatch(replica.number, rateClass, chunkIndex, batch, address);
     finishWrite();
     return newChunkIndex;
   }
@@ -204,18 +223,36 @@ final class SharedLog {
     }
   }
 
+  private NewLogFile getOpenFile() {
+    if (openFile == null) {
+      openFile = nextFile != null ? nextFile : new NewLogFile(context, inventory.files);
+      nextFile = null;
+    }
+    return openFile;
+  }
+
+  /** Takes the rename and the directory sync of the next file off the path of a commit. */
+  private void prepareNextFile() {
+    if (nextFile == null && nextPosition >= context.limits().fileBytes() / 2) {
+      nextFile = new NewLogFile(context, inventory.files);
+      maintenanceWorker.submitTask(nextFile::createEntry, () -> {}, this::failLog);
+    }
+  }
+
   private void closeFrame() {
-    DataFile file = openFile != null ? openFile : inventory.allocateFile(FileType.LOG);
+    NewLogFile logFile = getOpenFile();
     PendingFrame frame = openFrame;
     int position = nextPosition;
-    frame.assignLocation(inventory.nextFrameSequence++, file, position, cache);
+    frame.closeFrame(cache.pinPages(frame.getFirstAddress()));
+    inventory.nextFrameSequence = frame.getSequence() + 1;
     closedFrameBytes += frame.getContentBytes();
     openFrame = new PendingFrame(frame);
     boolean endsFile = position + frame.getSizeBytes() >= context.limits().fileBytes();
-    openFile = endsFile ? null : file;
+    openFile = endsFile ? null : logFile;
     nextPosition = endsFile ? 0 : position + frame.getSizeBytes();
-    Runnable fileCompletion = endsFile ? listener.prepareFileCompletion(file) : null;
-    commits.add(new Commit(frame, file, position, lastSequence, fileCompletion));
+    Runnable fileCompletion = endsFile ? listener.prepareFileCompletion(logFile.file) : null;
+    commits.add(new Commit(frame, logFile, position, lastSequence, fileCompletion));
+    prepareNextFile();
   }
 
   private void startCommit() {
@@ -228,16 +265,9 @@ final class SharedLog {
     writing = true;
     ticksSinceProgress = 0;
     Commit commit = commits.element();
-    // The newest spare file keeps the set of rewritten blocks small.
-    Long spareFileNumber = commit.position == 0 ? inventory.spareFileNumbers.pollLast() : null;
-    long startNanos = context.environment().clock().getNanoTime();
+    long startNanos = context.getNanoTime();
     worker.submitTask(
-        () -> {
-          if (commit.position == 0) {
-            fileWriter.startFile(commit.file.number, spareFileNumber);
-          }
-          fileWriter.writeFrame(commit.frame, inventory.getFileTag(commit.file), commit.position);
-        },
+        () -> fileWriter.writeFrame(commit.frame, commit.logFile, commit.position),
         () -> completeCommit(startNanos),
         this::failLog);
   }
@@ -247,7 +277,7 @@ final class SharedLog {
       return;
     }
     Commit commit = commits.remove();
-    long commitNanos = context.environment().clock().getNanoTime() - startNanos;
+    long commitNanos = context.getNanoTime() - startNanos;
     averageCommitNanos += (commitNanos - averageCommitNanos) / AVERAGED_COMMIT_COUNT;
     context.metrics().commitDuration.recordNanos(commitNanos);
     context.metrics().appendedBytes.add(commit.frame.getPayloadBytes());
@@ -257,7 +287,7 @@ final class SharedLog {
     needsConfirmation = !commit.frame.isEmpty();
     durableSequence = commit.lastSequence;
     closedFrameBytes -= commit.frame.getContentBytes();
-    commit.file.sizeBytes = commit.position + commit.frame.getSizeBytes();
+    commit.logFile.file.sizeBytes = commit.position + commit.frame.getSizeBytes();
     cache.markDurable(commit.frame.getLastAddress());
     startCommit();
     if (commit.fileCompletion != null) {

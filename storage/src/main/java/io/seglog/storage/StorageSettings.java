@@ -1,6 +1,7 @@
 package io.seglog.storage;
 
 import io.seglog.runtime.config.Setting;
+import io.seglog.runtime.config.Settings;
 import java.util.List;
 
 /** The broker settings of the segment stores. */
@@ -10,8 +11,8 @@ public final class StorageSettings {
           "storage.cache.bytes",
           "256MiB",
           "4KiB",
-          "Memory for recently appended batches, divided among the data loops. The limits of the"
-              + " write backlog and of the in-memory index are proportional to it.");
+          "Memory for recently appended batches, divided among the data loops. The limit of the"
+              + " write backlog is proportional to it.");
   public static final Setting<Long> FILE_BYTES =
       Setting.ofBytes(
           "storage.file.bytes",
@@ -25,15 +26,16 @@ public final class StorageSettings {
           "1GiB",
           "16KiB",
           "Free disk space kept for metadata, deletes and the cleaner. A broker takes no new"
-              + " segments below twice this value, and no appends below it.");
+              + " segments below twice this value, and no appends below it. The minimum, to which"
+              + " the default rises, is 3 data files per data loop.");
   public static final Setting<Long> BACKGROUND_BYTES_PER_SECOND =
       Setting.ofBytes(
           "storage.background.bytes.per.second",
-          "64MiB",
+          "160MiB",
           "0",
-          "While appends use less than this rate, the cleaner uses the rest to sort old log files"
-              + " by segment, which speeds up catch-up reads. Cleaning that is needed for disk"
-              + " space or memory is not limited.");
+          "While appends and catch-up reads use less than this rate, the cleaner uses the rest to"
+              + " sort old log files by segment, which speeds up later reads. Cleaning that frees"
+              + " disk space is not limited.");
   public static final Setting<Integer> READ_THREADS =
       Setting.ofInteger(
           "storage.read.threads",
@@ -58,5 +60,36 @@ public final class StorageSettings {
           READ_THREADS,
           HUNG_TIMEOUT);
 
+  /** One pack file, the write backlog, and the file written between two measurements. */
+  private static final int RESERVED_FILES_PER_LOOP = 3;
+
   private StorageSettings() {}
+
+  /**
+   * Returns {@code settings} with a default reserve that suffices for {@code loopCount} stores.
+   *
+   * @throws IllegalArgumentException if the reserve is set, and the cleaner could not run within it
+   */
+  public static Settings resolveReservedBytes(Settings settings, int loopCount) {
+    long minBytes =
+        (long) RESERVED_FILES_PER_LOOP
+            * loopCount
+            * StoreLimits.fromSettings(settings, loopCount).fileBytes();
+    long reservedBytes = settings.getValue(RESERVED_BYTES);
+    if (reservedBytes >= minBytes) {
+      return settings;
+    }
+    if (settings.valuesByKey().containsKey(RESERVED_BYTES.key())) {
+      throw new IllegalArgumentException(
+          "%s=%d must be at least %d, which is %d times %s for each of %d data loops"
+              .formatted(
+                  RESERVED_BYTES.key(),
+                  reservedBytes,
+                  minBytes,
+                  RESERVED_FILES_PER_LOOP,
+                  FILE_BYTES.key(),
+                  loopCount));
+    }
+    return settings.withValue(RESERVED_BYTES, minBytes);
+  }
 }

@@ -10,7 +10,8 @@ record StoreContext(
     Environment environment,
     StoreDirectory directory,
     StoreLimits limits,
-    StoreMetrics metrics) {
+    StoreMetrics metrics,
+    IndexFiles indexes) {
 
   DiskWorker createWorker(String role) {
     return new DiskWorker(
@@ -23,5 +24,9 @@ record StoreContext(
 
   AlignedBuffer createBuffer() {
     return new AlignedBuffer(environment.allocator());
+  }
+
+  AlignedBuffer createLongLivedBuffer() {
+    return new AlignedBuffer(environment.allocator(), limits.getBufferAlignmentBytes());
   }
 }

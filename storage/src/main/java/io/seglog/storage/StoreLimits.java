@@ -1,6 +1,8 @@
 package io.seglog.storage;
 
+import io.seglog.runtime.Disk;
 import io.seglog.runtime.config.Settings;
+import io.seglog.storage.index.Extent;
 
 /** The sizes and timeouts of one store, derived from {@link StorageSettings}. */
 record StoreLimits(
@@ -15,6 +17,8 @@ record StoreLimits(
   /** Period of the store's only timer. */
   static final long TICK_NANOS = 1_000_000_000 / TICKS_PER_SECOND;
 
+  private static final int HUGE_PAGE_BYTES = 2 << 20;
+
   static StoreLimits fromSettings(Settings settings, int loopCount) {
     return new StoreLimits(
         settings.getValue(StorageSettings.CACHE_BYTES) / loopCount,
@@ -27,11 +31,18 @@ record StoreLimits(
             / loopCount);
   }
 
+  /** Returns the size of a {@link Span}, which bounds the scan of a timestamp search. */
+  int getMaxSpanBytes() {
+    return Math.min(fileBytes, Extent.MAX_SIZE_BYTES);
+  }
+
   /**
-   * Returns how many small extents, of about 64 heap bytes each, each type of data file may have.
+   * Returns the alignment that lets a buffer consist of huge pages, unless memory is scarce. A
+   * device request then has one memory segment instead of hundreds, which can double the write
+   * bandwidth.
    */
-  long getExtentBudget() {
-    return cacheBytes / 512;
+  int getBufferAlignmentBytes() {
+    return cacheBytes >= 16L * HUGE_PAGE_BYTES ? HUGE_PAGE_BYTES : Disk.BLOCK_SIZE_BYTES;
   }
 
   int getCachePageBytes() {
@@ -47,8 +58,8 @@ record StoreLimits(
     return Math.min(4 << 20, Math.min(fileBytes / 4, getMaxBacklogBytes()));
   }
 
-  /** Returns the size limit of a disk read that covers several chunks. */
+  /** Returns the cost of the reads that one worker may queue in front of a group commit. */
   int getMaxReadBytes() {
-    return Math.clamp(cacheBytes / 16, 16 << 10, 1 << 20);
+    return Math.clamp(cacheBytes / 16, 16 << 10, 256 << 10);
   }
 }

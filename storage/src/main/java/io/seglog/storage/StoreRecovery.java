@@ -1,20 +1,14 @@
 package io.seglog.storage;
 
 import io.seglog.protocol.MalformedDataException;
-import io.seglog.runtime.Disk;
-import io.seglog.runtime.DiskFile;
 import io.seglog.storage.format.Catalog;
-import io.seglog.storage.format.Frame;
+import io.seglog.storage.format.DataFileName;
 import io.seglog.storage.format.StoreDirectory;
 import io.seglog.storage.format.StoreDirectory.FileType;
+import io.seglog.storage.index.Extent;
+import io.seglog.storage.index.IndexBuilder;
 import java.io.IOException;
-import java.nio.ByteBuffer;
-import java.nio.file.NoSuchFileException;
-import java.util.ArrayList;
-import java.util.Comparator;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
@@ -28,23 +22,15 @@ import org.slf4j.LoggerFactory;
 final class StoreRecovery {
   private static final Logger LOGGER = LoggerFactory.getLogger(StoreRecovery.class);
 
-  /** Among the copies that start at one offset, the longest and then the newest is first. */
-  private static final Comparator<Extent> EXTENT_PREFERENCE =
-      Comparator.comparingLong((Extent extent) -> extent.baseOffset)
-          .thenComparingInt(extent -> -extent.recordCount)
-          .thenComparingLong(extent -> -extent.file.number);
-
   private final StoreContext context;
   private final StoreDirectory directory;
-  private final AlignedBuffer buffer;
   private final Inventory inventory;
   private final long replayFileNumber;
 
-  private StoreRecovery(StoreContext context, AlignedBuffer buffer, Catalog catalog) {
+  private StoreRecovery(StoreContext context, Catalog catalog) {
     this.context = context;
-    this.buffer = buffer;
     directory = context.directory();
-    inventory = new Inventory(catalog);
+    inventory = new Inventory(catalog, context.limits());
     replayFileNumber = catalog.replayFileNumber();
   }
 
@@ -57,137 +43,86 @@ final class StoreRecovery {
     StoreDirectory directory = context.directory();
     directory.disk().createDirectory(directory.path());
     directory.disk().syncDirectory("");
-    List<DataFile> files = new ArrayList<>();
-    for (FileType type : List.of(FileType.PACK, FileType.LOG)) {
-      directory.listFiles(type).forEach(number -> files.add(new DataFile(number, type)));
-    }
+    List<DataFileName> names = directory.listDataFiles();
     Optional<Catalog> catalog = Catalog.readFrom(directory);
-    if (catalog.isEmpty() && !files.isEmpty()) {
+    if (catalog.isEmpty() && !names.isEmpty()) {
       throw new MalformedDataException("data files exist, but the catalog is missing");
     }
-    try (AlignedBuffer buffer = context.createBuffer()) {
-      return new StoreRecovery(
-              context, buffer, catalog.orElse(new Catalog(newSalt, 0, 0, 0, List.of())))
-          .recoverFiles(files);
-    }
+    return new StoreRecovery(context, catalog.orElse(new Catalog(newSalt, 0, 0, 0, List.of())))
+        .recoverFiles(names);
   }
 
-  private Inventory recoverFiles(List<DataFile> files) throws IOException {
-    deleteOrphanFiles(files);
-    inventory.spareFileNumbers.addAll(directory.listFiles(FileType.SPARE));
-    loadExtents(files.stream().filter(file -> !needsReplay(file)).toList());
+  private Inventory recoverFiles(List<DataFileName> names) throws IOException {
+    deleteOrphanFiles(names);
+    names.forEach(inventory.files::addRecoveredFile);
+    inventory.files.spareNumbers.addAll(directory.listFiles(FileType.SPARE));
+    List<DataFile> files = inventory.files.getFiles();
+    loadSpans(files.stream().filter(file -> !needsReplay(file)).toList());
     replayLog(files.stream().filter(this::needsReplay).toList());
-    for (DataFile file : files) {
-      inventory.nextFileNumber = Math.max(inventory.nextFileNumber, file.number + 1);
-      inventory.checkpointedFiles.add(file);
-    }
-    for (Replica replica : List.copyOf(inventory.getReplicas())) {
+    files.forEach(file -> file.checkpointed = true);
+    for (Replica replica : inventory.listReplicas()) {
       if (!replica.published) {
         inventory.removeReplica(replica);
       }
     }
-    directory.syncEntries();
-    inventory.toCatalog().writeTo(directory);
+    inventory.takeCheckpoint(inventory.files.getNextNumber()).writeTo(directory);
     reportDamage();
     return inventory;
   }
 
   private boolean needsReplay(DataFile file) {
-    return file.type == FileType.LOG && file.number >= replayFileNumber;
+    return file.name.isLog() && file.name.number() >= replayFileNumber;
   }
 
-  private void deleteOrphanFiles(List<DataFile> files) throws IOException {
+  private void deleteOrphanFiles(List<DataFileName> names) throws IOException {
     for (FileType type : List.of(FileType.PARTIAL_PACK, FileType.PARTIAL_INDEX)) {
       for (long number : directory.listFiles(type)) {
         directory.deleteFile(number, type);
       }
     }
     Set<Long> indexNumbers = new TreeSet<>(directory.listFiles(FileType.INDEX));
-    files.forEach(file -> indexNumbers.remove(file.number));
+    names.forEach(name -> indexNumbers.remove(name.number()));
     for (long number : indexNumbers) {
       directory.deleteFile(number, FileType.INDEX);
     }
   }
 
-  private void loadExtents(List<DataFile> files) throws IOException {
-    Map<Long, List<Extent>> extentsBySegment = new HashMap<>();
+  private void loadSpans(List<DataFile> files) throws IOException {
     for (DataFile file : files) {
-      for (Extent extent : readExtents(file)) {
-        if (inventory.findReplica(extent.segmentNumber) != null) {
-          extentsBySegment
-              .computeIfAbsent(extent.segmentNumber, _ -> new ArrayList<>())
-              .add(extent);
-        }
-      }
-      file.markIndexed();
+      List<Extent> extents =
+          context
+              .indexes()
+              .queryIndexFile(
+                  file,
+                  index -> {
+                    file.sizeBytes = index.getDataBytes();
+                    return inventory.listLiveExtents(index);
+                  });
+      file.usage = DataFile.Usage.fromExtents(extents);
+      extents.forEach(extent -> inventory.recordExtent(file, extent));
     }
-    for (Replica replica : inventory.getReplicas()) {
-      attachExtents(replica, extentsBySegment.getOrDefault(replica.number, new ArrayList<>()));
-    }
-  }
-
-  /** Chooses one copy of each offset. An offset of the checkpoint that has none is damage. */
-  private static void attachExtents(Replica replica, List<Extent> candidates) {
-    candidates.sort(EXTENT_PREFERENCE);
-    long nextOffset = replica.baseOffset;
-    for (Extent extent : candidates) {
-      if (extent.baseOffset >= nextOffset) {
-        replica.damaged |= extent.baseOffset > nextOffset;
-        replica.putExtent(extent);
-        nextOffset = extent.getEndOffset();
-      }
-    }
-    replica.damaged |= nextOffset != replica.endOffset;
-  }
-
-  private List<Extent> readExtents(DataFile file) throws IOException {
-    try (DiskFile indexFile = directory.openFile(file.number, FileType.INDEX)) {
-      return IndexFile.readExtents(indexFile, file);
-    } catch (MalformedDataException | NoSuchFileException e) {
-      LOGGER.warn(
-          "Rebuilding {}: {}", directory.getFilePath(file.number, FileType.INDEX), e.toString());
-      return rebuildIndex(file);
-    }
-  }
-
-  private List<Extent> rebuildIndex(DataFile file) throws IOException {
-    context.metrics().rebuiltIndexes.increment();
-    List<Frame> frames = readFrames(file);
-    if (file.type == FileType.LOG && !frames.isEmpty() && !frames.getLast().isIntact()) {
-      // An earlier recovery may have discarded it. If not, its absence is detected as damage.
-      frames.removeLast();
-    }
-    List<Extent> extents = file.addFrames(frames);
-    IndexFile.writeIndex(context, file, extents);
-    return extents;
+    inventory.listReplicas().forEach(Replica::validateSpans);
   }
 
   private void replayLog(List<DataFile> files) throws IOException {
     var replay = new LogReplay(inventory, context.metrics());
-    for (DataFile file : files) {
-      readFrames(file).forEach(frame -> replay.addFrame(file, frame));
+    try (AlignedBuffer buffer = context.createBuffer()) {
+      for (DataFile file : files) {
+        IndexFiles.Contents contents = context.indexes().readContents(file, buffer);
+        file.sizeBytes = contents.sizeBytes();
+        file.indexBuilder = new IndexBuilder();
+        contents.frames().forEach(frame -> replay.addFrame(file, frame));
+      }
     }
     replay.finishReplay();
     for (DataFile file : files) {
-      IndexFile.writeIndex(context, file, file.listLiveExtents());
-      file.markIndexed();
-    }
-  }
-
-  private List<Frame> readFrames(DataFile dataFile) throws IOException {
-    try (DiskFile file =
-        directory.openFile(dataFile.number, dataFile.type, Disk.OpenOption.DIRECT)) {
-      // The last write of a killed process can be readable without being durable.
-      file.sync();
-      ByteBuffer contents = buffer.reserveBytes(Math.toIntExact(file.getSizeBytes()));
-      dataFile.sizeBytes = contents.hasRemaining() ? file.read(contents, 0) : 0;
-      return Frame.parseFrames(
-          contents.slice(0, dataFile.sizeBytes), inventory.getFileTag(dataFile));
+      file.usage = context.indexes().finishIndex(file);
     }
   }
 
   private void reportDamage() {
-    long damagedCount = inventory.getReplicas().stream().filter(replica -> replica.damaged).count();
+    long damagedCount =
+        inventory.listReplicas().stream().filter(replica -> replica.damaged).count();
     if (damagedCount > 0) {
       context.metrics().damagedSegments.add(damagedCount);
       LOGGER.warn("Store {} has {} damaged replicas", directory.path(), damagedCount);

@@ -38,9 +38,11 @@ final class TailCache {
   private long allocatedBytes;
 
   /** Pages that another thread may read until their batches are reported durable. */
-  record PinnedPages(long firstPageNumber, List<ByteBuffer> pages) {
-    /** Copies {@code sizeBytes} of one segment's batches, starting at {@code address}. */
-    void copyBatches(long address, int sizeBytes, ByteBuffer destination, int destinationIndex) {
+  record PinnedPages(long firstPageNumber, List<ByteBuffer> pages)
+      implements PendingFrame.BatchSource {
+    @Override
+    public void copyBatches(
+        long address, int sizeBytes, ByteBuffer destination, int destinationIndex) {
       int endIndex = destinationIndex + sizeBytes;
       while (destinationIndex < endIndex) {
         ByteBuffer page = pages.get((int) (getPageNumber(address) - firstPageNumber));
@@ -139,7 +141,8 @@ final class TailCache {
   /** Returns the pages from the one that holds {@code firstAddress}, which is not yet durable. */
   PinnedPages pinPages(long firstAddress) {
     List<ByteBuffer> views = new ArrayList<>();
-    long pageNumber = getPageNumber(firstAddress);
+    long pageNumber =
+        firstAddress == NO_ADDRESS ? firstPageNumber + pages.size() : getPageNumber(firstAddress);
     for (ByteBuf page : pages.subList((int) (pageNumber - firstPageNumber), pages.size())) {
       views.add(page.nioBuffer(0, page.capacity()).slice());
     }

@@ -87,7 +87,33 @@ final class DataDamageTest {
   }
 
   @Test
-  void refusesToOpenWhenConsecutiveFramesAreUnreadable() {
+  void marksOnlyAffectedReplicaWhenUnreadableFramesHadNoEvents() {
+    fixture.appendRounds(2, 2, 500);
+    fixture.appendRounds(3, 1, 500);
+    fixture.appendRounds(1, 2, 500);
+    fixture.closeStore();
+    for (int frameIndex = 2; frameIndex < 5; frameIndex++) {
+      damageFrame(frameIndex, HEADER_INDEX);
+    }
+
+    fixture.openStore();
+
+    assertThat(fixture.getMetric("lost_frames")).isEqualTo(3);
+    assertDamaged(0, 6);
+    fixture.assertContents(1, 3);
+  }
+
+  @Test
+  void rebuildsIndexThatIsDamagedWhileStoreIsOpen() {
+    fixture.appendRounds(100, 1, 3000);
+    fixture.disk.flipRandomBit(fixture.listFiles(".index").getFirst());
+
+    fixture.assertContents(0, 100);
+    assertThat(fixture.getMetric("rebuilt_indexes")).isOne();
+  }
+
+  @Test
+  void refusesToOpenWhenBothCopiesOfEventAreUnreadable() {
     fixture.appendRounds(5, 1, 500);
     fixture.closeStore();
     damageFrame(0, HEADER_INDEX);
@@ -127,6 +153,7 @@ final class DataDamageTest {
         TIMEOUT);
 
     assertDamaged(0, 200);
+    assertThat(fixture.readBatches(fixture.getSegment(0), 3, 5, 10_000).isSuccess()).isTrue();
     fixture.assertContents(1, 200);
   }
 

@@ -3,8 +3,10 @@ package io.seglog.storage;
 import static io.seglog.storage.StoreFixture.RESERVED_BYTES;
 import static io.seglog.storage.StoreFixture.TIMEOUT;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.seglog.protocol.message.ErrorCode;
+import io.seglog.runtime.config.Settings;
 import io.seglog.runtime.simulated.UnsyncedDataPolicy;
 import io.seglog.storage.SegmentStore.Health;
 import java.time.Duration;
@@ -176,6 +178,17 @@ final class DiskFaultTest {
     fixture.simulator.runUntil(() -> fixture.store.getHealth() == Health.HEALTHY, TIMEOUT);
 
     fixture.assertContents(0, recordCount);
+  }
+
+  @Test
+  void rejectsReserveInWhichCleanerCannotRunAndRaisesDefault() {
+    assertThatThrownBy(() -> StorageSettings.resolveReservedBytes(fixture.settings, 3))
+        .isInstanceOf(IllegalArgumentException.class)
+        .hasMessageContaining("storage.reserved.bytes=524288 must be at least 589824");
+    assertThat(
+            StorageSettings.resolveReservedBytes(Settings.DEFAULTS, 16)
+                .getValue(StorageSettings.RESERVED_BYTES))
+        .isEqualTo(3L << 30);
   }
 
   @Test

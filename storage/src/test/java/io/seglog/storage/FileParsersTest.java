@@ -9,7 +9,8 @@ import io.seglog.runtime.DiskFile;
 import io.seglog.storage.format.Catalog;
 import io.seglog.storage.format.Checksums;
 import io.seglog.storage.format.Frame;
-import io.seglog.storage.format.StoreDirectory.FileType;
+import io.seglog.storage.index.Extent;
+import io.seglog.storage.index.IndexFile;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
@@ -20,7 +21,7 @@ import org.junit.jupiter.api.Test;
  * Malformed files. Header checksums are recomputed, so that the input reaches the code behind them.
  */
 final class FileParsersTest {
-  private static final int MIN_INPUT_BYTES = 40;
+  private static final int MIN_INPUT_BYTES = 48;
   private static final int MUTATED_PREFIX_BYTES = 300;
 
   @Test
@@ -66,7 +67,7 @@ final class FileParsersTest {
 
   private static void parseDataFile(ByteBuffer contents) {
     long eventCount = (long) contents.getInt(28) + contents.getInt(32);
-    updateChecksum(contents, 40 + 41 * eventCount + 17L * contents.getInt(36));
+    updateChecksum(contents, 48 + 41 * eventCount + 16L * contents.getInt(36));
     for (Frame frame : Frame.parseFrames(contents, contents.getLong(12))) {
       assertThat(frame.chunks())
           .filteredOn(Frame.Chunk::intact)
@@ -75,12 +76,14 @@ final class FileParsersTest {
   }
 
   private static void parseIndexFile(ByteBuffer contents) throws IOException {
-    updateChecksum(contents, 28 + 36L * contents.getInt(24));
+    updateChecksum(contents, 28 + 8L * Math.ceilDiv(contents.getInt(24), 64));
     try (DiskFile file = new StoreFixture(1).disk.openFile("index", Disk.OpenOption.CREATE)) {
       file.write(contents.duplicate(), 0);
-      for (Extent extent :
-          IndexFile.readExtents(file, new DataFile(contents.getLong(12), FileType.LOG))) {
-        assertThat(IndexFile.readChunkTable(file, extent)).hasSize(extent.chunkCount);
+      var index = new IndexFile(file, contents.getLong(12));
+      for (Extent extent : index.listExtents(_ -> true)) {
+        assertThat(index.findExtents(extent.segmentNumber()))
+            .allMatch(found -> found.segmentNumber() == extent.segmentNumber());
+        assertThat(index.readTable(extent).advanceCursor()).isTrue();
       }
     }
   }

@@ -38,12 +38,54 @@ final class SpaceReclaimingTest {
   }
 
   @Test
-  void boundsExtentCountAsSparseSegmentsGrow() {
+  void deletesSpareFilesOnlyAfterTheyStayUnused() {
+    fixture.appendRounds(200, 1, 3000);
+    fixture.store.deleteSegment(fixture.getSegment(0));
+
+    fixture.simulator.runFor(Duration.ofSeconds(20));
+    assertThat(fixture.listFiles(".spare")).hasSizeGreaterThan(10);
+
+    fixture.simulator.runFor(Duration.ofMinutes(1));
+    assertThat(fixture.listFiles(".spare")).hasSize(1);
+  }
+
+  @Test
+  void deletesFileThatNeedsSeveralTruncations() {
+    fixture.appendRounds(2, 1, 9 << 20);
+    fixture.appendRounds(20, 1, 3000);
+    fixture.simulator.runFor(Duration.ofMinutes(1));
+    fixture.store.deleteSegment(fixture.getSegment(0));
+
+    fixture.simulator.runFor(Duration.ofMinutes(1));
+
+    assertThat(fixture.getMetric("cleaner_passes")).isPositive();
+    assertThat(fixture.listFiles(".pack")).isEmpty();
+  }
+
+  @Test
+  void findsEveryBatchOfSegmentThatSkipsFilesBeforeAndAfterCleaning() {
+    for (int offset = 0; offset < 40; offset++) {
+      fixture.appendRecord(1, 10);
+      fixture.appendRounds(fixture.simulator.getRandom().nextInt(20), 1, FILE_BYTES);
+    }
+
+    for (int round = 0; round < 2; round++) {
+      for (long offset = 0; offset < 40; offset++) {
+        byte[] batch = fixture.readBatches(fixture.getSegment(1), offset, 40, 1).getValue();
+        assertThat(StoreFixture.wrapBatch(batch).getBaseOffset()).isEqualTo(offset);
+      }
+      fixture.assertContents(1, 40);
+      fixture.simulator.runFor(Duration.ofMinutes(1));
+    }
+  }
+
+  @Test
+  void boundsSpanCountAsSparseSegmentsGrow() {
     fixture.appendRounds(2000, 20, 10);
     fixture.simulator.runFor(Duration.ofSeconds(1));
 
     Replica replica = ((SegmentHandle) fixture.getSegment(0)).replica;
-    assertThat(replica.getExtentsFrom(0)).hasSizeLessThan(40);
+    assertThat(replica.getSpansFrom(0)).hasSizeLessThan(5);
     fixture.restartAfterPowerLoss();
     fixture.assertContents(0, 2000);
   }

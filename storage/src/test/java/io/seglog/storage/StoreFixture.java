@@ -143,6 +143,7 @@ final class StoreFixture {
       if (result.isFailure()) {
         return result;
       }
+      assertThat(result.getValue()).isNotEmpty();
       contents.writeBytes(result.getValue());
       BatchView batch = wrapBatch(result.getValue());
       while (batch.getStartIndex() < result.getValue().length) {

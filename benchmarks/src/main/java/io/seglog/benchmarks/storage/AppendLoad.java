@@ -47,6 +47,9 @@ final class AppendLoad {
     @Option(names = "--roll-seconds", description = "Interval between the rolls of a range.")
     double rollSeconds = 3;
 
+    @Option(names = "--roll-bytes", description = "Size at which a segment also rolls.")
+    long rollBytes = 256 << 20;
+
     @Option(names = "--retention-seconds", description = "Lifetime of a sealed segment.")
     double retentionSeconds = 2;
 
@@ -138,7 +141,11 @@ final class AppendLoad {
     }
     long writeSequence = 0;
     for (int i = 0; i < burstCount; i++) {
-      StoredSegment segment = activeSegments[drawRangeIndex()];
+      int index = drawRangeIndex();
+      if (activeSegments[index].getSizeBytes() >= options.rollBytes) {
+        rollSegment(index, getElapsedNanos() / 1e9);
+      }
+      StoredSegment segment = activeSegments[index];
       BatchView batch = templates[(int) (batchCount++ % TEMPLATE_COUNT)];
       batch.assignOffset(segment.getEndOffset(), 0);
       writeSequence = segment.appendBatch(batch);
@@ -156,18 +163,21 @@ final class AppendLoad {
 
   private void rollSegments(double elapsedSeconds) {
     while (rollCount < (long) (elapsedSeconds / options.rollSeconds * activeSegments.length)) {
-      int index = (int) (rollCount++ % activeSegments.length);
-      StoredSegment segment = activeSegments[index];
-      segment.markSealed(segment.getEndOffset());
-      if (options.keptTopicInterval == 0
-          || (getTopicRank(segment) + 1) % options.keptTopicInterval != 0) {
-        sealedSegments.add(new SealedSegment(segment, elapsedSeconds + options.retentionSeconds));
-      }
-      SegmentId segmentId = segment.getSegmentId();
-      activeSegments[index] =
-          store.createSegment(
-              new SegmentId(segmentId.rangeId(), segmentId.epoch() + 1), segment.getEndOffset());
+      rollSegment((int) (rollCount++ % activeSegments.length), elapsedSeconds);
     }
+  }
+
+  private void rollSegment(int index, double elapsedSeconds) {
+    StoredSegment segment = activeSegments[index];
+    segment.markSealed(segment.getEndOffset());
+    if (options.keptTopicInterval == 0
+        || (getTopicRank(segment) + 1) % options.keptTopicInterval != 0) {
+      sealedSegments.add(new SealedSegment(segment, elapsedSeconds + options.retentionSeconds));
+    }
+    SegmentId segmentId = segment.getSegmentId();
+    activeSegments[index] =
+        store.createSegment(
+            new SegmentId(segmentId.rangeId(), segmentId.epoch() + 1), segment.getEndOffset());
   }
 
   private void recordLatencies() {

@@ -53,6 +53,14 @@ public final class StorageBenchmark implements Callable<Integer> {
       description = "Batches/s per store to append during the reads.")
   private long batchesPerSecondDuringRead;
 
+  @Option(names = "--reuse", description = "Skip the appends, and open the data of an earlier run.")
+  private boolean reusesDirectory;
+
+  @Option(
+      names = "--idle-seconds",
+      description = "Delay before the reads, in which the cleaner sorts log files.")
+  private double idleSeconds;
+
   @Mixin private AppendLoad.Options appendOptions = new AppendLoad.Options();
 
   private final SystemHost host = new SystemHost(StorageBenchmark::exitAfterError);
@@ -67,13 +75,18 @@ public final class StorageBenchmark implements Callable<Integer> {
   public Integer call() throws IOException, InterruptedException {
     var settings = new Settings(settingValues);
     settings.validateValues(StorageSettings.ALL);
-    Files.createDirectory(directory);
+    if (!reusesDirectory) {
+      Files.createDirectory(directory);
+    }
     for (int i = 0; i < storeCount; i++) {
       environments.add(host.createEnvironment("data-" + i));
       disks.add(new FileSystemDisk(directory.resolve("store-" + i)));
     }
-    measureAppends(openStores(settings));
+    if (!reusesDirectory) {
+      measureAppends(openStores(settings));
+    }
     List<SegmentStore> stores = measureRestart(settings);
+    Thread.sleep((long) (1000 * idleSeconds));
     if (readTopicCount > 0) {
       measureReads(stores);
     }

@@ -1,9 +1,12 @@
 package io.seglog.runtime.system;
 
 import io.seglog.runtime.Disk;
+import io.seglog.runtime.Disk.OpenOption;
 import io.seglog.runtime.DiskFile;
 import java.io.Closeable;
 import java.io.IOException;
+import java.lang.foreign.Arena;
+import java.lang.foreign.MemorySegment;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.channels.OverlappingFileLockException;
@@ -189,6 +192,21 @@ public final class FileSystemDisk implements Disk, Closeable {
         totalBytes += readBytes;
       } while (destination.hasRemaining() && position + totalBytes < channel.size());
       return totalBytes;
+    }
+
+    @Override
+    public void prefetchRegions(List<Region> regions) throws IOException {
+      try (Arena arena = Arena.ofConfined()) {
+        long sizeBytes = channel.size();
+        MemorySegment contents = channel.map(FileChannel.MapMode.READ_ONLY, 0, sizeBytes, arena);
+        for (Region region : regions) {
+          long position = region.position() & -BLOCK_SIZE_BYTES;
+          long endPosition = Math.min(region.position() + region.sizeBytes(), sizeBytes);
+          if (position < endPosition) {
+            PageCache.startLoading(contents.asSlice(position, endPosition - position));
+          }
+        }
+      }
     }
 
     @Override

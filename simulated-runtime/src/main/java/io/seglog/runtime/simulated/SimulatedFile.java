@@ -32,6 +32,11 @@ final class SimulatedFile implements DiskFile {
   }
 
   @Override
+  public void prefetchRegions(List<Region> regions) throws IOException {
+    checkOpen();
+  }
+
+  @Override
   public void write(ByteBuffer source, long position) throws IOException {
     checkTransfer(source, position);
     disk.beginModification(path);

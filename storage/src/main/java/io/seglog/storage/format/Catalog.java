@@ -26,8 +26,9 @@ public record Catalog(
     long nextSegmentNumber,
     List<SegmentState> segments) {
   public static final int ENTRY_BYTES = 74;
-  private static final int HEADER_BYTES = 32;
-  private static final int VERSION = 1;
+  static final int HEADER_BYTES = 32;
+  private static final int VERSION = 2;
+  private static final int OLDEST_VERSION = 1;
   private static final List<String> FILE_NAMES = List.of("catalog", "catalog-copy");
 
   /** The state of one replica, without the locations of its batches. */
@@ -40,7 +41,16 @@ public record Catalog(
       long sizeBytes,
       long maxTimestamp,
       boolean published,
-      boolean damaged) {}
+      boolean damaged) {
+    void writeTo(ByteBuf buffer) {
+      buffer.writeLong(segmentNumber);
+      segmentId.rangeId().writeTo(buffer);
+      buffer.writeInt(segmentId.epoch());
+      buffer.writeLong(baseOffset).writeLong(endOffset).writeLong(sealedEndOffset);
+      buffer.writeLong(sizeBytes).writeLong(maxTimestamp);
+      buffer.writeBoolean(published).writeBoolean(damaged);
+    }
+  }
 
   /**
    * Returns the first intact copy, or nothing if no copy exists.
@@ -51,7 +61,7 @@ public record Catalog(
     MalformedDataException damage = null;
     for (String fileName : FILE_NAMES) {
       try {
-        Optional<byte[]> payload = getFile(directory, fileName).readPayload();
+        Optional<byte[]> payload = getFile(directory, fileName).readPayload(OLDEST_VERSION);
         if (payload.isPresent()) {
           return payload.map(Catalog::parsePayload);
         }
@@ -89,21 +99,12 @@ public record Catalog(
         buffer.readLong(), buffer.readLong(), buffer.readLong(), buffer.readLong(), segments);
   }
 
-  /** Durably replaces both copies, one after the other. */
-  public void writeTo(StoreDirectory directory) throws IOException {
-    byte[] payload = new byte[HEADER_BYTES + segments.size() * ENTRY_BYTES];
-    ByteBuf buffer = Unpooled.wrappedBuffer(payload).clear();
+  void writeHeader(ByteBuf buffer) {
     buffer.writeLong(salt).writeLong(replayFileNumber);
     buffer.writeLong(nextFrameSequence).writeLong(nextSegmentNumber);
-    for (SegmentState segment : segments) {
-      buffer.writeLong(segment.segmentNumber);
-      segment.segmentId.rangeId().writeTo(buffer);
-      buffer.writeInt(segment.segmentId.epoch());
-      buffer.writeLong(segment.baseOffset).writeLong(segment.endOffset);
-      buffer.writeLong(segment.sealedEndOffset);
-      buffer.writeLong(segment.sizeBytes).writeLong(segment.maxTimestamp);
-      buffer.writeBoolean(segment.published).writeBoolean(segment.damaged);
-    }
+  }
+
+  static void writePayload(StoreDirectory directory, byte[] payload) throws IOException {
     for (String fileName : FILE_NAMES) {
       getFile(directory, fileName).writePayload(payload);
     }

@@ -25,7 +25,11 @@ public final class Checksums {
   }
 
   int computeChunkChecksum(int index, int payloadBytes, long segmentNumber) {
-    return computeChecksum(index + Frame.CHUNK_HEADER_BYTES, payloadBytes)
-        ^ (int) Hashes.mixBits(segmentNumber);
+    return computeKeyedChecksum(index + Frame.CHUNK_HEADER_BYTES, payloadBytes, segmentNumber);
+  }
+
+  /** Returns a checksum that does not match the same bytes under another {@code key}. */
+  public int computeKeyedChecksum(int index, int sizeBytes, long key) {
+    return computeChecksum(index, sizeBytes) ^ (int) Hashes.mixBits(key);
   }
 }

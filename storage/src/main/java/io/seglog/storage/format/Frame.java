@@ -12,15 +12,9 @@ import java.util.List;
 /**
  * A parsed frame: the block-aligned unit that one write adds to a data file.
  *
- * @param repeatedEvents the events of the preceding frame, which survive its loss in this copy
  * @param endPosition the file position after the frame's padding
  */
-public record Frame(
-    long sequence,
-    List<SegmentEvent> repeatedEvents,
-    List<SegmentEvent> events,
-    List<Chunk> chunks,
-    int endPosition) {
+public record Frame(Header header, List<Chunk> chunks, int endPosition) {
   /** Size of the checksum that precedes the batches of a chunk. */
   public static final int CHUNK_HEADER_BYTES = 4;
 
@@ -28,14 +22,30 @@ public record Frame(
   public static final int MAX_CHUNK_BYTES = 64 << 10;
 
   static final int MAGIC = 0x53474c44;
-  static final int VERSION = 1;
-  static final int HEADER_BYTES = 40;
+  static final int VERSION = 2;
+  static final int HEADER_BYTES = 48;
   static final int CHECKSUM_INDEX = 4;
   static final int VERSION_INDEX = 8;
-  static final int CHUNK_ENTRY_BYTES = 17;
+  static final int CHUNK_ENTRY_BYTES = 16;
   private static final int FILE_TAG_INDEX = 12;
   private static final int SEQUENCE_INDEX = 20;
   private static final int COUNTS_INDEX = 28;
+
+  /**
+   * The position of a frame in the log, and its events.
+   *
+   * @param repeatedEvents a copy of the events of all earlier frames from {@code
+   *     firstRepeatedSequence}, which survives the loss of those frames
+   */
+  public record Header(
+      long sequence,
+      long firstRepeatedSequence,
+      List<SegmentEvent> repeatedEvents,
+      List<SegmentEvent> events) {
+    public int getEventCount() {
+      return repeatedEvents.size() + events.size();
+    }
+  }
 
   /**
    * Consecutive batches of one segment. If it is not {@code intact}, then {@code baseOffset} and
@@ -46,7 +56,6 @@ public record Frame(
       int position,
       int payloadBytes,
       int recordCount,
-      boolean startsExtent,
       boolean intact,
       long baseOffset,
       long maxTimestamp) {}
@@ -95,16 +104,23 @@ public record Frame(
     return HEADER_BYTES + eventCount * SegmentEvent.SIZE_BYTES + chunkCount * CHUNK_ENTRY_BYTES;
   }
 
+  /** Version 1 has no first repeated sequence, and one more byte in each chunk entry. */
+  private static long computeHeaderBytes(int version, long eventCount, long chunkCount) {
+    return computeHeaderBytes(eventCount, chunkCount)
+        + (version == 1 ? chunkCount - Long.BYTES : 0);
+  }
+
   private static boolean hasValidHeader(
       ByteBuf buffer, Checksums checksums, int position, long fileTag) {
+    int version = buffer.getInt(position + VERSION_INDEX);
     if (buffer.getInt(position) != MAGIC
-        || buffer.getInt(position + VERSION_INDEX) != VERSION
+        || (version != 1 && version != VERSION)
         || buffer.getLong(position + FILE_TAG_INDEX) != fileTag) {
       return false;
     }
     buffer.readerIndex(position + COUNTS_INDEX);
     long eventCount = buffer.readUnsignedInt() + buffer.readUnsignedInt();
-    long headerBytes = computeHeaderBytes(eventCount, buffer.readUnsignedInt());
+    long headerBytes = computeHeaderBytes(version, eventCount, buffer.readUnsignedInt());
     return headerBytes <= buffer.writerIndex() - position
         && buffer.getInt(position + CHECKSUM_INDEX)
             == checksums.computeChecksum(
@@ -112,20 +128,28 @@ public record Frame(
   }
 
   private static Frame parseFrame(ByteBuf buffer, Checksums checksums, int framePosition) {
+    int version = buffer.getInt(framePosition + VERSION_INDEX);
     long sequence = buffer.readerIndex(framePosition + SEQUENCE_INDEX).readLong();
     int repeatedEventCount = buffer.readInt();
     int eventCount = buffer.readInt();
     int chunkCount = buffer.readInt();
-    List<SegmentEvent> repeatedEvents = readEvents(buffer, repeatedEventCount);
-    List<SegmentEvent> events = readEvents(buffer, eventCount);
+    long firstRepeatedSequence = version == 1 ? sequence - 1 : buffer.readLong();
+    var header =
+        new Header(
+            sequence,
+            firstRepeatedSequence,
+            readEvents(buffer, repeatedEventCount),
+            readEvents(buffer, eventCount));
     List<Chunk> chunks = new ArrayList<>(chunkCount);
     var batch = new BatchView();
-    int position = buffer.readerIndex() + chunkCount * CHUNK_ENTRY_BYTES;
+    int position =
+        framePosition + (int) computeHeaderBytes(version, header.getEventCount(), chunkCount);
     for (int i = 0; i < chunkCount; i++) {
       chunks.add(readChunk(buffer, checksums, batch, position));
+      buffer.skipBytes(version == 1 ? 1 : 0);
       position += CHUNK_HEADER_BYTES + chunks.getLast().payloadBytes;
     }
-    return new Frame(sequence, repeatedEvents, events, chunks, alignToBlock(position));
+    return new Frame(header, chunks, alignToBlock(position));
   }
 
   private static List<SegmentEvent> readEvents(ByteBuf buffer, int eventCount) {
@@ -141,7 +165,7 @@ public record Frame(
     long segmentNumber = buffer.readLong();
     int payloadBytes = buffer.readInt();
     int recordCount = buffer.readInt();
-    boolean startsExtent = buffer.readBoolean();
+
     int payloadIndex = position + CHUNK_HEADER_BYTES;
     long endIndex = (long) payloadIndex + payloadBytes;
     if (payloadBytes < BatchView.HEADER_SIZE_BYTES
@@ -156,14 +180,7 @@ public record Frame(
     long baseOffset = intact ? batch.getBaseOffset() : -1;
     long maxTimestamp = intact ? findMaxTimestamp(batch, (int) endIndex) : -1;
     return new Chunk(
-        segmentNumber,
-        position,
-        payloadBytes,
-        recordCount,
-        startsExtent,
-        intact,
-        baseOffset,
-        maxTimestamp);
+        segmentNumber, position, payloadBytes, recordCount, intact, baseOffset, maxTimestamp);
   }
 
   private static long findMaxTimestamp(BatchView batch, int endIndex) {

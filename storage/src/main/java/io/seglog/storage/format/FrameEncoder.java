@@ -3,7 +3,6 @@ package io.seglog.storage.format;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import java.nio.ByteBuffer;
-import java.util.List;
 
 /** Encodes one {@link Frame} at index 0 of a buffer. The caller copies the chunks' payloads. */
 public final class FrameEncoder {
@@ -12,27 +11,17 @@ public final class FrameEncoder {
   private final Checksums checksums;
   private int chunkIndex;
 
-  public FrameEncoder(
-      ByteBuffer buffer,
-      long fileTag,
-      long sequence,
-      List<SegmentEvent> repeatedEvents,
-      List<SegmentEvent> events,
-      int chunkCount) {
+  public FrameEncoder(ByteBuffer buffer, long fileTag, Frame.Header fields, int chunkCount) {
     this.buffer = buffer;
     checksums = new Checksums(buffer);
     header = Unpooled.wrappedBuffer(buffer).clear();
     header.writeInt(Frame.MAGIC).writeInt(0).writeInt(Frame.VERSION);
-    header.writeLong(fileTag).writeLong(sequence);
-    header.writeInt(repeatedEvents.size()).writeInt(events.size()).writeInt(chunkCount);
-    repeatedEvents.forEach(event -> event.writeTo(header));
-    events.forEach(event -> event.writeTo(header));
-    chunkIndex = getFirstChunkIndex(repeatedEvents.size() + events.size(), chunkCount);
-  }
-
-  /** Returns the index in a frame of its first chunk. The other chunks follow without gaps. */
-  public static int getFirstChunkIndex(int eventCount, int chunkCount) {
-    return Math.toIntExact(Frame.computeHeaderBytes(eventCount, chunkCount));
+    header.writeLong(fileTag).writeLong(fields.sequence());
+    header.writeInt(fields.repeatedEvents().size()).writeInt(fields.events().size());
+    header.writeInt(chunkCount).writeLong(fields.firstRepeatedSequence());
+    fields.repeatedEvents().forEach(event -> event.writeTo(header));
+    fields.events().forEach(event -> event.writeTo(header));
+    chunkIndex = Math.toIntExact(Frame.computeHeaderBytes(fields.getEventCount(), chunkCount));
   }
 
   /** Returns the index at which the payload of the next chunk belongs. */
@@ -41,10 +30,8 @@ public final class FrameEncoder {
   }
 
   /** Completes the next chunk, whose payload is already in the buffer. */
-  public void finishChunk(
-      long segmentNumber, int payloadBytes, int recordCount, boolean startsExtent) {
+  public void finishChunk(long segmentNumber, int payloadBytes, int recordCount) {
     header.writeLong(segmentNumber).writeInt(payloadBytes).writeInt(recordCount);
-    header.writeBoolean(startsExtent);
     buffer.putInt(
         chunkIndex, checksums.computeChunkChecksum(chunkIndex, payloadBytes, segmentNumber));
     chunkIndex += Frame.CHUNK_HEADER_BYTES + payloadBytes;

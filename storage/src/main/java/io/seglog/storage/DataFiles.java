@@ -1,0 +1,106 @@
+package io.seglog.storage;
+
+import io.seglog.storage.format.DataFileName;
+import io.seglog.storage.format.StoreDirectory.FileType;
+import io.seglog.storage.index.IndexBuilder;
+import io.seglog.storage.index.Searches;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.List;
+
+/**
+ * The data files of a store in log order. They cover disjoint intervals of log file numbers, and a
+ * pack file replaces consecutive files. A log file number therefore locates a batch for its whole
+ * life, however often the cleaner moves it.
+ */
+final class DataFiles {
+  final Deque<Long> spareNumbers = new ArrayDeque<>();
+
+  /** Files that no new read uses, and that {@link DiskSpace} has not yet reclaimed. */
+  final List<DataFile> unusedFiles = new ArrayList<>();
+
+  long tickCount;
+
+  private final List<DataFile> files = new ArrayList<>();
+  private final long salt;
+  private long nextNumber;
+
+  DataFiles(long salt, long nextNumber) {
+    this.salt = salt;
+    this.nextNumber = nextNumber;
+  }
+
+  /** Returns a view that the caller must not change. */
+  List<DataFile> getFiles() {
+    return files;
+  }
+
+  long getNextNumber() {
+    return nextNumber;
+  }
+
+  /** Adds the next result of {@link StoreDirectory#listDataFiles}. */
+  void addRecoveredFile(DataFileName name) {
+    nextNumber = Math.max(nextNumber, name.number() + 1);
+    boolean replaced =
+        !files.isEmpty() && name.lastLogNumber() <= files.getLast().name.lastLogNumber();
+    (replaced ? unusedFiles : files).add(new DataFile(name, salt + name.number()));
+  }
+
+  DataFile addLogFile() {
+    files.add(allocateFile(FileType.LOG, nextNumber, nextNumber));
+    return files.getLast();
+  }
+
+  /** Returns a pack file for the consecutive {@code sources}, which is not yet in the list. */
+  DataFile allocatePackFile(List<DataFile> sources) {
+    return allocateFile(
+        FileType.PACK,
+        sources.getFirst().name.firstLogNumber(),
+        sources.getLast().name.lastLogNumber());
+  }
+
+  /** Substitutes {@code packFile} for the files that it covers. */
+  void addPackFile(DataFile packFile) {
+    removeFiles(packFile.name).add(packFile);
+  }
+
+  /** Removes a file that has no live extent, unless a pack file has replaced it. */
+  void removeEmptyFile(DataFile file) {
+    if (findFiles(file.name.firstLogNumber(), file.name.lastLogNumber()).contains(file)) {
+      removeFiles(file.name);
+    }
+  }
+
+  /** Returns a view of the files that cover part of an inclusive interval of log file numbers. */
+  List<DataFile> findFiles(long firstLogNumber, long lastLogNumber) {
+    return files.subList(
+        Searches.findFirstIndex(
+            files.size(), i -> files.get(i).name.lastLogNumber() >= firstLogNumber),
+        Searches.findFirstIndex(
+            files.size(), i -> files.get(i).name.firstLogNumber() > lastLogNumber));
+  }
+
+  /** Divides the size of a deleted span among the files that may hold it. */
+  void recordDeletedSpan(Span span) {
+    List<DataFile> candidates = findFiles(span.firstLogNumber, span.lastLogNumber);
+    for (DataFile file : candidates) {
+      file.uncountedDeletedBytes += Math.ceilDiv(span.sizeBytes, candidates.size());
+    }
+  }
+
+  private DataFile allocateFile(FileType type, long firstLogNumber, long lastLogNumber) {
+    var name = new DataFileName(nextNumber++, type, firstLogNumber, lastLogNumber);
+    var file = new DataFile(name, salt + name.number());
+    file.indexBuilder = new IndexBuilder();
+    return file;
+  }
+
+  private List<DataFile> removeFiles(DataFileName cover) {
+    List<DataFile> coveredFiles = findFiles(cover.firstLogNumber(), cover.lastLogNumber());
+    unusedFiles.addAll(coveredFiles);
+    coveredFiles.clear();
+    return coveredFiles;
+  }
+}

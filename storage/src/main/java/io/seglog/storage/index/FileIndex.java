@@ -1,0 +1,12 @@
+package io.seglog.storage.index;
+
+import java.io.IOException;
+import java.util.List;
+
+/** Locates the chunks of segments in one data file. */
+public interface FileIndex {
+  /** Returns the extents of one segment in offset order. */
+  List<Extent> findExtents(long segmentNumber) throws IOException;
+
+  ChunkTable readTable(Extent extent) throws IOException;
+}
