@@ -13,6 +13,9 @@ final class DiskSpace {
   /** Spare files that were not needed for this long are deleted. */
   private static final int SPARE_PERIOD_TICKS = 30 * StoreLimits.TICKS_PER_SECOND;
 
+  /** A store that completes no log file for this long keeps one spare file. */
+  private static final int IDLE_TICKS = 10 * StoreLimits.TICKS_PER_SECOND;
+
   /** One measurement of the file system. */
   record Reading(long freeBytes, long totalBytes) {
     static Reading measureDisk(StoreDirectory directory) throws IOException {
@@ -29,6 +32,7 @@ final class DiskSpace {
   private final Runnable healthListener;
   private Reading reading;
   private boolean measuring;
+  private long lastCompletionTick;
 
   /** The lowest number of spare files in the current period. */
   private int unusedSpareCount;
@@ -81,6 +85,7 @@ final class DiskSpace {
   }
 
   void recordCompletedFile() {
+    lastCompletionTick = files.tickCount;
 
     measureDisk();
   }
@@ -124,6 +129,9 @@ final class DiskSpace {
   private void deleteSurplusSpareFiles() {
     Deque<Long> spareNumbers = files.spareNumbers;
     long maxSpareCount = isLow() ? 0 : 1 + reading.freeBytes / 4 / context.limits().fileBytes();
+    if (files.tickCount - lastCompletionTick >= IDLE_TICKS) {
+      maxSpareCount = Math.min(maxSpareCount, 1);
+    }
     unusedSpareCount = Math.min(unusedSpareCount, spareNumbers.size());
     if (files.tickCount % SPARE_PERIOD_TICKS == 0) {
       maxSpareCount = Math.min(maxSpareCount, 1L + spareNumbers.size() - unusedSpareCount);

@@ -42,7 +42,7 @@ final class SpaceReclaimingTest {
     fixture.appendRounds(200, 1, 3000);
     fixture.store.deleteSegment(fixture.getSegment(0));
 
-    fixture.simulator.runFor(Duration.ofSeconds(20));
+    fixture.simulator.runFor(Duration.ofSeconds(5));
     assertThat(fixture.listFiles(".spare")).hasSizeGreaterThan(10);
 
     fixture.simulator.runFor(Duration.ofMinutes(1));
