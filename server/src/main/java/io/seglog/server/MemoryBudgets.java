@@ -58,6 +58,7 @@ final class MemoryBudgets {
           };
       result = limitDefault(result, budget.setting, limitBytes);
     }
+    result = StorageSettings.resolveReservedBytes(result, BrokerConfig.getDataLoopCount(settings));
     int connectionSizeBytes =
         settings.getValue(SecuritySettings.DIRECTORY).isEmpty()
             ? CONNECTION_SIZE_BYTES

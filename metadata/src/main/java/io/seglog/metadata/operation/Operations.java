@@ -29,6 +29,7 @@ public final class Operations {
   public static final RpcMethod<ShardRequest, ShardResponse> RELAY_SHARD_REQUEST =
       new RpcMethod<>(
           MessageType.RELAY_SHARD_REQUEST, ShardRequest.parser(), ShardResponse.parser());
+
   /** Reads a topic from any replica of its shard, without a quorum. The result may be stale. */
   public static final RpcMethod<LookupTopic, TopicInfo> READ_REPLICA_TOPIC =
       new RpcMethod<>(MessageType.READ_REPLICA_TOPIC, LookupTopic.parser(), TopicInfo.parser());
