@@ -43,7 +43,7 @@ measured). An exception in a shard leader's request or timer stopped the whole b
 **A shard did not answer for 60 s (seeds 542, 546 and 547).** These were blamed on concentrated voters, because they disappeared when the
 suite began to wait for the spread. That was wrong: the same run also reserved the brokers' ports. All three logs show a restart of all
 brokers, after which broker 8 was not running, and shards rightly wait for every voter after a full restart. Repeating full restarts on that
-commit reproduced the stall twice in 15 runs. Both times, an outgoing connection had taken broker 8's HTTP port. A broker binds that
+commit reproduced the stall twice in 15 runs. Both times, broker 8's HTTP port, which was in the ephemeral range, was in use. A broker binds that
 port last and exits if it cannot, but the launcher had already seen its native port and reported success. Earlier brokers were still
 being watched, which is why it was always the last one. The launcher now waits for the HTTP port and picks ports below the ephemeral range, and
 the suite reports an exited broker during every wait.

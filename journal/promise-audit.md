@@ -41,11 +41,11 @@ record must now be in the final log, and all other rules apply to its offset the
 
 | Change | Verdict |
 |---|---|
-| Readers must advance every 30 s, instead of finishing in 2 minutes. | Stricter for stalls, but it had no limit on the total time. The limit of 2 minutes is restored, and both apply. |
+| Readers must advance every 30 s, instead of finishing in 2 minutes. | Stricter for stalls, but it had no limit on the total time. The limit of 2 minutes is restored, and both apply. It then found a bug in catch-up reads. |
 | An unknown outcome is accepted on a topic that is deleted concurrently. | Too wide: it also covered creates, deletes and lookups. It now covers only appends. |
 | A reader restarts at the earliest offset after `OFFSET_OUT_OF_RANGE`. | As strict. The error still goes to the checker, and more records are read. |
 | The disk reserve is 8 MiB instead of 1 MiB. | The checks are the same, and both thresholds are still crossed. It hides that a broker accepts a reserve too small for its own startup; the default is 1 GiB. |
-| The operator repeats an exclusion, and activates a broker again after a delayed drain. | Weaker: the simulator no longer notices that an acknowledged exclusion was undone. Checks of answers are unaffected. The defect remains, and costs availability until the command is repeated. |
+| The operator repeats an exclusion, and activates a broker again after a delayed drain. | Weaker: the simulator did not notice that an acknowledged exclusion was undone. That defect is fixed, and the operator now repeats the command only for a disk that joined after it. |
 
 ## Second review of changed checks
 
@@ -57,7 +57,7 @@ A reader who had written none of them compared every other check that was change
 | Its final read had no limit on the total time. | Weaker. The limit is back: 2 minutes, or the duration of the run if that is longer, since the backlog grows with it. |
 | A missing third copy is a problem only 10 s after the seal. | As strict, because the suite requires every copy once the load stops. |
 | A Kafka acknowledgement may lack its offset. | As strict. The record must be read, and the order checks use that position. |
-| The Kafka producer with the short timeout may get `OutOfOrderSequenceException`, and may then store duplicates. | Weaker in the suite, which required no earlier failure and took any retriable error for an expiry. The audit's rule is as strict as possible. |
+| The Kafka producer with the short timeout may get `OutOfOrderSequenceException`, and may then store duplicates. | Weaker in the suite, which required no earlier failure and took any retriable error for an expiry. Both are now required, and duplicates are violations again. The broker instead refuses a renumbered batch with an unknown outcome, which is accepted only after an expiry. |
 | `GroupFaultTest` expects an unknown outcome, not a refusal, from a fenced commit. | The old expectation was wrong: the coordinator's own retry may follow a stored attempt. It still expects one code, and checks the stored offset. |
 | `GroupFailoverTest` gives each group its own name. | As strict; only the setup collided. |
 | `KafkaFailoverTest` and `ForeignClientsTest` wait between cases. | As strict. The cases are about one failure, and two of three voters are outside G6. |

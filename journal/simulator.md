@@ -51,6 +51,7 @@ None was a wrong answer or a lost record. The seeds no longer reproduce them, be
 | A range needed an unclean seal | A rolled-back broker acted on old hints, and a segment opened on two brokers that had been decommissioned. Nothing waited for gossip to catch up. | A shard leader opens no segment before it has merged the cluster's state, or on a decommissioning broker. |
 | Searches by time stalled for as long as one disk hung | A local read had no timeout, and each retry chose the same replica first. | Time out local reads, and try a replica that timed out last. |
 | A deleted segment was never reclaimed | Its retry backoff had outgrown the audit interval. Each audit cancelled the timer, and ran the check in a burst that overflowed the router's queue. | An audit resets the backoff. |
+| A catch-up reader with a small buffer advanced by one record per round trip | A read returns up to 4 KiB more than its interval. The surplus was delivered, but its offsets were still requested, one interval at a time. | Requests continue from the last delivered offset. The limit on a reader's total time finds this; it had been relaxed after a reader with the same symptom missed it. |
 | Offset queries took 3.1 to 3.6 s when a broker left (seed 112969) | After 0.6 s of silence, the client retried its lookup on a random known address, which belonged to a broker decommissioned 37 s earlier. Just after a timeout, a new connection gets 3 s, for the sake of busy survivors. | After a timeout, requests use only connections that have answered, and another connection opens every 250 ms until one does. `DepartedBrokerTest` had 4 late lookups of 60 before. Forgetting departed brokers would not help with two brokers of one failed rack. |
 
 One limit remains. An exclusion is acknowledged when one broker has stored it, and it names the disk that this broker knows. If either
@@ -65,7 +66,8 @@ of 1,420 seeds (3 were traced), and the simulated operator now repeats it.
 - A final reader that retention overtook gave up, and the unread rest counted as lost. It now restarts at the earliest offset.
 - The disk reserve (1 MiB) was smaller than the files that a broker opens at startup. It is now 8 MiB.
 - A drain request that a partition had delayed arrived after the activation. The operator now activates the broker again.
-- A reader that advanced steadily at 95 records/s missed a 2 minute limit for the whole read. Readers must now also advance every 30 s.
+- A reader that advanced steadily at 95 records/s missed a 2 minute limit for the whole read, and the limit was relaxed. That hid a
+  product bug, listed above. The limit is back, and readers must also advance every 30 s.
 
 ## Runs
 

@@ -16,6 +16,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -70,6 +71,17 @@ class CatchUpTest implements RecordHandler {
 
     assertDeliveredFrom(100);
     assertThat(cluster.readBrokerIds).containsOnly(LOCAL_BROKER_ID);
+  }
+
+  @Test
+  void doesNotReadDeliveredRecordsAgainWithTinyBuffer() {
+    var readCount = new AtomicInteger();
+    cluster.readScript = (_, _) -> readCount.incrementAndGet();
+    new ConsumerCore(cluster.client, new ConsumerConfig(1 << 10), this)
+        .assign(RANGE, StartPosition.ofOffset(0));
+
+    assertDeliveredFrom(0);
+    assertThat(readCount).hasValueLessThanOrEqualTo(BATCH_COUNT);
   }
 
   /** The indexes are in the base offset, the length, the record count and the records. */

@@ -143,10 +143,7 @@ final class CatchUpReader implements Cancellable {
             unread.brokerIds());
     intervals.add(interval);
     context.flowControl().reserveReadBytes(maxBytes);
-    requestedEndOffset = interval.endOffset;
-    if (requestedEndOffset == segment.getEndOffset()) {
-      segments.remove();
-    }
+    advanceRequestedEnd(interval.endOffset);
     requestMoreReads();
     sendRead(interval);
   }
@@ -198,9 +195,18 @@ final class CatchUpReader implements Cancellable {
         || !broker.getDatacenter().equals(context.client().getConfig().datacenter());
   }
 
+  private void advanceRequestedEnd(long offset) {
+    requestedEndOffset = offset;
+    while (!segments.isEmpty() && offset >= segments.getFirst().info().getEndOffset()) {
+      segments.remove();
+    }
+  }
+
   private void requestMoreReads() {
     if (!segments.isEmpty() && intervals.size() < PIPELINE_DEPTH) {
       context.flowControl().requestRead(this);
+    } else {
+      context.flowControl().cancelRequest(this);
     }
   }
 
@@ -279,6 +285,7 @@ final class CatchUpReader implements Cancellable {
 
   private void completeFirstInterval() {
     context.flowControl().releaseReadBytes(intervals.remove().maxBytes);
+    advanceRequestedEnd(Math.max(requestedEndOffset, assignment.getNextOffset()));
     requestMoreReads();
     if (intervals.isEmpty() && segments.isEmpty()) {
       assignment.startNextStep();
