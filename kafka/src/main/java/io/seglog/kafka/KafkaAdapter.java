@@ -18,6 +18,7 @@ import io.seglog.kafka.fetch.FetchHandler;
 import io.seglog.kafka.fetch.OffsetHandler;
 import io.seglog.kafka.group.GroupApis;
 import io.seglog.kafka.metadata.MetadataHandler;
+import io.seglog.kafka.metadata.TopicCatalog;
 import io.seglog.kafka.produce.ProduceHandler;
 import io.seglog.kafka.security.KafkaAuthenticator;
 import io.seglog.runtime.Connection;
@@ -36,21 +37,29 @@ final class KafkaAdapter {
 
   private final ApiRegistry registry = new ApiRegistry();
   private final long memoryBytes;
+  private final TopicCatalog catalog;
   private final Environment environment;
   private final Consumer<KafkaConnection> connectionInitializer;
 
-  KafkaAdapter(BrokerServices broker, RangeServices localLoop) {
+  KafkaAdapter(
+      BrokerServices broker, RangeServices localLoop, MetadataHandler.CatalogAccess sharedCatalog) {
     var context = new AdapterContext(broker, localLoop);
     new GroupApis(registry, context.getEventLoop(), broker.groups()).registerApis();
     memoryBytes = context.getSettings().getValue(KafkaSettings.MEMORY_BYTES);
     var directory = new TopicDirectory(context);
     var operations = new AdminOperations(context, directory, context.createTopicAdmin());
-    var metadata = new MetadataHandler(context, directory, new TopicCreator(operations));
+    var metadata =
+        new MetadataHandler(context, directory, new TopicCreator(operations), sharedCatalog);
+    catalog = metadata.getCatalog();
     new ProduceHandler(context, directory).registerApis(registry);
     new FetchHandler(context, directory).registerApis(registry);
     registerTopicApis(registry, operations, metadata);
     environment = context.getEnvironment();
     connectionInitializer = configureSecurity(operations, metadata);
+  }
+
+  TopicCatalog getCatalog() {
+    return catalog;
   }
 
   /** Starts serving {@code connection}, and releases {@code firstFrame}. */

@@ -2,12 +2,14 @@ package io.seglog.kafka;
 
 import io.netty.buffer.ByteBuf;
 import io.seglog.kafka.cluster.BrokerServices;
+import io.seglog.kafka.metadata.TopicCatalog;
 import io.seglog.protocol.message.Failure;
 import io.seglog.runtime.Cancellable;
 import io.seglog.runtime.Connection;
 import io.seglog.runtime.ConnectionHandler;
 import io.seglog.runtime.ConnectionLimiter;
 import io.seglog.runtime.rpc.RpcAcceptor;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -69,9 +71,17 @@ public final class KafkaListener {
   private KafkaAdapter getAdapter(int loopIndex) {
     KafkaAdapter adapter = adapters[loopIndex];
     if (adapter == null) {
-      adapter = new KafkaAdapter(broker, broker.dataLoops().get(loopIndex));
+      adapter = new KafkaAdapter(broker, broker.dataLoops().get(loopIndex), this::runOnCatalogLoop);
       adapters[loopIndex] = adapter;
     }
     return adapter;
+  }
+
+  private void runOnCatalogLoop(Consumer<TopicCatalog> task) {
+    broker
+        .dataLoops()
+        .getFirst()
+        .getEventLoop()
+        .execute(() -> task.accept(getAdapter(0).getCatalog()));
   }
 }

@@ -53,6 +53,7 @@ class KafkaSecurityTest extends SecuredClusterTest {
             "group.id",
             "alice-" + groupProtocol));
     try (var admin = Admin.create(config);
+        var observer = Admin.create(createSaslConfig("observer", PASSWORD));
         var producer = createProducer(config);
         var consumer = createConsumer(config)) {
       admin.createTopics(List.of(new NewTopic(topic, 1, (short) 3))).all().get();
@@ -66,6 +67,10 @@ class KafkaSecurityTest extends SecuredClusterTest {
           .contains(topic, "visible")
           .doesNotContain("hidden");
       assertThat(admin.listGroups().all().get()).isNotEmpty();
+      List<String> group = List.of("alice-" + groupProtocol);
+      assertThat(admin.describeConsumerGroups(group).all().get().toString()).contains(topic);
+      assertThat(observer.describeConsumerGroups(group).all().get().toString())
+          .doesNotContain(topic);
     }
     try (var admin = Admin.create(createSaslConfig("limited", PASSWORD))) {
       assertThat(admin.listGroups().all().get()).isEmpty();

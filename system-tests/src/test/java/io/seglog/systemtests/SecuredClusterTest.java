@@ -35,6 +35,7 @@ abstract class SecuredClusterTest {
         "limited",
         "allow limited all topic limited.*",
         "quota limited write.rate=64KiB read.rate=64KiB create.rate=5");
+    files.addUser("observer", "allow observer describe group alice-*");
     files.addUser("revoked", "allow revoked all topic revoked");
     cluster = new TestCluster(3, files.getBrokerSettings());
     cluster.startCluster();

@@ -7,6 +7,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.Function;
+import java.util.stream.Stream;
 import org.apache.kafka.clients.consumer.internals.ConsumerProtocol;
 import org.apache.kafka.common.message.ConsumerProtocolAssignment;
 import org.apache.kafka.common.message.JoinGroupRequestData;
@@ -17,7 +18,7 @@ import org.apache.kafka.common.utils.Utils;
  * Reads the subscriptions and assignments that classic consumers embed in their requests. They are
  * opaque to Kafka's coordinator, so a payload that does not parse is passed on unchanged.
  */
-final class ClassicPayloads {
+public final class ClassicPayloads {
   private ClassicPayloads() {}
 
   static Set<String> readSubscribedTopics(JoinGroupRequestData request) {
@@ -51,6 +52,18 @@ final class ClassicPayloads {
     return Utils.toArray(
         ConsumerProtocol.serializeAssignment(
             assignment, ConsumerProtocol.deserializeVersion(ByteBuffer.wrap(payload))));
+  }
+
+  /** Returns the topics that a member's subscription and assignment name. */
+  public static List<String> listTopics(
+      String protocolType, byte[] subscription, byte[] assignment) {
+    return Stream.concat(
+            parsePayload(subscription, ConsumerProtocol::deserializeConsumerProtocolSubscription)
+                .filter(_ -> isConsumerProtocol(protocolType))
+                .stream()
+                .flatMap(parsed -> parsed.topics().stream()),
+            readAssignment(protocolType, assignment).stream().map(TopicAssignment::getTopic))
+        .toList();
   }
 
   private static boolean isConsumerProtocol(String protocolType) {

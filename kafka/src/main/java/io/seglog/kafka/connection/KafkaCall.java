@@ -1,5 +1,6 @@
 package io.seglog.kafka.connection;
 
+import io.netty.buffer.ByteBuf;
 import org.apache.kafka.common.errors.ApiException;
 import org.apache.kafka.common.protocol.ApiMessage;
 import org.apache.kafka.common.requests.AbstractRequest;
@@ -42,9 +43,22 @@ public final class KafkaCall<R extends AbstractRequest> {
         slot, connection.encodeResponse(header.correlationId(), response, getVersion()));
   }
 
+  /** Takes ownership of an encoded response, from {@link KafkaConnection#allocateFrame}. */
+  public void sendFrame(ByteBuf frame) {
+    connection.completeCall(slot, frame);
+  }
+
   /** Fails every item of the request with the error code of {@code exception}. */
   public void sendError(ApiException exception) {
-    sendResponse(request.getErrorResponse(exception).data());
+    ApiMessage response;
+    try {
+      response = request.getErrorResponse(exception).data();
+    } catch (RuntimeException e) {
+      // The library cannot answer some requests that it decodes, such as a Produce without records.
+      closeConnection();
+      return;
+    }
+    sendResponse(response);
   }
 
   /** Fails a request whose response cannot express the failure. */

@@ -157,6 +157,10 @@ public final class KafkaConnection implements ConnectionHandler {
     updateReading();
   }
 
+  public ByteBuf allocateFrame(int sizeBytes) {
+    return connection.allocateFrame(sizeBytes);
+  }
+
   public void close() {
     connection.close();
   }

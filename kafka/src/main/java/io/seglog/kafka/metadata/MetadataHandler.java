@@ -12,6 +12,7 @@ import io.seglog.kafka.connection.KafkaSettings;
 import io.seglog.membership.Member;
 import io.seglog.membership.Membership;
 import io.seglog.metadata.admin.TopicAdmin;
+import io.seglog.protocol.Result;
 import io.seglog.protocol.message.BrokerInfo;
 import io.seglog.protocol.message.TopicInfo;
 import io.seglog.runtime.FanOut;
@@ -39,6 +40,11 @@ import org.apache.kafka.common.requests.MetadataRequest;
  * broker executes admin requests. A broker's Kafka rack is its data center.
  */
 public final class MetadataHandler {
+  /** Reaches the one catalog that a broker uses. */
+  public interface CatalogAccess {
+    void runOnCatalogLoop(Consumer<TopicCatalog> task);
+  }
+
   /**
    * Decides whether a request may get route hints. The Java client's lookups report the error of a
    * topic that has two entries, but librdkafka's do not. Those either name one topic, or come from
@@ -60,16 +66,22 @@ public final class MetadataHandler {
   private final Membership membership;
   private final TopicDescriber describer;
   private final TopicCatalog catalog;
+  private final CatalogAccess sharedCatalog;
   private final RouteHints routeHints;
   private final TopicAdmin admin;
   private final boolean autoCreatesTopics;
 
-  public MetadataHandler(AdapterContext context, TopicDirectory directory, TopicCreator creator) {
+  public MetadataHandler(
+      AdapterContext context,
+      TopicDirectory directory,
+      TopicCreator creator,
+      CatalogAccess sharedCatalog) {
+    this.sharedCatalog = sharedCatalog;
     this.context = context;
     admin = context.createTopicAdmin();
     membership = context.getMembership();
     describer = new TopicDescriber(context, directory, creator);
-    catalog = new TopicCatalog(context, directory, describer);
+    catalog = new TopicCatalog(context, directory.getShardMonitor(), describer);
     routeHints = new RouteHints(context, directory);
     autoCreatesTopics = context.getSettings().getValue(KafkaSettings.AUTO_CREATE_TOPICS);
   }
@@ -82,10 +94,15 @@ public final class MetadataHandler {
     context = shared.context;
     membership = shared.membership;
     catalog = shared.catalog;
+    sharedCatalog = shared.sharedCatalog;
     routeHints = shared.routeHints;
     autoCreatesTopics = shared.autoCreatesTopics;
     admin = operations.admin();
     describer = new TopicDescriber(context, operations.directory(), new TopicCreator(operations));
+  }
+
+  public TopicCatalog getCatalog() {
+    return catalog;
   }
 
   public void registerApis(ApiRegistry registry) {
@@ -172,43 +189,48 @@ public final class MetadataHandler {
       KafkaConnection connection = call.getConnection();
       BrokerSelection selection =
           connection.getState(BrokerSelection.class, _ -> new BrokerSelection());
-      sendMetadata(
-          call,
-          selection.selectBrokers(members, getLocalId(), connection.getClientLibrary(), entries),
-          entries);
+      call.sendResponse(
+          createResponse(
+              selection.selectBrokers(
+                  members, getLocalId(), connection.getClientLibrary(), entries),
+              entries));
     } else if (!topics.isEmpty()
         && topics.stream()
             .allMatch(topic -> topic.errorCode() == Errors.LEADER_NOT_AVAILABLE.code())) {
       call.closeConnection();
     } else {
-      sendMetadata(call, members, entries);
+      call.sendResponse(createResponse(members, entries));
     }
   }
 
   private void describeAllTopics(KafkaCall<MetadataRequest> call) {
-    catalog.describeAllTopics(result -> {
-      if (result.isSuccess()) {
-        sendMetadata(
-            call,
-            BrokerSelection.filterLiveMembers(membership.listMembers()),
-            filterTopics(call.getConnection(), result.getValue()));
-      } else {
-        // Most versions have no error field, and an empty list would mean that no topic exists.
-        call.closeConnection();
-      }
-    });
+    sharedCatalog.runOnCatalogLoop(shared ->
+        shared.describeAllTopics(
+            call.getVersion(),
+            (listing, done) ->
+                context.getEventLoop().execute(() -> sendListing(call, listing, done))));
   }
 
-  private static List<MetadataResponseTopic> filterTopics(
-      KafkaConnection connection, List<MetadataResponseTopic> topics) {
-    TopicAuthorizer authorizer = connection.getAuthorizer();
-    return authorizer == null
-        ? topics
-        : authorizer.getPrincipal().filterTopics(topics, MetadataResponseTopic::name);
+  private void sendListing(
+      KafkaCall<MetadataRequest> call, Result<List<EncodedTopic>> listing, Runnable done) {
+    if (listing.isFailure()) {
+      // Most versions have no error field, and an empty list would mean that no topic exists.
+      call.closeConnection();
+      done.run();
+      return;
+    }
+    TopicAuthorizer authorizer = call.getConnection().getAuthorizer();
+    new ListingWriter(context.getEventLoop(), call)
+        .sendResponse(
+            createResponse(BrokerSelection.filterLiveMembers(membership.listMembers()), List.of()),
+            authorizer == null
+                ? listing.getValue()
+                : authorizer.getPrincipal().filterTopics(listing.getValue(), EncodedTopic::getName),
+            done);
   }
 
-  private void sendMetadata(
-      KafkaCall<MetadataRequest> call, List<Member> brokers, List<MetadataResponseTopic> topics) {
+  private MetadataResponseData createResponse(
+      List<Member> brokers, List<MetadataResponseTopic> topics) {
     var response =
         new MetadataResponseData()
             .setClusterId(context.broker().clusterId())
@@ -235,7 +257,7 @@ public final class MetadataHandler {
                   .setErrorCode(topic.errorCode())
                   .setPartitions(topic.partitions()));
     }
-    call.sendResponse(response);
+    return response;
   }
 
   private int getLocalId() {

@@ -5,6 +5,7 @@ import io.seglog.kafka.cluster.TopicDirectory;
 import io.seglog.kafka.connection.ApiRegistry;
 import io.seglog.kafka.connection.KafkaCall;
 import io.seglog.kafka.connection.KafkaConnection;
+import io.seglog.runtime.LruCache;
 import org.apache.kafka.common.message.InitProducerIdResponseData;
 import org.apache.kafka.common.protocol.ApiKeys;
 import org.apache.kafka.common.protocol.Errors;
@@ -12,7 +13,23 @@ import org.apache.kafka.common.requests.InitProducerIdRequest;
 import org.apache.kafka.common.requests.ProduceRequest;
 
 /** Serves the APIs of producers on one loop. */
-public record ProduceHandler(AdapterContext context, TopicDirectory directory) {
+public final class ProduceHandler {
+  private static final int BYTES_PER_OUTCOMES = 256;
+
+  private final AdapterContext context;
+  private final TopicDirectory directory;
+
+  /** An eviction costs its producer at most a retry, a new epoch or a failed batch. */
+  private final LruCache<ProduceResponder.OutcomesKey, ReportedOutcomes> outcomesByKey;
+
+  private long sessionCount;
+
+  public ProduceHandler(AdapterContext context, TopicDirectory directory) {
+    this.context = context;
+    this.directory = directory;
+    outcomesByKey = new LruCache<>(context.getLoopMemoryBytes() / 8, _ -> BYTES_PER_OUTCOMES);
+  }
+
   public void registerApis(ApiRegistry registry) {
     registry.registerApi(
         ApiKeys.PRODUCE,
@@ -27,7 +44,11 @@ public record ProduceHandler(AdapterContext context, TopicDirectory directory) {
   }
 
   private ProduceSession createSession(KafkaConnection connection) {
-    return new ProduceSession(context, directory, connection);
+    return new ProduceSession(
+        context,
+        directory,
+        connection,
+        new ProduceResponder(context, directory, outcomesByKey, sessionCount++));
   }
 
   /** Ids are random, so a new producer depends on no shard. */

@@ -24,18 +24,24 @@ import org.apache.kafka.common.requests.ProduceResponse;
 final class ProduceResponder {
   private static final int FIRST_LEADER_HINT_VERSION = 10;
 
-  /** An evicted partition costs its producer at most a new epoch or a failed batch. */
-  private static final int MAX_TRACKED_PARTITION_COUNT = 256;
+  /** Identifies a partition of one connection. */
+  record OutcomesKey(long connectionNumber, RangeId rangeId) {}
 
   private final AdapterContext context;
   private final TopicDirectory directory;
   private final LongAdder possibleDuplicateCount;
   private final ArrayDeque<PendingProduce> produces = new ArrayDeque<>();
-  private final LruCache<RangeId, ReportedOutcomes> outcomesByRange =
-      new LruCache<>(MAX_TRACKED_PARTITION_COUNT, _ -> 1);
+  private final LruCache<OutcomesKey, ReportedOutcomes> outcomesByKey;
+  private final long connectionNumber;
   private boolean progressCheckScheduled;
 
-  ProduceResponder(AdapterContext context, TopicDirectory directory) {
+  ProduceResponder(
+      AdapterContext context,
+      TopicDirectory directory,
+      LruCache<OutcomesKey, ReportedOutcomes> outcomesByKey,
+      long connectionNumber) {
+    this.outcomesByKey = outcomesByKey;
+    this.connectionNumber = connectionNumber;
     this.context = context;
     this.directory = directory;
     possibleDuplicateCount =
@@ -52,10 +58,11 @@ final class ProduceResponder {
   }
 
   ReportedOutcomes getOutcomes(RangeId rangeId) {
-    ReportedOutcomes outcomes = outcomesByRange.findValue(rangeId);
+    var key = new OutcomesKey(connectionNumber, rangeId);
+    ReportedOutcomes outcomes = outcomesByKey.findValue(key);
     if (outcomes == null) {
       outcomes = new ReportedOutcomes();
-      outcomesByRange.putValue(rangeId, outcomes);
+      outcomesByKey.putValue(key, outcomes);
     }
     return outcomes;
   }

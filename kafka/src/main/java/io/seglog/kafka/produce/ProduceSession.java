@@ -41,13 +41,17 @@ final class ProduceSession {
 
   private final ProduceResponder responder;
 
-  ProduceSession(AdapterContext context, TopicDirectory directory, KafkaConnection connection) {
+  ProduceSession(
+      AdapterContext context,
+      TopicDirectory directory,
+      KafkaConnection connection,
+      ProduceResponder responder) {
     this.context = context;
     this.directory = directory.restrictAccess(connection, Permission.WRITE);
     this.connection = connection;
     startNanos = context.getNanoTime();
     validator = new AppendValidator(context.getEnvironment().clock());
-    responder = new ProduceResponder(context, this.directory);
+    this.responder = responder;
     invalidBatchCount =
         context.registerCounter(
             "kafka_invalid_batches", "Batches from Kafka producers that failed validation.");

@@ -1,5 +1,6 @@
 package io.seglog.kafka.security;
 
+import io.seglog.groups.coordinator.ClassicPayloads;
 import io.seglog.kafka.connection.CallGuard;
 import io.seglog.kafka.connection.KafkaCall;
 import io.seglog.security.Principal;
@@ -11,6 +12,7 @@ import java.util.stream.Stream;
 import org.apache.kafka.common.message.AlterConfigsRequestData;
 import org.apache.kafka.common.message.ApiVersionsRequestData;
 import org.apache.kafka.common.message.ConsumerGroupDescribeRequestData;
+import org.apache.kafka.common.message.ConsumerGroupDescribeResponseData;
 import org.apache.kafka.common.message.ConsumerGroupHeartbeatRequestData;
 import org.apache.kafka.common.message.CreatePartitionsRequestData;
 import org.apache.kafka.common.message.CreateTopicsRequestData;
@@ -20,6 +22,7 @@ import org.apache.kafka.common.message.DeleteTopicsRequestData;
 import org.apache.kafka.common.message.DescribeClusterRequestData;
 import org.apache.kafka.common.message.DescribeConfigsRequestData;
 import org.apache.kafka.common.message.DescribeGroupsRequestData;
+import org.apache.kafka.common.message.DescribeGroupsResponseData;
 import org.apache.kafka.common.message.DescribeTopicPartitionsRequestData;
 import org.apache.kafka.common.message.FetchRequestData;
 import org.apache.kafka.common.message.FindCoordinatorRequestData;
@@ -70,6 +73,10 @@ record RequestAuthorizer(TopicAuthorizer topics) implements CallGuard {
                       .getPrincipal()
                       .isAllowed(Permission.DESCRIBE, ResourceKind.GROUP, group.groupId()))
               .toList());
+    } else if (response instanceof DescribeGroupsResponseData descriptions) {
+      descriptions.groups().forEach(this::hideTopicsOfClassicGroup);
+    } else if (response instanceof ConsumerGroupDescribeResponseData descriptions) {
+      descriptions.groups().forEach(group -> group.members().forEach(this::hideTopicsOfMember));
     } else if (response instanceof OffsetFetchResponseData offsets) {
       Principal principal = topics.getPrincipal();
       offsets.setTopics(principal.filterTopics(offsets.topics(), topic -> topic.name()));
@@ -77,6 +84,28 @@ record RequestAuthorizer(TopicAuthorizer topics) implements CallGuard {
           .groups()
           .forEach(group ->
               group.setTopics(principal.filterTopics(group.topics(), topic -> topic.name())));
+    }
+  }
+
+  /** Removes whole payloads, because an assignor's user data repeats the topic names. */
+  private void hideTopicsOfClassicGroup(DescribeGroupsResponseData.DescribedGroup group) {
+    for (var member : group.members()) {
+      List<String> names =
+          ClassicPayloads.listTopics(
+              group.protocolType(), member.memberMetadata(), member.memberAssignment());
+      if (topics.getPrincipal().filterTopics(names, name -> name).size() < names.size()) {
+        member.setMemberMetadata(new byte[0]).setMemberAssignment(new byte[0]);
+      }
+    }
+  }
+
+  private void hideTopicsOfMember(ConsumerGroupDescribeResponseData.Member member) {
+    Principal principal = topics.getPrincipal();
+    member.setSubscribedTopicNames(
+        principal.filterTopics(member.subscribedTopicNames(), name -> name));
+    for (var assignment : List.of(member.assignment(), member.targetAssignment())) {
+      assignment.setTopicPartitions(
+          principal.filterTopics(assignment.topicPartitions(), topic -> topic.topicName()));
     }
   }
 

@@ -26,6 +26,7 @@ import io.seglog.runtime.config.Settings;
 import io.seglog.runtime.simulated.SimulatedMachine;
 import io.seglog.runtime.simulated.Simulator;
 import io.seglog.server.ControlLoop;
+import io.seglog.simulation.SimulatedKafkaClient;
 import io.seglog.simulation.cluster.ClusterProfile;
 import io.seglog.simulation.cluster.Sampler;
 import io.seglog.simulation.cluster.SimulatedBroker;
@@ -181,6 +182,8 @@ final class GroupCluster {
   /** Returns the control loop of a running broker. */
   ControlLoop getControlLoop() {
     return brokers.getBrokers().stream()
+        .filter(broker ->
+            broker.getMachine().isProcessRunning() && !broker.getMachine().getProcess().isPaused())
         .flatMap(broker -> broker.findInstance().stream())
         .findFirst()
         .orElseThrow()
@@ -192,6 +195,11 @@ final class GroupCluster {
         .findBroker(
             getControlLoop().groups().getLocator().findCoordinator(GROUP).getValue().getBrokerId())
         .orElseThrow();
+  }
+
+  SimulatedKafkaClient connectKafkaClient() {
+    return new SimulatedKafkaClient(
+        brokers, client.getEnvironment(), getCoordinator(), SimulatedKafkaClient.JAVA);
   }
 
   long getCoordinatorMetric(String name) {

@@ -1,0 +1,103 @@
+package io.seglog.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufUtil;
+import io.seglog.protocol.message.BrokerInfo;
+import io.seglog.protocol.message.Failure;
+import io.seglog.runtime.Address;
+import io.seglog.runtime.Connection;
+import io.seglog.runtime.ConnectionHandler;
+import io.seglog.runtime.Environment;
+import io.seglog.runtime.simulated.Simulator;
+import io.seglog.simulation.cluster.SimulatedBroker;
+import io.seglog.simulation.cluster.SimulatedCluster;
+import java.nio.ByteBuffer;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.Optional;
+import java.util.Queue;
+import org.apache.kafka.common.message.ApiVersionsRequestData;
+import org.apache.kafka.common.protocol.ApiKeys;
+import org.apache.kafka.common.protocol.ApiMessage;
+import org.apache.kafka.common.protocol.MessageUtil;
+import org.apache.kafka.common.requests.AbstractResponse;
+import org.apache.kafka.common.requests.RequestHeader;
+
+/** One simulated connection that sends exactly the Kafka requests that a test supplies. */
+public final class SimulatedKafkaClient implements ConnectionHandler {
+  public static final String JAVA = "apache-kafka-java";
+
+  private final Simulator simulator;
+  private final Connection connection;
+  private final Queue<RequestHeader> pendingHeaders = new ArrayDeque<>();
+  private final Queue<ApiMessage> responses = new ArrayDeque<>();
+  private int nextCorrelationId;
+  private boolean closed;
+
+  public SimulatedKafkaClient(
+      SimulatedCluster cluster,
+      Environment environment,
+      SimulatedBroker broker,
+      String softwareName) {
+    simulator = cluster.getSimulator();
+    BrokerInfo info = broker.findInstance().orElseThrow().context().info();
+    connection =
+        environment.network().connect(new Address(info.getHost(), info.getKafkaPort()), this);
+    callApi(
+        new ApiVersionsRequestData()
+            .setClientSoftwareName(softwareName)
+            .setClientSoftwareVersion("1"),
+        3);
+  }
+
+  public ApiMessage callApi(ApiMessage request, int version) {
+    sendRequest(request, version);
+    return awaitResponse().orElseThrow();
+  }
+
+  public void sendRequest(ApiMessage request, int version) {
+    sendBody(
+        ApiKeys.forId(request.apiKey()),
+        (short) version,
+        MessageUtil.toByteBufferAccessor(request, (short) version).buffer());
+  }
+
+  public void sendBody(ApiKeys key, short version, ByteBuffer body) {
+    var header = new RequestHeader(key, version, "test", nextCorrelationId++);
+    pendingHeaders.add(header);
+    connection.sendFrame(
+        connection
+            .allocateFrame(0)
+            .writeBytes(
+                MessageUtil.toByteBufferAccessor(header.data(), header.headerVersion()).buffer())
+            .writeBytes(body));
+  }
+
+  /** Returns the next response, or nothing if the broker has closed the connection. */
+  public Optional<ApiMessage> awaitResponse() {
+    simulator.runUntil(() -> closed || hasResponse(), Duration.ofMinutes(1));
+    return Optional.ofNullable(responses.poll());
+  }
+
+  public boolean hasResponse() {
+    return !responses.isEmpty();
+  }
+
+  public void close() {
+    connection.close();
+  }
+
+  @Override
+  public void onFrame(ByteBuf frame) {
+    ByteBuffer bytes = ByteBuffer.wrap(ByteBufUtil.getBytes(frame));
+    responses.add(AbstractResponse.parseResponse(bytes, pendingHeaders.remove()).data());
+    assertThat(bytes.remaining()).as("bytes after the response").isZero();
+  }
+
+  @Override
+  public void onClose(Failure cause) {
+    closed = true;
+  }
+}
