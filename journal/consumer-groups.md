@@ -50,7 +50,7 @@ automatic commits:
 The second mutation first passed. The test let the coordinator be one of the killed brokers or not, by chance, and a member that loses its
 coordinator skips that commit. The test now runs both cases for each protocol.
 
-**Unsolved: librdkafka.** Metadata says `LEADER_NOT_AVAILABLE`, but in classic groups librdkafka reports "Unknown topic or partition" to the
+**librdkafka, first attempts** (solved later: [kafka-shard-outages.md](kafka-shard-outages.md)). Metadata says `LEADER_NOT_AVAILABLE`, but in classic groups librdkafka reports "Unknown topic or partition" to the
 application, and `kcat` 1.7.1 exits on that. With confluent-kafka 2.14.1, running members kept consuming and committing the healthy
 topic. A classic member that started during the outage did not join until the shard returned: its debug log shows a metadata
 request about every 30 ms, in the state `wait-metadata`. KIP-848 members joined during the outage. In one of three runs, their group had read only
@@ -72,6 +72,30 @@ topic only on connections that have used a group API was not tried: a lag monito
 that the topic has no partitions. The source also shows a remedy in the client: a pattern subscription needs only a recent listing. With one,
 both versions read the healthy topic after 4 to 5 s and reported no error. They read the recovered topic within the 60 s run with a 10 s
 metadata refresh interval, but not with the default.
+
+## Changes from outside a group
+
+Two defects followed from the coordinator being soft state.
+
+**A group looked empty after a move,** so a reset was accepted while members were still running.
+
+| Option | Assessment |
+|---|---|
+| Refuse for a session timeout after any membership change | Not built. It needs no stored state, but stops every consumer with manual assignment for 45 s after each broker failure or start. |
+| Store the members | Not built. A group has no shard of its own (G4), and each join would write to all its topics. |
+| Store one bit per group and topic | Chosen. It is written when a group gets its first member or loses its last. A new coordinator that finds it set waits 45 s. |
+
+The bit is written just after the join, not before the assignment. If the coordinator fails in between, the member is fenced and has committed
+nothing, which equals a reset before its join. The cost: if members and coordinator stopped together, even a much later reset waits 45 s.
+
+**A timed-out commit could overwrite a later one,** for example from the socket of a paused coordinator. Such a commit has no member epoch, so it
+needs a lower bound of its send time. Wall clocks were rejected, because one wrong clock would block all other writers. A ticket is instead a
+reading of the coordinator's monotonic clock: a native client asks for one, and a Kafka connection has its start time, since clients reconnect after a
+timeout. Tickets of different coordinators are not comparable, so after a change of coordinator all tickets older than the new epoch are refused.
+
+A retriable error would not do for Kafka: the next pipelined commit on the abandoned connection would look like the retry. The broker closes the
+connection instead. By its source, librdkafka's admin client fails on a disconnect, and it would meet one at every first reset after a move. The first
+commit of a connection is therefore checked only for the Java client. `ExternalCommitTest` covers both defects in the simulator.
 
 ## At least once in the native consumer
 

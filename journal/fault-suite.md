@@ -32,7 +32,7 @@ measured). An exception in a shard leader's request or timer stopped the whole b
 
 | Report | Finding | Change |
 |---|---|---|
-| Two duplicate Kafka records, each after killing all brokers | Reproduced with a 400 ms delivery timeout and client logs: after an expiry, the Java client gave a timed-out batch a new epoch and sequence 0, and three records of that partition appeared twice. The two original runs had no client logs, so their producer is unknown. | Permitted for the short-timeout Kafka producer after its first expiry on a partition. This check is weaker than before: it would miss a broker's deduplication bug there. The other Kafka producer and all native ones stay strict. |
+| Two duplicate Kafka records, each after killing all brokers | Reproduced with a 400 ms delivery timeout and client logs: after an expiry, the Java client gave a timed-out batch a new epoch and sequence 0, and three records of that partition appeared twice. The two original runs had no client logs, so their producer is unknown. | At first permitted for the short-timeout producer, which weakened the check. The broker now [refuses such a batch](kafka-producer-epochs.md), and the check is strict again. |
 | Kafka acknowledgements with offset -1 | `DUPLICATE_SEQUENCE_NUMBER` for a retry older than five batches. | The record must be read instead. |
 | `OutOfOrderSequenceException` | Seen on the producer whose records expire, and expiry leaves a sequence gap. | An unknown outcome, for that producer only. |
 | A range, and in another run four shards, stalled for a whole data center outage | Another data center had failed seconds earlier. Replicas and voters had not yet spread again, though the cluster reported no problem. | At first the suite waited for the spread, which hid the defect. It is fixed ([datacenter-outages.md](datacenter-outages.md)), and the suite waits only for `cluster status`. |

@@ -55,13 +55,16 @@ the first segment, the answer is now that segment's base offset.
   batch reaching the new leader before the retry of an earlier one: the clients retried, none changed its epoch, and
   verification found no duplicate or gap.
 
+Renumbered batches and recreated topics are in [kafka-producer-epochs.md](kafka-producer-epochs.md).
+
 ## Dead shards
 
 A fixed short lookup timeout would fail requests during every shard election, and a long one would stall all topics of a
-connection while one shard is down. Each loop waits 1.5 s once, remembers the shard, and then waits 25 ms. The real request
-keeps running, so that a slow answer clears the mark.
+connection while one shard is down. Each loop waits 1.5 s once and remembers the shard. At first, later requests waited 25 to 50 ms.
+But a client repeats such requests for the whole outage, and each delays the responses behind it. They now fail at once, while one
+probe per shard waits for the recovery. What Metadata says meanwhile is in [kafka-shard-outages.md](kafka-shard-outages.md).
 
-An append that is merely slow must not time out, because a producer without idempotence would store it twice. After 200 ms
+An append that is merely slow must not time out, because a producer without idempotence would store it twice. After 100 to 200 ms
 the adapter probes the shard, and fails the append only if the shard does not answer.
 
 ## Metadata
