@@ -12,6 +12,11 @@ import org.jspecify.annotations.Nullable;
 public interface Membership {
   Member getLocalMember();
 
+  /** Returns whether this broker has reached its limit on the state that clients create. */
+  default boolean isMemoryExhausted() {
+    return getLocalMember().load().getMemoryExhausted();
+  }
+
   /** Returns the newest known incarnation of a broker, dead or alive. */
   @Nullable Member findMember(int brokerId);
 

@@ -7,6 +7,7 @@ import java.util.LinkedHashSet;
 import java.util.SequencedSet;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.LongAdder;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -17,15 +18,21 @@ import org.jspecify.annotations.Nullable;
 public final class ConnectionLimiter {
   private static final int MIN_HANDSHAKE_RESERVE = 64;
   private static final int HANDSHAKE_RESERVE_DIVISOR = 8;
+  private static final int EXHAUSTED_LIMIT_DIVISOR = 4;
   private static final int RETRY_DELAY_MILLIS = 1000;
 
   private final int maxClientCount;
+  private final BooleanSupplier isMemoryExhausted;
   private final long maxTotalCount;
   private final SequencedSet<Connection> handshakes = new LinkedHashSet<>();
   private final AtomicInteger clientCount = new AtomicInteger();
   private final LongAdder refusalCount;
 
-  public ConnectionLimiter(int maxClientCount, Metrics metrics) {
+  /** While {@code isMemoryExhausted} holds, the limit is a quarter of {@code maxClientCount}. */
+  public ConnectionLimiter(int maxClientCount, BooleanSupplier isMemoryExhausted, Metrics metrics) {
+    metrics.registerGauge(
+        "client_connections", "Client connections of both protocols.", clientCount::get);
+    this.isMemoryExhausted = isMemoryExhausted;
     this.maxClientCount = maxClientCount;
     maxTotalCount =
         (long) maxClientCount
@@ -50,13 +57,19 @@ public final class ConnectionLimiter {
 
   /** Counts a client until {@link #releaseClient}, or returns why it is refused. */
   public @Nullable Failure admitClient() {
-    if (clientCount.get() < maxClientCount) {
+    int limit =
+        isMemoryExhausted.getAsBoolean()
+            ? Math.ceilDiv(maxClientCount, EXHAUSTED_LIMIT_DIVISOR)
+            : maxClientCount;
+    if (clientCount.get() < limit) {
       clientCount.incrementAndGet();
       return null;
     }
     refusalCount.increment();
     return Failures.createOverloaded(
-        "the broker has reached connections.max=" + maxClientCount, RETRY_DELAY_MILLIS);
+        "the broker has reached its limit of %d client connections, which follows from connections.max and state.bytes"
+            .formatted(limit),
+        RETRY_DELAY_MILLIS);
   }
 
   public void releaseClient() {

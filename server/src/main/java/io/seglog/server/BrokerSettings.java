@@ -62,6 +62,13 @@ public final class BrokerSettings {
           "Event loops for appends and reads; 0 derives it from cores. Fixed when the data"
               + " directory is formatted.");
 
+  public static final Setting<Long> STATE_BYTES =
+      Setting.ofBytes(
+          "state.bytes",
+          "64GiB",
+          "1KiB",
+          "Estimated heap of all topics, segments, ranges, producers, groups and connections, above"
+              + " which new ones are refused. The default is lowered to two thirds of the heap.");
   public static final Setting<Integer> MAX_CONNECTIONS =
       Setting.ofInteger(
           "connections.max",
@@ -95,6 +102,7 @@ public final class BrokerSettings {
           SEEDS,
           CORE_COUNT,
           DATA_LOOP_COUNT,
+          STATE_BYTES,
           MAX_CONNECTIONS,
           MAX_SUBSCRIPTIONS);
 

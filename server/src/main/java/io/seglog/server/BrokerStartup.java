@@ -110,7 +110,9 @@ final class BrokerStartup {
     broker.dataLoops().forEach(dataLoop -> nodesByService.add(dataLoop.context().rpc()));
     var limiter =
         new ConnectionLimiter(
-            settings.getValue(BrokerSettings.MAX_CONNECTIONS), controlEnvironment.metrics());
+            settings.getValue(BrokerSettings.MAX_CONNECTIONS),
+            broker.controlLoop().membership()::isMemoryExhausted,
+            controlEnvironment.metrics());
     var acceptor =
         new RpcAcceptor(
             controlEnvironment.eventLoop(),

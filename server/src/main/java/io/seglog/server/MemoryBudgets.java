@@ -59,6 +59,7 @@ final class MemoryBudgets {
       result = limitDefault(result, budget.setting, limitBytes);
     }
     result = StorageSettings.resolveReservedBytes(result, BrokerConfig.getDataLoopCount(settings));
+    result = limitDefault(result, BrokerSettings.STATE_BYTES, maxHeapBytes / 3 * 2);
     int connectionSizeBytes =
         settings.getValue(SecuritySettings.DIRECTORY).isEmpty()
             ? CONNECTION_SIZE_BYTES

@@ -41,10 +41,7 @@ class ClientLimitsTest {
   @Test
   void refusesClientAboveTheConnectionLimitUntilAnotherCloses() throws IOException {
     try (EmbeddedCluster cluster = startCluster(BrokerSettings.MAX_CONNECTIONS, 1);
-        var refusedClient =
-            SeglogClient.connect(
-                ClientConfig.of(cluster.getAddress(0).toString())
-                    .withTimeout(Duration.ofSeconds(1)))) {
+        var refusedClient = SeglogClient.connect(createShortTimeoutConfig(cluster))) {
       try (SeglogClient firstClient = cluster.createClient()) {
         firstClient.getAdmin().describeCluster().join();
 
@@ -88,13 +85,40 @@ class ClientLimitsTest {
     }
   }
 
+  @Test
+  void refusesNewTopicOnceStateOfOtherKindsHasFilledTheSharedBudget() throws Exception {
+    try (EmbeddedCluster cluster = startCluster(BrokerSettings.STATE_BYTES, 200_000);
+        SeglogClient client = cluster.createClient();
+        var lateClient = SeglogClient.connect(createShortTimeoutConfig(cluster))) {
+      client.getAdmin().createTopic("t", 600, Map.of()).join();
+      Consumer consumer = client.createConsumer();
+      for (int index = 0; index < 600; index++) {
+        consumer.assign(new TopicRange("t", index), StartPosition.EARLIEST);
+      }
+      while (!client.getAdmin().describeCluster().join().getBrokersList().stream()
+          .allMatch(broker -> broker.getLoad().getMemoryExhausted())) {
+        Thread.sleep(100);
+      }
+
+      assertThatThrownBy(lateClient.getAdmin().createTopic("late", 1, Map.of())::join)
+          .hasCauseInstanceOf(SeglogException.class);
+      assertThat(client.getAdmin().listTopics("").join().topics()).hasSize(1);
+      client.createProducer().send(ProducerRecord.of("t", null, new byte[1])).join();
+      assertThat(consumer.poll(LONG_TIMEOUT)).hasSize(1);
+    }
+  }
+
+  private static ClientConfig createShortTimeoutConfig(EmbeddedCluster cluster) {
+    return ClientConfig.of(cluster.getAddress(0).toString()).withTimeout(Duration.ofSeconds(1));
+  }
+
   private static Consumer subscribeConsumer(SeglogClient client) {
     Consumer consumer = client.createConsumer();
     consumer.assign(new TopicRange("t", 0), StartPosition.EARLIEST);
     return consumer;
   }
 
-  private EmbeddedCluster startCluster(Setting<Integer> setting, int value) throws IOException {
+  private EmbeddedCluster startCluster(Setting<?> setting, int value) throws IOException {
     return new EmbeddedCluster(directory, settings -> settings.withValue(setting, value));
   }
 }

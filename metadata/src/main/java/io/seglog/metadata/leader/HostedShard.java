@@ -94,6 +94,10 @@ final class HostedShard implements ShardApplication<List<Result<Reply>>> {
     }
   }
 
+  long estimateStateBytes() {
+    return ShardCapacity.estimateStateBytes(state.getTopics()) + state.getOffsetBytes();
+  }
+
   boolean ownsHash(int nameHash) {
     ShardInfo shard = group.getShardInfo();
     return nameHash >= shard.getFirstHash() && nameHash <= shard.getLastHash();

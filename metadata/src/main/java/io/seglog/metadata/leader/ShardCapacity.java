@@ -29,6 +29,13 @@ final class ShardCapacity {
     this.hostedShardCount = hostedShardCount;
   }
 
+  /** Returns the heap of the topics with their ranges, segments and producer state. */
+  static long estimateStateBytes(TopicTable topics) {
+    return computeTopicBytes(topics)
+        + topics.getRangeCount() * RANGE_SIZE_BYTES
+        + topics.getRangeMemory().getTotalBytes();
+  }
+
   long computeMaxRangeCount(TopicTable topics) {
     long freeBytes =
         computeShareBytes() - computeTopicBytes(topics) - topics.getRangeMemory().getSegmentBytes();
@@ -41,7 +48,7 @@ final class ShardCapacity {
    */
   long computeRangeBudgetBytes(TopicTable topics) {
     long shareBytes = computeShareBytes();
-    long usedBytes = computeTopicBytes(topics) + topics.getRangeCount() * RANGE_SIZE_BYTES;
+    long usedBytes = estimateStateBytes(topics) - topics.getRangeMemory().getTotalBytes();
     return shareBytes / 4 + Math.max(0, shareBytes - usedBytes);
   }
 

@@ -31,6 +31,8 @@ final class ShardLeader {
   static final Failure NOT_LEADER =
       Failures.create(ErrorCode.NOT_LEADER, "the broker does not lead the shard");
 
+  private static final int MEMORY_RETRY_DELAY_MILLIS = 1000;
+
   private final ShardContext context;
   private final ShardGroup<List<Result<Reply>>> group;
   private final CommandProposer proposer;
@@ -150,6 +152,12 @@ final class ShardLeader {
     command.addAllConfigChanges(TopicConfigs.normalizeEntries(config));
     if (rangeCount == 0) {
       return Result.ofValue(command);
+    }
+    if (context.membership().isMemoryExhausted()) {
+      return Result.ofFailure(
+          Failures.createOverloaded(
+              "the leader of the topic's shard has reached state.bytes",
+              MEMORY_RETRY_DELAY_MILLIS));
     }
     List<Integer> leaderIds = assigner.selectLeaders(rangeCount, List.of());
     return leaderIds.isEmpty()

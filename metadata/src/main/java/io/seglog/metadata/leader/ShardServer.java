@@ -33,6 +33,12 @@ public final class ShardServer implements ShardApplication.Factory<List<Result<R
     rpc.registerMethod(
         Operations.READ_REPLICA_TOPIC,
         call -> call.sendResult(readReplicaTopic(call.getRequest())));
+    rpc.getEnvironment()
+        .metrics()
+        .registerGauge(
+            "shard_state_bytes",
+            "Estimated heap of the hosted shards.",
+            () -> shardsById.values().stream().mapToLong(HostedShard::estimateStateBytes).sum());
     membership.addListener(
         context.getEventLoop(),
         _ -> List.copyOf(shardsById.values()).forEach(HostedShard::onMemberChange));

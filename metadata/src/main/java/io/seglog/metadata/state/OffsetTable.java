@@ -49,6 +49,10 @@ final class OffsetTable {
     lastEpoch = record.getLastGroupEpoch();
   }
 
+  long getSizeBytes() {
+    return sizeBytes;
+  }
+
   void writeTo(ShardRecord.Builder record) {
     record.setLastGroupEpoch(lastEpoch).setGroupCount(entriesInGroupOrder.size());
   }

@@ -66,6 +66,10 @@ public final class ShardState {
     return topics;
   }
 
+  public long getOffsetBytes() {
+    return offsets.getSizeBytes();
+  }
+
   /** Applies the commands in order, and returns the result of each. */
   public List<Result<Reply>> applyBatch(CommandBatch batch, ShardListener listener) {
     if (batch.getVersion() < 1 || batch.getVersion() > COMMAND_VERSION) {

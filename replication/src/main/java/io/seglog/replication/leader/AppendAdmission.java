@@ -1,5 +1,6 @@
 package io.seglog.replication.leader;
 
+import io.seglog.membership.Membership;
 import io.seglog.protocol.BatchView;
 import io.seglog.protocol.Failures;
 import io.seglog.protocol.message.ErrorCode;
@@ -27,6 +28,10 @@ final class AppendAdmission {
   /** A stored replica takes about 400 bytes, so at this limit replicas add 40% to range state. */
   private static final int MAX_SEGMENTS_PER_RANGE = 4;
 
+  /** A broker at {@code state.bytes} still admits this fraction of its ranges and producers. */
+  private static final int RESERVE_DIVISOR = 16;
+
+  private final Membership membership;
   private final SegmentStore store;
   private final WritePipeline pipeline;
   private final long maxRangeCount;
@@ -39,6 +44,15 @@ final class AppendAdmission {
   AppendAdmission(PeerContext context, WritePipeline pipeline) {
     this.pipeline = pipeline;
     store = context.loop().store();
+    membership = context.loop().membership();
+    context
+        .loop()
+        .environment()
+        .metrics()
+        .registerGauge(
+            "replication_producers",
+            "Pairs of producer and active segment that this broker leads.",
+            () -> producerCount);
     maxRangeCount =
         context.loop().settings().getValue(ReplicationSettings.RANGE_STATE_BYTES)
             / context.loop().loopCount()
@@ -89,12 +103,12 @@ final class AppendAdmission {
 
   /** Returns why a client may not add a range to {@code rangeCount} loaded ones, or null. */
   @Nullable Failure admitRange(int rangeCount) {
-    if (rangeCount < maxRangeCount) {
+    if (!isAtLimit(rangeCount, maxRangeCount)) {
       return null;
     }
     overloadCount.increment();
     return Failures.createOverloaded(
-        "the leader has rangeCount=%d in use, the limit of replication.range.state.bytes"
+        "the leader has rangeCount=%d in use, the limit of replication.range.state.bytes or state.bytes"
             .formatted(rangeCount),
         CAPACITY_RETRY_DELAY_MILLIS);
   }
@@ -115,12 +129,17 @@ final class AppendAdmission {
 
   /** Returns whether a new producer of this range would be refused. */
   boolean isAtProducerLimit(ProducerTable producers) {
-    return producerCount >= maxProducerCount || producers.isFull();
+    return isAtLimit(producerCount, maxProducerCount) || producers.isFull();
   }
 
   /** Corrects the count of entries in all tables, which otherwise only grows. */
   void setProducerCount(long producerCount) {
     this.producerCount = producerCount;
+  }
+
+  private boolean isAtLimit(long count, long maxCount) {
+    return count >= maxCount
+        || (count > maxCount / RESERVE_DIVISOR && membership.isMemoryExhausted());
   }
 
   private @Nullable Failure admitProducer(ProducerTable producers) {

@@ -41,7 +41,7 @@ public final class RpcAcceptor {
         clusterId,
         nodesByService,
         _ -> PeerAuthenticator.NONE,
-        new ConnectionLimiter(Integer.MAX_VALUE, new Metrics()));
+        new ConnectionLimiter(Integer.MAX_VALUE, () -> false, new Metrics()));
   }
 
   /** {@code authenticatorFactory} is called at the first frame of each connection. */

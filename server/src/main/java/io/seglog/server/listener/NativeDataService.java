@@ -39,6 +39,13 @@ public final class NativeDataService {
                 context.settings().getValue(BrokerSettings.MAX_SUBSCRIPTIONS), context.loopCount()),
             pushExecutor);
     context
+        .environment()
+        .metrics()
+        .registerGauge(
+            "native_subscriptions",
+            "Subscriptions of native consumers.",
+            subscriptionBudget::getSubscriptionCount);
+    context
         .rpc()
         .registerMessage(
             MessageType.APPEND,

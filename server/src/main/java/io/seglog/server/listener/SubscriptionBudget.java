@@ -9,24 +9,29 @@ final class SubscriptionBudget {
   private static final long MAX_WAITING_BYTES = 8 << 20;
 
   private final CoalescedTask roundTask;
-  private int freeSubscriptionCount;
+  private final int maxSubscriptionCount;
+  private int subscriptionCount;
   private long waitingBytes;
 
   SubscriptionBudget(int maxSubscriptionCount, Executor pushExecutor) {
-    freeSubscriptionCount = maxSubscriptionCount;
+    this.maxSubscriptionCount = maxSubscriptionCount;
     roundTask = new CoalescedTask(pushExecutor, () -> waitingBytes = 0);
   }
 
+  int getSubscriptionCount() {
+    return subscriptionCount;
+  }
+
   boolean tryAddSubscription() {
-    if (freeSubscriptionCount == 0) {
+    if (subscriptionCount == maxSubscriptionCount) {
       return false;
     }
-    freeSubscriptionCount--;
+    subscriptionCount++;
     return true;
   }
 
   void removeSubscription() {
-    freeSubscriptionCount++;
+    subscriptionCount--;
   }
 
   /**

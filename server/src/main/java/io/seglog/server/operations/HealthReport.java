@@ -136,6 +136,10 @@ final class HealthReport {
         "brokers with a nearly full, hung or failed disk: ",
         "run: seglog broker status ID; then free space, or replace the disk and restart the"
             + " broker");
+    addBrokerProblem(
+        member -> !member.isDead() && member.load().getMemoryExhausted(),
+        "brokers that have reached state.bytes: ",
+        "delete topics, raise the heap size, or add brokers");
     return health.addAllUnavailableShardIds(unavailableShardIds).build();
   }
 

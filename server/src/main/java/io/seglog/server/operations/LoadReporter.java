@@ -23,6 +23,7 @@ final class LoadReporter {
   private final SmoothedRate leaderRate = new SmoothedRate();
   private final SmoothedRate followerRate = new SmoothedRate();
   private final StarvationDetector starvation;
+  private final StateMemory stateMemory;
   private long lastSampleNanos;
   private long storageDownNanos;
 
@@ -31,6 +32,10 @@ final class LoadReporter {
     clock = broker.controlLoop().environment().clock();
     gracePeriodNanos = broker.context().settings().getValue(MetadataSettings.REPAIR_GRACE_PERIOD);
     lastSampleNanos = clock.getNanoTime() - INTERVAL_NANOS;
+    stateMemory =
+        new StateMemory(
+            broker.controlLoop().environment().metrics(),
+            broker.context().settings().getValue(BrokerSettings.STATE_BYTES));
     starvation =
         new StarvationDetector(
             broker.context().host()::getCpuNanos, broker.controlLoop().environment().metrics());
@@ -68,7 +73,9 @@ final class LoadReporter {
                 .setTotalDiskBytes(statuses.getFirst().totalBytes())
                 .setRefusesSegments(
                     health != SegmentStore.Health.HEALTHY
-                        || !broker.controlLoop().shardHost().isStorageHealthy())
+                        || !broker.controlLoop().shardHost().isStorageHealthy()
+                        || stateMemory.isAtSegmentLimit())
+                .setMemoryExhausted(stateMemory.sampleExhaustion())
                 .setStorageFailed(storageDownNanos > gracePeriodNanos)
                 .setCpuStarved(starvation.isStarved())
                 .build());

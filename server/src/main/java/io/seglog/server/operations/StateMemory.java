@@ -1,0 +1,72 @@
+package io.seglog.server.operations;
+
+import io.seglog.runtime.metrics.Metrics;
+import java.util.List;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Estimates the heap of all state that clients create. Each kind has a budget that lets it use much
+ * of the heap alone, so their sum needs a limit too.
+ */
+final class StateMemory {
+  private static final Logger LOG = LoggerFactory.getLogger(StateMemory.class);
+
+  /** A gauge, and the measured heap of each of its units. */
+  private record Cost(String gaugeName, int unitBytes) {}
+
+  private static final Cost STORED_SEGMENTS = new Cost("storage_segments", 512);
+  private static final List<Cost> COSTS =
+      List.of(
+          STORED_SEGMENTS,
+          new Cost("replication_loaded_ranges", 1536),
+          new Cost("replication_followed_segments", 640),
+          // Includes the entries that a broker of a balanced cluster holds as a follower.
+          new Cost("replication_producers", 320),
+          new Cost("client_connections", 2560),
+          new Cost("native_subscriptions", 128),
+          new Cost("kafka_fetched_partitions", 320),
+          new Cost("shard_state_bytes", 1),
+          new Cost("group_memory_bytes", 1));
+  private static final int SAMPLES_PER_WARNING = 120;
+
+  private final Metrics metrics;
+  private final long limitBytes;
+  private long exhaustedSampleCount;
+
+  StateMemory(Metrics metrics, long limitBytes) {
+    this.metrics = metrics;
+    this.limitBytes = limitBytes;
+    metrics.registerGauge(
+        "state_bytes", "Estimated heap that counts toward state.bytes.", this::estimateTotalBytes);
+  }
+
+  /** Returns whether the broker should refuse new topics, ranges, producers and connections. */
+  boolean sampleExhaustion() {
+    long totalBytes = estimateTotalBytes();
+    boolean exhausted = totalBytes >= limitBytes || isAtSegmentLimit();
+    if (exhausted && exhaustedSampleCount++ % SAMPLES_PER_WARNING == 0) {
+      LOG.warn(
+          "refusing new state: estimatedBytes={} is near or above state.bytes={}; raise the heap or"
+              + " add brokers",
+          totalBytes,
+          limitBytes);
+    }
+    return exhausted;
+  }
+
+  /**
+   * Stored segments cannot be unloaded, so at this limit the broker acts as if its disk were full.
+   */
+  boolean isAtSegmentLimit() {
+    return estimateBytes(STORED_SEGMENTS) >= limitBytes / 4 * 3;
+  }
+
+  private long estimateTotalBytes() {
+    return COSTS.stream().mapToLong(this::estimateBytes).sum();
+  }
+
+  private long estimateBytes(Cost cost) {
+    return metrics.getValue(cost.gaugeName) * cost.unitBytes;
+  }
+}
