@@ -4,6 +4,7 @@ import io.seglog.metadata.MetadataSettings;
 import io.seglog.protocol.message.BrokerLoad;
 import io.seglog.runtime.Clock;
 import io.seglog.server.Broker;
+import io.seglog.server.BrokerSettings;
 import io.seglog.storage.SegmentStore;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
