@@ -10,9 +10,8 @@ import java.util.List;
 /** The broker settings of TLS, authentication and access control. */
 public final class SecuritySettings {
   public static final Setting<String> DIRECTORY =
-      Setting.ofText(
+      Setting.ofPath(
           "security.dir",
-          "",
           "Directory of certificates, users and access rules, relative to the configuration file."
               + " Setting it turns on TLS, authentication and access control on every listener.");
   public static final Setting<Boolean> ALLOW_UNAUTHENTICATED =

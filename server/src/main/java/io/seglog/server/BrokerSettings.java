@@ -8,6 +8,7 @@ import java.util.regex.Pattern;
 /** The settings that identify a broker and place it in a cluster. */
 public final class BrokerSettings {
   private static final Pattern LABEL = Pattern.compile("[A-Za-z0-9._-]{1,64}");
+  private static final Pattern HOST = Pattern.compile("[\\w.-]*|(\\p{XDigit}*:){2}[\\w:.%]*");
   private static final int MAX_PORT = 65535;
 
   public static final Setting<Integer> BROKER_ID =
@@ -16,14 +17,13 @@ public final class BrokerSettings {
   public static final Setting<String> CLUSTER_ID =
       createLabel("cluster.id", "seglog", "Name shared by all brokers of the cluster. Required.");
   public static final Setting<String> DATA_DIRECTORY =
-      Setting.ofText(
+      Setting.ofPath(
           "data.dir",
-          "",
           "Directory of all stored data, relative to the configuration file. Required.");
   public static final Setting<String> LISTEN_HOST =
-      Setting.ofText("listen.host", "127.0.0.1", "Address to which every listener binds.");
+      createHost("listen.host", "127.0.0.1", "Address to which every listener binds.");
   public static final Setting<String> ADVERTISED_HOST =
-      Setting.ofText(
+      createHost(
           "advertised.host",
           "",
           "Address that clients and brokers connect to. Empty selects listen.host.");
@@ -109,15 +109,16 @@ public final class BrokerSettings {
   private BrokerSettings() {}
 
   private static Setting<String> createLabel(String key, String defaultValue, String description) {
-    return new Setting<>(
+    return Setting.ofPattern(
+        key, defaultValue, LABEL, "1 to 64 characters from [A-Za-z0-9._-]", description);
+  }
+
+  private static Setting<String> createHost(String key, String defaultValue, String description) {
+    return Setting.ofPattern(
         key,
         defaultValue,
-        description,
-        text -> {
-          if (!LABEL.matcher(text).matches()) {
-            throw new IllegalArgumentException("expected 1 to 64 characters from [A-Za-z0-9._-]");
-          }
-          return text;
-        });
+        HOST,
+        "a host name or IP address, without a port or brackets",
+        description);
   }
 }

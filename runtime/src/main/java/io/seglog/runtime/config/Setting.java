@@ -3,6 +3,7 @@ package io.seglog.runtime.config;
 import io.seglog.protocol.Failures;
 import java.util.Locale;
 import java.util.function.Function;
+import java.util.regex.Pattern;
 
 /**
  * A configuration key, declared in the module that reads it.
@@ -13,8 +14,33 @@ import java.util.function.Function;
 public record Setting<T>(
     String key, String defaultValue, String description, Function<String, T> parser) {
 
+  private static final Pattern PATH = Pattern.compile("(?![\"'~$])(?!.*\\s[#;]).*");
+
   public static Setting<String> ofText(String key, String defaultValue, String description) {
     return new Setting<>(key, defaultValue, description, text -> text);
+  }
+
+  /** Declares text that must match {@code pattern}, which {@code expectedForm} describes. */
+  public static Setting<String> ofPattern(
+      String key, String defaultValue, Pattern pattern, String expectedForm, String description) {
+    return new Setting<>(
+        key,
+        defaultValue,
+        description,
+        text -> {
+          if (!pattern.matcher(text).matches()) {
+            throw new IllegalArgumentException("expected " + expectedForm);
+          }
+          return text;
+        });
+  }
+
+  /**
+   * Declares an optional path. Shell syntax is refused, because it would name another directory.
+   */
+  public static Setting<String> ofPath(String key, String description) {
+    return ofPattern(
+        key, "", PATH, "a path without quotes, ~, $ or a trailing comment", description);
   }
 
   public static Setting<Boolean> ofBoolean(String key, boolean defaultValue, String description) {
