@@ -68,12 +68,9 @@ The 60 largest of the detector's 414 pairs were mostly constructors, options and
 
 | Gap | Effect |
 |---|---|
-| A shard does not count producer state or sealed segments toward its budget. | Thousands of producers on each of thousands of ranges, or very long chains, can exhaust the heap. A seal cannot be refused, so this needs eviction or paging. |
-| The budgets add up to more than the heap, and use the leader's heap size. | Reaching several limits at once, or much smaller followers, can exhaust it. The number of native connections has no limit. |
 | Wrong clocks on most sampled brokers. | Retention follows them. A client that reads a broker's wrong clock may be refused for a minute under churn. |
-| `ENOSPC` is recognized by its English text, and not retried in an fsync. | The log stops until a restart, as before. No data is lost. |
+| `ENOSPC` is not retried in an fsync. | The log stops until a restart, as before. No data is lost. |
 | Two consecutive damaged frame headers, or both catalogs damaged. | The store refuses to open, and says to start with an empty directory. Opening it could report stored data as absent. |
-| A duplicate broker id joins while the real broker is unreachable and unknown to its peers. | The real disk can be declared lost, which costs one replica. Not reproduced. |
 | Snapshots are encoded on the control loop. | A very large shard can cause an election. |
 | A fence that finds no replica is kept until a restart. | One map entry per such range. |
 
@@ -108,4 +105,36 @@ range's bounds, and two connect-and-call wrappers. Two unused simulator accessor
 | Patterns are matched on the control loop. | A pattern at the operator limit over 100,000 topics may delay it for seconds. Not measured. |
 | A Kafka request with `validateOnly` needs only `describe`. | It can succeed where the real request is denied. |
 | Native subscriptions and Kafka fetch sessions each schedule their uncached reads. | Similar logic exists twice. One pushes on the range's loop, and the other pulls across loops. |
-| A repeated `broker decommission` finds no member. | It exits with 1 although the broker is removed. |
+
+## Third review: membership, bootstrap, links, wiring and commands
+
+A third model read gossip, ring placement, shard bootstrap, the client's links and admin, the broker's wiring, most of the commands and the
+launcher, and most of `security`. It also fixed the known defects in [exclusions](membership.md#durable-exclusions-and-joins) and
+[memory](memory-limits.md).
+
+| Defect | Evidence before the fix | Fix and test |
+|---|---|---|
+| **A DNS outage would stop a cluster that uses host names.** Each datagram waited for one resolver thread, and was dropped if its lookup failed. | Reading. Not run against a DNS server. | The last address stays in use and is refreshed in the background. `HostResolverTest`. |
+| **`data.dir="/data"`, `~/data` or `/data # ssd` named a new directory,** and starting on one excludes the broker's real disk. | The loaded setting showed the wrong path. | Refused, as are hosts with a port or quotes. `BrokerConfigTest`. |
+| **In the C locale, `produce --header h=ü` stored replacement characters.** | One run. | The scripts select UTF-8, and English system messages, on which the detection of a full disk depends. `DistributionTest`. |
+| **An interrupted command could crash its JVM, or the next one.** It wrote its class archive while it exited. | Of about 140 concurrent runs under `timeout`, two had a SIGSEGV on the main thread after SIGTERM, and one failed to start. | One run lists its classes, and a separate JVM archives them and renames the file. The same number of runs printed nothing. Start time is unchanged within noise (0.8-1.1 s against 0.9-1.0 s on a busy host). `DistributionTest`, which catches the old race only by chance. |
+| Per-loop budgets were divided by the loop count that the host would choose, not that of the data directory. | Reading. | `MemoryBudgetsTest`. |
+| `declare-lost` of a running broker with a failed disk was refused if that broker got the request. | Reading. | It forwards the request. No dedicated test. |
+| A client that lost power kept its connection for over two hours. | `tcp_keepalive_time` is 7,200 s. | Probes start after 60 s. Not tested. |
+| systemd restarted a decommissioned broker every 5 s. | Reading. | `RestartPreventExitStatus`. Not run. |
+
+The guess about the crash was that one run rewrote an archive that another had mapped. Both crashes were instead in a JVM that was
+handling SIGTERM, so a private file with an atomic rename would not have been enough.
+
+Merged: two binary searches, two calls on a temporary channel, the range options of `topic trim` and `topic seal-unclean`, and two range key
+conversions. `BufferMonitor` was split from `NettyConnection`. A count of references found no dead member outside the client's public API.
+Of 25 variants of the sample broker file, 20 were read as intended and 5 were refused with their cause.
+
+Netty's epoll sources (a 4.1 version; those of 4.2.21 were not available) confirm that a failed `accept` leaves the listener open, and that a
+half-closed socket is read to its end although reading is paused.
+
+| Remaining gap | Effect |
+|---|---|
+| A native client does not check the cluster id, and never forgets a broker's address. | If another cluster takes over such an address, that cluster can answer a lookup. |
+| A secured Kafka connection counts as a client from its first request. | Unauthenticated peers can hold `connections.max` for 30 s each. |
+| A first lookup of a host name waits behind slow refreshes of others. | During a DNS outage, a new broker is reached late. |

@@ -79,10 +79,27 @@ In that run of 30, a SIGKILL was SUSPECT everywhere in 36 ms and a SIGSTOP in 52
   successor; if that was lost or the successor crashed, nobody remembered the old storage id. They now keep the
   old record until one of the two is lost. `BrokerIdentityTest` scripts the case, and 6,000 further runs passed.
 - **A storage id that no table remembered** (whole-broker simulation). A wiped broker became a Raft voter, all brokers
-  lost power before any hint write, and it was wiped again. The shard waited forever for the second disk. Now an
-  `isLost` query about a storage id that gossip never saw is reported to that broker after 32 ticks, and it declares the id lost.
+  lost power before any hint write, and it was wiped again. The shard waited forever for the second disk. The first fix reported such an id
+  to the running broker, which declared it lost. It was replaced; see below.
 - The starvation test required evidence of timeouts even for 300 ms pauses, which are shorter than the probe
   timeout. It now requires refutations for the longer pauses only. Its check for healthy brokers is unchanged.
+
+## Durable exclusions and joins
+
+Three defects had one cause: gossip makes a fact durable only eventually.
+
+- `declare-lost` succeeded once one broker had stored it, so a rollback of that broker undid it.
+- A broker that joined just before a total power loss was in no table afterwards, and could not be declared lost.
+- The inference that covered such ids had no address to check, so a process with a duplicate broker id could exclude a healthy disk.
+
+`STORE_GOSSIP_STATE` now writes an exclusion, or the record of a new disk, to other brokers before it takes effect for the operator or
+the cluster. The inference is gone: an unknown id is logged, and only `declare-lost --storage-id` excludes it.
+
+| Option | Outcome |
+|---|---|
+| A majority of all brokers, or a shard | Not built. `declare-lost` is needed exactly when quorums are missing. |
+| Adding the joining broker to the table as DEAD | Built first. Brokers were listed before they were live, which broke 24 tests that initialize a cluster once all are listed, and would confuse scripts in the same way. The record now goes only into the hint file. |
+| Never repeating an exclusion in the simulator | 2 of 100 seeds failed: a wiped broker rejoined while it was being removed, so the exclusion named its earlier disk. The storing brokers now report a newer disk. One that joins later is a new member, and only then does the simulated operator repeat the command. |
 
 ## Known limits
 
@@ -90,6 +107,5 @@ In that run of 30, a SIGKILL was SUSPECT everywhere in 36 ms and a SIGSTOP in 52
 - The load of a broker that is not a peer is N ticks old on average after a large change.
 - A new disk at a new address that joins through a broker with an empty table replaces the old record without
   making it lost.
-- An unknown storage id has no address to check. If a duplicate joins through an empty table while the real broker
-  is unreachable, a broker that never saw the real record can get its storage id declared lost.
-- A `declare-lost` is forgotten if its broker crashes before it has gossiped or written it, a few milliseconds later.
+- A wiped broker whose only seed is itself joins without registering its disk.
+- The two copies of an exclusion are on random brokers. If both are rolled back before gossip has spread it, it is forgotten.

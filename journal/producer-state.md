@@ -58,7 +58,7 @@ snapshot of a range that has had no active segment for `producer.state.expiry` (
 
 At `producer.state.bytes`, or at a range's limit, new producers get `OVERLOADED`, and producers that have been idle
 for 10 minutes are evicted. Known producers keep deduplicating. Only leaders enforce the byte limit: followers hold
-what their leaders admitted, which is about twice as much in a balanced cluster.
+what their leaders admitted, which is about twice as much in a balanced cluster. Shards have [their own limit](memory-limits.md).
 
 ## Layout
 

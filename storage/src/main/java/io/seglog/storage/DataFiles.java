@@ -1,9 +1,9 @@
 package io.seglog.storage;
 
+import io.seglog.runtime.Searches;
 import io.seglog.storage.format.DataFileName;
 import io.seglog.storage.format.StoreDirectory.FileType;
 import io.seglog.storage.index.IndexBuilder;
-import io.seglog.storage.index.Searches;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;

@@ -1,9 +1,9 @@
 package io.seglog.storage;
 
 import io.seglog.protocol.SegmentId;
+import io.seglog.runtime.Searches;
 import io.seglog.storage.format.Catalog;
 import io.seglog.storage.format.DataFileName;
-import io.seglog.storage.index.Searches;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;

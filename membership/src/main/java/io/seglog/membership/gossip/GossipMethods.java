@@ -1,6 +1,5 @@
 package io.seglog.membership.gossip;
 
-import com.google.protobuf.MessageLite;
 import io.seglog.protocol.MessageType;
 import io.seglog.protocol.Result;
 import io.seglog.protocol.RpcMethod;
@@ -11,7 +10,6 @@ import io.seglog.protocol.message.SyncGossipStateRequest;
 import io.seglog.protocol.message.SyncGossipStateResponse;
 import io.seglog.runtime.Address;
 import io.seglog.runtime.rpc.Endpoint;
-import io.seglog.runtime.rpc.RpcChannel;
 import io.seglog.runtime.rpc.RpcNode;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
@@ -30,30 +28,17 @@ final class GossipMethods {
   static final RpcMethod<Empty, IdentifyBrokerResponse> IDENTIFY_BROKER =
       new RpcMethod<>(MessageType.IDENTIFY_BROKER, Empty.parser(), IdentifyBrokerResponse.parser());
 
-  private static final long TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(10);
+  static final long TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(10);
 
   private GossipMethods() {}
 
   static void identifyBroker(
       RpcNode rpcNode, Address address, Consumer<Result<IdentifyBrokerResponse>> callback) {
-    callOnNewChannel(rpcNode, address, IDENTIFY_BROKER, Empty.getDefaultInstance(), callback);
-  }
-
-  /** Destinations rarely repeat, so pooled channels would only accumulate. */
-  static <Q extends MessageLite, R extends MessageLite> void callOnNewChannel(
-      RpcNode rpcNode,
-      Address address,
-      RpcMethod<Q, R> method,
-      Q request,
-      Consumer<Result<R>> callback) {
-    RpcChannel channel = rpcNode.openChannel(Endpoint.ofControlLoop(address));
-    channel.call(
-        method,
-        request,
+    rpcNode.callOnNewChannel(
+        Endpoint.ofControlLoop(address),
+        IDENTIFY_BROKER,
+        Empty.getDefaultInstance(),
         TIMEOUT_NANOS,
-        result -> {
-          channel.close();
-          callback.accept(result);
-        });
+        callback);
   }
 }

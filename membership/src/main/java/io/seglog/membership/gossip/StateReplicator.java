@@ -6,6 +6,7 @@ import io.seglog.protocol.message.GossipState;
 import io.seglog.protocol.message.MemberRecord;
 import io.seglog.protocol.message.SyncGossipStateResponse;
 import io.seglog.runtime.Address;
+import io.seglog.runtime.rpc.Endpoint;
 import io.seglog.runtime.rpc.RpcCall;
 import io.seglog.runtime.rpc.RpcNode;
 import java.util.HashSet;
@@ -61,8 +62,12 @@ final class StateReplicator {
     var attempt = new Attempt(addresses.size(), callback);
     attempt.finishIfComplete();
     for (Address address : addresses) {
-      GossipMethods.callOnNewChannel(
-          rpcNode, address, GossipMethods.STORE_GOSSIP_STATE, state, attempt::handleResult);
+      rpcNode.callOnNewChannel(
+          Endpoint.ofControlLoop(address),
+          GossipMethods.STORE_GOSSIP_STATE,
+          state,
+          GossipMethods.TIMEOUT_NANOS,
+          attempt::handleResult);
     }
   }
 

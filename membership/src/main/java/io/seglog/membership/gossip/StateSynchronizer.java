@@ -64,11 +64,11 @@ final class StateSynchronizer {
     SyncGossipStateRequest request = digest.createRequest();
     syncCount.increment();
     sentBytes.add(request.getSerializedSize());
-    GossipMethods.callOnNewChannel(
-        rpcNode,
-        address,
+    rpcNode.callOnNewChannel(
+        Endpoint.ofControlLoop(address),
         GossipMethods.SYNC_GOSSIP_STATE,
         request,
+        GossipMethods.TIMEOUT_NANOS,
         result -> callback.accept(result.flatMap(merger::mergeResponse)));
   }
 

@@ -5,11 +5,11 @@ import io.seglog.protocol.message.Seal;
 import io.seglog.protocol.message.SegmentInfo;
 import io.seglog.protocol.message.TopicConfig;
 import io.seglog.protocol.message.shard.ChainRecord;
+import io.seglog.runtime.Searches;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.OptionalLong;
-import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -123,7 +123,7 @@ final class SegmentChain {
 
   /** Returns the index of the first segment that ends after {@code offset}, or the count. */
   int findIndexByOffset(long offset) {
-    return searchFirstIndex(index -> getWord(index, END_OFFSET) > offset);
+    return Searches.findFirstIndex(segmentCount, index -> getWord(index, END_OFFSET) > offset);
   }
 
   /**
@@ -213,21 +213,6 @@ final class SegmentChain {
   }
 
   private int countSegmentsThrough(int epoch) {
-    return searchFirstIndex(index -> getEpoch(index) > epoch);
-  }
-
-  /** Binary search with a {@code predicate} that is false up to some index and true from there. */
-  private int searchFirstIndex(IntPredicate predicate) {
-    int low = 0;
-    int high = segmentCount;
-    while (low < high) {
-      int middle = (low + high) >>> 1;
-      if (predicate.test(middle)) {
-        high = middle;
-      } else {
-        low = middle + 1;
-      }
-    }
-    return low;
+    return Searches.findFirstIndex(segmentCount, index -> getEpoch(index) > epoch);
   }
 }

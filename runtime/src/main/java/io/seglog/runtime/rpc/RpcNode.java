@@ -130,6 +130,24 @@ public final class RpcNode {
     getPooledChannel(endpoint).call(method, request, timeoutNanos, callback);
   }
 
+  /** Makes one call on its own channel, for destinations that rarely repeat. */
+  public <Q extends MessageLite, R extends MessageLite> void callOnNewChannel(
+      Endpoint endpoint,
+      RpcMethod<Q, R> method,
+      Q request,
+      long timeoutNanos,
+      Consumer<Result<R>> callback) {
+    RpcChannel channel = openChannel(endpoint);
+    channel.call(
+        method,
+        request,
+        timeoutNanos,
+        result -> {
+          channel.close();
+          callback.accept(result);
+        });
+  }
+
   /** Returns the shared channel to {@code endpoint}. It opens on demand and closes when idle. */
   public RpcChannel getPooledChannel(Endpoint endpoint) {
     RpcChannel pooledChannel = pool.get(endpoint);

@@ -59,7 +59,7 @@ final class NettyConnection extends ChannelInboundHandlerAdapter implements Conn
   private volatile NettyEventLoop eventLoop;
   private @Nullable Channel channel;
   private @Nullable ConnectionHandler handler;
-  private @Nullable MemoryAccount memoryAccount;
+  private @Nullable BufferMonitor bufferMonitor;
   private int maxFrameBytes = Frames.MAX_SIZE_BYTES;
   private int unflushedBytes;
   private boolean flushRequested;
@@ -84,7 +84,7 @@ final class NettyConnection extends ChannelInboundHandlerAdapter implements Conn
 
   /** Counts the buffers of this connection toward the limit of {@code memory}. */
   void limitMemory(ConnectionMemory memory) {
-    memoryAccount = new MemoryAccount(memory);
+    bufferMonitor = new BufferMonitor(this, memory);
   }
 
   /** Starts using a registered, connected channel. */
@@ -150,7 +150,7 @@ final class NettyConnection extends ChannelInboundHandlerAdapter implements Conn
         flushRequested = true;
         eventLoop.execute(flushTask);
       }
-      if (memoryAccount != null && memoryAccount.account.isMemoryScarce()) {
+      if (bufferMonitor != null && bufferMonitor.isMemoryScarce()) {
         // One iteration may write to thousands of connections before the first of them is flushed.
         channel.flush();
       }
@@ -333,9 +333,9 @@ final class NettyConnection extends ChannelInboundHandlerAdapter implements Conn
     }
   }
 
-  private void reportMemoryUsage() {
-    if (memoryAccount != null) {
-      memoryAccount.updateUsage();
+  void reportMemoryUsage() {
+    if (bufferMonitor != null) {
+      bufferMonitor.updateUsage(closed);
     }
   }
 
@@ -380,59 +380,25 @@ final class NettyConnection extends ChannelInboundHandlerAdapter implements Conn
     eventLoop.execute(() -> requireNonNull(handler).onClose(Failures.create(code, message)));
   }
 
-  private final class MemoryAccount {
-    private static final long RECHECK_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
+  boolean isFlushRequested() {
+    return flushRequested;
+  }
 
-    private final ConnectionMemory.Account account;
-    private boolean recheckScheduled;
+  /** Returns the bytes of incomplete and unsent frames. */
+  long getHeldBytes() {
+    return assembler.getRetainedBytes() + getUnsentBytes();
+  }
 
-    MemoryAccount(ConnectionMemory memory) {
-      account = memory.openAccount(this::evictConnection);
+  /** Follows the connection if it moves to another loop before {@code task} runs. */
+  void runOnCurrentLoop(Runnable task) {
+    if (!transferring && eventLoop.getIoLoop().inEventLoop()) {
+      task.run();
+    } else {
+      eventLoop.execute(() -> runOnCurrentLoop(task));
     }
+  }
 
-    void updateUsage() {
-      if (closed) {
-        account.close();
-      } else {
-        account.setUsedBytes(getHeldBytes());
-      }
-      // No event reports that the socket has taken the remainder of a flush.
-      if (account.getUsedBytes() > 0
-          && !recheckScheduled
-          && !flushRequested
-          && getUnsentBytes() > 0) {
-        recheckScheduled = true;
-        eventLoop.schedule(RECHECK_DELAY_NANOS, () -> runOnCurrentLoop(this::recheckUsage));
-      }
-    }
-
-    private long getHeldBytes() {
-      return assembler.getRetainedBytes() + getUnsentBytes();
-    }
-
-    private void evictConnection() {
-      runOnCurrentLoop(() -> {
-        LOG.warn(
-            "closing the connection to {}: connection buffers are at their limit, and it holds the"
-                + " most, bufferedBytes={}",
-            remoteAddress,
-            getHeldBytes());
-        close();
-      });
-    }
-
-    private void recheckUsage() {
-      recheckScheduled = false;
-      updateUsage();
-    }
-
-    /** Follows the connection if it moves to another loop before {@code task} runs. */
-    private void runOnCurrentLoop(Runnable task) {
-      if (!transferring && eventLoop.getIoLoop().inEventLoop()) {
-        task.run();
-      } else {
-        eventLoop.execute(() -> runOnCurrentLoop(task));
-      }
-    }
+  void scheduleTask(long delayNanos, Runnable task) {
+    eventLoop.schedule(delayNanos, () -> runOnCurrentLoop(task));
   }
 }

@@ -4,6 +4,7 @@ import io.seglog.protocol.BatchView;
 import io.seglog.protocol.Hashes;
 import io.seglog.protocol.MalformedDataException;
 import io.seglog.runtime.DiskFile;
+import io.seglog.runtime.Searches;
 import io.seglog.storage.format.Checksums;
 import java.io.IOException;
 import java.nio.ByteBuffer;

@@ -8,7 +8,6 @@ import io.seglog.protocol.message.Failure;
 import io.seglog.protocol.message.raft.PlanRequest;
 import io.seglog.protocol.message.raft.PlanResponse;
 import io.seglog.runtime.rpc.Endpoint;
-import io.seglog.runtime.rpc.RpcChannel;
 import io.seglog.runtime.rpc.RpcNode;
 import java.util.ArrayList;
 import java.util.Iterator;
@@ -63,13 +62,12 @@ final class PlanBroadcast {
 
   private void callBroker(Member broker) {
     pendingCallCount++;
-    RpcChannel channel = rpcNode.openChannel(Endpoint.ofControlLoop(broker.info()));
-    channel.call(
+    rpcNode.callOnNewChannel(
+        Endpoint.ofControlLoop(broker.info()),
         PlanAcceptor.METHOD,
         request.toBuilder().setReceiverStorageId(broker.identity().getStorageId()).build(),
         CALL_TIMEOUT_NANOS,
         result -> {
-          channel.close();
           pendingCallCount--;
           recordResult(broker, result);
           startCalls();

@@ -1,4 +1,4 @@
-package io.seglog.storage.index;
+package io.seglog.runtime;
 
 import java.util.function.IntPredicate;
 
