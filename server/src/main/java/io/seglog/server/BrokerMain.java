@@ -3,6 +3,7 @@ package io.seglog.server;
 import io.seglog.membership.gossip.MembershipRefusedException;
 import io.seglog.protocol.Result;
 import io.seglog.runtime.Disk;
+import io.seglog.runtime.EventLoop;
 import io.seglog.runtime.config.Settings;
 import io.seglog.runtime.system.FileSystemDisk;
 import io.seglog.runtime.system.SystemHost;
@@ -55,6 +56,8 @@ public final class BrokerMain {
           // The control loop has its own thread, whose bursts would delay the log's writer.
           result.getValue().getEventLoop().execute(BrokerMain::lowerThreadPriority);
         }
+        EventLoop controlLoop = result.getValue().getEventLoop();
+        controlLoop.execute(() -> startHeapTrimmer(controlLoop));
         BrokerContext context = result.getValue().context();
         LOG.info(
             "broker {} of cluster {} listens on {}",
@@ -75,6 +78,19 @@ public final class BrokerMain {
   @SuppressWarnings("ThreadPriorityCheck") // Only latency depends on it.
   private static void lowerThreadPriority() {
     Thread.currentThread().setPriority(Thread.MIN_PRIORITY);
+  }
+
+  /**
+   * Trimming saves a small broker about 30 MB after a failover. It is off by default because its
+   * pause grows with the live heap; the launcher turns it on for small nodes. See
+   * journal/small-broker.md.
+   */
+  private static void startHeapTrimmer(EventLoop eventLoop) {
+    Long thresholdBytes = Long.getLong(HeapTrimmer.THRESHOLD_PROPERTY);
+    if (thresholdBytes != null) {
+      var trimmer = new HeapTrimmer(thresholdBytes, Runtime.getRuntime()::totalMemory, System::gc);
+      eventLoop.scheduleRepeating(HeapTrimmer.CHECK_INTERVAL_NANOS, trimmer::checkHeap);
+    }
   }
 
   private static Settings applyHostDefaults(Settings settings, Disk disk) throws IOException {

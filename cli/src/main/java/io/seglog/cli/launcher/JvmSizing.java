@@ -1,6 +1,7 @@
 package io.seglog.cli.launcher;
 
 import com.sun.management.OperatingSystemMXBean;
+import io.seglog.server.HeapTrimmer;
 import java.io.IOException;
 import java.io.InputStreamReader;
 import java.io.UncheckedIOException;
@@ -22,8 +23,15 @@ record JvmSizing(int hostCoreCount, long hostMemoryBytes) {
       List.of(
           "-XX:TieredStopAtLevel=1",
           "-Xmn8m",
-          "-XX:MinHeapFreeRatio=20",
-          "-XX:MaxHeapFreeRatio=40",
+          "-XX:MinHeapFreeRatio=10",
+          "-XX:MaxHeapFreeRatio=20",
+          "-XX:-ShrinkHeapInSteps",
+          "-D" + HeapTrimmer.THRESHOLD_PROPERTY + "=" + 44 * MIB,
+          // Compiling the failure paths would otherwise cause a full collection during a failover.
+          "-XX:SweeperThreshold=80",
+          // Each of these saves a thread.
+          "--finalization=disabled",
+          "-XX:-UseNotificationThread",
           "-XX:TrimNativeHeapInterval=10000");
 
   private static final int YOUNG_MIB_PER_CORE = 24;

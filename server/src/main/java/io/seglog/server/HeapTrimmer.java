@@ -1,0 +1,42 @@
+package io.seglog.server;
+
+import java.util.concurrent.TimeUnit;
+import java.util.function.LongSupplier;
+
+/**
+ * Returns the heap that a burst has left behind to the operating system. The serial collector grows
+ * its old generation to the maximum before it collects it, and shrinks it only in that collection.
+ */
+public final class HeapTrimmer {
+  /** The system property with the heap size in bytes above which a broker trims its heap. */
+  public static final String THRESHOLD_PROPERTY = "seglog.heap.trim.bytes";
+
+  static final long CHECK_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(15);
+
+  /** Slower growth per check means that the burst, which a pause would prolong, has ended. */
+  private static final long MAX_SETTLED_GROWTH_BYTES = 2 << 20;
+
+  private final long minThresholdBytes;
+  private final LongSupplier heapBytes;
+  private final Runnable collector;
+  private long thresholdBytes;
+  private long previousHeapBytes;
+
+  HeapTrimmer(long minThresholdBytes, LongSupplier heapBytes, Runnable collector) {
+    this.minThresholdBytes = minThresholdBytes;
+    this.heapBytes = heapBytes;
+    this.collector = collector;
+    thresholdBytes = minThresholdBytes;
+  }
+
+  void checkHeap() {
+    long currentBytes = heapBytes.getAsLong();
+    if (currentBytes > thresholdBytes
+        && currentBytes - previousHeapBytes < MAX_SETTLED_GROWTH_BYTES) {
+      collector.run();
+      currentBytes = heapBytes.getAsLong();
+      thresholdBytes = Math.max(minThresholdBytes, currentBytes * 4 / 3);
+    }
+    previousHeapBytes = currentBytes;
+  }
+}
