@@ -176,7 +176,10 @@ public final class Range {
 
   /** Returns the segments that {@code request} selects, without regard to its limit. */
   Stream<SegmentInfo> streamSegments(ListSegments request) {
-    return Stream.concat(streamSealedSegments(request), findActiveSegment().stream());
+    if (chain == null) {
+      return findActiveSegment().stream();
+    }
+    return Stream.concat(streamSealedSegments(chain, request), findActiveSegment().stream());
   }
 
   SegmentPage.Builder listPage(ListSegments request, int limit) {
@@ -226,11 +229,8 @@ public final class Range {
     return record.build();
   }
 
-  private Stream<SegmentInfo> streamSealedSegments(ListSegments request) {
-    SegmentChain segments = chain;
-    if (segments == null) {
-      return Stream.empty();
-    }
+  private static Stream<SegmentInfo> streamSealedSegments(
+      SegmentChain segments, ListSegments request) {
     long minTimestamp = request.hasMinTimestamp() ? request.getMinTimestamp() : Long.MIN_VALUE;
     return IntStream.range(
             segments.findIndexByOffset(request.getFromOffset()), segments.getSegmentCount())

@@ -31,7 +31,7 @@ final class RangeCommands {
       StorageTable storages,
       CommandContext context) {
     RangeId rangeId = RangeId.fromKey(request.getRange());
-    Range range = topic.getRange(rangeId.index());
+    Range range = topic.materializeRange(rangeId.index());
     Result<Reply> reply = Result.ofValue(() -> describeSealedRange(topic, request));
     if (range.getEpoch() != request.getExpectedEpoch()) {
       return reply;
@@ -93,7 +93,7 @@ final class RangeCommands {
 
   static Result<Reply> moveLeaders(Topic topic, MoveLeaders request, CommandContext context) {
     for (MoveLeaders.Move move : request.getMovesList()) {
-      Range range = topic.getRange(move.getRangeIndex());
+      Range range = topic.materializeRange(move.getRangeIndex());
       if (range.isIdle() && range.getEpoch() == move.getExpectedEpoch()) {
         // The old and the new leader may both have cached the old route.
         context.reportRangeChange(topic, move.getRangeIndex());

@@ -25,8 +25,7 @@ public final class Topic {
   private final String name;
   private final TopicId id;
   private final long issuedAtMillis;
-  private final int firstEpoch;
-  private final ArrayList<Range> ranges = new ArrayList<>(0);
+  private final RangeList ranges;
   private long version;
   private List<ConfigEntry> configOverrides;
   private TopicConfig config;
@@ -36,13 +35,11 @@ public final class Topic {
     name = record.getName();
     id = TopicId.fromKey(record.getTopicId());
     issuedAtMillis = record.getIssuedAtMillis();
-    firstEpoch = record.getFirstEpoch();
     version = record.getVersion();
     configOverrides = List.copyOf(record.getConfigOverridesList());
     config = TopicConfigs.resolveConfig(configOverrides);
     deleteRequestId = record.hasDeleteRequestId() ? record.getDeleteRequestId() : null;
-    ranges.ensureCapacity(record.getRangesCount());
-    record.getRangesList().forEach(range -> ranges.add(new Range(storages, range)));
+    ranges = new RangeList(storages, record.getFirstEpoch(), record.getRangesList());
   }
 
   /** Creates a copy that later changes of {@code source} do not affect. */
@@ -50,13 +47,11 @@ public final class Topic {
     name = source.name;
     id = source.id;
     issuedAtMillis = source.issuedAtMillis;
-    firstEpoch = source.firstEpoch;
     version = source.version;
     configOverrides = source.configOverrides;
     config = source.config;
     deleteRequestId = source.deleteRequestId;
-    ranges.addAll(source.ranges);
-    ranges.replaceAll(Range::new);
+    ranges = new RangeList(source.ranges);
   }
 
   public String getName() {
@@ -72,11 +67,11 @@ public final class Topic {
   }
 
   public int getRangeCount() {
-    return ranges.size();
+    return ranges.getCount();
   }
 
   public Range getRange(int index) {
-    return ranges.get(index);
+    return ranges.getRange(index);
   }
 
   public boolean isDeleting() {
@@ -85,8 +80,8 @@ public final class Topic {
 
   public List<SegmentDescription> listActiveSegments() {
     var segments = new ArrayList<SegmentDescription>();
-    for (int index = 0; index < ranges.size(); index++) {
-      Optional<SegmentInfo> segment = ranges.get(index).findActiveSegment();
+    for (int index = 0; index < ranges.getCount(); index++) {
+      Optional<SegmentInfo> segment = ranges.getRange(index).findActiveSegment();
       if (segment.isPresent()) {
         segments.add(
             SegmentDescription.newBuilder()
@@ -96,6 +91,11 @@ public final class Topic {
       }
     }
     return segments;
+  }
+
+  /** Replaces {@link #getRange} for a command that may advance the range's epoch. */
+  Range materializeRange(int index) {
+    return ranges.materializeRange(index);
   }
 
   long getIssuedAtMillis() {
@@ -125,25 +125,22 @@ public final class Topic {
 
   /** Adds ranges until there are {@code rangeCount}, using {@code leaderIds} cyclically. */
   void addRanges(int rangeCount, List<Integer> leaderIds) {
-    ranges.ensureCapacity(rangeCount);
-    for (int addedCount = 0; ranges.size() < rangeCount; addedCount++) {
-      ranges.add(new Range(firstEpoch, leaderIds.get(addedCount % leaderIds.size())));
-    }
+    ranges.addRanges(rangeCount, leaderIds);
   }
 
   /** Returns why {@code rangeIndex} is not a range of this topic, or null if it is one. */
   @Nullable Failure validateRangeIndex(int rangeIndex) {
-    return rangeIndex >= 0 && rangeIndex < ranges.size()
+    return rangeIndex >= 0 && rangeIndex < ranges.getCount()
         ? null
         : Failures.create(
             ErrorCode.UNKNOWN_RANGE,
             "range index=%d of topic %s must be in [0, %d]"
-                .formatted(rangeIndex, Failures.quoteText(name), ranges.size() - 1));
+                .formatted(rangeIndex, Failures.quoteText(name), ranges.getCount() - 1));
   }
 
   RangeState.Builder describeRange(int index) {
     return ranges
-        .get(index)
+        .getRange(index)
         .toState()
         .setTopicName(name)
         .setConfig(config)
@@ -159,7 +156,9 @@ public final class Topic {
             .setVersion(version)
             .setConfig(config)
             .addAllConfigOverrides(configOverrides);
-    ranges.forEach(range -> info.addRoutes(range.toRoute()));
+    for (int index = 0; index < ranges.getCount(); index++) {
+      info.addRoutes(getRange(index).toRoute());
+    }
     return info.build();
   }
 
@@ -167,7 +166,7 @@ public final class Topic {
     return TopicSummary.newBuilder()
         .setName(name)
         .setTopicId(id.toKey())
-        .setRangeCount(ranges.size())
+        .setRangeCount(ranges.getCount())
         .build();
   }
 
@@ -177,13 +176,15 @@ public final class Topic {
             .setName(name)
             .setTopicId(id.toKey())
             .setIssuedAtMillis(issuedAtMillis)
-            .setFirstEpoch(firstEpoch)
+            .setFirstEpoch(ranges.getFirstEpoch())
             .setVersion(version)
             .addAllConfigOverrides(configOverrides);
     if (deleteRequestId != null) {
       record.setDeleteRequestId(deleteRequestId);
     }
-    ranges.forEach(range -> record.addRanges(range.toRecord()));
+    for (int index = 0; index < ranges.getCount(); index++) {
+      record.addRanges(getRange(index).toRecord());
+    }
     return record.build();
   }
 }
