@@ -93,17 +93,19 @@ final class ChunkReader {
   /**
    * Copies all chunks. Scattered ones go through the page cache, which reads several at a time and
    * keeps the blocks for the other segments in them.
+   *
+   * @param cached whether the whole file is expected to be in the page cache
    */
-  void copyAllChunks(Target target) throws IOException {
+  void copyAllChunks(Target target, boolean cached) throws IOException {
     sortChunks();
     // A file without an index file may still get direct writes, which must not race with the cache.
-    if (dataFile.indexBuilder != null || !isScattered()) {
+    if (dataFile.indexBuilder != null || (!cached && !isScattered())) {
       copyNextChunks(target, Long.MAX_VALUE);
       return;
     }
     try (DiskFile file = context.directory().openDataFile(dataFile.name)) {
       while (hasRemainingChunks()) {
-        int endChunk = prefetchChunks(file);
+        int endChunk = prefetchChunks(file, cached);
         while (nextChunk < endChunk) {
           copyRegion(file, findRegionEnd(nextChunk, endChunk, Disk.BLOCK_SIZE_BYTES), target);
         }
@@ -130,7 +132,7 @@ final class ChunkReader {
   }
 
   /** Starts as many requests as may precede a group commit, and returns the chunk after them. */
-  private int prefetchChunks(DiskFile file) throws IOException {
+  private int prefetchChunks(DiskFile file, boolean cached) throws IOException {
     List<DiskFile.Region> regions = new ArrayList<>();
     int chunk = nextChunk;
     for (int costBytes = 0;
@@ -142,7 +144,9 @@ final class ChunkReader {
       regions.add(new DiskFile.Region(position, sizeBytes));
       costBytes += REQUEST_COST_BYTES + sizeBytes;
     }
-    file.prefetchRegions(regions);
+    if (!cached) {
+      file.prefetchRegions(regions);
+    }
     return chunk;
   }
 

@@ -44,7 +44,8 @@ final class DataFile {
   long uncountedDeletedBytes;
 
   // The state of FilePrefetcher.
-  int readCount;
+  boolean prefetchStarted;
+  boolean prefetched;
   int requestCount;
   long requestPeriodStartTick;
 

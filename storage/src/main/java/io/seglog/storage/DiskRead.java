@@ -6,8 +6,10 @@ import io.seglog.storage.index.ChunkTable;
 import io.seglog.storage.index.Extent;
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 
 /** One read of batches that left the tail cache. The loop plans it, and a worker performs it. */
 final class DiskRead {
@@ -33,6 +35,7 @@ final class DiskRead {
   private final int maxBytes;
   private final List<Source> sources = new ArrayList<>();
   private final List<ChunkReader> readers = new ArrayList<>();
+  private final Set<DataFile> prefetchedFiles = new HashSet<>();
   private long nextOffset;
   private int sizeBytes;
   private int skippedBytes;
@@ -40,7 +43,11 @@ final class DiskRead {
   private boolean damaged;
 
   /** Selects the files to search, and retains them until {@link #releaseFiles}. */
-  DiskRead(StoreContext context, DataFiles files, ReadScheduler.Request request) {
+  DiskRead(
+      StoreContext context,
+      DataFiles files,
+      FilePrefetcher prefetcher,
+      ReadScheduler.Request request) {
     this.context = context;
     segmentNumber = request.replica().number;
     offset = request.offset();
@@ -57,6 +64,7 @@ final class DiskRead {
       List<DataFile> spanFiles =
           List.copyOf(files.findFiles(span.firstLogNumber, span.lastLogNumber));
       spanFiles.forEach(file -> file.readerCount++);
+      spanFiles.stream().filter(prefetcher::isPrefetched).forEach(prefetchedFiles::add);
       sources.add(new Source(span.baseOffset, span.endOffset, spanFiles));
       plannedOffset = span.endOffset;
       plannedBytes += span.baseOffset < offset ? 0 : span.sizeBytes;
@@ -68,7 +76,7 @@ final class DiskRead {
   }
 
   void releaseFiles(FilePrefetcher prefetcher) {
-    readers.forEach(reader -> prefetcher.recordRead(reader.dataFile, reader.getRequestCount()));
+    readers.forEach(reader -> prefetcher.recordRequests(reader.dataFile, reader.getRequestCount()));
     sources.forEach(source -> source.files.forEach(file -> file.readerCount--));
   }
 
@@ -88,7 +96,7 @@ final class DiskRead {
           new ChunkReader.Target(
               batches.nioBuffer().slice(), regionBuffer, (_, _, _) -> damaged = true);
       for (ChunkReader reader : readers) {
-        reader.copyAllChunks(target);
+        reader.copyAllChunks(target, prefetchedFiles.contains(reader.dataFile));
       }
       return damaged ? Optional.empty() : Optional.of(trimBatches(batches).retain());
     } finally {

@@ -9,16 +9,16 @@ import java.util.List;
 import java.util.function.Consumer;
 
 /**
- * Loads a log file into the page cache once many small reads of it have cost a quarter of a
- * sequential read. Many segments that catch up together then read at the disk's bandwidth instead
- * of its request rate, while a few segments still read only their own blocks.
+ * Loads log files into the page cache once small reads of one have cost half of a sequential read.
+ * Many segments that catch up together then read at the disk's bandwidth instead of its request
+ * rate, while a few segments still read only their own blocks.
  */
 final class FilePrefetcher {
   /** A file is loaded at most once per period, which bounds the waste if the cache is too small. */
   private static final int PERIOD_TICKS = 60 * StoreLimits.TICKS_PER_SECOND;
 
-  /** The few fast segments of a file stay below this, although they need many requests. */
-  private static final int FILE_BYTES_PER_READ = 1 << 20;
+  /** Readers move through the log in order, so the files after a busy one are loaded too. */
+  private static final int READ_AHEAD_FILE_COUNT = 3;
 
   /** Enlarges the steps while no group commit can queue behind them. */
   private static final int IDLE_STEP_FACTOR = 16;
@@ -40,23 +40,22 @@ final class FilePrefetcher {
     worker = context.createWorker("prefetch");
   }
 
-  /** Accounts for one read that needed {@code requestCount} regions of {@code file}. */
-  void recordRead(DataFile file, int requestCount) {
-    if (!file.name.isLog() || file.indexBuilder != null) {
+  /** Accounts for reads of {@code requestCount} regions of {@code file}, cached or not. */
+  void recordRequests(DataFile file, int requestCount) {
+    if (!file.name.isLog()) {
       return;
     }
-    if (files.tickCount - file.requestPeriodStartTick >= PERIOD_TICKS) {
-      file.requestPeriodStartTick = files.tickCount;
-      file.readCount = 0;
-      file.requestCount = 0;
+    renewPeriod(file);
+    file.requestCount += requestCount;
+    if (file.requestCount > file.sizeBytes / 2 / ChunkReader.REQUEST_COST_BYTES) {
+      long number = file.name.number();
+      files.findFiles(number, number + READ_AHEAD_FILE_COUNT).forEach(this::enqueueFile);
     }
-    if (!isWorthLoading(file)) {
-      file.readCount++;
-      file.requestCount += requestCount;
-      if (isWorthLoading(file)) {
-        enqueueFile(file);
-      }
-    }
+  }
+
+  /** Returns whether {@code file} was loaded so recently that it should still be cached. */
+  boolean isPrefetched(DataFile file) {
+    return file.prefetched && !hasPeriodEnded(file);
   }
 
   void close(Runnable callback) {
@@ -64,12 +63,25 @@ final class FilePrefetcher {
     worker.awaitTasks(callback);
   }
 
-  private static boolean isWorthLoading(DataFile file) {
-    return file.readCount > file.sizeBytes / FILE_BYTES_PER_READ
-        && file.requestCount > file.sizeBytes / 4 / ChunkReader.REQUEST_COST_BYTES;
+  private boolean hasPeriodEnded(DataFile file) {
+    return files.tickCount - file.requestPeriodStartTick >= PERIOD_TICKS;
+  }
+
+  private void renewPeriod(DataFile file) {
+    if (hasPeriodEnded(file)) {
+      file.requestPeriodStartTick = files.tickCount;
+      file.requestCount = 0;
+      file.prefetchStarted = false;
+      file.prefetched = false;
+    }
   }
 
   private void enqueueFile(DataFile file) {
+    renewPeriod(file);
+    if (file.prefetchStarted || !file.name.isLog() || file.indexBuilder != null) {
+      return;
+    }
+    file.prefetchStarted = true;
     context.metrics().prefetchedFiles.increment();
     file.readerCount++;
     queuedFiles.add(file);
@@ -81,6 +93,7 @@ final class FilePrefetcher {
   private void loadFrom(int position) {
     DataFile file = queuedFiles.element();
     if (position == file.sizeBytes) {
+      file.prefetched = true;
       finishFile();
     } else if (!closed) {
       int stepBytes =

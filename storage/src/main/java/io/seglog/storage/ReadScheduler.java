@@ -113,7 +113,7 @@ final class ReadScheduler {
 
   private void startRead(Request request, DiskWorker worker) {
     context.metrics().diskReads.increment();
-    var read = new DiskRead(context, files, request);
+    var read = new DiskRead(context, files, prefetcher, request);
     long startNanos = context.getNanoTime();
     worker.submitQuery(
         read::readBatches,

@@ -79,14 +79,14 @@ final class SegmentStoreTest {
   }
 
   @Test
-  void prefetchesFileOnceForManyReads() {
+  void prefetchesFileAndItsSuccessorsOnceForManyReads() {
     fixture.appendRounds(100, 5, 200);
 
     for (int rangeIndex = 0; rangeIndex < 5; rangeIndex++) {
       fixture.readBatches(fixture.getSegment(rangeIndex), 0, 1, 1);
     }
 
-    assertThat(fixture.getMetric("prefetched_files")).isOne();
+    assertThat(fixture.getMetric("prefetched_files")).isEqualTo(4);
   }
 
   @Test

@@ -5,8 +5,6 @@ import io.seglog.runtime.Disk.OpenOption;
 import io.seglog.runtime.DiskFile;
 import java.io.Closeable;
 import java.io.IOException;
-import java.lang.foreign.Arena;
-import java.lang.foreign.MemorySegment;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.channels.OverlappingFileLockException;
@@ -64,7 +62,7 @@ public final class FileSystemDisk implements Disk, Closeable {
     }
     FileChannel channel =
         retrier.runOperation(path, () -> FileChannel.open(root.resolve(path), fileOptions));
-    return new ChannelFile(path, channel, retrier);
+    return new ChannelFile(root, path, channel, retrier);
   }
 
   @Override
@@ -178,7 +176,7 @@ public final class FileSystemDisk implements Disk, Closeable {
     }
   }
 
-  private record ChannelFile(String path, FileChannel channel, ExhaustionRetrier retrier)
+  private record ChannelFile(Path root, String path, FileChannel channel, ExhaustionRetrier retrier)
       implements DiskFile {
     @Override
     public int read(ByteBuffer destination, long position) throws IOException {
@@ -195,18 +193,8 @@ public final class FileSystemDisk implements Disk, Closeable {
     }
 
     @Override
-    public void prefetchRegions(List<Region> regions) throws IOException {
-      try (Arena arena = Arena.ofConfined()) {
-        long sizeBytes = channel.size();
-        MemorySegment contents = channel.map(FileChannel.MapMode.READ_ONLY, 0, sizeBytes, arena);
-        for (Region region : regions) {
-          long position = region.position() & -BLOCK_SIZE_BYTES;
-          long endPosition = Math.min(region.position() + region.sizeBytes(), sizeBytes);
-          if (position < endPosition) {
-            PageCache.startLoading(contents.asSlice(position, endPosition - position));
-          }
-        }
-      }
+    public void prefetchRegions(List<Region> regions) {
+      PageCache.startLoading(root.resolve(path), regions);
     }
 
     @Override
