@@ -1,5 +1,7 @@
 package io.seglog.server.balancing;
 
+import io.seglog.protocol.message.MoveLoadRequest.Role;
+
 /** Decides, from one check per second, when a broker's load is far enough from its goal to act. */
 final class ImbalanceDetector {
   private static final long MIN_BYTES_PER_SECOND = 256;
@@ -16,21 +18,29 @@ final class ImbalanceDetector {
    */
   private static final double MIN_DEVIATION_SUM = 0.2;
 
+  /** A new leader costs every client a redirect, which only a high rate justifies. */
+  private static final double LEADER_NOISE_FACTOR = 2 * NOISE_FACTOR;
+
+  private final Role role;
   private long previousLoad;
   private double deviationSum;
 
+  ImbalanceDetector(Role role) {
+    this.role = role;
+  }
+
   /** Returns the difference from {@code load} that is within its noise, or not worth a roll. */
-  static double computeTolerance(long load) {
+  static double computeTolerance(Role role, long load) {
+    double factor = role == Role.LEADER ? LEADER_NOISE_FACTOR : NOISE_FACTOR;
     double rate = (double) Math.max(0, load);
-    return Math.clamp(
-        NOISE_FACTOR * Math.sqrt(rate), TOLERATED_SHARE * rate, MAX_TOLERATED_SHARE * rate);
+    return Math.clamp(factor * Math.sqrt(rate), TOLERATED_SHARE * rate, MAX_TOLERATED_SHARE * rate);
   }
 
   /** Returns whether to act now. It never does so in two consecutive checks. */
   boolean checkLoad(long load, long goalLoad) {
     long scale = Math.max(load, goalLoad);
     // A smoothed load that is still changing has not settled, and the peers' loads are even older.
-    double tolerance = computeTolerance(scale) + 2.0 * (double) Math.abs(load - previousLoad);
+    double tolerance = computeTolerance(role, scale) + 2.0 * (double) Math.abs(load - previousLoad);
     previousLoad = load;
     if (scale < MIN_BYTES_PER_SECOND || (double) Math.abs(load - goalLoad) <= tolerance) {
       deviationSum = 0;

@@ -41,11 +41,12 @@ public final class LoadBalancer {
   private final MembershipService membership;
   private final LoadMover mover;
   private final Role role;
-  private final ImbalanceDetector detector = new ImbalanceDetector();
+  private final ImbalanceDetector detector;
 
   private LoadBalancer(Broker broker, LoadMover mover, Role role) {
     this.mover = mover;
     this.role = role;
+    detector = new ImbalanceDetector(role);
     rpc = broker.controlLoop().rpc();
     membership = broker.controlLoop().membership();
   }
@@ -113,7 +114,8 @@ public final class LoadBalancer {
   private void sendRequests(
       Iterator<Member> leaders, long load, long goalLoad, LongConsumer callback) {
     if (!leaders.hasNext()
-        || (double) Math.abs(goalLoad - load) < ImbalanceDetector.computeTolerance(goalLoad) / 2) {
+        || (double) Math.abs(goalLoad - load)
+            < ImbalanceDetector.computeTolerance(role, goalLoad) / 2) {
       callback.accept(load);
       return;
     }

@@ -26,6 +26,9 @@ final class MovePlanner {
    */
   private static final double MIN_SHARE_OF_MOVED_RATE = 1.0 / 128;
 
+  /** A starved follower asks all its leaders at once, and each roll costs it CPU time. */
+  private static final double STARVED_FOLLOWER_MIN_SHARE = 1.0 / 4;
+
   /** A range that nearly equals the difference of two loads would only swap them. */
   private static final double MAX_SHARE_OF_DIFFERENCE = 0.8;
 
@@ -63,12 +66,16 @@ final class MovePlanner {
     var moves = new ArrayList<Move>();
     long requestedRate = Math.abs(request.getChangeBytesPerSecond());
     long movedRate = 0;
+    double minShare =
+        request.getRequesterStarved() && request.getRole() == Role.FOLLOWER
+            ? STARVED_FOLLOWER_MIN_SHARE
+            : MIN_SHARE_OF_MOVED_RATE;
     for (RangeLoad range :
         ranges.stream()
             .sorted(Comparator.comparingLong(RangeLoad::bytesPerSecond).reversed())
             .toList()) {
       long rate = range.bytesPerSecond();
-      if ((double) rate < MIN_SHARE_OF_MOVED_RATE * (double) movedRate) {
+      if ((double) rate < minShare * (double) movedRate) {
         break;
       }
       // A range of twice the remaining rate would leave the requester no closer to its goal.
@@ -113,7 +120,7 @@ final class MovePlanner {
     long sourceLoad = getEstimatedLoad(substitution.sourceId());
     double difference = (double) (sourceLoad - getEstimatedLoad(substitution.destinationId()));
     return request.getRequesterStarved()
-        || (difference > ImbalanceDetector.computeTolerance(sourceLoad)
+        || (difference > ImbalanceDetector.computeTolerance(request.getRole(), sourceLoad)
             && (double) rate <= MAX_SHARE_OF_DIFFERENCE * difference);
   }
 

@@ -2,6 +2,7 @@ package io.seglog.server.balancing;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.seglog.protocol.message.MoveLoadRequest.Role;
 import java.util.function.IntToLongFunction;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -36,7 +37,7 @@ class ImbalanceDetectorTest {
 
   /** Returns the index of the first of 30 checks that acts, or -1. */
   private static int findFirstAction(long goalLoad, IntToLongFunction loadByCheck) {
-    var detector = new ImbalanceDetector();
+    var detector = new ImbalanceDetector(Role.FOLLOWER);
     return IntStream.range(0, 30)
         .filter(check -> detector.checkLoad(loadByCheck.applyAsLong(check), goalLoad))
         .findFirst()
