@@ -83,6 +83,8 @@ record JvmSizing(int hostCoreCount, long hostMemoryBytes) {
                 "-XX:+UseCompactObjectHeaders",
                 // A write to the memory-mapped counters file can block a safepoint on a busy disk.
                 "-XX:+PerfDisableSharedMem",
+                // By default, each few megabytes of compiled code trigger a full serial collection.
+                "-XX:SweeperThreshold=90",
                 "-XX:ActiveProcessorCount=" + coreCount,
                 "-Xmx" + heapMib + "m",
                 "-Xms" + (small ? 16 : heapMib / 4) + "m",
