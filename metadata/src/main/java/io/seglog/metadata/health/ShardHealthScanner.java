@@ -12,8 +12,12 @@ import io.seglog.protocol.message.ShardHealth;
 import io.seglog.protocol.message.StalledRange;
 import io.seglog.runtime.EventLoop;
 import io.seglog.runtime.SlicedIteration;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
@@ -25,6 +29,26 @@ public final class ShardHealthScanner {
   /** A seal waits for two replicas, so a busy cluster always has some third copies outstanding. */
   private static final long COMPLETION_TIMEOUT_MILLIS = 10_000;
 
+  private record ReplicaKey(long storageId, long incarnation) {}
+
+  /** One broker identity's state and counts. Thousands of segments share each. */
+  private final class ReplicaTally {
+    final int brokerId;
+    final boolean lost;
+    final boolean readable;
+    final boolean runningUnsuspected;
+    long activeCount;
+    long sealedCount;
+
+    ReplicaTally(BrokerIdentity replica) {
+      brokerId = replica.getBrokerId();
+      lost = classifier.membership().isLost(replica);
+      readable = classifier.isReadable(replica);
+      runningUnsuspected = classifier.isRunningUnsuspected(replica);
+    }
+  }
+
+  private final Map<ReplicaKey, ReplicaTally> talliesByReplica = new LinkedHashMap<>();
   private final ReplicaClassifier classifier;
   private final FailureDomains domains;
   private final ShardHealth.Builder health = ShardHealth.newBuilder();
@@ -64,34 +88,32 @@ public final class ShardHealthScanner {
                 sealedCounts.iterateCounts(),
                 count -> {
                   scanner.addSealedSegments(count.replicaSet(), count.segmentCount());
-                  if (count.recent()) {
+                  if (count.recent() && count.replicaSet().completeMask() != ReplicaSet.FULL_MASK) {
                     scanner.addRecentSegments(count.replicaSet(), count.segmentCount());
                   }
                   return 1;
                 },
-                () ->
-                    callback.accept(
-                        scanner
-                            .health
-                            .addAllCriticalBrokerIds(scanner.criticalBrokerIds)
-                            .build())));
+                () -> callback.accept(scanner.buildHealth())));
   }
 
   private void addActiveSegment(Topic topic, SegmentDescription description) {
     List<BrokerIdentity> replicas = description.getSegment().getReplicasList();
     counts.setActiveCount(counts.getActiveCount() + 1);
-    checkColocation(listBrokerIds(replicas, _ -> true));
-    countReplicas(replicas, 1);
+    var brokerIds = new ArrayList<Integer>(replicas.size());
+    var runningIds = new ArrayList<Integer>(replicas.size());
     for (BrokerIdentity replica : replicas) {
-      health.putActiveCountsByBroker(
-          replica.getBrokerId(),
-          health.getActiveCountsByBrokerOrDefault(replica.getBrokerId(), 0) + 1);
+      ReplicaTally tally = getTally(replica);
+      tally.activeCount++;
+      brokerIds.add(tally.brokerId);
+      if (tally.runningUnsuspected) {
+        runningIds.add(tally.brokerId);
+      }
     }
-    List<Integer> runningIds = listBrokerIds(replicas, classifier::isRunningUnsuspected);
+    checkColocation(brokerIds);
     if (runningIds.size() < ReplicaSet.FULL_SIZE) {
       criticalBrokerIds.addAll(runningIds);
     }
-    if (classifier.isRunning(replicas.getFirst())) {
+    if (runningIds.size() == replicas.size() || classifier.isRunning(replicas.getFirst())) {
       return;
     }
     counts.setStalledCount(counts.getStalledCount() + 1);
@@ -109,7 +131,17 @@ public final class ShardHealthScanner {
 
   private void addSealedSegments(ReplicaSet replicaSet, long segmentCount) {
     counts.setSealedCount(counts.getSealedCount() + segmentCount);
-    countReplicas(replicaSet.replicas(), segmentCount);
+    boolean intact =
+        replicaSet.completeMask() == ReplicaSet.FULL_MASK
+            && replicaSet.replicas().size() == ReplicaSet.FULL_SIZE;
+    for (BrokerIdentity replica : replicaSet.replicas()) {
+      ReplicaTally tally = getTally(replica);
+      tally.sealedCount += segmentCount;
+      intact &= tally.readable;
+    }
+    if (intact) {
+      return;
+    }
     List<BrokerIdentity> copies = classifier.listReadableCopies(replicaSet);
     if (copies.isEmpty()) {
       counts.setUnreadableCount(counts.getUnreadableCount() + segmentCount);
@@ -143,12 +175,28 @@ public final class ShardHealthScanner {
     }
   }
 
-  private void countReplicas(List<BrokerIdentity> replicas, long segmentCount) {
-    for (int brokerId :
-        listBrokerIds(replicas, replica -> !classifier.membership().isLost(replica))) {
-      health.putSegmentCountsByBroker(
-          brokerId, health.getSegmentCountsByBrokerOrDefault(brokerId, 0) + segmentCount);
+  private ReplicaTally getTally(BrokerIdentity replica) {
+    return talliesByReplica.computeIfAbsent(
+        new ReplicaKey(replica.getStorageId(), replica.getIncarnation()),
+        _ -> new ReplicaTally(replica));
+  }
+
+  private ShardHealth buildHealth() {
+    var activeCounts = new TreeMap<Integer, Long>();
+    var segmentCounts = new TreeMap<Integer, Long>();
+    for (ReplicaTally tally : talliesByReplica.values()) {
+      if (tally.activeCount > 0) {
+        activeCounts.merge(tally.brokerId, tally.activeCount, Long::sum);
+      }
+      if (!tally.lost) {
+        segmentCounts.merge(tally.brokerId, tally.activeCount + tally.sealedCount, Long::sum);
+      }
     }
+    return health
+        .putAllActiveCountsByBroker(activeCounts)
+        .putAllSegmentCountsByBroker(segmentCounts)
+        .addAllCriticalBrokerIds(criticalBrokerIds)
+        .build();
   }
 
   private static List<Integer> listBrokerIds(

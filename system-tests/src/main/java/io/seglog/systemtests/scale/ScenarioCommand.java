@@ -77,7 +77,7 @@ public final class ScenarioCommand implements Callable<Integer> {
       description =
           "rack-loss, growth, decommission, stampede, kafka-stampede, shard-loss, datacenter-loss,"
               + " steady or starvation. Several run in order. A suffix such as :20s overrides"
-              + " --fault-duration.")
+              + " --fault-duration, and :20s:5000 also --rate.")
   List<String> scenarioNames = new ArrayList<>();
 
   @Mixin ScenarioOptions options = new ScenarioOptions();
@@ -218,12 +218,15 @@ public final class ScenarioCommand implements Callable<Integer> {
     try (var context = new ScenarioContext(options, topics, createClientConfig(addresses));
         var runner = new ScenarioRunner(context, terminal, faultInjector)) {
       for (String argument : scenarioNames) {
-        String[] fields = argument.split(":", 2);
+        String[] fields = argument.split(":", 3);
         String name = fields[0];
         runner.runScenario(
             name,
             Objects.requireNonNull(SCENARIOS_BY_NAME.get(name)).apply(context),
-            fields.length > 1 ? Converters.parseDuration(fields[1]) : options.faultDuration);
+            fields.length > 1 ? Converters.parseDuration(fields[1]) : options.faultDuration,
+            fields.length > 2
+                ? new Converters.Rate().convert(fields[2])
+                : options.recordsPerSecond);
       }
       Verdict verdict = Collections.max(runner.finishRun().stream().map(Figure::verdict).toList());
       terminal.printLine("Result: " + verdict);

@@ -60,7 +60,8 @@ final class ScenarioRunner implements AutoCloseable {
     runSetupStep("Wrote and read a record in every range", generator::fillRanges);
   }
 
-  void runScenario(String name, Scenario scenario, Duration faultDuration) throws IOException {
+  void runScenario(String name, Scenario scenario, Duration faultDuration, long recordsPerSecond)
+      throws IOException {
     FaultPlan draft = sharePlan(scenario::planFault);
     Predicate<String> isolatedTopics = scenario.preparePart(draft);
     exchange.waitForParts();
@@ -73,7 +74,7 @@ final class ScenarioRunner implements AutoCloseable {
                     faultDuration));
     terminal.printMessage(plan.formatInstruction());
     Timeline timeline = context.startTimeline(plan, isolatedTopics);
-    List<Figure> observations = runUnderLoad(scenario, plan);
+    List<Figure> observations = runUnderLoad(scenario, plan, recordsPerSecond);
     var mergedTimeline = new Timeline(0);
     exchange
         .exchangeValues(timeline.encodeBuckets(), Timeline.Bucket[].class)
@@ -81,6 +82,7 @@ final class ScenarioRunner implements AutoCloseable {
     scenario.finishPart();
     if (context.isCoordinator()) {
       reportScenario(name, scenario, plan, mergedTimeline, observations);
+      writeTimeline(name, plan, mergedTimeline, recordsPerSecond);
     }
   }
 
@@ -145,7 +147,7 @@ final class ScenarioRunner implements AutoCloseable {
         .getFirst();
   }
 
-  private List<Figure> runUnderLoad(Scenario scenario, FaultPlan plan) {
+  private List<Figure> runUnderLoad(Scenario scenario, FaultPlan plan, long recordsPerSecond) {
     long endMillis = plan.getDurationMillis() + options.baseline.toMillis();
     List<CompletableFuture<List<Figure>>> observations =
         Stream.<Supplier<List<Figure>>>of(
@@ -163,9 +165,7 @@ final class ScenarioRunner implements AutoCloseable {
             .toList();
     generator.runPhase(
         Phase.createOpenLoop(
-            "scenario",
-            Duration.ofMillis(endMillis - plan.getElapsedMillis()),
-            options.recordsPerSecond),
+            "scenario", Duration.ofMillis(endMillis - plan.getElapsedMillis()), recordsPerSecond),
         _ -> {});
     tasks.forEach(CompletableFuture::join);
     return observations.stream().flatMap(figures -> figures.join().stream()).toList();
@@ -219,6 +219,11 @@ final class ScenarioRunner implements AutoCloseable {
             "failed appends",
             timeline.countOperations(Series.FAILURE, Integer.MIN_VALUE, Timeline.END_SECOND)));
     reportFigures(name, figures);
+  }
+
+  private void writeTimeline(String name, FaultPlan plan, Timeline timeline, long recordsPerSecond)
+      throws IOException {
+    int baselineSeconds = (int) options.baseline.toSeconds();
     Files.writeString(options.outputDirectory.resolve(name + ".csv"), timeline.formatTable());
     String title =
         "%s: %d brokers, %d topics, %d records/s"
@@ -226,10 +231,10 @@ final class ScenarioRunner implements AutoCloseable {
                 name,
                 options.brokerCount,
                 context.topics.workload().topicCount(),
-                options.recordsPerSecond);
+                recordsPerSecond);
     Files.writeString(
         options.outputDirectory.resolve(name + ".svg"),
-        new TimelinePlot(timeline, -baselineSeconds, lastSecond)
+        new TimelinePlot(timeline, -baselineSeconds, plan.getDurationSeconds() + baselineSeconds)
             .drawImage(title, plan.getDurationSeconds()));
   }
 
