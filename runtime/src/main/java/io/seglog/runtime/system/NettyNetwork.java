@@ -6,7 +6,6 @@ import io.netty.channel.ChannelException;
 import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelOption;
-import io.netty.channel.ServerChannelRecvByteBufAllocator;
 import io.netty.channel.SimpleChannelInboundHandler;
 import io.netty.channel.socket.DatagramPacket;
 import io.seglog.runtime.Address;
@@ -30,12 +29,6 @@ import org.slf4j.LoggerFactory;
 @SuppressWarnings("FutureReturnValueIgnored") // Failures arrive as channel events.
 final class NettyNetwork implements Network {
   private static final Logger LOG = LoggerFactory.getLogger(NettyNetwork.class);
-
-  /**
-   * With Netty's default of 16, a busy loop lets the listen queue overflow when clients fail over,
-   * and each dropped SYN costs its client a second.
-   */
-  private static final int MAX_ACCEPTS_PER_ITERATION = 512;
 
   private static final long ACCEPT_RETRY_DELAY_NANOS = TimeUnit.SECONDS.toNanos(1);
 
@@ -83,10 +76,7 @@ final class NettyNetwork implements Network {
       throws IOException {
     Channel listener = Transport.createServerChannel();
     listener.config().setOption(ChannelOption.SO_REUSEADDR, true);
-    listener
-        .config()
-        .setRecvByteBufAllocator(
-            new ServerChannelRecvByteBufAllocator().maxMessagesPerRead(MAX_ACCEPTS_PER_ITERATION));
+    listener.config().setRecvByteBufAllocator(new BatchAcceptPolicy());
     listener
         .pipeline()
         .addLast(
