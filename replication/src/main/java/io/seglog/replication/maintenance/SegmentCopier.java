@@ -101,6 +101,9 @@ final class SegmentCopier {
     private final boolean replacesDamagedReplica;
     private final StoredSegment target;
 
+    /** Tokens taken for bytes that are not read yet. */
+    private long reservedBytes;
+
     Copy(
         SegmentId segmentId,
         SegmentInfo segment,
@@ -139,6 +142,8 @@ final class SegmentCopier {
         callback.accept(Result.DONE);
       } else if (!store.getHealth().acceptsBatches()) {
         failCopy(Failures.create(ErrorCode.STORAGE_FAILED, "storage is " + store.getHealth()));
+      } else if (reservedBytes < estimateChunkBytes()) {
+        reserveChunk();
       } else if (store.isBacklogged()) {
         eventLoop.schedule(BACKLOG_DELAY_NANOS, this::copyNextChunk);
       } else {
@@ -149,6 +154,17 @@ final class SegmentCopier {
                 .setMaxBytes(CHUNK_BYTES);
         reader.readBatches(request.build(), listSources(), this::handleChunk);
       }
+    }
+
+    private long estimateChunkBytes() {
+      return Math.clamp(segment.getSizeBytes() - target.getSizeBytes(), 1, CHUNK_BYTES);
+    }
+
+    /** Waits before the read, because concurrent copies would each exceed the rate by a chunk. */
+    private void reserveChunk() {
+      long sizeBytes = estimateChunkBytes() - reservedBytes;
+      reservedBytes += sizeBytes;
+      eventLoop.schedule(rateLimiter.takeTokens(sizeBytes), this::copyNextChunk);
     }
 
     /** A damaged replica is a source too: it may hold the only good copy of its other batches. */
@@ -164,10 +180,10 @@ final class SegmentCopier {
         failCopy(result.getFailure());
         return;
       }
-      long delayNanos = rateLimiter.takeTokens(result.getValue().readableBytes());
+      reservedBytes -= result.getValue().readableBytes();
       try {
         appendBatches(result.getValue());
-        eventLoop.schedule(delayNanos, this::copyNextChunk);
+        eventLoop.execute(this::copyNextChunk);
       } catch (MalformedDataException e) {
         failCopy(Failures.create(ErrorCode.DATA_DAMAGED, String.valueOf(e.getMessage())));
       }
