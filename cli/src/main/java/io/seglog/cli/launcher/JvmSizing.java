@@ -29,8 +29,6 @@ record JvmSizing(int hostCoreCount, long hostMemoryBytes) {
           "-D" + HeapTrimmer.THRESHOLD_PROPERTY + "=" + 44 * MIB,
           // Compiling the failure paths would otherwise cause a full collection during a failover.
           "-XX:SweeperThreshold=80",
-          // Saves a thread.
-          "--finalization=disabled",
           "-XX:TrimNativeHeapInterval=10000");
 
   private static final int YOUNG_MIB_PER_CORE = 24;
