@@ -59,4 +59,14 @@ fewer than three data centers, all of this applies to racks. The fault suite wai
 ## Evidence
 
 `DatacenterOutageTest` starts the second outage at the moment the first ends. With the new placement and voter rules removed, three of its six
-cases fail. One simulator seed in twenty now runs two successive outages, and requires every operation to finish within 10 s.
+cases fail. One simulator seed in twenty now runs two successive outages, and requires every operation to finish within 10 s. Its first
+6,600 seeds had four failures:
+
+| Seeds | Cause | Change |
+|---|---|---|
+| 2 | With two data centers, three voters stayed in one rack for good. The spare rack was in their own data center, where a move may not add a voter. | A move that spreads voters may use any broker. |
+| 1 | A client sent a request five times to brokers of an isolated data center, 2 s each. | A retry skips the brokers that failed it, and prefers the one that last answered a retry. |
+| 1 | A data center lost power and was back after 0.37 s. The status was still healthy, and the next outage began 34 ms later, before its voters had caught up. | The scenario was wrong: the status is only as current as failure detection. A simulated reboot now takes 1 s. Probing every broker would close the gap, for one connection per broker and request. |
+
+On real processes, two runs of six brokers went through 45 data center outages, rack losses, partitions and pauses without a violation. One shared its
+four cores with ten busy loops, to provoke false suspicions.

@@ -17,6 +17,7 @@ import io.seglog.runtime.CoalescedTask;
 import io.seglog.runtime.Environment;
 import io.seglog.runtime.rpc.Endpoint;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
@@ -126,7 +127,7 @@ public final class ControlClient {
   }
 
   /** Returns the first available broker that is not busy, else the least busy one, else -1. */
-  private int selectBrokerIndex(int firstIndex) {
+  private int selectBrokerIndex(int firstIndex, List<Integer> skippedIndexes) {
     int addressCount = brokers.getAddresses().size();
     int bestIndex = -1;
     int bestCallCount = Integer.MAX_VALUE;
@@ -134,7 +135,8 @@ public final class ControlClient {
         i < Math.min(addressCount, MAX_CANDIDATE_COUNT) && bestCallCount >= BUSY_CALL_COUNT;
         i++) {
       BrokerLink link = getLink(firstIndex + i);
-      if (link.checkAvailable()
+      if (!skippedIndexes.contains((firstIndex + i) % addressCount)
+          && link.checkAvailable()
           && checkResponsive(link)
           && link.getPendingCallCount() < bestCallCount) {
         bestIndex = (firstIndex + i) % addressCount;
@@ -166,6 +168,10 @@ public final class ControlClient {
     private final long deadlineNanos;
     private final Function<R, Result<R>> responseCheck;
     private final Consumer<Result<R>> callback;
+
+    /** The brokers on which attempts have failed. Each may be cut off from its cluster. */
+    private final List<Integer> failedIndexes = new ArrayList<>(0);
+
     private int retryCount;
     private boolean outcomeUnknown;
     private @Nullable Failure lastFailure;
@@ -201,14 +207,22 @@ public final class ControlClient {
       }
     }
 
+    private int selectUntriedIndex() {
+      int randomIndex = environment.random().nextInt(brokers.getAddresses().size());
+      int index =
+          selectBrokerIndex(
+              failedIndexes.contains(preferredIndex) ? randomIndex : preferredIndex, failedIndexes);
+      if (index >= 0) {
+        return index;
+      }
+      failedIndexes.clear();
+      return selectBrokerIndex(randomIndex, failedIndexes);
+    }
+
     private void sendAttempt() {
-      int firstIndex =
-          retryCount == 0
-              ? preferredIndex
-              : environment.random().nextInt(brokers.getAddresses().size());
-      int index = selectBrokerIndex(firstIndex);
+      int index = selectUntriedIndex();
       if (index < 0) {
-        Failure outage = getLink(firstIndex).getOutage();
+        Failure outage = getLink(preferredIndex).getOutage();
         scheduleRetry(
             Failures.create(
                 ErrorCode.UNREACHABLE,
@@ -238,6 +252,7 @@ public final class ControlClient {
           && Failures.isRetryable(result.getFailure())
           // Only the caller's next poll ends a rebalance.
           && !result.hasErrorCode(ErrorCode.REBALANCE_IN_PROGRESS)) {
+        failedIndexes.add(brokerIndex);
         scheduleRetry(result.getFailure());
         return;
       }

@@ -8,6 +8,7 @@ import io.seglog.simulation.cluster.SimulatedBroker;
 import io.seglog.simulation.cluster.SimulatedCluster;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
 import org.slf4j.Logger;
@@ -16,6 +17,9 @@ import org.slf4j.LoggerFactory;
 /** Starts overlapping faults at random times, and reverts each after a random duration. */
 public final class FaultInjector {
   private static final Logger LOG = LoggerFactory.getLogger(FaultInjector.class);
+
+  /** A faster reboot could end before the silence is noticed, which no health report can show. */
+  private static final Duration MIN_REBOOT_DURATION = Duration.ofSeconds(1);
 
   private final SimulatedCluster cluster;
   private final Sampler sampler;
@@ -94,7 +98,12 @@ public final class FaultInjector {
     } else {
       brokers.forEach(broker -> injectFault(type, broker, broker.getMachine()));
     }
-    cluster.getSimulator().runFor(duration);
+    cluster
+        .getSimulator()
+        .runFor(
+            type == FaultType.POWER_LOSS
+                ? Collections.max(List.of(duration, MIN_REBOOT_DURATION))
+                : duration);
     List.copyOf(activeFaults).forEach(this::revertFault);
   }
 

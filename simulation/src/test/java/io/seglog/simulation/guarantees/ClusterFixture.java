@@ -236,6 +236,17 @@ final class ClusterFixture {
     });
   }
 
+  /** Each client starts at a random broker, so together they try most orders of brokers. */
+  void requireLookupsOfNewClients(int timeoutSeconds) {
+    int clientCount = 60;
+    List<Result<TopicInfo>> results = new ArrayList<>();
+    for (int i = 0; i < clientCount; i++) {
+      new AdminCore(cluster.addClient(TIMEOUT)).lookupTopic(TOPIC, results::add);
+    }
+    runSeconds(timeoutSeconds);
+    assertThat(results).hasSize(clientCount).allMatch(Result::isSuccess);
+  }
+
   void decommissionBroker(SimulatedBroker broker) {
     cluster.getOperator().startAction(broker, ManageBrokerRequest.Action.DECOMMISSION);
     waitUntil(() -> !cluster.getBrokers().contains(broker));

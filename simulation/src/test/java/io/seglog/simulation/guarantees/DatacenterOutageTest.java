@@ -35,6 +35,25 @@ class DatacenterOutageTest {
     fixture.appendRecords(20);
   }
 
+  /** Clients reach both sides. An isolated broker takes 2 s to refuse a lookup. */
+  @Test
+  void lookupTriesEachIsolatedBrokerAtMostOnce() {
+    List<SimulatedBroker> isolatedBrokers = listDatacenter(fixture.cluster.getBrokers().getFirst());
+    for (SimulatedBroker broker : fixture.cluster.getBrokers()) {
+      isolatedBrokers.stream()
+          .filter(_ -> !isolatedBrokers.contains(broker))
+          .forEach(isolated ->
+              fixture
+                  .simulator
+                  .getNetwork()
+                  .blockLink(
+                      broker.getMachine().getHostName(), isolated.getMachine().getHostName()));
+    }
+    fixture.runSeconds(3);
+
+    fixture.requireLookupsOfNewClients(5);
+  }
+
   @Test
   void leaderThatSuspectsAllRemoteBrokersKeepsItsFollowersRemote() {
     fixture.appendRecords(1);

@@ -89,12 +89,13 @@ final class ConfigurationPlanner {
   /** Returns the first change of a move that lowers the cost of a voter. */
   Optional<Configuration> planRebalancingMove() {
     int brokerCount = candidates.size() + stayingVoterCount;
-    return planMove(MAX_LOAD_FACTOR * placement.getTotalVoterCount() / brokerCount);
+    return planMove(
+        listDestinations(MAX_LOAD_FACTOR * placement.getTotalVoterCount() / brokerCount));
   }
 
-  /** Like {@link #planRebalancingMove}, but accepts any load on the destination. */
+  /** Like {@link #planRebalancingMove}, but accepts any destination. */
   Optional<Configuration> planSpreadingMove() {
-    return planMove(Integer.MAX_VALUE);
+    return planMove(candidates);
   }
 
   /**
@@ -116,8 +117,7 @@ final class ConfigurationPlanner {
         : candidatesByPeerCount.firstEntry().getValue();
   }
 
-  private Optional<Configuration> planMove(int maxVoterCount) {
-    List<Member> destinations = listDestinations(maxVoterCount);
+  private Optional<Configuration> planMove(List<Member> destinations) {
     List<Member> voters = new ArrayList<>(stayingVoters);
     voters.sort(placement.createCostOrder(stayingVoters).reversed());
     for (Member voter : voters) {
