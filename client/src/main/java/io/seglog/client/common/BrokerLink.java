@@ -137,6 +137,11 @@ public class BrokerLink {
     return false;
   }
 
+  /** Returns the ticks after a frame that do not count as silence. */
+  protected int getExtraPingDelayTicks() {
+    return 0;
+  }
+
   protected void onMessage(ByteBuf payload) {
     throw new MalformedDataException(endpoint + " sent a one-way message on a link for calls");
   }
@@ -216,7 +221,7 @@ public class BrokerLink {
       timer.cancel();
       timer = environment.eventLoop().schedule(IDLE_TIMEOUT_NANOS, this::disconnect);
     } else if (openChannel.getReceivedFrameCount() != checkedFrameCount) {
-      silentTicks = 0;
+      silentTicks = -getExtraPingDelayTicks();
     } else {
       countSilentTick(openChannel);
     }

@@ -28,6 +28,10 @@ final class FlowControl {
     readTask.requestRun();
   }
 
+  int getConnectedLinkCount() {
+    return connectedLinkCount;
+  }
+
   void addConnectedLinks(int count) {
     connectedLinkCount += count;
   }

@@ -16,6 +16,8 @@ import java.util.Map;
 
 /** One consumer's connection to one data loop, with its subscriptions and their shared credit. */
 final class SubscriptionLink extends BrokerLink implements SubscriptionFrames.PushHandler {
+  private static final int MAX_PINGS_PER_TICK = 64;
+
   private final FlowControl flowControl;
   private final Map<Integer, Assignment> assignmentsById = new HashMap<>();
   private int nextSubscriptionId;
@@ -91,6 +93,12 @@ final class SubscriptionLink extends BrokerLink implements SubscriptionFrames.Pu
   @Override
   protected boolean isAwaitingMessages() {
     return !assignmentsById.isEmpty();
+  }
+
+  /** Pings on quiet links would otherwise grow with the product of consumers and brokers. */
+  @Override
+  protected int getExtraPingDelayTicks() {
+    return flowControl.getConnectedLinkCount() / MAX_PINGS_PER_TICK;
   }
 
   @Override
