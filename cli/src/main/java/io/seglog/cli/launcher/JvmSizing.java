@@ -27,8 +27,6 @@ record JvmSizing(int hostCoreCount, long hostMemoryBytes) {
           "-XX:MaxHeapFreeRatio=20",
           "-XX:-ShrinkHeapInSteps",
           "-D" + HeapTrimmer.THRESHOLD_PROPERTY + "=" + 44 * MIB,
-          // Compiling the failure paths would otherwise cause a full collection during a failover.
-          "-XX:SweeperThreshold=80",
           "-XX:TrimNativeHeapInterval=10000");
 
   private static final int YOUNG_MIB_PER_CORE = 24;
