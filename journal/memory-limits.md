@@ -23,7 +23,8 @@ heap from a class histogram, and appended 30 records through a new producer.
 | Producers, 57,600 written ranges, 20,000 topics and 10,000 connections in turn; each kind limited separately | 126 MiB | **All three brokers exited.** |
 | The same with 1,000 topics, and `state.bytes` | 90 MiB; 114 MiB without it at that stage | No exit. The new producer waited up to 15 s. |
 
-A connection takes 2.5 KiB. TLS connections were not measured; 16 KiB is an estimate.
+A connection takes 2.5 KiB. An idle TLS connection took 2.9 KiB of heap before its `HELLO`, and counts as 8 KiB. With a limit of 1,024 file
+descriptors, 3,000 silent connections caused no failed `accept`.
 
 ## Shards
 
@@ -42,7 +43,7 @@ is now `RANGE_UNAVAILABLE`, which it returns at once. The hard limits ran only i
 
 The budgets add up to about twice the heap. Dividing them by that would make a small broker refuse loads that fit. The collector's own
 figure for the live heap is current only after a full collection, and forcing one pauses the broker. `StateMemory` instead weighs existing
-gauges twice a second. In the combined flood, admission stopped at 90 MiB of live heap, against a limit of about 83 MiB plus the idle 6.5 MiB.
+gauges twice a second. In the combined flood, admission stopped at 90 MiB of live heap, against a limit of 85 MiB plus the idle 6.5 MiB.
 
 ## Gaps
 

@@ -38,7 +38,7 @@ final class MemoryBudgets {
           new Budget(MetadataSettings.CACHE_BYTES, 64, Kind.BUFFERS));
 
   private static final int CONNECTION_SIZE_BYTES = 3 << 10;
-  private static final int TLS_CONNECTION_SIZE_BYTES = 16 << 10;
+  private static final int TLS_CONNECTION_SIZE_BYTES = 8 << 10;
   private static final int SUBSCRIPTION_SIZE_BYTES = 128;
 
   private MemoryBudgets() {}
