@@ -39,6 +39,10 @@ import picocli.CommandLine.Parameters;
       "  echo 'user7:login' | seglog produce clicks --key-separator : --header source=web"
     })
 public final class ProduceCommand implements Callable<Integer> {
+  // With the producer's default of 64 MiB, the collector spent half of the run copying records.
+  private static final long MIN_BUFFER_BYTES = 16 << 20;
+  private static final int BUFFERED_BATCH_COUNT = 4;
+
   private record FailedLine(long lineNumber, Failure failure) {}
 
   @Parameters(paramLabel = "TOPIC", description = "Name of the topic.")
@@ -89,12 +93,15 @@ public final class ProduceCommand implements Callable<Integer> {
   public Integer call() throws IOException {
     ProducerConfig config =
         ProducerConfig.DEFAULT.withDeliveryTimeout(options.timeout).withCompression(compression);
-    try (SeglogClient client = options.connectClient();
-        Producer producer = client.createProducer(config)) {
+    try (SeglogClient client = options.connectClient()) {
       TopicInfo topic = client.getAdmin().lookupTopic(topicName).join();
       TopicRanges.requireRange(topic, rangeIndex);
-      sendLines(producer, topic.getConfig().getMaxBatchBytes());
-      producer.flush();
+      int maxBatchBytes = topic.getConfig().getMaxBatchBytes();
+      long bufferBytes = Math.max(MIN_BUFFER_BYTES, (long) BUFFERED_BATCH_COUNT * maxBatchBytes);
+      try (Producer producer = client.createProducer(config.withBufferBytes(bufferBytes))) {
+        sendLines(producer, maxBatchBytes);
+        producer.flush();
+      }
     }
     if (options.json) {
       terminal.printJson(Map.of("acknowledged_count", acknowledgedCount.sum()));
