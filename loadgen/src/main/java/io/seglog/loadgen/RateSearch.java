@@ -24,13 +24,17 @@ public record RateSearch(
   private static final double RESOLUTION = 1.05;
   private static final double FIRST_TRIAL_FACTOR = 0.8;
   private static final double FIRST_CONFIRMATION_FACTOR = 0.93;
+  private static final double TRIAL_STEP_GROWTH = 2;
+  private static final double CONFIRMATION_STEP_GROWTH = 1.4;
   private static final double MIN_FACTOR = 0.5;
   private static final double RECHECK_FACTOR = 1.25;
 
   /** Returns the confirming phase, or nothing if even the minimum rate misses the limits. */
   public Optional<PhaseResult> findSustainedRate(long maxRecordsPerSecond) {
     long rate = bisectRate(maxRecordsPerSecond);
-    for (double factor = FIRST_CONFIRMATION_FACTOR; rate > 0; factor = reduceFactor(factor)) {
+    for (double factor = FIRST_CONFIRMATION_FACTOR;
+        rate > 0;
+        factor = reduceFactor(factor, CONFIRMATION_STEP_GROWTH)) {
       Optional<PhaseResult> result = confirmRate(rate);
       if (result.isPresent()) {
         return result;
@@ -47,20 +51,32 @@ public record RateSearch(
     long rate = reduceRate(failedRate, factor);
     while (rate > 0 && !runTrial(rate)) {
       failedRate = rate;
-      factor = reduceFactor(factor);
+      factor = reduceFactor(factor, TRIAL_STEP_GROWTH);
       rate = reduceRate(rate, factor);
     }
     if (rate == 0) {
       return 0;
     }
-    rate = narrowInterval(rate, failedRate);
     // A short disturbance of the host can fail several trials in a row, far below the capacity.
-    long higherRate = Math.round((double) rate * RECHECK_FACTOR);
-    while (higherRate < maxRecordsPerSecond && runTrial(higherRate)) {
-      rate = narrowInterval(higherRate, maxRecordsPerSecond);
-      higherRate = Math.round((double) rate * RECHECK_FACTOR);
-    }
+    long previousRate;
+    rate = narrowInterval(rate, failedRate);
+    do {
+      previousRate = rate;
+      rate = raiseRate(rate, maxRecordsPerSecond);
+    } while (rate > previousRate);
     return rate;
+  }
+
+  /** Tries growing steps above {@code startRate}, and returns the highest rate that passed. */
+  private long raiseRate(long startRate, long maxRecordsPerSecond) {
+    long rate = startRate;
+    for (double factor = RECHECK_FACTOR; ; factor *= factor) {
+      long higherRate = Math.min(maxRecordsPerSecond, Math.round((double) rate * factor));
+      if (higherRate == maxRecordsPerSecond || !runTrial(higherRate)) {
+        return rate == startRate ? rate : narrowInterval(rate, higherRate);
+      }
+      rate = higherRate;
+    }
   }
 
   /** Bisects between {@code rate}, which passed, and {@code failedRate}. */
@@ -119,9 +135,9 @@ public record RateSearch(
     return ranToEnd && limits.isMetBy(result) ? Optional.of(result) : Optional.empty();
   }
 
-  /** Each successive failure doubles the step, on a logarithmic scale. */
-  private static double reduceFactor(double factor) {
-    return Math.max(MIN_FACTOR, factor * factor);
+  /** Each successive failure multiplies the logarithm of the step by {@code growth}. */
+  private static double reduceFactor(double factor, double growth) {
+    return Math.max(MIN_FACTOR, Math.pow(factor, growth));
   }
 
   private static long reduceRate(long rate, double factor) {

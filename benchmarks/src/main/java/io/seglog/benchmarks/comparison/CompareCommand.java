@@ -25,12 +25,12 @@ import picocli.CommandLine.Parameters;
     footer = "  bin/compare --workloads main --systems seglog,pulsar -- --duration 20s")
 public final class CompareCommand implements Callable<Integer> {
   private static final String GENERATOR_HEAP_SIZE = "16g";
+  private static final long KAFKA_BATCH_MEMORY_BYTES = 256 << 20;
   // With 5 requests in flight, batches stay small and Kafka's brokers saturate at 10,000 records/s.
   // With 1, a request must have room for all records that wait. See journal/peer-comparison.md.
   private static final List<String> KAFKA_CLIENT_OPTIONS =
       List.of(
           "--kafka-property=max.in.flight.requests.per.connection=1",
-          "--kafka-property=batch.size=131072",
           "--kafka-property=max.request.size=8388608");
   // A peer creates and syncs files at each roll, so it rolls only by size. Its readers lag by
   // several seconds at saturation.
@@ -91,7 +91,7 @@ public final class CompareCommand implements Callable<Integer> {
 
   private boolean runBenchmark(Contender contender, String workload) throws IOException {
     System.err.println("== " + contender + " on " + workload);
-    List<String> command = createCommand(contender, workload);
+    List<String> command = createCommand(contender, Workload.load(workload, Map.of()));
     Collections.addAll(command, "--workload", workload, "--keep-topics");
     command.addAll(benchOptions);
     Path resultFile = Files.createTempFile(outputDirectory, contender + ".", ".json");
@@ -101,8 +101,7 @@ public final class CompareCommand implements Callable<Integer> {
     return process.onExit().join().exitValue() == 0;
   }
 
-  private static List<String> createCommand(Contender contender, String workload)
-      throws IOException {
+  private static List<String> createCommand(Contender contender, Workload workload) {
     var command = new ArrayList<String>();
     if (contender == Contender.SEGLOG || contender == Contender.SEGLOG_KAFKA_CLIENT) {
       Collections.addAll(
@@ -122,12 +121,15 @@ public final class CompareCommand implements Callable<Integer> {
           System.getProperty("java.class.path"),
           PeerBenchCommand.class.getName(),
           contender.toString());
-      if (Workload.load(workload, Map.of()).topicConfigs().containsKey("segment.ms")) {
+      if (workload.topicConfigs().containsKey("segment.ms")) {
         command.addAll(PEER_RETENTION_OPTIONS);
       }
     }
     if (contender != Contender.SEGLOG && contender != Contender.PULSAR) {
       command.addAll(KAFKA_CLIENT_OPTIONS);
+      long batchBytes =
+          KAFKA_BATCH_MEMORY_BYTES / workload.topicCount() / workload.rangesPerTopic();
+      command.add("--kafka-property=batch.size=" + Math.clamp(batchBytes, 16 << 10, 128 << 10));
     }
     return command;
   }

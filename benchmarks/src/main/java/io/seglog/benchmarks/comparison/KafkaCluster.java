@@ -63,7 +63,7 @@ final class KafkaCluster {
                   syncsEachWrite ? 2 : 1,
                   "log.flush.interval.messages",
                   syncsEachWrite ? 1 : Long.MAX_VALUE));
-      processes.startJava("broker", id, "3g", "kafka.Kafka", config);
+      processes.startJava("broker", id, "6g", "kafka.Kafka", config);
     }
     ports.forEach(processes::waitForPort);
     return ports.stream().map(port -> HOST + ":" + port).collect(Collectors.joining(","));

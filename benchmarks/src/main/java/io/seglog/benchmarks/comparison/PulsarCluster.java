@@ -55,7 +55,7 @@ final class PulsarCluster {
       processes.startJava(
           "bookie",
           index,
-          "1g",
+          "2g",
           "-Dbookkeeper.metadata.bookie.drivers=org.apache.pulsar.metadata.bookkeeper.PulsarMetadataBookieDriver",
           "org.apache.bookkeeper.server.Main",
           "--conf",
@@ -73,7 +73,7 @@ final class PulsarCluster {
       processes.startJava(
           "broker",
           index,
-          "3g",
+          "6g",
           "org.apache.pulsar.PulsarBrokerStarter",
           "--broker-conf",
           brokerConfig);

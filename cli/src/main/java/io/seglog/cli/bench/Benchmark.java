@@ -79,7 +79,8 @@ public final class Benchmark {
           case FIXED_RATE -> measureFixedRates(generator);
           case SATURATION -> measureSaturation(generator, options.duration);
           case SUSTAINED ->
-              findSustainedRate(generator, measureSaturation(generator, options.trialDuration));
+              findSustainedRate(
+                  generator, measureSaturation(generator, options.saturationDuration));
         };
     VerificationResult verification = generator.finishVerification();
     return new BenchReport(

@@ -69,6 +69,13 @@ public final class LoadOptions {
   Duration trialDuration;
 
   @Option(
+      names = "--saturation-duration",
+      paramLabel = "DURATION",
+      defaultValue = "5s",
+      description = "Length of the search's saturation phase. Default: ${DEFAULT-VALUE}")
+  Duration saturationDuration;
+
+  @Option(
       names = "--max-ack-p99",
       paramLabel = "DURATION",
       defaultValue = "25ms",
@@ -110,8 +117,10 @@ public final class LoadOptions {
     requireUsage(
         partCount == 1 || !rates.isEmpty() || saturating, "--part requires --rate or --saturate");
     requireUsage(
-        duration.toSeconds() >= 1 && trialDuration.toSeconds() >= 1,
-        "--duration and --trial-duration must be at least 1s");
+        duration.toSeconds() >= 1
+            && trialDuration.toSeconds() >= 1
+            && saturationDuration.toSeconds() >= 1,
+        "--duration, --trial-duration and --saturation-duration must be at least 1s");
     return new TopicSet(
         Workload.load(workloadName, workloadOverrides),
         Objects.requireNonNullElse(

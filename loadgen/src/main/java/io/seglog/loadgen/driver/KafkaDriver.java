@@ -72,9 +72,10 @@ public final class KafkaDriver implements Driver {
   public Sender openProducer(Workload workload) {
     long batchBytes =
         Long.parseLong(commonConfig.getOrDefault("batch.size", DEFAULT_BATCH_BYTES).toString());
-    // The client reserves a whole batch for each partition that has a record waiting.
+    // The client reserves a whole batch for the waiting records of a partition, and one for those
+    // in flight.
     long bufferBytes =
-        MIN_BUFFER_BYTES + batchBytes * workload.topicCount() * workload.rangesPerTopic();
+        MIN_BUFFER_BYTES + 2 * batchBytes * workload.topicCount() * workload.rangesPerTopic();
     Map<String, Object> config =
         createConfig(
             Map.of(
