@@ -16,8 +16,8 @@ import picocli.CommandLine.Option;
 final class EventOptions {
   @Option(
       names = "--rack-fault",
-      paramLabel = "kill|stop",
-      description = "Sends SIGKILL or SIGSTOP to one rack of the temporary cluster.")
+      paramLabel = "kill|term|stop|pause",
+      description = "Sends SIGKILL, SIGTERM or SIGSTOP to one rack of the temporary cluster, or pauses it 5 times for 300 ms.")
   RackFault.@Nullable Signal rackSignal;
 
   @Option(

@@ -1,5 +1,7 @@
 package io.seglog.cli.bench;
 
+import java.util.concurrent.locks.LockSupport;
+import java.util.concurrent.TimeUnit;
 import io.seglog.cli.launcher.BrokerProcesses;
 import io.seglog.cli.launcher.LocalBroker;
 import io.seglog.client.SeglogClient;
@@ -15,9 +17,19 @@ import java.util.stream.IntStream;
 /** Signals the rack of the last of {@code brokers}, and reports the stalls by the role it had. */
 record RackFault(Signal signal, List<LocalBroker> brokers, ClientConfig config, TopicSet topics)
     implements BenchEvent {
+  private static final int PAUSE_COUNT = 5;
+  private static final long PAUSE_NANOS = TimeUnit.MILLISECONDS.toNanos(300);
+
   enum Signal {
     KILL,
-    STOP
+    TERM,
+    STOP,
+    /** Five times, SIGSTOP for 300 ms and then SIGCONT for as long. */
+    PAUSE;
+
+    boolean endsProcess() {
+      return this == KILL || this == TERM;
+    }
   }
 
   static List<LocalBroker> selectRack(List<LocalBroker> brokers) {
@@ -30,7 +42,7 @@ record RackFault(Signal signal, List<LocalBroker> brokers, ClientConfig config, 
   public Supplier<List<Figure>> runEvent(LoadGenerator generator) {
     List<LocalBroker> rack = selectRack(brokers);
     List<Integer> leaderIdsBySlot = lookUpLeaderIds();
-    BrokerProcesses.sendSignal(rack, signal.name());
+    sendSignals(rack);
     IntPredicate lostLeader =
         slot -> rack.stream().anyMatch(broker -> broker.id() == leaderIdsBySlot.get(slot));
     RangeStalls stalls = generator.getStalls();
@@ -39,6 +51,17 @@ record RackFault(Signal signal, List<LocalBroker> brokers, ClientConfig config, 
             new Figure("Stall, leader lost", stalls.findLongestStallMillis(lostLeader), "ms"),
             new Figure(
                 "Stall, leader kept", stalls.findLongestStallMillis(lostLeader.negate()), "ms"));
+  }
+
+  private void sendSignals(List<LocalBroker> rack) {
+    if (signal != Signal.PAUSE) {
+      BrokerProcesses.sendSignal(rack, signal.name());
+      return;
+    }
+    for (int i = 0; i < 2 * PAUSE_COUNT; i++) {
+      BrokerProcesses.sendSignal(rack, i % 2 == 0 ? "STOP" : "CONT");
+      LockSupport.parkNanos(PAUSE_NANOS);
+    }
   }
 
   private List<Integer> lookUpLeaderIds() {
