@@ -24,7 +24,7 @@ final class RecoverySchedule {
    * One group of recoveries starts per loop iteration. An append to a healthy range takes about
    * five iterations, so small groups keep its latency low.
    */
-  private static final int MIN_GROUP_SIZE = 48;
+  private static final int MIN_GROUP_SIZE = 32;
 
   /** Groups grow with the schedule, so that their number does not. */
   private static final int SCHEDULED_REPLICAS_PER_GROUP_MEMBER = 64;
