@@ -31,7 +31,6 @@
       <groupId>io.seglog</groupId>
       <artifactId>seglog-client</artifactId>
       <version>${project.version}</version>
-      <scope>test</scope>
     </dependency>
     <dependency>
       <groupId>io.prometheus</groupId>

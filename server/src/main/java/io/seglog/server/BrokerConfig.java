@@ -41,6 +41,7 @@ public final class BrokerConfig {
 
   private static final Set<String> WILDCARD_HOSTS = Set.of("0.0.0.0", "::", "");
   private static final int MAX_DEFAULT_DATA_LOOP_COUNT = 16;
+  private static final long MIN_WARM_UP_HEAP_BYTES = 512L << 20;
 
   private BrokerConfig() {}
 
@@ -84,6 +85,16 @@ public final class BrokerConfig {
   static int getCoreCount(Settings settings) {
     int coreCount = settings.getValue(BrokerSettings.CORE_COUNT);
     return coreCount > 0 ? coreCount : Runtime.getRuntime().availableProcessors();
+  }
+
+  /** The warm-up's temporary listeners have no authentication, so security disables the default. */
+  static boolean isWarmUpEnabled(Settings settings, long maxHeapBytes) {
+    if (settings.valuesByKey().containsKey(BrokerSettings.WARM_UP.key())) {
+      return settings.getValue(BrokerSettings.WARM_UP);
+    }
+    return getCoreCount(settings) > 1
+        && maxHeapBytes >= MIN_WARM_UP_HEAP_BYTES
+        && settings.getValue(SecuritySettings.DIRECTORY).isEmpty();
   }
 
   /** Returns the data loop count with which to format a new data directory. */

@@ -1,5 +1,6 @@
 package io.seglog.server;
 
+import io.seglog.server.warmup.WarmUp;
 import io.seglog.membership.gossip.MembershipRefusedException;
 import io.seglog.protocol.Result;
 import io.seglog.runtime.Disk;
@@ -39,8 +40,11 @@ public final class BrokerMain {
   public static void runBroker(Path configFile) {
     try {
       Settings settings = BrokerConfig.loadSettings(configFile);
-      try (var disk =
-          new FileSystemDisk(Path.of(settings.getValue(BrokerSettings.DATA_DIRECTORY)))) {
+      Path dataDirectory = Path.of(settings.getValue(BrokerSettings.DATA_DIRECTORY));
+      try (var disk = new FileSystemDisk(dataDirectory)) {
+        if (BrokerConfig.isWarmUpEnabled(settings, Runtime.getRuntime().maxMemory())) {
+          WarmUp.runWarmUp(dataDirectory);
+        }
         var startup = new CompletableFuture<Result<Broker>>();
         Broker.start(
             new SystemHost(BrokerMain::haltAfterError),

@@ -86,6 +86,12 @@ public final class BrokerSettings {
           "Subscriptions of native consumers, one per consumer and range, divided among the data"
               + " loops. The default is lowered to fit the heap.");
 
+  public static final Setting<Boolean> WARM_UP =
+      Setting.ofBoolean(
+          "warmup",
+          true,
+          "Whether the start includes a failover of a temporary cluster on the loopback interface, which shortens the first real one. Unless set, it is off with 1 core, a heap below 512 MiB, or security.");
+
   public static final List<Setting<?>> REQUIRED = List.of(BROKER_ID, CLUSTER_ID, DATA_DIRECTORY);
   public static final List<Setting<?>> ALL =
       List.of(
@@ -104,7 +110,8 @@ public final class BrokerSettings {
           DATA_LOOP_COUNT,
           STATE_BYTES,
           MAX_CONNECTIONS,
-          MAX_SUBSCRIPTIONS);
+          MAX_SUBSCRIPTIONS, WARM_UP);
+
 
   private BrokerSettings() {}
 

@@ -1,5 +1,6 @@
 package io.seglog.server;
 
+import io.seglog.server.warmup.EmbeddedCluster;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -119,6 +120,6 @@ class ClientLimitsTest {
   }
 
   private EmbeddedCluster startCluster(Setting<?> setting, int value) throws IOException {
-    return new EmbeddedCluster(directory, settings -> settings.withValue(setting, value));
+    return new EmbeddedCluster(directory, EmbeddedCluster.DEFAULT_TIMEOUT, settings -> settings.withValue(setting, value));
   }
 }

@@ -1,5 +1,6 @@
 package io.seglog.server;
 
+import io.seglog.server.warmup.EmbeddedCluster;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 

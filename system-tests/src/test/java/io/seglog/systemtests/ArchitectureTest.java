@@ -140,6 +140,7 @@ class ArchitectureTest {
     return MODULES.subList(0, MODULES.indexOf("loadgen")).contains(module)
         && !module.equals("security")
         && !type.getPackageName().startsWith("io.seglog.runtime.system")
+        && !type.getPackageName().equals("io.seglog.server.warmup")
         && !CLASSES_OUTSIDE_SIMULATION.contains(topLevelName);
   }
 

@@ -1,5 +1,6 @@
 package io.seglog.cli.launcher;
 
+import io.seglog.runtime.system.Directories;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -65,13 +66,8 @@ public final class TemporaryCluster implements AutoCloseable {
 
   /** Deletes {@code directory} with its content, if it exists. */
   public static void deleteDirectory(Path directory) {
-    if (!Files.exists(directory)) {
-      return;
-    }
-    try (Stream<Path> paths = Files.walk(directory)) {
-      for (Path path : paths.sorted(Comparator.reverseOrder()).toList()) {
-        Files.delete(path);
-      }
+    try {
+      Directories.deleteRecursively(directory);
     } catch (IOException e) {
       throw new LauncherException("cannot delete " + directory, e);
     }

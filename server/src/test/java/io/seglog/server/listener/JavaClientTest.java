@@ -1,5 +1,6 @@
 package io.seglog.server.listener;
 
+import io.seglog.server.warmup.EmbeddedCluster;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -35,7 +36,6 @@ import io.seglog.protocol.message.TopicInfo;
 import io.seglog.protocol.message.TopicSummary;
 import io.seglog.protocol.record.Compression;
 import io.seglog.protocol.record.RecordHeader;
-import io.seglog.server.EmbeddedCluster;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.Socket;
@@ -82,7 +82,7 @@ class JavaClientTest {
   }
 
   @AfterAll
-  static void stopCluster() {
+  static void stopCluster() throws IOException {
     cluster.close();
   }
 

@@ -1,0 +1,121 @@
+package io.seglog.server.warmup;
+
+import java.util.function.UnaryOperator;
+import io.seglog.client.SeglogClient;
+import io.seglog.protocol.Result;
+import io.seglog.runtime.Address;
+import io.seglog.runtime.config.Settings;
+import io.seglog.runtime.system.FileSystemDisk;
+import io.seglog.runtime.system.SystemHost;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.ServerSocket;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.TimeUnit;
+import io.seglog.server.Broker;
+import io.seglog.server.BrokerConfig;
+import io.seglog.client.common.ClientConfig;
+import java.time.Duration;
+import java.net.DatagramSocket;
+
+/** Three brokers in this JVM, with real sockets on the loopback interface and real files. */
+public final class EmbeddedCluster implements AutoCloseable {
+  public static final Duration DEFAULT_TIMEOUT = Duration.ofMinutes(1);
+
+  private static final int BROKER_COUNT = 3;
+  private static final int SHARD_COUNT = 6;
+  private static final String HOST = "127.0.0.1";
+
+  private final Duration timeout;
+  private final List<Address> addresses = new ArrayList<>();
+  private final List<SystemHost> hosts = new ArrayList<>();
+  private final List<FileSystemDisk> disks = new ArrayList<>();
+  private final List<Throwable> fatalErrors = new CopyOnWriteArrayList<>();
+
+  public EmbeddedCluster(Path directory) throws IOException {
+    this(directory, DEFAULT_TIMEOUT, UnaryOperator.identity());
+  }
+
+  /** Starts and initializes the cluster. {@code timeout} limits each start and client operation. */
+  public EmbeddedCluster(Path directory, Duration timeout, UnaryOperator<Settings> overrides) throws IOException {
+    this.timeout = timeout;
+    try {
+      for (int brokerId = 0; brokerId < BROKER_COUNT; brokerId++) {
+        startBroker(brokerId, directory.resolve("broker" + brokerId), overrides);
+      }
+      try (SeglogClient client = createClient()) {
+        client.getAdmin().initializeCluster(SHARD_COUNT, BROKER_COUNT).join();
+      }
+    } catch (IOException | RuntimeException e) {
+      close();
+      throw e;
+    }
+  }
+
+  public Address getAddress(int brokerId) {
+    return addresses.get(brokerId);
+  }
+
+  /** Creates a client whose only bootstrap address is that of broker 0. */
+  public SeglogClient createClient() {
+    return SeglogClient.connect(ClientConfig.of(getAddress(0).toString()).withTimeout(timeout));
+  }
+
+  /** Returns the sum of a metric over all brokers. */
+  public long sumMetric(String name) {
+    return hosts.stream().mapToLong(host -> host.getMetrics().getValue(name)).sum();
+  }
+
+  /** Stops a broker's threads and closes its sockets, without any handover. */
+  public void stopBroker(int brokerId) {
+    hosts.get(brokerId).close();
+  }
+
+  /** Stops all brokers. Throws {@link IllegalStateException} if one had an internal error. */
+  @Override
+  public void close() throws IOException {
+    hosts.forEach(SystemHost::close);
+    for (FileSystemDisk disk : disks) {
+      disk.close();
+    }
+    if (!fatalErrors.isEmpty()) {
+      throw new IllegalStateException("an embedded broker failed", fatalErrors.getFirst());
+    }
+  }
+
+  private void startBroker(int brokerId, Path dataDirectory, UnaryOperator<Settings> overrides) throws IOException {
+    addresses.add(new Address(HOST, findFreePort()));
+    Settings settings =
+        BrokerConfig.validateSettings(
+            Map.of(
+                "broker.id", String.valueOf(brokerId),
+                "data.dir", dataDirectory.toString(),
+                "datacenter", "dc" + brokerId,
+                "port", String.valueOf(getAddress(brokerId).port()),
+                "kafka.port", String.valueOf(findFreePort()),
+                "seeds", getAddress(0).toString(),
+                "data.loops", "2",
+                "storage.cache.bytes", "2MiB",
+                "storage.file.bytes", "4MiB"));
+    disks.add(new FileSystemDisk(dataDirectory));
+    hosts.add(new SystemHost(fatalErrors::add));
+    var startup = new CompletableFuture<Result<Broker>>();
+    Broker.start(hosts.getLast(), disks.getLast(), overrides.apply(settings), startup::complete);
+    Result<Broker> result = startup.orTimeout(timeout.toNanos(), TimeUnit.NANOSECONDS).join();
+    if (result.isFailure()) {
+      throw new IOException(result.getFailure().getMessage());
+    }
+  }
+
+  private static int findFreePort() throws IOException {
+    try (var socket = new ServerSocket(0, 1, InetAddress.ofLiteral(HOST))) {
+      return socket.getLocalPort();
+    }
+  }
+}

@@ -1,0 +1,44 @@
+package io.seglog.server;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.seglog.runtime.config.Settings;
+import io.seglog.server.warmup.WarmUp;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+class WarmUpTest {
+  @Test
+  void deletesOnlyItsOwnFilesAndThoseOfAnInterruptedRun(@TempDir Path directory) throws IOException {
+    Path brokerFile = Files.writeString(directory.resolve("identity"), "retained");
+    Files.createDirectories(directory.resolve("warm-up/broker0"));
+    Files.writeString(directory.resolve("warm-up/broker0/identity"), "torn");
+
+    assertThat(WarmUp.runWarmUp(directory)).isTrue();
+
+    assertThat(directory.resolve("warm-up")).doesNotExist();
+    assertThat(brokerFile).hasContent("retained");
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "2, 512, rack, r0, true",
+    "1, 512, rack, r0, false",
+    "2, 511, rack, r0, false",
+    "2, 512, security.dir, secrets, false",
+    "2, 512, warmup, false, false",
+    "1, 128, warmup, true, true"
+  })
+  void derivesDefaultFromResourcesAndSecurity(
+      String coreCount, long heapMib, String key, String value, boolean expected) {
+    Settings settings = BrokerConfig.validateSettings(Map.of("cores", coreCount, key, value));
+
+    assertThat(BrokerConfig.isWarmUpEnabled(settings, heapMib << 20)).isEqualTo(expected);
+  }
+}
