@@ -1,5 +1,6 @@
 package io.seglog.replication;
 
+import io.seglog.protocol.message.RangeChangeNotice;
 import io.seglog.protocol.RangeId;
 import io.seglog.protocol.ReplicaMethods;
 import io.seglog.protocol.Result;
@@ -42,8 +43,7 @@ public final class Replication {
     loop.rpc()
         .registerNotice(
             ReplicaMethods.RANGE_CHANGE,
-            notice ->
-                notice.getRangesList().forEach(key -> leaders.refreshRange(RangeId.fromKey(key))));
+this::handleRangeChange);
     loop.rpc()
         .registerNotice(
             PeerRequests.SEAL_NOTICE,
@@ -107,6 +107,17 @@ public final class Replication {
   private void fenceSegment(SegmentId segmentId) {
     if (!leaders.fenceSegment(segmentId)) {
       followers.fenceSegment(segmentId);
+    }
+  }
+
+  private void handleRangeChange(RangeChangeNotice notice) {
+    for (int i = 0; i < notice.getRangesCount(); i++) {
+      RangeId rangeId = RangeId.fromKey(notice.getRanges(i));
+      if (i < notice.getRetentionStartOffsetsCount() && notice.getRetentionStartOffsets(i) > 0) {
+        leaders.applyRetention(rangeId, notice.getRetentionStartOffsets(i));
+      } else {
+        leaders.refreshRange(rangeId);
+      }
     }
   }
 

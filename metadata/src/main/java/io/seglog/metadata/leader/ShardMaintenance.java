@@ -14,6 +14,7 @@ import io.seglog.protocol.message.RangeKey;
 import io.seglog.protocol.message.SegmentInfo;
 import io.seglog.protocol.message.SegmentKey;
 import io.seglog.runtime.Cancellable;
+import java.util.List;
 import java.util.concurrent.TimeUnit;
 
 /**
@@ -23,7 +24,10 @@ import java.util.concurrent.TimeUnit;
 final class ShardMaintenance implements ShardListener {
   private static final long TICK_NANOS = TimeUnit.SECONDS.toNanos(1);
 
-  private final ReplicaBatcher<RangeKey> changeNotices;
+  /** {@code retentionStartOffset} is 0 for a change other than retention. */
+  private record RangeChange(RangeId rangeId, long retentionStartOffset) {}
+
+  private final ReplicaBatcher<RangeChange> changeNotices;
   private final ReplicaBatcher<SegmentKey> deletionNotices;
   private final TopicDeleter deleter;
   private final RetentionScheduler retention;
@@ -38,7 +42,7 @@ final class ShardMaintenance implements ShardListener {
         ReplicaBatcher.ofNotices(
             context,
             ReplicaMethods.RANGE_CHANGE,
-            ranges -> RangeChangeNotice.newBuilder().addAllRanges(ranges).build());
+            ShardMaintenance::createChangeNotice);
     deletionNotices =
         ReplicaBatcher.ofNotices(
             context,
@@ -78,7 +82,12 @@ final class ShardMaintenance implements ShardListener {
 
   @Override
   public void onRangeChanged(RangeId rangeId, int leaderId) {
-    changeNotices.addItem(leaderId, rangeId, rangeId.toKey());
+    changeNotices.addItem(leaderId, rangeId, new RangeChange(rangeId, 0));
+  }
+
+  @Override
+  public void onRetentionApplied(RangeId rangeId, int leaderId, long startOffset) {
+    changeNotices.addItem(leaderId, rangeId, new RangeChange(rangeId, startOffset));
   }
 
   @Override
@@ -105,6 +114,14 @@ final class ShardMaintenance implements ShardListener {
   void close() {
     timer.cancel();
     repairPlanner.close();
+  }
+
+  private static RangeChangeNotice createChangeNotice(List<RangeChange> changes) {
+    var notice = RangeChangeNotice.newBuilder();
+    for (RangeChange change : changes) {
+      notice.addRanges(change.rangeId().toKey()).addRetentionStartOffsets(change.retentionStartOffset());
+    }
+    return notice.build();
   }
 
   private void runTick() {

@@ -138,7 +138,7 @@ final class RangeCommands {
               range,
               () -> range.applyRetention(topic.getConfig(), context.timeMillis(), onDeleted));
       if (range.getStartOffset() != oldStartOffset) {
-        context.reportRangeChange(topic, index);
+        context.listener().onRetentionApplied(topic.getId().getRangeId(index), range.getLeaderId(), range.getStartOffset());
       }
     }
   }

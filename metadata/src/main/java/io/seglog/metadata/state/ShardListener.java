@@ -20,6 +20,9 @@ public interface ShardListener {
   /** The range changed in a way that {@code leaderId}, which led it, did not request. */
   default void onRangeChanged(RangeId rangeId, int leaderId) {}
 
+  /** Retention raised the start offset of a range that {@code leaderId} leads. */
+  default void onRetentionApplied(RangeId rangeId, int leaderId, long startOffset) {}
+
   /** The topic is marked for deletion, and its active segments must be fenced. */
   default void onTopicMarked(Topic topic) {}
 

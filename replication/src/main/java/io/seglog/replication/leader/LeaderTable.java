@@ -169,6 +169,14 @@ public final class LeaderTable implements RangeLeaders {
     }
   }
 
+  /** Raises the start offset of a range, if it is loaded. */
+  public void applyRetention(RangeId rangeId, long startOffset) {
+    LedRange range = rangesById.get(rangeId);
+    if (range != null) {
+      range.applyRetention(startOffset);
+    }
+  }
+
   /** Recovers a segment, unless this loop writes it or the shard has sealed it. */
   public void recoverSegment(SegmentId segmentId) {
     LedRange range = getOrCreateRange(segmentId.rangeId());

@@ -78,6 +78,7 @@ final class LedRange implements LeaderRange {
   private @Nullable Failure refusal;
 
   private @Nullable RollTarget rollTarget;
+  private long retentionStartOffset;
   private long commitOffset;
   private long committedBytes;
   private int lastUseSeconds;
@@ -346,6 +347,13 @@ final class LedRange implements LeaderRange {
             });
   }
 
+  /** Retention removes only sealed segments, so no later state has a lower start offset. */
+  void applyRetention(long newStartOffset) {
+    retentionStartOffset = Math.max(retentionStartOffset, newStartOffset);
+    // A deposed leader may be behind, and must not report a start above its commit offset.
+    startOffset = Math.max(state.getStartOffset(), Math.min(retentionStartOffset, state.getSealedEndOffset()));
+  }
+
   void proposeRecoveredEnd(RangeState recoveredState, SegmentEnd end) {
     setState(recoveredState);
     enterPhase(Phase.PROPOSING);
@@ -419,7 +427,7 @@ final class LedRange implements LeaderRange {
     state = newState.toBuilder().clearProducerState().build();
     route = Routes.createRoute(newState);
     routeEpoch = route.getEpoch();
-    startOffset = newState.getStartOffset();
+    applyRetention(retentionStartOffset);
     lastReadSeconds = context.getSeconds();
   }
 
