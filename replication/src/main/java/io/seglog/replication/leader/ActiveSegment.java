@@ -122,6 +122,11 @@ final class ActiveSegment {
     return link.equals(firstLink) ? 2 : 4;
   }
 
+  /** Returns the replicas that have acknowledged every committed batch. */
+  int getCompleteReplicaMask() {
+    return lastCommitted == null ? 0 : lastCommitted.durableReplicaMask;
+  }
+
   boolean hasPendingAppends() {
     return firstPending != null;
   }
@@ -170,11 +175,11 @@ final class ActiveSegment {
 
   /** Counts an acknowledgement. Each replica acknowledges batches in offset order. */
   void onBatchDurable(PendingAppend append, int replicaBit) {
-    if (frozen || (liveReplicaMask & replicaBit) == 0) {
+    if ((liveReplicaMask & replicaBit) == 0) {
       return;
     }
     append.durableReplicaMask |= replicaBit;
-    if (Integer.bitCount(append.durableReplicaMask) == QUORUM_SIZE) {
+    if (Integer.bitCount(append.durableReplicaMask) == QUORUM_SIZE && !frozen) {
       commitBatch(append);
     }
   }
@@ -218,7 +223,7 @@ final class ActiveSegment {
             .setEndOffset(commitOffset)
             .setSizeBytes(committedSizeBytes)
             .setMaxTimestamp(committedMaxTimestamp)
-            .setCompleteReplicaMask(lastCommitted == null ? 0 : lastCommitted.durableReplicaMask)
+            .setCompleteReplicaMask(getCompleteReplicaMask())
             .build();
     if (hasPendingAppends()) {
       context.counters().truncatingSeals.increment();

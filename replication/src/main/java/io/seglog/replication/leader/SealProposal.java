@@ -94,7 +94,7 @@ final class SealProposal {
     if (state.getAppliedEndOffset() != seal.getEndOffset()) {
       context.counters().supersededSeals.increment();
     }
-    int completeMask = wasApplied(command, state) ? seal.getCompleteReplicaMask() : 0;
+    int completeMask = wasApplied(command, state) ? reportLateReplicas() : 0;
     var notice =
         AppliedSeal.newBuilder()
             .setSegment(segmentId.toKey())
@@ -116,6 +116,18 @@ final class SealProposal {
           .announceSeal(
               seal.getAddedReplica().getBrokerId(), notice.clearListedAsComplete().build());
     }
+  }
+
+  /**
+   * Reports a replica whose last acknowledgement arrived during the proposal, which is cheaper than
+   * leaving that to the replica. Returns the mask of all complete replicas.
+   */
+  private int reportLateReplicas() {
+    int lateMask = writer == null ? 0 : writer.getCompleteReplicaMask() & ~seal.getCompleteReplicaMask();
+    if (lateMask != 0) {
+      context.shard().markReplicaComplete(segmentId, replicas.get(Integer.numberOfTrailingZeros(lateMask)));
+    }
+    return seal.getCompleteReplicaMask() | lateMask;
   }
 
   /** Returns whether {@code state} is what {@code command} produces. */

@@ -1,5 +1,8 @@
 package io.seglog.replication.leader;
 
+import io.seglog.protocol.message.UpdateReplica;
+import io.seglog.protocol.message.BrokerIdentity;
+import io.seglog.protocol.SegmentId;
 import io.seglog.metadata.MetadataService;
 import io.seglog.protocol.Failures;
 import io.seglog.protocol.RangeId;
@@ -15,7 +18,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 
 /**
- * The two shard operations of a leader. A failure is definite only if the range does not exist.
+ * The shard operations of a leader. A failure is definite only if the range does not exist.
  * Otherwise it has a retryable code that tells a client that its own request had no effect.
  */
 record ShardCalls(MetadataService metadata) {
@@ -29,6 +32,13 @@ record ShardCalls(MetadataService metadata) {
 
   void sealAndOpen(SealAndOpen command, Consumer<Result<RangeState>> callback) {
     submitOperation(Operation.newBuilder().setSealAndOpen(command), callback);
+  }
+
+  /** Ignores a failure, because the shard then orders a repair. */
+  void markReplicaComplete(SegmentId segmentId, BrokerIdentity replica) {
+    var update = UpdateReplica.newBuilder().setComplete(true);
+    update.getReplicaBuilder().setSegment(segmentId.toKey()).setBroker(replica);
+    submitOperation(Operation.newBuilder().setUpdateReplica(update), _ -> {});
   }
 
   private void submitOperation(Operation.Builder operation, Consumer<Result<RangeState>> callback) {
