@@ -1,11 +1,11 @@
 package io.seglog.replication;
 
-import io.seglog.protocol.message.RangeChangeNotice;
 import io.seglog.protocol.RangeId;
 import io.seglog.protocol.ReplicaMethods;
 import io.seglog.protocol.Result;
 import io.seglog.protocol.SegmentId;
 import io.seglog.protocol.message.Empty;
+import io.seglog.protocol.message.RangeChangeNotice;
 import io.seglog.protocol.message.RecoverRequest;
 import io.seglog.protocol.message.Route;
 import io.seglog.protocol.message.SegmentDescription;
@@ -40,10 +40,7 @@ public final class Replication {
     recoveries = new Recoveries(context, followers, this::fenceSegment);
     leaders = new LeaderTable(context, followers, recoveries);
     loop.rpc().registerNotice(ReplicaMethods.RECOVER, this::handleRecoverRequest);
-    loop.rpc()
-        .registerNotice(
-            ReplicaMethods.RANGE_CHANGE,
-this::handleRangeChange);
+    loop.rpc().registerNotice(ReplicaMethods.RANGE_CHANGE, this::handleRangeChange);
     loop.rpc()
         .registerNotice(
             PeerRequests.SEAL_NOTICE,

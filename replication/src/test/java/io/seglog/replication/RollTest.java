@@ -58,6 +58,20 @@ final class RollTest {
   }
 
   @Test
+  void listsThirdReplicaThatCompletesDuringTheProposal() {
+    RangeId rangeId = cluster.createRange("segment.bytes=2000");
+    var producer = new TestProducer(cluster, rangeId);
+
+    cluster.runForMillis(1000);
+
+    producer.stopAndVerify();
+    List<SegmentInfo> segments = cluster.getShard().listSegments(rangeId);
+    assertThat(segments)
+        .filteredOn(segment -> segment.getCompleteReplicaMask() == 0b111)
+        .hasSizeGreaterThan(segments.size() * 9 / 10);
+  }
+
+  @Test
   void changesLeaderAfterByteBudget() {
     RangeId rangeId = cluster.createRange("segment.bytes=300000");
     var producer = new TestProducer(cluster, rangeId, 1, 10_000, Duration.ofMillis(10));

@@ -1,6 +1,5 @@
 package io.seglog.server;
 
-import io.seglog.server.warmup.WarmUp;
 import io.seglog.membership.gossip.MembershipRefusedException;
 import io.seglog.protocol.Result;
 import io.seglog.runtime.Disk;
@@ -10,6 +9,7 @@ import io.seglog.runtime.system.FileSystemDisk;
 import io.seglog.runtime.system.SystemHost;
 import io.seglog.server.http.HttpListener;
 import io.seglog.server.operations.GracefulShutdown;
+import io.seglog.server.warmup.WarmUp;
 import java.io.IOException;
 import java.nio.file.FileSystemException;
 import java.nio.file.Path;

@@ -90,7 +90,9 @@ public final class BrokerSettings {
       Setting.ofBoolean(
           "warmup",
           true,
-          "Whether the start includes a failover of a temporary cluster on the loopback interface, which shortens the first real one. Unless set, it is off with 1 core, a heap below 512 MiB, or security.");
+          "Whether the start includes a failover of a temporary cluster on the loopback interface,"
+              + " which shortens the first real one. Unless set, it is off with 1 core, a heap"
+              + " below 512 MiB, or security.");
 
   public static final List<Setting<?>> REQUIRED = List.of(BROKER_ID, CLUSTER_ID, DATA_DIRECTORY);
   public static final List<Setting<?>> ALL =
@@ -110,8 +112,8 @@ public final class BrokerSettings {
           DATA_LOOP_COUNT,
           STATE_BYTES,
           MAX_CONNECTIONS,
-          MAX_SUBSCRIPTIONS, WARM_UP);
-
+          MAX_SUBSCRIPTIONS,
+          WARM_UP);
 
   private BrokerSettings() {}
 

@@ -1,6 +1,5 @@
 package io.seglog.server;
 
-import io.seglog.server.warmup.EmbeddedCluster;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -12,6 +11,7 @@ import io.seglog.client.consumer.Consumer;
 import io.seglog.client.consumer.StartPosition;
 import io.seglog.client.producer.ProducerRecord;
 import io.seglog.runtime.config.Setting;
+import io.seglog.server.warmup.EmbeddedCluster;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.Socket;
@@ -120,6 +120,7 @@ class ClientLimitsTest {
   }
 
   private EmbeddedCluster startCluster(Setting<?> setting, int value) throws IOException {
-    return new EmbeddedCluster(directory, EmbeddedCluster.DEFAULT_TIMEOUT, settings -> settings.withValue(setting, value));
+    return new EmbeddedCluster(
+        directory, EmbeddedCluster.DEFAULT_TIMEOUT, settings -> settings.withValue(setting, value));
   }
 }

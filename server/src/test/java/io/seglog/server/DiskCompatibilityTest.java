@@ -1,6 +1,5 @@
 package io.seglog.server;
 
-import io.seglog.server.warmup.EmbeddedCluster;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -10,6 +9,7 @@ import io.seglog.client.consumer.Consumer;
 import io.seglog.client.consumer.StartPosition;
 import io.seglog.client.producer.Producer;
 import io.seglog.client.producer.ProducerRecord;
+import io.seglog.server.warmup.EmbeddedCluster;
 import java.io.IOException;
 import java.nio.file.FileSystem;
 import java.nio.file.FileSystems;

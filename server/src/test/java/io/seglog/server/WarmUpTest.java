@@ -15,7 +15,8 @@ import org.junit.jupiter.params.provider.CsvSource;
 
 class WarmUpTest {
   @Test
-  void deletesOnlyItsOwnFilesAndThoseOfAnInterruptedRun(@TempDir Path directory) throws IOException {
+  void deletesOnlyItsOwnFilesAndThoseOfAnInterruptedRun(@TempDir Path directory)
+      throws IOException {
     Path brokerFile = Files.writeString(directory.resolve("identity"), "retained");
     Files.createDirectories(directory.resolve("warm-up/broker0"));
     Files.writeString(directory.resolve("warm-up/broker0/identity"), "torn");

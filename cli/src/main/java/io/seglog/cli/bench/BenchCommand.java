@@ -135,7 +135,10 @@ public final class BenchCommand implements Callable<Integer> {
           options.createConfig(state),
           state.brokers(),
           () -> BrokerProcesses.findProcesses(cluster.readState().brokers()));
-      boolean killsRack = eventOptions != null && eventOptions.rackSignal != null && eventOptions.rackSignal.endsProcess();
+      boolean killsRack =
+          eventOptions != null
+              && eventOptions.rackSignal != null
+              && eventOptions.rackSignal.endsProcess();
       int killedCount = killsRack ? RackFault.selectRack(state.brokers()).size() : 0;
       int exitedCount =
           brokerCount

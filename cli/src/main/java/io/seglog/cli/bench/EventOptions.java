@@ -17,7 +17,9 @@ final class EventOptions {
   @Option(
       names = "--rack-fault",
       paramLabel = "kill|term|stop|pause",
-      description = "Sends SIGKILL, SIGTERM or SIGSTOP to one rack of the temporary cluster, or pauses it 5 times for 300 ms.")
+      description =
+          "Sends SIGKILL, SIGTERM or SIGSTOP to one rack of the temporary cluster, or pauses it 5"
+              + " times for 300 ms.")
   RackFault.@Nullable Signal rackSignal;
 
   @Option(

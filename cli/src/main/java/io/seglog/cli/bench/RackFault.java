@@ -1,7 +1,5 @@
 package io.seglog.cli.bench;
 
-import java.util.concurrent.locks.LockSupport;
-import java.util.concurrent.TimeUnit;
 import io.seglog.cli.launcher.BrokerProcesses;
 import io.seglog.cli.launcher.LocalBroker;
 import io.seglog.client.SeglogClient;
@@ -10,6 +8,8 @@ import io.seglog.loadgen.LoadGenerator;
 import io.seglog.loadgen.RangeStalls;
 import io.seglog.loadgen.workload.TopicSet;
 import java.util.List;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.LockSupport;
 import java.util.function.IntPredicate;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;

@@ -5,9 +5,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
-import java.util.Comparator;
 import java.util.function.Consumer;
-import java.util.stream.Stream;
 
 /** A cluster in a new directory, which is killed and deleted on close or when this JVM exits. */
 public final class TemporaryCluster implements AutoCloseable {

@@ -10,7 +10,6 @@ import io.seglog.protocol.TopicId;
 import io.seglog.protocol.message.BrokerIdentity;
 import io.seglog.protocol.message.DeleteReplicasRequest;
 import io.seglog.protocol.message.RangeChangeNotice;
-import io.seglog.protocol.message.RangeKey;
 import io.seglog.protocol.message.SegmentInfo;
 import io.seglog.protocol.message.SegmentKey;
 import io.seglog.runtime.Cancellable;
@@ -40,9 +39,7 @@ final class ShardMaintenance implements ShardListener {
       ShardContext context, ShardState state, CommandProposer proposer, RangeBudget budget) {
     changeNotices =
         ReplicaBatcher.ofNotices(
-            context,
-            ReplicaMethods.RANGE_CHANGE,
-            ShardMaintenance::createChangeNotice);
+            context, ReplicaMethods.RANGE_CHANGE, ShardMaintenance::createChangeNotice);
     deletionNotices =
         ReplicaBatcher.ofNotices(
             context,
@@ -119,7 +116,9 @@ final class ShardMaintenance implements ShardListener {
   private static RangeChangeNotice createChangeNotice(List<RangeChange> changes) {
     var notice = RangeChangeNotice.newBuilder();
     for (RangeChange change : changes) {
-      notice.addRanges(change.rangeId().toKey()).addRetentionStartOffsets(change.retentionStartOffset());
+      notice
+          .addRanges(change.rangeId().toKey())
+          .addRetentionStartOffsets(change.retentionStartOffset());
     }
     return notice.build();
   }

@@ -138,7 +138,10 @@ final class RangeCommands {
               range,
               () -> range.applyRetention(topic.getConfig(), context.timeMillis(), onDeleted));
       if (range.getStartOffset() != oldStartOffset) {
-        context.listener().onRetentionApplied(topic.getId().getRangeId(index), range.getLeaderId(), range.getStartOffset());
+        context
+            .listener()
+            .onRetentionApplied(
+                topic.getId().getRangeId(index), range.getLeaderId(), range.getStartOffset());
       }
     }
   }

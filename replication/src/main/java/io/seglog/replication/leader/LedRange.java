@@ -351,7 +351,9 @@ final class LedRange implements LeaderRange {
   void applyRetention(long newStartOffset) {
     retentionStartOffset = Math.max(retentionStartOffset, newStartOffset);
     // A deposed leader may be behind, and must not report a start above its commit offset.
-    startOffset = Math.max(state.getStartOffset(), Math.min(retentionStartOffset, state.getSealedEndOffset()));
+    startOffset =
+        Math.max(
+            state.getStartOffset(), Math.min(retentionStartOffset, state.getSealedEndOffset()));
   }
 
   void proposeRecoveredEnd(RangeState recoveredState, SegmentEnd end) {

@@ -15,12 +15,16 @@ import java.util.Queue;
  * producers, and refreshes or unloads quiet ranges.
  */
 final class RangeSweeper {
+  /** Rolls start in groups, because a Raft round costs as much as about 10 rolls. */
+  private static final int GROUP_INTERVAL_TICKS = 4;
+
   /** Leaves the shards' capacity to the recoveries for which clients are waiting. */
-  private static final int MAX_HANDOVERS_PER_TICK = 32;
+  private static final int MAX_HANDOVERS_PER_GROUP = 128;
 
   /** Other rolls mostly follow a failure, when the remaining brokers have the least spare CPU. */
-  private static final int MAX_ROLLS_PER_TICK = 16;
+  private static final int MAX_ROLLS_PER_GROUP = 64;
 
+  private static final int MIN_ROLLS_PER_GROUP = 4;
   private static final int MAX_POSTPONEMENT_FACTOR = 3;
   // Placement is checked every second for a while after a change, and otherwise less often.
   private static final int UNSETTLED_SECONDS = 30;
@@ -38,10 +42,7 @@ final class RangeSweeper {
   private final LeaderContext context;
   private final int refreshPhaseSeconds;
 
-  /**
-   * Ordered by range id, and thus by shard. The rolls of one tick then share a request and a Raft
-   * commit, which cost far more than the rolls themselves.
-   */
+  /** Ordered by range id, and thus by shard, so that a group needs few Raft rounds. */
   private final Queue<DueRoll> dueRolls =
       new PriorityQueue<>(Comparator.comparing(roll -> roll.range().getRangeId()));
 
@@ -49,6 +50,7 @@ final class RangeSweeper {
   private long lastSampleNanos;
   private boolean sweepRequested;
   private int unsettledSecondsLeft;
+  private long nextGroupTick;
   private long postponementLimitTick;
   private long postponementEndTick = Long.MIN_VALUE;
 
@@ -101,7 +103,8 @@ final class RangeSweeper {
       sweepRequested = false;
       new RollPass().findDueRolls(loadedRanges);
     }
-    if (!dueRolls.isEmpty()) {
+    if (!dueRolls.isEmpty() && context.getTick() >= nextGroupTick) {
+      nextGroupTick = context.getTick() + GROUP_INTERVAL_TICKS;
       startDueRolls(loadedRanges);
     }
   }
@@ -111,8 +114,8 @@ final class RangeSweeper {
     long transitionCount = loadedRanges.stream().filter(LedRange::isInTransition).count();
     long remainingRolls =
         context.planner().shouldHandOver()
-            ? MAX_HANDOVERS_PER_TICK
-            : Math.max(1, MAX_ROLLS_PER_TICK - transitionCount);
+            ? MAX_HANDOVERS_PER_GROUP
+            : Math.max(MIN_ROLLS_PER_GROUP, MAX_ROLLS_PER_GROUP - transitionCount);
     while (remainingRolls > 0 && !dueRolls.isEmpty()) {
       DueRoll roll = dueRolls.remove();
       if (roll.range().getEpoch() == roll.epoch() && roll.range().startPlannedRoll(null)) {

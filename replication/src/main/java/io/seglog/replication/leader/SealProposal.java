@@ -123,9 +123,12 @@ final class SealProposal {
    * leaving that to the replica. Returns the mask of all complete replicas.
    */
   private int reportLateReplicas() {
-    int lateMask = writer == null ? 0 : writer.getCompleteReplicaMask() & ~seal.getCompleteReplicaMask();
+    int lateMask =
+        writer == null ? 0 : writer.getCompleteReplicaMask() & ~seal.getCompleteReplicaMask();
     if (lateMask != 0) {
-      context.shard().markReplicaComplete(segmentId, replicas.get(Integer.numberOfTrailingZeros(lateMask)));
+      context
+          .shard()
+          .markReplicaComplete(segmentId, replicas.get(Integer.numberOfTrailingZeros(lateMask)));
     }
     return seal.getCompleteReplicaMask() | lateMask;
   }

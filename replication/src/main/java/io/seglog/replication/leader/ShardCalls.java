@@ -1,12 +1,11 @@
 package io.seglog.replication.leader;
 
-import io.seglog.protocol.message.UpdateReplica;
-import io.seglog.protocol.message.BrokerIdentity;
-import io.seglog.protocol.SegmentId;
 import io.seglog.metadata.MetadataService;
 import io.seglog.protocol.Failures;
 import io.seglog.protocol.RangeId;
 import io.seglog.protocol.Result;
+import io.seglog.protocol.SegmentId;
+import io.seglog.protocol.message.BrokerIdentity;
 import io.seglog.protocol.message.ErrorCode;
 import io.seglog.protocol.message.Failure;
 import io.seglog.protocol.message.GetRange;
@@ -14,6 +13,7 @@ import io.seglog.protocol.message.Operation;
 import io.seglog.protocol.message.OperationResult;
 import io.seglog.protocol.message.RangeState;
 import io.seglog.protocol.message.SealAndOpen;
+import io.seglog.protocol.message.UpdateReplica;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 

@@ -1,28 +1,26 @@
 package io.seglog.server.warmup;
 
-import java.util.function.UnaryOperator;
 import io.seglog.client.SeglogClient;
+import io.seglog.client.common.ClientConfig;
 import io.seglog.protocol.Result;
 import io.seglog.runtime.Address;
 import io.seglog.runtime.config.Settings;
 import io.seglog.runtime.system.FileSystemDisk;
 import io.seglog.runtime.system.SystemHost;
+import io.seglog.server.Broker;
+import io.seglog.server.BrokerConfig;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.ServerSocket;
-import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.TimeUnit;
-import io.seglog.server.Broker;
-import io.seglog.server.BrokerConfig;
-import io.seglog.client.common.ClientConfig;
-import java.time.Duration;
-import java.net.DatagramSocket;
+import java.util.function.UnaryOperator;
 
 /** Three brokers in this JVM, with real sockets on the loopback interface and real files. */
 public final class EmbeddedCluster implements AutoCloseable {
@@ -43,7 +41,8 @@ public final class EmbeddedCluster implements AutoCloseable {
   }
 
   /** Starts and initializes the cluster. {@code timeout} limits each start and client operation. */
-  public EmbeddedCluster(Path directory, Duration timeout, UnaryOperator<Settings> overrides) throws IOException {
+  public EmbeddedCluster(Path directory, Duration timeout, UnaryOperator<Settings> overrides)
+      throws IOException {
     this.timeout = timeout;
     try {
       for (int brokerId = 0; brokerId < BROKER_COUNT; brokerId++) {
@@ -89,7 +88,8 @@ public final class EmbeddedCluster implements AutoCloseable {
     }
   }
 
-  private void startBroker(int brokerId, Path dataDirectory, UnaryOperator<Settings> overrides) throws IOException {
+  private void startBroker(int brokerId, Path dataDirectory, UnaryOperator<Settings> overrides)
+      throws IOException {
     addresses.add(new Address(HOST, findFreePort()));
     Settings settings =
         BrokerConfig.validateSettings(

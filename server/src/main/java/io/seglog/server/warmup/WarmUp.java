@@ -1,8 +1,5 @@
 package io.seglog.server.warmup;
 
-import io.seglog.metadata.hosting.HostingSettings;
-import io.seglog.server.BrokerSettings;
-import io.seglog.runtime.config.Settings;
 import io.seglog.client.SeglogClient;
 import io.seglog.client.common.TopicRange;
 import io.seglog.client.consumer.Consumer;
@@ -10,7 +7,10 @@ import io.seglog.client.consumer.StartPosition;
 import io.seglog.client.producer.Producer;
 import io.seglog.client.producer.ProducerConfig;
 import io.seglog.client.producer.ProducerRecord;
+import io.seglog.metadata.hosting.HostingSettings;
+import io.seglog.runtime.config.Settings;
 import io.seglog.runtime.system.Directories;
+import io.seglog.server.BrokerSettings;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.io.PrintStream;
@@ -63,7 +63,8 @@ public final class WarmUp {
     try (var cluster = new EmbeddedCluster(directory, OPERATION_TIMEOUT, WarmUp::overrideSettings);
         SeglogClient client = cluster.createClient()) {
       Consumer consumer = createAndAssignTopics(client);
-      Producer producer = client.createProducer(ProducerConfig.DEFAULT.withDeliveryTimeout(OPERATION_TIMEOUT));
+      Producer producer =
+          client.createProducer(ProducerConfig.DEFAULT.withDeliveryTimeout(OPERATION_TIMEOUT));
       appendToEachRange(producer).join();
       CompletableFuture<Void> interruptedAppends = appendToEachRange(producer);
       cluster.stopBroker(2);
@@ -77,7 +78,9 @@ public final class WarmUp {
 
   /** The first Raft snapshot loads subclasses that invalidate all compiled protobuf code. */
   private static Settings overrideSettings(Settings settings) {
-    return settings.withValue(BrokerSettings.DATA_LOOP_COUNT, 1).withValue(HostingSettings.MIN_COMPACTION_BYTES, "32KiB");
+    return settings
+        .withValue(BrokerSettings.DATA_LOOP_COUNT, 1)
+        .withValue(HostingSettings.MIN_COMPACTION_BYTES, "32KiB");
   }
 
   private static Consumer createAndAssignTopics(SeglogClient client) {

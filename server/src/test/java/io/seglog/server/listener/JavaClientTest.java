@@ -1,6 +1,5 @@
 package io.seglog.server.listener;
 
-import io.seglog.server.warmup.EmbeddedCluster;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -36,6 +35,7 @@ import io.seglog.protocol.message.TopicInfo;
 import io.seglog.protocol.message.TopicSummary;
 import io.seglog.protocol.record.Compression;
 import io.seglog.protocol.record.RecordHeader;
+import io.seglog.server.warmup.EmbeddedCluster;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.Socket;
