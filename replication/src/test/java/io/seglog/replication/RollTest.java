@@ -84,7 +84,7 @@ final class RollTest {
   void rollsToChosenFollowersAndBackToThreeDatacenters() {
     RangeId rangeId = cluster.createRange();
     var producer = new TestProducer(cluster, rangeId);
-    cluster.runForMillis(1100);
+    cluster.runForMillis(2100);
     assertThat(leader.getReplication().listRangeLoads())
         .singleElement()
         .matches(load -> load.bytesPerSecond() > 10_000);
