@@ -136,6 +136,9 @@ public final class LeaderTable implements RangeLeaders {
   }
 
   public boolean rollRange(RangeId rangeId, RollTarget target) {
+    if (!target.followerIds().isEmpty()) {
+      sweeper.requestSweep();
+    }
     LedRange range = rangesById.get(rangeId);
     return range != null
         && range.getPhase() == LedRange.Phase.WRITING
