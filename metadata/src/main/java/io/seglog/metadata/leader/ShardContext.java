@@ -25,6 +25,7 @@ record ShardContext(
     ReplicaClassifier replicaClassifier,
     EncodedTopicCache encodedTopics,
     ClusterClock clusterClock,
+    BurstSmoother burstSmoother,
     long maxQueueBytes,
     ShardCapacity capacity,
     Executor guard) {
@@ -43,6 +44,7 @@ record ShardContext(
         new ReplicaClassifier(membership, rpc.getEnvironment().clock(), settings),
         new EncodedTopicCache(settings.getValue(MetadataSettings.CACHE_BYTES)),
         new ClusterClock(rpc, membership),
+        new BurstSmoother(rpc.getEnvironment(), settings.getValue(MetadataSettings.QUEUE_BYTES)),
         settings.getValue(MetadataSettings.QUEUE_BYTES),
         capacity,
         Runnable::run);
@@ -57,6 +59,7 @@ record ShardContext(
         replicaClassifier,
         encodedTopics,
         clusterClock,
+        burstSmoother,
         maxQueueBytes,
         capacity,
         shardGuard);

@@ -2,9 +2,11 @@ package io.seglog.replication.testing;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.seglog.membership.Member;
 import io.seglog.protocol.RangeId;
 import io.seglog.protocol.SegmentId;
 import io.seglog.protocol.message.BrokerIdentity;
+import io.seglog.protocol.message.Liveness;
 import io.seglog.protocol.message.SegmentInfo;
 import io.seglog.runtime.config.Settings;
 import io.seglog.runtime.simulated.SimulatedNetwork;
@@ -17,6 +19,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
 
 /** Brokers in three data centers, and one shard. Broker 0 is the first leader of every range. */
 public final class TestCluster {
@@ -27,6 +30,7 @@ public final class TestCluster {
           .withValue(StorageSettings.RESERVED_BYTES, "1MiB")
           .withValue(StorageSettings.READ_THREADS, 1);
 
+  final List<Consumer<Member>> suspicionListeners = new ArrayList<>();
   private final Simulator simulator;
   private final Settings settings;
   private final TestShard shard;
@@ -110,6 +114,15 @@ public final class TestCluster {
   public void isolateBroker(TestBroker broker) {
     getNetwork().isolateHost(broker.getMachine().getHostName());
     shard.setAccess(broker.getId(), TestShard.Access.UNREACHABLE);
+  }
+
+  /** Notifies every broker that gossip suspects {@code broker}. */
+  public void reportSuspicion(TestBroker broker) {
+    Member member = broker.getMember();
+    var suspect =
+        new Member(
+            member.identity(), member.info(), Liveness.SUSPECT, 0, member.state(), member.load());
+    suspicionListeners.forEach(listener -> listener.accept(suspect));
   }
 
   public void setShardAccess(TestShard.Access access) {

@@ -10,7 +10,10 @@ import java.util.List;
 import java.util.Objects;
 import java.util.function.Consumer;
 
-/** One broker's view of the cluster's member table. It never reports a broker as failed. */
+/**
+ * One broker's view of the cluster's member table. It reports a failure only through {@link
+ * TestCluster#reportSuspicion}.
+ */
 record TestMembership(TestCluster cluster, int localBrokerId) implements Membership {
   @Override
   public Member getLocalMember() {
@@ -40,9 +43,11 @@ record TestMembership(TestCluster cluster, int localBrokerId) implements Members
     return cluster.getBroker(broker.getBrokerId()).isDeclaredLost();
   }
 
-  /** Without notifications, the write path finds each change at its next periodic sweep. */
+  /** The write path finds changes other than suspicions at its next periodic sweep. */
   @Override
-  public void addListener(EventLoop eventLoop, Consumer<Member> listener) {}
+  public void addListener(EventLoop eventLoop, Consumer<Member> listener) {
+    cluster.suspicionListeners.add(eventLoop.bindCallback(listener));
+  }
 
   @Override
   public void reportUnreachable(int brokerId) {}

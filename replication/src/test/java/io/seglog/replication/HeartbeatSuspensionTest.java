@@ -1,0 +1,82 @@
+package io.seglog.replication;
+
+import static io.seglog.replication.testing.TestBatches.createBatch;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.seglog.protocol.Result;
+import java.util.List;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** Failure detection, in simulated time, on connections whose heartbeats are suspended. */
+final class HeartbeatSuspensionTest extends ActiveSegmentFixture {
+  @BeforeEach
+  void waitForSuspension() {
+    cluster.runForMillis(2000);
+  }
+
+  @Test
+  void idleConnectionsCarryOnlyRenewals() {
+    long initialCount = cluster.getNetwork().getDeliveredMessageCount();
+
+    cluster.runForMillis(60_000);
+
+    assertThat(cluster.getNetwork().getDeliveredMessageCount() - initialCount).isEqualTo(24);
+    assertThat(cluster.isSealed(segmentId)).isFalse();
+  }
+
+  @Test
+  void recoversAtOnceWhenLeaderIsKilled() {
+    leader.kill();
+
+    assertSealedWithinMillis(150);
+  }
+
+  @Test
+  void recoversSoonAfterGossipSuspectsSilentLeader() {
+    leader.getMachine().cutPower();
+    cluster.reportSuspicion(leader);
+
+    assertSealedWithinMillis(250);
+  }
+
+  @Test
+  void falseSuspicionCausesNoSeal() {
+    cluster.listBrokers().forEach(cluster::reportSuspicion);
+    cluster.runForMillis(10_000);
+
+    assertThat(cluster.isSealed(segmentId)).isFalse();
+  }
+
+  @Test
+  void appendAtFollowerStartsDetectionWithoutGossip() {
+    leader.getMachine().cutPower();
+    first.startAppend(rangeId, createBatch(1));
+
+    assertSealedWithinMillis(1100);
+  }
+
+  @Test
+  void expiredSuspensionStartsDetectionWithoutGossipOrClient() {
+    leader.getMachine().cutPower();
+
+    assertSealedWithinMillis(16_000);
+  }
+
+  @Test
+  void slowFollowerDisksAreNotTakenForSilence() {
+    setFollowerDisksHung(true);
+    List<Result<Long>> results = leader.startAppend(rangeId, createBatch(1));
+    cluster.runForMillis(1800);
+    setFollowerDisksHung(false);
+    cluster.runForMillis(100);
+
+    assertThat(results).singleElement().matches(Result::isSuccess);
+    assertThat(cluster.isSealed(segmentId)).isFalse();
+  }
+
+  private void assertSealedWithinMillis(long limitMillis) {
+    cluster.runForMillis(limitMillis);
+    assertThat(cluster.isSealed(segmentId)).isTrue();
+  }
+}
