@@ -3,7 +3,7 @@ package io.seglog.server;
 import io.seglog.membership.gossip.MembershipRefusedException;
 import io.seglog.protocol.Result;
 import io.seglog.runtime.Disk;
-import io.seglog.runtime.EventLoop;
+import io.seglog.runtime.Environment;
 import io.seglog.runtime.config.Settings;
 import io.seglog.runtime.system.FileSystemDisk;
 import io.seglog.runtime.system.SystemHost;
@@ -60,8 +60,8 @@ public final class BrokerMain {
           // The control loop has its own thread, whose bursts would delay the log's writer.
           result.getValue().getEventLoop().execute(BrokerMain::lowerThreadPriority);
         }
-        EventLoop controlLoop = result.getValue().getEventLoop();
-        controlLoop.execute(() -> startHeapTrimmer(controlLoop));
+        Environment environment = result.getValue().controlLoop().environment();
+        environment.eventLoop().execute(() -> startHeapTrimmer(environment));
         BrokerContext context = result.getValue().context();
         LOG.info(
             "broker {} of cluster {} listens on {}",
@@ -89,11 +89,11 @@ public final class BrokerMain {
    * pause grows with the live heap; the launcher turns it on for small nodes. See
    * journal/small-broker.md.
    */
-  private static void startHeapTrimmer(EventLoop eventLoop) {
+  private static void startHeapTrimmer(Environment environment) {
     Long thresholdBytes = Long.getLong(HeapTrimmer.THRESHOLD_PROPERTY);
     if (thresholdBytes != null) {
-      var trimmer = new HeapTrimmer(thresholdBytes, Runtime.getRuntime()::totalMemory, System::gc);
-      eventLoop.scheduleRepeating(HeapTrimmer.CHECK_INTERVAL_NANOS, trimmer::checkHeap);
+      new HeapTrimmer(thresholdBytes, Runtime.getRuntime()::totalMemory, System::gc)
+          .startChecks(environment);
     }
   }
 

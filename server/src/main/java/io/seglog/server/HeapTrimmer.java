@@ -1,5 +1,6 @@
 package io.seglog.server;
 
+import io.seglog.runtime.Environment;
 import java.util.concurrent.TimeUnit;
 import java.util.function.LongSupplier;
 
@@ -11,10 +12,10 @@ public final class HeapTrimmer {
   /** The system property with the heap size in bytes above which a broker trims its heap. */
   public static final String THRESHOLD_PROPERTY = "seglog.heap.trim.bytes";
 
-  static final long CHECK_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(15);
+  private static final long MIN_CHECK_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(30);
 
   /** Slower growth per check means that the burst, which a pause would prolong, has ended. */
-  private static final long MAX_SETTLED_GROWTH_BYTES = 2 << 20;
+  private static final long MAX_SETTLED_GROWTH_BYTES = 4 << 20;
 
   private final long minThresholdBytes;
   private final LongSupplier heapBytes;
@@ -29,13 +30,20 @@ public final class HeapTrimmer {
     thresholdBytes = minThresholdBytes;
   }
 
+  /** Draws the interval, so that brokers do not all pause at once after the same fault. */
+  void startChecks(Environment environment) {
+    long intervalNanos =
+        environment.random().nextLong(MIN_CHECK_INTERVAL_NANOS, 3 * MIN_CHECK_INTERVAL_NANOS);
+    environment.eventLoop().scheduleRepeating(intervalNanos, this::checkHeap);
+  }
+
   void checkHeap() {
     long currentBytes = heapBytes.getAsLong();
     if (currentBytes > thresholdBytes
         && currentBytes - previousHeapBytes < MAX_SETTLED_GROWTH_BYTES) {
       collector.run();
       currentBytes = heapBytes.getAsLong();
-      thresholdBytes = Math.max(minThresholdBytes, currentBytes * 4 / 3);
+      thresholdBytes = Math.max(minThresholdBytes, currentBytes * 3 / 2);
     }
     previousHeapBytes = currentBytes;
   }
