@@ -13,6 +13,7 @@ import io.seglog.server.warmup.WarmUp;
 import java.io.IOException;
 import java.nio.file.FileSystemException;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import org.slf4j.Logger;
@@ -25,6 +26,7 @@ public final class BrokerMain {
 
   private static final Logger LOG = LoggerFactory.getLogger(BrokerMain.class);
   private static final int EXIT_FAILURE = 1;
+  private static final Duration WARM_UP_TIMEOUT = Duration.ofSeconds(6);
   private static final long SHUTDOWN_TIMEOUT_SECONDS = 60;
 
   private BrokerMain() {}
@@ -43,7 +45,7 @@ public final class BrokerMain {
       Path dataDirectory = Path.of(settings.getValue(BrokerSettings.DATA_DIRECTORY));
       try (var disk = new FileSystemDisk(dataDirectory)) {
         if (BrokerConfig.isWarmUpEnabled(settings, Runtime.getRuntime().maxMemory())) {
-          WarmUp.runWarmUp(dataDirectory);
+          WarmUp.runWarmUp(dataDirectory, WARM_UP_TIMEOUT);
         }
         var startup = new CompletableFuture<Result<Broker>>();
         Broker.start(

@@ -5,8 +5,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.seglog.runtime.config.Settings;
 import io.seglog.server.warmup.WarmUp;
 import java.io.IOException;
+import java.io.PrintStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -21,10 +23,20 @@ class WarmUpTest {
     Files.createDirectories(directory.resolve("warm-up/broker0"));
     Files.writeString(directory.resolve("warm-up/broker0/identity"), "torn");
 
-    assertThat(WarmUp.runWarmUp(directory)).isTrue();
+    assertThat(WarmUp.runWarmUp(directory, Duration.ofMinutes(2))).isTrue();
 
     assertThat(directory.resolve("warm-up")).doesNotExist();
     assertThat(brokerFile).hasContent("retained");
+  }
+
+  @Test
+  void cleansUpAndRestoresLoggingAfterTimeout(@TempDir Path directory) {
+    PrintStream log = System.err;
+
+    assertThat(WarmUp.runWarmUp(directory, Duration.ofMillis(1))).isFalse();
+
+    assertThat(System.err).isSameAs(log);
+    assertThat(directory).isEmptyDirectory();
   }
 
   @ParameterizedTest

@@ -40,7 +40,7 @@ public final class EmbeddedCluster implements AutoCloseable {
     this(directory, DEFAULT_TIMEOUT, UnaryOperator.identity());
   }
 
-  /** Starts and initializes the cluster. {@code timeout} limits each start and client operation. */
+  /** Starts and initializes the cluster. {@code timeout} limits each client operation. */
   public EmbeddedCluster(Path directory, Duration timeout, UnaryOperator<Settings> overrides)
       throws IOException {
     this.timeout = timeout;
@@ -107,7 +107,8 @@ public final class EmbeddedCluster implements AutoCloseable {
     hosts.add(new SystemHost(fatalErrors::add));
     var startup = new CompletableFuture<Result<Broker>>();
     Broker.start(hosts.getLast(), disks.getLast(), overrides.apply(settings), startup::complete);
-    Result<Broker> result = startup.orTimeout(timeout.toNanos(), TimeUnit.NANOSECONDS).join();
+    Result<Broker> result =
+        startup.orTimeout(DEFAULT_TIMEOUT.toNanos(), TimeUnit.NANOSECONDS).join();
     if (result.isFailure()) {
       throw new IOException(result.getFailure().getMessage());
     }

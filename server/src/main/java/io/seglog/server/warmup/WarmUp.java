@@ -5,12 +5,12 @@ import io.seglog.client.common.TopicRange;
 import io.seglog.client.consumer.Consumer;
 import io.seglog.client.consumer.StartPosition;
 import io.seglog.client.producer.Producer;
-import io.seglog.client.producer.ProducerConfig;
 import io.seglog.client.producer.ProducerRecord;
 import io.seglog.metadata.hosting.HostingSettings;
 import io.seglog.runtime.config.Settings;
 import io.seglog.runtime.system.Directories;
 import io.seglog.server.BrokerSettings;
+import java.io.Closeable;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.io.PrintStream;
@@ -19,6 +19,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -29,7 +30,6 @@ import org.slf4j.LoggerFactory;
 public final class WarmUp {
   private static final Logger LOG = LoggerFactory.getLogger(WarmUp.class);
   private static final String DIRECTORY_NAME = "warm-up";
-  private static final Duration OPERATION_TIMEOUT = Duration.ofSeconds(10);
   private static final int TOPIC_COUNT = 30;
 
   /** The stopped broker leads 600 ranges, and the JVM compiles a method after about 250 calls. */
@@ -37,42 +37,55 @@ public final class WarmUp {
 
   private static final int VALUE_BYTES = 200;
 
-  private WarmUp() {}
+  private final long startNanos = System.nanoTime();
+  private final Duration timeout;
 
-  /** Runs before the broker starts, because it suppresses logging. Returns whether it completed. */
-  public static boolean runWarmUp(Path dataDirectory) throws IOException {
+  private WarmUp(Duration timeout) {
+    this.timeout = timeout;
+  }
+
+  /**
+   * Runs before the broker starts, because it suppresses logging. Returns whether it completed,
+   * which it does not if it exceeds {@code timeout}.
+   */
+  public static boolean runWarmUp(Path dataDirectory, Duration timeout) {
     Path directory = dataDirectory.resolve(DIRECTORY_NAME);
-    Directories.deleteRecursively(directory);
-    long startNanos = System.nanoTime();
-    try {
-      runWithoutLogging(directory);
-      LOG.info("warm-up took {} ms", Duration.ofNanos(System.nanoTime() - startNanos).toMillis());
+    var warmUp = new WarmUp(timeout);
+    try (Closeable _ = () -> Directories.deleteRecursively(directory)) {
+      Directories.deleteRecursively(directory);
+      warmUp.runWithoutLogging(directory);
+      LOG.info("warm-up took {} ms", warmUp.getElapsedTime().toMillis());
       return true;
     } catch (IOException | RuntimeException e) {
       LOG.warn("starting after an incomplete warm-up: {}", e.toString());
       return false;
-    } finally {
-      Directories.deleteRecursively(directory);
     }
   }
 
   /** The messages of the embedded brokers would look like failures of the real cluster. */
-  private static void runWithoutLogging(Path directory) throws IOException {
+  private void runWithoutLogging(Path directory) throws IOException {
     PrintStream log = System.err;
     System.setErr(new PrintStream(OutputStream.nullOutputStream()));
-    try (var cluster = new EmbeddedCluster(directory, OPERATION_TIMEOUT, WarmUp::overrideSettings);
+    try (var cluster = new EmbeddedCluster(directory, timeout, WarmUp::overrideSettings);
         SeglogClient client = cluster.createClient()) {
       Consumer consumer = createAndAssignTopics(client);
-      Producer producer =
-          client.createProducer(ProducerConfig.DEFAULT.withDeliveryTimeout(OPERATION_TIMEOUT));
-      appendToEachRange(producer).join();
-      CompletableFuture<Void> interruptedAppends = appendToEachRange(producer);
-      cluster.stopBroker(2);
-      interruptedAppends.join();
-      appendToEachRange(producer).join();
+      appendAcrossFailover(cluster, client);
       consumer.poll(Duration.ZERO);
     } finally {
       System.setErr(log);
+    }
+  }
+
+  private void appendAcrossFailover(EmbeddedCluster cluster, SeglogClient client) {
+    Producer producer = client.createProducer();
+    try {
+      awaitStep(appendToEachRange(producer));
+      CompletableFuture<Void> interruptedAppends = appendToEachRange(producer);
+      cluster.stopBroker(2);
+      awaitStep(interruptedAppends);
+      awaitStep(appendToEachRange(producer));
+    } finally {
+      producer.abort();
     }
   }
 
@@ -83,11 +96,19 @@ public final class WarmUp {
         .withValue(HostingSettings.MIN_COMPACTION_BYTES, "32KiB");
   }
 
-  private static Consumer createAndAssignTopics(SeglogClient client) {
+  private Duration getElapsedTime() {
+    return Duration.ofNanos(System.nanoTime() - startNanos);
+  }
+
+  private void awaitStep(CompletableFuture<?> step) {
+    step.orTimeout(timeout.minus(getElapsedTime()).toNanos(), TimeUnit.NANOSECONDS).join();
+  }
+
+  private Consumer createAndAssignTopics(SeglogClient client) {
     Consumer consumer = client.createConsumer();
     for (int topicIndex = 0; topicIndex < TOPIC_COUNT; topicIndex++) {
       String topicName = getTopicName(topicIndex);
-      client.getAdmin().createTopic(topicName, RANGES_PER_TOPIC, Map.of()).join();
+      awaitStep(client.getAdmin().createTopic(topicName, RANGES_PER_TOPIC, Map.of()));
       for (int rangeIndex = 0; rangeIndex < RANGES_PER_TOPIC; rangeIndex++) {
         consumer.assign(new TopicRange(topicName, rangeIndex), StartPosition.ofOffset(0));
       }
