@@ -22,6 +22,16 @@ final class ChunkReader {
 
   private static final int FIELD_COUNT = 3;
 
+  /** What a read can expect from the page cache for a file. */
+  enum CacheState {
+    /** Nothing. */
+    COLD,
+    /** Many segments read the file, so other reads will need the adjacent blocks. */
+    SHARED,
+    /** The whole file was loaded recently. */
+    LOADED
+  }
+
   /** Receives each chunk that is missing or fails verification. */
   interface DamageHandler {
     void handleDamage(long segmentNumber, int destinationIndex, int payloadBytes);
@@ -80,10 +90,8 @@ final class ChunkReader {
     sortChunks();
     try (DiskFile file = context.directory().openDataFile(dataFile.name, Disk.OpenOption.DIRECT)) {
       for (long costBytes = 0; hasRemainingChunks() && costBytes < maxCostBytes; requestCount++) {
-        costBytes +=
-            REQUEST_COST_BYTES
-                + copyRegion(
-                    file, findRegionEnd(nextChunk, chunkCount, REQUEST_COST_BYTES), target);
+        int endChunk = findRegionEnd(nextChunk, chunkCount, REQUEST_COST_BYTES);
+        costBytes += REQUEST_COST_BYTES + copyRegion(file, endChunk, Disk.BLOCK_SIZE_BYTES, target);
       }
     } catch (NoSuchFileException e) {
       reportRemainingChunks(target);
@@ -93,21 +101,26 @@ final class ChunkReader {
   /**
    * Copies all chunks. Scattered ones go through the page cache, which reads several at a time and
    * keeps the blocks for the other segments in them.
-   *
-   * @param cached whether the whole file is expected to be in the page cache
    */
-  void copyAllChunks(Target target, boolean cached) throws IOException {
+  void copyAllChunks(Target target, CacheState cacheState) throws IOException {
     sortChunks();
+    boolean readsAround =
+        cacheState == CacheState.SHARED
+            && getEndPosition(chunkCount - 1) - getPosition(0) < REQUEST_COST_BYTES;
     // A file without an index file may still get direct writes, which must not race with the cache.
-    if (dataFile.indexBuilder != null || (!cached && !isScattered())) {
+    if (dataFile.indexBuilder != null
+        || !(cacheState == CacheState.LOADED || readsAround || isScattered())) {
       copyNextChunks(target, Long.MAX_VALUE);
       return;
     }
     try (DiskFile file = context.directory().openDataFile(dataFile.name)) {
       while (hasRemainingChunks()) {
-        int endChunk = prefetchChunks(file, cached);
+        int endChunk =
+            readsAround
+                ? prefetchAroundChunks(file)
+                : prefetchChunks(file, cacheState == CacheState.LOADED);
         while (nextChunk < endChunk) {
-          copyRegion(file, findRegionEnd(nextChunk, endChunk, Disk.BLOCK_SIZE_BYTES), target);
+          copyRegion(file, findRegionEnd(nextChunk, endChunk, Disk.BLOCK_SIZE_BYTES), 1, target);
         }
       }
     } catch (NoSuchFileException e) {
@@ -150,6 +163,15 @@ final class ChunkReader {
     return chunk;
   }
 
+  /** Starts to load the aligned regions that contain all chunks, and returns the chunk count. */
+  private int prefetchAroundChunks(DiskFile file) throws IOException {
+    int regionBytes = context.limits().getMaxReadBytes();
+    int position = getPosition(0) / regionBytes * regionBytes;
+    int regionCount = Math.ceilDiv(getEndPosition(chunkCount - 1) - position, regionBytes);
+    file.prefetchRegions(List.of(new DiskFile.Region(position, regionCount * regionBytes)));
+    return chunkCount;
+  }
+
   private int findRegionEnd(int firstChunk, int limitChunk, int maxGapBytes) {
     int limitPosition = getPosition(firstChunk) + context.limits().getMaxReadBytes();
     int chunk = firstChunk + 1;
@@ -162,10 +184,12 @@ final class ChunkReader {
   }
 
   /** Copies the chunks before {@code endChunk} with one read, and returns its size. */
-  private int copyRegion(DiskFile file, int endChunk, Target target) throws IOException {
-    int startPosition = getPosition(nextChunk) & -Disk.BLOCK_SIZE_BYTES;
-    ByteBuffer region =
-        target.regionBuffer.reserveBytes(getEndPosition(endChunk - 1) - startPosition);
+  private int copyRegion(DiskFile file, int endChunk, int alignmentBytes, Target target)
+      throws IOException {
+    int startPosition = getPosition(nextChunk) & -alignmentBytes;
+    int sizeBytes =
+        (getEndPosition(endChunk - 1) - startPosition + alignmentBytes - 1) & -alignmentBytes;
+    ByteBuffer region = target.regionBuffer.reserveBytes(sizeBytes).limit(sizeBytes);
     int readBytes = file.read(region, startPosition);
     context.metrics().readBytes.add(readBytes);
     var checksums = new Checksums(region);

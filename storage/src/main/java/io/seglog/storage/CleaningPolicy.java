@@ -82,9 +82,9 @@ final class CleaningPolicy {
     this.space = space;
   }
 
-  /** {@code foregroundBytes} were appended or read from the disk since the previous tick. */
-  void handleTick(long foregroundBytes) {
-    long allowanceBytes = limits.backgroundBytesPerTick() - foregroundBytes;
+  /** {@code appendedBytes} is the payload that the log took since the previous tick. */
+  void handleTick(long appendedBytes, boolean readsAreBusy) {
+    long allowanceBytes = (readsAreBusy ? -1 : 1) * limits.backgroundBytesPerTick() - appendedBytes;
     backgroundCreditBytes =
         Math.clamp(
             backgroundCreditBytes + allowanceBytes,

@@ -6,7 +6,7 @@ package io.seglog.storage;
  * grows with the duration of recent commits, and is bounded so that nothing starves.
  */
 final class DiskPacer {
-  private static final long SLOW_COMMIT_NANOS = 4_000_000;
+  private static final long SLOW_COMMIT_NANOS = 3_000_000;
   private static final double COMMIT_NANOS_PER_IDLE_FACTOR = 1_000_000;
   private static final int MAX_ADDED_IDLE_FACTOR = 7;
   private static final long MAX_IDLE_NANOS = 100_000_000;

@@ -6,10 +6,10 @@ import io.seglog.storage.index.ChunkTable;
 import io.seglog.storage.index.Extent;
 import java.io.IOException;
 import java.util.ArrayList;
-import java.util.HashSet;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
-import java.util.Set;
 
 /** One read of batches that left the tail cache. The loop plans it, and a worker performs it. */
 final class DiskRead {
@@ -35,7 +35,7 @@ final class DiskRead {
   private final int maxBytes;
   private final List<Source> sources = new ArrayList<>();
   private final List<ChunkReader> readers = new ArrayList<>();
-  private final Set<DataFile> prefetchedFiles = new HashSet<>();
+  private final Map<DataFile, ChunkReader.CacheState> cacheStates = new HashMap<>();
   private long nextOffset;
   private int sizeBytes;
   private int skippedBytes;
@@ -63,8 +63,13 @@ final class DiskRead {
       }
       List<DataFile> spanFiles =
           List.copyOf(files.findFiles(span.firstLogNumber, span.lastLogNumber));
-      spanFiles.forEach(file -> file.readerCount++);
-      spanFiles.stream().filter(prefetcher::isPrefetched).forEach(prefetchedFiles::add);
+      for (DataFile file : spanFiles) {
+        file.readerCount++;
+        ChunkReader.CacheState cacheState = prefetcher.getCacheState(file);
+        if (cacheState != ChunkReader.CacheState.COLD) {
+          cacheStates.put(file, cacheState);
+        }
+      }
       sources.add(new Source(span.baseOffset, span.endOffset, spanFiles));
       plannedOffset = span.endOffset;
       plannedBytes += span.baseOffset < offset ? 0 : span.sizeBytes;
@@ -96,7 +101,8 @@ final class DiskRead {
           new ChunkReader.Target(
               batches.nioBuffer().slice(), regionBuffer, (_, _, _) -> damaged = true);
       for (ChunkReader reader : readers) {
-        reader.copyAllChunks(target, prefetchedFiles.contains(reader.dataFile));
+        reader.copyAllChunks(
+            target, cacheStates.getOrDefault(reader.dataFile, ChunkReader.CacheState.COLD));
       }
       return damaged ? Optional.empty() : Optional.of(trimBatches(batches).retain());
     } finally {

@@ -20,6 +20,9 @@ final class FilePrefetcher {
   /** Readers move through the log in order, so the files after a busy one are loaded too. */
   private static final int READ_AHEAD_FILE_COUNT = 3;
 
+  /** A pack file with more requests than this allows is read by more than a few topics. */
+  private static final int SHARED_BYTES_PER_REQUEST = 512 << 10;
+
   /** Enlarges the steps while no group commit can queue behind them. */
   private static final int IDLE_STEP_FACTOR = 16;
 
@@ -42,20 +45,26 @@ final class FilePrefetcher {
 
   /** Accounts for reads of {@code requestCount} regions of {@code file}, cached or not. */
   void recordRequests(DataFile file, int requestCount) {
-    if (!file.name.isLog()) {
-      return;
-    }
+
     renewPeriod(file);
     file.requestCount += requestCount;
-    if (file.requestCount > file.sizeBytes / 2 / ChunkReader.REQUEST_COST_BYTES) {
+    if (file.name.isLog()
+        && file.requestCount > file.sizeBytes / 2 / ChunkReader.REQUEST_COST_BYTES) {
       long number = file.name.number();
       files.findFiles(number, number + READ_AHEAD_FILE_COUNT).forEach(this::enqueueFile);
     }
   }
 
-  /** Returns whether {@code file} was loaded so recently that it should still be cached. */
-  boolean isPrefetched(DataFile file) {
-    return file.prefetched && !hasPeriodEnded(file);
+  ChunkReader.CacheState getCacheState(DataFile file) {
+    if (hasPeriodEnded(file)) {
+      return ChunkReader.CacheState.COLD;
+    }
+    if (file.prefetched) {
+      return ChunkReader.CacheState.LOADED;
+    }
+    return !file.name.isLog() && file.requestCount > file.sizeBytes / SHARED_BYTES_PER_REQUEST
+        ? ChunkReader.CacheState.SHARED
+        : ChunkReader.CacheState.COLD;
   }
 
   void close(Runnable callback) {

@@ -219,7 +219,7 @@ final class LogStore implements SegmentStore, SharedLog.Listener {
     long tickCount = ++inventory.files.tickCount;
     log.handleTick();
     space.handleTick();
-    cleaningPolicy.handleTick(log.takeAppendedBytes() + reads.takeDeliveredBytes());
+    cleaningPolicy.handleTick(log.takeAppendedBytes(), reads.isBusy());
     int scanPeriodTicks = 1 + inventory.files.getFiles().size() / SCANNED_FILES_PER_TICK;
     if (tickCount % scanPeriodTicks == 0 || space.isLow()) {
       usageCounter.startRound(scanPeriodTicks);

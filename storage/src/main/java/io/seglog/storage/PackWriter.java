@@ -16,8 +16,10 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.Deque;
+import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
@@ -38,6 +40,7 @@ final class PackWriter {
 
   private static final class SourceExtent {
     final Extent extent;
+    int sizeClass;
     int destinationIndex;
 
     SourceExtent(Extent extent) {
@@ -88,7 +91,7 @@ final class PackWriter {
       unreadFiles.add(new SourceFile(file, extents));
       allExtents.addAll(extents);
     }
-    allExtents.sort(Comparator.comparing(source -> source.extent, Extent.ORDER));
+    sortExtents(allExtents);
     int sizeBytes = 0;
     for (SourceExtent source : allExtents) {
       source.destinationIndex = sizeBytes;
@@ -125,6 +128,21 @@ final class PackWriter {
             directory.getFilePath(packFile.name.number(), FileType.PARTIAL_PACK),
             directory.getDataFilePath(packFile.name));
     directory.syncEntries();
+  }
+
+  /** Makes the segments with few bytes adjacent, so that one device request can serve many. */
+  private static void sortExtents(List<SourceExtent> extents) {
+    Map<Long, Integer> sizesBySegment = new HashMap<>();
+    for (SourceExtent source : extents) {
+      sizesBySegment.merge(source.extent.segmentNumber(), source.extent.sizeBytes(), Integer::sum);
+    }
+    for (SourceExtent source : extents) {
+      source.sizeClass =
+          Integer.highestOneBit(sizesBySegment.getOrDefault(source.extent.segmentNumber(), 0));
+    }
+    extents.sort(
+        Comparator.comparingInt((SourceExtent source) -> source.sizeClass)
+            .thenComparing(source -> source.extent, Extent.ORDER));
   }
 
   private ChunkReader createReader(SourceFile source, IndexFile index) throws IOException {

@@ -46,7 +46,6 @@ final class ReadScheduler {
   /** A stack, so that a light load keeps only one thread alive. */
   private final Deque<DiskWorker> idleWorkers = new ArrayDeque<>();
 
-  private long deliveredBytes;
   private boolean closed;
   private @Nullable Runnable closeCallback;
 
@@ -81,11 +80,9 @@ final class ReadScheduler {
     }
   }
 
-  /** Returns the size of the batches that were read since the previous call. */
-  long takeDeliveredBytes() {
-    long takenBytes = deliveredBytes;
-    deliveredBytes = 0;
-    return takenBytes;
+  /** Returns whether more than a single background reader is reading. */
+  boolean isBusy() {
+    return !requests.isEmpty() || getRunningCount() > 1;
   }
 
   /** Refuses new reads, and runs {@code callback} once the accepted ones are complete. */
@@ -95,17 +92,20 @@ final class ReadScheduler {
     dispatchReads();
   }
 
+  private int getRunningCount() {
+    return context.limits().readThreadCount() - idleWorkers.size();
+  }
+
   private boolean canStartRead() {
-    int runningCount = context.limits().readThreadCount() - idleWorkers.size();
     return !idleWorkers.isEmpty()
-        && (runningCount < MAX_RUNNING_READS_DURING_APPENDS || !pacer.hasRecentCommits());
+        && (getRunningCount() < MAX_RUNNING_READS_DURING_APPENDS || !pacer.hasRecentCommits());
   }
 
   private void dispatchReads() {
     while (!requests.isEmpty() && canStartRead()) {
       startRead(requests.remove(), idleWorkers.pop());
     }
-    if (closeCallback != null && idleWorkers.size() == context.limits().readThreadCount()) {
+    if (closeCallback != null && getRunningCount() == 0) {
       prefetcher.close(closeCallback);
       closeCallback = null;
     }
@@ -147,7 +147,6 @@ final class ReadScheduler {
     if (request.replica.deleted) {
       request.failRead(ErrorCode.REPLICA_UNAVAILABLE, "the replica was deleted");
     } else if (batches.isPresent()) {
-      deliveredBytes += batches.get().readableBytes();
       request.callback.accept(Result.ofValue(batches.get()));
     } else {
       damageHandler.accept(request.replica);

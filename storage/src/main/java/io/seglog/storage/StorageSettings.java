@@ -33,9 +33,9 @@ public final class StorageSettings {
           "storage.background.bytes.per.second",
           "160MiB",
           "0",
-          "While appends and catch-up reads use less than this rate, the cleaner uses the rest to"
-              + " sort old log files by segment, which speeds up later reads. Cleaning that frees"
-              + " disk space is not limited.");
+          "While appends use less than this rate and no catch-up is running, the cleaner uses the"
+              + " rest to sort old log files by segment, which speeds up later reads. Cleaning that"
+              + " frees disk space is not limited.");
   public static final Setting<Integer> READ_THREADS =
       Setting.ofInteger(
           "storage.read.threads",

@@ -19,7 +19,7 @@ public record Extent(
   /** Size limit of an extent with several chunks. */
   public static final int MAX_SIZE_BYTES = 4 << 20;
 
-  /** The order of an index, and of the batches in a pack file. */
+  /** The order of an index. */
   public static final Comparator<Extent> ORDER =
       Comparator.comparingLong(Extent::segmentNumber).thenComparingLong(Extent::baseOffset);
 
