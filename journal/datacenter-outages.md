@@ -66,7 +66,7 @@ cases fail. One simulator seed in twenty now runs two successive outages, and re
 |---|---|---|
 | 2 | With two data centers, three voters stayed in one rack for good. The spare rack was in their own data center, where a move may not add a voter. | A move that spreads voters may use any broker. |
 | 1 | A client sent a request five times to brokers of an isolated data center, 2 s each. | A retry skips the brokers that failed it, and prefers the one that last answered a retry. |
-| 1 | A data center lost power and was back after 0.37 s. The status was still healthy, and the next outage began 34 ms later, before its voters had caught up. | The scenario was wrong: the status is only as current as failure detection. A simulated reboot now takes 1 s. Probing every broker would close the gap, for one connection per broker and request. |
+| 1 | A data center lost power and was back after 0.37 s. The status was still healthy, and the next outage began 34 ms later, before its voters had caught up. | The scenario was wrong: the status is only as current as failure detection. It is now first read 1 s after a power loss began. (Making the reboot itself take 1 s was rejected in review, because it dropped a fault.) Probing every broker would close the gap, for one connection per broker and request. |
 
 On real processes, two runs of six brokers went through 45 data center outages, rack losses, partitions and pauses without a violation. One shared its
 four cores with ten busy loops, to provoke false suspicions.

@@ -8,7 +8,6 @@ import io.seglog.simulation.cluster.SimulatedBroker;
 import io.seglog.simulation.cluster.SimulatedCluster;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
 import org.slf4j.Logger;
@@ -18,8 +17,8 @@ import org.slf4j.LoggerFactory;
 public final class FaultInjector {
   private static final Logger LOG = LoggerFactory.getLogger(FaultInjector.class);
 
-  /** A faster reboot could end before the silence is noticed, which no health report can show. */
-  private static final Duration MIN_REBOOT_DURATION = Duration.ofSeconds(1);
+  /** The time after the start of a silent failure in which a health report may not show it. */
+  private static final Duration DETECTION_DELAY = Duration.ofSeconds(1);
 
   private final SimulatedCluster cluster;
   private final Sampler sampler;
@@ -98,13 +97,11 @@ public final class FaultInjector {
     } else {
       brokers.forEach(broker -> injectFault(type, broker, broker.getMachine()));
     }
-    cluster
-        .getSimulator()
-        .runFor(
-            type == FaultType.POWER_LOSS
-                ? Collections.max(List.of(duration, MIN_REBOOT_DURATION))
-                : duration);
+    cluster.getSimulator().runFor(duration);
     List.copyOf(activeFaults).forEach(this::revertFault);
+    if (type == FaultType.POWER_LOSS && duration.compareTo(DETECTION_DELAY) < 0) {
+      cluster.getSimulator().runFor(DETECTION_DELAY.minus(duration));
+    }
   }
 
   /**
