@@ -4,6 +4,7 @@ import io.seglog.storage.format.StoreDirectory.FileType;
 import java.io.IOException;
 import java.util.List;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -23,7 +24,7 @@ final class Cleaner {
   private final DiskWorker worker;
   private final AlignedBuffer sortBuffer;
   private final AlignedBuffer transferBuffer;
-  private boolean running;
+  private @Nullable DataFile incompletePack;
   private boolean closed;
   private long retryTick;
   private long bufferReleaseTick = Long.MAX_VALUE;
@@ -48,7 +49,7 @@ final class Cleaner {
 
   /** Starts a pass if one is due and none is running. */
   void startPass() {
-    if (running || closed || inventory.files.tickCount < retryTick) {
+    if (incompletePack != null || closed || inventory.files.tickCount < retryTick) {
       return;
     }
     List<DataFile> sources = policy.selectFiles();
@@ -58,15 +59,9 @@ final class Cleaner {
       }
       return;
     }
-    running = true;
+    incompletePack = inventory.files.allocatePackFile(sources);
     sources.forEach(file -> file.readerCount++);
-    var writer =
-        new PackWriter(
-            context,
-            inventory.files.allocatePackFile(sources),
-            sources,
-            sortBuffer,
-            transferBuffer);
+    var writer = new PackWriter(context, incompletePack, sources, sortBuffer, transferBuffer);
     worker.submitTask(
         () -> writer.planPack(inventory),
         () -> startStep(writer),
@@ -77,7 +72,10 @@ final class Cleaner {
   void close(Runnable callback) {
     closed = true;
     releaseBuffers();
-    worker.awaitTasks(callback);
+    worker.awaitTasks(() -> {
+      releaseIncompletePack();
+      callback.run();
+    });
   }
 
   private void startStep(PackWriter writer) {
@@ -145,13 +143,20 @@ final class Cleaner {
   }
 
   private void finishPass(PackWriter writer) {
-    running = false;
+    releaseIncompletePack();
     bufferReleaseTick = inventory.files.tickCount + BUFFER_RETENTION_TICKS;
     writer.sources.forEach(file -> file.readerCount--);
     space.reclaimFiles();
     // With little space, the next pass waits for a tick, by which time the sources are deleted.
     if (!space.isLow()) {
       startPass();
+    }
+  }
+
+  private void releaseIncompletePack() {
+    if (incompletePack != null) {
+      incompletePack.releaseIndexBuilder();
+      incompletePack = null;
     }
   }
 

@@ -58,6 +58,15 @@ final class DataFile {
     return Objects.requireNonNull(indexBuilder);
   }
 
+  /** Frees the builder after the queries that hold its lock. */
+  void releaseIndexBuilder() {
+    IndexBuilder builder = indexBuilder;
+    indexBuilder = null;
+    if (builder != null) {
+      builder.close();
+    }
+  }
+
   /** Returns an estimate of the space that rewriting the live extents would free. */
   int getGarbageBytes() {
     int maxChunkCount = usage.extentCount + usage.sizeBytes / (Frame.MAX_CHUNK_BYTES / 2);

@@ -1,5 +1,6 @@
 package io.seglog.storage;
 
+import io.netty.buffer.ByteBufAllocator;
 import io.seglog.runtime.Searches;
 import io.seglog.storage.format.DataFileName;
 import io.seglog.storage.format.StoreDirectory.FileType;
@@ -24,9 +25,11 @@ final class DataFiles {
 
   private final List<DataFile> files = new ArrayList<>();
   private final long salt;
+  private final ByteBufAllocator allocator;
   private long nextNumber;
 
-  DataFiles(long salt, long nextNumber) {
+  DataFiles(long salt, long nextNumber, ByteBufAllocator allocator) {
+    this.allocator = allocator;
     this.salt = salt;
     this.nextNumber = nextNumber;
   }
@@ -93,7 +96,7 @@ final class DataFiles {
   private DataFile allocateFile(FileType type, long firstLogNumber, long lastLogNumber) {
     var name = new DataFileName(nextNumber++, type, firstLogNumber, lastLogNumber);
     var file = new DataFile(name, salt + name.number());
-    file.indexBuilder = new IndexBuilder();
+    file.indexBuilder = new IndexBuilder(allocator);
     return file;
   }
 

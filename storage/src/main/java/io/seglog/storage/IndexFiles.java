@@ -49,14 +49,21 @@ final class IndexFiles {
    */
   DataFile.Usage finishIndex(DataFile file) throws IOException {
     List<Extent> extents = writeIndex(file, file.getIndexBuilder(), file.sizeBytes);
-    file.indexBuilder = null;
+    file.releaseIndexBuilder();
     return DataFile.Usage.fromExtents(extents);
   }
 
   /** Queries the index of a file that may be incomplete. */
   <T> T queryIndex(DataFile file, Query<FileIndex, T> query) throws IOException {
     IndexBuilder builder = file.indexBuilder;
-    return builder != null ? query.queryIndex(builder) : queryIndexFile(file, query::queryIndex);
+    if (builder != null) {
+      synchronized (builder) {
+        if (file.indexBuilder != null) {
+          return query.queryIndex(builder);
+        }
+      }
+    }
+    return queryIndexFile(file, query::queryIndex);
   }
 
   <T> T queryIndexFile(DataFile file, Query<IndexFile, T> query) throws IOException {
@@ -104,14 +111,14 @@ final class IndexFiles {
 
   private void rebuildIndex(DataFile file) throws IOException {
     metrics.rebuiltIndexes.increment();
-    try (var buffer = new AlignedBuffer(allocator)) {
+    try (var buffer = new AlignedBuffer(allocator);
+        var builder = new IndexBuilder(allocator)) {
       Contents contents = readContents(file, buffer);
       List<Frame> frames = contents.frames;
       if (file.name.isLog() && !frames.isEmpty() && !frames.getLast().isIntact()) {
         // An earlier recovery may have discarded it. If not, its absence is detected as damage.
         frames = frames.subList(0, frames.size() - 1);
       }
-      var builder = new IndexBuilder();
       for (Frame frame : frames) {
         frame.chunks().stream().filter(Frame.Chunk::intact).forEach(builder::addChunk);
       }

@@ -47,10 +47,10 @@ final class Inventory {
   private final CatalogWriter catalogWriter = new CatalogWriter();
   private long nextSegmentNumber;
 
-  Inventory(Catalog catalog, StoreLimits limits) {
+  Inventory(Catalog catalog, StoreContext context) {
     salt = catalog.salt();
-    maxSpanBytes = limits.getMaxSpanBytes();
-    files = new DataFiles(salt, catalog.replayFileNumber());
+    maxSpanBytes = context.limits().getMaxSpanBytes();
+    files = new DataFiles(salt, catalog.replayFileNumber(), context.environment().allocator());
     nextFrameSequence = catalog.nextFrameSequence();
     nextSegmentNumber = catalog.nextSegmentNumber();
     catalog.segments().forEach(state -> addReplica(Replica.fromState(state)));
@@ -81,8 +81,7 @@ final class Inventory {
       long endOffset,
       int sizeBytes,
       long maxTimestamp) {
-    replica.advanceEnd(endOffset, sizeBytes, maxTimestamp);
-    replica.recordLocation(file.name, baseOffset, endOffset, sizeBytes, maxTimestamp, maxSpanBytes);
+    replica.recordAppend(file.name, baseOffset, endOffset, sizeBytes, maxTimestamp, maxSpanBytes);
     markChanged(replica);
   }
 

@@ -176,6 +176,7 @@ final class LogStore implements SegmentStore, SharedLog.Listener {
     Runnable releaseMemory =
         () -> {
           cache.releasePages();
+          inventory.files.getFiles().forEach(DataFile::releaseIndexBuilder);
           callback.run();
         };
     cleaner.close(

@@ -38,6 +38,7 @@ final class PendingFrame {
     long maxTimestamp = -1;
     int payloadBytes;
     int recordCount;
+    int payloadIndex;
 
     PendingChunk(long segmentNumber, int rateClass, long firstAddress, long baseOffset) {
       this.segmentNumber = segmentNumber;
@@ -52,7 +53,8 @@ final class PendingFrame {
               payloadBytes + batch.getSizeBytes(), (long) recordCount + batch.getRecordCount());
     }
 
-    Frame.Chunk toChunk(int position) {
+    Frame.Chunk toChunk(int framePosition) {
+      int position = framePosition + payloadIndex - Frame.CHUNK_HEADER_BYTES;
       return new Frame.Chunk(
           segmentNumber, position, payloadBytes, recordCount, true, baseOffset, maxTimestamp);
     }
@@ -150,17 +152,25 @@ final class PendingFrame {
     PendingChunk[] sortedChunks = sortChunks();
     ByteBuffer buffer = memory.reserveBytes(getSizeBytes());
     var encoder = new FrameEncoder(buffer, dataFile.tag, header, chunks.size());
-    int chunkPosition = position + encoder.getPayloadIndex() - Frame.CHUNK_HEADER_BYTES;
+    int payloadIndex = encoder.getPayloadIndex();
     for (PendingChunk chunk : sortedChunks) {
+      chunk.payloadIndex = payloadIndex;
+      payloadIndex += Frame.CHUNK_HEADER_BYTES + chunk.payloadBytes;
+    }
+    // In this order the source is read almost sequentially, which avoids most cache misses.
+    for (PendingChunk chunk : chunks) {
       Objects.requireNonNull(source)
-          .copyBatches(chunk.firstAddress, chunk.payloadBytes, buffer, encoder.getPayloadIndex());
+          .copyBatches(chunk.firstAddress, chunk.payloadBytes, buffer, chunk.payloadIndex);
+    }
+    for (PendingChunk chunk : sortedChunks) {
       encoder.finishChunk(chunk.segmentNumber, chunk.payloadBytes, chunk.recordCount);
     }
     file.write(encoder.finishFrame(), position);
     IndexBuilder index = dataFile.getIndexBuilder();
-    for (PendingChunk chunk : sortedChunks) {
-      index.addChunk(chunk.toChunk(chunkPosition));
-      chunkPosition += Frame.CHUNK_HEADER_BYTES + chunk.payloadBytes;
+    synchronized (index) {
+      for (PendingChunk chunk : sortedChunks) {
+        index.addChunk(chunk.toChunk(position));
+      }
     }
   }
 

@@ -7,7 +7,6 @@ import io.seglog.storage.format.DataFileName;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
-import org.jspecify.annotations.Nullable;
 
 /** The recoverable state of one segment replica: its attributes and its spans in offset order. */
 final class Replica {
@@ -34,8 +33,10 @@ final class Replica {
   /** Gaps exist only in a damaged replica. */
   private final List<Span> spans = new ArrayList<>(0);
 
-  /** Referenced directly to avoid two cache misses for each batch. */
-  private @Nullable Span lastSpan;
+  // Appends to this log file extend the last span lazily, which saves a cache miss for each batch.
+  private long openLogNumber = -1;
+  private int remainingSpanBytes;
+  private int deferredSpanBytes;
 
   /** The first frame of this process that has a chunk of the replica, or -1. */
   private long firstFrameSequence = -1;
@@ -71,9 +72,25 @@ final class Replica {
         damaged);
   }
 
-  /** Accounts for appended batches. */
-  void advanceEnd(long newEndOffset, int addedBytes, long addedMaxTimestamp) {
-    endOffset = newEndOffset;
+  /** Accounts for batches that were appended to {@code file}, like {@link #recordLocation}. */
+  void recordAppend(
+      DataFileName file,
+      long firstOffset,
+      long limitOffset,
+      int addedBytes,
+      long addedMaxTimestamp,
+      int maxSpanBytes) {
+    if (file.number() == openLogNumber
+        && firstOffset == endOffset
+        && addedBytes <= remainingSpanBytes) {
+      remainingSpanBytes -= addedBytes;
+      deferredSpanBytes += addedBytes;
+    } else {
+      recordLocation(file, firstOffset, limitOffset, addedBytes, addedMaxTimestamp, maxSpanBytes);
+      openLogNumber = file.number();
+      remainingSpanBytes = maxSpanBytes - spans.getLast().sizeBytes;
+    }
+    endOffset = limitOffset;
     sizeBytes += addedBytes;
     maxTimestamp = Math.max(maxTimestamp, addedMaxTimestamp);
   }
@@ -95,14 +112,14 @@ final class Replica {
       int addedBytes,
       long addedMaxTimestamp,
       int maxSpanBytes) {
-    Span span = lastSpan;
+    updateLastSpan();
+    Span span = spans.isEmpty() ? null : spans.getLast();
     if (span == null
         || span.endOffset != firstOffset
         || addedBytes > maxSpanBytes - span.sizeBytes
         || (span.lastLogNumber != file.lastLogNumber() && isTooWide(span, file))) {
       span = new Span(firstOffset, file.firstLogNumber());
       spans.add(span);
-      lastSpan = span;
     }
     span.endOffset = limitOffset;
     span.lastLogNumber = file.lastLogNumber();
@@ -131,6 +148,7 @@ final class Replica {
 
   /** Returns a view of the spans that end after {@code offset}. */
   List<Span> getSpansFrom(long offset) {
+    updateLastSpan();
     int firstIndex =
         Searches.findFirstIndex(spans.size(), index -> spans.get(index).endOffset > offset);
     return spans.subList(firstIndex, spans.size());
@@ -141,6 +159,7 @@ final class Replica {
     if (maxTimestamp < timestamp && !damaged) {
       return endOffset;
     }
+    updateLastSpan();
     long offset = baseOffset;
     for (Span span : spans) {
       if (span.baseOffset > offset || span.maxTimestamp >= timestamp) {
@@ -153,7 +172,18 @@ final class Replica {
 
   void clearSpans() {
     spans.clear();
-    lastSpan = null;
+    openLogNumber = -1;
+    deferredSpanBytes = 0;
+  }
+
+  private void updateLastSpan() {
+    if (deferredSpanBytes > 0) {
+      Span span = spans.getLast();
+      span.endOffset = endOffset;
+      span.sizeBytes += deferredSpanBytes;
+      span.maxTimestamp = maxTimestamp;
+      deferredSpanBytes = 0;
+    }
   }
 
   /** The limit grows with the span count, so a slow segment has a logarithmic number of spans. */

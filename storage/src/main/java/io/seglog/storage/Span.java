@@ -9,7 +9,10 @@ final class Span {
   final long firstLogNumber;
   long endOffset;
   long lastLogNumber;
+
+  /** At least that of its batches, and at most that of all batches through its end. */
   long maxTimestamp = -1;
+
   int sizeBytes;
 
   Span(long baseOffset, long firstLogNumber) {

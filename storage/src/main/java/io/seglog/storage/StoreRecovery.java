@@ -30,7 +30,7 @@ final class StoreRecovery {
   private StoreRecovery(StoreContext context, Catalog catalog) {
     this.context = context;
     directory = context.directory();
-    inventory = new Inventory(catalog, context.limits());
+    inventory = new Inventory(catalog, context);
     replayFileNumber = catalog.replayFileNumber();
   }
 
@@ -110,13 +110,15 @@ final class StoreRecovery {
       for (DataFile file : files) {
         IndexFiles.Contents contents = context.indexes().readContents(file, buffer);
         file.sizeBytes = contents.sizeBytes();
-        file.indexBuilder = new IndexBuilder();
+        file.indexBuilder = new IndexBuilder(context.environment().allocator());
         contents.frames().forEach(frame -> replay.addFrame(file, frame));
       }
-    }
-    replay.finishReplay();
-    for (DataFile file : files) {
-      file.usage = context.indexes().finishIndex(file);
+      replay.finishReplay();
+      for (DataFile file : files) {
+        file.usage = context.indexes().finishIndex(file);
+      }
+    } finally {
+      files.forEach(DataFile::releaseIndexBuilder);
     }
   }
 

@@ -1,5 +1,7 @@
 package io.seglog.storage.index;
 
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufAllocator;
 import io.seglog.storage.format.Frame;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
@@ -9,10 +11,22 @@ import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
-/** The index of a data file that is being written. Readers may use it while one thread adds. */
-public final class IndexBuilder implements FileIndex {
-  private static final int FIELD_COUNT = 4;
-  private static final int CHUNKS_PER_BLOCK = 256;
+/**
+ * The index of a data file that is being written. Thread-safe.
+ *
+ * <p>Adding a chunk only appends to pooled memory, which costs a group commit no cache misses and
+ * the garbage collector nothing. The chunks are linked into extents when the index is next used.
+ */
+public final class IndexBuilder implements FileIndex, AutoCloseable {
+  // An entry starts with the fields of a ChunkTable entry.
+  private static final int PAYLOAD_SIZE_INDEX = 4;
+  private static final int RECORD_COUNT_INDEX = 8;
+  private static final int PREVIOUS_CHUNK_INDEX = 12;
+  private static final int SEGMENT_NUMBER_INDEX = 16;
+  private static final int BASE_OFFSET_INDEX = 24;
+  private static final int TIMESTAMP_INDEX = 32;
+  private static final int ENTRY_BYTES = 40;
+  private static final int CHUNKS_PER_BLOCK = 512;
 
   private static final class OpenExtent {
     final long segmentNumber;
@@ -30,11 +44,11 @@ public final class IndexBuilder implements FileIndex {
       this.previous = previous;
     }
 
-    boolean canAppend(Frame.Chunk chunk) {
-      return baseOffset + recordCount == chunk.baseOffset()
+    boolean canAppend(long chunkBaseOffset, int payloadBytes, int chunkRecordCount) {
+      return baseOffset + recordCount == chunkBaseOffset
           && chunkCount < Extent.MAX_CHUNK_COUNT
-          && chunk.payloadBytes() <= Extent.MAX_SIZE_BYTES - sizeBytes
-          && chunk.recordCount() <= Integer.MAX_VALUE - recordCount;
+          && payloadBytes <= Extent.MAX_SIZE_BYTES - sizeBytes
+          && chunkRecordCount <= Integer.MAX_VALUE - recordCount;
     }
 
     Extent toExtent() {
@@ -51,41 +65,38 @@ public final class IndexBuilder implements FileIndex {
 
   private final Map<Long, OpenExtent> lastExtents = new HashMap<>();
 
-  /** Chunks in file order. Each links to the previous chunk of its extent. */
-  private final List<int[]> blocks = new ArrayList<>();
+  private final ByteBufAllocator allocator;
+
+  /** Chunks in file order. Each of the linked ones has the previous chunk of its extent. */
+  private final List<ByteBuf> blocks = new ArrayList<>();
 
   private int chunkCount;
+  private int linkedChunkCount;
+
+  public IndexBuilder(ByteBufAllocator allocator) {
+    this.allocator = allocator;
+  }
 
   /** Adds an intact chunk, which follows the earlier chunks of its segment. */
   public synchronized void addChunk(Frame.Chunk chunk) {
-    OpenExtent extent = lastExtents.get(chunk.segmentNumber());
-    if (extent == null || !extent.canAppend(chunk)) {
-      extent = new OpenExtent(chunk.segmentNumber(), chunk.baseOffset(), extent);
-      lastExtents.put(chunk.segmentNumber(), extent);
+    if (chunkCount++ % CHUNKS_PER_BLOCK == 0) {
+      blocks.add(allocator.buffer(CHUNKS_PER_BLOCK * ENTRY_BYTES));
     }
-    int index = chunkCount % CHUNKS_PER_BLOCK * FIELD_COUNT;
-    if (index == 0) {
-      blocks.add(new int[CHUNKS_PER_BLOCK * FIELD_COUNT]);
-    }
-    int[] block = blocks.getLast();
-    block[index] = chunk.position();
-    block[index + 1] = chunk.payloadBytes();
-    block[index + 2] = chunk.recordCount();
-    block[index + 3] = extent.lastChunkIndex;
-    extent.lastChunkIndex = chunkCount++;
-    extent.chunkCount++;
-    extent.recordCount += chunk.recordCount();
-    extent.sizeBytes += chunk.payloadBytes();
-    extent.maxTimestamp = Math.max(extent.maxTimestamp, chunk.maxTimestamp());
+    ByteBuf block = blocks.getLast();
+    block.writeInt(chunk.position()).writeInt(chunk.payloadBytes()).writeInt(chunk.recordCount());
+    block.writeInt(0).writeLong(chunk.segmentNumber());
+    block.writeLong(chunk.baseOffset()).writeLong(chunk.maxTimestamp());
   }
 
   /** Returns all extents in {@link Extent#ORDER}. */
   public synchronized List<Extent> listExtents() {
+    linkChunks();
     return collectExtents(lastExtents.values());
   }
 
   @Override
   public synchronized List<Extent> findExtents(long segmentNumber) {
+    linkChunks();
     OpenExtent lastExtent = lastExtents.get(segmentNumber);
     return lastExtent == null ? List.of() : collectExtents(List.of(lastExtent));
   }
@@ -100,13 +111,44 @@ public final class IndexBuilder implements FileIndex {
   synchronized void writeTable(Extent extent, ByteBuffer destination, int tableIndex) {
     int chunkIndex = extent.tablePosition();
     for (int entryNumber = extent.chunkCount() - 1; entryNumber >= 0; entryNumber--) {
-      int[] block = blocks.get(chunkIndex / CHUNKS_PER_BLOCK);
-      int index = chunkIndex % CHUNKS_PER_BLOCK * FIELD_COUNT;
+      ByteBuf block = blocks.get(chunkIndex / CHUNKS_PER_BLOCK);
+      int index = chunkIndex % CHUNKS_PER_BLOCK * ENTRY_BYTES;
       int entryIndex = tableIndex + entryNumber * ChunkTable.ENTRY_BYTES;
-      for (int field = 0; field < FIELD_COUNT - 1; field++) {
-        destination.putInt(entryIndex + field * Integer.BYTES, block[index + field]);
+      destination.putLong(entryIndex, block.getLong(index));
+      destination.putInt(entryIndex + RECORD_COUNT_INDEX, block.getInt(index + RECORD_COUNT_INDEX));
+      chunkIndex = block.getInt(index + PREVIOUS_CHUNK_INDEX);
+    }
+  }
+
+  /** Frees the memory, and leaves the index empty. */
+  @Override
+  public synchronized void close() {
+    blocks.forEach(ByteBuf::release);
+    blocks.clear();
+    lastExtents.clear();
+    chunkCount = 0;
+    linkedChunkCount = 0;
+  }
+
+  private void linkChunks() {
+    for (; linkedChunkCount < chunkCount; linkedChunkCount++) {
+      ByteBuf block = blocks.get(linkedChunkCount / CHUNKS_PER_BLOCK);
+      int index = linkedChunkCount % CHUNKS_PER_BLOCK * ENTRY_BYTES;
+      long segmentNumber = block.getLong(index + SEGMENT_NUMBER_INDEX);
+      long baseOffset = block.getLong(index + BASE_OFFSET_INDEX);
+      int payloadBytes = block.getInt(index + PAYLOAD_SIZE_INDEX);
+      int recordCount = block.getInt(index + RECORD_COUNT_INDEX);
+      OpenExtent extent = lastExtents.get(segmentNumber);
+      if (extent == null || !extent.canAppend(baseOffset, payloadBytes, recordCount)) {
+        extent = new OpenExtent(segmentNumber, baseOffset, extent);
+        lastExtents.put(segmentNumber, extent);
       }
-      chunkIndex = block[index + FIELD_COUNT - 1];
+      block.setInt(index + PREVIOUS_CHUNK_INDEX, extent.lastChunkIndex);
+      extent.lastChunkIndex = linkedChunkCount;
+      extent.chunkCount++;
+      extent.recordCount += recordCount;
+      extent.sizeBytes += payloadBytes;
+      extent.maxTimestamp = Math.max(extent.maxTimestamp, block.getLong(index + TIMESTAMP_INDEX));
     }
   }
 
