@@ -10,7 +10,7 @@ import java.util.function.ToDoubleFunction;
  *
  * <ol>
  *   <li>deleted data takes too much of the free space;
- *   <li>an old file has so little live data that moving it is cheap; or
+ *   <li>a quarter of the store is garbage, and an old file has little live data; or
  *   <li>appends and reads leave background bandwidth, which sorts old log files for faster reads.
  * </ol>
  */
@@ -94,15 +94,31 @@ final class CleaningPolicy {
 
   /** Returns the sources of the next pack file, or none if no work is due. */
   List<DataFile> selectFiles() {
-    List<DataFile> sources =
-        needsSpace()
-            ? selectGarbageFiles(URGENT_GARBAGE_RATIO, 0)
-            : selectGarbageFiles(CHEAP_GARBAGE_RATIO, MIN_AGE_TICKS);
-    return sources.isEmpty() && backgroundCreditBytes > 0 ? selectBackgroundWork() : sources;
+    long garbageBytes = 0;
+    long storedBytes = 0;
+    for (DataFile file : files.getFiles()) {
+      if (file.checkpointed) {
+        garbageBytes += file.getGarbageBytes();
+        storedBytes += file.sizeBytes;
+      }
+    }
+    // With a long retention the oldest files always hold garbage, but the rest of them soon
+    // expires.
+    boolean hasMuchGarbage = garbageBytes > storedBytes / 4;
+    List<DataFile> sources = List.of();
+    if (space.isLow() || garbageBytes > space.getFreeBytes() / 4) {
+      sources = selectGarbageFiles(URGENT_GARBAGE_RATIO, 0);
+    } else if (hasMuchGarbage) {
+      sources = selectGarbageFiles(CHEAP_GARBAGE_RATIO, MIN_AGE_TICKS);
+    }
+    return sources.isEmpty() && backgroundCreditBytes > 0
+        ? selectBackgroundWork(hasMuchGarbage)
+        : sources;
   }
 
-  private List<DataFile> selectBackgroundWork() {
-    List<DataFile> sources = selectGarbageFiles(BACKGROUND_GARBAGE_RATIO, MIN_AGE_TICKS);
+  private List<DataFile> selectBackgroundWork(boolean hasMuchGarbage) {
+    List<DataFile> sources =
+        hasMuchGarbage ? selectGarbageFiles(BACKGROUND_GARBAGE_RATIO, MIN_AGE_TICKS) : List.of();
     if (sources.isEmpty()) {
       sources =
           selectAroundBestFile(
@@ -111,14 +127,6 @@ final class CleaningPolicy {
     }
     backgroundCreditBytes -= sources.stream().mapToLong(file -> file.usage.sizeBytes()).sum();
     return sources;
-  }
-
-  private boolean needsSpace() {
-    long garbageBytes = 0;
-    for (DataFile file : files.getFiles()) {
-      garbageBytes += file.checkpointed ? file.getGarbageBytes() : 0;
-    }
-    return space.isLow() || garbageBytes > space.getFreeBytes() / 4;
   }
 
   private boolean hasAge(DataFile file, int minAgeTicks) {

@@ -13,6 +13,7 @@ import java.util.Deque;
 final class FileDeleter {
   private static final int STEP_BYTES = 4 << 20;
   private static final int IDLE_TIME_FACTOR = 10;
+  private static final int QUEUED_FILES_PER_IDLE_FACTOR = 32;
 
   private final StoreContext context;
   private final SharedLog log;
@@ -43,8 +44,13 @@ final class FileDeleter {
     long startNanos = context.getNanoTime();
     worker.submitQuery(
         () -> shrinkFile(path),
-        deleted -> space.awaitNextStep(startNanos, IDLE_TIME_FACTOR, () -> finishStep(deleted)),
+        deleted -> space.awaitNextStep(startNanos, getIdleFactor(), () -> finishStep(deleted)),
         log::failLog);
+  }
+
+  /** A long queue shortens the idle time, so that deleting keeps up with writing. */
+  private int getIdleFactor() {
+    return Math.max(1, IDLE_TIME_FACTOR - paths.size() / QUEUED_FILES_PER_IDLE_FACTOR);
   }
 
   private void finishStep(boolean deleted) {

@@ -190,8 +190,9 @@ final class DataDamageTest {
     fixture.closeStore();
     fixture.disk.flipRandomBit("segments-0/catalog");
     fixture.disk.flipRandomBit("segments-0/catalog-copy");
-
-    assertThat(fixture.tryOpenStore().hasErrorCode(ErrorCode.DATA_DAMAGED)).isTrue();
+    var failure = fixture.tryOpenStore().getFailure();
+    assertThat(failure.getCode()).isEqualTo(ErrorCode.DATA_DAMAGED);
+    assertThat(failure.getMessage()).containsPattern("`mv (.+) \\1\\.damaged`");
   }
 
   private void damageFrame(int frameIndex, int byteIndex) {
