@@ -2,6 +2,7 @@ package io.seglog.protocol;
 
 import io.netty.buffer.ByteBuf;
 import io.seglog.protocol.message.RangeKey;
+import java.util.Comparator;
 
 /** Identifies one range. The topic id is inlined to save a cache miss in each map lookup. */
 public record RangeId(long topicHigh, long topicLow, int index) implements Comparable<RangeId> {
@@ -13,6 +14,18 @@ public record RangeId(long topicHigh, long topicLow, int index) implements Compa
 
   public static RangeId readFrom(ByteBuf buffer) {
     return new RangeId(buffer.readLong(), buffer.readLong(), buffer.readInt());
+  }
+
+  /**
+   * Returns an order that keeps the ranges of each shard together. It starts at a different shard
+   * for each {@code seed}, so that brokers with bulk work do not all send it to the same shard.
+   */
+  public static Comparator<RangeId> createShardOrder(int seed) {
+    long rotation = Hashes.mixBits(seed);
+    return (first, second) ->
+        first.topicHigh == second.topicHigh
+            ? first.compareTo(second)
+            : Long.compare(first.topicHigh + rotation, second.topicHigh + rotation);
   }
 
   public RangeKey toKey() {

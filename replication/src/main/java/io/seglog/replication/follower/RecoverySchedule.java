@@ -1,12 +1,15 @@
 package io.seglog.replication.follower;
 
+import io.seglog.protocol.RangeId;
 import io.seglog.protocol.SegmentId;
 import io.seglog.replication.peer.PeerContext;
 import io.seglog.replication.peer.Ticker;
 import java.util.Comparator;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.NavigableSet;
+import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
@@ -16,8 +19,8 @@ import java.util.function.Consumer;
  * stays in the schedule until its seal is known or its leader resumes.
  *
  * <p>Urgent replicas start first: those that were written recently, or for which an append waits.
- * Replicas of equal urgency start in the order of their range ids, and thus by shard, so that a
- * group needs few Raft commits.
+ * Replicas of equal urgency start in the order of their shards, so that a group needs few Raft
+ * commits.
  */
 final class RecoverySchedule {
   /**
@@ -36,11 +39,14 @@ final class RecoverySchedule {
 
   private static final int RECENT_WRITE_TICKS = 3 * Ticker.TICKS_PER_SECOND;
 
-  private static final Comparator<FollowerReplica> START_ORDER =
-      (first, second) ->
-          first.urgent == second.urgent
-              ? first.segmentId.rangeId().compareTo(second.segmentId.rangeId())
-              : Boolean.compare(second.urgent, first.urgent);
+  /**
+   * The quiet recoveries that all brokers of a small cluster may have running. More would queue at
+   * the shards, where they would time out and delay the urgent ones.
+   */
+  private static final int CLUSTER_WINDOW_SIZE = 4096;
+
+  /** Each broker's limit in a large cluster, whose shard count grows with its broker count. */
+  private static final int MIN_WINDOW_SIZE = 32;
 
   /** Why a leader counts as failed. */
   enum Evidence {
@@ -53,12 +59,26 @@ final class RecoverySchedule {
   private final PeerContext context;
   private final Consumer<SegmentId> recoveryStarter;
   private final Map<FollowerReplica, Long> startTicks = new LinkedHashMap<>();
-  private final NavigableSet<FollowerReplica> dueReplicas = new TreeSet<>(START_ORDER);
+  private final NavigableSet<FollowerReplica> dueReplicas;
+
+  /**
+   * Quiet recoveries in their first recovery delay. Older ones may be blocked, and do not count.
+   */
+  private final Set<FollowerReplica> windowReplicas = new HashSet<>();
+
+  private final Set<FollowerReplica> startedReplicas = new HashSet<>();
   private boolean groupScheduled;
 
   RecoverySchedule(PeerContext context, Consumer<SegmentId> recoveryStarter) {
     this.context = context;
     this.recoveryStarter = recoveryStarter;
+    Comparator<RangeId> shardOrder =
+        RangeId.createShardOrder(context.loop().identity().getBrokerId());
+    dueReplicas =
+        new TreeSet<>((first, second) ->
+            first.urgent == second.urgent
+                ? shardOrder.compare(first.segmentId.rangeId(), second.segmentId.rangeId())
+                : Boolean.compare(second.urgent, first.urgent));
   }
 
   boolean containsReplica(FollowerReplica replica) {
@@ -108,11 +128,16 @@ final class RecoverySchedule {
     dueReplicas.remove(replica);
     replica.failureConfirmed = false;
     replica.urgent = false;
+    startedReplicas.remove(replica);
+    if (windowReplicas.remove(replica)) {
+      scheduleGroup();
+    }
   }
 
   void onTick() {
     startTicks.forEach((replica, startTick) -> {
       if (startTick <= context.ticker().getTick()) {
+        windowReplicas.remove(replica);
         markDue(replica);
       }
     });
@@ -132,7 +157,11 @@ final class RecoverySchedule {
 
   private void markDue(FollowerReplica replica) {
     dueReplicas.add(replica);
-    if (!groupScheduled) {
+    scheduleGroup();
+  }
+
+  private void scheduleGroup() {
+    if (!groupScheduled && !dueReplicas.isEmpty()) {
       groupScheduled = true;
       context.getEventLoop().execute(this::startGroup);
     }
@@ -141,7 +170,15 @@ final class RecoverySchedule {
   private void startGroup() {
     int groupSize =
         Math.max(MIN_GROUP_SIZE, startTicks.size() / SCHEDULED_REPLICAS_PER_GROUP_MEMBER);
+    int windowSize =
+        Math.max(
+            MIN_WINDOW_SIZE,
+            CLUSTER_WINDOW_SIZE / context.loop().membership().listMembers().size());
     for (int i = 0; i < groupSize && !dueReplicas.isEmpty(); i++) {
+      if (!dueReplicas.getFirst().urgent && windowReplicas.size() >= windowSize) {
+        groupScheduled = false;
+        return;
+      }
       startRecovery(dueReplicas.removeFirst());
     }
     groupScheduled = !dueReplicas.isEmpty();
@@ -154,6 +191,9 @@ final class RecoverySchedule {
     if (replica.isFollowing()) {
       removeReplica(replica);
     } else {
+      if (startedReplicas.add(replica) && !replica.urgent) {
+        windowReplicas.add(replica);
+      }
       startTicks.put(replica, computeStartTick(1));
       recoveryStarter.accept(replica.segmentId);
     }

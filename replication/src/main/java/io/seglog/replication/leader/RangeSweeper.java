@@ -1,6 +1,7 @@
 package io.seglog.replication.leader;
 
 import io.seglog.protocol.Failures;
+import io.seglog.protocol.RangeId;
 import io.seglog.protocol.message.ErrorCode;
 import io.seglog.replication.peer.Ticker;
 import io.seglog.replication.producer.ProducerTable;
@@ -42,9 +43,8 @@ final class RangeSweeper {
   private final LeaderContext context;
   private final int refreshPhaseSeconds;
 
-  /** Ordered by range id, and thus by shard, so that a group needs few Raft rounds. */
-  private final Queue<DueRoll> dueRolls =
-      new PriorityQueue<>(Comparator.comparing(roll -> roll.range().getRangeId()));
+  /** Ordered by shard, so that a group needs few Raft rounds. */
+  private final Queue<DueRoll> dueRolls;
 
   private final DecommissionPace decommissionPace = new DecommissionPace();
   private long lastSampleNanos;
@@ -56,6 +56,11 @@ final class RangeSweeper {
 
   RangeSweeper(LeaderContext context) {
     this.context = context;
+    dueRolls =
+        new PriorityQueue<>(
+            Comparator.comparing(
+                roll -> roll.range().getRangeId(),
+                RangeId.createShardOrder(context.getLoop().identity().getBrokerId())));
     refreshPhaseSeconds =
         Math.floorMod(context.getLoop().identity().getIncarnation(), ACTIVE_REFRESH_SECONDS);
   }
