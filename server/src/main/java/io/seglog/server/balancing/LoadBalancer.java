@@ -33,6 +33,7 @@ public final class LoadBalancer {
   private static final long CHECK_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(1);
   private static final long REQUEST_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(2);
   private static final int MAX_REQUESTS_PER_ROUND = 8;
+  private static final int STARVED_REQUESTS_PER_ROUND = 4;
 
   /** A gain is spread over this many leaders, so that none of them becomes underloaded in turn. */
   private static final int MIN_SOURCE_COUNT = 4;
@@ -81,7 +82,7 @@ public final class LoadBalancer {
     List<Member> peers = membership.getPlacement().listPeers();
     long measuredLoad = MovePlanner.getLoad(local, role);
     if (local.load().getCpuStarved() && measuredLoad > 0) {
-      shedAllLoad(role == Role.LEADER ? List.of(local) : peers);
+      shedHottestRanges(shuffleUsable(role == Role.LEADER ? List.of(local) : peers));
     }
     long goalLoad = computeMedianLoad(local, peers);
     if (!MovePlanner.acceptsLoad(local)
@@ -90,9 +91,8 @@ public final class LoadBalancer {
       return;
     }
     long load = measuredLoad + pendingChange;
-    var leaders = new ArrayList<>(role == Role.LEADER && load > goalLoad ? List.of(local) : peers);
-    leaders.removeIf(leader -> !leader.acceptsSegments());
-    Collections.shuffle(leaders, rpc.getEnvironment().random());
+    List<Member> leaders =
+        shuffleUsable(role == Role.LEADER && load > goalLoad ? List.of(local) : peers);
     if (role == Role.LEADER) {
       leaders.sort(Comparator.comparingLong(leader -> -MovePlanner.getLoad(leader, role)));
     }
@@ -103,11 +103,18 @@ public final class LoadBalancer {
         finalLoad -> callback.accept(finalLoad - load));
   }
 
-  /** Asks all leaders at once, because each round trip of a starved broker is slow. */
-  private void shedAllLoad(List<Member> leaders) {
+  private List<Member> shuffleUsable(List<Member> members) {
+    var usable = new ArrayList<>(members);
+    usable.removeIf(member -> !member.acceptsSegments());
+    Collections.shuffle(usable, rpc.getEnvironment().random());
+    return usable;
+  }
+
+  /** Asks several leaders at once, because each round trip of a starved broker is slow. */
+  private void shedHottestRanges(List<Member> leaders) {
     MoveLoadRequest request = createRequest(0, Integer.MIN_VALUE).setRequesterStarved(true).build();
     leaders.stream()
-        .filter(Member::acceptsSegments)
+        .limit(STARVED_REQUESTS_PER_ROUND)
         .forEach(leader -> sendRequest(leader, request, _ -> {}));
   }
 

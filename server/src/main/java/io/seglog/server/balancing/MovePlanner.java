@@ -26,8 +26,8 @@ final class MovePlanner {
    */
   private static final double MIN_SHARE_OF_MOVED_RATE = 1.0 / 128;
 
-  /** A starved follower asks all its leaders at once, and each roll costs it CPU time. */
-  private static final double STARVED_FOLLOWER_MIN_SHARE = 1.0 / 4;
+  /** Each roll costs a starved broker CPU time, so it moves only a few ranges per request. */
+  private static final double STARVED_MIN_SHARE = 1.0 / 8;
 
   /** A range that nearly equals the difference of two loads would only swap them. */
   private static final double MAX_SHARE_OF_DIFFERENCE = 0.8;
@@ -66,10 +66,7 @@ final class MovePlanner {
     var moves = new ArrayList<Move>();
     long requestedRate = Math.abs(request.getChangeBytesPerSecond());
     long movedRate = 0;
-    double minShare =
-        request.getRequesterStarved() && request.getRole() == Role.FOLLOWER
-            ? STARVED_FOLLOWER_MIN_SHARE
-            : MIN_SHARE_OF_MOVED_RATE;
+    double minShare = request.getRequesterStarved() ? STARVED_MIN_SHARE : MIN_SHARE_OF_MOVED_RATE;
     for (RangeLoad range :
         ranges.stream()
             .sorted(Comparator.comparingLong(RangeLoad::bytesPerSecond).reversed())
