@@ -73,9 +73,7 @@ final class PendingProduce {
   }
 
   void addToGroup(PartitionAppend append, RangeServices owner) {
-    if (!context.isLocal(owner)) {
-      append.copyBatch(context.getEnvironment().allocator());
-    }
+    append.copyBatch(context.getEnvironment().allocator());
     int loopIndex = owner.context().loopIndex();
     AppendGroup group = groups[loopIndex];
     if (group == null) {
