@@ -73,7 +73,9 @@ final class PendingProduce {
   }
 
   void addToGroup(PartitionAppend append, RangeServices owner) {
-    append.copyBatch(context.getEnvironment().allocator());
+    if (!context.isLocal(owner)) {
+      append.copyBatch(context.getEnvironment().allocator());
+    }
     int loopIndex = owner.context().loopIndex();
     AppendGroup group = groups[loopIndex];
     if (group == null) {

@@ -29,9 +29,6 @@ import org.apache.kafka.common.requests.ProduceRequest;
 
 /** Validates the batches of one connection, and passes those of each topic on in arrival order. */
 final class ProduceSession {
-  private static final long ROUND_NANOS = 4_000_000;
-
-  private final List<PendingProduce> heldProduces = new ArrayList<>();
   private final AdapterContext context;
   private final TopicDirectory directory;
   private final KafkaConnection connection;
@@ -71,18 +68,7 @@ final class ProduceSession {
     for (TopicProduceData topicData : call.getRequest().data().topicData()) {
       addTopic(produce, topicData);
     }
-    if (heldProduces.isEmpty()) {
-      context
-          .getEventLoop()
-          .schedule(
-              ROUND_NANOS - Math.floorMod(context.getNanoTime(), ROUND_NANOS),
-              () -> {
-                var due = List.copyOf(heldProduces);
-                heldProduces.clear();
-                due.forEach(PendingProduce::submitGroups);
-              });
-    }
-    heldProduces.add(produce);
+    produce.submitGroups();
     produce.completeStep();
   }
 
