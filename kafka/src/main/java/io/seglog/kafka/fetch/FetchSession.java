@@ -32,6 +32,10 @@ final class FetchSession {
   private static final int FIRST_TOPIC_ID_VERSION = 13;
   private static final long LEADERSHIP_CHECK_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(2);
   private static final int MAX_RESPONSE_BYTES = 4 << 20;
+  private static final int MAX_PACED_RESPONSE_BYTES = 64 << 10;
+  private static final int MIN_PACED_PARTITION_COUNT = 25;
+  private static final long PACING_NANOS_PER_PARTITION = TimeUnit.MICROSECONDS.toNanos(40);
+  private static final long MAX_PACING_NANOS = TimeUnit.MILLISECONDS.toNanos(5);
 
   private final AdapterContext context;
   private final TopicDirectory directory;
@@ -50,6 +54,7 @@ final class FetchSession {
   private boolean usesTopicIds;
   private long requestCount;
   private int runningReaderCount;
+  private boolean pacing;
   private boolean closed;
 
   FetchSession(
@@ -86,7 +91,7 @@ final class FetchSession {
 
   void addReadyPartition(SessionPartition partition) {
     readyPartitions.add(partition);
-    if (fetch != null) {
+    if (fetch != null && !pacing) {
       advanceTask.requestRun();
     }
   }
@@ -100,7 +105,7 @@ final class FetchSession {
     }
     if (closed) {
       releaseResources();
-    } else if (fetch != null) {
+    } else if (fetch != null && !pacing) {
       readReadyPartitions(fetch);
     }
   }
@@ -219,10 +224,31 @@ final class FetchSession {
     }
     if (pendingFetch.isComplete() || partitionsByKey.isEmpty()) {
       fetch = null;
+      if (readyPartitions.isEmpty() && pendingFetch.getSizeBytes() < MAX_PACED_RESPONSE_BYTES) {
+        delayNextResponse();
+      }
       pendingFetch.sendResponse(sessionId, partitionsByKey.values());
     }
     if (closed || !(fetch == null ? waitingCalls.isEmpty() : readyPartitions.isEmpty())) {
       advanceTask.requestRun();
+    }
+  }
+
+  /**
+   * A client visits all its partitions for each response, so a large session at the tail gets
+   * fewer.
+   */
+  private void delayNextResponse() {
+    if (partitionsByKey.size() >= MIN_PACED_PARTITION_COUNT) {
+      pacing = true;
+      context
+          .getEventLoop()
+          .schedule(
+              Math.min(MAX_PACING_NANOS, partitionsByKey.size() * PACING_NANOS_PER_PARTITION),
+              () -> {
+                pacing = false;
+                advanceTask.requestRun();
+              });
     }
   }
 

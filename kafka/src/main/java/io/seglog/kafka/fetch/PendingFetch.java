@@ -51,6 +51,10 @@ final class PendingFetch {
                 });
   }
 
+  int getSizeBytes() {
+    return sizeBytes;
+  }
+
   int getRemainingBytes() {
     return maxBytes - sizeBytes;
   }

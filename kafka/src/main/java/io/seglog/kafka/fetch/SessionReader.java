@@ -64,6 +64,10 @@ final class SessionReader {
     return true;
   }
 
+  boolean hasWaitingCursors() {
+    return !waitingCursors.isEmpty();
+  }
+
   void releaseUncachedRead() {
     uncachedReadCount--;
   }

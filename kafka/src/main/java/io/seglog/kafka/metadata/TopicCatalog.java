@@ -10,6 +10,7 @@ import io.seglog.metadata.admin.TopicAdmin;
 import io.seglog.protocol.Result;
 import io.seglog.protocol.TopicId;
 import io.seglog.protocol.message.ErrorCode;
+import io.seglog.protocol.message.LookupTopic;
 import io.seglog.protocol.message.TopicSummary;
 import io.seglog.runtime.EventLoop;
 import io.seglog.runtime.FanOut;
@@ -208,7 +209,10 @@ public final class TopicCatalog {
                       ? Optional.empty()
                       : Optional.of(new EncodedTopic(topic, version)));
       if (index < describedCount) {
-        describer.describeTopic(selector, encoder);
+        // Bypasses the directory, whose cache would retain every topic.
+        shardMonitor.lookUpTopic(
+            LookupTopic.newBuilder().setName(summary.getName()).build(),
+            result -> encoder.accept(describer.describeResult(selector, result)));
       } else {
         encoder.accept(
             TopicDescriber.describeError(selector, Errors.LEADER_NOT_AVAILABLE)

@@ -29,11 +29,13 @@ record TopicDescriber(AdapterContext context, TopicDirectory directory, TopicCre
     lookUpLeaders(
         topic,
         context.getNanoTime() + FAILOVER_TIMEOUT_NANOS,
-        result ->
-            callback.accept(
-                result.isSuccess()
-                    ? describeRoutes(result.getValue())
-                    : describeError(topic, KafkaErrors.toLookupError(result.getFailure(), topic))));
+        result -> callback.accept(describeResult(topic, result)));
+  }
+
+  MetadataResponseTopic describeResult(TopicSelector topic, Result<TopicInfo> result) {
+    return result.isSuccess()
+        ? describeRoutes(result.getValue())
+        : describeError(topic, KafkaErrors.toLookupError(result.getFailure(), topic));
   }
 
   void describeOrCreateTopic(TopicSelector topic, Consumer<MetadataResponseTopic> callback) {

@@ -70,8 +70,7 @@ final class KafkaDriver implements Driver {
                 timeoutMillis,
                 "request.timeout.ms",
                 Math.min(timeoutMillis / 2, (int) REQUEST_TIMEOUT.toMillis())));
-    // Otherwise a topic of an unavailable shard blocks the thread that sends to all topics.
-    config.put("max.block.ms", 0);
+
     var producer =
         new KafkaProducer<>(config, new ByteArraySerializer(), new ByteArraySerializer());
     return new Writer() {
@@ -269,6 +268,6 @@ final class KafkaDriver implements Driver {
   private static boolean isSequenceFailure(Throwable failure) {
     return failure instanceof OutOfOrderSequenceException
         || (failure instanceof UnknownServerException
-            && String.valueOf(failure.getMessage()).contains("restarted its sequence"));
+            && String.valueOf(failure.getMessage()).startsWith("the outcome is unknown"));
   }
 }
