@@ -19,6 +19,7 @@ import io.seglog.kafka.fetch.OffsetHandler;
 import io.seglog.kafka.group.GroupApis;
 import io.seglog.kafka.metadata.MetadataHandler;
 import io.seglog.kafka.metadata.TopicCatalog;
+import io.seglog.kafka.produce.EpochGuard;
 import io.seglog.kafka.produce.ProduceHandler;
 import io.seglog.kafka.security.KafkaAuthenticator;
 import io.seglog.runtime.Connection;
@@ -28,6 +29,7 @@ import io.seglog.security.BrokerSecurity;
 import io.seglog.security.TopicNameCache;
 import io.seglog.security.policy.Permission;
 import java.util.function.Consumer;
+import java.util.function.IntFunction;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -38,11 +40,15 @@ final class KafkaAdapter {
   private final ApiRegistry registry = new ApiRegistry();
   private final long memoryBytes;
   private final TopicCatalog catalog;
+  private final EpochGuard epochGuard;
   private final Environment environment;
   private final Consumer<KafkaConnection> connectionInitializer;
 
   KafkaAdapter(
-      BrokerServices broker, RangeServices localLoop, MetadataHandler.CatalogAccess sharedCatalog) {
+      BrokerServices broker,
+      RangeServices localLoop,
+      MetadataHandler.CatalogAccess sharedCatalog,
+      IntFunction<EpochGuard> guardsByLoop) {
     var context = new AdapterContext(broker, localLoop);
     new GroupApis(registry, context.getEventLoop(), broker.groups()).registerApis();
     memoryBytes = context.getSettings().getValue(KafkaSettings.MEMORY_BYTES);
@@ -51,11 +57,16 @@ final class KafkaAdapter {
     var metadata =
         new MetadataHandler(context, directory, new TopicCreator(operations), sharedCatalog);
     catalog = metadata.getCatalog();
-    new ProduceHandler(context, directory).registerApis(registry);
+    epochGuard = new EpochGuard(context);
+    new ProduceHandler(context, directory, guardsByLoop).registerApis(registry);
     new FetchHandler(context, directory).registerApis(registry);
     registerTopicApis(registry, operations, metadata);
     environment = context.getEnvironment();
     connectionInitializer = configureSecurity(operations, metadata);
+  }
+
+  EpochGuard getEpochGuard() {
+    return epochGuard;
   }
 
   TopicCatalog getCatalog() {

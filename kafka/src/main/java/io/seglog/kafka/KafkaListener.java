@@ -71,7 +71,12 @@ public final class KafkaListener {
   private KafkaAdapter getAdapter(int loopIndex) {
     KafkaAdapter adapter = adapters[loopIndex];
     if (adapter == null) {
-      adapter = new KafkaAdapter(broker, broker.dataLoops().get(loopIndex), this::runOnCatalogLoop);
+      adapter =
+          new KafkaAdapter(
+              broker,
+              broker.dataLoops().get(loopIndex),
+              this::runOnCatalogLoop,
+              ownerIndex -> getAdapter(ownerIndex).getEpochGuard());
       adapters[loopIndex] = adapter;
     }
     return adapter;

@@ -9,6 +9,7 @@ import io.seglog.replication.LeaderRange;
 import io.seglog.replication.RangeLeaders;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.IntFunction;
 
 /**
  * The appends of one request that one loop owns. They reach that loop in one task, and their
@@ -16,6 +17,7 @@ import java.util.List;
  */
 final class AppendGroup implements AppendListener {
   private final AdapterContext context;
+  private final IntFunction<EpochGuard> guardsByLoop;
   private final RangeServices owner;
   private final KafkaConnection connection;
   private final List<PartitionAppend> appends = new ArrayList<>();
@@ -24,7 +26,12 @@ final class AppendGroup implements AppendListener {
   private List<Runnable> heldReports = new ArrayList<>();
   private boolean holdsReports = true;
 
-  AppendGroup(AdapterContext context, RangeServices owner, KafkaConnection connection) {
+  AppendGroup(
+      AdapterContext context,
+      RangeServices owner,
+      KafkaConnection connection,
+      IntFunction<EpochGuard> guardsByLoop) {
+    this.guardsByLoop = guardsByLoop;
     this.context = context;
     this.owner = owner;
     this.connection = connection;
@@ -84,7 +91,7 @@ final class AppendGroup implements AppendListener {
 
   private void appendBatches() {
     for (int tag = 0; tag < appends.size(); tag++) {
-      appends.get(tag).submitBatch(owner, this, tag);
+      appends.get(tag).submitBatch(owner, guardsByLoop, this, tag);
     }
     RangeLeaders leaders = owner.leaders();
     if (leaders.isBacklogged()) {

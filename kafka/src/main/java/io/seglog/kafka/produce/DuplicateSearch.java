@@ -62,6 +62,10 @@ final class DuplicateSearch {
     }
   }
 
+  long getTimestamp() {
+    return timestamp;
+  }
+
   /** Reports whether a copy exists. {@code callback} may run inline. */
   void findCopy(Consumer<Result<Boolean>> callback) {
     if (timestamp < 0) {

@@ -11,6 +11,7 @@ import io.seglog.protocol.BatchView;
 import io.seglog.protocol.RangeId;
 import io.seglog.protocol.message.Failure;
 import io.seglog.replication.AppendListener;
+import java.util.function.IntFunction;
 import org.apache.kafka.common.message.ProduceResponseData.PartitionProduceResponse;
 import org.jspecify.annotations.Nullable;
 
@@ -89,17 +90,19 @@ final class PartitionAppend {
       outcomes = responder.getOutcomes(range);
       oldestPending = outcomes.recordSubmission(sequence);
       completedOffsets =
-          sequence.startsLaterEpoch() ? outcomes.getCompletedOffsets(sequence.producerId()) : null;
+          sequence.epoch() > 0 ? outcomes.getCompletedOffsets(sequence.producerId()) : null;
     }
   }
 
   /** Appends and releases the batch. Called on the loop of {@code owner}. */
-  void submitBatch(RangeServices owner, AppendListener listener, int tag) {
+  void submitBatch(
+      RangeServices owner, IntFunction<EpochGuard> guardsByLoop, AppendListener listener, int tag) {
     if (completedOffsets == null) {
       owner.leaders().appendBatch(requireNonNull(rangeId), createView(), listener, tag);
     } else {
-      new EpochStartAppend(owner, requireNonNull(rangeId), batch, completedOffsets, listener)
-          .appendBatch(tag);
+      guardsByLoop
+          .apply(owner.context().loopIndex())
+          .appendBatch(requireNonNull(rangeId), createView(), completedOffsets, listener, tag);
     }
     releaseBatch();
   }

@@ -12,6 +12,7 @@ import io.seglog.protocol.message.ErrorCode;
 import io.seglog.protocol.message.Failure;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.IntFunction;
 import org.apache.kafka.common.message.ProduceResponseData;
 import org.apache.kafka.common.message.ProduceResponseData.TopicProduceResponse;
 import org.apache.kafka.common.requests.ProduceRequest;
@@ -22,7 +23,12 @@ final class PendingProduce {
   private static final Failure SHARD_TIMEOUT =
       Failures.create(ErrorCode.TIMEOUT, "the append waits for an unavailable metadata shard");
 
+  private static final Failure EPOCH_TIMEOUT =
+      Failures.create(
+          ErrorCode.TIMEOUT, "the first batch of the producer's epoch is still pending");
+
   private final AdapterContext context;
+  private final IntFunction<EpochGuard> guardsByLoop;
   private final KafkaCall<ProduceRequest> call;
   private final ProduceResponder responder;
   private final ProduceResponseData response = new ProduceResponseData();
@@ -36,7 +42,11 @@ final class PendingProduce {
   private int pendingStepCount = 1;
 
   PendingProduce(
-      AdapterContext context, KafkaCall<ProduceRequest> call, ProduceResponder responder) {
+      AdapterContext context,
+      KafkaCall<ProduceRequest> call,
+      ProduceResponder responder,
+      IntFunction<EpochGuard> guardsByLoop) {
+    this.guardsByLoop = guardsByLoop;
     this.context = context;
     this.call = call;
     this.responder = responder;
@@ -79,7 +89,7 @@ final class PendingProduce {
     int loopIndex = owner.context().loopIndex();
     AppendGroup group = groups[loopIndex];
     if (group == null) {
-      group = new AppendGroup(context, owner, call.getConnection());
+      group = new AppendGroup(context, owner, call.getConnection(), guardsByLoop);
       groups[loopIndex] = group;
     }
     group.addAppend(append);
@@ -103,13 +113,17 @@ final class PendingProduce {
   }
 
   /** A slow append keeps waiting unless its shard is down, because a timeout causes a retry. */
-  void probeShards(ShardMonitor shards) {
+  void probeShards(ShardMonitor shards, boolean isOldest) {
     List<AppendGroup> slowGroups = List.copyOf(submittedGroups);
     submittedGroups.clear();
     slowGroups.forEach(AppendGroup::stopHoldingReports);
     for (PartitionAppend append : appends) {
       RangeId rangeId = append.getRangeId();
-      if (rangeId != null && !append.isReported() && !slowGroups.isEmpty()) {
+      BatchSequence sequence = append.getSequence();
+      if (isOldest && sequence != null && sequence.startsLaterEpoch()) {
+        // A slow search must not make the whole connection time out, which starts another epoch.
+        append.reportFailure(EPOCH_TIMEOUT);
+      } else if (rangeId != null && !append.isReported() && !slowGroups.isEmpty()) {
         shards.probeShard(rangeId.getTopicId(), () -> append.reportFailure(SHARD_TIMEOUT));
       }
     }

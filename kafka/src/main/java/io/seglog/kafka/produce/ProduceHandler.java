@@ -6,6 +6,7 @@ import io.seglog.kafka.connection.ApiRegistry;
 import io.seglog.kafka.connection.KafkaCall;
 import io.seglog.kafka.connection.KafkaConnection;
 import io.seglog.runtime.LruCache;
+import java.util.function.IntFunction;
 import org.apache.kafka.common.message.InitProducerIdResponseData;
 import org.apache.kafka.common.protocol.ApiKeys;
 import org.apache.kafka.common.protocol.Errors;
@@ -17,6 +18,7 @@ public final class ProduceHandler {
   private static final int BYTES_PER_OUTCOMES = 256;
 
   private final AdapterContext context;
+  private final IntFunction<EpochGuard> guardsByLoop;
   private final TopicDirectory directory;
 
   /** An eviction costs its producer at most a retry, a new epoch or a failed batch. */
@@ -24,7 +26,10 @@ public final class ProduceHandler {
 
   private long sessionCount;
 
-  public ProduceHandler(AdapterContext context, TopicDirectory directory) {
+  /** {@code guardsByLoop} is called on the loop whose index it gets. */
+  public ProduceHandler(
+      AdapterContext context, TopicDirectory directory, IntFunction<EpochGuard> guardsByLoop) {
+    this.guardsByLoop = guardsByLoop;
     this.context = context;
     this.directory = directory;
     outcomesByKey = new LruCache<>(context.getLoopMemoryBytes() / 8, _ -> BYTES_PER_OUTCOMES);
@@ -48,7 +53,7 @@ public final class ProduceHandler {
         context,
         directory,
         connection,
-        new ProduceResponder(context, directory, outcomesByKey, sessionCount++));
+        new ProduceResponder(context, directory, outcomesByKey, sessionCount++, guardsByLoop));
   }
 
   /** Ids are random, so a new producer depends on no shard. */

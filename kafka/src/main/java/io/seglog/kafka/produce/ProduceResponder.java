@@ -14,6 +14,7 @@ import io.seglog.runtime.LruCache;
 import java.util.ArrayDeque;
 import java.util.List;
 import java.util.concurrent.atomic.LongAdder;
+import java.util.function.IntFunction;
 import org.apache.kafka.common.message.ProduceResponseData;
 import org.apache.kafka.common.message.ProduceResponseData.PartitionProduceResponse;
 import org.apache.kafka.common.protocol.Errors;
@@ -28,6 +29,7 @@ final class ProduceResponder {
   record OutcomesKey(long connectionNumber, RangeId rangeId) {}
 
   private final AdapterContext context;
+  private final IntFunction<EpochGuard> guardsByLoop;
   private final TopicDirectory directory;
   private final LongAdder possibleDuplicateCount;
   private final ArrayDeque<PendingProduce> produces = new ArrayDeque<>();
@@ -39,7 +41,9 @@ final class ProduceResponder {
       AdapterContext context,
       TopicDirectory directory,
       LruCache<OutcomesKey, ReportedOutcomes> outcomesByKey,
-      long connectionNumber) {
+      long connectionNumber,
+      IntFunction<EpochGuard> guardsByLoop) {
+    this.guardsByLoop = guardsByLoop;
     this.outcomesByKey = outcomesByKey;
     this.connectionNumber = connectionNumber;
     this.context = context;
@@ -51,7 +55,7 @@ final class ProduceResponder {
   }
 
   PendingProduce startProduce(KafkaCall<ProduceRequest> call) {
-    var produce = new PendingProduce(context, call, this);
+    var produce = new PendingProduce(context, call, this, guardsByLoop);
     produces.add(produce);
     scheduleProgressCheck();
     return produce;
@@ -88,7 +92,8 @@ final class ProduceResponder {
               progressCheckScheduled = false;
               if (!oldest.isComplete()) {
                 List.copyOf(produces)
-                    .forEach(produce -> produce.probeShards(directory.getShardMonitor()));
+                    .forEach(produce ->
+                        produce.probeShards(directory.getShardMonitor(), produce.equals(oldest)));
               }
               scheduleProgressCheck();
             });
@@ -129,16 +134,13 @@ final class ProduceResponder {
     } else if (sequence != null) {
       append.getOutcomes().recordAcknowledgement(sequence, append.getResponse().baseOffset());
     }
-    if (sequence != null && sequence.startsLaterEpoch()) {
-      connection.resumeReading();
-    }
   }
 
   private Errors selectError(PartitionAppend append, Failure failure, KafkaConnection connection) {
     Errors error = KafkaErrors.toProduceError(failure, append.getTopic());
-    if (failure.equals(EpochStartAppend.POSSIBLE_DUPLICATE)) {
+    if (failure.equals(EpochGuard.POSSIBLE_DUPLICATE)) {
       possibleDuplicateCount.increment();
-      error = EpochStartAppend.POSSIBLE_DUPLICATE_ERROR;
+      error = EpochGuard.POSSIBLE_DUPLICATE_ERROR;
     }
     BatchSequence sequence = append.getSequence();
     return sequence == null

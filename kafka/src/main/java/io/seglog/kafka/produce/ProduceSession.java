@@ -31,7 +31,7 @@ import org.apache.kafka.common.requests.ProduceRequest;
 final class ProduceSession {
   private final AdapterContext context;
   private final TopicDirectory directory;
-  private final KafkaConnection connection;
+
   private final AppendValidator validator;
   private final LongAdder invalidBatchCount;
   private final long startNanos;
@@ -48,7 +48,7 @@ final class ProduceSession {
       ProduceResponder responder) {
     this.context = context;
     this.directory = directory.restrictAccess(connection, Permission.WRITE);
-    this.connection = connection;
+
     startNanos = context.getNanoTime();
     validator = new AppendValidator(context.getEnvironment().clock());
     this.responder = responder;
@@ -124,12 +124,7 @@ final class ProduceSession {
     RangeId rangeId = topicId.getRangeId(append.getResponse().index());
     append.prepareSubmission(
         rangeId, directory.getShardMonitor().checkUnavailable(topicId.getNameHash()), responder);
-    BatchSequence sequence = append.getSequence();
-    if (sequence != null && sequence.startsLaterEpoch()) {
-      // Later batches would be out of order until this one is stored. The responder resumes
-      // reading.
-      connection.pauseReading();
-    }
+
     append.getProduce().addToGroup(append, context.getOwnerLoop(rangeId));
   }
 }

@@ -76,7 +76,7 @@ final class ReportedOutcomes {
       lastError = Errors.NOT_LEADER_OR_FOLLOWER;
     }
     lastFailed = batch;
-    refusedDuplicateCount += error == EpochStartAppend.POSSIBLE_DUPLICATE_ERROR ? 1 : 0;
+    refusedDuplicateCount += error == EpochGuard.POSSIBLE_DUPLICATE_ERROR ? 1 : 0;
     return lastError;
   }
 

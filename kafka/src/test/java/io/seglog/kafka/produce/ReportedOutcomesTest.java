@@ -49,7 +49,7 @@ class ReportedOutcomesTest {
     for (int count = 0; count < 5; count++) {
       assertThat(outcomes.getCompletedOffsets(PRODUCER_ID)).isEqualTo(OffsetInterval.EMPTY);
       outcomes.recordFailure(
-          createBatch(0), EpochStartAppend.POSSIBLE_DUPLICATE_ERROR, ClientLibrary.JAVA);
+          createBatch(0), EpochGuard.POSSIBLE_DUPLICATE_ERROR, ClientLibrary.JAVA);
     }
     assertThat(outcomes.getCompletedOffsets(PRODUCER_ID)).isEqualTo(OffsetInterval.ALL);
   }

@@ -28,6 +28,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 /** The Kafka listener's rules for producer epochs, listings and unavailable shards. */
 class KafkaListenerTest {
   private final ClusterFixture fixture = new ClusterFixture(3, settings -> settings);
+  private long timestamp = 1;
 
   /** G2. More than five batches can overtake one that is in flight to an old leader. */
   @ParameterizedTest
@@ -70,13 +71,26 @@ class KafkaListenerTest {
   }
 
   @Test
-  void storesEqualRecordAndPipelinedSuccessorAfterAcknowledgement() {
+  void storesEqualRecordAfterAcknowledgement() {
     SimulatedKafkaClient connection = connectToLeader();
     produceValues(connection, 0, 0, "equal");
     sendValues(connection, 1, 0, "equal");
     sendValues(connection, 1, 1, "equal");
-    assertThat(List.of(awaitError(connection), awaitError(connection))).containsOnly(Errors.NONE);
+    assertThat(List.of(awaitError(connection), awaitError(connection)))
+        .containsExactly(Errors.NONE, Errors.NOT_ENOUGH_REPLICAS);
+    assertThat(produceValues(connection, 1, 1, "equal")).isEqualTo(Errors.NONE);
     assertThat(countAppendedRecords()).isEqualTo(3);
+  }
+
+  @Test
+  void searchesOnlyOnceForEpochsWithIncreasingTimestamps() {
+    for (int epoch = 0; epoch < 10; epoch++) {
+      timestamp++;
+      assertThat(produceValues(connectToLeader(), epoch, 0, "value")).isEqualTo(Errors.NONE);
+    }
+    assertThat(fixture.sumCounter("kafka_duplicate_searches")).isOne();
+    assertThat(produceValues(connectToLeader(), 10, 0, "value"))
+        .isEqualTo(Errors.UNKNOWN_SERVER_ERROR);
   }
 
   @Test
@@ -159,13 +173,13 @@ class KafkaListenerTest {
     return index + "x".repeat(10_000);
   }
 
-  private static Errors produceValues(
+  private Errors produceValues(
       SimulatedKafkaClient connection, int epoch, int sequence, String... values) {
     sendValues(connection, epoch, sequence, values);
     return awaitError(connection);
   }
 
-  private static void sendValues(
+  private void sendValues(
       SimulatedKafkaClient connection, int epoch, int sequence, String... values) {
     MemoryRecords batch =
         MemoryRecords.withIdempotentRecords(
@@ -174,7 +188,7 @@ class KafkaListenerTest {
             (short) epoch,
             sequence,
             Stream.of(values)
-                .map(value -> new SimpleRecord(1, value.getBytes(UTF_8)))
+                .map(value -> new SimpleRecord(timestamp, value.getBytes(UTF_8)))
                 .toArray(SimpleRecord[]::new));
     var request = new ProduceRequestData().setAcks((short) -1);
     request
