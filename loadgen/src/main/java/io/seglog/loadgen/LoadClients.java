@@ -10,6 +10,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.LongSupplier;
 import java.util.function.ToLongFunction;
 import java.util.stream.Collectors;
@@ -18,6 +19,8 @@ import java.util.stream.Stream;
 
 /** The producers and consumers of a run, and their combined counts. */
 final class LoadClients {
+  private static final long BACKLOG_AGE_NANOS_PER_PRODUCER = 2000;
+
   final List<LoadProducer> producers = new ArrayList<>();
   final RangeStalls stalls;
 
@@ -27,6 +30,8 @@ final class LoadClients {
   private final TopicSet topics;
   private final Violations violations;
   private final AtomicInteger readerCount = new AtomicInteger();
+  private final AtomicLong backlogExpiryNanos = new AtomicLong(System.nanoTime());
+  private volatile long backlogCount;
   private boolean closed;
 
   LoadClients(Driver driver, TopicSet topics, Violations violations) {
@@ -74,8 +79,22 @@ final class LoadClients {
     return countReads(consumers);
   }
 
-  /** Estimates the records that are unacknowledged or unread, in time independent of the ranges. */
+  /**
+   * Estimates the records that are unacknowledged or unread. The producers share one recent
+   * estimate, because a sum by each of them would cost the square of their count.
+   */
   long estimateBacklogCount() {
+    long nowNanos = System.nanoTime();
+    long expiryNanos = backlogExpiryNanos.get();
+    if (nowNanos - expiryNanos >= 0
+        && backlogExpiryNanos.compareAndSet(
+            expiryNanos, nowNanos + BACKLOG_AGE_NANOS_PER_PRODUCER * producers.size())) {
+      backlogCount = computeBacklogCount();
+    }
+    return backlogCount;
+  }
+
+  private long computeBacklogCount() {
     long completedCount =
         readerCount.get() == 0
             ? getAcknowledgedCount()
