@@ -103,6 +103,17 @@ final class SegmentStoreTest {
   }
 
   @Test
+  void findsEachSegmentInIndexWithSeveralBlocks() {
+    fixture.appendRounds(20, 200, 10);
+    fixture.restartAfterPowerLoss();
+
+    for (int rangeIndex = 0; rangeIndex < 200; rangeIndex++) {
+      fixture.assertContents(rangeIndex, 20);
+    }
+    assertThat(fixture.getMetric("rebuilt_indexes")).isZero();
+  }
+
+  @Test
   void storesBatchLargerThanCacheAndFile() {
     fixture.appendRounds(2, 1, 5 << 20);
     fixture.appendRounds(1, 1, 10);

@@ -26,9 +26,15 @@ public final class IndexBuilder implements FileIndex, AutoCloseable {
   private static final int BASE_OFFSET_INDEX = 24;
   private static final int TIMESTAMP_INDEX = 32;
   private static final int ENTRY_BYTES = 40;
+
+  // Linking replaces the timestamp with the chunk's extent, and its index in that extent.
+  private static final int EXTENT_NUMBER_INDEX = 32;
+  private static final int ENTRY_NUMBER_INDEX = 36;
+
   private static final int CHUNKS_PER_BLOCK = 512;
 
   private static final class OpenExtent {
+    final int number;
     final long segmentNumber;
     final long baseOffset;
     final @Nullable OpenExtent previous;
@@ -38,7 +44,8 @@ public final class IndexBuilder implements FileIndex, AutoCloseable {
     int chunkCount;
     int lastChunkIndex;
 
-    OpenExtent(long segmentNumber, long baseOffset, @Nullable OpenExtent previous) {
+    OpenExtent(int number, long segmentNumber, long baseOffset, @Nullable OpenExtent previous) {
+      this.number = number;
       this.segmentNumber = segmentNumber;
       this.baseOffset = baseOffset;
       this.previous = previous;
@@ -72,6 +79,7 @@ public final class IndexBuilder implements FileIndex, AutoCloseable {
 
   private int chunkCount;
   private int linkedChunkCount;
+  private int extentCount;
 
   public IndexBuilder(ByteBufAllocator allocator) {
     this.allocator = allocator;
@@ -102,21 +110,31 @@ public final class IndexBuilder implements FileIndex, AutoCloseable {
   }
 
   @Override
-  public ChunkTable readTable(Extent extent) {
+  public synchronized ChunkTable readTable(Extent extent) {
     ByteBuffer table = ByteBuffer.allocate(extent.chunkCount() * ChunkTable.ENTRY_BYTES);
-    writeTable(extent, table, 0);
+    int chunkIndex = extent.tablePosition();
+    for (int i = 0; i < extent.chunkCount(); i++) {
+      copyEntry(chunkIndex, table, 0);
+      chunkIndex = getField(chunkIndex, PREVIOUS_CHUNK_INDEX);
+    }
     return new ChunkTable(extent, table);
   }
 
-  synchronized void writeTable(Extent extent, ByteBuffer destination, int tableIndex) {
-    int chunkIndex = extent.tablePosition();
-    for (int entryNumber = extent.chunkCount() - 1; entryNumber >= 0; entryNumber--) {
-      ByteBuf block = blocks.get(chunkIndex / CHUNKS_PER_BLOCK);
-      int index = chunkIndex % CHUNKS_PER_BLOCK * ENTRY_BYTES;
-      int entryIndex = tableIndex + entryNumber * ChunkTable.ENTRY_BYTES;
-      destination.putLong(entryIndex, block.getLong(index));
-      destination.putInt(entryIndex + RECORD_COUNT_INDEX, block.getInt(index + RECORD_COUNT_INDEX));
-      chunkIndex = block.getInt(index + PREVIOUS_CHUNK_INDEX);
+  /**
+   * Writes the tables of the result of {@link #listExtents}. It visits the chunks in file order,
+   * because following their links would wait for a cache miss at each.
+   */
+  synchronized void writeTables(List<Extent> extents, int[] tableIndexes, ByteBuffer destination) {
+    int[] indexesByExtentNumber = new int[extentCount];
+    for (int i = 0; i < extentCount; i++) {
+      indexesByExtentNumber[getField(extents.get(i).tablePosition(), EXTENT_NUMBER_INDEX)] =
+          tableIndexes[i];
+    }
+    for (int chunkIndex = 0; chunkIndex < chunkCount; chunkIndex++) {
+      copyEntry(
+          chunkIndex,
+          destination,
+          indexesByExtentNumber[getField(chunkIndex, EXTENT_NUMBER_INDEX)]);
     }
   }
 
@@ -130,6 +148,19 @@ public final class IndexBuilder implements FileIndex, AutoCloseable {
     linkedChunkCount = 0;
   }
 
+  private int getField(int chunkIndex, int fieldIndex) {
+    return blocks
+        .get(chunkIndex / CHUNKS_PER_BLOCK)
+        .getInt(chunkIndex % CHUNKS_PER_BLOCK * ENTRY_BYTES + fieldIndex);
+  }
+
+  private void copyEntry(int chunkIndex, ByteBuffer destination, int tableIndex) {
+    int entryIndex = tableIndex + getField(chunkIndex, ENTRY_NUMBER_INDEX) * ChunkTable.ENTRY_BYTES;
+    for (int index = 0; index < ChunkTable.ENTRY_BYTES; index += Integer.BYTES) {
+      destination.putInt(entryIndex + index, getField(chunkIndex, index));
+    }
+  }
+
   private void linkChunks() {
     for (; linkedChunkCount < chunkCount; linkedChunkCount++) {
       ByteBuf block = blocks.get(linkedChunkCount / CHUNKS_PER_BLOCK);
@@ -140,15 +171,16 @@ public final class IndexBuilder implements FileIndex, AutoCloseable {
       int recordCount = block.getInt(index + RECORD_COUNT_INDEX);
       OpenExtent extent = lastExtents.get(segmentNumber);
       if (extent == null || !extent.canAppend(baseOffset, payloadBytes, recordCount)) {
-        extent = new OpenExtent(segmentNumber, baseOffset, extent);
+        extent = new OpenExtent(extentCount++, segmentNumber, baseOffset, extent);
         lastExtents.put(segmentNumber, extent);
       }
       block.setInt(index + PREVIOUS_CHUNK_INDEX, extent.lastChunkIndex);
       extent.lastChunkIndex = linkedChunkCount;
-      extent.chunkCount++;
       extent.recordCount += recordCount;
       extent.sizeBytes += payloadBytes;
       extent.maxTimestamp = Math.max(extent.maxTimestamp, block.getLong(index + TIMESTAMP_INDEX));
+      block.setInt(index + EXTENT_NUMBER_INDEX, extent.number);
+      block.setInt(index + ENTRY_NUMBER_INDEX, extent.chunkCount++);
     }
   }
 

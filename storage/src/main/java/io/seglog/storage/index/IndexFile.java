@@ -63,18 +63,24 @@ public final class IndexFile implements FileIndex {
     var checksums = new Checksums(contents);
     contents.putInt(MAGIC).putInt(0).putInt(VERSION).putLong(fileNumber);
     contents.putInt(dataBytes).putInt(extents.size()).position(computeHeaderBytes(extents.size()));
-    int tablePosition = computeTablesPosition(extents.size());
+    int[] tablePositions = new int[extents.size() + 1];
+    tablePositions[0] = computeTablesPosition(extents.size());
+    for (int i = 0; i < extents.size(); i++) {
+      tablePositions[i + 1] = tablePositions[i] + getTableBytes(extents.get(i)) + Integer.BYTES;
+    }
+    builder.writeTables(extents, tablePositions, contents);
+    int extentIndex = 0;
     for (int blockNumber = 0; blockNumber < countBlocks(extents.size()); blockNumber++) {
       int firstIndex = blockNumber * EXTENTS_PER_BLOCK;
       List<Extent> block =
           extents.subList(firstIndex, Math.min(extents.size(), firstIndex + EXTENTS_PER_BLOCK));
       int blockPosition = contents.position();
       for (Extent extent : block) {
+        int tablePosition = tablePositions[extentIndex++];
         extent.writeTo(contents, tablePosition);
-        builder.writeTable(extent, contents, tablePosition);
-        int checksumPosition = tablePosition + getTableBytes(extent);
-        contents.putInt(checksumPosition, computeTableChecksum(checksums, tablePosition, extent));
-        tablePosition = checksumPosition + Integer.BYTES;
+        contents.putInt(
+            tablePosition + getTableBytes(extent),
+            computeTableChecksum(checksums, tablePosition, extent));
       }
       contents.putInt(checksums.computeChecksum(blockPosition, block.size() * Extent.ENTRY_BYTES));
       contents.putLong(getKeyIndex(blockNumber), block.getLast().segmentNumber());
