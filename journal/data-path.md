@@ -50,3 +50,6 @@ The share of sending rises whenever other work shrinks: iterations get shorter, 
 | A 0.1 ms scheduler slice for the log writers (`sched_setattr`) | Their run-queue wait fell by a quarter. The p99 did not change. |
 | Reno instead of the host's BBR, because of 50 loss probes per second | No difference in the 5 s before that run hit the host's disk limit |
 | Measuring on an 8-core machine, with three one-core brokers on tmpfs | Page faults of tmpfs took half of the brokers' CPU, so the result said nothing about the loop. |
+| The data loop pinned to one core, and all other threads to the second | At 450,000/s, alternating within one run: p99 15.4 and 16.0 ms, against 25.0 and 20.9 ms. It is wrong as a default wherever processes share cores, and it halves the CPU for compilation and for the control loop during a failover. |
+| `SCHED_IDLE` for the compiler threads | 21.1 and 19.3 ms in the same run |
+| Tenuring without a survivor space | Median young pause of 5.7 ms instead of 6.5 ms, and more mixed collections |
