@@ -138,3 +138,7 @@ half-closed socket is read to its end although reading is paused.
 | A native client does not check the cluster id, and never forgets a broker's address. | If another cluster takes over such an address, that cluster can answer a lookup. |
 | A secured Kafka connection counts as a client from its first request. | Unauthenticated peers can hold `connections.max` for 30 s each. |
 | A first lookup of a host name waits behind slow refreshes of others. | During a DNS outage, a new broker is reached late. |
+
+`bin/test` ran twice on two cores that other work shared, in 29 and 23 minutes (38 and 33 CPU minutes). Two failures depended on speed. Nine
+restarted brokers needed 90 s to start at a host load above 100, so appends of `CrashRecoveryTest` timed out; it passed in the second run, and on
+two unshared cores in 112 s. `OperatorCommandsTest` reported the intended exit of a decommissioned broker as a crash if that came first.

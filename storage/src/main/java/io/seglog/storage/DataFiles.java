@@ -1,7 +1,7 @@
 package io.seglog.storage;
 
 import io.netty.buffer.ByteBufAllocator;
-import io.seglog.runtime.Searches;
+import io.seglog.protocol.Searches;
 import io.seglog.storage.format.DataFileName;
 import io.seglog.storage.format.StoreDirectory.FileType;
 import io.seglog.storage.index.IndexBuilder;

@@ -1,7 +1,7 @@
 package io.seglog.storage;
 
+import io.seglog.protocol.Searches;
 import io.seglog.protocol.SegmentId;
-import io.seglog.runtime.Searches;
 import io.seglog.storage.format.Catalog;
 import io.seglog.storage.format.DataFileName;
 import java.util.ArrayList;

@@ -40,7 +40,9 @@ class OperatorCommandsTest {
     cluster.runCommand("broker activate " + leaderId).requireSuccess();
 
     cluster.runCommand("broker decommission " + leaderId).requireSuccess();
-    cluster.killBrokers(List.of(leaderId));
+    // The removed broker may already have exited, which killBrokers would report as a crash.
+    cluster.stopBrokers(List.of(leaderId));
+    cluster.runCommand("broker decommission " + leaderId).requireSuccess();
 
     assertThat(listSegments())
         .flatExtracting(SegmentInfo::getReplicasList)

@@ -26,8 +26,8 @@ import io.seglog.runtime.CoalescedTask;
 import io.seglog.runtime.Environment;
 import io.seglog.runtime.EventLoop;
 import java.util.List;
-import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -328,14 +328,22 @@ final class ShardReplica<R> implements ShardGroup<R> {
 
     @Override
     public void encodeSnapshot(Consumer<List<ByteString>> callback) {
-      CompletableFuture<List<ByteString>> encoding =
-          CompletableFuture.supplyAsync(
-              getApplication().captureSnapshot(), context.snapshotWorker());
+      Supplier<List<ByteString>> encoder = getApplication().captureSnapshot();
       EventLoop eventLoop = context.environment().eventLoop();
-      // join rethrows an exception of the worker, which stops this replica only.
-      var _ =
-          encoding.whenComplete(
-              (_, _) -> eventLoop.execute(() -> updateNode(_ -> callback.accept(encoding.join()))));
+      context
+          .snapshotWorker()
+          .execute(() -> {
+            try {
+              List<ByteString> chunks = encoder.get();
+              eventLoop.execute(() -> updateNode(_ -> callback.accept(chunks)));
+            } catch (RuntimeException | AssertionError e) {
+              // On the worker, the exception would stop the broker instead of this replica only.
+              eventLoop.execute(() ->
+                  updateNode(_ -> {
+                    throw e;
+                  }));
+            }
+          });
     }
 
     @Override

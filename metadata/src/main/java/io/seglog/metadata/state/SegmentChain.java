@@ -1,11 +1,11 @@
 package io.seglog.metadata.state;
 
 import io.seglog.metadata.operation.TopicConfigs;
+import io.seglog.protocol.Searches;
 import io.seglog.protocol.message.Seal;
 import io.seglog.protocol.message.SegmentInfo;
 import io.seglog.protocol.message.TopicConfig;
 import io.seglog.protocol.message.shard.ChainRecord;
-import io.seglog.runtime.Searches;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;

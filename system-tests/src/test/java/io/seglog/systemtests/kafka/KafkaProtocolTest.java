@@ -332,7 +332,9 @@ class KafkaProtocolTest {
   @Test
   void listsEveryNameButOmitsPartitionsBeyondMemoryLimit() {
     WireTopic small = createTopic(1);
-    CLUSTER.getAdmin().createTopic("very-large", 10_000, Map.of()).join();
+    for (String name : List.of("very-big-1", "very-big-2", "very-large")) {
+      CLUSTER.getAdmin().createTopic(name, 10_000, Map.of()).join();
+    }
     try (var connection = new WireClient(CLUSTER, 0)) {
       var topics =
           ((MetadataResponseData) connection.callApi(new MetadataRequestData().setTopics(null), 12))

@@ -1,4 +1,4 @@
-package io.seglog.runtime;
+package io.seglog.protocol;
 
 import java.util.function.IntPredicate;
 
