@@ -73,6 +73,11 @@ public final class Replication {
     return followers.getReceivedBytes();
   }
 
+  /** Returns whether this loop's disk is far behind those of its followers. */
+  public boolean isDiskSlow() {
+    return leaders.isDiskSlow();
+  }
+
   public List<RangeLoad> listRangeLoads() {
     return leaders.listRangeLoads();
   }

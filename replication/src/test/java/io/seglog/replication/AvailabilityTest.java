@@ -58,6 +58,20 @@ final class AvailabilityTest {
     assertStallBelowMillis(100);
   }
 
+  @Test
+  void reportsSlowDiskOnlyWhileBothFollowersAreFaster() {
+    Duration latency = Duration.ofMillis(430);
+    leader.getDisk().setLatency(latency, latency);
+    cluster.runForMillis(3000);
+    assertThat(leader.getReplication().isDiskSlow()).isTrue();
+    assertThat(producer.getLongestStall()).isLessThan(Duration.ofMillis(50));
+
+    follower.getDisk().setLatency(latency, latency);
+    cluster.getBroker(2).getDisk().setLatency(latency, latency);
+    cluster.runForMillis(3000);
+    assertThat(leader.getReplication().isDiskSlow()).isFalse();
+  }
+
   @ParameterizedTest
   @ValueSource(ints = {0, 1})
   void replacesReplicaWhoseDiskFails(int brokerId) {

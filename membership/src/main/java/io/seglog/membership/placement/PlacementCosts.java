@@ -44,7 +44,7 @@ public final class PlacementCosts {
         load.getTotalDiskBytes() > 0
             ? (double) load.getFreeDiskBytes() / load.getTotalDiskBytes()
             : 1;
-    return (load.getCpuStarved() ? STARVATION_FACTOR : 1)
+    return (load.getStarved() ? STARVATION_FACTOR : 1)
         * (BASE_BYTES_PER_SECOND + Math.max(0, bytesPerSecond))
         / Math.clamp(freeFraction, MIN_FREE_DISK_FRACTION, 1);
   }

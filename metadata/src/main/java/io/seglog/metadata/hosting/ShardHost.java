@@ -159,7 +159,7 @@ public final class ShardHost {
     Member local = context.membership().getLocalMember();
     boolean lowPriority =
         stopping
-            || local.load().getCpuStarved()
+            || local.load().getStarved()
             || !isStorageHealthy()
             || local.state() != BrokerState.ACTIVE;
     replicas.onTick(tick, lowPriority);

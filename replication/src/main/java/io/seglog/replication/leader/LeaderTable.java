@@ -123,6 +123,10 @@ public final class LeaderTable implements RangeLeaders {
     return rangesById.size() - idleRangeCount;
   }
 
+  public boolean isDiskSlow() {
+    return pipeline.isDiskSlow();
+  }
+
   public long getCommittedBytes() {
     return context.counters().getCommittedBytes();
   }

@@ -16,6 +16,7 @@ import io.seglog.runtime.rpc.RpcChannel;
 import io.seglog.storage.SegmentStore;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Deque;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -34,7 +35,8 @@ final class WritePipeline {
   private final LongAdder failedLinkCount;
   private final LongAdder backpressureCount;
   private final Map<LinkKey, FollowerLink> linksByKey = new LinkedHashMap<>();
-  private final Queue<PendingAppend> unsyncedAppends = new ArrayDeque<>();
+  private final Deque<PendingAppend> unsyncedAppends = new ArrayDeque<>();
+  private final SlowDiskDetector slowDisk = new SlowDiskDetector();
   private final Queue<Runnable> capacityCallbacks = new ArrayDeque<>();
   private long uncommittedBytes;
   private int throttlingLinkCount;
@@ -78,6 +80,10 @@ final class WritePipeline {
 
   boolean isStoreWritable() {
     return storeWritable;
+  }
+
+  boolean isDiskSlow() {
+    return slowDisk.isDiskSlow();
   }
 
   boolean isBacklogged() {
@@ -143,6 +149,7 @@ final class WritePipeline {
 
   /** Returns whether further ticks are needed. */
   boolean onTick() {
+    slowDisk.onTick(unsyncedAppends.peekLast(), store.getDurableSequence());
     List.copyOf(linksByKey.values()).forEach(link -> link.onTick(linksByKey.size()));
     checkCapacity();
     return !linksByKey.isEmpty();

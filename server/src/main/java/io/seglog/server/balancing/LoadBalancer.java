@@ -81,7 +81,7 @@ public final class LoadBalancer {
     Member local = membership.getLocalMember();
     List<Member> peers = membership.getPlacement().listPeers();
     long measuredLoad = MovePlanner.getLoad(local, role);
-    if (local.load().getCpuStarved() && measuredLoad > 0) {
+    if (local.load().getStarved() && measuredLoad > 0) {
       shedHottestRanges(shuffleUsable(role == Role.LEADER ? List.of(local) : peers));
     }
     long goalLoad = computeMedianLoad(local, peers);

@@ -59,7 +59,7 @@ final class MovePlanner {
   }
 
   static boolean acceptsLoad(Member member) {
-    return member.acceptsSegments() && !member.load().getCpuStarved();
+    return member.acceptsSegments() && !member.load().getStarved();
   }
 
   List<Move> planMoves(List<RangeLoad> ranges) {

@@ -56,6 +56,9 @@ final class LoadReporter {
     long followerBytesPerSecond =
         followerRate.addSample(
             statuses.stream().mapToLong(LoopStatus::followerBytes).sum(), elapsedNanos);
+    if (statuses.stream().anyMatch(LoopStatus::diskSlow)) {
+      starvation.reportSlowDisk(nowNanos);
+    }
     SegmentStore.Health health = LoopStatus.findWorstHealth(statuses);
     boolean isStorageDown =
         health == SegmentStore.Health.HUNG || health == SegmentStore.Health.FAILED;
@@ -78,7 +81,7 @@ final class LoadReporter {
                         || stateMemory.isAtSegmentLimit())
                 .setMemoryExhausted(stateMemory.sampleExhaustion())
                 .setStorageFailed(storageDownNanos > gracePeriodNanos)
-                .setCpuStarved(starvation.isStarved())
+                .setStarved(starvation.isStarved())
                 .build());
     scheduleSample();
   }

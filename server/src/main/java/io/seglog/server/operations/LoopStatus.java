@@ -11,6 +11,7 @@ import java.util.function.Consumer;
 /** A snapshot of one data loop, taken on that loop. */
 record LoopStatus(
     SegmentStore.Health health,
+    boolean diskSlow,
     long freeBytes,
     long totalBytes,
     int activeReplicaCount,
@@ -35,6 +36,7 @@ record LoopStatus(
     Replication replication = loop.replication();
     return new LoopStatus(
         store.getHealth(),
+        replication.isDiskSlow(),
         store.getFreeBytes(),
         store.getTotalBytes(),
         replication.getActiveReplicaCount(),

@@ -7,7 +7,8 @@ import java.util.function.LongSupplier;
 
 /**
  * Detects that the host denies this process the CPU: its timers keep running late although it uses
- * little CPU time. Neither one long pause nor the process's own work counts as starvation.
+ * little CPU time. Neither one long pause nor the process's own work counts as starvation. A slow
+ * disk has the same consequences.
  */
 final class StarvationDetector {
   private static final long MIN_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(25);
@@ -19,6 +20,7 @@ final class StarvationDetector {
 
   private final LongSupplier cpuNanos;
   private final LongAdder starvationCount;
+  private final LongAdder slowDiskCount;
 
   /** Starved samples minus other samples, from 0 to {@code REQUIRED_SAMPLE_COUNT}. */
   private int score;
@@ -33,6 +35,9 @@ final class StarvationDetector {
     starvationCount =
         metrics.registerCounter(
             "cpu_starvations", "Times that this broker shed load because it lacked CPU time.");
+    slowDiskCount =
+        metrics.registerCounter(
+            "disk_starvations", "Times that this broker shed load because its disk was slow.");
   }
 
   /** Records a timer that ran {@code delayNanos} late. A punctual process reads no CPU time. */
@@ -49,12 +54,14 @@ final class StarvationDetector {
       lastSampleNanos = nowNanos;
     }
     if (score == REQUIRED_SAMPLE_COUNT) {
-      starvationCount.add(starved ? 0 : 1);
-      starved = true;
-      holdEndNanos = nowNanos + HOLD_NANOS;
+      holdStarvation(nowNanos, starvationCount);
     } else if (nowNanos - holdEndNanos >= 0) {
       starved = false;
     }
+  }
+
+  void reportSlowDisk(long nowNanos) {
+    holdStarvation(nowNanos, slowDiskCount);
   }
 
   boolean isStarved() {
@@ -64,5 +71,11 @@ final class StarvationDetector {
   /** Returns whether more frequent samples would settle a suspicion. */
   boolean isUndecided() {
     return score > 0 && !starved;
+  }
+
+  private void holdStarvation(long nowNanos, LongAdder causeCount) {
+    causeCount.add(starved ? 0 : 1);
+    starved = true;
+    holdEndNanos = nowNanos + HOLD_NANOS;
   }
 }
