@@ -36,6 +36,9 @@ final class LeaderLocator {
   /** A silent leader that gossip does not suspect is probably only slow. */
   private static final int UNSUSPECTED_PROBE_TICKS = 40;
 
+  /** Limit, per outage, on the probes that follow a failed call without waiting for a tick. */
+  private static final int MAX_EARLY_PROBE_COUNT = 3;
+
   private static final long PROBE_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(2);
   private static final long REQUEST_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(3);
   private static final int NO_LEADER = -1;
@@ -49,6 +52,7 @@ final class LeaderLocator {
   private int leaderId = NO_LEADER;
   private long leaderTerm = -1;
   private int silentTickCount;
+  private int remainingEarlyProbeCount = MAX_EARLY_PROBE_COUNT;
   private int nextVoterIndex;
 
   /** {@code leaderListener} runs whenever a hint names a leader to try. */
@@ -109,12 +113,14 @@ final class LeaderLocator {
                   value -> value.hasRefusal() ? Result.ofFailure(value.getRefusal()) : response);
           if (leaderId == targetId && result.isSuccess()) {
             silentTickCount = 0;
+            remainingEarlyProbeCount = MAX_EARLY_PROBE_COUNT;
           } else if (leaderId == targetId && leaderTerm == targetTerm) {
             leaderId = NO_LEADER;
           }
           // Only a newer term counts here, or two stale members could redirect to each other
           // forever.
           considerResponse(response, false);
+          probeEarly();
           callback.accept(result);
         });
   }
@@ -128,6 +134,13 @@ final class LeaderLocator {
             || (silentTickCount >= SILENT_TICKS_BEFORE_PROBE && !isUnsuspected(leaderId));
     if (needsProbe
         && (silentTickCount < FAST_PROBE_TICKS || silentTickCount % SLOW_PROBE_TICKS == 0)) {
+      probeNextVoter();
+    }
+  }
+
+  private void probeEarly() {
+    if (!hasLeader() && remainingEarlyProbeCount > 0) {
+      remainingEarlyProbeCount--;
       probeNextVoter();
     }
   }
@@ -151,6 +164,9 @@ final class LeaderLocator {
           response -> {
             probeLimiter.endProbe(voterId);
             considerResponse(response, !hasLeader());
+            if (response.isFailure()) {
+              probeEarly();
+            }
           });
     }
   }
