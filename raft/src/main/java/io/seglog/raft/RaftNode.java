@@ -266,11 +266,16 @@ public final class RaftNode {
     election.onLeaderContact(sender);
   }
 
-  /** Waits for a log as large as the last snapshot, so the cost per applied byte is constant. */
+  /**
+   * Waits for a log about as large as the last snapshot, so the cost per applied byte is constant.
+   */
   private void compactLogIfDue() {
     long previousIndex = local.storage.getSnapshotIndex();
+    // Members reach different thresholds, so a large write delays the logs of only a minority.
+    long snapshotBytes = local.storage.getSnapshotBytes();
+    long jitterBytes = Math.floorMod(local.incarnation, snapshotBytes / 2 + 1);
     long thresholdBytes =
-        Math.max(local.options.minCompactionBytes(), local.storage.getSnapshotBytes());
+        Math.max(local.options.minCompactionBytes(), snapshotBytes * 3 / 4 + jitterBytes);
     if (compacting
         || log.getSizeBytes(previousIndex, local.getAppliedIndex()) <= thresholdBytes
         || local.storage.getDurableIndex() <= previousIndex) {

@@ -60,7 +60,11 @@ final class AotCache {
     // Relocation would write to the mapped pages, which makes them private to each process.
     return isCurrent()
         ? List.of(
-            "-XX:AOTCache=" + file, "-XX:+UnlockDiagnosticVMOptions", "-XX:ArchiveRelocationMode=0")
+            "-XX:AOTCache=" + file,
+            "-XX:+UnlockDiagnosticVMOptions",
+            "-XX:ArchiveRelocationMode=0",
+            // The replay serves the optimizing compiler, and takes a thread.
+            "-XX:-AOTReplayTraining")
         : List.of();
   }
 

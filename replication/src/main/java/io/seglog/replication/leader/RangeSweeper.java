@@ -38,6 +38,8 @@ final class RangeSweeper {
   private static final int IDLE_REFRESH_SECONDS = 15;
   private static final int ACTIVE_REFRESH_SECONDS = 120;
 
+  private static final int REFRESH_STEP_SECONDS = 4;
+
   private record DueRoll(LedRange range, int epoch) {}
 
   private final LeaderContext context;
@@ -160,8 +162,8 @@ final class RangeSweeper {
   }
 
   /**
-   * Active ranges are refreshed in the order of their name hashes, so the reads of one second share
-   * a request to one or two shards. Each broker is at another point of that order.
+   * Active ranges are refreshed in the order of their name hashes, so the reads of one step share a
+   * request to each of a few shards. Each broker is at another point of that order.
    */
   private boolean isRefreshDue(LedRange range, boolean idle) {
     int ageSeconds = range.getSecondsSinceShardRead();
@@ -174,7 +176,11 @@ final class RangeSweeper {
             / Integer.MAX_VALUE;
     return ageSeconds
         > Math.floorMod(
-            context.getSeconds() + refreshPhaseSeconds - hashSeconds, ACTIVE_REFRESH_SECONDS);
+            context.getSeconds()
+                + refreshPhaseSeconds
+                - hashSeconds
+                + hashSeconds % REFRESH_STEP_SECONDS,
+            ACTIVE_REFRESH_SECONDS);
   }
 
   private void refreshOrUnload(LedRange range) {

@@ -24,7 +24,7 @@ import java.util.random.RandomGeneratorFactory;
 /** Real threads and sockets. All threads are daemon threads. */
 public final class SystemHost implements Host, AutoCloseable {
   private static final long CLOSE_TIMEOUT_SECONDS = 5;
-  private static final long WORKER_IDLE_TIMEOUT_SECONDS = 30;
+  private static final long WORKER_IDLE_TIMEOUT_SECONDS = 5;
   private static final int SEED_SIZE_BYTES = 32;
   private static final long MIN_CONNECTION_MEMORY_BYTES = Frames.MAX_SIZE_BYTES + (1L << 20);
 
