@@ -20,6 +20,7 @@ workload drivers and history checker against real brokers; a six-method interfac
 | A busy cluster was reported degraded for 2 minutes after a restart, with 16 segments under-replicated. | A seal waits for two replicas, so some third copy is nearly always outstanding. Lighter runs showed 1 to 7 for up to 59 s. | Those count as a problem only 10 s after the seal. |
 | Repair of a wiped disk took 10, 11, 18, 47 and then over 120 s as small segments accumulated, on an overloaded host. | Four copies at a time, each one round trip. | 32 at a time for segments up to 32 KiB. Simulated at a 100 ms round trip, 1,500 segments now take under 10 s, and did not before. |
 | `broker decommission` failed with `UNKNOWN_BROKER` after doing its work. | Presumably a retry after the last reply was lost. | That answer is a success once the command has seen progress. No test of its own. |
+| Appends waited up to 7 s when a leader was isolated from the brokers but not from its clients. | Having lost both followers, it queued the clients' retries behind a seal that could not reach the shard. | It refuses them until the seal applies, so they look the range up. Simulated: 3.5 s to 1.6 s. |
 | `topic describe` did not show unclean seals. | Found while writing the guarantees. | State `SEALED_UNCLEAN`. |
 
 Three known defects were fixed, each with a test. `Producer.send` blocked a thread on an unavailable topic for the whole delivery

@@ -280,6 +280,9 @@ final class LedRange implements LeaderRange {
   void onReplicaLoss() {
     if (segment != null && !segment.canCommit()) {
       sealSegment();
+      // This broker may be isolated. A refusal sends clients to the range's new leader, if any.
+      refuseRequests(
+          Failures.create(ErrorCode.RANGE_UNAVAILABLE, "the active segment lost its quorum"));
     } else {
       context.table().postponeRolls();
     }

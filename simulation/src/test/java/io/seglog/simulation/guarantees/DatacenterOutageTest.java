@@ -1,5 +1,6 @@
 package io.seglog.simulation.guarantees;
 
+import static io.seglog.simulation.guarantees.ClusterFixture.TOPIC;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.seglog.metadata.hosting.HostingSettings;
@@ -7,6 +8,8 @@ import io.seglog.protocol.message.ManageBrokerRequest;
 import io.seglog.protocol.message.Problem;
 import io.seglog.server.BrokerSettings;
 import io.seglog.simulation.cluster.SimulatedBroker;
+import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -38,20 +41,23 @@ class DatacenterOutageTest {
   /** Clients reach both sides. An isolated broker takes 2 s to refuse a lookup. */
   @Test
   void lookupTriesEachIsolatedBrokerAtMostOnce() {
-    List<SimulatedBroker> isolatedBrokers = listDatacenter(fixture.cluster.getBrokers().getFirst());
-    for (SimulatedBroker broker : fixture.cluster.getBrokers()) {
-      isolatedBrokers.stream()
-          .filter(_ -> !isolatedBrokers.contains(broker))
-          .forEach(isolated ->
-              fixture
-                  .simulator
-                  .getNetwork()
-                  .blockLink(
-                      broker.getMachine().getHostName(), isolated.getMachine().getHostName()));
-    }
+    isolateDatacenter(fixture.cluster.getBrokers().getFirst());
     fixture.runSeconds(3);
 
     fixture.requireLookupsOfNewClients(5);
+  }
+
+  @Test
+  void producerLeavesIsolatedLeaderOnceItsFollowersTimeOut() {
+    fixture.appendRecords(1);
+    isolateDatacenter(fixture.listActiveReplicas().getFirst());
+    long startNanos = fixture.simulator.getNanoTime();
+
+    fixture.appendRecords(1);
+
+    assertThat(Duration.ofNanos(fixture.simulator.getNanoTime() - startNanos))
+        .isLessThan(Duration.ofSeconds(2));
+    fixture.verifyRecords(TOPIC);
   }
 
   @Test
@@ -97,6 +103,20 @@ class DatacenterOutageTest {
     assertThat(fixture.getHealth().getCounts().getColocatedCount()).isZero();
     fixture.runSeconds(5);
     assertThat(fixture.getHealth().getProblemsList()).isEmpty();
+  }
+
+  private void isolateDatacenter(SimulatedBroker member) {
+    List<SimulatedBroker> isolatedBrokers = listDatacenter(member);
+    List<SimulatedBroker> otherBrokers = new ArrayList<>(fixture.cluster.getBrokers());
+    otherBrokers.removeAll(isolatedBrokers);
+    for (SimulatedBroker isolated : isolatedBrokers) {
+      for (SimulatedBroker other : otherBrokers) {
+        fixture
+            .simulator
+            .getNetwork()
+            .blockLink(other.getMachine().getHostName(), isolated.getMachine().getHostName());
+      }
+    }
   }
 
   private List<SimulatedBroker> listDatacenter(SimulatedBroker broker) {
