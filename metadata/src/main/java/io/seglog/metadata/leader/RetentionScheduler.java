@@ -5,11 +5,13 @@ import io.seglog.metadata.state.Expiry;
 import io.seglog.protocol.Failures;
 import io.seglog.protocol.TopicId;
 import io.seglog.protocol.message.shard.Command;
+import io.seglog.runtime.Cancellable;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.NavigableSet;
 import java.util.TreeSet;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.LongAdder;
 
 /**
@@ -18,6 +20,9 @@ import java.util.concurrent.atomic.LongAdder;
  */
 final class RetentionScheduler {
   private static final int MAX_PENDING_COMMAND_COUNT = 4096;
+
+  /** Bounds the delay of a deletion, and with it the disk use of topics with a short retention. */
+  private static final long RERUN_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
 
   private record DueTopic(long dueMillis, TopicId topicId) {}
 
@@ -28,6 +33,7 @@ final class RetentionScheduler {
   private final NavigableSet<DueTopic> entriesByTime =
       new TreeSet<>(Comparator.comparingLong(DueTopic::dueMillis).thenComparing(DueTopic::topicId));
   private int pendingCommandCount;
+  private Cancellable rerunTimer = () -> {};
 
   RetentionScheduler(ShardContext context, CommandProposer proposer) {
     this.context = context;
@@ -55,7 +61,25 @@ final class RetentionScheduler {
     }
   }
 
-  void proposeDueTopics() {
+  /** Proposes the due topics, and runs again if more are due before the caller's next tick. */
+  void runTick(long tickNanos) {
+    rerunTimer.cancel();
+    proposeDueTopics();
+    long remainingNanos = tickNanos - RERUN_DELAY_NANOS;
+    if (remainingNanos > 0
+        && !entriesByTime.isEmpty()
+        && entriesByTime.first().dueMillis()
+            <= context.getEpochMillis() + TimeUnit.NANOSECONDS.toMillis(remainingNanos)) {
+      rerunTimer =
+          context.getEventLoop().schedule(RERUN_DELAY_NANOS, () -> runTick(remainingNanos));
+    }
+  }
+
+  void close() {
+    rerunTimer.cancel();
+  }
+
+  private void proposeDueTopics() {
     if (entriesByTime.isEmpty()) {
       return;
     }

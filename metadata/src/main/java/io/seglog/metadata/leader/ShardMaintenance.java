@@ -110,6 +110,7 @@ final class ShardMaintenance implements ShardListener {
 
   void close() {
     timer.cancel();
+    retention.close();
     repairPlanner.close();
   }
 
@@ -125,7 +126,7 @@ final class ShardMaintenance implements ShardListener {
 
   private void runTick() {
     deleter.retryDeletions();
-    retention.proposeDueTopics();
+    retention.runTick(TICK_NANOS);
     backstop.runTick();
     repairPlanner.runTick();
     evictor.runTick();

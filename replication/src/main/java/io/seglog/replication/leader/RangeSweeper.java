@@ -10,6 +10,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.PriorityQueue;
 import java.util.Queue;
+import java.util.concurrent.TimeUnit;
 
 /**
  * Visits every loaded range once per second. It starts planned rolls at a bounded rate, expires
@@ -42,11 +43,17 @@ final class RangeSweeper {
 
   private record DueRoll(LedRange range, int epoch) {}
 
+  private record AgeRoll(long dueNanos, DueRoll roll) {}
+
   private final LeaderContext context;
   private final int refreshPhaseSeconds;
 
   /** Ordered by shard, so that a group needs few Raft rounds. */
   private final Queue<DueRoll> dueRolls;
+
+  /** The segments that reach their age limit before the next visit. A sweep finds overdue ones. */
+  private final Queue<AgeRoll> ageRolls =
+      new PriorityQueue<>((first, second) -> Long.signum(first.dueNanos() - second.dueNanos()));
 
   private final DecommissionPace decommissionPace = new DecommissionPace();
   private long lastSampleNanos;
@@ -110,6 +117,11 @@ final class RangeSweeper {
       sweepRequested = false;
       new RollPass().findDueRolls(loadedRanges);
     }
+    if (dueRolls.isEmpty() && context.getTick() >= nextGroupTick) {
+      while (!ageRolls.isEmpty() && ageRolls.element().dueNanos() - context.getNanoTime() <= 0) {
+        dueRolls.add(ageRolls.remove().roll());
+      }
+    }
     if (!dueRolls.isEmpty() && context.getTick() >= nextGroupTick) {
       nextGroupTick = context.getTick() + GROUP_INTERVAL_TICKS;
       startDueRolls(loadedRanges);
@@ -134,12 +146,13 @@ final class RangeSweeper {
   private void maintainRanges(List<LedRange> ranges) {
     long elapsedNanos = Math.max(1, context.getNanoTime() - lastSampleNanos);
     resetSampleTime();
+    ageRolls.clear();
     long producerCount = 0;
     for (LedRange range : ranges) {
       range.sampleActivity(elapsedNanos);
       ActiveSegment segment = range.getSegment();
       if (segment != null) {
-        sweepRequested |= isAtAgeLimit(range, segment, lastSampleNanos);
+        planAgeRoll(range, segment);
         expireProducers(segment.getProducers());
         producerCount += segment.getProducers().getProducerCount();
       }
@@ -154,6 +167,17 @@ final class RangeSweeper {
     if (nowSeconds % EXPIRY_INTERVAL_SECONDS == 0
         && context.admission().isAtProducerLimit(producers)) {
       context.producerExpiry().evictExpiredProducers(producers, /* atLimit= */ true, nowSeconds);
+    }
+  }
+
+  private void planAgeRoll(LedRange range, ActiveSegment segment) {
+    if (isAtAgeLimit(range, segment, lastSampleNanos)) {
+      sweepRequested = true;
+    } else if (isAtAgeLimit(range, segment, lastSampleNanos + TimeUnit.SECONDS.toNanos(1))) {
+      ageRolls.add(
+          new AgeRoll(
+              segment.getOpenedAtNanos() + range.getMaxSegmentAgeNanos(),
+              new DueRoll(range, range.getEpoch())));
     }
   }
 
