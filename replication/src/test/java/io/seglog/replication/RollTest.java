@@ -58,6 +58,19 @@ final class RollTest {
   }
 
   @Test
+  void rollsAtAgeLimitThatFallsBetweenTwoSweeps() {
+    RangeId rangeId = cluster.createRange("segment.ms=1200");
+    var producer = new TestProducer(cluster, rangeId);
+
+    cluster.runForMillis(7000);
+
+    assertThat(cluster.getShard().listSegments(rangeId))
+        .filteredOn(SegmentInfo::hasEndOffset)
+        .hasSize(5);
+    producer.stopAndVerify();
+  }
+
+  @Test
   void listsThirdReplicaThatCompletesDuringTheProposal() {
     RangeId rangeId = cluster.createRange("segment.bytes=2000");
     var producer = new TestProducer(cluster, rangeId);

@@ -13,7 +13,7 @@ final class Cleaner {
   private static final Logger LOGGER = LoggerFactory.getLogger(Cleaner.class);
   private static final int RETRY_DELAY_TICKS = 10 * StoreLimits.TICKS_PER_SECOND;
   private static final int BUFFER_RETENTION_TICKS = 10 * StoreLimits.TICKS_PER_SECOND;
-  private static final int IDLE_TIME_FACTOR = 1;
+  private static final int SORTING_IDLE_FACTOR = 1;
 
   private final StoreContext context;
   private final Inventory inventory;
@@ -82,6 +82,12 @@ final class Cleaner {
     if (closed || log.isStopped()) {
       return;
     }
+    // A pass that frees much space must keep up with the appends that reuse it.
+    int idleFactor =
+        writer.sources.stream()
+                .anyMatch(file -> file.getGarbageRatio() >= CleaningPolicy.CHEAP_GARBAGE_RATIO)
+            ? 0
+            : SORTING_IDLE_FACTOR;
     long startNanos = context.getNanoTime();
     worker.submitQuery(
         writer::runStep,
@@ -89,7 +95,7 @@ final class Cleaner {
           if (complete) {
             publishPack(writer);
           } else {
-            space.awaitNextStep(startNanos, IDLE_TIME_FACTOR, () -> startStep(writer));
+            space.awaitNextStep(startNanos, idleFactor, () -> startStep(writer));
           }
         },
         error -> abortPass(writer, error));

@@ -24,7 +24,7 @@ final class CleaningPolicy {
 
   private static final double URGENT_GARBAGE_RATIO = 0.125;
   private static final double BACKGROUND_GARBAGE_RATIO = 0.5;
-  private static final double CHEAP_GARBAGE_RATIO = 0.8;
+  static final double CHEAP_GARBAGE_RATIO = 0.75;
   private static final int SMALL_PACKS_PER_FILE = 8;
 
   private final StoreLimits limits;
