@@ -86,6 +86,9 @@ final class Replica {
       remainingSpanBytes -= addedBytes;
       deferredSpanBytes += addedBytes;
     } else {
+      if (openLogNumber < 0) {
+        spans.add(new Span(firstOffset, file.number()));
+      }
       recordLocation(file, firstOffset, limitOffset, addedBytes, addedMaxTimestamp, maxSpanBytes);
       openLogNumber = file.number();
       remainingSpanBytes = maxSpanBytes - spans.getLast().sizeBytes;
@@ -116,7 +119,7 @@ final class Replica {
     Span span = spans.isEmpty() ? null : spans.getLast();
     if (span == null
         || span.endOffset != firstOffset
-        || addedBytes > maxSpanBytes - span.sizeBytes
+        || (span.sizeBytes > 0 && addedBytes > maxSpanBytes - span.sizeBytes)
         || (span.lastLogNumber != file.lastLogNumber() && isTooWide(span, file))) {
       span = new Span(firstOffset, file.firstLogNumber());
       spans.add(span);
@@ -168,6 +171,15 @@ final class Replica {
       offset = span.endOffset;
     }
     return offset;
+  }
+
+  /**
+   * Makes the next append start a span, as {@link #validateSpans} does. A recovered span must not
+   * grow across a pack file of format version 1, whose earlier offsets would mislead a bisection.
+   */
+  void closeLastSpan() {
+    updateLastSpan();
+    openLogNumber = -1;
   }
 
   void clearSpans() {

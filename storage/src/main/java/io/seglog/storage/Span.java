@@ -18,5 +18,7 @@ final class Span {
   Span(long baseOffset, long firstLogNumber) {
     this.baseOffset = baseOffset;
     this.firstLogNumber = firstLogNumber;
+    endOffset = baseOffset;
+    lastLogNumber = firstLogNumber;
   }
 }

@@ -41,6 +41,37 @@ final class FormatUpgradeTest {
     assertSegmentsFrom(1);
   }
 
+  /**
+   * A pack file of version 1 is ordered by its own number, and thus after the log files that were
+   * started before it but hold later batches.
+   */
+  @ParameterizedTest
+  @ValueSource(ints = {1, 20, 36, 52, 68})
+  void readsActiveSegmentWhosePackFileFollowsLaterBatches(int laterRoundCount) throws IOException {
+    fixture.openStore().appendRounds(36, 1, 10);
+    fixture.simulator.runFor(Duration.ofSeconds(10));
+    fixture.appendRounds(laterRoundCount, 1, 10);
+    fixture.simulator.runUntil(
+        () -> fixture.getMetric("reclaimed_files") == 2, StoreFixture.TIMEOUT);
+    fixture.simulator.runFor(Duration.ofSeconds(1));
+    fixture.machine.killProcess();
+    assertThat(fixture.listFiles(".pack")).isNotEmpty();
+    for (String path : fixture.listFiles(".pack")) {
+      fixture.disk.renameFile(path, path.replaceFirst("(-[0-9]{12}){2}", ""));
+    }
+
+    fixture.openStore().appendRounds(1, 1, 10);
+    fixture.appendRecord(1, 20_000);
+    fixture.awaitDurability();
+
+    StoredSegment segment = fixture.getSegment(0);
+    for (long offset = 0; offset < segment.getEndOffset(); offset++) {
+      byte[] batch = fixture.readBatches(segment, offset, offset + 1, 1).getValue();
+      assertThat(StoreFixture.wrapBatch(batch).getBaseOffset()).isEqualTo(offset);
+    }
+    fixture.assertContents(0, 37L + laterRoundCount);
+  }
+
   private void extractStore() throws IOException {
     fixture.disk.createDirectory("segments-0");
     try (var archive = new ZipInputStream(getClass().getResourceAsStream("/store-version-1.zip"))) {
