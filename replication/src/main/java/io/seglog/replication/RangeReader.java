@@ -19,7 +19,7 @@ public interface RangeReader {
 
   /**
    * Reads from a local replica or, if it is absent or damaged, from another broker. The buffer is
-   * empty at the commit offset, and valid only during the callback . {@code OFFSET_OUT_OF_RANGE} is
+   * empty at the commit offset, and valid only during the callback. {@code OFFSET_OUT_OF_RANGE} is
    * reported only after a follower or the shard has confirmed it.
    */
   void readBatches(

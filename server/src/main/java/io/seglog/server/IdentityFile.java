@@ -5,6 +5,7 @@ import io.seglog.protocol.message.StorageIdentity;
 import io.seglog.runtime.AtomicFile;
 import io.seglog.runtime.Disk;
 import io.seglog.runtime.config.Settings;
+import io.seglog.server.warmup.WarmUp;
 import java.io.IOException;
 import java.util.List;
 import java.util.Optional;
@@ -16,7 +17,7 @@ final class IdentityFile {
   private static final String FILE_NAME = "identity";
   private static final int VERSION = 1;
   private static final Set<String> ENTRIES_OF_EMPTY_DIRECTORY =
-      Set.of("lock", "lost+found", FILE_NAME + ".tmp");
+      Set.of("lock", "lost+found", FILE_NAME + ".tmp", WarmUp.DIRECTORY_NAME);
   private static final String RESET_ADVICE =
       "Correct data.dir, or start with an empty directory to join as a new disk.";
 

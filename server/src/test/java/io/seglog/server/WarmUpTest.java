@@ -2,7 +2,9 @@ package io.seglog.server;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.seglog.protocol.message.StorageIdentity;
 import io.seglog.runtime.config.Settings;
+import io.seglog.runtime.system.FileSystemDisk;
 import io.seglog.server.warmup.WarmUp;
 import java.io.IOException;
 import java.io.PrintStream;
@@ -20,13 +22,26 @@ class WarmUpTest {
   void deletesOnlyItsOwnFilesAndThoseOfAnInterruptedRun(@TempDir Path directory)
       throws IOException {
     Path brokerFile = Files.writeString(directory.resolve("identity"), "retained");
-    Files.createDirectories(directory.resolve("warm-up/broker0"));
-    Files.writeString(directory.resolve("warm-up/broker0/identity"), "torn");
+    Path foreignFile = Files.writeString(directory.resolve("warm-up"), "retained");
+    Path warmUpDirectory = directory.resolve(WarmUp.DIRECTORY_NAME);
+    Files.createDirectories(warmUpDirectory.resolve("broker0"));
+    Files.writeString(warmUpDirectory.resolve("broker0/identity"), "torn");
 
     assertThat(WarmUp.runWarmUp(directory, Duration.ofMinutes(2))).isTrue();
 
-    assertThat(directory.resolve("warm-up")).doesNotExist();
+    assertThat(warmUpDirectory).doesNotExist();
     assertThat(brokerFile).hasContent("retained");
+    assertThat(foreignFile).hasContent("retained");
+  }
+
+  @Test
+  void formatsDataDirectoryAfterInterruptedRun(@TempDir Path directory) throws IOException {
+    Files.createDirectory(directory.resolve(WarmUp.DIRECTORY_NAME));
+    var identity = StorageIdentity.newBuilder().setBrokerId(1).build();
+
+    try (var disk = new FileSystemDisk(directory)) {
+      assertThat(IdentityFile.loadIdentity(disk, identity)).isEqualTo(identity);
+    }
   }
 
   @Test

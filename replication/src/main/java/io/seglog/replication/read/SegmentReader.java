@@ -53,9 +53,7 @@ public final class SegmentReader {
     context.rpc().registerMethod(ClientMethods.READ_SEGMENT, this::handleRead);
   }
 
-  /**
-   * Reads at least one batch. The buffer is valid only during {@code callback}, unless retained.
-   */
+  /** Reads at least one batch. The buffer is valid only during {@code callback}. */
   public void readBatches(
       ReadSegmentRequest request,
       List<BrokerIdentity> replicas,

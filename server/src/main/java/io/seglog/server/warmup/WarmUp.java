@@ -18,6 +18,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Map;
+import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import org.slf4j.Logger;
@@ -28,8 +29,10 @@ import org.slf4j.LoggerFactory;
  * interprets and compiles the recovery code during its first real failover, while clients wait.
  */
 public final class WarmUp {
+  /** Deleted before {@code data.dir} is validated, so no other program may use this name. */
+  public static final String DIRECTORY_NAME = "seglog-warm-up.tmp";
+
   private static final Logger LOG = LoggerFactory.getLogger(WarmUp.class);
-  private static final String DIRECTORY_NAME = "warm-up";
   private static final int TOPIC_COUNT = 30;
 
   /** The stopped broker leads 600 ranges, and the JVM compiles a method after about 250 calls. */
@@ -39,6 +42,9 @@ public final class WarmUp {
 
   private final long startNanos = System.nanoTime();
   private final Duration timeout;
+
+  /** Unique, because a broker of another cluster may take over the port of the stopped one. */
+  private final String clusterId = "warm-up-" + UUID.randomUUID();
 
   private WarmUp(Duration timeout) {
     this.timeout = timeout;
@@ -66,7 +72,7 @@ public final class WarmUp {
   private void runWithoutLogging(Path directory) throws IOException {
     PrintStream log = System.err;
     System.setErr(new PrintStream(OutputStream.nullOutputStream()));
-    try (var cluster = new EmbeddedCluster(directory, timeout, WarmUp::overrideSettings);
+    try (var cluster = new EmbeddedCluster(directory, timeout, this::overrideSettings);
         SeglogClient client = cluster.createClient()) {
       Consumer consumer = createAndAssignTopics(client);
       appendAcrossFailover(cluster, client);
@@ -90,8 +96,9 @@ public final class WarmUp {
   }
 
   /** The first Raft snapshot loads subclasses that invalidate all compiled protobuf code. */
-  private static Settings overrideSettings(Settings settings) {
+  private Settings overrideSettings(Settings settings) {
     return settings
+        .withValue(BrokerSettings.CLUSTER_ID, clusterId)
         .withValue(BrokerSettings.DATA_LOOP_COUNT, 1)
         .withValue(HostingSettings.MIN_COMPACTION_BYTES, "32KiB");
   }
