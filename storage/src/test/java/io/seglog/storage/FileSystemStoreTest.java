@@ -23,8 +23,14 @@ final class FileSystemStoreTest {
   private static final int SEGMENT_COUNT = 10;
 
   private final StoreFixture batchSource = new StoreFixture(1);
+
+  /** The reserve exceeds the free space, so the cleaner starts at once to remove frame padding. */
   private final Settings settings =
-      batchSource.settings.withValue(StorageSettings.FILE_BYTES, "16KiB");
+      batchSource
+          .settings
+          .withValue(StorageSettings.FILE_BYTES, "16KiB")
+          .withValue(StorageSettings.RESERVED_BYTES, Long.MAX_VALUE);
+
   private final CompletableFuture<Void> hostFailure = new CompletableFuture<>();
   private final SystemHost host = new SystemHost(hostFailure::completeExceptionally);
   private final Environment environment = host.createEnvironment("data");
@@ -57,7 +63,7 @@ final class FileSystemStoreTest {
       store.createSegment(StoreFixture.createSegmentId(i), 0);
     }
     for (StoredSegment segment : store.listSegments()) {
-      batches.add(batchSource.createBatch(segment.getEndOffset(), 1, 700, 0));
+      batches.add(batchSource.createBatch(segment.getEndOffset(), 1, 400, 0));
       segment.appendBatch(StoreFixture.wrapBatch(batches.getLast()));
     }
     store.awaitDurability(callback);
