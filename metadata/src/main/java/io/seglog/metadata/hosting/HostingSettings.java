@@ -35,7 +35,7 @@ public final class HostingSettings {
           "256KiB",
           "1KiB",
           "A shard replica replaces its Raft log with a snapshot when the log exceeds both this"
-              + " size and the previous snapshot.");
+              + " size and about that of the previous snapshot.");
 
   public static final List<Setting<?>> ALL =
       List.of(ELECTION_TIMEOUT, REPLACEMENT_DELAY, REBALANCE_INTERVAL, MIN_COMPACTION_BYTES);
