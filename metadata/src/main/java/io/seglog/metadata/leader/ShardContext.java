@@ -25,7 +25,6 @@ record ShardContext(
     ReplicaClassifier replicaClassifier,
     EncodedTopicCache encodedTopics,
     ClusterClock clusterClock,
-    BurstSmoother burstSmoother,
     long maxQueueBytes,
     ShardCapacity capacity,
     Executor guard) {
@@ -44,7 +43,6 @@ record ShardContext(
         new ReplicaClassifier(membership, rpc.getEnvironment().clock(), settings),
         new EncodedTopicCache(settings.getValue(MetadataSettings.CACHE_BYTES)),
         new ClusterClock(rpc, membership),
-        new BurstSmoother(rpc.getEnvironment(), settings.getValue(MetadataSettings.QUEUE_BYTES)),
         settings.getValue(MetadataSettings.QUEUE_BYTES),
         capacity,
         Runnable::run);
@@ -59,7 +57,6 @@ record ShardContext(
         replicaClassifier,
         encodedTopics,
         clusterClock,
-        burstSmoother,
         maxQueueBytes,
         capacity,
         shardGuard);

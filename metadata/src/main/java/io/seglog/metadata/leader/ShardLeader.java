@@ -67,37 +67,14 @@ final class ShardLeader {
     for (int index = 0; index < operations.size(); index++) {
       Operation operation = operations.get(index);
       OperationClass operationClass = OperationClass.classifyOperation(operation);
-      int outcomeIndex = index;
-      Runnable execution =
-          () -> executeOperation(operation, operationClass, shard, response, outcomeIndex);
-      if (operation.getSealAndOpen().hasSeal()) {
-        context.burstSmoother().recordSeal();
-      }
-      if (operationClass == OperationClass.TOPIC_CHANGE) {
-        context
-            .burstSmoother()
-            .submitTask(
-                () -> context.guard().execute(execution),
-                Operations.estimateQueuedBytes(operation));
+      Failure refusal = admitOperation(operation, operationClass, shard);
+      if (refusal != null) {
+        response.completeOperation(index, Result.ofFailure(refusal));
+      } else if (operationClass.isWrite()) {
+        executeWrite(operation, operationClass, response, index);
       } else {
-        execution.run();
+        reads.submitRead(operation, operationClass, response, index);
       }
-    }
-  }
-
-  private void executeOperation(
-      Operation operation,
-      OperationClass operationClass,
-      ShardInfo shard,
-      PendingResponse response,
-      int index) {
-    Failure refusal = admitOperation(operation, operationClass, shard);
-    if (refusal != null) {
-      response.completeOperation(index, Result.ofFailure(refusal));
-    } else if (operationClass.isWrite()) {
-      executeWrite(operation, operationClass, response, index);
-    } else {
-      reads.submitRead(operation, operationClass, response, index);
     }
   }
 
