@@ -14,16 +14,18 @@ import java.util.concurrent.TimeUnit;
 import java.util.function.IntPredicate;
 import org.apache.kafka.common.protocol.ApiKeys;
 import org.apache.kafka.common.requests.AbstractResponse;
+import org.apache.kafka.common.requests.ApiVersionsRequest;
 import org.apache.kafka.common.requests.MetadataRequest;
 import org.apache.kafka.common.requests.MetadataResponse;
 import org.apache.kafka.common.requests.RequestHeader;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Repeats Kafka Metadata requests on one connection, as a Kafka client with a stale route does.
- * Unlike that client it has no thread, so one process can run thousands.
+ * Repeats Kafka Metadata requests on one connection, as Kafka's Java client with a stale route
+ * does. Unlike that client it has no thread, so one process can run thousands.
  */
 final class KafkaMetadataClient implements ConnectionHandler {
+  private static final short API_VERSIONS_VERSION = 3;
   private static final short METADATA_VERSION = 12;
   private static final long RETRY_BACKOFF_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
   private static final long REQUEST_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(2);
@@ -38,6 +40,7 @@ final class KafkaMetadataClient implements ConnectionHandler {
   private @Nullable Connection connection;
   private Cancellable timer = Cancellable.NONE;
   private int connectionCount;
+  private boolean awaitingApiVersions;
 
   KafkaMetadataClient(Environment environment, List<Address> addresses, String topicName) {
     this.environment = environment;
@@ -64,6 +67,10 @@ final class KafkaMetadataClient implements ConnectionHandler {
 
   @Override
   public void onFrame(ByteBuf frame) {
+    if (awaitingApiVersions) {
+      awaitingApiVersions = false;
+      return;
+    }
     var response = (MetadataResponse) AbstractResponse.parseResponse(frame.nioBuffer(), header);
     response.data().topics().stream()
         .flatMap(topic -> topic.partitions().stream())
@@ -87,10 +94,22 @@ final class KafkaMetadataClient implements ConnectionHandler {
     if (connection == null) {
       connection =
           environment.network().connect(addresses.get(connectionCount++ % addresses.size()), this);
+      // This request names the client library. Other libraries are sent every broker of the
+      // cluster.
+      awaitingApiVersions = true;
+      sendFrame(
+          connection,
+          new ApiVersionsRequest.Builder()
+              .build(API_VERSIONS_VERSION)
+              .serializeWithHeader(
+                  new RequestHeader(ApiKeys.API_VERSIONS, API_VERSIONS_VERSION, "stampede", 0)));
     }
-    ByteBuffer bytes = request.serializeWithHeader(header);
-    connection.sendFrame(connection.allocateFrame(bytes.remaining()).writeBytes(bytes));
+    sendFrame(connection, request.serializeWithHeader(header));
     restartTimer(REQUEST_TIMEOUT_NANOS, this::closeConnection);
+  }
+
+  private static void sendFrame(Connection connection, ByteBuffer bytes) {
+    connection.sendFrame(connection.allocateFrame(bytes.remaining()).writeBytes(bytes));
   }
 
   private void closeConnection() {

@@ -3,6 +3,7 @@ package io.seglog.systemtests.scale;
 import io.seglog.client.admin.Admin;
 import io.seglog.client.common.ClientConfig;
 import io.seglog.protocol.message.BrokerInfo;
+import io.seglog.protocol.message.Route;
 import io.seglog.protocol.message.ShardInfo;
 import io.seglog.protocol.message.TopicInfo;
 import io.seglog.runtime.Address;
@@ -39,6 +40,7 @@ final class StampedeScenario implements Scenario {
   private final List<CheckedClient> nativeClients = new ArrayList<>();
   private final List<KafkaMetadataClient> kafkaClients = new ArrayList<>();
   private TopicInfo hotTopic = TopicInfo.getDefaultInstance();
+  private Route hotRoute = Route.getDefaultInstance();
   private ShardInfo shard = ShardInfo.getDefaultInstance();
 
   StampedeScenario(ScenarioContext context, boolean usesKafka) {
@@ -77,8 +79,7 @@ final class StampedeScenario implements Scenario {
 
   @Override
   public FaultPlan selectBrokers(FaultPlan plan) {
-    int rangeLeaderId =
-        context.checkedClient.lookUpTopic(plan.subject()).join().getRoutes(0).getLeaderId();
+    hotRoute = context.checkedClient.lookUpTopic(plan.subject()).join().getRoutes(0);
     int shardLeaderId =
         context.probe.listShards().stream()
             .filter(candidate -> candidate.getShardId() == shard.getShardId())
@@ -86,7 +87,9 @@ final class StampedeScenario implements Scenario {
             .orElseThrow()
             .getLeaderId();
     return FaultPlan.create(
-        Action.PAUSE, Stream.of(rangeLeaderId, shardLeaderId).distinct().toList(), plan.subject());
+        Action.PAUSE,
+        Stream.of(hotRoute.getLeaderId(), shardLeaderId).distinct().toList(),
+        plan.subject());
   }
 
   @Override
@@ -129,6 +132,11 @@ final class StampedeScenario implements Scenario {
     }
     context.waitForOperations(lookups);
     return List.of(
+        // With a paused follower, the hot segment cannot be recovered before the fault ends.
+        Figure.createInfo(
+            "paused followers of the hot segment",
+            (double)
+                hotRoute.getFollowerIdsList().stream().filter(plan.brokerIds()::contains).count()),
         Figure.createInfo("shard answers again (ms)", (double) leaderMillis),
         Figure.createInfo("reads served by the shard's voters", (double) shardReads.getAsLong()));
   }

@@ -1,0 +1,56 @@
+# Connections to shard leaders, and the stampede
+
+At 1,000 brokers, a shard leader had up to 1,410 sockets. Each broker refreshed each of its 1,300 ranges every two minutes, one request at a time,
+which kept its connections to all 128 leaders open. Notices to range leaders added outgoing connections, whose budget applied only every 5 s.
+
+| Option | Result |
+|---|---|
+| A shorter idle timeout or a smaller pool | A rack loss still makes most brokers call every shard, now with a handshake each. |
+| Relay through the shard's followers | Divides the count by only five. |
+| One relay per rack and shard | Chosen. A leader has one connection per rack, and a broker one per broker of its rack. |
+
+Groups follow racks so that the loss of a rack takes no relay from the survivors. A relay is silent while its shard elects a leader. A plain
+timeout would then send every broker to the shard at the worst moment, so the origin pings the relay instead.
+
+Simulated rack loss at 1,000 brokers with 50,000 topics, one seed. The counts include clients and replication.
+
+| | Direct | Relayed |
+|---|---|---|
+| Connections per broker, mean and maximum | 352, 1,252 | 238, 496 |
+| Messages during the rack loss | 903,000 | 954,000 |
+| Every range has a new record; all segments are replaced | 0.7 s; 0.9 s | 0.7 s; 0.9 s |
+
+The price is a hop within the rack, and that a slow relay delays its rack's operations on about three shards until a ping times out.
+Refreshes now follow the order of name hashes, so a broker sends about one request per shard and period instead of ten, by arithmetic.
+
+On 1,000 real brokers, with all other changes of the same period, the shard served 1,597 reads during the native stampede instead of 20,383.
+
+A profile of 1,000 idle simulated brokers showed one periodic task that grows with the member table: a shard leader's rebalancing check, at 12% of the
+idle time. It was left alone.
+
+## Where the stampede's time went
+
+10,000 clients, 12 small nodes and 2 shards, on one 8-core VM.
+
+| Setup | All clients append again | Lookup p99 |
+|---|---|---|
+| 2 or 3 client processes with default options | 6.1 to 11.3 s | 93 to 183 ms |
+| Clients with the C1 compiler, 63,000 ephemeral ports and no `TIME_WAIT` | 2.5, 2.5, 2.6, 2.6, 2.9, 3.1 s | 51, 63, 67, 70, 1,122, 1,425 ms |
+| The same, with 32 instead of 512 accepts per loop iteration | 2.1, 2.5, 2.6, 2.6, 2.8, 14.7 s | 49, 69, 97, 178, 375, 502 ms |
+
+- The first row measures the test. In one profile, the client loops spent 78% of their time in the kernel's search for a free port.
+- In the other rows, 0.9 s pass before the clients give up on the old leader. The new leader then needs about 130 µs of its one thread per client.
+- I blamed the 20,000 overflows of the listen queue. A queue of 16,384 instead of 4,096 mostly removed them and changed nothing: half of the
+  runs in the last two rows used each. Three runs of an earlier build took 2.7, 3.9 and 12.5 s.
+- Accepting fewer connections gained little, so it stays at 512. Raising Netty's own limit had no effect on epoll; see [scale.md](scale.md).
+- Some runs lasted the whole 10 s fault. Probably the paused shard leader also held a replica of the hot segment; this was not checked. The pings of
+  10,000 waiting clients then keep the surviving replica's thread busy.
+- In one run of the first row, 718 appends timed out. The new leader was at about the default `connections.max` of 10,922, so later runs raised it.
+
+Slow lookups at all brokers coincided, so they came from the shard leader. A full collection there is [fixed](small-broker.md#memory); pauses of 40 to 60 ms
+remain, the length of a young collection on this VM. The runs above 100 ms are probably those in which the stampeded broker also led the shard or served the
+lookup, which is likely only in a small cluster. **The 50 ms target is missed.**
+
+With Kafka Metadata requests, lookup p99 fell from 121 and 222 ms to 52, 66 and 82 ms. The slowest clients take 4.5 s there, which is two
+request timeouts on the two paused brokers. At 1,000 brokers they took 8 s: the test client sent no ApiVersions request, so each response listed
+every broker, as it does for librdkafka. It now identifies itself as the Java client does, which is a lighter workload.
