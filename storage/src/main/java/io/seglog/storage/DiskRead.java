@@ -152,6 +152,12 @@ final class DiskRead {
         case ABSENT, LATER -> high = middle;
       }
     }
+    // A pack file of format version 1 is out of order, so only a full scan proves damage.
+    for (int index = 1; index < source.files.size(); index++) {
+      if (searchFile(source, index) == Match.FOUND) {
+        return index;
+      }
+    }
     return source.files.size();
   }
 

@@ -54,22 +54,45 @@ final class FormatUpgradeTest {
     fixture.simulator.runUntil(
         () -> fixture.getMetric("reclaimed_files") == 2, StoreFixture.TIMEOUT);
     fixture.simulator.runFor(Duration.ofSeconds(1));
-    fixture.machine.killProcess();
-    assertThat(fixture.listFiles(".pack")).isNotEmpty();
-    for (String path : fixture.listFiles(".pack")) {
-      fixture.disk.renameFile(path, path.replaceFirst("(-[0-9]{12}){2}", ""));
-    }
+    killAndRenamePackFiles();
 
     fixture.openStore().appendRounds(1, 1, 10);
     fixture.appendRecord(1, 20_000);
     fixture.awaitDurability();
 
+    assertEveryBatchIsFound(37L + laterRoundCount);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {150, 166, 182, 198})
+  void readsReplayedFilesThatHavePackFilesBetweenThem(int roundCount) throws IOException {
+    fixture.openStore();
+    for (int round = 0; round < roundCount; round++) {
+      fixture.appendRounds(1, 10, 10);
+      fixture.simulator.runFor(Duration.ofMillis(750));
+    }
+    killAndRenamePackFiles();
+
+    fixture.openStore();
+
+    assertEveryBatchIsFound(roundCount);
+  }
+
+  private void killAndRenamePackFiles() throws IOException {
+    fixture.machine.killProcess();
+    assertThat(fixture.listFiles(".pack")).isNotEmpty();
+    for (String path : fixture.listFiles(".pack")) {
+      fixture.disk.renameFile(path, path.replaceFirst("(-[0-9]{12}){2}", ""));
+    }
+  }
+
+  private void assertEveryBatchIsFound(long recordCount) {
     StoredSegment segment = fixture.getSegment(0);
     for (long offset = 0; offset < segment.getEndOffset(); offset++) {
       byte[] batch = fixture.readBatches(segment, offset, offset + 1, 1).getValue();
       assertThat(StoreFixture.wrapBatch(batch).getBaseOffset()).isEqualTo(offset);
     }
-    fixture.assertContents(0, 37L + laterRoundCount);
+    fixture.assertContents(0, recordCount);
   }
 
   private void extractStore() throws IOException {
