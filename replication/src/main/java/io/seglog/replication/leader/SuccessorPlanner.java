@@ -56,7 +56,8 @@ final class SuccessorPlanner {
     }
     BrokerIdentity local = context.loop().identity();
     var replicas = new ArrayList<BrokerIdentity>();
-    if (needsSegment && context.isStoreWritable()) {
+    // Before this broker has joined, no other one could declare its storage id lost.
+    if (needsSegment && context.isStoreWritable() && membership.isReady()) {
       selectFollowers(target, predecessorEmpty)
           .forEach(follower -> replicas.add(follower.identity()));
     }

@@ -171,6 +171,7 @@ final class ReplicaReconciler {
     int index =
         order.hasReplacedStorageId() ? replicaSet.findIndex(order.getReplacedStorageId()) : -1;
     return index >= 0
+        && context.membership().isReady()
         && context.membership().getLocalMember().acceptsSegments()
         && !replicaSet
             .listOtherBrokerIds(order.getReplacedStorageId())

@@ -6,6 +6,7 @@ import static io.seglog.simulation.guarantees.ClusterFixture.getMetric;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.seglog.client.common.TopicRange;
+import io.seglog.protocol.message.TopicInfo;
 import io.seglog.replication.maintenance.MaintenanceSettings;
 import io.seglog.runtime.simulated.SimulatedDisk;
 import io.seglog.simulation.cluster.SimulatedBroker;
@@ -66,6 +67,30 @@ class DamagedReplicaTest {
     assertThat(getMetric(broker, "replicas_deleted")).isPositive();
     assertThat(getMetric(broker, "repair_copied_bytes")).isGreaterThan(100L * RECORD_BYTES);
     assertThat(fixture.getHealth().getProblemsList()).isEmpty();
+  }
+
+  /** If the broker were wiped again, nobody could declare the storage id in that segment lost. */
+  @Test
+  void emptyDiskLeadsNoSegmentBeforeItHasJoined() {
+    var fixture = new ClusterFixture(6, settings -> settings);
+    int leaderId =
+        fixture
+            .<TopicInfo>requireSuccess(callback -> fixture.admin.lookupTopic(TOPIC, callback))
+            .getRoutes(0)
+            .getLeaderId();
+    SimulatedBroker leader = fixture.cluster.findBroker(leaderId).orElseThrow();
+    // Without a connection to its own address, it cannot rule out a duplicate, and does not join.
+    String hostName = leader.getMachine().getHostName();
+    fixture.simulator.getNetwork().blockLink(hostName, hostName);
+    leader.getMachine().cutPower();
+    leader.wipeDisk();
+    leader.startIfStopped();
+
+    fixture.appendRecords(1);
+
+    assertThat(leader.isReady()).isFalse();
+    assertThat(fixture.listSegments())
+        .noneMatch(segment -> fixture.listReplicas(segment).getFirst().equals(leader));
   }
 
   private static ClusterFixture startCluster(String scrubInterval) {
