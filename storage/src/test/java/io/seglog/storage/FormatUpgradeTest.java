@@ -81,9 +81,7 @@ final class FormatUpgradeTest {
   private void killAndRenamePackFiles() throws IOException {
     fixture.machine.killProcess();
     assertThat(fixture.listFiles(".pack")).isNotEmpty();
-    for (String path : fixture.listFiles(".pack")) {
-      fixture.disk.renameFile(path, path.replaceFirst("(-[0-9]{12}){2}", ""));
-    }
+    fixture.renamePackFilesToVersion1();
   }
 
   private void assertEveryBatchIsFound(long recordCount) {

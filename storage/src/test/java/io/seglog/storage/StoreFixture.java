@@ -17,6 +17,7 @@ import io.seglog.runtime.simulated.SimulatedMachine;
 import io.seglog.runtime.simulated.SimulatedProcess;
 import io.seglog.runtime.simulated.Simulator;
 import java.io.ByteArrayOutputStream;
+import java.io.IOException;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
@@ -174,6 +175,14 @@ final class StoreFixture {
 
   List<String> listFiles(String extension) {
     return disk.listFiles().stream().filter(path -> path.endsWith(extension)).toList();
+  }
+
+  /** Gives each pack file a name of format version 1, which takes it out of log order. */
+  void renamePackFilesToVersion1() throws IOException {
+    for (String path : listFiles(".pack")) {
+      disk.renameFile(path, path.replaceFirst("(-[0-9]{12}){2}", ""));
+    }
+    disk.syncDirectory("segments-0");
   }
 
   long getMetric(String name) {

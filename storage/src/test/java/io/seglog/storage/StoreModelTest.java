@@ -6,6 +6,7 @@ import io.netty.buffer.ByteBufUtil;
 import io.seglog.protocol.Result;
 import io.seglog.protocol.SegmentId;
 import io.seglog.protocol.message.ErrorCode;
+import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -77,7 +78,23 @@ final class StoreModelTest {
 
   @ParameterizedTest(name = "seed={0}")
   @MethodSource("generateSeeds")
-  void recoversPrefixThatIncludesAllDurableWrites(long seed) {
+  void recoversPrefixThatIncludesAllDurableWrites(long seed) throws IOException {
+    runModel(seed, () -> {});
+  }
+
+  @ParameterizedTest(name = "seed={0}")
+  @MethodSource("generateSeeds")
+  void recoversPackFilesThatAreOutOfLogOrder(long seed) throws IOException {
+    runModel(
+        seed,
+        () -> {
+          restartStore();
+          fixture.machine.cutPower();
+          fixture.renamePackFilesToVersion1();
+        });
+  }
+
+  private void runModel(long seed, DiskWorker.Task afterOperations) throws IOException {
     fixture = new StoreFixture(seed);
     random = fixture.simulator.getRandom();
     history.add(Map.of());
@@ -87,6 +104,7 @@ final class StoreModelTest {
       for (int step = 0; step < 300 && fixture.machine.isProcessRunning(); step++) {
         performOperation();
       }
+      afterOperations.run();
     }
     restartStore();
     checkBitFlip();

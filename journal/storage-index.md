@@ -1,0 +1,73 @@
+# The store's index, the cleaner and cold reads
+
+## Problem
+
+Memory held one extent for each segment in each data file. With 3,600 active replicas that is 3.8 GB of heap per TB, so past about 11 GB
+the cleaner had to rewrite every byte to merge extents, and appends waited for it. A pass allocated several objects per chunk and a new
+64 MiB buffer, and ran without pause. At 500,000 records/s it raised p99 to between 100 and 430 ms.
+
+## Options
+
+| Option | Estimated heap per TB | Why not |
+|---|---|---|
+| Keep merging extents, with a faster cleaner | 70 MB | Almost every extent of a 64 MiB file is below 1 MiB, so each byte is written three times or more |
+| Files of 1 GiB | 230 MB | Space is reclaimed in large units, and recovery and the cleaner buffer a file |
+| One merged index for many log files | Small | Cleaning must read in file order, so it needs the per-file indexes too |
+| A bitmap of log files for each replica | 13 MB | It grows with the files that were ever written, not with those that exist |
+| **Pack files keep the log's order** | 20 to 35 MB | Chosen. Only this one was built. |
+
+A pack file now replaces consecutive files and is named after their interval (5d5e86e). A replica remembers only intervals of log file
+numbers, which stay valid when the cleaner moves its batches. A read bisects the index files of an interval. Recovery no longer chooses
+among copies of each extent: it ignores the files that a pack file covers.
+
+The store no longer knows which files a delete affects. It spreads the deleted bytes over the candidates, and counts a file exactly by
+reading its index when that estimate reaches half of it. Only an exact count reclaims a file.
+
+With 19,340 files of 128 KiB, as many as 1.3 TB has at the default size, the file list took 2.6 MB and 66,000 spans took 3.7 MB. A store of
+that size in bytes was not run. Its restart would read 144 KB of each index, at an estimated 10 s per TB.
+
+What it costs: the extents of a slow segment are no longer merged beyond one file's worth, and a timestamp search in one can scan 4 MiB that
+are spread over hundreds of files.
+
+## The cleaner
+
+It now reuses its buffer, allocates no object per source chunk, and has one request of at most 512 KiB in flight. `main` with
+`segment.ms=3600000`, so that slow segments pin every file; six brokers of 2 cores, one run each:
+
+| Records/s | Acknowledgement p99 |
+|---|---|
+| 400,000 for 40 s | 23.8 ms |
+| 500,000 | 19 to 37 ms per second for 14 s, with 0.2 cores of cleaning. Then, with about 30 GB in use, commits slowed to over 32 ms and p99 rose to seconds, as on the hosts that limit new blocks. |
+| 50,000 with unlimited retention, with and without sorting | 6.7 and 7.9 ms. The second run had more steal time. |
+
+At 500,000 the cleaner freed space more slowly than appends took it. It now starts at 75% garbage instead of 80%, and does not idle for such files.
+
+## Cold reads
+
+The device serves about 45,000 requests/s, or 3 GB/s. An unsorted log has a chunk of 0.6 to 7 KB per segment and frame, so only sorting
+brings one topic near the bandwidth. Sorting now starts after 15 s instead of 30 s, and keeps up with 80 MiB/s of appends instead of 32.
+
+| Attempt | Result |
+|---|---|
+| Start scattered reads together with `madvise` on a temporary mapping | Failed. Reading all topics fell from 688 MB/s to under 56, because 48 threads contended for the address space lock. |
+| `posix_fadvise` instead, and load the next 3 log files with a busy one (851db4c) | 619 MB/s for all topics, and 113 instead of 97 for the hottest |
+| Skip the hint for a file that was just loaded | 728 and 148 MB/s |
+| Put the small segments of a pack file together, read 256 KiB around them once the file is busy, and pause sorting during a catch-up (39acc28) | `seglog bench --catch-up` on `main` without load: from 249 to 525 MB/s on 3 brokers, and from 351 to 742 on 6 |
+| Idle after reads from 3 ms of commit time instead of 4 (same commit) | Append p99 at 250,000 records/s beside the catch-up fell from 27.0 to 17.5 ms. The first run had more steal time. |
+
+All are single runs. `few-topics` caught up at 1,878 MB/s on 3 brokers once it was sorted. A reader of all topics uses a third of each file
+that a broker loads, because it reads each range from one of three replicas.
+
+## Bugs
+
+- The cleaner skipped a duplicate batch of a version 1 pack file, and then treated its neighbors as adjacent in memory. A fixture written by
+  version 1 found it before the commit.
+- A version 1 pack file is out of log order. A span that crossed one misled the bisection, so intact segments read as damaged after an
+  upgrade. A review found it on real brokers; the fixture had no appends after the upgrade. A second case, between two replayed files,
+  remained after the first fix. A read now scans the whole span before it reports damage, and the model test also runs with such files.
+
+## Stores that do not open
+
+Each frame now says how many earlier frames had no events, so a store survives any run of unreadable frames that loses none. With both catalogs
+or both copies of an event unreadable it still refuses, and prints the command that sets the directory aside. Doing that automatically was
+rejected: a defect that hit every broker would make all of them discard their data.
