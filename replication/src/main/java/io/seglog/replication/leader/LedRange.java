@@ -11,7 +11,6 @@ import io.seglog.protocol.SegmentId;
 import io.seglog.protocol.message.ErrorCode;
 import io.seglog.protocol.message.Failure;
 import io.seglog.protocol.message.RangeState;
-import io.seglog.protocol.message.Route;
 import io.seglog.protocol.message.SealAndOpen;
 import io.seglog.replication.AppendListener;
 import io.seglog.replication.LeaderRange;
@@ -21,7 +20,6 @@ import io.seglog.replication.peer.Routes;
 import io.seglog.replication.producer.ProducerTable;
 import io.seglog.replication.recovery.SegmentEnd;
 import io.seglog.storage.StoredSegment;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
@@ -35,9 +33,7 @@ import org.jspecify.annotations.Nullable;
  * has therefore never been written, so the instance may open it, also if the reply to its proposal
  * was lost.
  */
-final class LedRange implements LeaderRange {
-  private static final int RETAINED_SEGMENT_COUNT = 4;
-
+final class LedRange extends RangeView {
   enum Phase {
     /** Reading the range from its shard, or recovering its active segment. */
     ACQUIRING,
@@ -52,21 +48,9 @@ final class LedRange implements LeaderRange {
   }
 
   private final LeaderContext context;
-  private final RangeId rangeId;
   private final WaitQueue queue;
   private final RangeActivity activity = new RangeActivity();
-  private final List<Listener> listeners = new ArrayList<>(0);
-  private final List<StoredSegment> sealedSegments = new ArrayList<>(0);
   private Phase phase = Phase.ACQUIRING;
-
-  /** The newest state in which this broker leads or recovers the range, without producer state. */
-  private RangeState state = RangeState.getDefaultInstance();
-
-  private Route route = Route.getDefaultInstance();
-
-  // Copies, because each acknowledgement and push needs them, and the originals miss the cache.
-  private int routeEpoch;
-  private long startOffset;
 
   private @Nullable RangeAcquisition acquisition;
   private @Nullable ActiveSegment segment;
@@ -78,8 +62,6 @@ final class LedRange implements LeaderRange {
   private @Nullable Failure refusal;
 
   private @Nullable RollTarget rollTarget;
-  private long retentionStartOffset;
-  private long commitOffset;
   private long committedBytes;
   private int lastUseSeconds;
   private int lastReadSeconds;
@@ -87,40 +69,10 @@ final class LedRange implements LeaderRange {
   private boolean rollPending;
 
   LedRange(LeaderContext context, RangeId rangeId) {
+    super(rangeId);
     this.context = context;
-    this.rangeId = rangeId;
     queue = new WaitQueue(context);
     acquisition = new RangeAcquisition(context, this, rangeId);
-  }
-
-  @Override
-  public RangeId getRangeId() {
-    return rangeId;
-  }
-
-  @Override
-  public String getTopicName() {
-    return state.getTopicName();
-  }
-
-  @Override
-  public int getEpoch() {
-    return routeEpoch;
-  }
-
-  @Override
-  public Route getRoute() {
-    return route;
-  }
-
-  @Override
-  public long getStartOffset() {
-    return startOffset;
-  }
-
-  @Override
-  public long getCommitOffset() {
-    return commitOffset;
   }
 
   @Override
@@ -132,7 +84,7 @@ final class LedRange implements LeaderRange {
     requireNonNull(segment)
         .confirmLeadership(confirmed -> {
           if (confirmed) {
-            callback.accept(Result.ofValue(commitOffset));
+            callback.accept(Result.ofValue(getCommitOffset()));
           } else {
             confirmWithShard(callback);
           }
@@ -144,18 +96,12 @@ final class LedRange implements LeaderRange {
     if (segment != null && offset >= segment.getStored().getBaseOffset()) {
       return segment.getStored();
     }
-    for (StoredSegment sealed : sealedSegments) {
-      long endOffset = Math.min(sealed.getEndOffset(), sealed.getSealedEndOffset());
-      if (offset >= sealed.getBaseOffset() && offset < endOffset && !sealed.isDeleted()) {
-        return sealed;
-      }
-    }
-    return null;
+    return findSealedSegment(offset);
   }
 
   @Override
   public void addListener(Listener listener) {
-    listeners.add(listener);
+    super.addListener(listener);
     if (phase == Phase.ENDED) {
       context.peers().getEventLoop().execute(this::reportLeadershipEnd);
     }
@@ -163,7 +109,7 @@ final class LedRange implements LeaderRange {
 
   @Override
   public void removeListener(Listener listener) {
-    listeners.remove(listener);
+    super.removeListener(listener);
     lastUseSeconds = context.getSeconds();
   }
 
@@ -183,21 +129,21 @@ final class LedRange implements LeaderRange {
   boolean hasSegment(int epoch) {
     return acquisition != null
         ? acquisition.isRecovering(epoch)
-        : state.hasActiveSegment() && state.getEpoch() == epoch;
+        : getState().hasActiveSegment() && getState().getEpoch() == epoch;
   }
 
   boolean isAtSegmentLimit() {
-    return context.admission().isAtSegmentLimit(state);
+    return context.admission().isAtSegmentLimit(getState());
   }
 
   long getMaxSegmentAgeNanos() {
     long minAgeMillis = isAtSegmentLimit() ? TopicConfigs.DEFAULT_CONFIG.getSegmentMillis() : 0;
     return TimeUnit.MILLISECONDS.toNanos(
-        Math.max(minAgeMillis, state.getConfig().getSegmentMillis()));
+        Math.max(minAgeMillis, getState().getConfig().getSegmentMillis()));
   }
 
   int getUnusedSeconds() {
-    return listeners.isEmpty() ? context.getSeconds() - lastUseSeconds : 0;
+    return hasListeners() ? 0 : context.getSeconds() - lastUseSeconds;
   }
 
   int getSecondsSinceShardRead() {
@@ -205,7 +151,7 @@ final class LedRange implements LeaderRange {
   }
 
   RangeLoad getLoad() {
-    return new RangeLoad(rangeId, route, activity.getBytesPerSecond());
+    return new RangeLoad(getRangeId(), getRoute(), activity.getBytesPerSecond());
   }
 
   void sampleActivity(long elapsedNanos) {
@@ -256,18 +202,14 @@ final class LedRange implements LeaderRange {
       queue.failAll(
           Failures.create(
               ErrorCode.RANGE_UNAVAILABLE,
-              "rangeId=%s is still in phase=%s".formatted(rangeId, phase)));
+              "rangeId=%s is still in phase=%s".formatted(getRangeId(), phase)));
     }
     return (acquisition != null && acquisition.checkDeferral()) || !queue.isEmpty();
   }
 
   void onCommit(long newCommitOffset, int sizeBytes) {
-    commitOffset = newCommitOffset;
     committedBytes += sizeBytes;
-    // Backwards, so that a listener may remove itself.
-    for (int i = listeners.size() - 1; i >= 0; i--) {
-      listeners.get(i).onCommit();
-    }
+    publishCommitOffset(newCommitOffset);
   }
 
   void onAllCommitted() {
@@ -313,10 +255,10 @@ final class LedRange implements LeaderRange {
       return false;
     }
     rollPending = true;
-    int epoch = state.getEpoch();
+    int epoch = getState().getEpoch();
     refreshState(result -> {
       rollPending = false;
-      if (result.isFailure() || state.getEpoch() != epoch) {
+      if (result.isFailure() || getState().getEpoch() != epoch) {
         return;
       }
       if (phase == Phase.WRITING) {
@@ -341,22 +283,13 @@ final class LedRange implements LeaderRange {
     context
         .shard()
         .getRange(
-            rangeId,
+            getRangeId(),
             result -> {
               if (phase == Phase.IDLE || isCommitting()) {
                 applyRefresh(result);
               }
               callback.accept(result);
             });
-  }
-
-  /** Retention removes only sealed segments, so no later state has a lower start offset. */
-  void applyRetention(long newStartOffset) {
-    retentionStartOffset = Math.max(retentionStartOffset, newStartOffset);
-    // A deposed leader may be behind, and must not report a start above its commit offset.
-    startOffset =
-        Math.max(
-            state.getStartOffset(), Math.min(retentionStartOffset, state.getSealedEndOffset()));
   }
 
   void proposeRecoveredEnd(RangeState recoveredState, SegmentEnd end) {
@@ -371,13 +304,13 @@ final class LedRange implements LeaderRange {
    */
   void adoptState(RangeState newState, @Nullable ProducerTable producers) {
     retainSealedSegment();
-    context.followers().releaseOlderSegment(rangeId, newState.getEpoch());
+    context.followers().releaseOlderSegment(getRangeId(), newState.getEpoch());
     boolean local =
         newState.hasActiveSegment()
             ? newState.getActiveSegment().getReplicas(0).equals(context.getLoop().identity())
             : context.peers().isLocalBroker(newState.getLeaderId());
     if (!local) {
-      RangeAcquisition.requestRecoveryIfSuspected(context, rangeId, newState);
+      RangeAcquisition.requestRecoveryIfSuspected(context, getRangeId(), newState);
       endLeadership(Routes.createRedirect(Routes.createRoute(newState)));
       return;
     }
@@ -390,7 +323,7 @@ final class LedRange implements LeaderRange {
     } else {
       enterPhase(Phase.IDLE);
     }
-    if (newState.getSealedEndOffset() != commitOffset) {
+    if (newState.getSealedEndOffset() != getCommitOffset()) {
       onCommit(newState.getSealedEndOffset(), 0);
     }
     queue.completeLoads(Result.ofValue(this));
@@ -408,7 +341,7 @@ final class LedRange implements LeaderRange {
     leading = false;
     context.table().removeRange(this);
     if (!Failures.isRetryable(cause)) {
-      context.followers().releaseOlderSegment(rangeId, Integer.MAX_VALUE);
+      context.followers().releaseOlderSegment(getRangeId(), Integer.MAX_VALUE);
     }
     refuseRequests(cause);
     reportLeadershipEnd();
@@ -421,7 +354,7 @@ final class LedRange implements LeaderRange {
   private void enterPhase(Phase newPhase) {
     if (acquisition != null) {
       acquisition = null;
-      context.recoveries().clearBlockage(rangeId);
+      context.recoveries().clearBlockage(getRangeId());
     }
     context.table().addIdleRanges((newPhase == Phase.IDLE ? 1 : 0) - (phase == Phase.IDLE ? 1 : 0));
     phase = newPhase;
@@ -429,10 +362,7 @@ final class LedRange implements LeaderRange {
   }
 
   private void setState(RangeState newState) {
-    state = newState.toBuilder().clearProducerState().build();
-    route = Routes.createRoute(newState);
-    routeEpoch = route.getEpoch();
-    applyRetention(retentionStartOffset);
+    publishState(newState);
     lastReadSeconds = context.getSeconds();
   }
 
@@ -461,9 +391,9 @@ final class LedRange implements LeaderRange {
 
   private void openSegment(RangeState newState, @Nullable ProducerTable producers) {
     List<FollowerLink> links =
-        context.pipeline().connectFollowers(rangeId, newState.getActiveSegment());
+        context.pipeline().connectFollowers(getRangeId(), newState.getActiveSegment());
     if (!links.isEmpty()
-        && context.followers().checkOpenAllowed(new SegmentId(rangeId, newState.getEpoch()))) {
+        && context.followers().checkOpenAllowed(new SegmentId(getRangeId(), newState.getEpoch()))) {
       segment = new ActiveSegment(context, this, newState, producers, links);
       context.counters().openedSegments.increment();
       enterPhase(Phase.WRITING);
@@ -474,7 +404,7 @@ final class LedRange implements LeaderRange {
   }
 
   private void proposeEnd(SegmentEnd end) {
-    new SealProposal(context, this, state.getActiveSegment(), segment, end).submitCommand();
+    new SealProposal(context, this, getState().getActiveSegment(), segment, end).submitCommand();
   }
 
   /**
@@ -484,12 +414,12 @@ final class LedRange implements LeaderRange {
   SealAndOpen.Builder planNextState(boolean sealsRecords) {
     boolean busy =
         sealsRecords && activity.getIdleNanos(committedBytes) <= getMaxSegmentAgeNanos() / 2;
-    boolean sealsEmptySegment = state.hasActiveSegment() && !sealsRecords;
+    boolean sealsEmptySegment = getState().hasActiveSegment() && !sealsRecords;
     return context
         .planner()
         .planSuccessor(busy || queue.hasAppends(), sealsEmptySegment, committedBytes, rollTarget)
-        .setRange(rangeId.toKey())
-        .setExpectedEpoch(state.getEpoch());
+        .setRange(getRangeId().toKey())
+        .setExpectedEpoch(getState().getEpoch());
   }
 
   /** Opens a segment for an idle range, or hands the range over. */
@@ -523,7 +453,7 @@ final class LedRange implements LeaderRange {
 
   private void applyRefresh(Result<RangeState> result) {
     boolean deleted = result.isFailure() && !Failures.isRetryable(result.getFailure());
-    boolean superseded = result.isSuccess() && result.getValue().getEpoch() > state.getEpoch();
+    boolean superseded = result.isSuccess() && result.getValue().getEpoch() > getState().getEpoch();
     if (isCommitting() && (deleted || superseded)) {
       // The proposal cannot apply, and its result names the end that did.
       sealSegment();
@@ -532,11 +462,11 @@ final class LedRange implements LeaderRange {
     } else if (superseded) {
       adoptState(result.getValue(), /* producers= */ null);
     } else if (result.isSuccess()
-        && result.getValue().getEpoch() == state.getEpoch()
-        && result.getValue().getStartOffset() >= state.getStartOffset()) {
+        && result.getValue().getEpoch() == getState().getEpoch()
+        && result.getValue().getStartOffset() >= getState().getStartOffset()) {
       setState(result.getValue());
       if (segment != null) {
-        segment.applyLimits(state);
+        segment.applyLimits(getState());
       }
     }
   }
@@ -548,8 +478,8 @@ final class LedRange implements LeaderRange {
             current -> {
               if (phase == Phase.ENDED) {
                 callback.accept(Result.ofFailure(requireNonNull(refusal)));
-              } else if (current.getEpoch() <= state.getEpoch()) {
-                callback.accept(Result.ofValue(commitOffset));
+              } else if (current.getEpoch() <= getState().getEpoch()) {
+                callback.accept(Result.ofValue(getCommitOffset()));
               } else {
                 awaitNextState(Result.forwardFailure(callback, _ -> confirmCommitOffset(callback)));
               }
@@ -560,18 +490,13 @@ final class LedRange implements LeaderRange {
     segment = null;
     lastUseSeconds = context.getSeconds();
     StoredSegment stored =
-        context.getLoop().store().findSegment(new SegmentId(rangeId, state.getEpoch()));
-    if (state.hasActiveSegment() && stored != null) {
-      sealedSegments.addFirst(stored);
-      if (sealedSegments.size() > RETAINED_SEGMENT_COUNT) {
-        sealedSegments.removeLast();
-      }
+        context.getLoop().store().findSegment(new SegmentId(getRangeId(), getState().getEpoch()));
+    if (getState().hasActiveSegment() && stored != null) {
+      addSealedSegment(stored);
     }
   }
 
   private void reportLeadershipEnd() {
-    while (!listeners.isEmpty()) {
-      listeners.removeLast().onLeadershipEnd(requireNonNull(refusal));
-    }
+    publishLeadershipEnd(requireNonNull(refusal));
   }
 }
