@@ -50,7 +50,7 @@ final class CleaningPolicy {
 
     boolean tryAddFile(DataFile file) {
       boolean accepted =
-          file.checkpointed && hasRoomFor(file) && (filter.test(file) || isWorthMerging(file));
+          file.checkpointed && hasRoomFor(file) && (filter.test(file) || isMergeable(file));
       if (accepted) {
         addFile(file);
       }
@@ -69,7 +69,7 @@ final class CleaningPolicy {
      * A small file joins only if the selection has half its size, so merging copies a byte a
      * logarithmic number of times.
      */
-    private boolean isWorthMerging(DataFile file) {
+    private boolean isMergeable(DataFile file) {
       return !file.name.isLog()
           && file.usage.sizeBytes()
               <= Math.min(2 * sizeBytes, limits.fileBytes() / SMALL_PACKS_PER_FILE);

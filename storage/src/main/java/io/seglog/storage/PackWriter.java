@@ -35,9 +35,6 @@ final class PackWriter {
   private static final int READ_STEP_BYTES = 2 << 20;
   private static final int FRAMES_PER_STEP = 2;
 
-  /** The bytes of a batch that its length field does not count: the base offset and itself. */
-  private static final int BATCH_PREFIX_BYTES = Long.BYTES + Integer.BYTES;
-
   private static final class SourceExtent {
     final Extent extent;
     int sizeClass;
@@ -164,7 +161,7 @@ final class PackWriter {
     damagedSegmentNumbers.add(segmentNumber);
     batches
         .putLong(destinationIndex, -1)
-        .putInt(destinationIndex + Long.BYTES, payloadBytes - BATCH_PREFIX_BYTES);
+        .putInt(destinationIndex + Long.BYTES, payloadBytes - BatchView.PREFIX_SIZE_BYTES);
   }
 
   private boolean writeFrames() throws IOException {

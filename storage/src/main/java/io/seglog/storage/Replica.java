@@ -87,6 +87,7 @@ final class Replica {
       deferredSpanBytes += addedBytes;
     } else {
       if (openLogNumber < 0) {
+        // A recovered span can end in a pack file of format version 1, numbered after this file.
         spans.add(new Span(firstOffset, file.number()));
       }
       recordLocation(file, firstOffset, limitOffset, addedBytes, addedMaxTimestamp, maxSpanBytes);
@@ -171,15 +172,6 @@ final class Replica {
       offset = span.endOffset;
     }
     return offset;
-  }
-
-  /**
-   * Makes the next append start a span, as {@link #validateSpans} does. A recovered span must not
-   * grow across a pack file of format version 1, whose earlier offsets would mislead a bisection.
-   */
-  void closeLastSpan() {
-    updateLastSpan();
-    openLogNumber = -1;
   }
 
   void clearSpans() {

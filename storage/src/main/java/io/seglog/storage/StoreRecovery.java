@@ -61,7 +61,6 @@ final class StoreRecovery {
     replayLog(files.stream().filter(this::needsReplay).toList());
     files.forEach(file -> file.checkpointed = true);
     for (Replica replica : inventory.listReplicas()) {
-      replica.closeLastSpan();
       if (!replica.published) {
         inventory.removeReplica(replica);
       }
