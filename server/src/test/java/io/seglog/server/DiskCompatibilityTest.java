@@ -9,7 +9,10 @@ import io.seglog.client.consumer.Consumer;
 import io.seglog.client.consumer.StartPosition;
 import io.seglog.client.producer.Producer;
 import io.seglog.client.producer.ProducerRecord;
+import io.seglog.metadata.hosting.HostingSettings;
+import io.seglog.runtime.config.Settings;
 import io.seglog.server.warmup.EmbeddedCluster;
+import io.seglog.storage.StorageSettings;
 import java.io.IOException;
 import java.nio.file.FileSystem;
 import java.nio.file.FileSystems;
@@ -26,7 +29,7 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.condition.EnabledIfSystemProperty;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /**
  * Starts brokers on the data directories of each release. A fixture holds three brokers that were
@@ -37,19 +40,22 @@ import org.junit.jupiter.params.provider.ValueSource;
 class DiskCompatibilityTest {
   private static final String VERSION_PROPERTY = "seglog.fixture.version";
   private static final String TOPIC = "fixture";
+  private static final TopicRange RANGE = new TopicRange(TOPIC, 0);
+  private static final String GROUP = "fixture-group";
   private static final List<String> VALUES =
       IntStream.range(0, 25).mapToObj(index -> "record-" + index).toList();
 
   @ParameterizedTest
-  @ValueSource(strings = "0.1.0")
-  void readsAndExtendsDataOfRelease(String version, @TempDir Path directory) throws IOException {
+  @CsvSource({"0.1.0,", "0.2.0, 7"})
+  void readsAndExtendsDataOfRelease(String version, Long committedOffset, @TempDir Path directory)
+      throws IOException {
     try (FileSystem archive = FileSystems.newFileSystem(getFixturePath(version))) {
       copyDataFiles(archive.getPath("/"), directory);
     }
     try (var cluster = new EmbeddedCluster(directory);
         SeglogClient client = cluster.createClient()) {
       Consumer consumer = client.createConsumer();
-      consumer.assign(new TopicRange(TOPIC, 0), StartPosition.EARLIEST);
+      consumer.assign(RANGE, StartPosition.EARLIEST);
       List<String> values = new ArrayList<>();
       while (values.size() < VALUES.size()) {
         consumer
@@ -58,17 +64,25 @@ class DiskCompatibilityTest {
       }
 
       assertThat(values).isEqualTo(VALUES);
+      assertThat(client.getGroupAdmin().fetchOffsets(GROUP, TOPIC).join().get(RANGE))
+          .isEqualTo(committedOffset);
       assertThat(client.createProducer().send(ProducerRecord.of(TOPIC, null)).join().offset())
           .isEqualTo(VALUES.size());
+      assertThat(cluster.sumMetric("storage_damaged_segments")).isZero();
     }
   }
 
   @Test
   @EnabledIfSystemProperty(named = VERSION_PROPERTY, matches = ".+")
-  void writesFixtureOfThisRelease(@TempDir Path directory) throws IOException {
+  void writesFixtureOfThisRelease(@TempDir Path directory)
+      throws IOException, InterruptedException {
     Path fixturePath = getFixturePath(System.getProperty(VERSION_PROPERTY));
     assertThat(fixturePath).doesNotExist();
-    try (var cluster = new EmbeddedCluster(directory);
+    try (var cluster =
+            new EmbeddedCluster(
+                directory,
+                EmbeddedCluster.DEFAULT_TIMEOUT,
+                DiskCompatibilityTest::reduceFileSizes);
         SeglogClient client = cluster.createClient()) {
       client
           .getAdmin()
@@ -77,11 +91,22 @@ class DiskCompatibilityTest {
       Producer producer = client.createProducer();
       VALUES.forEach(
           value -> producer.send(ProducerRecord.of(TOPIC, value.getBytes(UTF_8))).join());
+      client.getGroupAdmin().resetOffsets(GROUP, Map.of(RANGE, 7L)).join();
+      while (cluster.sumMetric("storage_cleaner_passes") < 3) {
+        Thread.sleep(100);
+      }
     }
     Files.createDirectories(fixturePath.getParent());
     try (FileSystem archive = FileSystems.newFileSystem(fixturePath, Map.of("create", true))) {
       copyDataFiles(directory, archive.getPath("/"));
     }
+  }
+
+  /** Makes the fixture contain pack files, index files and Raft snapshots. */
+  private static Settings reduceFileSizes(Settings settings) {
+    return settings
+        .withValue(StorageSettings.FILE_BYTES, "16KiB")
+        .withValue(HostingSettings.MIN_COMPACTION_BYTES, "1KiB");
   }
 
   private static Path getFixturePath(String version) {
