@@ -71,9 +71,9 @@ the adapter probes the shard, and fails the append only if the shard does not an
 
 | Question | Decision |
 |---|---|
-| Broker list at 1,000 brokers | The plan was one short list for everyone. But librdkafka disconnects from each omitted broker, asks any broker, and names only some of its topics, so no broker knows what it uses. Only the Java client gets the short list: 10 of 1,000 brokers for one partition in the unit test. |
+| Broker list at 1,000 brokers | The plan was one short list for everyone. But librdkafka disconnects from each omitted broker, asks any broker, and names only some of its topics, so no broker knows what it uses. Only the Java client gets the short list: 10 of 1,000 brokers for one partition in the unit test. A second reading of librdkafka confirmed this. It also asks for all brokers when it connects, so a short list would not save its thread per broker. |
 | A leader that has just died | The Java client doubles its delay after each unchanged answer (100, 200, 400, 800 ms). The broker instead holds the response and repeats the lookup every 50 ms, for at most 1.5 s. Not measured alone. |
-| All topics | A timed cache would break G3. Requests share the next scan, which has a memory limit, and their responses are paced by size. Not measured at 100,000 topics. |
+| All topics | A timed cache would break G3. Requests share the next scan. At first each loop kept response objects in its share of the budget: by the estimates, 100,000 topics of 12 partitions needed 266 MB, and with six loops not even the names fitted. One scan per broker now keeps each topic encoded (96 MB by the estimates), and a response is copied in 1 MiB steps. Figures: [kafka-speed.md](kafka-speed.md). |
 
 ## Bugs and false alarms
 
@@ -83,3 +83,5 @@ the adapter probes the shard, and fails the append only if the shard does not an
 - KafkaJS delivered 12 of 500 records of a partition twice, which looked like a lost offset commit. It rejoins its group at each
   leader change and resumes from the committed offset. In an instrumented run, none of 152 fetched offsets was below an
   acknowledged commit.
+- `KafkaFuzzTest`, run once with 60,000 connections, found that Kafka's library throws while it builds the error response to a Produce
+  without records. Every such exception now closes only that connection.

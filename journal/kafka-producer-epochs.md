@@ -37,8 +37,7 @@ the log instead, only for the first batch of a higher epoch:
 
 - It compares the first record. A producer's stored records are a prefix of its queue, so if any record of the batch is stored, the first is.
 - The five retained batches are not enough. After a leader change, the Java client can get more than five later batches acknowledged while one is in
-  flight to the old leader. The search starts at the record's timestamp, which for a new record is usually past the producer's last batch, so that
-  nothing is read.
+  flight to the old leader. The search starts at the record's timestamp, which for a new record is usually past the producer's last batch.
 - An old copy can arrive during the search. The append therefore proceeds only if the producer's newest offset is still the one searched.
 
 Equal records must not fail forever. Offsets that this connection has acknowledged are skipped, and after five refusals on one connection no batch
@@ -49,6 +48,17 @@ producer id that a client takes after 32,767 epochs.
 
 `RenumberingProxy` makes both real clients renumber stored batches. With the check disabled, librdkafka's log read `first, second, third, second,
 third, fourth`, and the Java client got offsets 3 and 4 for the records at 1 and 2.
+
+## A feedback loop
+
+The first version searched at every new epoch, and paused the connection meanwhile so that pipelined batches stayed in order. We assumed that new
+epochs are rare. The promise audit's producer, with a 1 s delivery timeout and 128 partitions, then made no progress for two minutes on an
+overloaded host. It changed its epoch 3,852 times in 100 s, against 33 before: one change starts a search on every partition, and the delay caused the
+next timeout. Three changes were made together, after which it made progress after each of 11 faults:
+
+- The leader caches the greatest timestamp of each epoch above 0. A newer first record needs no search. Producers in epoch 0 pay nothing.
+- The connection keeps reading. A range runs one search per producer, and batches behind it get a retriable error.
+- A first batch that is still pending after 100 to 200 ms gets a retriable timeout, so it does not hold other partitions' responses.
 
 ## Fewer new epochs
 

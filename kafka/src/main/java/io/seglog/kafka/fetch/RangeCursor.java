@@ -81,10 +81,7 @@ final class RangeCursor implements LeaderRange.Listener {
       read.hasMore = true;
     } else if (uncachedResult != null) {
       takeUncachedResult(uncachedResult, read);
-      if (read.batches.isReadable() && read.hasMore && !reader.hasWaitingCursors()) {
-        // Overlaps the next read with the client's round trip.
-        startUncachedRead(source, read.nextOffset, read.maxBytes);
-      }
+
     } else if (read.offset != read.commitOffset
         && !uncachedReadRunning
         && !readCachedBatches(source, read, maxBytes)) {

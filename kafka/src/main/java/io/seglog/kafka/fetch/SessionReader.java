@@ -64,10 +64,6 @@ final class SessionReader {
     return true;
   }
 
-  boolean hasWaitingCursors() {
-    return !waitingCursors.isEmpty();
-  }
-
   void releaseUncachedRead() {
     uncachedReadCount--;
   }

@@ -41,6 +41,8 @@ final class PendingProduce {
   /** The appends without a result, plus one until the whole request is read. */
   private int pendingStepCount = 1;
 
+  private int sizeBytes;
+
   PendingProduce(
       AdapterContext context,
       KafkaCall<ProduceRequest> call,
@@ -65,6 +67,10 @@ final class PendingProduce {
     return appends;
   }
 
+  int getSizeBytes() {
+    return sizeBytes;
+  }
+
   boolean isComplete() {
     return pendingStepCount == 0;
   }
@@ -79,6 +85,7 @@ final class PendingProduce {
     var append = new PartitionAppend(this, topic, partitionIndex, batch);
     appends.add(append);
     pendingStepCount++;
+    sizeBytes += batch.readableBytes();
     return append;
   }
 
@@ -93,6 +100,15 @@ final class PendingProduce {
       groups[loopIndex] = group;
     }
     group.addAppend(append);
+  }
+
+  /** Allows {@link #submitGroups} to be called after the request's frame is released. */
+  void copyUnsubmittedBatches() {
+    for (PartitionAppend append : appends) {
+      if (append.getRangeId() != null) {
+        append.copyBatch(context.getEnvironment().allocator());
+      }
+    }
   }
 
   void submitGroups() {

@@ -35,6 +35,7 @@ final class ProduceResponder {
   private final ArrayDeque<PendingProduce> produces = new ArrayDeque<>();
   private final LruCache<OutcomesKey, ReportedOutcomes> outcomesByKey;
   private final long connectionNumber;
+  private long partitionCount;
   private boolean progressCheckScheduled;
 
   ProduceResponder(
@@ -65,10 +66,16 @@ final class ProduceResponder {
     var key = new OutcomesKey(connectionNumber, rangeId);
     ReportedOutcomes outcomes = outcomesByKey.findValue(key);
     if (outcomes == null) {
+      partitionCount++;
       outcomes = new ReportedOutcomes();
       outcomesByKey.putValue(key, outcomes);
     }
     return outcomes;
+  }
+
+  /** Estimates the number of partitions to which the connection has sent idempotent batches. */
+  long getPartitionCount() {
+    return partitionCount;
   }
 
   void sendCompleteResponses() {

@@ -3,11 +3,13 @@ package io.seglog.simulation.guarantees;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.seglog.groups.statemachine.TopicUuids;
 import io.seglog.protocol.message.TopicInfo;
 import io.seglog.simulation.SimulatedKafkaClient;
 import io.seglog.simulation.cluster.SimulatedBroker;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.Stream;
 import org.apache.kafka.common.compress.Compression;
 import org.apache.kafka.common.message.DeleteTopicsRequestData;
@@ -18,6 +20,7 @@ import org.apache.kafka.common.message.ProduceRequestData;
 import org.apache.kafka.common.message.ProduceRequestData.PartitionProduceData;
 import org.apache.kafka.common.message.ProduceRequestData.TopicProduceData;
 import org.apache.kafka.common.message.ProduceResponseData;
+import org.apache.kafka.common.message.ProduceResponseData.PartitionProduceResponse;
 import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.common.record.internal.MemoryRecords;
 import org.apache.kafka.common.record.internal.SimpleRecord;
@@ -91,6 +94,39 @@ class KafkaListenerTest {
     assertThat(fixture.sumCounter("kafka_duplicate_searches")).isOne();
     assertThat(produceValues(connectToLeader(), 10, 0, "value"))
         .isEqualTo(Errors.UNKNOWN_SERVER_ERROR);
+  }
+
+  /**
+   * Small requests of a connection with many partitions wait for a round, and large ones do not.
+   */
+  @Test
+  void keepsOrderOfDelayedAndImmediateRequests() {
+    TopicInfo topic =
+        fixture.requireSuccess(
+            callback -> fixture.admin.createTopic("wide", 300, Map.of(), callback));
+    int leaderId = topic.getRoutes(0).getLeaderId();
+    SimulatedKafkaClient connection =
+        openConnection(
+            fixture.cluster.findBroker(leaderId).orElseThrow(), SimulatedKafkaClient.JAVA);
+    for (int sequence = 0; sequence < 4; sequence++) {
+      var data = new TopicProduceData().setTopicId(TopicUuids.toUuid(topic.getTopicId()));
+      for (int index = 0; index < topic.getRoutesCount(); index++) {
+        if (topic.getRoutes(index).getLeaderId() == leaderId) {
+          data.partitionData()
+              .add(
+                  new PartitionProduceData()
+                      .setIndex(index)
+                      .setRecords(createBatch(0, sequence, "x".repeat(sequence == 2 ? 2000 : 1))));
+        }
+      }
+      connection.sendRequest(createProduce(data), 13);
+    }
+    for (long offset = 0; offset < 4; offset++) {
+      assertThat(awaitResults(connection))
+          .hasSizeGreaterThan(64)
+          .extracting(PartitionProduceResponse::baseOffset)
+          .containsOnly(offset);
+    }
   }
 
   @Test
@@ -181,28 +217,43 @@ class KafkaListenerTest {
 
   private void sendValues(
       SimulatedKafkaClient connection, int epoch, int sequence, String... values) {
-    MemoryRecords batch =
-        MemoryRecords.withIdempotentRecords(
-            Compression.NONE,
-            1,
-            (short) epoch,
-            sequence,
-            Stream.of(values)
-                .map(value -> new SimpleRecord(timestamp, value.getBytes(UTF_8)))
-                .toArray(SimpleRecord[]::new));
-    var request = new ProduceRequestData().setAcks((short) -1);
-    request
-        .topicData()
-        .add(
+    connection.sendRequest(
+        createProduce(
             new TopicProduceData()
                 .setName(ClusterFixture.TOPIC)
-                .setPartitionData(List.of(new PartitionProduceData().setRecords(batch))));
-    connection.sendRequest(request, 12);
+                .setPartitionData(
+                    List.of(
+                        new PartitionProduceData()
+                            .setRecords(createBatch(epoch, sequence, values))))),
+        12);
+  }
+
+  private MemoryRecords createBatch(int epoch, int sequence, String... values) {
+    return MemoryRecords.withIdempotentRecords(
+        Compression.NONE,
+        1,
+        (short) epoch,
+        sequence,
+        Stream.of(values)
+            .map(value -> new SimpleRecord(timestamp, value.getBytes(UTF_8)))
+            .toArray(SimpleRecord[]::new));
+  }
+
+  private static ProduceRequestData createProduce(TopicProduceData topic) {
+    var request = new ProduceRequestData().setAcks((short) -1);
+    request.topicData().add(topic);
+    return request;
   }
 
   private static Errors awaitError(SimulatedKafkaClient connection) {
-    var response = (ProduceResponseData) connection.awaitResponse().orElseThrow();
-    return Errors.forCode(
-        response.responses().iterator().next().partitionResponses().getFirst().errorCode());
+    return Errors.forCode(awaitResults(connection).getFirst().errorCode());
+  }
+
+  private static List<PartitionProduceResponse> awaitResults(SimulatedKafkaClient connection) {
+    return ((ProduceResponseData) connection.awaitResponse().orElseThrow())
+        .responses()
+        .iterator()
+        .next()
+        .partitionResponses();
   }
 }
