@@ -142,3 +142,56 @@ half-closed socket is read to its end although reading is paused.
 `bin/test` ran twice on two cores that other work shared, in 29 and 23 minutes (38 and 33 CPU minutes). Two failures depended on speed. Nine
 restarted brokers needed 90 s to start at a host load above 100, so appends of `CrashRecoveryTest` timed out; it passed in the second run, and on
 two unshared cores in 112 s. `OperatorCommandsTest` reported the intended exit of a decommissioned broker as a crash if that came first.
+
+## Fourth review: everything since 0.1.0, and the upgrade
+
+A fourth model read the whole difference in shipped code since 0.1.0, and all of `storage`. It did not read the changes to `loadgen`,
+`benchmarks`, `simulation` and `system-tests`.
+
+| Defect | Evidence before the fix | Fix and test |
+|---|---|---|
+| **An upgrade after a crash marked intact active segments as damaged, on all three replicas.** A pack file of version 1 is numbered after log files that hold later batches. The replay extended a span from that file back into an older log, so the span covered no file. | Three real brokers: 31 damage reports on each, and a range stayed unavailable. The version 1 fixture passed, and the simulator writes only the current format. | A replay starts new spans. The store's author then found a pack file between two replayed logs, so a read now scans its whole span before it reports damage. `FormatUpgradeTest`. |
+| The warm-up deleted any directory named `warm-up` in `data.dir`, before the check that refuses a foreign directory. | Reading. | A name of Seglog's own. `WarmUpTest`. |
+| A new broker that was killed in its warm-up refused to start with `warmup=false`, because its directory was not empty. | Reading. | The leftover is ignored. `WarmUpTest`. |
+| The warm-up's brokers had the ids 0 to 2 and the cluster id `seglog`, and kept probing the port of the one that it stops. A real broker of that cluster id on that port would have accepted their gossip. | Reading. | A random cluster id. No dedicated test. |
+
+Suspected, and found correct:
+
+| Suspicion | Why it is safe |
+|---|---|
+| A handler retains a frame that lies in the receive buffer, or indexes it from 0. | Each use of `retain` or index 0 is on a copy or a slice. One comment still allowed retaining, and was corrected. |
+| An eager flush or a push inside `onCommit` re-enters its caller. | Writability and close events are deferred, and a listener removes only itself. |
+| A relay makes a lookup stale. | The lookup passes through the relay's coalescer, which joins only requests that are sent later. |
+| A snapshot that finishes late replaces a newer one. | Compaction and sending both compare its index again. |
+| A recycled log file is read from stale cached pages. | Linux's `__iomap_dio_rw` invalidates the pages of a direct write, or falls back to a buffered write. With `O_DSYNC` it uses FUA or a cache flush. Buffered reads start only once a file is complete. |
+
+### Upgrades on real processes
+
+The brokers had 4 MiB data files, so that 15 to 24 pack files of version 1 existed. All clients were those of 0.1.0. Each run had verified
+load at 1,500 records/s with topic churn, one slow producer from start to end, and a group that read 7,000 of 20,000 records before the
+upgrade and the others after it.
+
+| Run | Result |
+|---|---|
+| 3 brokers, SIGKILL of all after the load, before the fix | The slow producer timed out, and its range stayed unavailable. |
+| The same, after the fix | No failure. The slow topic and the group's records were exact. |
+| 3 brokers, rolling, native client | 177,511 records, no failure or violation. The longest stall was 385 ms. |
+| 6 brokers, rolling, Kafka client | 275,033 records, no failure or violation. The longest stall was 1.7 s, on a busy host. |
+
+The lesson: a format migration needs a fixture with the state that a running system has, above all slow active segments, and a real
+upgrade before the release.
+
+### Structure
+
+`RangeView` now holds the read side of `LedRange`. The clone detector's 107 new pairs were fields, constructors and options. A count of
+references found no dead member outside the client's public API.
+
+Two changed system tests were read again. `OperatorCommandsTest` accepts the intended exit of a decommissioned broker, still requires
+health and three copies, and now repeats the decommission. `KafkaProtocolTest` creates three large topics instead of one, because a
+partition takes a quarter of the memory; its assertions are unchanged.
+
+| Remaining gap | Effect |
+|---|---|
+| `has_members` and `coordinator_id` were added to commands of version 1, and a member of 0.1.0 ignores them. | After an upgrade, replicas can differ in these two values until the group's next session and commit. A reset may then be accepted as early as in 0.1.0. Offsets do not differ. |
+| The upgrade reads all data before the broker listens. | With large disks it outlasts `repair.grace.period`. Not measured. |
+| No committed test runs two releases together. | The upgrade runs above were made with a temporary script. |
