@@ -21,13 +21,17 @@ import java.util.stream.Stream;
 
 /** Chooses the rolls that answer one {@link MoveLoadRequest}, hottest range first. */
 final class MovePlanner {
-  /**
-   * A range must add this share to the rate moved so far, which ends a plan before the cold tail.
-   */
-  private static final double MIN_SHARE_OF_MOVED_RATE = 1.0 / 128;
+  private static final int MAX_MOVE_COUNT = 128;
 
-  /** Each roll costs a starved broker CPU time, so it moves only a few ranges per request. */
-  private static final double STARVED_MIN_SHARE = 1.0 / 8;
+  /** Each roll costs a starved broker CPU time. */
+  private static final int MAX_STARVED_MOVE_COUNT = 4;
+
+  /** A plan ends before the long tail of ranges that are this much colder than its first. */
+  private static final int MAX_RATE_RATIO = 6;
+
+  // A range below both limits is not worth a roll.
+  private static final long COLD_BYTES_PER_SECOND = 256;
+  private static final int COLD_RANGES_PER_REQUEST = 100;
 
   /** A range that nearly equals the difference of two loads would only swap them. */
   private static final double MAX_SHARE_OF_DIFFERENCE = 0.8;
@@ -66,13 +70,17 @@ final class MovePlanner {
     var moves = new ArrayList<Move>();
     long requestedRate = Math.abs(request.getChangeBytesPerSecond());
     long movedRate = 0;
-    double minShare = request.getRequesterStarved() ? STARVED_MIN_SHARE : MIN_SHARE_OF_MOVED_RATE;
+    int maxMoveCount = request.getRequesterStarved() ? MAX_STARVED_MOVE_COUNT : MAX_MOVE_COUNT;
+    long minRate =
+        request.getRequesterStarved()
+            ? 0
+            : Math.min(COLD_BYTES_PER_SECOND, requestedRate / COLD_RANGES_PER_REQUEST);
     for (RangeLoad range :
         ranges.stream()
             .sorted(Comparator.comparingLong(RangeLoad::bytesPerSecond).reversed())
             .toList()) {
       long rate = range.bytesPerSecond();
-      if ((double) rate < minShare * (double) movedRate) {
+      if (rate < minRate || moves.size() == maxMoveCount) {
         break;
       }
       // A range of twice the remaining rate would leave the requester no closer to its goal.
@@ -82,6 +90,7 @@ final class MovePlanner {
         recentMoves.addMove(
             substitution.get().sourceId(), substitution.get().destinationId(), rate);
         movedRate += rate;
+        minRate = Math.max(minRate, rate / MAX_RATE_RATIO);
         moves.add(new Move(range.rangeId(), createTarget(range.route(), substitution.get()), rate));
       }
     }
