@@ -54,9 +54,11 @@ final class Disseminator {
     urgentRound.requestRun();
   }
 
-  void spreadShard(ShardInfo shard) {
+  void spreadShard(ShardInfo shard, boolean urgent) {
     shards.addRumor(shard.getShardId(), shard);
-    urgentRound.requestRun();
+    if (urgent) {
+      urgentRound.requestRun();
+    }
   }
 
   void spreadSuspicion(MemberSuspicion suspicion) {

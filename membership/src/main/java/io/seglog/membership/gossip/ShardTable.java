@@ -21,6 +21,10 @@ final class ShardTable implements ShardMap {
   private static final Comparator<ShardInfo> VERSION_ORDER =
       Comparator.comparingLong(ShardInfo::getTerm).thenComparingLong(ShardInfo::getRevision);
 
+  interface ShardSpreader {
+    void spreadShard(ShardInfo shard, boolean urgent);
+  }
+
   /** {@code completeShards} is empty unless the intervals cover every hash. */
   private record Index(
       NavigableMap<Integer, ShardInfo> shardsByFirstHash, List<ShardInfo> completeShards) {}
@@ -30,10 +34,10 @@ final class ShardTable implements ShardMap {
   private final LongAdder changeCount = new LongAdder();
   private final VersionedCache<Index> index =
       new VersionedCache<>(changeCount::sum, this::buildIndex);
-  private final Consumer<ShardInfo> disseminator;
+  private final ShardSpreader disseminator;
   private long checksum;
 
-  ShardTable(Consumer<ShardInfo> disseminator) {
+  ShardTable(ShardSpreader disseminator) {
     this.disseminator = disseminator;
   }
 
@@ -61,8 +65,12 @@ final class ShardTable implements ShardMap {
 
   @Override
   public void mergeShard(ShardInfo shard) {
+    ShardInfo previous = findShard(shard.getShardId());
     if (storeShard(shard)) {
-      disseminator.accept(shard);
+      // Nobody waits for a change of voters, and replacing a rack causes dozens of them.
+      disseminator.spreadShard(
+          shard,
+          previous == null || previous.getTerm() != shard.getTerm() || !previous.hasLeaderId());
     }
   }
 

@@ -41,7 +41,11 @@ final class RepairPlanner {
   private static final int ORDERS_PER_BATCH = 16;
 
   /** Each order costs this leader about six operations, on a thread that may also serve appends. */
-  private static final long ORDER_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(5);
+  private static final long MIN_ORDER_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(5);
+
+  // In a large cluster, copies share few connections, requests and fsyncs, so each costs far more.
+  private static final long ORDER_INTERVAL_NANOS_PER_BROKER = TimeUnit.MICROSECONDS.toNanos(100);
+  private static final long MAX_ORDER_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(25);
 
   /** Segments share destinations by bucket, which bounds the connections that a repair opens. */
   private static final int NAME_HASH_BUCKET_SHIFT = 22;
@@ -106,8 +110,16 @@ final class RepairPlanner {
           context
               .getEventLoop()
               .schedule(
-                  Math.max(PAGE_INTERVAL_NANOS, sentCount * ORDER_INTERVAL_NANOS), this::runStep);
+                  Math.max(PAGE_INTERVAL_NANOS, sentCount * computeOrderIntervalNanos()),
+                  this::runStep);
     }
+  }
+
+  private long computeOrderIntervalNanos() {
+    return Math.clamp(
+        context.membership().listMembers().size() * ORDER_INTERVAL_NANOS_PER_BROKER,
+        MIN_ORDER_INTERVAL_NANOS,
+        MAX_ORDER_INTERVAL_NANOS);
   }
 
   /** Returns the broker with the most unsent orders, if they are at least {@code minCount}. */

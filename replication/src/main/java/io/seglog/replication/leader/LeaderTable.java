@@ -135,7 +135,6 @@ public final class LeaderTable implements RangeLeaders {
     return rangesById.values().stream()
         .filter(range -> range.getPhase() == LedRange.Phase.WRITING)
         .map(LedRange::getLoad)
-        .filter(load -> load.bytesPerSecond() > 0)
         .toList();
   }
 

@@ -39,7 +39,11 @@ final class LoadMover {
     broker.<List<RangeLoad>>queryDataLoops(
         (loop, done) -> done.accept(loop.replication().listRangeLoads()),
         rangesByLoop -> {
-          List<RangeLoad> ranges = rangesByLoop.stream().flatMap(List::stream).toList();
+          List<RangeLoad> ranges =
+              rangesByLoop.stream()
+                  .flatMap(List::stream)
+                  .filter(range -> range.bytesPerSecond() > 0)
+                  .toList();
           RecentMoves recentMoves =
               recentMovesByRole.computeIfAbsent(
                   request.getRole(),

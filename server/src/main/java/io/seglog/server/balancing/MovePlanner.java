@@ -34,7 +34,7 @@ final class MovePlanner {
   private static final int COLD_RANGES_PER_REQUEST = 100;
 
   /** A range that nearly equals the difference of two loads would only swap them. */
-  private static final double MAX_SHARE_OF_DIFFERENCE = 0.8;
+  private static final double MAX_SHARE_OF_DIFFERENCE = 0.65;
 
   record Move(RangeId rangeId, RollTarget target, long bytesPerSecond) {}
 
@@ -85,10 +85,16 @@ final class MovePlanner {
       }
       // A range of twice the remaining rate would leave the requester no closer to its goal.
       Optional<Substitution> substitution =
-          rate < 2 * (requestedRate - movedRate) ? selectSubstitution(range) : Optional.empty();
+          rate < 2 * (requestedRate - movedRate)
+                  && (request.getRequesterStarved() || !recentMoves.containsRange(range.rangeId()))
+              ? selectSubstitution(range)
+              : Optional.empty();
       if (substitution.isPresent()) {
         recentMoves.addMove(
-            substitution.get().sourceId(), substitution.get().destinationId(), rate);
+            range.rangeId(),
+            substitution.get().sourceId(),
+            substitution.get().destinationId(),
+            rate);
         movedRate += rate;
         minRate = Math.max(minRate, rate / MAX_RATE_RATIO);
         moves.add(new Move(range.rangeId(), createTarget(range.route(), substitution.get()), rate));
