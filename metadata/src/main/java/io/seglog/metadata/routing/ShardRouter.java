@@ -39,13 +39,14 @@ public final class ShardRouter implements MetadataService {
   private final LookupCoalescer lookups;
   private final RelaySelector relaySelector;
   private final LongAdder relayedCount;
-  private final ProbeLimiter probeLimiter = new ProbeLimiter();
+  private final ProbeLimiter probeLimiter;
   private final Map<Integer, ShardClient> clientsByShard = new HashMap<>();
 
   public ShardRouter(RpcNode rpc, Membership membership, ShardMap shardMap, Settings settings) {
     this.rpc = rpc;
     this.membership = membership;
     this.shardMap = shardMap;
+    probeLimiter = new ProbeLimiter(rpc.getEnvironment().clock());
     eventLoop = rpc.getEnvironment().eventLoop();
     maxQueueBytes = settings.getValue(MetadataSettings.QUEUE_BYTES);
     lookups =

@@ -39,15 +39,6 @@ final class RecoverySchedule {
 
   private static final int RECENT_WRITE_TICKS = 3 * Ticker.TICKS_PER_SECOND;
 
-  /**
-   * The quiet recoveries that all brokers of a small cluster may have running. More would queue at
-   * the shards, where they would time out and delay the urgent ones.
-   */
-  private static final int CLUSTER_WINDOW_SIZE = 4096;
-
-  /** Each broker's limit in a large cluster, whose shard count grows with its broker count. */
-  private static final int MIN_WINDOW_SIZE = 32;
-
   /** Why a leader counts as failed. */
   enum Evidence {
     PROCESS_GONE,
@@ -76,9 +67,9 @@ final class RecoverySchedule {
         RangeId.createShardOrder(context.loop().identity().getBrokerId());
     dueReplicas =
         new TreeSet<>((first, second) ->
-            first.urgent == second.urgent
+            getRank(first) == getRank(second)
                 ? shardOrder.compare(first.segmentId.rangeId(), second.segmentId.rangeId())
-                : Boolean.compare(second.urgent, first.urgent));
+                : Integer.compare(getRank(first), getRank(second)));
   }
 
   boolean containsReplica(FollowerReplica replica) {
@@ -92,7 +83,7 @@ final class RecoverySchedule {
     }
     replica.failureConfirmed = evidence != Evidence.SILENT_HERE;
     replica.urgent |= context.ticker().getTick() - replica.lastWriteTick <= RECENT_WRITE_TICKS;
-    boolean preferred = context.isLocalBroker(replica.getPreferredRecovererId());
+    boolean preferred = isPreferredRecoverer(replica);
     if (evidence == Evidence.SILENT_AT_BOTH_FOLLOWERS && !replica.urgent) {
       startTicks.put(replica, computeStartTick(preferred ? 1 : 2));
       return;
@@ -155,6 +146,17 @@ final class RecoverySchedule {
     }
   }
 
+  private int getRank(FollowerReplica replica) {
+    if (replica.urgent) {
+      return 0;
+    }
+    return isPreferredRecoverer(replica) ? 1 : 2;
+  }
+
+  private boolean isPreferredRecoverer(FollowerReplica replica) {
+    return context.isLocalBroker(replica.getPreferredRecovererId());
+  }
+
   private void markDue(FollowerReplica replica) {
     dueReplicas.add(replica);
     scheduleGroup();
@@ -170,10 +172,7 @@ final class RecoverySchedule {
   private void startGroup() {
     int groupSize =
         Math.max(MIN_GROUP_SIZE, startTicks.size() / SCHEDULED_REPLICAS_PER_GROUP_MEMBER);
-    int windowSize =
-        Math.max(
-            MIN_WINDOW_SIZE,
-            CLUSTER_WINDOW_SIZE / context.loop().membership().listMembers().size());
+    int windowSize = context.computeShardWindowSize();
     for (int i = 0; i < groupSize && !dueReplicas.isEmpty(); i++) {
       if (!dueReplicas.getFirst().urgent && windowReplicas.size() >= windowSize) {
         groupScheduled = false;
@@ -190,8 +189,14 @@ final class RecoverySchedule {
   private void startRecovery(FollowerReplica replica) {
     if (replica.isFollowing()) {
       removeReplica(replica);
+      return;
+    }
+    boolean firstQuietTurn = startedReplicas.add(replica) && !replica.urgent;
+    if (firstQuietTurn && replica.fenced && replica.failureConfirmed) {
+      // The other follower's recovery has fenced it, and will probably finish.
+      startTicks.put(replica, computeStartTick(2));
     } else {
-      if (startedReplicas.add(replica) && !replica.urgent) {
+      if (firstQuietTurn) {
         windowReplicas.add(replica);
       }
       startTicks.put(replica, computeStartTick(1));

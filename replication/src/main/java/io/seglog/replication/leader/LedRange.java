@@ -197,6 +197,10 @@ final class LedRange extends RangeView {
 
   /** Expires waiting requests. Returns whether this range needs the next tick too. */
   boolean onWaitTick() {
+    if (acquisition != null && acquisition.isRecoveryQueued() && !queue.hasAppends()) {
+      // Refused subscribers would look their topics up and return, which delays the queue further.
+      queue.restartTimeout();
+    }
     if (queue.isExpired()) {
       context.counters().expiredWaits.increment();
       queue.failAll(

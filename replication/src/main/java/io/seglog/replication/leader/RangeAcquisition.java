@@ -58,6 +58,11 @@ final class RangeAcquisition {
     }
   }
 
+  /** Returns whether a recovery of the range waits for its turn on this broker. */
+  boolean isRecoveryQueued() {
+    return deferred && context.followers().isRecoveryScheduled(rangeId);
+  }
+
   boolean isRecovering(int epoch) {
     return recoveryEpoch == epoch;
   }

@@ -26,7 +26,7 @@ final class RangeSweeper {
   /** Other rolls mostly follow a failure, when the remaining brokers have the least spare CPU. */
   private static final int MAX_ROLLS_PER_GROUP = 64;
 
-  private static final int MIN_ROLLS_PER_GROUP = 4;
+  private static final int MAX_SLOWDOWN_FACTOR = 16;
   private static final int MAX_POSTPONEMENT_FACTOR = 3;
   // Placement is checked every second for a while after a change, and otherwise less often.
   private static final int UNSETTLED_SECONDS = 30;
@@ -131,10 +131,11 @@ final class RangeSweeper {
   private void startDueRolls(Collection<LedRange> loadedRanges) {
     // Unfinished recoveries and rolls use up the limit, so slow shards get less optional work.
     long transitionCount = loadedRanges.stream().filter(LedRange::isInTransition).count();
+    int windowSize = Math.min(MAX_ROLLS_PER_GROUP, context.peers().computeShardWindowSize());
     long remainingRolls =
         context.planner().shouldHandOver()
             ? MAX_HANDOVERS_PER_GROUP
-            : Math.max(MIN_ROLLS_PER_GROUP, MAX_ROLLS_PER_GROUP - transitionCount);
+            : Math.max(windowSize / MAX_SLOWDOWN_FACTOR, windowSize - transitionCount);
     while (remainingRolls > 0 && !dueRolls.isEmpty()) {
       DueRoll roll = dueRolls.remove();
       if (roll.range().getEpoch() == roll.epoch() && roll.range().startPlannedRoll(null)) {

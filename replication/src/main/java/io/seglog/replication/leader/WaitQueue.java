@@ -44,6 +44,10 @@ final class WaitQueue {
     return getWaitTicks() >= TIMEOUT_TICKS;
   }
 
+  void restartTimeout() {
+    startTick = context.getTick();
+  }
+
   void addAppend(BatchView batch, AppendListener listener, int tag) {
     int sizeBytes = batch.getSizeBytes();
     Failure refusal =

@@ -12,6 +12,10 @@ public record PeerContext(
     Timeouts timeouts,
     PeerHealth health,
     PeerRequests requests) {
+  private static final int CLUSTER_SHARD_WINDOW_SIZE = 4096;
+
+  /** Applies in a large cluster, whose shard count grows with its broker count. */
+  private static final int MIN_SHARD_WINDOW_SIZE = 24;
 
   public static PeerContext create(DataLoopContext loop) {
     long failureTimeoutNanos = loop.settings().getValue(ReplicationSettings.FAILURE_TIMEOUT);
@@ -25,6 +29,15 @@ public record PeerContext(
 
   public EventLoop getEventLoop() {
     return loop.environment().eventLoop();
+  }
+
+  /**
+   * Returns how many shard operations for which no client waits this loop may have running. More
+   * would queue at the shards, where they would time out and delay the urgent ones.
+   */
+  public int computeShardWindowSize() {
+    return Math.max(
+        MIN_SHARD_WINDOW_SIZE, CLUSTER_SHARD_WINDOW_SIZE / loop.membership().listMembers().size());
   }
 
   public boolean isLocalBroker(int brokerId) {

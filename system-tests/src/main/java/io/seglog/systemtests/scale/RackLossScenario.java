@@ -21,6 +21,9 @@ final class RackLossScenario implements Scenario {
   private static final int REPLACEMENT_LIMIT_SECONDS = 10;
   private static final long REPLACEMENT_POLL_MILLIS = 1000;
 
+  /** Each poll makes every shard leader scan its segments, which would prolong the stall. */
+  private static final long FIRST_POLL_DELAY_MILLIS = 5000;
+
   private static final long REPAIR_POLL_MILLIS = 3000;
 
   private final ScenarioContext context;
@@ -61,7 +64,7 @@ final class RackLossScenario implements Scenario {
   @Override
   public List<Figure> observeCluster(FaultPlan plan) {
     long orphanedCount = countActiveSegments(context.probe.getHealth(), plan.brokerIds());
-    plan.sleepUntil(REPLACEMENT_POLL_MILLIS);
+    plan.sleepUntil(Math.min(FIRST_POLL_DELAY_MILLIS, plan.getDurationMillis() / 4));
     double replacedSeconds =
         measureSecondsUntil(
             plan,
