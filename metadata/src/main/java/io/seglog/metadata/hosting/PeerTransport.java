@@ -37,23 +37,14 @@ final class PeerTransport {
 
   private final RpcNode rpcNode;
   private final Membership membership;
-  private final IntConsumer disconnectListener;
   private final IntConsumer stoppedBrokerListener;
   private final CoalescedTask flushTask;
   private final Map<Integer, PeerLink> linksByBroker = new LinkedHashMap<>();
 
-  /**
-   * {@code disconnectListener} gets the id of each broker whose working connection ends, and {@code
-   * stoppedBrokerListener} that of each broker that refuses a connection.
-   */
-  PeerTransport(
-      RpcNode rpcNode,
-      Membership membership,
-      IntConsumer disconnectListener,
-      IntConsumer stoppedBrokerListener) {
+  /** {@code stoppedBrokerListener} gets the id of each broker that refuses a connection. */
+  PeerTransport(RpcNode rpcNode, Membership membership, IntConsumer stoppedBrokerListener) {
     this.rpcNode = rpcNode;
     this.membership = membership;
-    this.disconnectListener = disconnectListener;
     this.stoppedBrokerListener = stoppedBrokerListener;
     flushTask =
         new CoalescedTask(
@@ -155,10 +146,8 @@ final class PeerTransport {
         membership.reportUnreachable(brokerId);
         stoppedBrokerListener.accept(brokerId);
       } else {
+        immediateReconnectsLeft--;
         openChannel();
-        if (immediateReconnectsLeft-- == MAX_IMMEDIATE_RECONNECTS) {
-          disconnectListener.accept(brokerId);
-        }
       }
     }
   }

@@ -78,7 +78,7 @@ final class ReplicaTable implements RaftStore.Owner {
                 JOURNAL_SIZE_FACTOR * minCompactionBytes,
                 this),
             host.createWorker("raft-snapshot"),
-            new PeerTransport(rpcNode, membership, this::onDisconnect, this::onBrokerStopped),
+            new PeerTransport(rpcNode, membership, this::onBrokerStopped),
             membership,
             shardMap,
             new HostingMetrics(environment.metrics()));
@@ -247,26 +247,11 @@ final class ReplicaTable implements RaftStore.Owner {
     context.metrics().replicaRemovalCount.increment();
   }
 
-  /**
-   * Followers campaign without waiting for a refused connection. If the leader is alive, the other
-   * voters reject the pre-vote, and its next heartbeat ends the campaign.
-   */
-  private void onDisconnect(int brokerId) {
-    for (ShardReplica<?> replica : getReplicas()) {
-      MemberId leaderId = replica.getNode().findLeaderId();
-      if (leaderId != null && leaderId.getBrokerId() == brokerId) {
-        reportStoppedBroker(replica, brokerId);
-      }
-    }
-  }
-
   private void onBrokerStopped(int brokerId) {
-    getReplicas().forEach(replica -> reportStoppedBroker(replica, brokerId));
-  }
-
-  private void reportStoppedBroker(ShardReplica<?> replica, int brokerId) {
-    replica.updateNode(
-        node -> node.onBrokerStopped(brokerId).ifPresent(rank -> scheduleCampaign(replica, rank)));
+    for (ShardReplica<?> replica : getReplicas()) {
+      replica.updateNode(node ->
+          node.onBrokerStopped(brokerId).ifPresent(rank -> scheduleCampaign(replica, rank)));
+    }
   }
 
   private void scheduleCampaign(ShardReplica<?> replica, int rank) {
