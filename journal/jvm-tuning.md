@@ -65,6 +65,7 @@ Raft message code. Each had a branch that had never been taken. In a profile aro
 
 The last row was the expected fix and the worst result, though on another host and with ZGC in the generator. The limit on rolls
 is now 16 per tick, so that rolls by age keep up. Not tried: running the failure paths during start-up, so that the compiler sees those branches.
+Later measurements reversed the verdict on the trap limits, and added that warm-up: see [failover.md](failover.md).
 
 ## Early tenuring costs memory
 

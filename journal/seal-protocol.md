@@ -75,7 +75,7 @@ against 150 to 280 ms), which explains part of the gain.
 
 The wrong guess was that round trips dominate. The connection closed 130 to 150 ms after the signal was sent. The next
 400 ms had a flat profile of message building and parsing in code that had never run, 192 deoptimizations on four data
-loops, and two 20 ms collections. The 0.5 s target is not met in these runs. Warming that code is the next thing to try.
+loops, and two 20 ms collections. The 0.5 s target is not met in these runs. [failover.md](failover.md) continues from here.
 
 ## Tests
 
