@@ -63,6 +63,9 @@ their start, because per-frame code is optimized later, so the thresholds were h
 class loading anyway. On a starved host it took 17 s, so it now ends after 6 s. In return, the longest wait of a cold start at full load fell from 1.8 to 1.1 s.
 With one core per broker it gained little (563 to 545 ms on 12 brokers, 653 to 689 ms on 24), so it is off there.
 
+With a silent rack, ranges that it had not led stalled for 0.8 s in two runs. The balancer moved about 10 hot ranges per second, apparently also to
+brokers whose silence was not yet detected. A handover now starts only after its target has answered a ping.
+
 ## Wrong guesses
 
 - **That trap limits of 0 are harmful.** An [earlier run](jvm-tuning.md) suggested it, on another host and with another collector.

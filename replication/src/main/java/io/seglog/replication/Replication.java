@@ -83,8 +83,8 @@ public final class Replication {
   }
 
   /**
-   * Starts a planned roll, which is abandoned if the shard does not answer. Returns false if this
-   * loop is not writing the range, or is already rolling it.
+   * Starts a planned roll, which is abandoned if the shard or a new leader does not answer. Returns
+   * false if this loop is not writing the range, or is already rolling it.
    */
   public boolean rollRange(RangeId rangeId, RollTarget target) {
     return leaders.rollRange(rangeId, target);

@@ -114,6 +114,21 @@ final class RollTest {
   }
 
   @Test
+  void handsOverOnlyToBrokerThatAnswers() {
+    RangeId rangeId = cluster.createRange();
+    leader.awaitAppend(rangeId, createBatch(0));
+    cluster.getBroker(3).setPaused(true);
+
+    leader.getReplication().rollRange(rangeId, new RollTarget(3, List.of()));
+    cluster.runForMillis(200);
+    assertThat(cluster.getLeader(rangeId)).isEqualTo(leader);
+
+    leader.getReplication().rollRange(rangeId, new RollTarget(4, List.of()));
+    cluster.runForMillis(200);
+    assertThat(cluster.getLeader(rangeId).getId()).isEqualTo(4);
+  }
+
+  @Test
   void everyOtherBrokerRedirectsToLeader() {
     RangeId rangeId = cluster.createRange();
     leader.awaitAppend(rangeId, createBatch(0));

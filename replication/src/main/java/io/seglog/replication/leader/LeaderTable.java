@@ -143,9 +143,18 @@ public final class LeaderTable implements RangeLeaders {
       sweeper.requestSweep();
     }
     LedRange range = rangesById.get(rangeId);
-    return range != null
-        && range.getPhase() == LedRange.Phase.WRITING
-        && range.startPlannedRoll(target);
+    if (range == null || range.getPhase() != LedRange.Phase.WRITING || range.isInTransition()) {
+      return false;
+    }
+    if (context.peers().isLocalBroker(target.leaderId())) {
+      return range.startPlannedRoll(target);
+    }
+    // A handover to a broker that has just failed would stall the range until that is detected.
+    context
+        .peers()
+        .requests()
+        .runIfResponsive(target.leaderId(), rangeId, () -> range.startPlannedRoll(target));
+    return true;
   }
 
   /** Stops writing and committing a segment. Returns false if this loop is not its writer. */

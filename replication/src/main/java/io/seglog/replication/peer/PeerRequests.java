@@ -4,6 +4,7 @@ import com.google.protobuf.MessageLite;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.seglog.membership.Member;
+import io.seglog.protocol.ClientMethods;
 import io.seglog.protocol.MessageType;
 import io.seglog.protocol.RangeId;
 import io.seglog.protocol.ReplicaMethods;
@@ -93,6 +94,22 @@ public final class PeerRequests {
       reportUnknownAddress(brokerId, callback);
     } else {
       fences.addItem(endpoint, new PendingFence(segmentId, callback));
+    }
+  }
+
+  /** Runs {@code callback} only if the broker's loop that owns {@code rangeId} answers a ping. */
+  public void runIfResponsive(int brokerId, RangeId rangeId, Runnable callback) {
+    Endpoint endpoint = findEndpoint(brokerId, rangeId);
+    if (endpoint != null) {
+      callPeer(
+          endpoint,
+          ClientMethods.PING,
+          Empty.getDefaultInstance(),
+          result -> {
+            if (result.isSuccess()) {
+              callback.run();
+            }
+          });
     }
   }
 
