@@ -80,11 +80,44 @@ stay because they bound what one read can put in the device's queue.
 On the idle machine, three runs of the final code: 1,022 MB/s (913-1,035) alone; and 646 MB/s (628-686) beside 750,000
 batches/s, with append p99 25.6 ms (20.8-26.9) under G1.
 
+## Second comparison
+
+C then had two limits: past about 11 GB per broker it rewrote every byte to bound its index, and it sorted little. **D** is C with the
+changes of [storage-index.md](storage-index.md) and [storage-stalls.md](storage-stalls.md). The commits are a8656d4 (A), cb4aa21 (B), 9da1021 (C)
+and dbb805a (D), all under the same `bin/storage-benchmark` code and JVM options. Six stores on an otherwise idle 8-core virtual
+machine, whose disk is faster than the one above; median and range of three alternating runs.
+
+| | A | B | C | D |
+|---|---|---|---|---|
+| Saturation, million batches/s | 2.39 (2.27-2.87) | 2.67 (2.21-2.70) | 4.63 (4.23-4.70) | **5.43** (5.00-5.64) |
+| Bytes written per payload byte there | 1.26 | 1.15 | 1.02 | 1.02 |
+| 1.5 million batches/s: p99, ms | 106 (94-151) | 178 (135-180) | 6.2 (5.7-6.6) | **4.8** (3.6-5.7) |
+| Mixed retention: p99, ms | 29 (27-31) | 68 (67-94) | 5.7 (4.3-6.9) | **3.9** (3.4-5.5) |
+| The same: bytes written per payload byte | 2.07 | 1.69 | **1.09** | 1.13 |
+| The same: GiB on disk for 2.3 GB of live data | 4.0 | **3.0** | 10.5 | 7.9 |
+| Growing log: p99, ms | 18.7 (16.1-21.4) | 40 (36-57) | **4.2** (2.3-5.7) | 5.6 (4.9-5.9) |
+| The same: bytes written per payload byte | 2.00 | 1.81 | **1.08** | 1.37 |
+| Opening its 10 GB in a new process with an empty page cache, s | 0.37 (0.35-0.45) | 0.61 (0.56-0.70) | 0.40 (0.33-0.47) | 0.46 (0.26-0.55) |
+| Cold read of the hottest topic, MB/s | 473 (469-487) | **2,416** (1,541-2,452) | 85 (83-94) | 177 (173-185); sorted 2,066 (2,054-2,520) |
+| Of 6 sparse topics | 171 (135-202) | **196** (173-255) | 47 (44-49) | 67 (66-78); sorted 124 (117-147) |
+| Of all topics, segment by segment | 1,095 (944-1,101) | 1,100 (1,042-1,202) | 618 (580-650) | 786 (706-909); sorted **1,245** (1,138-1,278) |
+
+| Run | Options |
+|---|---|
+| Saturation | `--rate 0 --warmup-seconds 5 --seconds 4 --roll-seconds 2` |
+| Fixed rate | `--rate 250000 --warmup-seconds 6 --seconds 4` |
+| Mixed retention | `--rate 125000 --keep-every 10 --warmup-seconds 17 --seconds 6` |
+| Growing log | `--rate 125000 --warmup-seconds 5 --seconds 17 --roll-seconds 3600 --retention-seconds 999` |
+| Reads, after dropping the page cache | `--reuse` with `--read-topics 1`, `--read-from 300 --read-topics 6` or `--read-topics 600` |
+
+D had sorted a third of the growing log when the appends ended, and "sorted" is after `--idle-seconds 32`. In a longer run at this rate it
+approaches 2 bytes per byte, like A. The last row is what the sources of a repair do, and its destination appends; a whole repair was not timed.
+
 ## Decision
 
-C. It is the only layout that meets the append targets. It becomes A when that is cheap: a broker that appends less than
-64 MiB/s sorts its log files after 30 s with the rest of that rate. Its limits:
+D. Only C and D meet the append targets. The bypass reads one hot topic fastest, but its 25 synced writes per commit miss the latency
+limit even at half the target rate. D becomes A when that is cheap. Its limits:
 
-- One topic's cold data reads far below the disk's bandwidth until it is sorted, and a broker under constant heavy load sorts only what it must.
-- Past the extent budget, about 11 GB of unexpired traffic of this kind per broker, each further byte is rewritten once. One cleaner thread moved about 135 MB/s on the busy machine, which would then limit a data loop.
+- One topic's cold data reads far below the disk's bandwidth until it is sorted, and a broker that appends more than 80 MiB/s falls behind in sorting.
+- A sparse topic stays limited by the device's request rate.
 - Deleted data may stay on disk until it reaches a quarter of the free space.
