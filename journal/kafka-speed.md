@@ -38,3 +38,20 @@ against 40, 31 and 33.
 | Start the next uncached read while the client processes a response (commit 19bc6aa, removed) | 257 against 249 MB/s for one Java consumer of one partition, which is within the noise. |
 
 Returning a request's results from another loop in one task, and one timer per connection instead of one per request, were not measured alone.
+
+## Other workloads
+
+Single runs, or two where two figures are given. Kafka's tools ran in one cold JVM for 3 to 8 s, so their rates are lower bounds.
+
+| Workload | Result |
+|---|---|
+| `few-topics` at 450,000 records/s for 60 s | p99 11.7 ms, 7.0 broker cores |
+| `few-topics` at 100,000 records/s, with a leader change after every 4 MiB | p99 22 ms |
+| Rack kill on `many-topics` at 35,000 records/s | Longest stall 541 ms |
+| `ProducerPerformance`, 100 B records | 1.07 and 1.21 million records/s |
+| The same with 1 kB; with zstd; with 1 MB | 137 and 175; 104 and 126; 228 and 335 MB/s |
+| `ConsumerPerformance` from the start of 6 partitions, 1 kB; 1 MB | 346 and 471; 586 and 543 MB/s |
+| `kcat`, 300 MB in records of 500 B: produce; consume | 0.70 and 0.62 s; 0.96 and 0.89 s |
+| 100 Java consumers that each join a new group: classic; KIP-848 | Median 1.9 s, of which 1 s is the initial delay; 0.3 s |
+| The same, each calling `commitSync` for 12 partitions | 21,000 to 32,000 commits/s |
+| Metadata for all of 100,000 topics of 12 partitions | 43 MB in 1.7 to 2.4 s. Other requests on that loop waited up to 150 ms; the cause was not traced. |
