@@ -41,6 +41,7 @@ It now reuses its buffer, allocates no object per source chunk, and has one requ
 | 50,000 with unlimited retention, with and without sorting | 6.7 and 7.9 ms. The second run had more steal time. |
 
 At 500,000 the cleaner freed space more slowly than appends took it. It now starts at 75% garbage instead of 80%, and does not idle for such files.
+That change was not measured.
 
 ## Cold reads
 

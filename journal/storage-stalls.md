@@ -32,7 +32,7 @@ brokers deleted gigabytes at once. New blocks and catalogs were wrong guesses: o
 | The write buffer is aligned to 2 MiB, so it consists of huge pages | In the C program, 1 MiB writes rose from 1,548 to 2,823 MB/s. A request otherwise has 256 memory segments, which is more than the device takes. |
 | Sorting and indexing of chunks move from the event loop to the log worker | Not measured alone |
 | Chunks are linked into extents only when the index is used, spans are extended lazily, and batches are copied in arrival order (dbb805a) | At 500,000 records/s, commits under 1 ms rose from 58% to 82%. Profile samples of indexing on the commit path fell from 433 to 62, and of span updates on the loop from 147 to 42 (of about 9,000). |
-| Chunk tables are written in one sequential pass (26e3615) | The maintenance threads fell from 0.27 cores at 500,000 records/s to 0.15 at 450,000. The previous change had raised them from 0.18. |
+| Chunk tables are written in one sequential pass (26e3615) | The maintenance threads fell from 0.27 to 0.16 cores at 500,000 records/s. The previous change had raised them from 0.18. |
 
 The first version of the spare file rule kept the space of a deleted topic for up to a minute, which `DeletionTest` caught. An idle store now frees it after 10 s.
 
@@ -53,3 +53,8 @@ Some hosts slow down once more than about 13 GB of distinct blocks were written 
 ran once per second, and a leader did not look for due rolls while others were queued. Both now run when they are due. At 450,000
 records/s, one broker rolled after a median of 6.1 s, deleted 3.1 s later, and reclaimed a log file 9.5 s after its last write. It used
 22 files, or 8.9 GB for six brokers, plus 8 spare files that the burst at the start had left.
+
+## Result
+
+One run of `main` at 500,000 records/s for 60 s (fd96ba1) had an acknowledgement p99 of 27.1 ms, which misses the 25 ms limit, and a maximum of
+97 ms. Two of 307,000 commits took over 32 ms. The data loops were 90% busy, the median garbage collection pause was 7 ms, and the host withheld 0.4 cores.
