@@ -72,7 +72,7 @@ its reply took 8 to 10 µs of CPU per create and 5 to 13 µs per seal. By arithm
 state machine about 15 ms. That scenario was not run.
 
 The last state's snapshot has 56 MB. It took 0.35 to 0.6 s to encode and 0.5 to 1 s to decode, on the calling thread. That is twelve times the
-design point's ranges per shard, and close to the election timeout: such shards need incremental snapshots.
+design point's ranges per shard, and close to the election timeout: such shards need incremental snapshots. [control-loop.md](control-loop.md) has the later work on this and on throughput.
 
 Six broker processes with the launcher's defaults (not pinned to cores, load average 3 to 13), 100,000 topics of 12 ranges per round:
 

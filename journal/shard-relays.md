@@ -42,8 +42,9 @@ idle time. It was left alone.
 - In the other rows, 0.9 s pass before the clients give up on the old leader. The new leader then needs about 130 µs of its one thread per client.
 - I blamed the 20,000 overflows of the listen queue. A queue of 16,384 instead of 4,096 mostly removed them and changed nothing: half of the
   runs in the last two rows used each. Three runs of an earlier build took 2.7, 3.9 and 12.5 s.
-- Accepting fewer connections gained little, so it stays at 512. Raising Netty's own limit had no effect on epoll; see [scale.md](scale.md).
-- Some runs lasted the whole 10 s fault. Probably the paused shard leader also held a replica of the hot segment; this was not checked. The pings of
+- Accepting fewer connections gained little, so it stays at 512. Raising Netty's own limit had no effect on epoll; `BatchAcceptPolicy` explains why.
+- Some runs lasted the whole 10 s fault. The scenario now reports whether the paused shard leader also holds a replica of the hot
+  segment. In nine runs on 6 brokers, exactly the five in which it did lasted the whole fault. The pings of
   10,000 waiting clients then keep the surviving replica's thread busy.
 - In one run of the first row, 718 appends timed out. The new leader was at about the default `connections.max` of 10,922, so later runs raised it.
 

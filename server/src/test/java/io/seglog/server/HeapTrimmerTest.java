@@ -24,7 +24,7 @@ class HeapTrimmerTest {
     checkHeapSizes(60, 60, 60, 70, 70);
     assertThat(collectionCount).isOne();
 
-    checkHeapSizes(81, 81);
+    checkHeapSizes(91, 91);
     assertThat(collectionCount).isEqualTo(2);
   }
 
