@@ -47,7 +47,7 @@ The cost: if B goes silent before its segments have spread, they wait 1.5 s for 
 - A three-voter shard, which exists only below six brokers, still replaces it. Two live voters would tolerate no failure for the whole
   outage, which is worse than a few seconds of concentration after it.
 - Rebalancing had the same defect on a healthy cluster. A move within a data center went through 3+2+1 voters, which need that data
-  center for a majority. A move now adds its voter where there are fewest, and goes through 2+2+2.
+  center for a majority. A move now adds its voter only where that gives no data center half of them, and goes through 2+2+2.
 - Concentrated shards all start to spread in one rebalancing interval, instead of one shard per interval.
 
 ## Status
@@ -67,6 +67,13 @@ cases fail. One simulator seed in twenty now runs two successive outages, and re
 | 2 | With two data centers, three voters stayed in one rack for good. The spare rack was in their own data center, where a move may not add a voter. | A move that spreads voters may use any broker. |
 | 1 | A client sent a request five times to brokers of an isolated data center, 2 s each. | A retry skips the brokers that failed it, and prefers the one that last answered a retry. |
 | 1 | A data center lost power and was back after 0.37 s. The status was still healthy, and the next outage began 34 ms later, before its voters had caught up. | The scenario was wrong: the status is only as current as failure detection. It is now first read 1 s after a power loss began. (Making the reboot itself take 1 s was rejected in review, because it dropped a fault.) Probing every broker would close the gap, for one connection per broker and request. |
+
+A later run of 20,000 seeds found two more ways into a fatal layout:
+
+| Seeds | Cause | Change |
+|---|---|---|
+| 1 | The load balancer still took A; B, B and A; A, B for equals, and moved a follower next to its leader. | It never moves one closer to the leader. |
+| 2 | A silent voter was replaced within its data center, which then failed while the shard had 3+2+1 voters. | Replacements also prefer to go through 2+2+2. If no broker allows that, the window of about half a second remains. |
 
 On real processes, two runs of six brokers went through 45 data center outages, rack losses, partitions and pauses without a violation. One shared its
 four cores with ten busy loops, to provoke false suspicions.

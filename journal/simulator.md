@@ -52,6 +52,7 @@ None was a wrong answer or a lost record. The seeds no longer reproduce them, be
 | Searches by time stalled for as long as one disk hung | A local read had no timeout, and each retry chose the same replica first. | Time out local reads, and try a replica that timed out last. |
 | A deleted segment was never reclaimed | Its retry backoff had outgrown the audit interval. Each audit cancelled the timer, and ran the check in a burst that overflowed the router's queue. | An audit resets the backoff. |
 | A segment never got its third copy | A wiped broker opened it for a client before it had joined, and was wiped again. No member table ever had that storage id, so nobody declared it lost. | A broker opens or takes over no segment before it has joined. |
+| A shard lost its quorum for good | It removed two decommissioning voters, and added a wiped broker again, before it removed that broker's lost identity. A second wipe made two of four voters lost. | A lost voter is removed first. |
 | A catch-up reader with a small buffer advanced by one record per round trip | A read returns up to 4 KiB more than its interval. The surplus was delivered, but its offsets were still requested, one interval at a time. | Requests continue from the last delivered offset. The limit on a reader's total time finds this; it had been relaxed after a reader with the same symptom missed it. |
 | Offset queries took 3.1 to 3.6 s when a broker left (seed 112969) | After 0.6 s of silence, the client retried its lookup on a random known address, which belonged to a broker decommissioned 37 s earlier. Just after a timeout, a new connection gets 3 s, for the sake of busy survivors. | After a timeout, requests use only connections that have answered, and another connection opens every 250 ms until one does. `DepartedBrokerTest` had 4 late lookups of 60 before. Forgetting departed brokers would not help with two brokers of one failed rack. |
 

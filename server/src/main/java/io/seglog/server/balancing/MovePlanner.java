@@ -136,7 +136,10 @@ final class MovePlanner {
             && (double) rate <= MAX_SHARE_OF_DIFFERENCE * difference);
   }
 
-  /** A new leader chooses its own followers. A new follower must keep the replicas as far apart. */
+  /**
+   * A new leader chooses its own followers. A new follower must stay as far from the other
+   * replicas, and from the leader in particular.
+   */
   private boolean isAllowed(Route route, Substitution substitution) {
     Member source = membersById.get(substitution.sourceId());
     Member destination = membersById.get(substitution.destinationId());
@@ -155,8 +158,10 @@ final class MovePlanner {
             .toList();
     return others.size() == 2
         && !others.contains(destination.info())
-        && PlacementCosts.computeOverlap(others, destination.info())
-            <= PlacementCosts.computeOverlap(others, source.info());
+        && Stream.of(others, others.subList(0, 1))
+            .allMatch(holders ->
+                PlacementCosts.computeOverlap(holders, destination.info())
+                    <= PlacementCosts.computeOverlap(holders, source.info()));
   }
 
   private RollTarget createTarget(Route route, Substitution substitution) {

@@ -27,6 +27,7 @@ class MovePlannerTest {
   private final RecentMoves recentMoves =
       new RecentMoves(new Simulator(1).createEnvironment("host").clock());
   private boolean requesterStarved;
+  private List<Integer> followerIds = List.of(1, 2);
 
   @Test
   void handsHottestRangesThatFitToNewBroker() {
@@ -45,6 +46,13 @@ class MovePlannerTest {
     assertThat(planMoves(Role.FOLLOWER, 4, 100, List.of(500, 500, 900, 0, 0), 100))
         .extracting(MovePlanner.Move::target)
         .containsExactly(new RollTarget(0, List.of(4, 2)));
+  }
+
+  @Test
+  void movesNoFollowerIntoDatacenterOfLeader() {
+    followerIds = List.of(2, 5);
+
+    assertThat(planMoves(Role.FOLLOWER, 3, 100, List.of(500, 0, 900, 0, 0, 900), 100)).isEmpty();
   }
 
   @Test
@@ -81,7 +89,7 @@ class MovePlannerTest {
             .setRequesterBytesPerSecond(RATE_UNIT * loads.get(requesterId))
             .setRequesterStarved(requesterStarved)
             .setChangeBytesPerSecond(RATE_UNIT * change);
-    Route route = Route.newBuilder().addFollowerIds(1).addFollowerIds(2).build();
+    Route route = Route.newBuilder().addAllFollowerIds(followerIds).build();
     return new MovePlanner(
             request.build(),
             IntStream.range(0, loads.size())

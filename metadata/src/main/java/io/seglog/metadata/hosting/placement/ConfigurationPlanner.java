@@ -2,16 +2,18 @@ package io.seglog.metadata.hosting.placement;
 
 import io.seglog.membership.Member;
 import io.seglog.membership.Membership;
+import io.seglog.membership.placement.FailureDomains;
 import io.seglog.protocol.message.raft.Configuration;
 import io.seglog.protocol.message.raft.MemberId;
 import io.seglog.raft.Configurations;
 import io.seglog.raft.Leader;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
-import java.util.TreeMap;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
@@ -76,8 +78,10 @@ final class ConfigurationPlanner {
     }
     int targetVoterCount = computeTargetVoterCount();
     if (stayingVoterCount < targetVoterCount && !candidates.isEmpty()) {
-      return candidates.stream()
-          .min(placement.createCostOrder(stayingVoters))
+      Comparator<Member> costOrder = placement.createCostOrder(stayingVoters);
+      return listSafeCandidates().stream()
+          .min(costOrder)
+          .or(() -> candidates.stream().min(costOrder))
           .map(this::addLearner);
     }
     if (configuration.getVotersCount() > targetVoterCount) {
@@ -89,8 +93,11 @@ final class ConfigurationPlanner {
   /** Returns the first change of a move that lowers the cost of a voter. */
   Optional<Configuration> planRebalancingMove() {
     int brokerCount = candidates.size() + stayingVoterCount;
+    int maxVoterCount = MAX_LOAD_FACTOR * placement.getTotalVoterCount() / brokerCount;
     return planMove(
-        listDestinations(MAX_LOAD_FACTOR * placement.getTotalVoterCount() / brokerCount));
+        listSafeCandidates().stream()
+            .filter(candidate -> placement.getVoterCount(candidate.getBrokerId()) <= maxVoterCount)
+            .toList());
   }
 
   /** Like {@link #planRebalancingMove}, but accepts any destination. */
@@ -99,22 +106,29 @@ final class ConfigurationPlanner {
   }
 
   /**
-   * Returns the candidates in the data centers with the fewest voters. A move has one voter more
-   * between its promotion and its removal, and 2+2+2 voters survive an outage, unlike 3+2+1.
+   * A move has one voter more between its promotion and its removal. 2+2+2 voters survive any
+   * outage meanwhile, unlike 3+2+1.
    */
-  private List<Member> listDestinations(int maxVoterCount) {
-    TreeMap<Integer, List<Member>> candidatesByPeerCount =
-        candidates.stream()
-            .filter(candidate -> placement.getVoterCount(candidate.getBrokerId()) <= maxVoterCount)
-            .collect(
-                Collectors.groupingBy(
-                    candidate ->
-                        placement.computeCost(candidate, stayingVoters).datacenterPeerCount(),
-                    TreeMap::new,
-                    Collectors.toList()));
-    return candidatesByPeerCount.isEmpty()
-        ? List.of()
-        : candidatesByPeerCount.firstEntry().getValue();
+  private List<Member> listSafeCandidates() {
+    FailureDomains domains = FailureDomains.of(membership);
+    Map<String, Boolean> safetyByDomain = new HashMap<>();
+    return candidates.stream()
+        .filter(candidate ->
+            safetyByDomain.computeIfAbsent(
+                domains.getDomain(candidate.getBrokerId()), _ -> keepsSpread(domains, candidate)))
+        .toList();
+  }
+
+  private boolean keepsSpread(FailureDomains domains, Member candidate) {
+    return domains
+        .findDominantDomain(
+            Stream.concat(
+                    configuration.getVotersList().stream()
+                        .filter(voter -> !isLost(voter))
+                        .map(MemberId::getBrokerId),
+                    Stream.of(candidate.getBrokerId()))
+                .toList())
+        .isEmpty();
   }
 
   private Optional<Configuration> planMove(List<Member> destinations) {
@@ -163,7 +177,9 @@ final class ConfigurationPlanner {
         : ShardPlacement.MIN_VOTER_COUNT;
   }
 
-  /** Prefers a leaving voter that is unavailable, then any leaving one, then the costliest one. */
+  /**
+   * Prefers a lost voter, then an unavailable leaving one, any leaving one, and the costliest one.
+   */
   private Optional<MemberId> selectExcessVoter() {
     int localBrokerId = membership.getLocalMember().getBrokerId();
     Comparator<Member> removalOrder =
@@ -171,7 +187,7 @@ final class ConfigurationPlanner {
             .createCostOrder(stayingVoters)
             .thenComparing(voter -> voter.getBrokerId() != localBrokerId);
     return leavingMembers.stream()
-        .min(Comparator.comparing(leader::isCaughtUp))
+        .min(Comparator.comparing(this::isLost).reversed().thenComparing(leader::isCaughtUp))
         .or(() ->
             stayingVoters.stream()
                 .max(removalOrder)
