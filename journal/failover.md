@@ -64,7 +64,32 @@ class loading anyway. On a starved host it took 17 s, so it now ends after 6 s. 
 With one core per broker it gained little (563 to 545 ms on 12 brokers, 653 to 689 ms on 24), so it is off there.
 
 With a silent rack, ranges that it had not led stalled for 0.8 s in two runs. The balancer moved about 10 hot ranges per second, apparently also to
-brokers whose silence was not yet detected. A handover now starts only after its target has answered a ping.
+brokers whose silence was not yet detected. A handover now starts only after its target has answered a ping. Three later runs had no such stall, though one reached 440 ms for an unknown reason.
+
+## Results
+
+Medians and ranges of three runs, or single runs. No run had a failed append or a violation. The first two rows used
+`bench --workload main --brokers 6 --cores-per-broker 2 --rate 230000 --warmup 15s --duration 10s -w topic.config.retention.ms=60000 -w topic.config.segment.ms=3600000`
+with `--rack-fault kill` or `stop`.
+
+| Fault | Brokers, records/s | Leader lost, ms | Leader kept, ms |
+|---|---|---|---|
+| Rack killed | 6 of 2 cores, 230,000 | 316 (315 to 366) | 163 (142 to 176) |
+| Rack silent | the same | 847 (839 to 884) | 206 (188 to 440) |
+| One broker killed | 6 of 2 cores, 400,000 | 228 | 186 |
+| Rack killed; silent | 12 of 1 core, 150,000 | 563; 971 | 290; 214 |
+| Rack killed | 24 and the generator on 22 cores, 50,000 | 653 | 297 |
+| Rack killed; silent | 48 small ones and the generator on 22 cores, 10,000 | 999; 1,192 | 678; 940 |
+| Rack killed; silent | 24 small ones on 8 cores, 3,000 | 1,451; 1,069 | 589; 230 |
+| Rack killed; silent | 48 small ones on 8 cores, overloaded before the fault, 3,000 | 2,511; 2,473 | 1,894; 2,347 |
+| Kafka clients, killed | 3 of 2 cores, 5,000 | 823 (718 to 1,047) | 637 (484 to 653) |
+| Kafka clients with `request.timeout.ms=2000`, silent | the same | 2,631 (2,496 to 2,729) | 483 (422 to 618) |
+| SIGTERM | 3 of 2 cores, 60,000 | 115 (108 to 145) | 81 (74 to 98) |
+| Five pauses of 300 ms | the same | 365 (346 to 382) | 31 (19 to 38) |
+
+The 100 ms target for ranges that keep their leader is missed. From 12 brokers on, so is the 0.5 s target. Those brokers have one core and one thread for Raft
+and data, so each message of an election waits for a long loop iteration: on 24 brokers, the last election ended after 480 ms. At low rates, the last
+column includes first appends to idle ranges, which wait for their shard. Without a fault, such appends took a median of 10 ms, against 4 ms on an open segment.
 
 ## Wrong guesses
 
@@ -74,7 +99,7 @@ brokers whose silence was not yet detected. A handover now starts only after its
   which held 1,000 methods, and drops queued methods that are no longer called. Two options turn both off.
 - **That the order of waiting appends matters.** Most ranges have one before the first recovery ends. That order scattered each group over
   all shards, so the control loop spent 40% of a core on small Raft commits. There are now two classes, urgent and quiet, each in shard order.
-- **Campaigning when the connection to a shard leader closes,** without waiting for a refused one. A reset of its connections then deposed a healthy leader.
+- **Campaigning when the connection to a shard leader closes,** without waiting for a refused one (`ab20bb5`, removed in `e37e119`). A reset of its connections then deposed a healthy leader.
 - **A core reserved for the data loop** removed its run-queue delay, and left p99 with rolls unchanged (19.1 against 19.5 ms).
 
 `SCHED_IDLE` was rejected because on a busy host a compiler thread could starve, also while a safepoint waits for it.

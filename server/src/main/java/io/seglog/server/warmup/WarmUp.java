@@ -38,6 +38,9 @@ public final class WarmUp {
   /** The stopped broker leads 600 ranges, and the JVM compiles a method after about 250 calls. */
   private static final int RANGES_PER_TOPIC = 60;
 
+  /** Another process can take a free port before an embedded broker binds it. */
+  private static final int MAX_START_ATTEMPT_COUNT = 3;
+
   private static final int VALUE_BYTES = 200;
 
   private final long startNanos = System.nanoTime();
@@ -58,7 +61,6 @@ public final class WarmUp {
     Path directory = dataDirectory.resolve(DIRECTORY_NAME);
     var warmUp = new WarmUp(timeout);
     try (Closeable _ = () -> Directories.deleteRecursively(directory)) {
-      Directories.deleteRecursively(directory);
       warmUp.runWithoutLogging(directory);
       LOG.info("warm-up took {} ms", warmUp.getElapsedTime().toMillis());
       return true;
@@ -72,13 +74,26 @@ public final class WarmUp {
   private void runWithoutLogging(Path directory) throws IOException {
     PrintStream log = System.err;
     System.setErr(new PrintStream(OutputStream.nullOutputStream()));
-    try (var cluster = new EmbeddedCluster(directory, timeout, this::overrideSettings);
+    try (var cluster = startCluster(directory);
         SeglogClient client = cluster.createClient()) {
       Consumer consumer = createAndAssignTopics(client);
       appendAcrossFailover(cluster, client);
       consumer.poll(Duration.ZERO);
     } finally {
       System.setErr(log);
+    }
+  }
+
+  private EmbeddedCluster startCluster(Path directory) throws IOException {
+    for (int attempt = 1; ; attempt++) {
+      Directories.deleteRecursively(directory);
+      try {
+        return new EmbeddedCluster(directory, timeout, this::overrideSettings);
+      } catch (IOException e) {
+        if (attempt == MAX_START_ATTEMPT_COUNT) {
+          throw e;
+        }
+      }
     }
   }
 
