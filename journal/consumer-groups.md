@@ -37,6 +37,14 @@ the member's current epoch, so the old owner could still commit. A simulated tes
 The coordinator now refuses ranges that a member has not been assigned since its last join. Requiring current ownership was rejected: it would break
 applications that repeat the offsets of revoked partitions after an ordinary rebalance. The real-cluster test then passed 6 of 6 runs.
 
+**Two owners after a conversion.** In one audit run, a classic Kafka member's commit moved two ranges backwards. The run had no client logs, so
+the cause is inferred. A classic assignment is held until its topics have loaded. If a native member joins meanwhile, the library converts the group,
+drops the classic member's ranges of topics that it does not know yet, and later assigns them to the new member. The held assignment was released
+anyway. `KafkaMembershipTest` reproduces this, and such a sync now gets `REBALANCE_IN_PROGRESS`.
+
+Reading showed a second way to the same symptom, which is not fixed. A fetch of offsets goes directly to the shard, so it can overtake a commit that was
+admitted just before its member was removed. The next owner then repeats those records.
+
 ## One shard down
 
 Answering each topic independently is not enough for Kafka consumers. Each measure was removed alone, with the Java consumer's default

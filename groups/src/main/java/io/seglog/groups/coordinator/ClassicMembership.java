@@ -100,6 +100,7 @@ public final class ClassicMembership {
     checkPayloadSize(assignmentBytes);
     group.checkCapacity(assignmentBytes - assignmentMemory.getTotalBytes());
     var future = new CompletableFuture<SyncGroupResponseData>();
+    String groupType = getGroupType();
     group.getStateMachine().applyClassicSync(client, request, future);
     awaitResponse(
         request.memberId(),
@@ -109,7 +110,7 @@ public final class ClassicMembership {
           if (response.errorCode() == Errors.NONE.code()) {
             assignmentMemory.setSizeBytes(
                 Math.max(assignmentBytes, assignmentMemory.getTotalBytes()));
-            releaseAssignment(request.memberId(), response, callback);
+            releaseAssignment(request.memberId(), groupType, response, callback);
           } else {
             callback.accept(response);
           }
@@ -127,7 +128,10 @@ public final class ClassicMembership {
   }
 
   private void releaseAssignment(
-      String memberId, SyncGroupResponseData response, Consumer<SyncGroupResponseData> callback) {
+      String memberId,
+      String groupType,
+      SyncGroupResponseData response,
+      Consumer<SyncGroupResponseData> callback) {
     group
         .getTopics()
         .awaitTopics(
@@ -136,6 +140,11 @@ public final class ClassicMembership {
               if (group.isDiscarded()) {
                 callback.accept(
                     new SyncGroupResponseData().setErrorCode(Errors.NOT_COORDINATOR.code()));
+              } else if (!groupType.equals(getGroupType())) {
+                // A conversion drops topics that were still loading, so others may own their ranges
+                // now.
+                callback.accept(
+                    new SyncGroupResponseData().setErrorCode(Errors.REBALANCE_IN_PROGRESS.code()));
               } else {
                 Set<String> withheldTopics = selectWithheldTopics(memberId);
                 group.getMembers().getMember(memberId).withheldTopics = withheldTopics;
@@ -148,6 +157,10 @@ public final class ClassicMembership {
 
   void close() {
     waitingRequests.values().forEach(request -> request.accept(Errors.NOT_COORDINATOR));
+  }
+
+  private String getGroupType() {
+    return group.getStateMachine().findListing().map(listing -> listing.groupType()).orElse("");
   }
 
   private void checkPayloadSize(long sizeBytes) {

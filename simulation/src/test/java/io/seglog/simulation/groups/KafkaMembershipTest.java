@@ -49,20 +49,7 @@ class KafkaMembershipTest {
     cluster.createTopic("clicks", 1);
     JoinGroupResponseData member = joinGroup(reserveMemberId());
     var clicks = new TopicPartition("clicks", 0);
-    ByteBuffer payload =
-        ConsumerProtocol.serializeAssignment(
-            new ConsumerPartitionAssignor.Assignment(
-                List.of(clicks, new TopicPartition("views", 0))));
-    var sync =
-        new SyncGroupRequestData()
-            .setGroupId(GROUP)
-            .setMemberId(member.memberId())
-            .setGenerationId(member.generationId())
-            .setAssignments(
-                List.of(
-                    new SyncGroupRequestAssignment()
-                        .setMemberId(member.memberId())
-                        .setAssignment(Utils.toArray(payload))));
+    SyncGroupRequestData sync = createSync(member, clicks, new TopicPartition("views", 0));
     var heartbeat =
         new HeartbeatRequestData()
             .setGroupId(GROUP)
@@ -82,6 +69,28 @@ class KafkaMembershipTest {
     cluster.simulator.runFor(Duration.ofSeconds(6));
     assertThat(classic.handleHeartbeat(CLIENT, heartbeat).errorCode())
         .isEqualTo(Errors.REBALANCE_IN_PROGRESS.code());
+  }
+
+  /** A conversion forgets the classic members' ranges of a topic that is still loading. */
+  @Test
+  void releasesNoClassicAssignmentThatConversionHasForgotten() {
+    JoinGroupResponseData member = joinGroup(reserveMemberId());
+    cluster.createTopic("clicks", 2);
+    SyncGroupResponseData response =
+        cluster.simulator.awaitResult(callback -> {
+          classic.syncGroup(
+              CLIENT,
+              createSync(member, new TopicPartition("clicks", 0), new TopicPartition("clicks", 1)),
+              callback);
+          joinConsumerGroup("converter");
+        });
+    joinConsumerGroup("converter");
+
+    assertThat(group.getStateMachine().describeConsumerGroup().members())
+        .filteredOn(described -> described.memberId().equals("converter"))
+        .flatMap(described -> described.assignment().topicPartitions())
+        .isNotEmpty();
+    assertThat(Errors.forCode(response.errorCode())).isEqualTo(Errors.REBALANCE_IN_PROGRESS);
   }
 
   @Test
@@ -206,5 +215,21 @@ class KafkaMembershipTest {
                 .setName("range")
                 .setMetadata(Utils.toArray(subscription)));
     return request;
+  }
+
+  private static SyncGroupRequestData createSync(
+      JoinGroupResponseData member, TopicPartition... partitions) {
+    ByteBuffer payload =
+        ConsumerProtocol.serializeAssignment(
+            new ConsumerPartitionAssignor.Assignment(List.of(partitions)));
+    return new SyncGroupRequestData()
+        .setGroupId(GROUP)
+        .setMemberId(member.memberId())
+        .setGenerationId(member.generationId())
+        .setAssignments(
+            List.of(
+                new SyncGroupRequestAssignment()
+                    .setMemberId(member.memberId())
+                    .setAssignment(Utils.toArray(payload))));
   }
 }
