@@ -21,7 +21,10 @@ final class ImbalanceDetector {
   /** A new leader costs every client a redirect, which only a high rate justifies. */
   private static final double LEADER_NOISE_FACTOR = 2 * NOISE_FACTOR;
 
+  private static final int IMMOVABLE_SURPLUS_CHECK_COUNT = 4;
+
   private final Role role;
+  private int remainingSkippedChecks;
   private long previousLoad;
   private double deviationSum;
 
@@ -36,12 +39,21 @@ final class ImbalanceDetector {
     return Math.clamp(factor * Math.sqrt(rate), TOLERATED_SHARE * rate, MAX_TOLERATED_SHARE * rate);
   }
 
+  /** Delays the next action, which would probably move nothing either. */
+  void recordImmovableSurplus() {
+    remainingSkippedChecks = IMMOVABLE_SURPLUS_CHECK_COUNT;
+  }
+
   /** Returns whether to act now. It never does so in two consecutive checks. */
   boolean checkLoad(long load, long goalLoad) {
     long scale = Math.max(load, goalLoad);
     // A smoothed load that is still changing has not settled, and the peers' loads are even older.
     double tolerance = computeTolerance(role, scale) + 2.0 * (double) Math.abs(load - previousLoad);
     previousLoad = load;
+    if (remainingSkippedChecks > 0) {
+      remainingSkippedChecks--;
+      return false;
+    }
     if (scale < MIN_BYTES_PER_SECOND || (double) Math.abs(load - goalLoad) <= tolerance) {
       deviationSum = 0;
       return false;

@@ -96,11 +96,18 @@ public final class LoadBalancer {
     if (role == Role.LEADER) {
       leaders.sort(Comparator.comparingLong(leader -> -MovePlanner.getLoad(leader, role)));
     }
+    // A large surplus comes from a few hot ranges, and any of the peers may lead them.
+    int requestCount = 2 * load > 3 * goalLoad ? leaders.size() : MAX_REQUESTS_PER_ROUND;
     sendRequests(
-        leaders.stream().limit(MAX_REQUESTS_PER_ROUND).iterator(),
+        leaders.stream().limit(requestCount).iterator(),
         load,
         goalLoad,
-        finalLoad -> callback.accept(finalLoad - load));
+        finalLoad -> {
+          if (finalLoad == load && load > goalLoad) {
+            detector.recordImmovableSurplus();
+          }
+          callback.accept(finalLoad - load);
+        });
   }
 
   private List<Member> shuffleUsable(List<Member> members) {

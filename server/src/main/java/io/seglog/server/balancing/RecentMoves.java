@@ -18,7 +18,7 @@ final class RecentMoves {
   private static final Duration HALF_LIFE = Duration.ofSeconds(2);
 
   /** The brokers around a hot range adapt to it, and must not lose it again meanwhile. */
-  private static final long RANGE_COOLDOWN_NANOS = TimeUnit.SECONDS.toNanos(20);
+  private static final long RANGE_COOLDOWN_NANOS = TimeUnit.SECONDS.toNanos(10);
 
   private final Clock clock;
   private final SequencedMap<RangeId, Long> moveNanosByRange = new LinkedHashMap<>();
