@@ -15,7 +15,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class DecommissionPace {
   /** The rate at which all leaders together move one broker's active replicas. */
-  private static final int REPLICAS_PER_SECOND = 150;
+  private static final int REPLICAS_PER_SECOND = 90;
 
   private static final int MAX_DURATION_SECONDS = 60;
 
