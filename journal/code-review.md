@@ -61,7 +61,7 @@ The 60 largest of the detector's 414 pairs were mostly constructors, options and
   and two tests for a writable store.
 - Deleted: `runWhenReady`, `needsUncleanSeal`, and the callback of `findScanOffset`, which always ran inline.
 - Renamed: `Lane`, `isSound`, `isWorthProbing`, `isInDoubt`.
-- Added: `ArchitectureTest` (module order, determinism) and `DiskCompatibilityTest` (the data directories of 0.1.0).
+- Added: `ArchitectureTest` (module order, determinism) and `DiskCompatibilityTest` (the data directories of storage format 1).
 - Kept: `LedRange`, at over 500 lines. It is one state machine, and a split would share its phase between files.
 
 ## Remaining
@@ -143,9 +143,9 @@ half-closed socket is read to its end although reading is paused.
 restarted brokers needed 90 s to start at a host load above 100, so appends of `CrashRecoveryTest` timed out; it passed in the second run, and on
 two unshared cores in 112 s. `OperatorCommandsTest` reported the intended exit of a decommissioned broker as a crash if that came first.
 
-## Fourth review: everything since 0.1.0, and the upgrade
+## Fourth review: everything since commit 9da1021, and the upgrade
 
-A fourth model read the whole difference in shipped code since 0.1.0, and all of `storage`. It did not read the changes to `loadgen`,
+A fourth model read the whole difference in shipped code since that commit, and all of `storage`. It did not read the changes to `loadgen`,
 `benchmarks`, `simulation` and `system-tests`.
 
 | Defect | Evidence before the fix | Fix and test |
@@ -167,7 +167,7 @@ Suspected, and found correct:
 
 ### Upgrades on real processes
 
-The brokers had 4 MiB data files, so that 15 to 24 pack files of version 1 existed. All clients were those of 0.1.0. Each run had verified
+The brokers had 4 MiB data files, so that 15 to 24 pack files of version 1 existed. All clients were those of the old build. Each run had verified
 load at 1,500 records/s with topic churn, one slow producer from start to end, and a group that read 7,000 of 20,000 records before the
 upgrade and the others after it.
 
@@ -190,8 +190,12 @@ Two changed system tests were read again. `OperatorCommandsTest` accepts the int
 health and three copies, and now repeats the decommission. `KafkaProtocolTest` creates three large topics instead of one, because a
 partition takes a quarter of the memory; its assertions are unchanged.
 
+The Kafka stampede's client now names itself as the Java client. That is faithful to that client, and its check and timeouts are unchanged,
+but it is a lighter workload: above 64 brokers, only the Java client gets a trimmed broker list. The result therefore says nothing about
+a stampede of librdkafka or sarama clients, and is not comparable with the earlier runs.
+
 | Remaining gap | Effect |
 |---|---|
-| `has_members` and `coordinator_id` were added to commands of version 1, and a member of 0.1.0 ignores them. | After an upgrade, replicas can differ in these two values until the group's next session and commit. A reset may then be accepted as early as in 0.1.0. Offsets do not differ. |
+| `has_members` and `coordinator_id` were added to commands of version 1, and a member of the old build ignores them. | After an upgrade, replicas can differ in these two values until the group's next session and commit. A reset may then be accepted as early as in that build. Offsets do not differ. |
 | The upgrade reads all data before the broker listens. | With large disks it outlasts `repair.grace.period`. Not measured. |
 | No committed test runs two releases together. | The upgrade runs above were made with a temporary script. |

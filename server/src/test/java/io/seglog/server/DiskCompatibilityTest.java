@@ -32,9 +32,9 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
 /**
- * Starts brokers on the data directories of each release. A fixture holds three brokers that were
- * stopped without a handover, with sealed segments and an active one. Never rewrite the fixture of
- * a published release; add one with {@code -Dseglog.fixture.version=VERSION}.
+ * Starts brokers on the data directories of each storage format. A fixture holds three brokers that
+ * were stopped without a handover, with sealed segments and an active one. Never rewrite a fixture;
+ * add one with {@code -Dseglog.fixture.version=VERSION}.
  */
 @Timeout(120)
 class DiskCompatibilityTest {
@@ -46,8 +46,8 @@ class DiskCompatibilityTest {
       IntStream.range(0, 25).mapToObj(index -> "record-" + index).toList();
 
   @ParameterizedTest
-  @CsvSource({"0.1.0,", "0.2.0, 7"})
-  void readsAndExtendsDataOfRelease(String version, Long committedOffset, @TempDir Path directory)
+  @CsvSource({"1,", "2, 7"})
+  void readsAndExtendsDataOfFormat(String version, Long committedOffset, @TempDir Path directory)
       throws IOException {
     try (FileSystem archive = FileSystems.newFileSystem(getFixturePath(version))) {
       copyDataFiles(archive.getPath("/"), directory);
@@ -74,7 +74,7 @@ class DiskCompatibilityTest {
 
   @Test
   @EnabledIfSystemProperty(named = VERSION_PROPERTY, matches = ".+")
-  void writesFixtureOfThisRelease(@TempDir Path directory)
+  void writesFixtureOfCurrentFormat(@TempDir Path directory)
       throws IOException, InterruptedException {
     Path fixturePath = getFixturePath(System.getProperty(VERSION_PROPERTY));
     assertThat(fixturePath).doesNotExist();
@@ -111,7 +111,9 @@ class DiskCompatibilityTest {
 
   private static Path getFixturePath(String version) {
     return Path.of(
-        System.getProperty("seglog.home"), "server/src/test/fixtures", "data-" + version + ".zip");
+        System.getProperty("seglog.home"),
+        "server/src/test/fixtures",
+        "data-format-" + version + ".zip");
   }
 
   /** Omits the gossip hints, which name the ports of the brokers that wrote them. */
