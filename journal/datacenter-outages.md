@@ -58,9 +58,9 @@ fewer than three data centers, all of this applies to racks. The fault suite wai
 
 ## Evidence
 
-`DatacenterOutageTest` starts the second outage at the moment the first ends. With the new placement and voter rules removed, three of its six
-cases fail. One simulator seed in twenty now runs two successive outages, and requires every operation to finish within 10 s. Its first
-6,600 seeds had four failures:
+`DatacenterOutageTest` starts the second outage at the moment the first ends. With the new placement and voter rules removed, three of its first six
+cases failed. One simulator seed in twenty now runs two successive outages, and requires every operation to finish within 10 s. The next
+6,600 seeds, of all scenarios, had four failures:
 
 | Seeds | Cause | Change |
 |---|---|---|

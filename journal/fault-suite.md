@@ -72,6 +72,7 @@ brokers that vote together, but only in large clusters and only for this particu
 | With that fix | 16 clusters, 135 s each | 12 clean (27 minutes), 1 cut off during its final read, and 3 reports: a duplicate, the stalled shards, the decommission |
 | `b076b66`, before the suite's changes for those reports | 12 clusters on separate machines, seeds 540 to 551 | None finished. 9 stopped on port collisions, because those machines' ephemeral range overlaps the launcher's ports. So did the other 3, which showed it as a shard that did not answer for 60 s. |
 | `5048ccb`, with those changes and the ports reserved | The same seeds, 160 s each | 12 clean (32 minutes) |
+| `170659b` to `6401f53`, waiting only for `cluster status`, no ports reserved | 9 clusters, including seeds 542, 546 and 547 | 9 clean |
 
 Two Kafka tests each timed out once in a full test run. `KafkaFailoverTest` killed a broker of a five-broker cluster right after the previous
 case had restarted another, and a three-voter shard then had no quorum. It now waits until a stop is safe. `JavaClientsTest` waited for
@@ -82,6 +83,10 @@ On separate machines, six brokers with default settings ran on three two-core vi
 a fourth. In 150 s, power was cut on one, two, and twice on all three machines, dropping unsynced writes, and one data center was
 partitioned twice, once from the clients too. With 4 workloads per protocol, 143,539 native appends were answered and 48,364 Kafka appends
 acknowledged, without a violation. A first attempt with 16 workloads ended in the stall above, before its final read.
+
+That run was repeated on `e276fcb`, with the second store format, 16 workloads and no warm-up: power loss on all three, one and two machines, and a 15 s
+partition of a data center. 390,509 native and 62,535 Kafka appends were answered, without a violation. An attempt before it reported a 60 s wait,
+because the script had failed to restart four brokers. `GracefulRestartTest` passed on 3 and on 12 real brokers.
 
 ## Named tests
 

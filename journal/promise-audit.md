@@ -76,7 +76,7 @@ moves, a group appears empty, so an operator's reset or delete is accepted altho
 
 ## Runs
 
-All ran on a shared 32-core host.
+Runs 1 to 11 ran on a shared 32-core host.
 
 | Run | Faults | Acknowledged appends | Result |
 |---|---|---|---|
@@ -87,9 +87,11 @@ All ran on a shared 32-core host.
 | 6 | Stopped at the ninth, a partition | | Consumer stall on isolated leaders |
 | 7 | Five partitions | 1,038,187 | 2 violations of the sequence rule, which wrongly took the preceding append from any producer |
 | 8, 9 | All 14 | 2,287,752 and 2,143,235 | No violation |
-| 10, on the final code, `b076b66` | All 14 | 2,255,328 | No violation |
+| 10, on `b076b66` | All 14 | 2,255,328 | No violation |
 | 11, on `b076b66` | As run 7 | 805,971 | No violation, but no sequence error occurred, so the cause in run 7 is unconfirmed |
+| 12, seed 2, on a four-core machine | Stuck at the start | | A Kafka producer's timeouts and epoch changes sustained each other, after the broker had begun to search for duplicates at each new epoch |
+| 13, the same on `e276fcb`, with that search limited | All 14 | 470,564 | No violation |
 
-All runs used seed 1. Run 10 took two minutes. It also checked 23,212 refused appends, 139,535 with an unknown outcome (3,569 of them
+Runs 1 to 11 used seed 1. Run 10 took two minutes. It also checked 23,212 refused appends, 139,535 with an unknown outcome (3,569 of them
 were stored), 15,238,225 delivered records, 11,471 latest offsets, 12,911 topic operations, 51,797 range commits, 12,498 fetched
 commits, and 1,190 sealed segments across a join. Most unknown outcomes are Kafka sends, none of whose failures count as definite.

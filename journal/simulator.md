@@ -79,3 +79,5 @@ of 1,420 seeds (3 were traced), and the simulated operator now repeats it.
 | The same, with the reader stall check | The first 2,000 | No failure |
 | `59031e2` | 20,000 | 1 failure, seed 120836. A follower rejected a batch because a repair had already written it: a delayed frame of the old leader opened the replica while the copy was queued. The copier now releases the replica first, and that seed passes with only this change. |
 | `b076b66` | 20,000, from 103500 | No wrong answer. 1 failure, seed 112969: six offset queries took 3.1 to 3.6 s while a broker left, above the scenario's bound. See the last product bug above. |
+| Six commits from `170659b` to `e276fcb`, with data center outages and the restored limit for readers | 15,600 | No wrong answer. 5 failures: the broker that had not joined, and four in [datacenter-outages.md](datacenter-outages.md). All 7 planted bugs were found on `0b99134`. |
+| `f2c4c2c` | 20,000 | No wrong answer. 4 failures: the lost voter, and three in that file. |

@@ -8,6 +8,7 @@ import io.seglog.protocol.message.ManageBrokerRequest;
 import io.seglog.protocol.message.Problem;
 import io.seglog.server.BrokerSettings;
 import io.seglog.simulation.cluster.SimulatedBroker;
+import io.seglog.simulation.cluster.SimulatedCluster;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -77,6 +78,23 @@ class DatacenterOutageTest {
               .isNotEmpty()
               .doesNotContainAnyElementsOf(listDatacenter(replicas.getFirst()));
         });
+  }
+
+  @Test
+  void replacesVotersWithoutDependingOnOneDatacenterMeanwhile() {
+    var largeFixture = new ClusterFixture(9, 8, settings -> settings);
+    SimulatedCluster cluster = largeFixture.cluster;
+
+    cluster
+        .getOperator()
+        .startAction(cluster.getBrokers().getLast(), ManageBrokerRequest.Action.DRAIN);
+
+    largeFixture.waitUntil(() -> {
+      assertThat(largeFixture.getHealth().getProblemsList())
+          .noneMatch(problem -> problem.getDescription().contains("would stall"));
+      return cluster.getShardMap().listShards().stream()
+          .noneMatch(shard -> shard.getVoterIdsList().contains(8));
+    });
   }
 
   @Test
