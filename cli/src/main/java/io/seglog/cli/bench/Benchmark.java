@@ -78,9 +78,7 @@ public final class Benchmark {
         switch (mode) {
           case FIXED_RATE -> measureFixedRates(generator);
           case SATURATION -> measureSaturation(generator, options.duration);
-          case SUSTAINED ->
-              findSustainedRate(
-                  generator, measureSaturation(generator, options.saturationDuration));
+          case SUSTAINED -> findSustainedRate(generator);
         };
     VerificationResult verification = generator.finishVerification();
     return new BenchReport(
@@ -119,7 +117,11 @@ public final class Benchmark {
         .acknowledgedPerSecond();
   }
 
-  private long findSustainedRate(LoadGenerator generator, long saturationRate) {
+  private long findSustainedRate(LoadGenerator generator) {
+    measureSaturation(generator, options.saturationDuration);
+    // The larger backlog of the saturation phase can make it slower than the warm-up.
+    long peakRate =
+        phases.stream().mapToLong(PhaseResult::acknowledgedPerSecond).max().orElseThrow();
     return new RateSearch(
             phase -> runPhase(generator, phase),
             generator::hasViolations,
@@ -127,7 +129,7 @@ public final class Benchmark {
             topics.workload().readerCount(),
             options.trialDuration,
             options.duration)
-        .findSustainedRate(saturationRate)
+        .findSustainedRate(peakRate)
         .map(PhaseResult::acknowledgedPerSecond)
         .orElse(0L);
   }
