@@ -176,7 +176,8 @@ upgrade and the others after it.
 | 3 brokers, SIGKILL of all after the load, before the fix | The slow producer timed out, and its range stayed unavailable. |
 | The same, after the fix | No failure. The slow topic and the group's records were exact. |
 | 3 brokers, rolling, native client | 177,511 records, no failure or violation. The longest stall was 385 ms. |
-| 6 brokers, rolling, Kafka client | 275,033 records, no failure or violation. The longest stall was 1.7 s, on a busy host. |
+| 6 brokers, rolling, Kafka client | 275,033 records, no failure or violation. The longest stall was 635 ms during the upgrade, and 1.7 s before it. |
+| At commit 0f2d2c5: the SIGKILL run again, and 5 brokers rolling with 10 s between steps | 70,410 and 243,299 records, no failure or violation. The longest stall was 373 ms. |
 
 The lesson: a format migration needs a fixture with the state that a running system has, above all slow active segments, and a real
 upgrade before the release.
@@ -186,9 +187,10 @@ upgrade before the release.
 `RangeView` now holds the read side of `LedRange`. The clone detector's 107 new pairs were fields, constructors and options. A count of
 references found no dead member outside the client's public API.
 
-Two changed system tests were read again. `OperatorCommandsTest` accepts the intended exit of a decommissioned broker, still requires
+Three changed tests were read again. `OperatorCommandsTest` accepts the intended exit of a decommissioned broker, still requires
 health and three copies, and now repeats the decommission. `KafkaProtocolTest` creates three large topics instead of one, because a
-partition takes a quarter of the memory; its assertions are unchanged.
+partition takes a quarter of the memory; its assertions are unchanged. `RollTest` waits 2.1 s instead of 1.1 s before it reads a write rate, which
+now needs two samples by design. That wait precedes the roll, whose limits are unchanged.
 
 The Kafka stampede's client now names itself as the Java client. That is faithful to that client, and its check and timeouts are unchanged,
 but it is a lighter workload: above 64 brokers, only the Java client gets a trimmed broker list. The result therefore says nothing about
@@ -198,4 +200,5 @@ a stampede of librdkafka or sarama clients, and is not comparable with the earli
 |---|---|
 | `has_members` and `coordinator_id` were added to commands of version 1, and a member of the old build ignores them. | After an upgrade, replicas can differ in these two values until the group's next session and commit. A reset may then be accepted as early as in that build. Offsets do not differ. |
 | The upgrade reads all data before the broker listens. | With large disks it outlasts `repair.grace.period`. Not measured. |
-| No committed test runs two releases together. | The upgrade runs above were made with a temporary script. |
+| A fetch of offsets can overtake an unacknowledged commit of a removed member. | The next owner repeats records, which at-least-once delivery allows. Any broker serves fetches, so a fix must hold assignments in all three group protocols until such commits are resolved. |
+| No committed test runs two builds together. | The upgrade runs above were made with a temporary script. |
