@@ -31,3 +31,36 @@ One run of `main` at 8,000 records/s, growing from 9 to 12 brokers on one busy h
 
 No append failed. The overshoot to 1.4 times the mean at 8 s was not expected. The likely cause is that ordinary rolls also prefer
 the new brokers while gossip still reports them idle, and the requester does not count those.
+
+## At 1,000 brokers
+
+The first version gave the least loaded new broker 0.19 of the mean after 30 s. Reading the code gave three causes:
+
+| Cause | Change |
+|---|---|
+| A new broker received its peers' load from a seed, where it was 0, and an idle broker probes one peer per 2.4 s. | It pings each new peer at once. |
+| One range can exceed a broker's share, which puts the mean of 7 peers out of everybody's reach. | The goal is the median. |
+| A 3 s average made any range with one recent record look warm. | A range needs two writes, and a rarely written one is averaged over 30 s. |
+
+Checks now run every second. The tolerance is the larger of 4% and three standard deviations of the rate, twice that for leaders,
+plus twice the last change of the load, so that a rate that has not settled moves nothing. A leader remembers its recent moves,
+or the source's request and the destination's would each move the same surplus.
+
+| Version | Least loaded new broker | Rolls per second at 1,000 brokers, without a fault |
+|---|---|---|
+| First | 0.19 | |
+| The changes above | 0.61 | 900 |
+| A plan stops at a sixth of its first range's rate; a moved range rests for 10 s; a range must fit 65% of the difference | 0.44 | 270 |
+
+The second version moved the followers of the hottest ranges about every 15 s: a broker that had lost one looked light, and got it back.
+
+Lower tolerances did not help. With 48 simulated brokers at 20 records/s each, from 25 to 55 s after the start:
+
+| Tolerance | Busiest broker in six 5 s samples | Rolls |
+|---|---|---|
+| As built | 1.25 to 1.34 | 52 |
+| The larger of the two terms instead of their sum | 1.19 to 1.40 | 422 |
+| The same, and a quarter less noise allowance | 1.20 to 1.37 | 593 |
+
+On 6 brokers with `main` at 30,000 records/s, the busiest leader had 1.16 times the mean in the first 3 s, and 1.03 to 1.07 in the next
+four 3 s samples. That was one run, on a busy host that then stalled.

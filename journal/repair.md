@@ -33,3 +33,20 @@ unlisted copy is deletable only when three listed ones are complete.
   loss of a broker that is alone in its data center.
 - Destinations are hashed by buckets of topics rather than per segment. Per segment, each of 1,000 brokers would open
   connections to every shard leader and to about 150 sources after one rack loss.
+
+## Pacing small segments
+
+`repair.rate` limits bytes, but a rack holds 160,000 mostly tiny segments. At 1,000 brokers each copy needs its own connection, disk read,
+fsync and five shard operations: about 9 ms of CPU time over all hosts, estimated from their utilization.
+
+| Orders per shard | Brokers | Repair p99, and baseline |
+|---|---|---|
+| 1,024 at once, every second | 1,000 | 170 ms, 73 ms |
+| 200 per second, in batches of 16 per destination | 1,000 | 180 ms, 37 ms |
+| 40 per second from 250 brokers on | 300 | 37 ms, 34 ms |
+| The same | 1,000 | 30 ms, 24 ms |
+
+I expected smooth pacing alone to be enough, and it was not: the hosts were saturated either way. The price of the lower rate is
+a longer time with two copies. A scan also skips healthy replica sets without decoding them, so that its pages can be short.
+
+A copy now waits for its bytes before it reads them. Waiting afterwards let each concurrent copy exceed the rate by one chunk.
