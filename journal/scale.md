@@ -77,7 +77,8 @@ disk read threads took brokers to 34 threads during catch-up reads, so a small n
 
 These runs used 4-core machines with 10 brokers each, the density of the first collapse, and an unpaced setup. Each broker had
 1,300 ranges. Other parts of the broker changed between runs, and machine speeds differed by a factor of 2, so a row shows what
-changed most, and not a controlled experiment. In the 90-broker runs, a rack is a third of its data center.
+changed most, and not a controlled experiment. In the 90-broker runs, a rack is a third of its data center. Runs 12 to 15 and 17, and
+the controls, had extra diagnostic logging.
 
 | Run | Brokers | Changes | Result |
 |---|---|---|---|
