@@ -5,6 +5,8 @@ import io.seglog.cli.launcher.Ports;
 import io.seglog.client.common.TopicRange;
 import io.seglog.client.producer.ProducerConfig;
 import io.seglog.protocol.ClientMethods;
+import io.seglog.protocol.record.Compression;
+import io.seglog.security.SecuritySettings;
 import io.seglog.systemtests.fault.FaultCluster;
 import io.seglog.systemtests.fault.ProcessFaultType;
 import java.io.IOException;
@@ -15,9 +17,11 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.Callable;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
+import picocli.CommandLine.ParameterException;
 
 /** {@code bin/audit-promises}: runs the workloads and faults, and prints the findings. */
 @Command(
@@ -47,6 +51,17 @@ public final class AuditCommand implements Callable<Integer> {
       description = "The brokers' first port; 0 finds free ones.")
   int basePort;
 
+  @Option(names = "--set", paramLabel = "KEY=VALUE", description = "Broker setting. Repeatable.")
+  Map<String, String> brokerSettings = new HashMap<>();
+
+  @Option(names = "--compression", description = "Codec of all producers.")
+  Compression compression = Compression.NONE;
+
+  @Option(
+      names = "--idle",
+      description = "Suspends the clients before each fault, so that it hits idle connections.")
+  boolean idleBeforeFaults;
+
   private final Recorder recorder = new Recorder();
 
   public static void main(String[] arguments) {
@@ -64,7 +79,14 @@ public final class AuditCommand implements Callable<Integer> {
     boolean relayed =
         faultTypes.contains(ProcessFaultType.PARTITION)
             || faultTypes.contains(ProcessFaultType.PARTIAL_PARTITION);
-    try (FaultCluster cluster = FaultCluster.create(BROKER_COUNT, firstPort, relayed)) {
+    if (relayed && getSecurityDirectory() != null) {
+      throw new ParameterException(
+          new CommandLine(this),
+          "with security.dir, --faults must omit partition and partial_partition, because the relay"
+              + " cannot identify the sender of an encrypted connection");
+    }
+    try (FaultCluster cluster =
+        FaultCluster.create(BROKER_COUNT, firstPort, relayed, brokerSettings)) {
       cluster.addRelays(BROKER_COUNT);
       cluster.startCluster();
       try {
@@ -75,6 +97,10 @@ public final class AuditCommand implements Callable<Integer> {
         throw e;
       }
       cluster.killBrokers(cluster.getBrokerIds());
+      cluster
+          .findContainedException()
+          .ifPresent(
+              description -> recorder.addEvent(new Event.UnexpectedFailure("broker", description)));
       List<Event> events = recorder.listEvents();
       countEvents(events).forEach((name, count) -> System.out.printf("%,12d %s%n", count, name));
       Findings findings = PromiseChecker.checkEvents(events);
@@ -93,8 +119,10 @@ public final class AuditCommand implements Callable<Integer> {
         cluster.getAdmin().createTopic(topic, LogWorkload.RANGES_PER_TOPIC, TOPIC_CONFIG).join());
     var logs = new LogWorkload(recorder);
     var topics = new TopicWorkload(recorder);
-    try (var nativeDriver = new NativeDriver(cluster.createClientConfig());
-        var kafkaDriver = new KafkaDriver(cluster.readState().kafkaBootstrap());
+    try (var nativeDriver = new NativeDriver(cluster.createClientConfig(), compression);
+        var kafkaDriver =
+            new KafkaDriver(
+                cluster.readState().kafkaBootstrap(), getSecurityDirectory(), compression);
         var readers = new ClientThreads(recorder)) {
       try (var writers = new ClientThreads(recorder)) {
         for (Driver driver : List.of(nativeDriver, kafkaDriver)) {
@@ -109,7 +137,8 @@ public final class AuditCommand implements Callable<Integer> {
                 .getClient()
                 .createProducer(
                     ProducerConfig.DEFAULT.withDeliveryTimeout(Driver.REQUEST_TIMEOUT)));
-        new FaultSchedule(cluster, recorder, seed).runFaults(faultTypes);
+        new FaultSchedule(cluster, recorder, seed)
+            .runFaults(faultTypes, idleBeforeFaults ? List.of(writers, readers) : List.of());
       }
       var endOffsets = new HashMap<TopicRange, Long>();
       LogWorkload.RANGES.forEach(range ->
@@ -124,6 +153,10 @@ public final class AuditCommand implements Callable<Integer> {
       logs.readAllRecords("kafka-final-reader", kafkaDriver, endOffsets);
       logs.readAllRecords(PromiseChecker.FINAL_READER, nativeDriver, endOffsets);
     }
+  }
+
+  private @Nullable String getSecurityDirectory() {
+    return brokerSettings.get(SecuritySettings.DIRECTORY.key());
   }
 
   private static Map<String, Long> countEvents(List<Event> events) {

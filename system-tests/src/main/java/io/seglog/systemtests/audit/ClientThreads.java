@@ -16,6 +16,7 @@ final class ClientThreads implements AutoCloseable {
   private final Recorder recorder;
   private final List<Thread> threads = new ArrayList<>();
   private volatile boolean running = true;
+  private volatile long resumptionNanos = System.nanoTime();
 
   ClientThreads(Recorder recorder) {
     this.recorder = recorder;
@@ -47,8 +48,13 @@ final class ClientThreads implements AutoCloseable {
           recorder.addFailure(Thread.currentThread().getName(), e);
         }
       }
-      LockSupport.parkNanos(STEP_INTERVAL.toNanos());
+      LockSupport.parkNanos(Math.max(STEP_INTERVAL.toNanos(), resumptionNanos - System.nanoTime()));
     }
+  }
+
+  /** Delays the next step of each thread until {@code duration} has passed. */
+  void suspendSteps(Duration duration) {
+    resumptionNanos = System.nanoTime() + duration.toNanos();
   }
 
   @Override

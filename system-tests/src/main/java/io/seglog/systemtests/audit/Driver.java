@@ -26,7 +26,7 @@ interface Driver extends AutoCloseable {
 
   /** A producer. Closing it completes every future. */
   interface Writer extends AutoCloseable {
-    CompletableFuture<Long> sendRecord(TopicRange range, byte[] value);
+    CompletableFuture<Long> sendRecord(TopicRange range, long recordId);
 
     @Override
     void close();
@@ -70,6 +70,9 @@ interface Driver extends AutoCloseable {
   Optional<String> findListedTopicId(String topic);
 
   long fetchEndOffset(TopicRange range);
+
+  /** Returns the offset of the first record with at least {@code timestamp}. */
+  long findOffset(TopicRange range, long timestamp);
 
   /** Returns the offset of the group named like the topic, or 0 if there is none. */
   long fetchCommittedOffset(TopicRange range);

@@ -53,6 +53,10 @@ sealed interface Event {
   record EndOffset(String client, TopicRange range, long startTick, long endTick, long offset)
       implements OnRange {}
 
+  /** The answer to a search for a timestamp that an acknowledged record had reached. */
+  record TimestampSearch(String client, TopicRange range, long timestamp, long offset)
+      implements OnRange {}
+
   /** A create, delete or lookup. {@code topicId} is empty if the answer has none. */
   record TopicOperation(
       String client, String topic, long startTick, long endTick, TopicResult result, String topicId)

@@ -12,6 +12,7 @@ import io.seglog.systemtests.fault.FaultCluster;
 import io.seglog.systemtests.fault.ProcessFaultInjector;
 import io.seglog.systemtests.fault.ProcessFaultType;
 import java.io.IOException;
+import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -27,6 +28,9 @@ import org.slf4j.LoggerFactory;
 final class FaultSchedule {
   private static final Logger LOG = LoggerFactory.getLogger(FaultSchedule.class);
 
+  /** Longer than the time after which a replication connection suspends its heartbeats. */
+  private static final Duration IDLE_DURATION = Duration.ofSeconds(3);
+
   private final FaultCluster cluster;
   private final Recorder recorder;
   private final Sampler sampler;
@@ -39,9 +43,15 @@ final class FaultSchedule {
     injector = new ProcessFaultInjector(cluster, sampler, () -> recorder.awaitProgress(_ -> true));
   }
 
-  void runFaults(List<ProcessFaultType> types) throws IOException, InterruptedException {
+  /** {@code idleClients} are suspended before each fault, and resume a second into it. */
+  void runFaults(List<ProcessFaultType> types, List<ClientThreads> idleClients)
+      throws IOException, InterruptedException {
     awaitRecovery();
     for (ProcessFaultType type : sampler.drawElements(types, types.size())) {
+      if (!idleClients.isEmpty()) {
+        idleClients.forEach(threads -> threads.suspendSteps(IDLE_DURATION.plusSeconds(1)));
+        Thread.sleep(IDLE_DURATION);
+      }
       LOG.info("Fault {} starts at tick {}", type, recorder.drawTick());
       switch (type) {
         case REPLACEMENT -> replaceBroker();

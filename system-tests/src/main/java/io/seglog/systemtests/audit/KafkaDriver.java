@@ -1,18 +1,15 @@
 package io.seglog.systemtests.audit;
 
 import io.seglog.client.common.TopicRange;
-import io.seglog.membership.Member;
 import io.seglog.protocol.TopicId;
-import io.seglog.systemtests.audit.Driver.Delivery;
-import io.seglog.systemtests.audit.Driver.FailureType;
+import io.seglog.protocol.record.Compression;
 import io.seglog.systemtests.audit.Event.Outcome;
-import java.io.Reader;
-import java.io.Writer;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
@@ -38,19 +35,25 @@ import org.apache.kafka.common.errors.UnknownServerException;
 import org.apache.kafka.common.errors.UnknownTopicOrPartitionException;
 import org.apache.kafka.common.serialization.ByteArrayDeserializer;
 import org.apache.kafka.common.serialization.ByteArraySerializer;
+import org.jspecify.annotations.Nullable;
 
 /** Drives Kafka's Java client. */
 final class KafkaDriver implements Driver {
   static final String NAME = "kafka";
 
   private final String bootstrap;
+  private final @Nullable String securityDirectory;
+  private final Compression compression;
   private final Admin admin;
 
   /** Kafka's creates and deletes have no request id, so a retry would be a second operation. */
   private final Admin nonRetryingAdmin;
 
-  KafkaDriver(String bootstrap) {
+  /** With a {@code securityDirectory}, the clients present its admin certificate. */
+  KafkaDriver(String bootstrap, @Nullable String securityDirectory, Compression compression) {
     this.bootstrap = bootstrap;
+    this.securityDirectory = securityDirectory;
+    this.compression = compression;
     admin = Admin.create(createConfig(Map.of()));
     nonRetryingAdmin = Admin.create(createConfig(Map.of("retries", 0)));
   }
@@ -66,6 +69,8 @@ final class KafkaDriver implements Driver {
     Map<String, Object> config =
         createConfig(
             Map.of(
+                "compression.type",
+                compression.name().toLowerCase(Locale.ROOT),
                 "delivery.timeout.ms",
                 timeoutMillis,
                 "request.timeout.ms",
@@ -75,11 +80,16 @@ final class KafkaDriver implements Driver {
         new KafkaProducer<>(config, new ByteArraySerializer(), new ByteArraySerializer());
     return new Writer() {
       @Override
-      public CompletableFuture<Long> sendRecord(TopicRange range, byte[] value) {
+      public CompletableFuture<Long> sendRecord(TopicRange range, long recordId) {
         var offset = new CompletableFuture<Long>();
         var _ =
             producer.send(
-                new ProducerRecord<>(range.topic(), range.index(), null, value),
+                new ProducerRecord<>(
+                    range.topic(),
+                    range.index(),
+                    Payloads.getTimestamp(recordId),
+                    null,
+                    Payloads.encodeId(recordId)),
                 (metadata, failure) -> {
                   if (failure == null) {
                     offset.complete(metadata.offset());
@@ -159,9 +169,17 @@ final class KafkaDriver implements Driver {
 
   @Override
   public long fetchEndOffset(TopicRange range) {
+    return listOffset(range, OffsetSpec.latest());
+  }
+
+  @Override
+  public long findOffset(TopicRange range, long timestamp) {
+    return listOffset(range, OffsetSpec.forTimestamp(timestamp));
+  }
+
+  private long listOffset(TopicRange range, OffsetSpec offsetSpec) {
     TopicPartition partition = toPartition(range);
-    return awaitResult(
-            admin.listOffsets(Map.of(partition, OffsetSpec.latest())).partitionResult(partition))
+    return awaitResult(admin.listOffsets(Map.of(partition, offsetSpec)).partitionResult(partition))
         .offset();
   }
 
@@ -201,6 +219,13 @@ final class KafkaDriver implements Driver {
     config.put("bootstrap.servers", bootstrap);
     config.put("request.timeout.ms", (int) REQUEST_TIMEOUT.toMillis());
     config.put("default.api.timeout.ms", 2 * (int) REQUEST_TIMEOUT.toMillis());
+    if (securityDirectory != null) {
+      config.put("security.protocol", "SSL");
+      config.put("ssl.truststore.type", "PEM");
+      config.put("ssl.truststore.location", securityDirectory + "/ca.pem");
+      config.put("ssl.keystore.type", "PEM");
+      config.put("ssl.keystore.location", securityDirectory + "/admin.pem");
+    }
     config.putAll(overrides);
     return config;
   }

@@ -38,6 +38,7 @@ final class LogWorkload {
 
   private final Recorder recorder;
   private final Map<TopicRange, Long> acknowledgedEnds = new ConcurrentHashMap<>();
+  private final Map<TopicRange, Long> acknowledgedTimestamps = new ConcurrentHashMap<>();
   private final Map<TopicRange, Long> groupPositions = new ConcurrentHashMap<>();
 
   LogWorkload(Recorder recorder) {
@@ -71,6 +72,9 @@ final class LogWorkload {
     threads.startClient(
         driver.getName() + "-seeking-reader",
         client -> readAtRandomOffsets(threads, client, driver));
+    threads.startClient(
+        driver.getName() + "-timestamp-search",
+        client -> threads.repeatStep(driver, () -> searchTimestamp(client, driver)));
     for (int index = 0; index < GROUP_TOPICS.size(); index++) {
       String topic = GROUP_TOPICS.get(index);
       boolean classic = index % 2 == 0;
@@ -126,7 +130,7 @@ final class LogWorkload {
     long startTick = recorder.drawTick();
     var _ =
         writer
-            .sendRecord(range, Payloads.encodeId(startTick))
+            .sendRecord(range, startTick)
             .whenComplete((offset, wrappedFailure) -> {
               long endTick = recorder.drawTick();
               if (wrappedFailure == null) {
@@ -135,6 +139,7 @@ final class LogWorkload {
                         client, range, startTick, endTick, Outcome.ACKNOWLEDGED, offset));
                 recorder.markProgress(client, range, startTick);
                 acknowledgedEnds.merge(range, offset + 1, Math::max);
+                acknowledgedTimestamps.merge(range, Payloads.getTimestamp(startTick), Math::max);
                 return;
               }
               Throwable failure = ClientThreads.unwrapFailure(wrappedFailure);
@@ -244,6 +249,18 @@ final class LogWorkload {
     long offset = driver.fetchCommittedOffset(range);
     recorder.addEvent(
         new Event.CommittedOffset(client, range, startTick, recorder.drawTick(), offset));
+  }
+
+  private void searchTimestamp(String client, Driver driver) {
+    TopicRange range = drawRange();
+    Long maxTimestamp = acknowledgedTimestamps.get(range);
+    if (maxTimestamp == null) {
+      return;
+    }
+    var random = ThreadLocalRandom.current();
+    long timestamp = random.nextBoolean() ? maxTimestamp : random.nextLong(maxTimestamp + 1);
+    recorder.addEvent(
+        new Event.TimestampSearch(client, range, timestamp, driver.findOffset(range, timestamp)));
   }
 
   private void fetchEndOffset(String client, Driver driver) {

@@ -18,6 +18,7 @@ import io.seglog.protocol.ClientMethods;
 import io.seglog.protocol.Failures;
 import io.seglog.protocol.TopicId;
 import io.seglog.protocol.message.ErrorCode;
+import io.seglog.protocol.record.Compression;
 import io.seglog.systemtests.audit.Event.Outcome;
 import java.time.Duration;
 import java.util.List;
@@ -28,8 +29,10 @@ import java.util.concurrent.CompletableFuture;
 /** Drives the public Java client. */
 final class NativeDriver implements Driver {
   private final SeglogClient client;
+  private final Compression compression;
 
-  NativeDriver(ClientConfig config) {
+  NativeDriver(ClientConfig config, Compression compression) {
+    this.compression = compression;
     client = SeglogClient.connect(config.withTimeout(REQUEST_TIMEOUT));
   }
 
@@ -41,12 +44,18 @@ final class NativeDriver implements Driver {
   @Override
   public Writer createWriter(Duration deliveryTimeout) {
     Producer producer =
-        client.createProducer(ProducerConfig.DEFAULT.withDeliveryTimeout(deliveryTimeout));
+        client.createProducer(
+            ProducerConfig.DEFAULT
+                .withDeliveryTimeout(deliveryTimeout)
+                .withCompression(compression));
     return new Writer() {
       @Override
-      public CompletableFuture<Long> sendRecord(TopicRange range, byte[] value) {
+      public CompletableFuture<Long> sendRecord(TopicRange range, long recordId) {
         return producer
-            .send(ProducerRecord.of(range.topic(), value).withRangeIndex(range.index()))
+            .send(
+                ProducerRecord.of(range.topic(), Payloads.encodeId(recordId))
+                    .withRangeIndex(range.index())
+                    .withTimestamp(Payloads.getTimestamp(recordId)))
             .thenApply(RecordPosition::offset);
       }
 
@@ -134,7 +143,12 @@ final class NativeDriver implements Driver {
 
   @Override
   public long fetchEndOffset(TopicRange range) {
-    return client.getAdmin().findOffset(range, ClientMethods.LATEST_TIMESTAMP).join().getOffset();
+    return findOffset(range, ClientMethods.LATEST_TIMESTAMP);
+  }
+
+  @Override
+  public long findOffset(TopicRange range, long timestamp) {
+    return client.getAdmin().findOffset(range, timestamp).join().getOffset();
   }
 
   @Override

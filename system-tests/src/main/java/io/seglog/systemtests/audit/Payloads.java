@@ -5,14 +5,20 @@ import java.util.Arrays;
 import java.util.SplittableRandom;
 import org.jspecify.annotations.Nullable;
 
-/** Record values whose length and bytes all derive from the record id. */
+/** Record timestamps and values, which derive from the record id. */
 final class Payloads {
   /** The id of a value that no writer can have sent. */
   static final long CORRUPT_ID = -1;
 
   private static final int MAX_BYTES = 200;
+  private static final int IDS_PER_TIMESTAMP = 64;
 
   private Payloads() {}
+
+  /** Ids are the ticks of sends, so timestamps repeat, and decrease after a delayed append. */
+  static long getTimestamp(long recordId) {
+    return recordId / IDS_PER_TIMESTAMP;
+  }
 
   static byte[] encodeId(long recordId) {
     var random = new SplittableRandom(recordId);

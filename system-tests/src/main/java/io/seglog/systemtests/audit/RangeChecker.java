@@ -10,11 +10,13 @@ import io.seglog.systemtests.audit.Event.CommittedOffset;
 import io.seglog.systemtests.audit.Event.EndOffset;
 import io.seglog.systemtests.audit.Event.Outcome;
 import io.seglog.systemtests.audit.Event.Read;
+import io.seglog.systemtests.audit.Event.TimestampSearch;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.stream.Collectors;
 
 /** Checks the events of one range against each other and against its final log. */
@@ -48,6 +50,7 @@ final class RangeChecker {
     checkAppends();
     reads.forEach(this::checkRead);
     checkRealTimeOrder();
+    checkTimestampSearches();
     checkGroup();
   }
 
@@ -128,6 +131,24 @@ final class RangeChecker {
               || (end.offset() <= finalRecordIds.length
                   && finalRecordIds[(int) end.offset() - 1] < end.endTick());
       findings.checkRule(Rule.END_OFFSET_IS_WITHIN_LOG, lastRecordWasSent, end);
+    }
+  }
+
+  private void checkTimestampSearches() {
+    // Only a record whose timestamp exceeds all earlier ones can be a first match.
+    var offsetsByTimestamp = new TreeMap<Long, Integer>();
+    for (int offset = 0; offset < finalRecordIds.length; offset++) {
+      long timestamp = Payloads.getTimestamp(finalRecordIds[offset]);
+      if (offsetsByTimestamp.ceilingKey(timestamp) == null) {
+        offsetsByTimestamp.put(timestamp, offset);
+      }
+    }
+    for (TimestampSearch search : selectEvents(events, TimestampSearch.class)) {
+      Map.Entry<Long, Integer> match = offsetsByTimestamp.ceilingEntry(search.timestamp());
+      findings.checkRule(
+          Rule.SEARCH_FINDS_FIRST_MATCH,
+          match != null && match.getValue() == search.offset(),
+          search + " instead of " + match);
     }
   }
 

@@ -47,8 +47,10 @@ public final class FaultCluster extends TestCluster {
   }
 
   /** Unless {@code relayed}, brokers connect directly, so that a dead one refuses connections. */
-  public static FaultCluster create(int brokerCount, int basePort, boolean relayed) {
+  public static FaultCluster create(
+      int brokerCount, int basePort, boolean relayed, Map<String, String> overrides) {
     var settings = new TreeMap<>(SETTINGS);
+    settings.putAll(overrides);
     if (relayed) {
       ClusterOptions defaults = ClusterOptions.createDefault(basePort);
       settings.put("advertised.host", RelayNetwork.HOST);
@@ -88,7 +90,7 @@ public final class FaultCluster extends TestCluster {
   }
 
   /** Describes an exception that a broker contained. Unlike metrics, logs survive restarts. */
-  Optional<String> findContainedException() throws IOException {
+  public Optional<String> findContainedException() throws IOException {
     for (LocalBroker broker : readState().brokers()) {
       if (Files.readString(Path.of(broker.logFile())).contains("stops after an exception")) {
         return Optional.of("an exception stopped a shard replica; see " + broker.logFile());

@@ -48,7 +48,7 @@ public final class FaultSuite {
     boolean relayed =
         faultTypes.contains(ProcessFaultType.PARTITION)
             || faultTypes.contains(ProcessFaultType.PARTIAL_PARTITION);
-    try (FaultCluster cluster = FaultCluster.create(brokerCount, basePort, relayed)) {
+    try (FaultCluster cluster = FaultCluster.create(brokerCount, basePort, relayed, Map.of())) {
       cluster.addRelays(brokerCount);
       cluster.startCluster();
       recording.setProcessCheck(cluster::requireNoUnexpectedExit);

@@ -33,6 +33,7 @@ class PromiseCheckerTest {
           new Append("b", RANGE, 40, 45, REFUSED, -1),
           new Append("a", RANGE, 50, 55, ACKNOWLEDGED, 2),
           new EndOffset("a", RANGE, 48, 56, 2),
+          new Event.TimestampSearch("a", RANGE, 0, 0),
           createRead("a", 1, 1, 30),
           new Commit("a", RANGE, 60, 65, ACKNOWLEDGED, 0, 2),
           new CommittedOffset("a", RANGE, 61, 66, 0),
@@ -74,6 +75,8 @@ class PromiseCheckerTest {
         new Alteration(Rule.READ_HAS_NO_GAP, createRead("a", 1, 2, 50)),
         new Alteration(Rule.READ_MATCHES_FINAL_LOG, createRead("a", 1, 1, 20)),
         new Alteration(Rule.READ_MATCHES_FINAL_LOG, createRead("a", 3, 3, 20)),
+        new Alteration(Rule.SEARCH_FINDS_FIRST_MATCH, new Event.TimestampSearch("a", RANGE, 0, 1)),
+        new Alteration(Rule.SEARCH_FINDS_FIRST_MATCH, new Event.TimestampSearch("a", RANGE, 1, 2)),
         new Alteration(Rule.END_OFFSET_IS_CURRENT, new EndOffset("a", RANGE, 57, 58, 2)),
         new Alteration(Rule.END_OFFSET_IS_WITHIN_LOG, new EndOffset("a", RANGE, 57, 58, 4)),
         new Alteration(
