@@ -3,12 +3,14 @@ package io.seglog.kafka;
 import io.netty.buffer.ByteBuf;
 import io.seglog.kafka.cluster.BrokerServices;
 import io.seglog.kafka.metadata.TopicCatalog;
+import io.seglog.protocol.Frames;
 import io.seglog.protocol.message.Failure;
 import io.seglog.runtime.Cancellable;
 import io.seglog.runtime.Connection;
 import io.seglog.runtime.ConnectionHandler;
 import io.seglog.runtime.ConnectionLimiter;
 import io.seglog.runtime.rpc.RpcAcceptor;
+import io.seglog.security.BrokerSecurity;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -35,8 +37,9 @@ public final class KafkaListener {
   public ConnectionHandler acceptConnection(Connection connection) {
     int loopIndex = nextLoopIndex;
     nextLoopIndex = (loopIndex + 1) % adapters.length;
+    BrokerSecurity security = broker.security();
     Cancellable timeout =
-        broker.security() == null ? Cancellable.NONE : limitUnauthenticatedConnection(connection);
+        security == null ? Cancellable.NONE : limitUnauthenticatedConnection(connection, security);
     limiter.beginHandshake(connection);
     return new ConnectionHandler() {
       @Override
@@ -63,8 +66,18 @@ public final class KafkaListener {
     };
   }
 
-  private Cancellable limitUnauthenticatedConnection(Connection connection) {
+  private Cancellable limitUnauthenticatedConnection(
+      Connection connection, BrokerSecurity security) {
     connection.setMaxFrameBytes(RpcAcceptor.MAX_HANDSHAKE_FRAME_BYTES);
+    // A client with a certificate sends no login request, so its first frame can be a large
+    // Produce.
+    connection.setFirstDataListener(() -> {
+      if (security
+          .createAuthenticator(connection.getRemoteAddress(), connection.getPeerChain())
+          .hasListedCertificate()) {
+        connection.setMaxFrameBytes(Frames.MAX_SIZE_BYTES);
+      }
+    });
     return broker.controlLoop().schedule(RpcAcceptor.HANDSHAKE_TIMEOUT_NANOS, connection::close);
   }
 

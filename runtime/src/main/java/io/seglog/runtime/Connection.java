@@ -44,8 +44,11 @@ public interface Connection {
 
   Address getRemoteAddress();
 
+  /** Sets a listener that runs after the TLS handshake, before any frame's size is checked. */
+  default void setFirstDataListener(Runnable listener) {}
+
   /**
-   * Returns the certificate chain that the peer presented, if any. Call it after the first frame.
+   * Returns the certificate chain that the peer presented, if any. Call it once data has arrived.
    */
   default List<X509Certificate> getPeerChain() {
     return List.of();

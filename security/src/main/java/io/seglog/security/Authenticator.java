@@ -37,6 +37,15 @@ public final class Authenticator {
         "the peer has no certificate with the common name of this cluster's brokers");
   }
 
+  /** Returns whether {@code users.conf} lists the certificate that the TLS handshake verified. */
+  public boolean hasListedCertificate() {
+    return !chain.isEmpty()
+        && directory
+            .users()
+            .getValue()
+            .acceptsCertificate(BrokerCertificates.getCommonName(chain.getFirst()));
+  }
+
   public Result<Login> authenticateCertificate() {
     if (chain.isEmpty()) {
       return refusePeer(

@@ -117,6 +117,17 @@ class KafkaSecurityTest extends SecuredClusterTest {
   }
 
   @Test
+  void acceptsLargeFirstRequestOfClientWithCertificate() throws Exception {
+    cluster.getAdmin().createTopic("large", 12, Map.of()).join();
+    try (var producer = createProducer(createCertificateConfig(files.getFile("admin.pem")))) {
+      for (int partition = 0; partition < 12; partition++) {
+        var record = new ProducerRecord<>("large", partition, "key", "x".repeat(100_000));
+        assertThat(producer.send(record).get().offset()).isZero();
+      }
+    }
+  }
+
+  @Test
   void refusesRequestsWithoutRule() throws IOException {
     Map<String, Object> config = createSaslConfig("alice", PASSWORD);
     try (var admin = Admin.create(config);

@@ -60,6 +60,7 @@ final class NettyConnection extends ChannelInboundHandlerAdapter implements Conn
   private @Nullable Channel channel;
   private @Nullable ConnectionHandler handler;
   private @Nullable BufferMonitor bufferMonitor;
+  private @Nullable Runnable firstDataListener;
   private int maxFrameBytes = Frames.MAX_SIZE_BYTES;
   private int unflushedBytes;
   private boolean flushRequested;
@@ -200,6 +201,11 @@ final class NettyConnection extends ChannelInboundHandlerAdapter implements Conn
   }
 
   @Override
+  public void setFirstDataListener(Runnable listener) {
+    firstDataListener = listener;
+  }
+
+  @Override
   public Address getRemoteAddress() {
     return remoteAddress;
   }
@@ -249,6 +255,9 @@ final class NettyConnection extends ChannelInboundHandlerAdapter implements Conn
       ((ByteBuf) message).release();
       reportClose(ErrorCode.AUTHENTICATION_FAILED, remoteAddress + " requires TLS and credentials");
     } else {
+      if (!dataReceived && firstDataListener != null) {
+        firstDataListener.run();
+      }
       dataReceived = true;
       assembler.addChunk((ByteBuf) message);
       deliverFrames();
