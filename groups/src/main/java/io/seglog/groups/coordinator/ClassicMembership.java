@@ -127,6 +127,23 @@ public final class ClassicMembership {
     return response;
   }
 
+  /**
+   * Throws unless a KIP-848 join may convert the group now. The conversion forgets who owns the
+   * ranges of a withheld topic, so they would later get a second owner.
+   */
+  void checkConvertible() {
+    for (var member : group.getStateMachine().describeClassicGroup().members()) {
+      if (!group
+          .getMembers()
+          .getMember(member.memberId())
+          .withheldTopics
+          .containsAll(selectWithheldTopics(member.memberId()))) {
+        throw Errors.COORDINATOR_LOAD_IN_PROGRESS.exception(
+            "a classic member may own ranges of a topic that is loading or withheld");
+      }
+    }
+  }
+
   private void releaseAssignment(
       String memberId,
       String groupType,

@@ -47,6 +47,9 @@ public record ConsumerMembership(HostedGroup group) {
     if (request.memberEpoch() < GroupMethods.JOIN_EPOCH) {
       return group.getStateMachine().applyHeartbeat(client, request);
     }
+    if (request.memberEpoch() == GroupMethods.JOIN_EPOCH) {
+      group.getClassicMembership().checkConvertible();
+    }
     // A null field means that its value has not changed.
     Subscription previous = group.getMembers().getSubscription(request.memberId());
     var subscription =

@@ -131,6 +131,14 @@ record OffsetCommit(CoordinatorContext context, HostedGroup group, GroupCommitRe
     }
     if (request.hasMember()) {
       group.getStateMachine().checkCommit(request.getMember(), topic, offsets.getOffsetsList());
+      if (group
+          .getMembers()
+          .getMember(request.getMember().getMemberId())
+          .withheldTopics
+          .contains(topic.name())) {
+        throw Errors.REBALANCE_IN_PROGRESS.exception(
+            "topic " + topic.name() + " was withheld from the member's last assignment");
+      }
       checkAssignmentHistory(request.getMember().getMemberId(), topic, offsets.getOffsetsList());
     } else if (group.hasMembers()) {
       if (offsets.getOffsetsList().stream().anyMatch(CommittedOffset::hasOffset)) {

@@ -2,6 +2,7 @@ package io.seglog.simulation.groups;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
 import io.seglog.groups.coordinator.ClassicMembership;
 import io.seglog.groups.coordinator.HostedGroup;
@@ -17,6 +18,7 @@ import java.util.List;
 import org.apache.kafka.clients.consumer.ConsumerPartitionAssignor;
 import org.apache.kafka.clients.consumer.internals.ConsumerProtocol;
 import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.errors.CoordinatorLoadInProgressException;
 import org.apache.kafka.common.errors.InvalidRegularExpression;
 import org.apache.kafka.common.message.ConsumerGroupHeartbeatRequestData;
 import org.apache.kafka.common.message.HeartbeatRequestData;
@@ -75,6 +77,9 @@ class KafkaMembershipTest {
   @Test
   void releasesNoClassicAssignmentThatConversionHasForgotten() {
     JoinGroupResponseData member = joinGroup(reserveMemberId());
+    // The group is convertible only after an assignment that omits the missing topics.
+    classic.syncGroup(CLIENT, createSync(member, new TopicPartition("clicks", 0)), _ -> {});
+    cluster.simulator.runFor(Duration.ofSeconds(1));
     cluster.createTopic("clicks", 2);
     SyncGroupResponseData response =
         cluster.simulator.awaitResult(callback -> {
@@ -91,6 +96,39 @@ class KafkaMembershipTest {
         .flatMap(described -> described.assignment().topicPartitions())
         .isNotEmpty();
     assertThat(Errors.forCode(response.errorCode())).isEqualTo(Errors.REBALANCE_IN_PROGRESS);
+  }
+
+  /** The conversion to KIP-848 forgets the assignments of topics that are not assignable yet. */
+  @Test
+  void delaysConversionWhileClassicMemberOwnsUnassignableTopic() {
+    cluster.createTopic("clicks", 1);
+    classic.syncGroup(
+        CLIENT, createSync(joinGroup(reserveMemberId()), new TopicPartition("clicks", 0)), _ -> {});
+    Throwable refusal = catchThrowable(() -> joinConsumerGroup("other"));
+    cluster.simulator.runFor(Duration.ofSeconds(1));
+    joinConsumerGroup("other");
+
+    assertThat(group.getStateMachine().describeConsumerGroup().members())
+        .filteredOn(member -> !member.assignment().topicPartitions().isEmpty())
+        .extracting(member -> member.memberId())
+        .singleElement()
+        .isNotEqualTo("other");
+    assertThat(refusal).isInstanceOf(CoordinatorLoadInProgressException.class);
+  }
+
+  @Test
+  void refusesCommitOfTopicThatClassicAssignmentOmitted() {
+    JoinGroupResponseData member = joinGroup(reserveMemberId());
+    classic.syncGroup(CLIENT, createSync(member, new TopicPartition("clicks", 0)), _ -> {});
+    cluster.simulator.runFor(Duration.ofSeconds(1));
+    cluster.createTopic("clicks", 1);
+
+    var sender =
+        CommittingMember.newBuilder()
+            .setMemberId(member.memberId())
+            .setEpoch(member.generationId());
+    assertThat(cluster.sendCommit(sender.build(), "clicks", 1))
+        .contains(ErrorCode.REBALANCE_IN_PROGRESS);
   }
 
   @Test
