@@ -20,8 +20,14 @@ import java.util.function.Consumer;
  * queue.
  */
 final class DuplicateSearch {
+  /**
+   * Bytes read from the first offset with the record's timestamp. Event times can put that offset
+   * anywhere, so as many records are then read before the batches that the producer state names.
+   */
+  private static final long WINDOW_BYTES = 64 << 20;
+
   /** Beyond this many bytes, only the batches that the producer state names are read. */
-  private static final long MAX_SCANNED_BYTES = 64 << 20;
+  private static final long MAX_SCANNED_BYTES = 4 * WINDOW_BYTES;
 
   private static final int READ_BYTES = 256 << 10;
 
@@ -35,6 +41,7 @@ final class DuplicateSearch {
   private final int keySizeBytes;
   private final ByteBuf content;
   private long scannedBytes;
+  private long windowRecordCount;
 
   /**
    * {@code retainedOffsets} are the committed base offsets of the producer's last batches, in
@@ -95,15 +102,20 @@ final class DuplicateSearch {
               if (containsCopy(batches)) {
                 callback.accept(Result.ofValue(true));
               } else {
-                scannedBytes += batches.readableBytes();
                 long nextOffset = Frames.findEndOffset(batches, offset);
+                windowRecordCount += scannedBytes < WINDOW_BYTES ? nextOffset - offset : 0;
+                scannedBytes += batches.readableBytes();
                 // A cached read completes inline, so a direct call would recurse once per read.
                 eventLoop.execute(() -> scanFrom(nextOffset, callback));
               }
             }));
   }
 
-  private long selectOffset(long minOffset) {
+  private long selectOffset(long nextOffset) {
+    long minOffset =
+        scannedBytes < WINDOW_BYTES
+            ? nextOffset
+            : Math.max(nextOffset, retainedOffsets[0] - windowRecordCount);
     long offset = ignoredOffsets.containsOffset(minOffset) ? ignoredOffsets.endOffset() : minOffset;
     return scannedBytes < MAX_SCANNED_BYTES
         ? offset

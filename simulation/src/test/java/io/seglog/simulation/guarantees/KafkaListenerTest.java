@@ -51,6 +51,18 @@ class KafkaListenerTest {
     assertThat(countAppendedRecords()).isEqualTo(21);
   }
 
+  /** G2. Event times need not increase, so the search by time can start far before the copy. */
+  @Test
+  void refusesRenumberedCopyFarAfterFirstRecordOfItsTimestamp() {
+    SimulatedKafkaClient first = connectToLeader();
+    for (int sequence = 0; sequence < 80; sequence++) {
+      String padding = "x".repeat(sequence < 70 ? 1_000_000 : 10_000);
+      assertThat(produceValues(first, 0, sequence, sequence + padding)).isEqualTo(Errors.NONE);
+    }
+    assertThat(produceValues(connectToLeader(), 1, 0, createLargeValue(70)))
+        .isEqualTo(Errors.UNKNOWN_SERVER_ERROR);
+  }
+
   @Test
   void refusesRenumberedBatchWithOtherBoundaries() {
     produceValues(connectToLeader(), 0, 0, "expired", "pending");
