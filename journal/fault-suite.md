@@ -73,6 +73,7 @@ brokers that vote together, but only in large clusters and only for this particu
 | `b076b66`, before the suite's changes for those reports | 12 clusters on separate machines, seeds 540 to 551 | None finished. 9 stopped on port collisions, because those machines' ephemeral range overlaps the launcher's ports. So did the other 3, which showed it as a shard that did not answer for 60 s. |
 | `5048ccb`, with those changes and the ports reserved | The same seeds, 160 s each | 12 clean (32 minutes) |
 | `170659b` to `6401f53`, waiting only for `cluster status`, no ports reserved | 9 clusters, including seeds 542, 546 and 547 | 9 clean |
+| `f2c4c2c` | 8 clusters on 8-core machines, 4 minutes each, 309 faults | 8 clean (32 minutes) |
 
 Two Kafka tests each timed out once in a full test run. `KafkaFailoverTest` killed a broker of a five-broker cluster right after the previous
 case had restarted another, and a three-voter shard then had no quorum. It now waits until a stop is safe. `JavaClientsTest` waited for

@@ -259,7 +259,10 @@ public class BrokerLink {
     if (probing) {
       minLimitTicks =
           MIN_PROBE_LIMIT_TICKS << Math.min(failedProbeCount, MAX_PROBE_LIMIT_DOUBLINGS);
-    } else if (outage == null && checkedFrameCount == 0 && context.hasRecentTimeout()) {
+    } else if (outage == null
+        && checkedFrameCount == 0
+        && context.hasRecentTimeout()
+        && getControlLink().outage == null) {
       // After a failure, all clients of the failed broker connect to the same few survivors.
       minLimitTicks = FAILOVER_CONNECT_LIMIT_TICKS;
     }
@@ -301,13 +304,14 @@ public class BrokerLink {
           getNanoTime() + PROBE_BACKOFF.computeDelayNanos(failedProbeCount++, environment.random());
     } else {
       // A lookup often follows, and must not wait for a second timeout on the same broker.
-      context
-          .getCallLinks()
-          .getLink(Endpoint.ofControlLoop(endpoint.address()))
-          .markUnavailable(cause);
+      getControlLink().markUnavailable(cause);
     }
     markUnavailable(cause);
     closeChannel(cause);
+  }
+
+  private BrokerLink getControlLink() {
+    return context.getCallLinks().getLink(Endpoint.ofControlLoop(endpoint.address()));
   }
 
   private void closeChannel(Failure cause) {
