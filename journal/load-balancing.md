@@ -54,6 +54,9 @@ or the source's request and the destination's would each move the same surplus.
 
 The second version moved the followers of the hottest ranges about every 15 s: a broker that had lost one looked light, and got it back.
 
+The share of 0.44 misses the target of 0.5, and a simulation of 114 + 6 brokers did not reproduce it: the least loaded new broker had
+0.86 after 30 s. Asking all peers in each round gave 0.84, and also taking colder ranges gave 0.73, so neither was kept.
+
 Lower tolerances did not help. With 48 simulated brokers at 20 records/s each, from 25 to 55 s after the start:
 
 | Tolerance | Busiest broker in six 5 s samples | Rolls |

@@ -98,6 +98,19 @@ class LauncherTest {
   }
 
   @Test
+  void refusesMoreBrokersThanTheTopologyAssigns() throws IOException {
+    ClusterOptions options =
+        ClusterOptions.createDefault(ClusterOptions.DEFAULT_BASE_PORT)
+            .withHostShare(readShare("host.b=dc0 r0 10-12"));
+    var cluster =
+        new LocalCluster(
+            directory.resolve("cluster"), /* detached= */ false, Duration.ofSeconds(1), _ -> {});
+
+    assertThatThrownBy(() -> cluster.startCluster(4, options))
+        .hasMessageContaining("only the broker ids 10 to 12");
+  }
+
+  @Test
   void refusesBrokersBeyondHostCapacity() {
     new HostCapacity(1L << 30, 1024, 10_240).requireCapacity(10);
 
