@@ -81,4 +81,4 @@ of 1,420 seeds (3 were traced), and the simulated operator now repeats it.
 | `b076b66` | 20,000, from 103500 | No wrong answer. 1 failure, seed 112969: six offset queries took 3.1 to 3.6 s while a broker left, above the scenario's bound. See the last product bug above. |
 | Six commits from `170659b` to `e276fcb`, with data center outages and the restored limit for readers | 15,600 | No wrong answer. 5 failures: the broker that had not joined, and four in [datacenter-outages.md](datacenter-outages.md). All 7 planted bugs were found on `0b99134`. |
 | `f2c4c2c` | 20,000 | No wrong answer. 4 failures: the lost voter, and three in that file. |
-| `3d59230` | The same 20,000 | No wrong answer. 2 failures. In seed 1446040, an append waited 3 s for a new connection to a departed broker; that allowance now needs the broker's control link to be up, and the seed passes. Seed 1439351 is open: a broker was decommissioned 40 ms after it returned with an empty disk. The command succeeded at once, apparently for the old disk, and the machine was turned off. A segment that it had just opened, and whose follower then restarted, waits for it. |
+| `3d59230` | The same 20,000 | No wrong answer. 2 failures. In seed 1446040, an append waited 3 s for a new connection to a departed broker; that allowance now needs the broker's control link to be up, and the seed passes. In seed 1439351, a broker was decommissioned 40 ms after it returned with an empty disk. The command knew only the old, lost disk and succeeded at once, so the machine was turned off with an active segment. The command now calls the last address of a lost broker first, and the seed passes with that change alone. |

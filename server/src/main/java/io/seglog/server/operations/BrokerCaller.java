@@ -28,8 +28,14 @@ record BrokerCaller(RpcNode rpc, Membership membership) {
     } else if (member.isDead()) {
       callback.accept(Result.ofFailure(ErrorCode.UNREACHABLE, "broker " + brokerId + " is down"));
     } else {
-      rpc.call(Endpoint.ofControlLoop(member.info()), method, request, TIMEOUT_NANOS, callback);
+      callLastAddress(member, method, request, callback);
     }
+  }
+
+  /** Calls the process at the address of {@code member}, even if gossip reports it as dead. */
+  <Q extends MessageLite, R extends MessageLite> void callLastAddress(
+      Member member, RpcMethod<Q, R> method, Q request, Consumer<Result<R>> callback) {
+    rpc.call(Endpoint.ofControlLoop(member.info()), method, request, TIMEOUT_NANOS, callback);
   }
 
   boolean isLocal(int brokerId) {

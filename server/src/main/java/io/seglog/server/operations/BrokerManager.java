@@ -26,6 +26,8 @@ record BrokerManager(
     MembershipService membership, BrokerCaller caller, ClusterHealthService healthService) {
   private static final Result<ManageBrokerResponse> COMPLETE =
       Result.ofValue(ManageBrokerResponse.getDefaultInstance());
+  private static final Result<ManageBrokerResponse> NEWER_DIRECTORY =
+      describeRemainingWork("it has a newer data directory");
 
   void manageBroker(ManageBrokerRequest request, Consumer<Result<ManageBrokerResponse>> callback) {
     int brokerId = request.getBrokerId();
@@ -90,7 +92,7 @@ record BrokerManager(
           callback.accept(
               current == null || membership.isLost(current.identity())
                   ? COMPLETE
-                  : describeRemainingWork("it has a newer data directory"));
+                  : NEWER_DIRECTORY);
         });
   }
 
@@ -111,7 +113,7 @@ record BrokerManager(
     int brokerId = member.getBrokerId();
     Result<List<Member>> otherMembers = requireOtherMembers(brokerId, ReplicaSet.FULL_SIZE);
     if (membership.isLost(member.identity())) {
-      membership.removeMember(member.identity(), reportExclusion(member.getBrokerId(), callback));
+      removeLostMember(member, callback);
     } else if (otherMembers.isFailure()) {
       callback.accept(Result.ofFailure(otherMembers.getFailure()));
     } else if (caller.isLocal(brokerId)) {
@@ -127,6 +129,22 @@ record BrokerManager(
                       Result.forwardFailure(
                           callback, health -> removeIfEmpty(member, status, health, callback)))));
     }
+  }
+
+  /** The broker may have rejoined with an empty disk, and may use it before gossip reports that. */
+  private void removeLostMember(Member member, Consumer<Result<ManageBrokerResponse>> callback) {
+    int brokerId = member.getBrokerId();
+    caller.callLastAddress(
+        member,
+        BrokerStatusService.SET_BROKER_STATE,
+        createStateRequest(brokerId, BrokerState.DECOMMISSIONING),
+        status -> {
+          if (status.isSuccess()) {
+            callback.accept(NEWER_DIRECTORY);
+          } else {
+            membership.removeMember(member.identity(), reportExclusion(brokerId, callback));
+          }
+        });
   }
 
   private void removeIfEmpty(
@@ -210,8 +228,12 @@ record BrokerManager(
     caller.callBroker(
         brokerId,
         BrokerStatusService.SET_BROKER_STATE,
-        SetBrokerStateRequest.newBuilder().setBrokerId(brokerId).setState(state).build(),
+        createStateRequest(brokerId, state),
         callback);
+  }
+
+  private static SetBrokerStateRequest createStateRequest(int brokerId, BrokerState state) {
+    return SetBrokerStateRequest.newBuilder().setBrokerId(brokerId).setState(state).build();
   }
 
   private static boolean isDrained(BrokerStatus status) {
