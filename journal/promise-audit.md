@@ -74,6 +74,41 @@ nothing to recognize a retry by: a producer without idempotence can store a batc
 or delete, and a timed-out commit from outside a group can overwrite a later one. A fourth is Seglog's own: just after a coordinator
 moves, a group appears empty, so an operator's reset or delete is accepted although the group has members.
 
+## Second audit
+
+A reader who had written neither the product nor the audit repeated it after the store's version 2, rack relays, suspended heartbeats, the
+warm-up, the new producer and the Kafka epoch rules.
+
+**Was it weakened since `9da1021`?** No checker changed. The Kafka producer lost `max.block.ms=0`, which is stricter. The wait between faults reads
+`cluster status`, as an operator would. "The outcome is unknown" is a newly accepted error, but only after a failed append of the same producer
+and range, and a duplicate is still a violation.
+
+| Promise that it did not reach | Now |
+|---|---|
+| Searches by time, which use the new index | `SEARCH_FINDS_FIRST_MATCH`, with timestamps that repeat and decrease |
+| Failover with suspended heartbeats. Constant load kept every connection busy. | `--idle` |
+| The same guarantees with relays, several data loops, the warm-up, TLS and compression | `--set`, `--compression` |
+| No exception stops a shard replica | The brokers' logs are searched. |
+| fsync, retention, trims, unclean seals, access rules, quotas, memory limits, G5's 30 s | Still left to the simulator and named tests |
+
+The first run with TLS had three of these four findings. It was also the run on the most overloaded host, with a load average of 80 to 90.
+
+| Symptom | Cause | Change |
+|---|---|---|
+| After a restart, two Kafka producers each made no progress on one range for over 2 minutes. | First blamed on a stuck duplicate search, wrongly. The broker's log showed the 4 KiB limit of unauthenticated frames. A client with a certificate sends no login request, so its first Produce counted as unauthenticated. Each retry closed the connection again. The tests had used certificates only for small admin requests. | A listed certificate lifts the limit right after the TLS handshake. Tested in `KafkaSecurityTest`. |
+| A classic and a native member committed the same three ranges, which moved offsets back 10 times. | The conversion of a classic group forgets the ranges of topics that are not assignable. The [earlier fix](consumer-groups.md#fencing) covers an assignment that is still held, but not a released one whose topic is withheld later, as the log showed here. The run had no client logs and lacked both fixes, so either order is possible. | The converting join waits until no classic member can own such a range, and a member cannot commit a topic that its assignment omitted. Both tests in `KafkaMembershipTest` failed before. |
+| A KIP-848 Java consumer's `poll` threw "Cannot set a new position" twice. | `FetchCollector` checks that a partition is fetchable and later sets its position, while the client's background thread can invalidate it. | None: the race is in the client. It is documented, and still counts as a violation. Hiding leader epochs might avoid it, but clients need them to detect a recreated topic. |
+| A documented caveat: the search for a renumbered batch stops after 64 MiB. | It starts at the first record with the batch's timestamp. With event times, that can be the start of the log, so the search misses the tail. A new test in `KafkaListenerTest` stored a record twice. | It also covers as many records before the producer's last five batches. |
+
+The last change narrows the defect and does not remove it. A duplicate now needs a lost response, a timeout, more than five overtaking batches, and about
+64 MiB on both sides of the copy. Two exact designs were rejected by reasoning. An unbounded search of a large range outlasts the delivery
+timeout, which starts another epoch and another search. Refusing after an incomplete search also starts another epoch, on all partitions.
+
+**First use.** In a fresh clone with an empty Maven repository, the first build took 51 s. The README's commands, `kcat`, the group and
+broker commands, every command of the security page, `bin/package`, the example project and a three-broker deployment from the archive worked, on
+other ports. The Java client's example failed with "cannot find symbol" where `java` was release 17, so the page now names the JDK. The systemd
+unit was only read. Four statements were stale or repeated.
+
 ## Runs
 
 Runs 1 to 11 ran on a shared 32-core host.
@@ -95,3 +130,12 @@ Runs 1 to 11 ran on a shared 32-core host.
 Runs 1 to 11 used seed 1. Run 10 took two minutes. It also checked 23,212 refused appends, 139,535 with an unknown outcome (3,569 of them
 were stored), 15,238,225 delivered records, 11,471 latest offsets, 12,911 topic operations, 51,797 range commits, 12,498 fetched
 commits, and 1,190 sealed segments across a join. Most unknown outcomes are Kafka sends, none of whose failures count as definite.
+
+The second audit ran on the shared host, with data on tmpfs. "Forced" means relays, two data loops and the warm-up. TLS runs use relays and omit the partitions.
+
+| Seed | Commit | Options | Acknowledged | Refused | Unknown | Records read | Result |
+|---|---|---|---|---|---|---|---|
+| 11 | `3d59230` | The earlier audit, unchanged | 3,055,116 | 44,588 | 126,571 | 20,226,130 | No violation |
+| 12 | `3d59230` | Forced, idle, LZ4 | 3,941,838 | 185,872 | 563,015 | 27,781,422 | No violation |
+| 13 | `3d59230` | TLS | 2,472,635 | 61,549 | 416,820 | 19,795,332 | 18 violations: the first three findings |
+| 13 | With the fixes | TLS | 2,539,002 | 91,751 | 160,271 | 16,144,039 | No violation |
