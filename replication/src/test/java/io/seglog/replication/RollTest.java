@@ -41,6 +41,22 @@ final class RollTest {
   }
 
   @Test
+  void exceedsTinySizeLimitOnceRollsLimitTheRange() {
+    RangeId rangeId = cluster.createRange("segment.bytes=1");
+    var producer = new TestProducer(cluster, rangeId, 1, 100, Duration.ofNanos(500_000));
+    cluster.runForMillis(4000);
+    long initialCount = producer.getAcknowledgedCount();
+    int initialEpoch = cluster.getLeader(rangeId).loadRange(rangeId).getValue().getEpoch();
+    cluster.runForMillis(3000);
+    producer.stopAndVerify();
+
+    int rollCount =
+        cluster.getLeader(rangeId).loadRange(rangeId).getValue().getEpoch() - initialEpoch;
+    assertThat(initialCount).isLessThanOrEqualTo(initialEpoch);
+    assertThat(producer.getAcknowledgedCount() - initialCount).isGreaterThan(rollCount + 500L);
+  }
+
+  @Test
   void rollsAtAgeLimitAndTellsReplicasTheEnd() {
     RangeId rangeId = cluster.createRange("segment.ms=1500");
     var producer = new TestProducer(cluster, rangeId);

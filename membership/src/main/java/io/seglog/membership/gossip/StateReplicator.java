@@ -1,6 +1,7 @@
 package io.seglog.membership.gossip;
 
 import io.seglog.protocol.Result;
+import io.seglog.protocol.message.BrokerState;
 import io.seglog.protocol.message.ErrorCode;
 import io.seglog.protocol.message.GossipState;
 import io.seglog.protocol.message.MemberRecord;
@@ -9,6 +10,7 @@ import io.seglog.runtime.Address;
 import io.seglog.runtime.rpc.Endpoint;
 import io.seglog.runtime.rpc.RpcCall;
 import io.seglog.runtime.rpc.RpcNode;
+import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
@@ -48,12 +50,7 @@ final class StateReplicator {
    * Reports the number of other brokers that have made it durable.
    */
   void replicateState(GossipState state, List<Address> extraAddresses, IntConsumer callback) {
-    Stream<Address> memberAddresses =
-        table
-            .getAliveIds()
-            .sampleIds(MAX_RECEIVER_COUNT, rpcNode.getEnvironment().random())
-            .stream()
-            .map(brokerId -> table.getEntry(brokerId).getAddress());
+    Stream<Address> memberAddresses = selectReceivers().stream().map(MemberEntry::getAddress);
     List<Address> addresses =
         Stream.concat(memberAddresses, extraAddresses.stream())
             .distinct()
@@ -69,6 +66,26 @@ final class StateReplicator {
           GossipMethods.TIMEOUT_NANOS,
           attempt::handleResult);
     }
+  }
+
+  /** Prefers ACTIVE members. Brokers that are decommissioned together take their copies along. */
+  private List<MemberEntry> selectReceivers() {
+    List<MemberEntry> receivers = sampleAliveMembers(MAX_RECEIVER_COUNT);
+    return receivers.stream().noneMatch(StateReplicator::isLeaving)
+        ? receivers
+        : sampleAliveMembers(Integer.MAX_VALUE).stream()
+            .sorted(Comparator.comparing(StateReplicator::isLeaving))
+            .toList();
+  }
+
+  private List<MemberEntry> sampleAliveMembers(int maxCount) {
+    return table.getAliveIds().sampleIds(maxCount, rpcNode.getEnvironment().random()).stream()
+        .map(table::getEntry)
+        .toList();
+  }
+
+  private static boolean isLeaving(MemberEntry entry) {
+    return entry.member().state() != BrokerState.ACTIVE;
   }
 
   /** The response has each member that has a broker id of the request and another storage id. */

@@ -49,6 +49,7 @@ final class ActiveSegment {
   private int liveReplicaMask;
 
   private long maxSizeBytes;
+  private int minSizeLimitBytes;
   private int maxBatchBytes;
   private long endOffset;
   private long sizeBytes;
@@ -125,6 +126,10 @@ final class ActiveSegment {
   /** Returns the replicas that have acknowledged every committed batch. */
   int getCompleteReplicaMask() {
     return lastCommitted == null ? 0 : lastCommitted.durableReplicaMask;
+  }
+
+  void setMinSizeLimit(int limitBytes) {
+    minSizeLimitBytes = limitBytes;
   }
 
   boolean hasPendingAppends() {
@@ -258,7 +263,7 @@ final class ActiveSegment {
   }
 
   private boolean exceedsSizeLimit(long newSizeBytes) {
-    return newSizeBytes > maxSizeBytes
+    return newSizeBytes > Math.max(maxSizeBytes, minSizeLimitBytes)
         && (!range.isAtSegmentLimit()
             || newSizeBytes > TopicConfigs.DEFAULT_CONFIG.getSegmentBytes());
   }

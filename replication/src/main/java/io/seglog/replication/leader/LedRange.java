@@ -50,6 +50,7 @@ final class LedRange extends RangeView {
   private final LeaderContext context;
   private final WaitQueue queue;
   private final RangeActivity activity = new RangeActivity();
+  private final RollRateMonitor rollRate = new RollRateMonitor();
   private Phase phase = Phase.ACQUIRING;
 
   private @Nullable RangeAcquisition acquisition;
@@ -373,6 +374,7 @@ final class LedRange extends RangeView {
   private void processQueue() {
     while (phase == Phase.WRITING && queue.hasAppends()) {
       if (!queue.transferAppend(requireNonNull(segment))) {
+        rollRate.recordFullSegment(context.getNanoTime());
         startRoll();
       }
     }
@@ -399,6 +401,7 @@ final class LedRange extends RangeView {
     if (!links.isEmpty()
         && context.followers().checkOpenAllowed(new SegmentId(getRangeId(), newState.getEpoch()))) {
       segment = new ActiveSegment(context, this, newState, producers, links);
+      segment.setMinSizeLimit(rollRate.recordOpenedSegment(context.getNanoTime()));
       context.counters().openedSegments.increment();
       enterPhase(Phase.WRITING);
     } else {

@@ -25,6 +25,7 @@ import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.TreeMap;
 
 /** The real shard state machine behind a fake transport whose faults a test controls. */
 public final class TestShard {
@@ -84,10 +85,20 @@ public final class TestShard {
 
   public List<SegmentInfo> listSegments(RangeId rangeId) {
     var request = ListSegments.newBuilder().setRange(rangeId.toKey());
-    return execute(Operation.newBuilder().setListSegments(request).build())
-        .getValue()
-        .getSegmentPage()
-        .getSegmentsList();
+    var segmentsByEpoch = new TreeMap<Integer, SegmentInfo>();
+    int previousCount;
+    do {
+      previousCount = segmentsByEpoch.size();
+      for (SegmentInfo segment :
+          execute(Operation.newBuilder().setListSegments(request).build())
+              .getValue()
+              .getSegmentPage()
+              .getSegmentsList()) {
+        segmentsByEpoch.put(segment.getEpoch(), segment);
+        request.setFromOffset(segment.getBaseOffset());
+      }
+    } while (segmentsByEpoch.size() > previousCount);
+    return List.copyOf(segmentsByEpoch.values());
   }
 
   MetadataService connectBroker(int brokerId, EventLoop eventLoop) {
