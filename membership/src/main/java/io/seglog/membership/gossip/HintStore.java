@@ -83,9 +83,12 @@ final class HintStore {
     local.supersedeVersion(hints.getLocalVersion());
   }
 
-  /** Writes {@code record} with the table until the table has a member that supersedes it. */
-  void addJoiningMember(MemberRecord record) {
-    joiningMembersById.put(record.getIdentity().getBrokerId(), record);
+  /**
+   * Writes {@code record} with the table until the table has a member that supersedes it. Returns
+   * the record that it replaces.
+   */
+  @Nullable MemberRecord addJoiningMember(MemberRecord record) {
+    return joiningMembersById.put(record.getIdentity().getBrokerId(), record);
   }
 
   void handleTick() {

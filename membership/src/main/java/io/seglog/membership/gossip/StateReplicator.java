@@ -10,6 +10,8 @@ import io.seglog.runtime.Address;
 import io.seglog.runtime.rpc.Endpoint;
 import io.seglog.runtime.rpc.RpcCall;
 import io.seglog.runtime.rpc.RpcNode;
+import java.util.ArrayList;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
@@ -71,11 +73,13 @@ final class StateReplicator {
   /** Prefers ACTIVE members. Brokers that are decommissioned together take their copies along. */
   private List<MemberEntry> selectReceivers() {
     List<MemberEntry> receivers = sampleAliveMembers(MAX_RECEIVER_COUNT);
-    return receivers.stream().noneMatch(StateReplicator::isLeaving)
-        ? receivers
-        : sampleAliveMembers(Integer.MAX_VALUE).stream()
-            .sorted(Comparator.comparing(StateReplicator::isLeaving))
-            .toList();
+    if (receivers.stream().anyMatch(StateReplicator::isLeaving)) {
+      receivers = new ArrayList<>(sampleAliveMembers(Integer.MAX_VALUE));
+      // The table of a joining broker can be stale, so each attempt must try other members.
+      Collections.shuffle(receivers, rpcNode.getEnvironment().random());
+      receivers.sort(Comparator.comparing(StateReplicator::isLeaving));
+    }
+    return receivers;
   }
 
   private List<MemberEntry> sampleAliveMembers(int maxCount) {
@@ -100,13 +104,23 @@ final class StateReplicator {
 
     var response = SyncGossipStateResponse.newBuilder().setResponder(local.getIdentity());
     for (MemberRecord record : state.getMembersList()) {
-      hints.addJoiningMember(record);
+      MemberRecord previous = hints.addJoiningMember(record);
+      if (previous != null && isPredecessor(previous, record)) {
+        // No table may have it, and only its successor can declare it lost.
+        response.getStateBuilder().addMembers(previous);
+      }
       addConflictingRecord(new MemberTable.StorageKey(record.getIdentity()), response);
     }
     state
         .getLostStoragesList()
         .forEach(lost -> addConflictingRecord(new MemberTable.StorageKey(lost), response));
     hints.awaitDurability(result -> call.sendResult(result.map(_ -> response.build())));
+  }
+
+  private static boolean isPredecessor(MemberRecord previous, MemberRecord record) {
+    return previous.getIdentity().getStorageId() != record.getIdentity().getStorageId()
+        && Endpoint.ofControlLoop(previous.getInfo())
+            .equals(Endpoint.ofControlLoop(record.getInfo()));
   }
 
   private void addConflictingRecord(
