@@ -80,6 +80,10 @@ final class ClusterDiscovery {
         : List.of(responderAddress, selectNextSeed());
   }
 
+  List<Address> listRemoteSeeds() {
+    return List.copyOf(remoteSeeds);
+  }
+
   void handleTick() {
     elapsedTicks++;
     if (!complete && elapsedTicks >= ATTEMPT_DELAY_TICKS * pendingAttemptCount) {

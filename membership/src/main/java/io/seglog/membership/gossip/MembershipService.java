@@ -236,7 +236,7 @@ public final class MembershipService implements Membership {
     if (registration.isComplete() || conflictResolver.isLocalStorageKnown() || contacts.isEmpty()) {
       local.joinCluster();
     } else {
-      registration.startAttempt(contacts);
+      registration.startAttempt(contacts, discovery.listRemoteSeeds());
     }
   }
 

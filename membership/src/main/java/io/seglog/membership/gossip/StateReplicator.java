@@ -58,6 +58,11 @@ final class StateReplicator {
             .distinct()
             .limit(MAX_RECEIVER_COUNT)
             .toList();
+    sendState(state, addresses, callback);
+  }
+
+  /** As {@link #replicateState}, but sends only to {@code addresses}. */
+  void sendState(GossipState state, List<Address> addresses, IntConsumer callback) {
     var attempt = new Attempt(addresses.size(), callback);
     attempt.finishIfComplete();
     for (Address address : addresses) {

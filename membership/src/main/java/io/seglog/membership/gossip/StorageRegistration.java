@@ -46,7 +46,7 @@ final class StorageRegistration {
     return complete;
   }
 
-  void startAttempt(List<Address> contacts) {
+  void startAttempt(List<Address> contacts, List<Address> seeds) {
     running = true;
     GossipState.Builder state =
         GossipState.newBuilder()
@@ -56,7 +56,12 @@ final class StorageRegistration {
         .forEach(state::addLostStorages);
     // The first broker of a cluster had nobody to register with, so this one stores its record.
     hints.saveImmediately();
-    replicator.replicateState(state.build(), contacts, this::finishAttempt);
+    if (failureCount % 2 == 0) {
+      replicator.replicateState(state.build(), contacts, this::finishAttempt);
+    } else {
+      // The table is not updated before the join, so all of its members may have left.
+      replicator.sendState(state.build(), seeds, this::finishAttempt);
+    }
   }
 
   private void finishAttempt(int copyCount) {
