@@ -131,7 +131,8 @@ Runs 1 to 11 used seed 1. Run 10 took two minutes. It also checked 23,212 refuse
 were stored), 15,238,225 delivered records, 11,471 latest offsets, 12,911 topic operations, 51,797 range commits, 12,498 fetched
 commits, and 1,190 sealed segments across a join. Most unknown outcomes are Kafka sends, none of whose failures count as definite.
 
-The second audit ran on the shared host, with data on tmpfs. "Forced" means relays, two data loops and the warm-up. TLS runs use relays and omit the partitions.
+The second audit ran on the shared host, with data on tmpfs. "Forced" means relays, two data loops and the warm-up. TLS runs use relays and 15,000 records/s, and
+omit the partitions.
 
 | Seed | Commit | Options | Acknowledged | Refused | Unknown | Records read | Result |
 |---|---|---|---|---|---|---|---|
@@ -139,3 +140,16 @@ The second audit ran on the shared host, with data on tmpfs. "Forced" means rela
 | 12 | `3d59230` | Forced, idle, LZ4 | 3,941,838 | 185,872 | 563,015 | 27,781,422 | No violation |
 | 13 | `3d59230` | TLS | 2,472,635 | 61,549 | 416,820 | 19,795,332 | 18 violations: the first three findings |
 | 13 | With the fixes | TLS | 2,539,002 | 91,751 | 160,271 | 16,144,039 | No violation |
+| 14 | `90f15dc` | Mostly disk faults, 15,000 records/s | 676,603 | 33,042 | 22,957 | 5,674,324 | No violation |
+| 15 | `8fbc0c1` | Four stops, four replacements, zstd, 4,000 records/s | 362,524 | 178 | 668 | 3,389,563 | No violation |
+| 21 | `8fbc0c1` | Defaults | 3,233,411 | 61,017 | 87,397 | 22,440,515 | No violation |
+| 22 | `c5e8223` | Forced, idle, LZ4 | 4,604,622 | 132,139 | 162,839 | 30,716,899 | No violation |
+| 23 | `c983d28` | Defaults | 4,302,042 | 87,606 | 194,727 | 29,326,002 | No violation |
+| 24 | `c983d28` | TLS | 1,094,103 | 11,258 | 21,985 | 11,192,999 | No violation |
+| 25 | `c983d28` | Forced, idle, LZ4, 15,000 records/s | 1,214,744 | 32,177 | 33,451 | 11,364,979 | 1 violation: the Java consumer's race |
+| 31 | **`39d6889`, the final code** | Defaults | 2,099,037 | 25,610 | 64,603 | 15,172,463 | No violation |
+| 32 | **`39d6889`** | TLS | 1,129,097 | 27,952 | 32,655 | 9,175,620 | No violation |
+
+No run lost, duplicated, reordered or altered a record. Nothing in `39d6889` fixes the consumer's race, so it can fail a later run. Seeds 31 and 32
+also checked 3,909 searches by time, 22,474 latest offsets, 26,672 topic operations, 104,177 range commits and 2,133 sealed segments across a join.
+With seed 15, only the producers with the one-second timeout had failures. Whether the maintenance or the overloaded host caused them was not examined.
