@@ -3,7 +3,8 @@
 ## Problem
 
 The aims are ratios, so all systems must run on the same cores under the same verifying generator. The results are in
-[docs/comparison.md](../docs/comparison.md), and every phase of every rate search is in [peer-comparison.csv](peer-comparison.csv).
+[docs/comparison.md](../docs/comparison.md), the phases of the first searches are in [peer-comparison.csv](peer-comparison.csv), and the
+points of the current plot are in [peer-comparison-main.csv](peer-comparison-main.csv). The sections up to "Tuning the peers" describe the first attempt.
 
 ## What failed
 
@@ -49,3 +50,34 @@ The sustained rates therefore measure the frequency of stalls, not capacity. CPU
 20 s at about 1 GB/s, so two guesses fit, neither tested: the virtual disk throttles afterwards, or deleting that data delays the group
 commit. Running `fio` with small synced writes beside the search, and comparing fixed rates without a preceding peak, would tell
 them apart.
+
+## Tuning the peers
+
+Kafka's 9,300 records/s on `few-topics` cost 7.4 cores, or 800 µs per record. With five requests in flight and 1 ms of linger, nearly every
+record was a request of its own.
+
+| Change | Effect |
+|---|---|
+| One request in flight, pre-touched huge-page heaps, and no ZGC in the generator (not measured separately) | 200,000 records/s at a p99 of 16 ms |
+| `fetch.min.bytes=1000000` with a 20 ms wait | About one broker core less. The run had steal time, so its latency said nothing. Not kept. |
+| `batch.size` of 512 KiB without more buffer | A mistake: the buffer held 64 batches, and the peak with fsync fell to 14,000. |
+| 128 KiB batches, and with fsync 12 I/O threads and 2 fetchers | Peak with fsync from 110,000 to 524,000 |
+| Buffer for two batches per partition, a backlog of 500,000, a 12 s saturation phase, 6 GiB heaps | Peak on `many-topics` from 152,000 to 277,000, and on `main` from 19,000 to 36,000 |
+
+Kafka's peak on `main` is still a third of the 114,000 that another generator got. Single seconds reached 146,000, but with 8 s of queueing a 12 s phase is mostly ramp-up.
+
+A series before the last row, with 3 GiB heaps, sustained: Pulsar 5,300 (`main`), 9,900 (`many-topics`) and 19,500 (`few-topics`); Kafka none, 1,200 and 216,000,
+with a passed trial at 640,000 and a peak of 891,000; Kafka with fsync 900 and 1,700 on the last two.
+
+## Making the search robust
+
+- One pause of 100 ms fails the p99 of a 3 s trial, and is insignificant in 60 s. Trials now pass by the majority of their seconds. The confirmation is as strict as before.
+- Failed confirmations lowered the rate by 7, 14, 25 and 44%, which took Pulsar from 15,900 to 5,300. The steps now grow more slowly.
+- A saturation phase that hit the disk's limit capped two of Kafka's searches. The bound now includes the warm-up. Those runs were not repeated.
+- Half of the runs on one machine had 3 to 8 cores of steal time, so reports now show it.
+
+Both guesses of the earlier section were right: deletions blocked the disk ([storage-stalls.md](storage-stalls.md)), and the disk throttles. In six different workloads,
+the rate fell to 440 to 480 MB/s after 11 to 14 GB of writes. **The search still handles that badly.** On `few-topics`, trials pass at up to
+1,150,000, the confirmation then triggers the throttle, and the next several confirmations fail while it lasts. With Kafka's client, searches ended at 60,000
+to 218,000, although a fixed 450,000 held for 60 s on another host ([kafka-speed.md](kafka-speed.md)). Waiting for the disk between confirmations, or searching
+upward again after one passes, was not tried.
