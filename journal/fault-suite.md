@@ -89,6 +89,12 @@ That run was repeated on `e276fcb`, with the second store format, 16 workloads a
 partition of a data center. 390,509 native and 62,535 Kafka appends were answered, without a violation. An attempt before it reported a 60 s wait,
 because the script had failed to restart four brokers. `GracefulRestartTest` passed on 3 and on 12 real brokers.
 
+On `005a279`, 12 clusters ran for 160 s each (seeds 8014 to 8025). On the two slowest hosts, a range whose `segment.bytes` was a few hundred bytes
+fell behind: four appends expired in one run, and another waited 58 s. No answer was wrong. Such a range took one to three batches per Raft
+commit, which was less than the offered rate. The workload was kept. A range that spends most of 5 s on rolls now gets one segment of up to
+256 KiB. A lower limit on `segment.bytes` would have broken existing topic configurations. The same seeds on the same hosts then had no
+violation on `c5e8223`, `c983d28` and `39d6889`: 32 minutes each.
+
 ## Named tests
 
 `simulation.guarantees` drives whole brokers through repair, damage, deletion, failing disks, overload and rolling restarts. Two of its

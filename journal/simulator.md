@@ -82,3 +82,8 @@ of 1,420 seeds (3 were traced), and the simulated operator now repeats it.
 | Six commits from `170659b` to `e276fcb`, with data center outages and the restored limit for readers | 15,600 | No wrong answer. 5 failures: the broker that had not joined, and four in [datacenter-outages.md](datacenter-outages.md). All 7 planted bugs were found on `0b99134`. |
 | `f2c4c2c` | 20,000 | No wrong answer. 4 failures: the lost voter, and three in that file. |
 | `3d59230` | The same 20,000 | No wrong answer. 2 failures. In seed 1446040, an append waited 3 s for a new connection to a departed broker; that allowance now needs the broker's control link to be up, and the seed passes. In seed 1439351, a broker was decommissioned 40 ms after it returned with an empty disk. The command knew only the old, lost disk and succeeded at once, so the machine was turned off with an active segment. The command now calls the last address of a lost broker first, and the seed passes with that change alone. |
+| `005a279` | 20,020, from 1430000 | No wrong answer, and all 7 planted bugs found. 1 failure, seed 1439738: ten decommissions ended together, and one removed broker stayed listed. Its exclusion had presumably been stored only on the other leaving brokers. Exclusions now go to active brokers first. |
+| `c5e8223` | 20,000, from 1430000 | No wrong answer. 2 failures. In seed 1445883, a disk was wiped 0.2 s after it registered, its successor's registration overwrote that record, and a broker that had been down gossiped it later. The successor is now told about it. In seed 1430856, a joining broker retried four departed brokers without end; the previous fix had made that choice deterministic, so it was shuffled. |
+| `c983d28` | The same | No wrong answer. Seed 1430856 failed again: shuffling was the wrong fix, because the table of a broker that has not joined can hold only departed members. Every second attempt now goes to the seeds. |
+| `39d6889` | The same | No failure. Of the three membership tests added for these fixes, only the one for the seeds fails on `005a279`; the other two fixes were checked by replaying their seeds. |
+| `39d6889` | 20,000 new seeds, from 3000000 | No wrong answer. 1 failure, not yet examined: in seed 3010150, a lookup during a data center outage succeeded only after 11.3 s, above the scenario's bound. |

@@ -170,6 +170,20 @@ class BrokerIdentityTest {
   }
 
   @Test
+  void declaresStorageLostThatWasWipedRightAfterRegistering() {
+    subject.wipeDisk();
+    subject.startProcess();
+    cluster.simulator.runUntil(subject.getService()::isReady, Duration.ofSeconds(5));
+    BrokerIdentity secondDisk = subject.getIdentity();
+
+    subject.wipeDisk();
+    subject.startProcess();
+    cluster.runSeconds(7);
+
+    assertThat(cluster.nodes).allMatch(node -> node.getService().isLost(secondDisk));
+  }
+
+  @Test
   void keepsUnreachableStorageWhoseIdIsTakenThroughAnEmptyTable() {
     GossipNode duplicate = cluster.addNodeWithSameId(subject);
     duplicate.seeds = List.of();
