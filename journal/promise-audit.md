@@ -149,7 +149,8 @@ omit the partitions.
 | 25 | `c983d28` | Forced, idle, LZ4, 15,000 records/s | 1,214,744 | 32,177 | 33,451 | 11,364,979 | 1 violation: the Java consumer's race |
 | 31 | **`39d6889`, the final code** | Defaults | 2,099,037 | 25,610 | 64,603 | 15,172,463 | No violation |
 | 32 | **`39d6889`** | TLS | 1,129,097 | 27,952 | 32,655 | 9,175,620 | No violation |
+| 33 | **`39d6889`** | Forced, idle, LZ4 | 1,658,222 | 41,705 | 53,123 | 12,459,236 | No violation |
 
-No run lost, duplicated, reordered or altered a record. Nothing in `39d6889` fixes the consumer's race, so it can fail a later run. Seeds 31 and 32
-also checked 3,909 searches by time, 22,474 latest offsets, 26,672 topic operations, 104,177 range commits and 2,133 sealed segments across a join.
+No run lost, duplicated, reordered or altered a record. Nothing in `39d6889` fixes the consumer's race, so it can fail a later run. Seeds 31 to 33
+also checked 5,670 searches by time, 32,561 latest offsets, 39,593 topic operations, 154,033 range commits and 3,485 sealed segments across a join.
 With seed 15, only the producers with the one-second timeout had failures. Whether the maintenance or the overloaded host caused them was not examined.
