@@ -1,7 +1,7 @@
 # What broke at 1,000 brokers
 
 The scenarios passed their correctness checks on 18 local brokers at the first attempt. At 1,000 brokers the cluster formed in
-31 s and created 100,000 topics in 1.7 s, and then collapsed before any fault. Each run cost about 50 core-hours, so every
+31 s and created 100,000 topics in 1.7 s, and then collapsed before any fault. Each run was expensive, so every
 figure is one run, and several changes often share a run. Where a change was not measured alone, the table says so.
 
 ## Congestion that sustained itself
