@@ -4,12 +4,12 @@ import java.util.concurrent.Executor;
 
 /** Runs a task once on its loop, however often it was requested since its last run started. */
 public final class CoalescedTask {
-  private final Executor eventLoop;
+  private final Executor executor;
   private final Runnable wrappedTask;
   private boolean requested;
 
-  public CoalescedTask(Executor eventLoop, Runnable task) {
-    this.eventLoop = eventLoop;
+  public CoalescedTask(Executor executor, Runnable task) {
+    this.executor = executor;
     wrappedTask =
         () -> {
           requested = false;
@@ -20,7 +20,7 @@ public final class CoalescedTask {
   public void requestRun() {
     if (!requested) {
       requested = true;
-      eventLoop.execute(wrappedTask);
+      executor.execute(wrappedTask);
     }
   }
 }

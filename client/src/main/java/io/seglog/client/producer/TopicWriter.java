@@ -7,6 +7,7 @@ import io.seglog.protocol.message.ErrorCode;
 import io.seglog.protocol.message.Failure;
 import io.seglog.protocol.message.TopicInfo;
 import io.seglog.protocol.message.TopicKey;
+import io.seglog.protocol.record.KeyPartitioner;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -125,7 +126,7 @@ final class TopicWriter extends ExpiryMonitor.RecordQueue {
       return record.requestedRangeIndex;
     }
     if (record.keyHash != PendingRecord.NO_KEY_HASH) {
-      return record.keyHash % ranges.size();
+      return KeyPartitioner.selectRangeIndex(record.keyHash, ranges.size());
     }
     // Records without a key fill one batch at a time.
     if (!ranges.get(stickyRangeIndex).canExtendBatch(record, maxBatchBytes)) {

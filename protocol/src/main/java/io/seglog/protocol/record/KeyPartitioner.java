@@ -7,8 +7,9 @@ public final class KeyPartitioner {
 
   private KeyPartitioner() {}
 
-  public static int selectRangeIndex(byte[] key, int rangeCount) {
-    return hashKey(key) % rangeCount;
+  /** {@code keyHash} is a result of {@link #hashKey}. */
+  public static int selectRangeIndex(int keyHash, int rangeCount) {
+    return keyHash % rangeCount;
   }
 
   /** Returns the non-negative hash whose remainder selects the range. */

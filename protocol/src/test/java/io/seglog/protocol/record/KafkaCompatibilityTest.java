@@ -70,7 +70,7 @@ class KafkaCompatibilityTest {
       random.nextBytes(key);
       int rangeCount = 1 + random.nextInt(1000);
 
-      assertThat(KeyPartitioner.selectRangeIndex(key, rangeCount))
+      assertThat(KeyPartitioner.selectRangeIndex(KeyPartitioner.hashKey(key), rangeCount))
           .isEqualTo(Utils.toPositive(Utils.murmur2(key)) % rangeCount);
     }
   }

@@ -156,6 +156,15 @@ final class SubscriptionSession implements SubscriptionFrames.CommandHandler {
     unreportedBytes = 0;
   }
 
+  /** Ends a push entry, charges it to the budget and the credit, and returns its batches' size. */
+  private int finishBatches(ByteBuf frame, int batchesIndex, int allocatedBytes) {
+    int sizeBytes = SubscriptionFrames.endBatches(frame, batchesIndex);
+    budget.countFrameGrowth(pushes, allocatedBytes);
+    creditBytes -= sizeBytes;
+    unreportedBytes += sizeBytes;
+    return sizeBytes;
+  }
+
   private final class Subscription implements LeaderRange.Listener {
     private final int id;
     private long nextOffset;
@@ -227,10 +236,7 @@ final class SubscriptionSession implements SubscriptionFrames.CommandHandler {
       int batchesIndex = SubscriptionFrames.beginBatches(frame, id);
       int maxBytes = (int) Math.min(creditBytes, MAX_CACHED_READ_BYTES);
       nextOffset = reader.readCachedBatches(source, nextOffset, maxBytes, frame);
-      int sizeBytes = SubscriptionFrames.endBatches(frame, batchesIndex);
-      budget.countFrameGrowth(pushes, allocatedBytes);
-      creditBytes -= sizeBytes;
-      unreportedBytes += sizeBytes;
+      int sizeBytes = finishBatches(frame, batchesIndex, allocatedBytes);
       if (sizeBytes > 0 || nextOffset == source.getCommitOffset()) {
         scheduleUnlessAtEnd(source);
       } else {
@@ -304,10 +310,7 @@ final class SubscriptionSession implements SubscriptionFrames.CommandHandler {
       ByteBuf frame = pushes.beginEntry();
       int batchesIndex = SubscriptionFrames.beginBatches(frame, id);
       frame.writeBytes(batches, 0, batches.readableBytes());
-      int sizeBytes = SubscriptionFrames.endBatches(frame, batchesIndex);
-      budget.countFrameGrowth(pushes, allocatedBytes);
-      creditBytes -= sizeBytes;
-      counters.pushedBytes.add(sizeBytes);
+      finishBatches(frame, batchesIndex, allocatedBytes);
       nextOffset = Frames.findEndOffset(batches, nextOffset);
     }
 
