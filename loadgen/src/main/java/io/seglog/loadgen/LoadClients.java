@@ -4,10 +4,14 @@ import io.seglog.loadgen.driver.Driver;
 import io.seglog.loadgen.verification.RangeVerifier;
 import io.seglog.loadgen.verification.SendHistory;
 import io.seglog.loadgen.verification.Violations;
+import io.seglog.loadgen.workload.RangeSlot;
+import io.seglog.loadgen.workload.Team;
 import io.seglog.loadgen.workload.TopicSet;
 import io.seglog.loadgen.workload.Workload;
 import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
@@ -25,7 +29,8 @@ final class LoadClients {
   final RangeStalls stalls;
 
   private final List<LoadConsumer> consumers = new CopyOnWriteArrayList<>();
-  private final List<SendHistory> histories;
+  private final List<LoadConsumer> globalConsumers = new ArrayList<>();
+  private final Map<Team, List<LoadProducer>> producersByTeam = new LinkedHashMap<>();
   private final Driver driver;
   private final TopicSet topics;
   private final Violations violations;
@@ -40,18 +45,17 @@ final class LoadClients {
     this.topics = topics;
     this.violations = violations;
     stalls = new RangeStalls(topics.getSlotCount());
-    List<String> topicNames =
-        IntStream.range(0, topics.getTopicCount()).mapToObj(topics::getTopicName).toList();
-    List<Driver.Sender> senders =
-        Stream.generate(() -> driver.openProducer(workload))
-            .limit(workload.producerCount())
-            .toList();
-    senders.forEach(sender -> sender.prepareTopics(topicNames));
     long startNanos = System.nanoTime();
-    for (int index = 0; index < workload.producerCount(); index++) {
-      producers.add(new LoadProducer(index, topics, senders.get(index), stalls, startNanos));
+    for (Team team : topics.getTeams()) {
+      producersByTeam.put(
+          team,
+          IntStream.range(0, workload.producerCount())
+              .mapToObj(index ->
+                  new LoadProducer(
+                      index, topics, team, driver.openProducer(workload), stalls, startNanos))
+              .toList());
     }
-    histories = producers.stream().map(producer -> producer.history).toList();
+    producersByTeam.values().forEach(producers::addAll);
     while (readerCount.get() < workload.readerCount()) {
       addReader();
     }
@@ -59,12 +63,48 @@ final class LoadClients {
 
   /** Starts one more reader of every range at offset 0. The result counts its reads. */
   LongSupplier addReader() {
+    int readerIndex = readerCount.getAndIncrement();
     var addedConsumers = new ArrayList<LoadConsumer>();
-    for (List<RangeVerifier> verifiers : divideRanges(readerCount.getAndIncrement())) {
-      addedConsumers.add(new LoadConsumer(driver, verifiers));
-    }
+    producersByTeam.forEach((team, teamProducers) -> {
+      List<SendHistory> histories =
+          teamProducers.stream().map(producer -> producer.history).toList();
+      for (List<RangeSlot> ranges :
+          divideRanges(topics.streamRanges(team), topics.workload().consumersPerReader())
+              .values()) {
+        addedConsumers.add(openConsumer(ranges, readerIndex, histories));
+      }
+    });
     consumers.addAll(addedConsumers);
     return () -> countReads(addedConsumers);
+  }
+
+  /**
+   * Starts this process's part of a reader of all teams' ranges, which has one consumer per team.
+   * It verifies offsets, content and order. Its latencies are ignored, because hosts share no
+   * clock.
+   */
+  void addGlobalReader() {
+    Map<Integer, List<RangeSlot>> rangesByTeam =
+        divideRanges(topics.streamGlobalRanges(), topics.workload().teamCount());
+    for (Team team : producersByTeam.keySet()) {
+      List<RangeSlot> ranges = rangesByTeam.get(team.index());
+      if (ranges != null) {
+        globalConsumers.add(openConsumer(ranges, readerCount.get(), List.of()));
+      }
+    }
+  }
+
+  /** Sends one record to each range, with at most {@code maxPendingCount} waiting per producer. */
+  void fillRanges(int maxPendingCount) {
+    producersByTeam.forEach((team, teamProducers) -> {
+      for (int index = 0; index < team.topicCount(); index++) {
+        teamProducers.get(index % teamProducers.size()).fillTopic(index, maxPendingCount);
+      }
+    });
+  }
+
+  long getGlobalReadCount() {
+    return countReads(globalConsumers);
   }
 
   long getAcknowledgedCount() {
@@ -108,8 +148,7 @@ final class LoadClients {
         sumCounts(producers, LoadProducer::getSentCount)
             - getFailedCount()
             - getAcknowledgedCount();
-    return unansweredCount
-        + sumCounts(consumers, consumer -> consumer.countUnreadRecords(histories));
+    return unansweredCount + sumCounts(consumers, LoadConsumer::countUnreadRecords);
   }
 
   void drainLatenciesTo(Measurement measurement) {
@@ -125,28 +164,35 @@ final class LoadClients {
       closed = true;
       producers.forEach(LoadProducer::closeSender);
       consumers.forEach(LoadConsumer::closeReceiver);
+      globalConsumers.forEach(LoadConsumer::closeReceiver);
     }
   }
 
   void verifyCompleteness() {
-    consumers.forEach(consumer -> consumer.verifyCompleteness(histories));
+    consumers.forEach(LoadConsumer::verifyCompleteness);
+  }
+
+  private LoadConsumer openConsumer(
+      List<RangeSlot> ranges, int readerIndex, List<SendHistory> histories) {
+    int producerCount = topics.workload().producerCount();
+    return new LoadConsumer(
+        driver,
+        ranges.stream()
+            .map(range -> new RangeVerifier(range, readerIndex, producerCount, violations))
+            .toList(),
+        histories);
   }
 
   /** The hottest key has the same range index in each topic, so the assignment rotates by topic. */
-  private Iterable<List<RangeVerifier>> divideRanges(int readerIndex) {
-    Workload workload = topics.workload();
-    return IntStream.range(0, topics.getSlotCount())
-        .mapToObj(topics::getRangeSlot)
+  private Map<Integer, List<RangeSlot>> divideRanges(Stream<RangeSlot> ranges, int consumerCount) {
+    List<RangeSlot> rangeList = ranges.toList();
+    int rangesPerTopic = topics.workload().rangesPerTopic();
+    return IntStream.range(0, rangeList.size())
+        .boxed()
         .collect(
             Collectors.groupingBy(
-                range ->
-                    (range.slot() / workload.rangesPerTopic() + range.rangeIndex())
-                        % workload.consumersPerReader(),
-                Collectors.mapping(
-                    range ->
-                        new RangeVerifier(range, readerIndex, workload.producerCount(), violations),
-                    Collectors.toList())))
-        .values();
+                index -> (index / rangesPerTopic + index % rangesPerTopic) % consumerCount,
+                Collectors.mapping(rangeList::get, Collectors.toList())));
   }
 
   private static long countReads(List<LoadConsumer> consumers) {

@@ -15,9 +15,12 @@ final class LoadConsumer {
   final LatencyRecorder reads = new LatencyRecorder();
 
   private final List<RangeVerifier> verifiers;
+  private final List<SendHistory> histories;
   private final Receiver receiver;
 
-  LoadConsumer(Driver driver, List<RangeVerifier> verifiers) {
+  /** {@code histories} is empty if other processes write the ranges. */
+  LoadConsumer(Driver driver, List<RangeVerifier> verifiers, List<SendHistory> histories) {
+    this.histories = histories;
     this.verifiers = verifiers;
     receiver =
         driver.openConsumer(
@@ -25,7 +28,7 @@ final class LoadConsumer {
   }
 
   /** Returns how many offsets up to the last acknowledged ones have not been read. */
-  long countUnreadRecords(List<SendHistory> histories) {
+  long countUnreadRecords() {
     return verifiers.stream().mapToLong(verifier -> verifier.countUnreadRecords(histories)).sum();
   }
 
@@ -33,7 +36,7 @@ final class LoadConsumer {
     receiver.close();
   }
 
-  void verifyCompleteness(List<SendHistory> histories) {
+  void verifyCompleteness() {
     verifiers.forEach(verifier -> verifier.verifyCompleteness(histories));
   }
 

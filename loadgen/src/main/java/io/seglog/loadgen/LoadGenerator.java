@@ -35,7 +35,6 @@ public final class LoadGenerator implements AutoCloseable {
   private final List<TopicSet> extraTopicSets = new ArrayList<>();
   private final Optional<TopicChurn> churn;
   private final Violations violations = new Violations();
-  private final int topicCount;
   private final double trafficShare;
   private final Duration drainTimeout;
   private final CpuMeter brokerCpu;
@@ -60,7 +59,6 @@ public final class LoadGenerator implements AutoCloseable {
     this.driver = driver;
     this.topics = topics;
     this.drainTimeout = drainTimeout;
-    topicCount = topics.getTopicCount();
     trafficShare = topics.getTrafficShare();
     brokerCpu = new CpuMeter(brokerProcesses);
     clients = new LoadClients(driver, topics, violations);
@@ -108,13 +106,17 @@ public final class LoadGenerator implements AutoCloseable {
   /** Gives every range an active segment with one record, and waits until the readers have it. */
   public void fillRanges() {
 
-    for (int topicIndex = 0; topicIndex < topicCount; topicIndex++) {
-      clients
-          .producers
-          .get(topicIndex % clients.producers.size())
-          .fillTopic(topicIndex, MAX_PENDING_FILL_COUNT);
-    }
+    clients.fillRanges(MAX_PENDING_FILL_COUNT);
     sampleDrain(() -> clients.countPendingRecords() == 0, this::takeMeasurement);
+  }
+
+  /** Starts the workload's global reader, once every process has created its topics. */
+  public void addGlobalReader() {
+    clients.addGlobalReader();
+  }
+
+  public long getGlobalReadCount() {
+    return clients.getGlobalReadCount();
   }
 
   /** Adds a reader that starts at offset 0, and waits until it has caught up or stalls. */
@@ -208,9 +210,7 @@ public final class LoadGenerator implements AutoCloseable {
 
   private Schedule createSchedule(Phase phase) {
     double meanIntervalNanos =
-        phase.recordsPerSecond() == Phase.UNLIMITED
-            ? 0
-            : 1e9 * clients.producers.size() / (phase.recordsPerSecond() * trafficShare);
+        phase.recordsPerSecond() == Phase.UNLIMITED ? 0 : 1e9 / phase.recordsPerSecond();
     long maxBacklogCount = phase.maxBacklogCount();
     long startNanos = System.nanoTime();
     lastSampleNanos = startNanos;

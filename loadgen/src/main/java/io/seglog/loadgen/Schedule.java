@@ -6,7 +6,7 @@ import java.util.function.BooleanSupplier;
 final class Schedule {
   final long startNanos;
 
-  /** Mean time between the records of one producer; 0 sends without pacing. */
+  /** Mean time between the records of the whole workload; 0 sends without pacing. */
   final double meanIntervalNanos;
 
   final BooleanSupplier backlogFull;

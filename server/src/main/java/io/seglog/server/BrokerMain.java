@@ -4,8 +4,11 @@ import io.seglog.membership.gossip.MembershipRefusedException;
 import io.seglog.protocol.Result;
 import io.seglog.runtime.Disk;
 import io.seglog.runtime.Environment;
+import io.seglog.runtime.Host;
 import io.seglog.runtime.config.Settings;
+import io.seglog.runtime.metrics.Metrics;
 import io.seglog.runtime.system.FileSystemDisk;
+import io.seglog.runtime.system.PacketCounter;
 import io.seglog.runtime.system.SystemHost;
 import io.seglog.server.http.HttpListener;
 import io.seglog.server.operations.GracefulShutdown;
@@ -65,6 +68,7 @@ public final class BrokerMain {
         Environment environment = result.getValue().controlLoop().environment();
         environment.eventLoop().execute(() -> startHeapTrimmer(environment));
         BrokerContext context = result.getValue().context();
+        registerHostGauges(environment.metrics(), context.host());
         LOG.info(
             "broker {} of cluster {} listens on {}",
             context.identity().getBrokerId(),
@@ -79,6 +83,17 @@ public final class BrokerMain {
     } catch (IOException | IllegalArgumentException e) {
       haltWithMessage(EXIT_FAILURE, String.valueOf(e.getMessage()));
     }
+  }
+
+  private static void registerHostGauges(Metrics metrics, Host host) {
+    metrics.registerGauge(
+        "process_cpu_microseconds",
+        "CPU time of the broker's process.",
+        () -> TimeUnit.NANOSECONDS.toMicros(host.getCpuNanos()));
+    metrics.registerGauge(
+        "host_sent_packets",
+        "TCP segments that all processes of the broker's host have sent.",
+        PacketCounter::readSentPacketCount);
   }
 
   @SuppressWarnings("ThreadPriorityCheck") // Only latency depends on it.

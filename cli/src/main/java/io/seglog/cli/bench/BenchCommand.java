@@ -90,6 +90,13 @@ public final class BenchCommand implements Callable<Integer> {
       description = "With --kafka, a property of every client. Repeatable.")
   Map<String, String> kafkaProperties = new LinkedHashMap<>();
 
+  @Option(
+      names = "--datacenter",
+      order = 95,
+      paramLabel = "NAME",
+      description = "Data center of this generator, which its clients name to the brokers.")
+  String datacenter = "";
+
   @Mixin ClientOptions options;
 
   private final Terminal terminal;
@@ -100,6 +107,9 @@ public final class BenchCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws IOException {
+    if (launch.brokerCount != null && load.workloadName.equals("teams")) {
+      load.workloadOverrides.putIfAbsent("teams", launch.brokerCount.toString());
+    }
     TopicSet topics = load.createTopicSet();
     LoadOptions.requireUsage(
         eventOptions == null || !load.rates.isEmpty(),
@@ -178,10 +188,16 @@ public final class BenchCommand implements Callable<Integer> {
     if (eventOptions != null) {
       benchmark.setEvent(eventOptions.createEvent(config, topics, temporaryBrokers));
     }
+    if (topics.partIndex() == 0) {
+      benchmark.setCostMeter(new CostMeter(config));
+    }
+    if (!datacenter.isEmpty()) {
+      kafkaProperties.putIfAbsent("client.rack", datacenter);
+    }
     try (Driver driver =
         usesKafkaClient
             ? new KafkaDriver(findKafkaBootstrap(config), kafkaProperties)
-            : new NativeDriver(config)) {
+            : new NativeDriver(config.withDatacenter(datacenter))) {
       benchmark.runBenchmark(driver, brokerProcesses);
     }
   }

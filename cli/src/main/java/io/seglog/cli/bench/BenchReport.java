@@ -16,7 +16,7 @@ import java.util.Locale;
  * @param withinLimits whether {@code result} is complete and meets the latency limits
  * @param result the last phase
  * @param phases all phases in order, including the warm-up
- * @param eventFigures the results of the event of each measurement
+ * @param eventFigures the results of each measurement's event, then the costs of the last phase
  */
 public record BenchReport(
     String workloadName,
@@ -87,9 +87,10 @@ public record BenchReport(
     addField(
         lines,
         "Workload:",
-        "%s (%d topics x %d ranges, producers: %d, readers: %d)"
+        "%s (%s%d topics x %d ranges, producers: %d, readers: %d)"
             .formatted(
                 workloadName,
+                workload.teamCount() > 1 ? workload.teamCount() + " teams, each with " : "",
                 workload.topicCount(),
                 workload.rangesPerTopic(),
                 workload.producerCount(),
@@ -116,7 +117,11 @@ public record BenchReport(
       addField(
           lines,
           figure.name() + ": ",
-          String.format(Locale.ROOT, "%.1f %s", figure.value(), figure.unit()));
+          String.format(
+              Locale.ROOT,
+              figure.value() < 10 ? "%.3f %s" : "%.1f %s",
+              figure.value(),
+              figure.unit()));
     }
     addField(
         lines,

@@ -13,12 +13,14 @@ import io.seglog.loadgen.VerificationResult;
 import io.seglog.loadgen.driver.Driver;
 import io.seglog.loadgen.workload.TopicSet;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.LockSupport;
 import java.util.function.Supplier;
 
 /** One benchmark through any driver: topic creation, the phases, verification and the report. */
@@ -33,6 +35,8 @@ public final class Benchmark {
   private final List<PhaseResult> phases = new ArrayList<>();
   private final List<Figure> eventFigures = new ArrayList<>();
   private BenchEvent event = BenchEvent.NONE;
+  private Supplier<Supplier<List<Figure>>> costMeter = () -> List::of;
+  private List<Figure> costFigures = List.of();
 
   public Benchmark(LoadOptions options, TopicSet topics, Terminal terminal, boolean json) {
     this.options = options;
@@ -44,6 +48,11 @@ public final class Benchmark {
   /** Makes {@code event} start halfway through each measurement at a fixed rate. */
   public void setEvent(BenchEvent event) {
     this.event = event;
+  }
+
+  /** Adds the brokers' costs during the last phase to the report. */
+  void setCostMeter(CostMeter meter) {
+    costMeter = meter::startMeasurement;
   }
 
   /** Prints the report. Throws {@link CommandException} after a violation or a failed append. */
@@ -66,6 +75,12 @@ public final class Benchmark {
   }
 
   private BenchReport runPhases(LoadGenerator generator) {
+    while (Instant.now().isBefore(options.startTime)) {
+      LockSupport.parkUntil(options.startTime.toEpochMilli());
+    }
+    if (topics.workload().globalReaderEnabled()) {
+      generator.addGlobalReader();
+    }
     if (options.warmUpDuration.isPositive()) {
       long maxRate = options.rates.stream().max(Long::compare).orElse(Phase.UNLIMITED);
       runClosedLoop(generator, Phase.createWarmUp(options.warmUpDuration, maxRate));
@@ -81,6 +96,11 @@ public final class Benchmark {
           case SUSTAINED -> findSustainedRate(generator);
         };
     VerificationResult verification = generator.finishVerification();
+    eventFigures.addAll(costFigures);
+    if (topics.workload().globalReaderEnabled()) {
+      eventFigures.add(
+          new Figure("Global reader", (double) generator.getGlobalReadCount(), "records"));
+    }
     return new BenchReport(
         options.workloadName,
         topics.workload(),
@@ -149,11 +169,13 @@ public final class Benchmark {
                     ? ""
                     : " at a rate of " + phase.recordsPerSecond()));
     printTimelineLine(BenchReport.TIMELINE_HEADER);
+    Supplier<List<Figure>> costs = costMeter.get();
     PhaseResult result =
         generator.runPhase(
             phase, entry -> printTimelineLine(BenchReport.formatTimelineEntry(entry)));
     terminal.printMessage("  " + BenchReport.formatPhase(result));
     phases.add(result);
+    costFigures = costs.get();
     return result;
   }
 

@@ -6,6 +6,7 @@ import io.seglog.loadgen.workload.TopicSet;
 import io.seglog.loadgen.workload.Workload;
 import java.io.IOException;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -24,7 +25,7 @@ public final class LoadOptions {
   @Option(
       names = "--workload",
       paramLabel = "NAME|FILE",
-      description = "main (default), many-topics, few-topics, or a workload file.")
+      description = "main (default), teams, many-topics, few-topics, or a workload file.")
   String workloadName = "main";
 
   @Option(
@@ -93,7 +94,8 @@ public final class LoadOptions {
       names = "--part",
       paramLabel = "I/N",
       description =
-          "Runs only topics I, I+N, I+2N, ... with their share of --rate, as one of N processes.")
+          "Runs only teams I, I+N, I+2N, ... with their share of --rate, as one of N processes."
+              + " With one team, divides its topics.")
   String part = "0/1";
 
   @Option(
@@ -101,6 +103,14 @@ public final class LoadOptions {
       paramLabel = "TEXT",
       description = "Start of the topic names. Default: bench-RANDOM-")
   @Nullable String topicPrefix;
+
+  @Option(
+      names = "--start-at",
+      paramLabel = "TIME",
+      description =
+          "Start of the load, such as 2027-01-08T12:00:00Z, which aligns the phases of several"
+              + " processes.")
+  Instant startTime = Instant.EPOCH;
 
   @Option(names = "--keep-topics", description = "Does not delete the topics at the end.")
   boolean topicsKept;
@@ -121,8 +131,15 @@ public final class LoadOptions {
             && trialDuration.toSeconds() >= 1
             && saturationDuration.toSeconds() >= 1,
         "--duration, --trial-duration and --saturation-duration must be at least 1s");
+    Workload workload = Workload.load(workloadName, workloadOverrides);
+    requireUsage(
+        !workload.globalReaderEnabled()
+            || partCount == 1
+            || (topicPrefix != null && topicsKept && startTime.isAfter(Instant.EPOCH)),
+        "global.reader with --part requires --keep-topics, and one --topic-prefix and --start-at"
+            + " for all processes");
     return new TopicSet(
-        Workload.load(workloadName, workloadOverrides),
+        workload,
         Objects.requireNonNullElse(
             topicPrefix, "bench-%08x-".formatted(ThreadLocalRandom.current().nextInt())),
         Integer.parseInt(partMatcher.group(1)),

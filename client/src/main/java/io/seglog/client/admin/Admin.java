@@ -16,6 +16,7 @@ import io.seglog.protocol.message.FindOffsetResponse;
 import io.seglog.protocol.message.ManageBrokerRequest;
 import io.seglog.protocol.message.ManageBrokerResponse;
 import io.seglog.protocol.message.TopicInfo;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -107,7 +108,13 @@ public final class Admin {
 
   /** Returns a running broker's own report of its state, storage and remaining work. */
   public CompletableFuture<BrokerStatus> getBrokerStatus(int brokerId) {
-    return loop.submitOperation(callback -> getCore().getBrokerStatus(brokerId, callback));
+    return getBrokerStatus(brokerId, List.of());
+  }
+
+  /** Adds the values of metrics, named without the {@code seglog_} prefix and {@code _total}. */
+  public CompletableFuture<BrokerStatus> getBrokerStatus(int brokerId, List<String> metricNames) {
+    return loop.submitOperation(
+        callback -> getCore().getBrokerStatus(brokerId, metricNames, callback));
   }
 
   /** Starts or advances an operator action. Repeat the call until no work remains. */

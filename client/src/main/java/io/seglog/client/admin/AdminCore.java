@@ -190,9 +190,17 @@ public final class AdminCore {
   }
 
   public void getBrokerStatus(int brokerId, Consumer<Result<BrokerStatus>> callback) {
+    getBrokerStatus(brokerId, List.of(), callback);
+  }
+
+  public void getBrokerStatus(
+      int brokerId, List<String> metricNames, Consumer<Result<BrokerStatus>> callback) {
     control.call(
         OperatorMethods.GET_BROKER_STATUS,
-        BrokerStatusRequest.newBuilder().setBrokerId(brokerId).build(),
+        BrokerStatusRequest.newBuilder()
+            .setBrokerId(brokerId)
+            .addAllMetricNames(metricNames)
+            .build(),
         timeoutNanos,
         callback);
   }

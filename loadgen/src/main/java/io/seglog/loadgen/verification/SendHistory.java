@@ -19,13 +19,15 @@ public final class SendHistory {
     }
   }
 
+  private final int firstSlot;
   private final long[] sentCounts;
   private final AtomicLongArray offsetDigests;
   private final AtomicLongArray endOffsets;
   private final AtomicIntegerArray countsWithoutOffset;
   private final Map<Integer, FailedSends> failedSendsBySlot = new HashMap<>();
 
-  public SendHistory(int slotCount) {
+  public SendHistory(int firstSlot, int slotCount) {
+    this.firstSlot = firstSlot;
     sentCounts = new long[slotCount];
     offsetDigests = new AtomicLongArray(slotCount);
     endOffsets = new AtomicLongArray(slotCount);
@@ -33,16 +35,16 @@ public final class SendHistory {
   }
 
   public long assignSequence(int slot) {
-    return sentCounts[slot]++;
+    return sentCounts[slot - firstSlot]++;
   }
 
   public void addAcknowledgement(int slot, long sequence, long offset) {
     if (offset < 0) {
-      countsWithoutOffset.incrementAndGet(slot);
+      countsWithoutOffset.incrementAndGet(slot - firstSlot);
       return;
     }
-    offsetDigests.addAndGet(slot, hashOffset(sequence, offset));
-    endOffsets.accumulateAndGet(slot, offset + 1, Math::max);
+    offsetDigests.addAndGet(slot - firstSlot, hashOffset(sequence, offset));
+    endOffsets.accumulateAndGet(slot - firstSlot, offset + 1, Math::max);
   }
 
   public synchronized void addFailure(int slot, long sequence, boolean outcomeUnknown) {
@@ -54,22 +56,22 @@ public final class SendHistory {
   }
 
   long getSentCount(int slot) {
-    return sentCounts[slot];
+    return sentCounts[slot - firstSlot];
   }
 
   /** Returns the offset after the highest one that was acknowledged. */
   long getEndOffset(int slot) {
-    return endOffsets.get(slot);
+    return endOffsets.get(slot - firstSlot);
   }
 
   /** Returns how many records were acknowledged without an offset. */
   int getCountWithoutOffset(int slot) {
-    return countsWithoutOffset.get(slot);
+    return countsWithoutOffset.get(slot - firstSlot);
   }
 
   /** Returns the sum of {@link #hashOffset} over the acknowledged records. */
   long getOffsetDigest(int slot) {
-    return offsetDigests.get(slot);
+    return offsetDigests.get(slot - firstSlot);
   }
 
   synchronized FailedSends getFailedSends(int slot) {

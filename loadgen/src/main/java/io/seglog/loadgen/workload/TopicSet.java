@@ -1,12 +1,18 @@
 package io.seglog.loadgen.workload;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.UUID;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /**
- * The topics that one generator process writes and reads: of the workload's topics in order of
- * traffic, each one whose rank modulo {@code partCount} is {@code partIndex}.
+ * The topics that one generator process writes and reads: those of each team whose index modulo
+ * {@code partCount} is {@code partIndex}. A workload with one team is divided in the same way by
+ * the ranks of its topics, which are in order of traffic.
  *
  * <p>A <em>slot</em> numbers a range within this set: {@code topicIndex * rangesPerTopic +
  * rangeIndex}.
@@ -15,10 +21,12 @@ public record TopicSet(Workload workload, String namePrefix, int partIndex, int 
   private static final long MIN_SEGMENT_SIZE_BYTES = 1 << 20;
 
   public TopicSet {
-    if (partIndex < 0 || partIndex >= partCount || partCount > workload.topicCount()) {
+    boolean hasTeams = workload.teamCount() > 1;
+    int maxPartCount = hasTeams ? workload.teamCount() : workload.topicCount();
+    if (partIndex < 0 || partIndex >= partCount || partCount > maxPartCount) {
       throw new IllegalArgumentException(
-          "part %d/%d is invalid: expected 0 <= index < count <= topics=%d"
-              .formatted(partIndex, partCount, workload.topicCount()));
+          "part %d/%d is invalid: expected 0 <= index < count <= %s=%d"
+              .formatted(partIndex, partCount, hasTeams ? "teams" : "topics", maxPartCount));
     }
   }
 
@@ -28,7 +36,41 @@ public record TopicSet(Workload workload, String namePrefix, int partIndex, int 
   }
 
   public int getTopicCount() {
-    return Math.ceilDiv(workload.topicCount() - partIndex, partCount);
+    return hasTeams()
+        ? Math.ceilDiv(workload.teamCount() - partIndex, partCount) * workload.topicCount()
+        : Math.ceilDiv(workload.topicCount() - partIndex, partCount);
+  }
+
+  public List<Team> getTeams() {
+    if (!hasTeams()) {
+      double share =
+          IntStream.range(0, getTopicCount()).mapToDouble(this::getWeight).sum()
+              / IntStream.range(0, workload.topicCount()).mapToDouble(this::getWeightOfRank).sum();
+      return List.of(new Team(0, 0, getTopicCount(), share));
+    }
+    return IntStream.iterate(
+            0, index -> index < getTopicCount(), index -> index + workload.topicCount())
+        .mapToObj(index ->
+            new Team(
+                getTeamIndex(index),
+                index,
+                workload.topicCount(),
+                workload.getTeamShare(getTeamIndex(index))))
+        .toList();
+  }
+
+  /** Returns the ranges of {@code team}. */
+  public Stream<RangeSlot> streamRanges(Team team) {
+    int firstSlot = team.firstTopicIndex() * workload.rangesPerTopic();
+    return IntStream.range(firstSlot, firstSlot + team.topicCount() * workload.rangesPerTopic())
+        .mapToObj(this::getRangeSlot);
+  }
+
+  /** Returns the ranges of all processes, each with the slot that it has in its own process. */
+  public Stream<RangeSlot> streamGlobalRanges() {
+    return IntStream.range(0, partCount)
+        .mapToObj(index -> new TopicSet(workload, namePrefix, index, partCount))
+        .flatMap(part -> IntStream.range(0, part.getSlotCount()).mapToObj(part::getRangeSlot));
   }
 
   public int getSlotCount() {
@@ -36,7 +78,13 @@ public record TopicSet(Workload workload, String namePrefix, int partIndex, int 
   }
 
   public String getTopicName(int topicIndex) {
-    return namePrefix + getRank(topicIndex);
+    String name =
+        namePrefix
+            + (hasTeams() ? "team" + getTeamIndex(topicIndex) + "-" : "")
+            + getRank(topicIndex);
+    return workload.topicNamesRandom()
+        ? UUID.nameUUIDFromBytes(name.getBytes(UTF_8)).toString().replace("-", "")
+        : name;
   }
 
   public RangeSlot getRangeSlot(int slot) {
@@ -46,8 +94,7 @@ public record TopicSet(Workload workload, String namePrefix, int partIndex, int 
 
   /** Returns this set's fraction of the workload's traffic. */
   public double getTrafficShare() {
-    return IntStream.range(0, getTopicCount()).mapToDouble(this::getWeight).sum()
-        / IntStream.range(0, workload.topicCount()).mapToDouble(this::getWeightOfRank).sum();
+    return getTeams().stream().mapToDouble(Team::trafficShare).sum();
   }
 
   /**
@@ -75,6 +122,14 @@ public record TopicSet(Workload workload, String namePrefix, int partIndex, int 
   }
 
   private int getRank(int topicIndex) {
-    return topicIndex * partCount + partIndex;
+    return hasTeams() ? topicIndex % workload.topicCount() : topicIndex * partCount + partIndex;
+  }
+
+  private int getTeamIndex(int topicIndex) {
+    return topicIndex / workload.topicCount() * partCount + partIndex;
+  }
+
+  private boolean hasTeams() {
+    return workload.teamCount() > 1;
   }
 }

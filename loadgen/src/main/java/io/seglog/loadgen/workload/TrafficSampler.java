@@ -25,10 +25,10 @@ public final class TrafficSampler {
   private final DiscreteSampler keySampler;
   private final double meanLogSize;
 
-  public TrafficSampler(TopicSet topics, SplittableRandom random) {
+  public TrafficSampler(TopicSet topics, Team team, SplittableRandom random) {
     this.random = random;
     workload = topics.workload();
-    topicCount = topics.getTopicCount();
+    topicCount = team.topicCount();
     UniformRandomProvider provider = random::nextLong;
     double[] weights = IntStream.range(0, topicCount).mapToDouble(topics::getWeight).toArray();
     topicSampler = AliasMethodDiscreteSampler.of(provider, weights);
@@ -43,7 +43,10 @@ public final class TrafficSampler {
     return random.nextExponential() * meanIntervalNanos;
   }
 
-  /** Returns a topic index, for the hot set that applies {@code elapsedNanos} into the run. */
+  /**
+   * Returns a topic index within the team, for the hot set that applies {@code elapsedNanos} into
+   * the run.
+   */
   public int drawTopicIndex(long elapsedNanos) {
     int rank = topicSampler.sample();
     if (workload.hotSetIntervalNanos() == 0) {

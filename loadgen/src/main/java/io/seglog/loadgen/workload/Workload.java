@@ -13,9 +13,14 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
+import java.util.stream.IntStream;
 
 /** The shape of the traffic, without its rate. {@link WorkloadSettings} describes each value. */
 public record Workload(
+    int teamCount,
+    boolean teamsSkewed,
+    boolean globalReaderEnabled,
+    boolean topicNamesRandom,
     int topicCount,
     int rangesPerTopic,
     double topicZipfExponent,
@@ -35,7 +40,8 @@ public record Workload(
     long churnLifetimeNanos,
     int saturationBacklogCount,
     Map<String, String> topicConfigs) {
-  public static final List<String> BUILT_IN_NAMES = List.of("main", "many-topics", "few-topics");
+  public static final List<String> BUILT_IN_NAMES =
+      List.of("teams", "main", "many-topics", "few-topics");
 
   /** The tail of the size distribution is cut here, below the default limit of a batch. */
   public static final int MAX_VALUE_SIZE_BYTES = 1_000_000;
@@ -81,7 +87,12 @@ public record Workload(
     });
     var settings = new Settings(otherValues);
     settings.validateValues(WorkloadSettings.ALL);
+    boolean configured = settings.getValue(WorkloadSettings.TOPIC_CONFIGS_ENABLED);
     return new Workload(
+        settings.getValue(WorkloadSettings.TEAMS),
+        settings.getValue(WorkloadSettings.TEAMS_SKEWED),
+        settings.getValue(WorkloadSettings.GLOBAL_READER),
+        settings.getValue(WorkloadSettings.RANDOM_TOPIC_NAMES),
         settings.getValue(WorkloadSettings.TOPICS),
         settings.getValue(WorkloadSettings.RANGES),
         settings.getValue(WorkloadSettings.TOPIC_ZIPF_EXPONENT),
@@ -96,11 +107,31 @@ public record Workload(
         settings.getValue(WorkloadSettings.LINGER),
         settings.getValue(WorkloadSettings.READERS),
         settings.getValue(WorkloadSettings.CONSUMERS_PER_READER),
-        settings.getValue(WorkloadSettings.HOTTEST_SEGMENT_SIZE),
+        configured ? settings.getValue(WorkloadSettings.HOTTEST_SEGMENT_SIZE) : 0,
         settings.getValue(WorkloadSettings.CHURN_RATE),
         settings.getValue(WorkloadSettings.CHURN_LIFETIME),
         settings.getValue(WorkloadSettings.SATURATION_BACKLOG),
-        topicConfigs);
+        configured ? topicConfigs : Map.of());
+  }
+
+  /**
+   * Returns a team's fraction of the traffic. If teams are skewed, the first sends 10 times the
+   * mean, the next quarter twice the mean, and the others share the rest. With few teams, a floor
+   * on that rest lowers the factors.
+   */
+  public double getTeamShare(int teamIndex) {
+    return getTeamWeight(teamIndex)
+        / IntStream.range(0, teamCount).mapToDouble(this::getTeamWeight).sum();
+  }
+
+  private double getTeamWeight(int teamIndex) {
+    int busyTeamCount = teamCount / 4;
+    if (!teamsSkewed) {
+      return 1;
+    } else if (teamIndex <= busyTeamCount) {
+      return teamIndex == 0 ? 10 : 2;
+    }
+    return Math.max(0.1, (teamCount - 10.0 - 2 * busyTeamCount) / (teamCount - 1 - busyTeamCount));
   }
 
   /** Returns how many values of the mean size fill {@code sizeBytes}, and at least 1. */

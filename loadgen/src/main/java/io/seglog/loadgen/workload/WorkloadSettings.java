@@ -10,7 +10,24 @@ final class WorkloadSettings {
   /** A key with this prefix is a topic config, such as {@code topic.config.retention.ms}. */
   static final String TOPIC_CONFIG_PREFIX = "topic.config.";
 
-  static final Setting<Integer> TOPICS = Setting.ofInteger("topics", 1, 1, 1_000_000, "Topics.");
+  static final Setting<Integer> TEAMS =
+      Setting.ofInteger(
+          "teams", 1, 1, 10_000, "Teams, each with its own topics, producers and readers.");
+  static final Setting<Boolean> TEAMS_SKEWED =
+      Setting.ofBoolean("teams.skewed", false, "Whether some teams send far more than the mean.");
+  static final Setting<Boolean> GLOBAL_READER =
+      Setting.ofBoolean(
+          "global.reader", false, "Whether one more reader consumes the topics of all teams.");
+  static final Setting<Boolean> RANDOM_TOPIC_NAMES =
+      Setting.ofBoolean(
+          "topic.names.random", false, "Whether topic names are hashes without a common prefix.");
+  static final Setting<Boolean> TOPIC_CONFIGS_ENABLED =
+      Setting.ofBoolean(
+          "topic.configs",
+          true,
+          "If false, topics have default configs whatever the other keys say.");
+  static final Setting<Integer> TOPICS =
+      Setting.ofInteger("topics", 1, 1, 1_000_000, "Topics per team.");
   static final Setting<Integer> RANGES =
       Setting.ofInteger("ranges", 1, 1, 10_000, "Ranges per topic.");
   static final Setting<Double> TOPIC_ZIPF_EXPONENT =
@@ -45,7 +62,12 @@ final class WorkloadSettings {
       new Setting<>(
           "compression", "none", "The producers' codec.", WorkloadSettings::parseCompression);
   static final Setting<Integer> PRODUCERS =
-      Setting.ofInteger("producers", 1, 1, 1000, "Producers, each of which writes to every range.");
+      Setting.ofInteger(
+          "producers",
+          1,
+          1,
+          1000,
+          "Producers per team, each of which writes to all of its ranges.");
   static final Setting<Long> LINGER =
       Setting.ofNanos("linger", "1ms", "0ms", "The producers' batching delay.");
   static final Setting<Integer> READERS =
@@ -79,6 +101,11 @@ final class WorkloadSettings {
 
   static final List<Setting<?>> ALL =
       List.of(
+          TEAMS,
+          TEAMS_SKEWED,
+          GLOBAL_READER,
+          RANDOM_TOPIC_NAMES,
+          TOPIC_CONFIGS_ENABLED,
           TOPICS,
           RANGES,
           TOPIC_ZIPF_EXPONENT,

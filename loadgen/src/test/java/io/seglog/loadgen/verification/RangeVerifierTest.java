@@ -69,7 +69,7 @@ class RangeVerifierTest {
    * @param log per offset: the sequence read, or _ for a skipped offset
    */
   private List<String> verifyHistory(String outcomes, String log) {
-    var history = new SendHistory(1);
+    var history = new SendHistory(0, 1);
     for (int index = 0; index < outcomes.length(); index++) {
       char outcome = outcomes.charAt(index);
       if (Character.isDigit(outcome)) {

@@ -69,6 +69,18 @@ class WorkloadTest {
   }
 
   @Test
+  void dividesSkewedTeamsAmongParts() throws IOException {
+    Workload workload = Workload.load("teams", Map.of("teams", "48", "teams.skewed", "true"));
+    var part = new TopicSet(workload, "t-", 0, 24);
+
+    assertThat(part.getTeams()).extracting(Team::index).containsExactly(0, 24);
+    assertThat(part.getTopicName(101)).isEqualTo("t-team24-1");
+    assertThat(part.getTrafficShare() * 48).isCloseTo(10.4, within(1e-9));
+    assertThat(workload.getTeamShare(12) * 48).isCloseTo(2, within(1e-9));
+    assertThat(part.streamGlobalRanges().map(RangeSlot::toString).distinct()).hasSize(48 * 1200);
+  }
+
+  @Test
   void movesHotSetAfterItsInterval() {
     TrafficSampler sampler =
         createSampler(
@@ -136,7 +148,8 @@ class WorkloadTest {
   }
 
   private static TrafficSampler createSampler(Workload workload) {
-    return new TrafficSampler(new TopicSet(workload, "t"), new SplittableRandom(1));
+    var topics = new TopicSet(workload, "t");
+    return new TrafficSampler(topics, topics.getTeams().getFirst(), new SplittableRandom(1));
   }
 
   private static double measureShare(BooleanSupplier condition) {
