@@ -19,6 +19,10 @@ public record AtomicFile(Disk disk, String path, int version) {
   private static final int MAGIC = 0x53474c46;
   private static final int HEADER_SIZE_BYTES = 8;
 
+  /** A payload, and the version with which it was written. */
+  @SuppressWarnings("ArrayRecordComponent") // Never compared.
+  public record Contents(int version, byte[] payload) {}
+
   public void writePayload(byte[] payload) throws IOException {
     ByteBuffer contents = ByteBuffer.allocate(HEADER_SIZE_BYTES + payload.length + Integer.BYTES);
     contents.putInt(MAGIC).putInt(version).put(payload);
@@ -45,6 +49,22 @@ public record AtomicFile(Disk disk, String path, int version) {
 
   /** Also accepts the versions from {@code oldestVersion}, whose payloads have the same layout. */
   public Optional<byte[]> readPayload(int oldestVersion) throws IOException {
+    Optional<Contents> contents = readContents();
+    if (contents.isPresent()) {
+      checkVersion(contents.get(), oldestVersion);
+    }
+    return contents.map(Contents::payload);
+  }
+
+  void checkVersion(Contents contents, int oldestVersion) throws IOException {
+    if (contents.version < oldestVersion || contents.version > version) {
+      throw new IOException(
+          "file %s has version=%d; this release reads version=%d"
+              .formatted(path, contents.version, version));
+    }
+  }
+
+  Optional<Contents> readContents() throws IOException {
     if (!disk.exists(path)) {
       return Optional.empty();
     }
@@ -60,12 +80,8 @@ public record AtomicFile(Disk disk, String path, int version) {
         || contents.getInt(checksumIndex) != computeChecksum(contents.slice(0, checksumIndex))) {
       throw new MalformedDataException("file " + path + " is damaged: its checksum does not match");
     }
-    int storedVersion = contents.getInt();
-    if (storedVersion < oldestVersion || storedVersion > version) {
-      throw new IOException(
-          "file %s has version=%d; this release reads version=%d"
-              .formatted(path, storedVersion, version));
-    }
-    return Optional.of(Arrays.copyOfRange(bytes, HEADER_SIZE_BYTES, checksumIndex));
+    return Optional.of(
+        new Contents(
+            contents.getInt(), Arrays.copyOfRange(bytes, HEADER_SIZE_BYTES, checksumIndex)));
   }
 }

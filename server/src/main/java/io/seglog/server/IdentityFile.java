@@ -2,8 +2,8 @@ package io.seglog.server;
 
 import io.seglog.protocol.MalformedDataException;
 import io.seglog.protocol.message.StorageIdentity;
-import io.seglog.runtime.AtomicFile;
 import io.seglog.runtime.Disk;
+import io.seglog.runtime.MirroredFile;
 import io.seglog.runtime.config.Settings;
 import io.seglog.server.warmup.WarmUp;
 import java.io.IOException;
@@ -28,7 +28,7 @@ final class IdentityFile {
     StorageIdentity identity = readIdentity(disk);
     if (identity == null) {
       requireEmptyDirectory(disk);
-      new AtomicFile(disk, FILE_NAME, VERSION).writePayload(newIdentity.toByteArray());
+      new MirroredFile(disk, FILE_NAME, VERSION).writePayload(newIdentity.toByteArray());
       return newIdentity;
     }
 
@@ -53,7 +53,8 @@ final class IdentityFile {
 
   private static @Nullable StorageIdentity readIdentity(Disk disk) throws IOException {
     try {
-      Optional<byte[]> payload = new AtomicFile(disk, FILE_NAME, VERSION).readPayload();
+      Optional<byte[]> payload =
+          new MirroredFile(disk, FILE_NAME, VERSION).readAndRepairPayload(VERSION);
       return payload.isEmpty() ? null : StorageIdentity.parseFrom(payload.get());
     } catch (MalformedDataException e) {
       throw new IOException(

@@ -67,7 +67,8 @@ final class FileDeleter {
     Disk disk = context.directory().disk();
     if (disk.exists(path)) {
       try (DiskFile file = disk.openFile(path)) {
-        long remainingBytes = file.getSizeBytes() - STEP_BYTES;
+        // Truncating within a block reads it, which fails at a bad sector.
+        long remainingBytes = (file.getSizeBytes() & -Disk.BLOCK_SIZE_BYTES) - STEP_BYTES;
         if (remainingBytes > 0) {
           file.truncate(remainingBytes);
           return false;

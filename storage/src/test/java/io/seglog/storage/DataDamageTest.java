@@ -10,6 +10,8 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /**
  * D2: damage to synced data is mistaken for a torn tail and truncated, or is served. In these tests
@@ -193,6 +195,44 @@ final class DataDamageTest {
     var failure = fixture.tryOpenStore().getFailure();
     assertThat(failure.getCode()).isEqualTo(ErrorCode.DATA_DAMAGED);
     assertThat(failure.getMessage()).containsPattern("`mv (.+) \\1\\.damaged`");
+  }
+
+  @Test
+  void marksOnlyAffectedReplicaAndKeepsWritingAfterBadSector() {
+    fixture.appendRounds(1, 1, 500);
+    fixture.appendRounds(100, 2, 3000);
+    fixture.disk.createBadSector(fixture.listFiles(".log").getFirst(), 0);
+
+    assertDamaged(0, 101);
+
+    assertThat(fixture.store.getHealth()).isEqualTo(SegmentStore.Health.HEALTHY);
+    fixture.appendRounds(1, 2, 500);
+    fixture.simulator.runFor(Duration.ofMinutes(2));
+    fixture.assertContents(1, 101);
+  }
+
+  @Test
+  void opensWithBadSectorInReplayedLog() {
+    fixture.appendRounds(2, 2, 500);
+    fixture.appendRounds(1, 1, 500);
+    fixture.appendRounds(2, 2, 500);
+    fixture.machine.cutPower();
+    fixture.disk.createBadSector(fixture.listFiles(".log").getFirst(), 2L * BLOCK_SIZE_BYTES);
+
+    fixture.openStore();
+
+    assertDamaged(0, 5);
+    fixture.assertContents(1, 4);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"catalog", "catalog-copy", ".index"})
+  void losesNothingToBadSectorInRedundantFile(String suffix) {
+    fixture.appendRounds(100, 1, 3000);
+    fixture.closeStore();
+    fixture.disk.createBadSector(fixture.listFiles(suffix).getFirst(), 0);
+
+    fixture.openStore().assertContents(0, 100);
   }
 
   private void damageFrame(int frameIndex, int byteIndex) {

@@ -89,6 +89,15 @@ final class DiskFaultTest {
     fixture.assertContents(0, 50);
   }
 
+  @Test
+  void doesNotMistakeIntermittentReadErrorsForDamage() {
+    fixture.appendRounds(200, 2, 500);
+    fixture.machine.cutPower();
+    fixture.disk.setErrorProbabilities(0.2, 0);
+
+    fixture.openStore().assertContents(0, 200);
+  }
+
   /** D3: a pack file whose rename may have succeeded must not be followed by a different one. */
   @Test
   void stopsIfErrorLeavesUnusedPackFile() {

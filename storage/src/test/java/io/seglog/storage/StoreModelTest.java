@@ -21,9 +21,9 @@ import org.junit.jupiter.params.provider.MethodSource;
 
 /**
  * Runs random operations against a store and a model, with crashes at arbitrary disk operations,
- * also during recovery, with I/O errors, and finally with one flipped bit. After each restart, the
- * store must equal the model at some write no earlier than the last one that was reported durable.
- * Set {@code -Dstorage.seeds=N} for a longer run.
+ * also during recovery, with I/O errors, and finally with one flipped bit or bad sector. After each
+ * restart, the store must equal the model at some write no earlier than the last one that was
+ * reported durable. Set {@code -Dstorage.seeds=N} for a longer run.
  */
 final class StoreModelTest {
   private static final int SEGMENT_COUNT = 8;
@@ -107,7 +107,7 @@ final class StoreModelTest {
       afterOperations.run();
     }
     restartStore();
-    checkBitFlip();
+    checkDamagedFile();
   }
 
   private void injectFault() {
@@ -280,13 +280,18 @@ final class StoreModelTest {
         });
   }
 
-  private void checkBitFlip() {
+  private void checkDamagedFile() {
     for (int step = 0; step < 200; step++) {
       performOperation();
     }
     fixture.closeStore();
     List<String> paths = fixture.disk.listFiles();
-    fixture.disk.flipRandomBit(paths.get(random.nextInt(paths.size())));
+    String path = paths.get(random.nextInt(paths.size()));
+    if (random.nextBoolean()) {
+      fixture.disk.flipRandomBit(path);
+    } else {
+      fixture.disk.createRandomBadSector(path);
+    }
     fixture.openStore();
 
     assertThat(fixture.store.listSegments())

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.seglog.protocol.message.ErrorCode;
 import io.seglog.protocol.message.raft.RecoveryState;
 import io.seglog.protocol.message.raft.ShardReplicaStatus;
+import io.seglog.runtime.Disk;
 import io.seglog.runtime.DiskFile;
 import io.seglog.runtime.simulated.SimulatedDisk;
 import io.seglog.runtime.simulated.UnsyncedDataPolicy;
@@ -13,7 +14,7 @@ import java.time.Duration;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class ShardDiskFaultTest {
   private final HostingCluster cluster = HostingCluster.createInitialized(1, 3, 1);
@@ -34,16 +35,50 @@ class ShardDiskFaultTest {
     assertThat(cluster.awaitLeader(0).applicationsByShard.get(0).commands).hasSize(50);
   }
 
+  /** A power loss can destroy the whole sector that is being written, on every broker at once. */
+  @Test
+  void keepsCommittedEntriesWhenPowerLossDestroysSectorsOnAllBrokers() {
+    for (int round = 1; round <= 30; round++) {
+      cluster.commitCommands(0, 1);
+
+      cluster.brokers.forEach(broker -> broker.machine.cutPower(UnsyncedDataPolicy.DESTROY));
+      cluster.brokers.forEach(HostingBroker::startProcess);
+
+      assertThat(cluster.sumMetric("raft_damaged_files")).isZero();
+      cluster.awaitStableShards();
+      assertThat(cluster.awaitLeader(0).applicationsByShard.get(0).commands).hasSize(round);
+    }
+  }
+
+  @Test
+  void startsWithBadSectorInPlan() {
+    HostingBroker broker = cluster.awaitLeader(0);
+
+    broker.restartProcess(disk -> disk.createBadSector("raft/plan", 0));
+
+    assertThat(broker.shardHost.isStorageHealthy()).isTrue();
+  }
+
   /** D2: a bit flip in synced data must be repaired from a peer, also after a restart of all. */
   @ParameterizedTest
-  @ValueSource(strings = {"raft/journal", "raft/snapshot-0"})
-  void repairsDamagedFileFromPeers(String path) {
+  @CsvSource({
+    "raft/journal, false",
+    "raft/journal, true",
+    "raft/snapshot-0, false",
+    "raft/snapshot-0, true"
+  })
+  void repairsDamagedFileFromPeers(String path, boolean isBadSector) {
     cluster.commitCommands(0, 50);
     HostingBroker damaged = cluster.awaitLeader(0);
     damaged.restartProcess();
     cluster.awaitStableShards();
 
-    damaged.machine.getDisk().flipBit(path, 40);
+    long firstBlockPosition = Disk.BLOCK_SIZE_BYTES + 20;
+    if (isBadSector) {
+      damaged.machine.getDisk().createBadSector(path, firstBlockPosition);
+    } else {
+      damaged.machine.getDisk().flipBit(path, firstBlockPosition);
+    }
     cluster.brokers.forEach(HostingBroker::restartProcess);
 
     assertThat(cluster.sumMetric("raft_damaged_files")).isOne();

@@ -11,6 +11,9 @@ import java.util.stream.IntStream;
 
 /** The bytes of a file, as immutable blocks that copies share. Blocks of zeros use no memory. */
 final class FileContents {
+  /** Marks a bad sector. It is compared by identity. */
+  static final byte[] UNREADABLE_BLOCK = new byte[BLOCK_SIZE_BYTES];
+
   private static final byte[] ZERO_BLOCK = new byte[BLOCK_SIZE_BYTES];
 
   /** Covers the size. Bytes of the last block beyond the size are zero. */
@@ -58,6 +61,24 @@ final class FileContents {
     sizeBytes = Math.max(sizeBytes, position + 1);
   }
 
+  /** Returns whether [startPosition, endPosition) overlaps a bad sector. */
+  boolean hasUnreadableBlock(long startPosition, long endPosition) {
+    for (long position = startPosition & -BLOCK_SIZE_BYTES;
+        position < Math.min(endPosition, sizeBytes);
+        position += BLOCK_SIZE_BYTES) {
+      if (getBlock(position) == UNREADABLE_BLOCK) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  void markUnreadable(long position) {
+    if (position < sizeBytes) {
+      setBlock(position, UNREADABLE_BLOCK);
+    }
+  }
+
   int readBytes(ByteBuffer destination, long startPosition) {
     long position = startPosition;
     while (destination.hasRemaining() && position < sizeBytes) {
@@ -81,7 +102,7 @@ final class FileContents {
   }
 
   void flipBit(long position, int bitIndex) {
-    if (position < sizeBytes) {
+    if (position < sizeBytes && getBlock(position) != UNREADABLE_BLOCK) {
       byte[] block = getBlock(position).clone();
       block[(int) (position % BLOCK_SIZE_BYTES)] ^= (byte) (1 << bitIndex);
       setBlock(position, block);

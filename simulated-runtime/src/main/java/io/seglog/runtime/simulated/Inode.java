@@ -4,6 +4,7 @@ import static io.seglog.runtime.Disk.BLOCK_SIZE_BYTES;
 
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
@@ -79,8 +80,13 @@ final class Inode {
     double keepProbability = policy.drawKeepProbability(random);
     for (Change change : unsyncedChanges) {
       if (random.nextDouble() < keepProbability) {
-        boolean torn = policy == UnsyncedDataPolicy.TEAR && random.nextBoolean();
-        (torn ? tearChange(change, random) : change).applyTo(durable);
+        Change durableChange =
+            switch (policy) {
+              case TEAR -> random.nextBoolean() ? tearChange(change, random) : change;
+              case DESTROY -> random.nextBoolean() ? destroyChange(change, random) : change;
+              case DROP_ALL, KEEP_ALL, REORDER -> change;
+            };
+        durableChange.applyTo(durable);
       }
     }
     unsyncedChanges.clear();
@@ -90,6 +96,25 @@ final class Inode {
   void flipBit(long position, int bitIndex) {
     cached.flipBit(position, bitIndex);
     durable.flipBit(position, bitIndex);
+  }
+
+  void markUnreadable(long position) {
+    cached.markUnreadable(position);
+    durable.markUnreadable(position);
+  }
+
+  private Change destroyChange(Change change, RandomGenerator random) {
+    if (change.block() == null) {
+      return change;
+    }
+    if (random.nextBoolean()) {
+      return new Change(change.endPosition(), FileContents.UNREADABLE_BLOCK);
+    }
+    long blockPosition = (change.endPosition() - 1) & -BLOCK_SIZE_BYTES;
+    long sizeBytes = Math.max(change.endPosition(), durable.getSizeBytes());
+    var randomBytes = new byte[(int) Math.min(BLOCK_SIZE_BYTES, sizeBytes - blockPosition)];
+    random.nextBytes(randomBytes);
+    return new Change(change.endPosition(), Arrays.copyOf(randomBytes, BLOCK_SIZE_BYTES));
   }
 
   private void addChange(Change change) {

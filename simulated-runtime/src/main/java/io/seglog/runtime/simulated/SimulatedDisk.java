@@ -204,6 +204,20 @@ public final class SimulatedDisk implements Disk {
     return position;
   }
 
+  /** Makes reads of the block that contains {@code position} fail until all of it is rewritten. */
+  public void createBadSector(String path, long position) {
+    getExistingInode(path).markUnreadable(position);
+  }
+
+  /** Chooses the position like {@link #flipRandomBit}, and returns it. */
+  public long createRandomBadSector(String path) {
+    long position = getExistingInode(path).getContents().chooseDataPosition(random);
+    if (position >= 0) {
+      createBadSector(path, position);
+    }
+    return position;
+  }
+
   public Snapshot createSnapshot() {
     return new Snapshot(tree.createSyncedCopy());
   }

@@ -28,6 +28,7 @@ final class SimulatedFile implements DiskFile {
   public int read(ByteBuffer destination, long position) throws IOException {
     checkTransfer(destination, position);
     disk.beginRead(path);
+    checkReadable(position, position + destination.remaining());
     return inode.getContents().readBytes(destination, position);
   }
 
@@ -40,6 +41,8 @@ final class SimulatedFile implements DiskFile {
   public void write(ByteBuffer source, long position) throws IOException {
     checkTransfer(source, position);
     disk.beginModification(path);
+    checkPartialBlock(position);
+    checkPartialBlock(position + source.remaining());
     long growthBytes = position + source.remaining() - getSizeBytes();
     long excessBytes = growthBytes > 0 ? growthBytes - disk.getFreeBytes() : 0;
     if (excessBytes > 0) {
@@ -69,12 +72,26 @@ final class SimulatedFile implements DiskFile {
   public void truncate(long sizeBytes) throws IOException {
     checkOpen();
     disk.beginModification(path);
+    checkPartialBlock(sizeBytes);
     inode.truncate(sizeBytes);
   }
 
   @Override
   public void close() {
     closed = true;
+  }
+
+  /** The file system reads a block before it changes a part of it. */
+  private void checkPartialBlock(long boundaryPosition) throws IOException {
+    if (boundaryPosition % BLOCK_SIZE_BYTES != 0) {
+      checkReadable(boundaryPosition, boundaryPosition + 1);
+    }
+  }
+
+  private void checkReadable(long startPosition, long endPosition) throws IOException {
+    if (inode.getContents().hasUnreadableBlock(startPosition, endPosition)) {
+      throw new IOException(path + ": Input/output error");
+    }
   }
 
   private void checkOpen() throws ClosedChannelException {

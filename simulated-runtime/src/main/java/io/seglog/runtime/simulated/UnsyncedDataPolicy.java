@@ -9,7 +9,12 @@ public enum UnsyncedDataPolicy {
   /** Keeps a random subset of the 4 KiB blocks, truncations and directory operations. */
   REORDER,
   /** Like {@link #REORDER}, but may also keep only some of the 512-byte sectors of a block. */
-  TEAR;
+  TEAR,
+  /**
+   * Like {@link #REORDER}, but may also leave a block that was being written with random contents
+   * or unreadable. That destroys the bytes of the block that were synced earlier.
+   */
+  DESTROY;
 
   static UnsyncedDataPolicy choosePolicy(RandomGenerator random) {
     return values()[random.nextInt(values().length)];
@@ -20,7 +25,7 @@ public enum UnsyncedDataPolicy {
     return switch (this) {
       case DROP_ALL -> 0;
       case KEEP_ALL -> 1;
-      case REORDER, TEAR -> random.nextDouble(0.3, 1);
+      case REORDER, TEAR, DESTROY -> random.nextDouble(0.3, 1);
     };
   }
 }

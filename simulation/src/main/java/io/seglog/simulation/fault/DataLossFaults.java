@@ -7,6 +7,7 @@ import io.seglog.simulation.cluster.SimulatedCluster;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.ToLongFunction;
 
 /** Faults that destroy synced data. G1 covers the loss of one replica, so all hit one broker. */
 final class DataLossFaults {
@@ -32,9 +33,18 @@ final class DataLossFaults {
   }
 
   Fault flipBits() {
+    return damageFiles(disk::flipRandomBit);
+  }
+
+  Fault createBadSectors() {
+    return damageFiles(disk::createRandomBadSector);
+  }
+
+  /** {@code damageFile} takes a path and returns the position of the damage. */
+  private Fault damageFiles(ToLongFunction<String> damageFile) {
     List<String> positions = new ArrayList<>();
     for (String path : sampler.drawElements(disk.listFiles(), sampler.drawInteger(1, 3))) {
-      positions.add(path + "@" + disk.flipRandomBit(path));
+      positions.add(path + "@" + damageFile.applyAsLong(path));
     }
     broker.markDiskCorrupted();
     String description = broker + " " + positions;

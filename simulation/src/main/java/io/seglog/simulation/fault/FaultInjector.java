@@ -157,6 +157,7 @@ public final class FaultInjector {
           case FULL_DISK -> diskFaults.fillDisk(broker);
           case IO_ERROR -> diskFaults.injectErrors(broker);
           case BIT_FLIP -> dataLossFaults.flipBits();
+          case BAD_SECTOR -> dataLossFaults.createBadSectors();
           case DISK_ROLLBACK -> dataLossFaults.rollBackDisk();
           case DISK_WIPE -> dataLossFaults.wipeDisk();
           case JOIN -> membershipChanges.addBroker();

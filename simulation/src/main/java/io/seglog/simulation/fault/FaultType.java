@@ -26,6 +26,8 @@ public enum FaultType {
   FULL_DISK,
   IO_ERROR,
   BIT_FLIP,
+  /** Reads of some synced blocks fail. */
+  BAD_SECTOR,
   DISK_ROLLBACK,
   DISK_WIPE,
   JOIN,

@@ -5,7 +5,7 @@ import io.netty.buffer.Unpooled;
 import io.seglog.protocol.MalformedDataException;
 import io.seglog.protocol.RangeId;
 import io.seglog.protocol.SegmentId;
-import io.seglog.runtime.AtomicFile;
+import io.seglog.runtime.MirroredFile;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
@@ -29,7 +29,6 @@ public record Catalog(
   static final int HEADER_BYTES = 32;
   private static final int VERSION = 2;
   private static final int OLDEST_VERSION = 1;
-  private static final List<String> FILE_NAMES = List.of("catalog", "catalog-copy");
 
   /** The state of one replica, without the locations of its batches. */
   public record SegmentState(
@@ -58,21 +57,9 @@ public record Catalog(
    * @throws MalformedDataException if every existing copy is damaged
    */
   public static Optional<Catalog> readFrom(StoreDirectory directory) throws IOException {
-    MalformedDataException damage = null;
-    for (String fileName : FILE_NAMES) {
-      try {
-        Optional<byte[]> payload = getFile(directory, fileName).readPayload(OLDEST_VERSION);
-        if (payload.isPresent()) {
-          return payload.map(Catalog::parsePayload);
-        }
-      } catch (MalformedDataException e) {
-        damage = e;
-      }
-    }
-    if (damage != null) {
-      throw damage;
-    }
-    return Optional.empty();
+    return getFile(directory)
+        .readContents(OLDEST_VERSION)
+        .map(contents -> parsePayload(contents.payload()));
   }
 
   public static Catalog parsePayload(byte[] payload) {
@@ -105,12 +92,10 @@ public record Catalog(
   }
 
   static void writePayload(StoreDirectory directory, byte[] payload) throws IOException {
-    for (String fileName : FILE_NAMES) {
-      getFile(directory, fileName).writePayload(payload);
-    }
+    getFile(directory).writePayload(payload);
   }
 
-  private static AtomicFile getFile(StoreDirectory directory, String fileName) {
-    return new AtomicFile(directory.disk(), directory.path() + "/" + fileName, VERSION);
+  static MirroredFile getFile(StoreDirectory directory) {
+    return new MirroredFile(directory.disk(), directory.path() + "/catalog", VERSION);
   }
 }

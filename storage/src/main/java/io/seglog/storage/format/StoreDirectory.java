@@ -1,5 +1,6 @@
 package io.seglog.storage.format;
 
+import io.seglog.runtime.BadSectorMaskingFile;
 import io.seglog.runtime.Disk;
 import io.seglog.runtime.DiskFile;
 import java.io.IOException;
@@ -76,7 +77,7 @@ public record StoreDirectory(Disk disk, String path) {
   }
 
   public DiskFile openDataFile(DataFileName name, Disk.OpenOption... options) throws IOException {
-    return disk.openFile(getDataFilePath(name), options);
+    return openPath(getDataFilePath(name), options);
   }
 
   /** Returns the ascending numbers of the files of {@code type}. */
@@ -90,7 +91,7 @@ public record StoreDirectory(Disk disk, String path) {
 
   public DiskFile openFile(long number, FileType type, Disk.OpenOption... options)
       throws IOException {
-    return disk.openFile(getFilePath(number, type), options);
+    return openPath(getFilePath(number, type), options);
   }
 
   public void changeFileType(long number, FileType oldType, FileType newType) throws IOException {
@@ -103,6 +104,11 @@ public record StoreDirectory(Disk disk, String path) {
 
   public void syncEntries() throws IOException {
     disk.syncDirectory(path);
+  }
+
+  private DiskFile openPath(String filePath, Disk.OpenOption... options) throws IOException {
+    return new BadSectorMaskingFile(
+        disk.openFile(filePath, options), disk, Catalog.getFile(this).listPaths());
   }
 
   private static String formatNumber(long number) {

@@ -10,8 +10,8 @@ import io.seglog.protocol.message.raft.ClusterPlan;
 import io.seglog.protocol.message.raft.PlanAcceptorState;
 import io.seglog.protocol.message.raft.PlanRequest;
 import io.seglog.protocol.message.raft.PlanResponse;
-import io.seglog.runtime.AtomicFile;
 import io.seglog.runtime.Disk;
+import io.seglog.runtime.MirroredFile;
 import io.seglog.runtime.rpc.RpcCall;
 import java.io.IOException;
 import java.util.function.Consumer;
@@ -29,7 +29,7 @@ public final class PlanAcceptor {
   private static final Logger LOG = LoggerFactory.getLogger(PlanAcceptor.class);
 
   private final long storageId;
-  private final AtomicFile file;
+  private final MirroredFile file;
   private final RaftStore store;
   private final ShardMap shardMap;
   private final Consumer<ClusterPlan> planExecutor;
@@ -51,9 +51,10 @@ public final class PlanAcceptor {
     this.store = store;
     this.shardMap = shardMap;
     this.planExecutor = planExecutor;
-    file = new AtomicFile(disk, RaftStore.DIRECTORY + "/plan", FILE_VERSION);
+    file = new MirroredFile(disk, RaftStore.DIRECTORY + "/plan", FILE_VERSION);
     try {
-      state = PlanAcceptorState.parseFrom(file.readPayload().orElse(new byte[0]));
+      state =
+          PlanAcceptorState.parseFrom(file.readAndRepairPayload(FILE_VERSION).orElse(new byte[0]));
     } catch (MalformedDataException e) {
       // A chosen plan is stored by every broker that took part, so any other one supplies it.
       LOG.warn("Ignoring the stored cluster plan: {}", e.getMessage());

@@ -1,6 +1,7 @@
 package io.seglog.metadata.hosting.store;
 
 import com.google.protobuf.ByteString;
+import io.seglog.runtime.BadSectorMaskingFile;
 import io.seglog.runtime.Disk;
 import io.seglog.runtime.DiskFile;
 import java.io.Closeable;
@@ -24,8 +25,9 @@ final class BlockFile implements Closeable {
     this.salt = salt;
   }
 
+  /** Reports a bad sector like damaged bytes. */
   static BlockFormat.Contents readFile(Disk disk, String path) throws IOException {
-    try (DiskFile file = disk.openFile(path)) {
+    try (DiskFile file = new BadSectorMaskingFile(disk.openFile(path), disk, List.of(path))) {
       var bytes = new byte[Math.toIntExact(file.getSizeBytes())];
       for (int offset = 0; offset < bytes.length; offset += MAX_TRANSFER_BYTES) {
         file.read(sliceTransfer(ByteBuffer.wrap(bytes), offset), offset);
@@ -42,12 +44,12 @@ final class BlockFile implements Closeable {
   void writeContents(List<ByteString> blocks) throws IOException {
     file.truncate(0);
     endPosition = 0;
-    appendBytes(BlockFormat.encodeFileHeader(BlockFormat.VERSION, salt));
+    appendSectors(BlockFormat.encodeFileHeader(BlockFormat.VERSION, salt), ByteString.EMPTY);
     for (ByteString block : blocks) {
       writeBlock(block);
     }
     writeEndMarker();
-    allocatedBytes = endPosition + BlockFormat.BLOCK_HEADER_BYTES;
+    allocatedBytes = endPosition + Disk.BLOCK_SIZE_BYTES;
     file.sync();
   }
 
@@ -58,14 +60,13 @@ final class BlockFile implements Closeable {
    */
   void appendBlock(ByteString block, int growthBytes) throws IOException {
     writeBlock(block);
-    if (endPosition + BlockFormat.BLOCK_HEADER_BYTES > allocatedBytes) {
+    if (endPosition >= allocatedBytes) {
       // A large write creates large page cache folios, and each block would dirty a whole one.
-      for (int offset = 0; offset < growthBytes; offset += Disk.BLOCK_SIZE_BYTES) {
-        file.write(
-            ByteBuffer.allocate(Math.min(Disk.BLOCK_SIZE_BYTES, growthBytes - offset)),
-            endPosition + offset);
+      allocatedBytes = endPosition;
+      while (allocatedBytes < endPosition + growthBytes) {
+        file.write(ByteBuffer.allocate(Disk.BLOCK_SIZE_BYTES), allocatedBytes);
+        allocatedBytes += Disk.BLOCK_SIZE_BYTES;
       }
-      allocatedBytes = endPosition + growthBytes;
     }
     file.sync();
     // The marker shows that the last block was synced, and needs no sync of its own.
@@ -78,20 +79,29 @@ final class BlockFile implements Closeable {
   }
 
   private void writeBlock(ByteString block) throws IOException {
-    ByteBuffer payload = block.asReadOnlyByteBuffer().slice();
-    appendBytes(BlockFormat.encodeBlockHeader(salt, endPosition, payload));
-    appendBytes(payload);
+    appendSectors(
+        BlockFormat.encodeBlockHeader(salt, endPosition, block.asReadOnlyByteBuffer().slice()),
+        block);
   }
 
   private void writeEndMarker() throws IOException {
-    file.write(BlockFormat.encodeEndMarker(salt, endPosition), endPosition);
+    writeSectors(BlockFormat.encodeEndMarker(salt, endPosition), ByteString.EMPTY);
   }
 
-  private void appendBytes(ByteBuffer bytes) throws IOException {
-    for (int offset = 0; offset < bytes.limit(); offset += MAX_TRANSFER_BYTES) {
-      file.write(sliceTransfer(bytes, offset), endPosition + offset);
+  private void appendSectors(ByteBuffer header, ByteString payload) throws IOException {
+    endPosition += writeSectors(header, payload);
+  }
+
+  /** Writes whole sectors at the end, so the file system reads none, and returns their size. */
+  private int writeSectors(ByteBuffer header, ByteString payload) throws IOException {
+    ByteBuffer sectors =
+        ByteBuffer.allocate(
+            BlockFormat.alignUp(header.remaining() + payload.size(), Disk.BLOCK_SIZE_BYTES));
+    payload.copyTo(sectors.put(header));
+    for (int offset = 0; offset < sectors.limit(); offset += MAX_TRANSFER_BYTES) {
+      file.write(sliceTransfer(sectors, offset), endPosition + offset);
     }
-    endPosition += bytes.limit();
+    return sectors.limit();
   }
 
   private static ByteBuffer sliceTransfer(ByteBuffer bytes, int offset) {

@@ -4,6 +4,7 @@ import static io.seglog.protocol.Hashes.computeChecksum;
 
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
+import io.seglog.runtime.Disk;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
@@ -20,13 +21,16 @@ import java.util.stream.IntStream;
  * </pre>
  *
  * A header checksum also covers the salt and the header's position, so neither payload bytes nor
- * bytes of an earlier file can be mistaken for a header.
+ * bytes of an earlier file can be mistaken for a header. Each block and the end marker start at a
+ * sector boundary, because a power loss can destroy the whole sector that is being written. Version
+ * 1 has no such padding.
  */
 final class BlockFormat {
   static final int FILE_HEADER_BYTES = 20;
   static final int BLOCK_HEADER_BYTES = 12;
-  static final int VERSION = 1;
+  static final int VERSION = 2;
 
+  private static final int UNALIGNED_VERSION = 1;
   private static final int MAGIC = 0x53474c52;
   private static final int END_MARKER_LENGTH = -1;
 
@@ -65,23 +69,33 @@ final class BlockFormat {
             .equals(encodeFileHeader(file.getInt(4), file.getLong(8)))) {
       return new Contents(List.of(), true);
     }
-    if (file.getInt(4) != VERSION) {
+    int version = file.getInt(4);
+    if (version != UNALIGNED_VERSION && version != VERSION) {
       throw new IOException(
-          "file %s has version=%d; expected %d".formatted(path, file.getInt(4), VERSION));
+          "file %s has version=%d; expected %d or %d"
+              .formatted(path, version, UNALIGNED_VERSION, VERSION));
     }
+    int alignmentBytes = version == UNALIGNED_VERSION ? 1 : Disk.BLOCK_SIZE_BYTES;
     long salt = file.getLong(8);
     List<ByteString> blocks = new ArrayList<>();
-    int position = FILE_HEADER_BYTES;
+    int position = alignUp(FILE_HEADER_BYTES, alignmentBytes);
     while (isValidBlock(file, salt, position)) {
       int length = file.getInt(position);
       blocks.add(UnsafeByteOperations.unsafeWrap(bytes, position + BLOCK_HEADER_BYTES, length));
-      position += BLOCK_HEADER_BYTES + length;
+      position = alignUp(position + BLOCK_HEADER_BYTES + length, alignmentBytes);
     }
     // A header is written only after all earlier blocks are synced, so a later one proves damage.
     boolean damaged =
-        IntStream.range(position + 1, bytes.length)
+        IntStream.iterate(
+                position + alignmentBytes,
+                laterPosition -> laterPosition < bytes.length,
+                laterPosition -> laterPosition + alignmentBytes)
             .anyMatch(laterPosition -> isValidHeader(file, salt, laterPosition));
     return new Contents(blocks, damaged);
+  }
+
+  static int alignUp(int position, int alignmentBytes) {
+    return Math.ceilDiv(position, alignmentBytes) * alignmentBytes;
   }
 
   private static boolean isValidBlock(ByteBuffer file, long salt, int position) {

@@ -37,8 +37,15 @@ class BlockFormatTest {
       @ForAll @Size(max = 6) List<byte[]> payloads, @ForAll Random random) throws IOException {
     byte[] file = encodeFile(payloads, random.nextLong());
 
-    file[random.nextInt(file.length - BlockFormat.BLOCK_HEADER_BYTES)] ^=
-        (byte) (1 << random.nextInt(8));
+    int blockIndex = random.nextInt(-1, payloads.size());
+    int position =
+        blockIndex < 0
+            ? random.nextInt(BlockFormat.FILE_HEADER_BYTES)
+            : encodeFile(payloads.subList(0, blockIndex), 0).length
+                - Disk.BLOCK_SIZE_BYTES
+                + random.nextInt(BlockFormat.BLOCK_HEADER_BYTES + payloads.get(blockIndex).length);
+
+    file[position] ^= (byte) (1 << random.nextInt(8));
 
     BlockFormat.Contents contents = parseBytes(file);
     assertThat(contents.damaged()).isTrue();
@@ -54,8 +61,8 @@ class BlockFormatTest {
     List<byte[]> syncedPayloads = payloads.subList(0, payloads.size() - 1);
     byte[] before = encodeFile(syncedPayloads, salt);
     byte[] after = encodeFile(payloads, salt);
-    int writeStart = before.length - BlockFormat.BLOCK_HEADER_BYTES;
-    int writeEnd = after.length - BlockFormat.BLOCK_HEADER_BYTES;
+    int writeStart = before.length - Disk.BLOCK_SIZE_BYTES;
+    int writeEnd = after.length - Disk.BLOCK_SIZE_BYTES;
 
     byte[] torn = Arrays.copyOf(before, random.nextInt(writeStart, writeEnd + 1));
     for (int position = writeStart; position < torn.length; position++) {
@@ -87,7 +94,7 @@ class BlockFormatTest {
     byte[] embeddedFile = encodeFile(List.of(new byte[5], new byte[5]), 1);
     byte[] file = encodeFile(List.of(embeddedFile), 1);
 
-    byte[] torn = Arrays.copyOf(file, file.length - BlockFormat.BLOCK_HEADER_BYTES - 1);
+    byte[] torn = Arrays.copyOf(file, Disk.BLOCK_SIZE_BYTES + embeddedFile.length);
 
     assertThat(parseBytes(torn)).isEqualTo(new BlockFormat.Contents(List.of(), false));
   }
@@ -95,11 +102,11 @@ class BlockFormatTest {
   @Test
   void refusesNewerVersion() {
     byte[] file = new byte[BlockFormat.FILE_HEADER_BYTES];
-    BlockFormat.encodeFileHeader(2, 1).get(file);
+    BlockFormat.encodeFileHeader(3, 1).get(file);
 
     assertThatThrownBy(() -> parseBytes(file))
         .isInstanceOf(IOException.class)
-        .hasMessageContaining("version=2");
+        .hasMessageContaining("version=3");
   }
 
   private static BlockFormat.Contents parseBytes(byte[] file) throws IOException {
