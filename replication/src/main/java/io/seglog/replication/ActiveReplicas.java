@@ -18,6 +18,9 @@ public interface ActiveReplicas {
    */
   void releaseSegment(SegmentId segmentId);
 
+  /** Brings about the seal of a segment that this incarnation leads or follows. */
+  void requestSeal(SegmentId segmentId);
+
   /**
    * Starts a recovery seal of a segment that its shard reports as active, unless one is running.
    */

@@ -157,6 +157,14 @@ public final class Replication {
     }
 
     @Override
+    public void requestSeal(SegmentId segmentId) {
+      if (!leaders.rollSegment(segmentId) && followers.hasReplica(segmentId)) {
+        // The leader rolls a segment that a follower rejects.
+        followers.fenceSegment(segmentId);
+      }
+    }
+
+    @Override
     public void recoverSegment(RangeId rangeId, SegmentInfo segment) {
       long replicaIndex =
           segment.getReplicasList().stream()

@@ -10,6 +10,7 @@ import io.seglog.protocol.Failures;
 import io.seglog.protocol.Frames;
 import io.seglog.protocol.MalformedDataException;
 import io.seglog.protocol.Result;
+import io.seglog.protocol.Truncations;
 import io.seglog.protocol.message.ErrorCode;
 import io.seglog.protocol.message.Failure;
 import io.seglog.protocol.message.Route;
@@ -41,6 +42,9 @@ final class Assignment {
   private long startOffset = UNRESOLVED_OFFSET;
   private long checkedOffset = UNRESOLVED_OFFSET;
   private boolean stopped;
+
+  /** No unclean seal of an earlier epoch concerns {@code nextOffset}. */
+  private int validatedEpoch;
 
   /** Ends the current subscription, catch-up or retry delay. */
   private Cancellable currentStep = Cancellable.NONE;
@@ -76,7 +80,7 @@ final class Assignment {
       subscribe(route);
     } else {
       switch (startPosition) {
-        case StartPosition.AtOffset(long offset) -> startAtOffset(offset);
+        case StartPosition.AtOffset(long offset) -> startAtOffset(offset, route.getEpoch());
         case StartPosition.AtTimestamp(long timestamp) -> findOffset(route, timestamp);
       }
     }
@@ -103,7 +107,27 @@ final class Assignment {
 
   void handleRoute(Route leaderRoute) {
     subscribedEpoch = leaderRoute.getEpoch();
-    getRoute().updateRoute(leaderRoute);
+    adoptRoute(leaderRoute);
+  }
+
+  /**
+   * Adopts the route that precedes any data of its epoch. If an unclean seal has removed delivered
+   * records, restarts at the first reused offset and returns false.
+   */
+  boolean adoptRoute(Route newRoute) {
+    getRoute().updateRoute(newRoute);
+    long offset = Truncations.limitOffset(newRoute, validatedEpoch, nextOffset);
+    validatedEpoch = Math.max(validatedEpoch, newRoute.getEpoch());
+    if (offset == nextOffset) {
+      return true;
+    }
+    LOG.warn(
+        "an unclean seal truncated range {}; moving from offset={} back to offset={}",
+        Failures.quoteText(range.toString()),
+        nextOffset,
+        offset);
+    startAtOffset(offset, validatedEpoch);
+    return false;
   }
 
   void handlePush(ByteBuf batches) {
@@ -210,12 +234,15 @@ final class Assignment {
           if (result.isFailure()) {
             handleFailure(result.getFailure());
           } else if (!stopped) {
-            startAtOffset(result.getValue().getOffset());
+            startAtOffset(
+                result.getValue().getOffset(),
+                Math.max(result.getValue().getEpoch(), rangeRoute.getEpoch()));
           }
         });
   }
 
-  private void startAtOffset(long offset) {
+  private void startAtOffset(long offset, int epoch) {
+    validatedEpoch = epoch;
     startOffset = offset;
     checkedOffset = offset;
     nextOffset = offset;

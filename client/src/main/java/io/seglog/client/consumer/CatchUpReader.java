@@ -105,7 +105,9 @@ final class CatchUpReader implements Cancellable {
             Operation.newBuilder().setListSegments(request),
             LIST_TIMEOUT_NANOS,
             result -> {
-              if (!cancelled) {
+              if (!cancelled
+                  && (result.isFailure()
+                      || assignment.adoptRoute(result.getValue().getSegmentPage().getRoute()))) {
                 Failure failure =
                     result.isFailure()
                         ? result.getFailure()
@@ -158,7 +160,6 @@ final class CatchUpReader implements Cancellable {
 
   /** Queues the sealed segments of {@code page}. Returns null, or why there are none to read. */
   private @Nullable Failure acceptPage(SegmentPage page) {
-    route.updateRoute(page.getRoute());
     if (requestedEndOffset < page.getStartOffset()) {
       return Failures.create(
           ErrorCode.OFFSET_OUT_OF_RANGE,

@@ -8,9 +8,10 @@ import io.seglog.protocol.record.RecordCursor;
 /** Receives the records of assigned ranges on the client's event loop, so it must not block. */
 public interface RecordHandler {
   /**
-   * Handles the next record of {@code range}. Offsets increase by exactly one. {@code record}
-   * refers to the receive buffer: it is valid only during the call, and must not be advanced. An
-   * exception ends the assignment through {@link #onFailure}, so no record is skipped.
+   * Handles the next record of {@code range}. Offsets increase by exactly one from {@link
+   * #onStart}. {@code record} refers to the receive buffer: it is valid only during the call, and
+   * must not be advanced. An exception ends the assignment through {@link #onFailure}, so no record
+   * is skipped.
    */
   void onRecord(TopicRange range, RecordCursor record);
 
@@ -19,7 +20,8 @@ public interface RecordHandler {
 
   /**
    * The first record will have {@code offset}. Called again only if retention passes {@link
-   * StartPosition#EARLIEST} before the first record arrives.
+   * StartPosition#EARLIEST} before the first record arrives, or if an unclean seal reuses offsets
+   * below the next one.
    */
   default void onStart(TopicRange range, RangeId rangeId, long offset) {}
 }

@@ -11,6 +11,7 @@ import io.seglog.kafka.connection.KafkaCall;
 import io.seglog.protocol.ClientMethods;
 import io.seglog.protocol.RangeId;
 import io.seglog.protocol.Result;
+import io.seglog.protocol.Truncations;
 import io.seglog.protocol.message.FindOffsetResponse;
 import io.seglog.protocol.message.ListSegments;
 import io.seglog.protocol.message.Operation;
@@ -119,9 +120,10 @@ public record OffsetHandler(AdapterContext context, TopicDirectory directory) {
   }
 
   /**
-   * A consumer only checks that its position is not above the end. Committed records are never
-   * truncated, so the commit offset serves, unless the epoch precedes all segments: it may then
-   * belong to a deleted topic of the same name, and the consumer must not skip the new records.
+   * A consumer only checks that its position is not above the end. Only an unclean seal truncates
+   * records, so the commit offset otherwise serves, unless the epoch precedes all segments: it may
+   * then belong to a deleted topic of the same name, and the consumer must not skip the new
+   * records.
    */
   private void findEpochEnd(
       TopicSelector topic, OffsetForLeaderPartition request, Consumer<Result<Long>> callback) {
@@ -141,7 +143,10 @@ public record OffsetHandler(AdapterContext context, TopicDirectory directory) {
                                 page.getSegmentsCount() > 0
                                         && page.getSegments(0).getEpoch() > request.leaderEpoch()
                                     ? page.getSegments(0).getBaseOffset()
-                                    : latest.getOffset())))));
+                                    : Truncations.limitOffset(
+                                        page.getRoute(),
+                                        request.leaderEpoch(),
+                                        latest.getOffset()))))));
   }
 
   private void listFirstSegment(

@@ -6,6 +6,7 @@ import java.util.function.Consumer;
 
 /** The inputs that the commands of one batch share. */
 record CommandContext(
+    int version,
     long timeMillis,
     long maxRangeCount,
     long maxOffsetBytes,

@@ -199,6 +199,9 @@ public final class Range {
           .listFollowers()
           .forEach(follower -> route.addFollowerIds(follower.getBrokerId()));
     }
+    if (chain != null) {
+      route.addAllTruncations(chain.getTruncations());
+    }
     return route.build();
   }
 
@@ -211,6 +214,9 @@ public final class Range {
             .setSealedEndOffset(getSealedEndOffset())
             .setProducerState(producerState);
     findActiveSegment().ifPresent(state::setActiveSegment);
+    if (chain != null) {
+      state.addAllTruncations(chain.getTruncations());
+    }
     return state;
   }
 

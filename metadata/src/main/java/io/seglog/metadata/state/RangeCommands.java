@@ -22,6 +22,9 @@ final class RangeCommands {
   /** Leaves headroom below the 31-bit limit for the seals and moves that cannot be refused. */
   private static final int MAX_SEGMENT_EPOCH = 2_000_000_000;
 
+  /** The first command version with {@code Seal.replaced_replica_index}. */
+  private static final int REPLACEMENT_COMMAND_VERSION = 3;
+
   private RangeCommands() {}
 
   static Result<Reply> sealAndOpen(
@@ -36,7 +39,7 @@ final class RangeCommands {
     if (range.getEpoch() != request.getExpectedEpoch()) {
       return reply;
     }
-    String sealError = validateSeal(range, request);
+    String sealError = validateSeal(range, request, context.version());
     if (sealError != null) {
       return Result.ofFailure(ErrorCode.INVALID_REQUEST, "range " + rangeId + ": " + sealError);
     }
@@ -152,7 +155,7 @@ final class RangeCommands {
     }
   }
 
-  private static @Nullable String validateSeal(Range range, SealAndOpen request) {
+  private static @Nullable String validateSeal(Range range, SealAndOpen request, int version) {
     if (request.hasSeal() == range.isIdle()) {
       return "seal must be %s at epoch=%d"
           .formatted(range.isIdle() ? "absent" : "present", range.getEpoch());
@@ -162,10 +165,20 @@ final class RangeCommands {
       return "end_offset=%d is below base_offset=%d"
           .formatted(seal.getEndOffset(), range.getSealedEndOffset());
     }
-    if (seal.hasAddedReplica() && range.findActiveSegment().orElseThrow().getReplicasCount() > 2) {
-      return "added_replica requires a vacant replica";
+    if (!seal.hasAddedReplica()) {
+      return null;
     }
-    return null;
+    int replicaCount = range.findActiveSegment().orElseThrow().getReplicasCount();
+    if (replicaCount < ReplicaSet.FULL_SIZE) {
+      return null;
+    }
+    if (!seal.hasReplacedReplicaIndex() || version < REPLACEMENT_COMMAND_VERSION) {
+      return "added_replica requires a vacant replica at command version=" + version;
+    }
+    int index = seal.getReplacedReplicaIndex();
+    return index >= 0 && index < replicaCount
+        ? null
+        : "replaced_replica_index=%d must be in [0, %d)".formatted(index, replicaCount);
   }
 
   private static @Nullable String validateOpen(Topic topic, Range range, boolean successorIsLost) {

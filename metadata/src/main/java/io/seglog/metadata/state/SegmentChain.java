@@ -5,11 +5,13 @@ import io.seglog.protocol.Searches;
 import io.seglog.protocol.message.Seal;
 import io.seglog.protocol.message.SegmentInfo;
 import io.seglog.protocol.message.TopicConfig;
+import io.seglog.protocol.message.Truncation;
 import io.seglog.protocol.message.shard.ChainRecord;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.OptionalLong;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -39,6 +41,9 @@ final class SegmentChain {
   private long baseOffset;
   private int lastRemovedEpoch;
 
+  /** The unclean seals among the segments. Immutable, so that copies share it. */
+  private List<Truncation> truncations = List.of();
+
   SegmentChain(StorageTable storages, ChainRecord record) {
     this.storages = storages;
     pages = new ArrayList<>(1);
@@ -59,6 +64,7 @@ final class SegmentChain {
     sizeBytes = source.sizeBytes;
     baseOffset = source.baseOffset;
     lastRemovedEpoch = source.lastRemovedEpoch;
+    truncations = source.truncations;
   }
 
   ChainRecord toRecord() {
@@ -66,6 +72,10 @@ final class SegmentChain {
         ChainRecord.newBuilder().setBaseOffset(baseOffset).setLastRemovedEpoch(lastRemovedEpoch);
     pages.forEach(page -> Arrays.stream(page).forEach(record::addWords));
     return record.build();
+  }
+
+  List<Truncation> getTruncations() {
+    return truncations;
   }
 
   int getSegmentCount() {
@@ -151,8 +161,10 @@ final class SegmentChain {
 
   void appendSegment(SegmentInfo activeSegment, Seal seal, long sealedAtMillis) {
     var replicas = new ArrayList<>(activeSegment.getReplicasList());
-    if (seal.hasAddedReplica()) {
+    if (seal.hasAddedReplica() && replicas.size() < ReplicaSet.FULL_SIZE) {
       replicas.add(seal.getAddedReplica());
+    } else if (seal.hasAddedReplica()) {
+      replicas.set(seal.getReplacedReplicaIndex(), seal.getAddedReplica());
     }
     long durationMillis =
         Math.clamp(sealedAtMillis - activeSegment.getOpenedAtMillis(), 0, Integer.MAX_VALUE);
@@ -180,6 +192,9 @@ final class SegmentChain {
     sizeBytes -= segment.getSizeBytes();
     baseOffset = segment.getEndOffset();
     lastRemovedEpoch = segment.getEpoch();
+    if (segment.getUnclean()) {
+      truncations = truncations.stream().skip(1).toList();
+    }
     return segment;
   }
 
@@ -191,6 +206,13 @@ final class SegmentChain {
     pages.add(newPage);
     segmentCount++;
     sizeBytes += words[SIZE_BYTES];
+    if ((words[FLAGS_AND_REPLICAS] & UNCLEAN_FLAG) != 0) {
+      var truncation =
+          Truncation.newBuilder()
+              .setEpoch(getEpoch(segmentCount - 1))
+              .setEndOffset(words[END_OFFSET]);
+      truncations = Stream.concat(truncations.stream(), Stream.of(truncation.build())).toList();
+    }
   }
 
   int getEpoch(int index) {

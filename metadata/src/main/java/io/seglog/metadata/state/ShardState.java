@@ -35,7 +35,7 @@ import java.util.function.Supplier;
 /** The replicated state of one shard. Equal sequences of commands give equal snapshots. */
 public final class ShardState {
   /** The highest version of {@link CommandBatch} that this release applies. */
-  public static final int COMMAND_VERSION = 2;
+  public static final int COMMAND_VERSION = 3;
 
   /** The first version with {@code EvictProducerState}. */
   public static final int EVICTION_COMMAND_VERSION = 2;
@@ -78,6 +78,7 @@ public final class ShardState {
     }
     var context =
         new CommandContext(
+            batch.getVersion(),
             batch.getTimeMillis(),
             batch.getMaxRangeCount(),
             batch.getMaxOffsetBytes(),

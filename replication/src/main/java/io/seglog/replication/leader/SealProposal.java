@@ -95,6 +95,9 @@ final class SealProposal {
       context.counters().supersededSeals.increment();
     }
     int completeMask = wasApplied(command, state) ? reportLateReplicas() : 0;
+    if (seal.hasReplacedReplicaIndex()) {
+      completeMask &= ~(1 << seal.getReplacedReplicaIndex());
+    }
     var notice =
         AppliedSeal.newBuilder()
             .setSegment(segmentId.toKey())

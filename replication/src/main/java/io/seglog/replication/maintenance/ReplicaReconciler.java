@@ -116,6 +116,10 @@ final class ReplicaReconciler {
     } else if (replica == null) {
       callback.accept(Outcome.RECONCILED);
     } else if (activeReplicas.isActive(segmentId)) {
+      if (replica.isDamaged()) {
+        // Only a sealed segment is repaired, and a quiet one would stay active for its age limit.
+        activeReplicas.requestSeal(segmentId);
+      }
       callback.accept(replica.isDamaged() ? Outcome.RETRY_LATER : Outcome.RECONCILED);
     } else {
       // A former follower leaves the seal to the leader, whose roll is cheaper than a recovery.

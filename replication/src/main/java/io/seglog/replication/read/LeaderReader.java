@@ -64,7 +64,12 @@ public final class LeaderReader implements RangeReader {
   @Override
   public void findOffset(
       LeaderRange range, long timestamp, Consumer<Result<FindOffsetResponse>> callback) {
-    offsetFinder.findOffset(range, timestamp, callback);
+    offsetFinder.findOffset(
+        range,
+        timestamp,
+        result ->
+            callback.accept(
+                result.map(found -> found.toBuilder().setEpoch(range.getEpoch()).build())));
   }
 
   private void handleFindOffset(RpcCall<FindOffsetRequest, FindOffsetResponse> call) {

@@ -1,5 +1,6 @@
 package io.seglog.replication.recovery;
 
+import io.seglog.metadata.state.ReplicaSet;
 import io.seglog.protocol.SegmentId;
 import io.seglog.protocol.message.BrokerIdentity;
 import io.seglog.protocol.message.SegmentInfo;
@@ -24,6 +25,7 @@ final class FenceQuorum {
   private final Reply[] replies;
   private final long[] endOffsets;
   private final long baseOffset;
+  private final List<Integer> damagedIndexes = new ArrayList<>(0);
 
   FenceQuorum(SegmentInfo segment) {
     replicas = segment.getReplicasList();
@@ -43,8 +45,16 @@ final class FenceQuorum {
       // Damage that a restart has found may hide any number of batches.
       boolean lost = responder.getStorageId() != named.getStorageId() || reply.damaged();
       replies[index] = lost ? Reply.LOST : Reply.RESTARTED;
+      if (reply.damaged()) {
+        damagedIndexes.add(index);
+      }
     }
     endOffsets[index] = Math.max(baseOffset, reply.endOffset());
+  }
+
+  void recordDamage(int index) {
+    recordLoss(index);
+    damagedIndexes.add(index);
   }
 
   void recordLoss(int index) {
@@ -85,6 +95,25 @@ final class FenceQuorum {
     }
     indexes.sort((first, second) -> Long.compare(endOffsets[second], endOffsets[first]));
     return indexes;
+  }
+
+  /**
+   * Returns the replica whose replacement costs least: a vacant one, a lost one, or else the
+   * shortest that replied. A silent one is kept, because it may be complete.
+   */
+  int selectReplaceableIndex(int localIndex) {
+    if (replies.length < ReplicaSet.FULL_SIZE) {
+      return replies.length;
+    }
+    int lostIndex = Arrays.asList(replies).indexOf(Reply.LOST);
+    return lostIndex >= 0
+        ? lostIndex
+        : listHolderIndexes().stream().filter(index -> index != localIndex).toList().getLast();
+  }
+
+  /** Returns the replicas that count as lost, but still have their disk and part of its data. */
+  List<Integer> listDamagedIndexes() {
+    return List.copyOf(damagedIndexes);
   }
 
   BlockedRecovery describeBlockage(String topicName, SegmentId segmentId) {

@@ -1,7 +1,6 @@
 package io.seglog.replication.recovery;
 
 import io.seglog.membership.Member;
-import io.seglog.metadata.state.ReplicaSet;
 import io.seglog.protocol.Hashes;
 import io.seglog.protocol.Result;
 import io.seglog.protocol.SegmentId;
@@ -18,9 +17,11 @@ import io.seglog.replication.producer.ProducerSnapshots;
 import io.seglog.replication.producer.ProducerTable;
 import io.seglog.storage.StoredSegment;
 import java.util.ArrayDeque;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Queue;
 import java.util.function.Consumer;
+import java.util.stream.IntStream;
 
 /**
  * One attempt to find the end of an active segment. It fences a quorum, extends the local replica
@@ -104,9 +105,8 @@ final class RecoveryAttempt {
 
   private void extendLocalReplica() {
     List<Integer> holderIndexes = quorum.listHolderIndexes();
-    if (quorum.getEndOffset() == state.getSealedEndOffset()) {
-      callback.accept(
-          Result.ofValue(SegmentEnd.createEmpty(state, unclean, context.ticker().getSeconds())));
+    if (unclean ? holderIndexes.isEmpty() : quorum.getEndOffset() == state.getSealedEndOffset()) {
+      completeWithEmptySegment();
     } else if (!holderIndexes.contains(localIndex)) {
       failAttempt("this broker holds no usable replica");
     } else {
@@ -121,14 +121,36 @@ final class RecoveryAttempt {
   private void onPullResult(int sourceIndex, Result<Empty> result) {
     if (result.hasErrorCode(ErrorCode.DATA_DAMAGED)) {
       // As with a lost disk, every acknowledged batch is also on one of the other replicas.
-      quorum.recordLoss(sourceIndex);
+      quorum.recordDamage(sourceIndex);
       awaitingQuorum = true;
       checkQuorum();
     } else if (result.isFailure()) {
       callback.accept(Result.ofFailure(result.getFailure()));
+    } else if (unclean) {
+      salvageTails(quorum.listDamagedIndexes().iterator());
     } else {
       selectEnd();
     }
+  }
+
+  /** Before an unclean seal drops records, copies those that damaged replicas can still serve. */
+  private void salvageTails(Iterator<Integer> damagedIndexes) {
+    if (damagedIndexes.hasNext()) {
+      int index = damagedIndexes.next();
+      copier.pullTail(
+          replicas.get(index),
+          quorum.getReplicaEndOffset(index),
+          _ -> salvageTails(damagedIndexes));
+    } else if (recoveries.tails.getEndOffset(segmentId) > state.getSealedEndOffset()) {
+      selectEnd();
+    } else {
+      completeWithEmptySegment();
+    }
+  }
+
+  private void completeWithEmptySegment() {
+    callback.accept(
+        Result.ofValue(SegmentEnd.createEmpty(state, unclean, context.ticker().getSeconds())));
   }
 
   /**
@@ -183,7 +205,7 @@ final class RecoveryAttempt {
     if (unclean || Integer.bitCount(seal.getCompleteReplicaMask()) >= 2) {
       callback.accept(Result.ofValue(new SegmentEnd(seal.build(), producers)));
     } else if (shortIndexes.isEmpty()) {
-      fillVacantReplica(seal, producers);
+      copyToSpareBroker(seal, producers);
     } else {
       int index = shortIndexes.remove();
       copier.pushTail(
@@ -199,30 +221,43 @@ final class RecoveryAttempt {
     }
   }
 
-  /** Makes the second copy on a third broker, if the segment was opened with two replicas. */
-  private void fillVacantReplica(Seal.Builder seal, ProducerTable producers) {
-    List<Integer> holderIds = replicas.stream().map(BrokerIdentity::getBrokerId).toList();
+  /** Makes the second copy on another broker, because no listed replica can take it. */
+  private void copyToSpareBroker(Seal.Builder seal, ProducerTable producers) {
+    int index = quorum.selectReplaceableIndex(localIndex);
+    List<Integer> keptIds =
+        IntStream.range(0, replicas.size())
+            .filter(i -> i != index)
+            .mapToObj(i -> replicas.get(i).getBrokerId())
+            .toList();
     Member target =
-        replicas.size() == ReplicaSet.FULL_SIZE
-            ? null
-            : context
-                .loop()
-                .placement()
-                .selectAdditionalReplica(
-                    holderIds,
-                    context.health()::isExcluded,
-                    member -> Hashes.mixBits((long) segmentId.hashCode() + member.getBrokerId()));
+        context
+            .loop()
+            .placement()
+            .selectAdditionalReplica(
+                keptIds,
+                brokerId -> context.health().isExcluded(brokerId) || runsOnListedDisk(brokerId),
+                member -> Hashes.mixBits((long) segmentId.hashCode() + member.getBrokerId()));
     if (target == null) {
       failAsBlocked();
       return;
     }
-    markComplete(seal, replicas.size());
+    markComplete(seal, index);
+    if (index < replicas.size()) {
+      seal.setReplacedReplicaIndex(index);
+    }
     seal.setAddedReplica(target.identity().toBuilder().clearIncarnation());
     copier.pushTail(
         target.identity(),
         state.getSealedEndOffset(),
         seal.getEndOffset(),
         result -> callback.accept(result.map(_ -> new SegmentEnd(seal.build(), producers))));
+  }
+
+  private boolean runsOnListedDisk(int brokerId) {
+    Member member = context.loop().membership().findMember(brokerId);
+    return member != null
+        && replicas.stream()
+            .anyMatch(replica -> replica.getStorageId() == member.identity().getStorageId());
   }
 
   private static void markComplete(Seal.Builder seal, int index) {

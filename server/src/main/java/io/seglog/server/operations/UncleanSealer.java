@@ -6,6 +6,7 @@ import io.seglog.protocol.RpcMethod;
 import io.seglog.protocol.SegmentId;
 import io.seglog.protocol.message.BrokerIdentity;
 import io.seglog.protocol.message.Empty;
+import io.seglog.protocol.message.ErrorCode;
 import io.seglog.protocol.message.GetRange;
 import io.seglog.protocol.message.Operation;
 import io.seglog.protocol.message.RangeKey;
@@ -14,6 +15,7 @@ import io.seglog.protocol.message.SegmentInfo;
 import io.seglog.protocol.message.SegmentKey;
 import io.seglog.server.Broker;
 import io.seglog.server.DataLoop;
+import java.util.List;
 import java.util.function.Consumer;
 
 /** Routes an operator's unclean seal to the broker with the surviving replica. */
@@ -49,15 +51,30 @@ record UncleanSealer(Broker broker, BrokerCaller caller) {
       return;
     }
     SegmentInfo segment = state.getActiveSegment();
-    BrokerIdentity survivor =
+    List<Integer> survivorIds =
         segment.getReplicasList().stream()
             .filter(replica -> !caller.membership().isLost(replica))
-            .findFirst()
-            .orElse(broker.context().identity());
-    caller.callBroker(
-        survivor.getBrokerId(),
-        SEAL_LOCAL_REPLICA,
+            .map(BrokerIdentity::getBrokerId)
+            .toList();
+    sealOnFirstUsableBroker(
+        survivorIds.isEmpty() ? List.of(broker.context().identity().getBrokerId()) : survivorIds,
         SegmentKey.newBuilder().setRange(range).setEpoch(segment.getEpoch()).build(),
         callback);
+  }
+
+  /** Only a replica's own broker knows whether it is damaged, so each is asked in turn. */
+  private void sealOnFirstUsableBroker(
+      List<Integer> brokerIds, SegmentKey key, Consumer<Result<Empty>> callback) {
+    caller.callBroker(
+        brokerIds.getFirst(),
+        SEAL_LOCAL_REPLICA,
+        key,
+        result -> {
+          if (brokerIds.size() > 1 && result.hasErrorCode(ErrorCode.RANGE_UNAVAILABLE)) {
+            sealOnFirstUsableBroker(brokerIds.subList(1, brokerIds.size()), key, callback);
+          } else {
+            callback.accept(result);
+          }
+        });
   }
 }
