@@ -30,12 +30,22 @@ final class SnappyStreams {
 
   static InputStream openDecompressor(ByteBuf compressed) {
     loadNativeCode();
-    boolean framed =
+    boolean framed = skipStreamHeader(compressed);
+    return new BlockInputStream(
+        () -> {
+          while (framed && skipStreamHeader(compressed)) {
+            // Streams may be concatenated. No block size has the sign bit that starts the magic.
+          }
+          return compressed.isReadable() ? readBlock(compressed, framed) : null;
+        });
+  }
+
+  private static boolean skipStreamHeader(ByteBuf compressed) {
+    boolean found =
         compressed.isReadable(STREAM_HEADER_BYTES)
             && compressed.getLong(compressed.readerIndex()) == STREAM_MAGIC;
-    compressed.skipBytes(framed ? STREAM_HEADER_BYTES : 0);
-    return new BlockInputStream(
-        () -> compressed.isReadable() ? readBlock(compressed, framed) : null);
+    compressed.skipBytes(found ? STREAM_HEADER_BYTES : 0);
+    return found;
   }
 
   private static void loadNativeCode() {

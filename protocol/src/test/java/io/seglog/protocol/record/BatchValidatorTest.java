@@ -1,5 +1,6 @@
 package io.seglog.protocol.record;
 
+import io.netty.buffer.Unpooled;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.code_intelligence.jazzer.junit.FuzzTest;
@@ -66,6 +67,19 @@ class BatchValidatorTest {
     ByteBuf batch = repairFraming(buildBatch().setShort(ATTRIBUTES_INDEX, attributes));
 
     assertThat(validateBatch(batch).getCode()).isEqualTo(ErrorCode.UNSUPPORTED);
+  }
+
+  @Test
+  void acceptsConcatenatedSnappyStreams() {
+    ByteBuf records = buildBatch().readerIndex(RECORDS_INDEX);
+    ByteBuf streams =
+        Unpooled.wrappedBuffer(
+            Compression.SNAPPY.compressBytes(records.readSlice(20)),
+            Compression.SNAPPY.compressBytes(records.readSlice(0)),
+            Compression.SNAPPY.compressBytes(records));
+
+    assertThat(validateBatch(replaceRecords(Compression.SNAPPY, ByteBufUtil.getBytes(streams))))
+        .isNull();
   }
 
   @Test
