@@ -14,8 +14,10 @@ public interface AppendListener {
    * the append, which then gets no result.
    *
    * @param retainedOffsets the base offsets of the producer's last batches, oldest first; not empty
+   * @param idleSeconds the time since the last of them was stored
    */
-  default boolean admitNewEpoch(int tag, LeaderRange range, long[] retainedOffsets) {
+  default boolean admitNewEpoch(
+      int tag, LeaderRange range, long[] retainedOffsets, int idleSeconds) {
     return true;
   }
 
@@ -24,11 +26,15 @@ public interface AppendListener {
     return true;
   }
 
+  default BatchOrder getBatchOrder(int tag) {
+    return BatchOrder.UNCHECKED;
+  }
+
   /**
-   * Returns whether the producer is known to have no earlier batch that it may still send. A
-   * producer without state may then start at any sequence.
+   * The result of an append that was not stored because of its {@link #getBatchOrder}. The producer
+   * must send the batch again, after all earlier ones.
    */
-  default boolean isOldestPendingBatch(int tag) {
-    return false;
+  default void onResendRequired(int tag, LeaderRange range) {
+    throw new AssertionError("tag=" + tag + " has an unchecked order, which requires no resend");
   }
 }

@@ -20,6 +20,10 @@ public final class LeaderHints {
     this.membership = membership;
   }
 
+  public boolean isEnabled() {
+    return enabled;
+  }
+
   /** Returns whether the route of {@code failure} names a live leader, and if so adds it. */
   public boolean addLeader(Failure failure) {
     Member leader =

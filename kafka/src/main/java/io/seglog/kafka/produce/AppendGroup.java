@@ -4,7 +4,9 @@ import io.seglog.kafka.cluster.AdapterContext;
 import io.seglog.kafka.cluster.RangeServices;
 import io.seglog.kafka.connection.KafkaConnection;
 import io.seglog.protocol.message.Failure;
+import io.seglog.protocol.message.Route;
 import io.seglog.replication.AppendListener;
+import io.seglog.replication.BatchOrder;
 import io.seglog.replication.LeaderRange;
 import io.seglog.replication.RangeLeaders;
 import java.util.ArrayList;
@@ -56,8 +58,14 @@ final class AppendGroup implements AppendListener {
   }
 
   @Override
-  public boolean isOldestPendingBatch(int tag) {
-    return appends.get(tag).isOldestPending();
+  public BatchOrder getBatchOrder(int tag) {
+    return appends.get(tag).getOrder();
+  }
+
+  @Override
+  public void onResendRequired(int tag, LeaderRange range) {
+    Route route = range.getRoute();
+    addReport(() -> appends.get(tag).reportResendRequest(route));
   }
 
   @Override

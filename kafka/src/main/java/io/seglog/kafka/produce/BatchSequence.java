@@ -22,8 +22,18 @@ record BatchSequence(long producerId, short epoch, int baseSequence, int recordC
 
   boolean isSuccessorOf(@Nullable BatchSequence previous) {
     return previous != null
-        && producerId == previous.producerId
-        && epoch == previous.epoch
+        && hasSameEpoch(previous)
         && baseSequence == ((previous.baseSequence + previous.recordCount) & Integer.MAX_VALUE);
+  }
+
+  /** Sequences wrap, so the half of them that precede {@code other} count as earlier. */
+  boolean isAtOrBefore(@Nullable BatchSequence other) {
+    return other != null
+        && hasSameEpoch(other)
+        && ((other.baseSequence - baseSequence) & Integer.MAX_VALUE) <= Integer.MAX_VALUE / 2;
+  }
+
+  private boolean hasSameEpoch(BatchSequence other) {
+    return producerId == other.producerId && epoch == other.epoch;
   }
 }

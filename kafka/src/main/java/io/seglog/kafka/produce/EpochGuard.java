@@ -1,11 +1,10 @@
 package io.seglog.kafka.produce;
 
-import static java.util.Objects.requireNonNull;
-
 import io.netty.buffer.Unpooled;
 import io.seglog.kafka.cluster.AdapterContext;
 import io.seglog.kafka.cluster.RangeServices;
-import io.seglog.kafka.produce.ReportedOutcomes.OffsetInterval;
+import io.seglog.kafka.produce.RetainedBatchComparison.Outcome;
+import io.seglog.metadata.state.Range;
 import io.seglog.protocol.BatchView;
 import io.seglog.protocol.Failures;
 import io.seglog.protocol.RangeId;
@@ -13,11 +12,13 @@ import io.seglog.protocol.Result;
 import io.seglog.protocol.message.ErrorCode;
 import io.seglog.protocol.message.Failure;
 import io.seglog.replication.AppendListener;
+import io.seglog.replication.BatchOrder;
 import io.seglog.replication.LeaderRange;
-import io.seglog.runtime.LruCache;
+import java.util.Arrays;
+import java.util.HashSet;
+import java.util.Set;
 import java.util.concurrent.atomic.LongAdder;
 import org.apache.kafka.common.protocol.Errors;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Appends the batches of epochs above 0 to the ranges of one loop, and refuses an epoch's first
@@ -27,8 +28,8 @@ import org.jspecify.annotations.Nullable;
  * not know. Such a batch cannot be told from a new one with equal records. Storing it could
  * duplicate records, and acknowledging it could lose them, so it fails without being stored.
  *
- * <p>An overloaded producer changes its epoch often, on all its partitions. The greatest timestamp
- * of the current epoch is therefore cached, so that a newer batch needs no search.
+ * <p>{@link SequenceTracker} ensures that the copy, if there is one, is among the five batches that
+ * the producer state retains.
  */
 public final class EpochGuard {
   /** Clients do not retry this error, and it does not say whether the records are stored. */
@@ -37,119 +38,81 @@ public final class EpochGuard {
   static final Failure POSSIBLE_DUPLICATE =
       Failures.create(
           ErrorCode.OUTCOME_UNKNOWN,
-          "the outcome is unknown: the producer restarted its sequence with a batch that an earlier"
-              + " attempt may have stored, so it was not stored again");
+          "the outcome is unknown: an earlier attempt may have stored the batch, so it was not"
+              + " stored again");
 
-  private static final int BYTES_PER_PRODUCER = 256;
   private static final long NO_OFFSET = -1;
 
   private record Key(RangeId rangeId, long producerId) {}
 
-  /** What this loop knows about one producer's current epoch in one range. */
-  private static final class EpochState {
-    boolean searching;
-
-    // These cover the gap-free run of committed batches from the start of the epoch.
-    @Nullable BatchSequence newestSequence;
-    long newestOffset = NO_OFFSET;
-    long maxTimestamp;
-
-    void recordCommit(BatchSequence sequence, long baseOffset, long timestamp) {
-      boolean continuesRun = sequence.isSuccessorOf(newestSequence);
-      if (baseOffset > newestOffset && (continuesRun || sequence.startsLaterEpoch())) {
-        maxTimestamp = continuesRun ? Math.max(maxTimestamp, timestamp) : timestamp;
-        newestSequence = sequence;
-        newestOffset = baseOffset;
-      }
-    }
-  }
-
   private final RangeServices loop;
-  private final LruCache<Key, EpochState> statesByKey;
-  private final LongAdder searchCount;
+  private final Set<Key> runningComparisons = new HashSet<>();
+  private final LongAdder comparisonCount;
 
   public EpochGuard(AdapterContext context) {
     loop = context.localLoop();
-    statesByKey = new LruCache<>(context.getLoopMemoryBytes() / 8, _ -> BYTES_PER_PRODUCER);
-    searchCount =
+    comparisonCount =
         context.registerCounter(
             "kafka_duplicate_searches",
-            "Searches for an earlier copy of the first batch of a producer's epoch.");
+            "Comparisons of the first batch of a producer's epoch with its last stored batches.");
   }
 
   /**
-   * As {@link RangeLeaders#appendBatch}. The producer will not resend its batches at {@code
-   * completedOffsets}.
+   * As {@link RangeLeaders#appendBatch}. The producer will not resend its batches below {@code
+   * completedEndOffset}.
    */
   void appendBatch(
-      RangeId rangeId,
-      BatchView batch,
-      OffsetInterval completedOffsets,
-      AppendListener listener,
-      int tag) {
-    var key = new Key(rangeId, batch.getProducerId());
-    EpochState state = statesByKey.findValue(key);
-    if (state == null) {
-      state = new EpochState();
-      statesByKey.putValue(key, state);
-    }
+      RangeId rangeId, BatchView batch, long completedEndOffset, AppendListener listener, int tag) {
     loop.leaders()
         .appendBatch(
-            rangeId, batch, new GuardedAppend(state, batch, completedOffsets, listener), tag);
+            rangeId, batch, new GuardedAppend(rangeId, batch, completedEndOffset, listener), tag);
   }
 
   private final class GuardedAppend implements AppendListener {
-    private final EpochState state;
-    private final BatchSequence sequence;
-    private final long maxTimestamp;
-    private final OffsetInterval completedOffsets;
+    private final Key key;
+    private final long completedEndOffset;
     private final AppendListener listener;
 
     /** Empty unless the batch starts its epoch. */
     private final BatchView copy = new BatchView();
 
-    /** The base offset of the producer's newest batch that a finished search has covered. */
-    private long searchedOffset = NO_OFFSET;
+    /** The base offset of the producer's newest batch that a finished comparison has covered. */
+    private long comparedOffset = NO_OFFSET;
 
     GuardedAppend(
-        EpochState state,
-        BatchView batch,
-        OffsetInterval completedOffsets,
-        AppendListener listener) {
-      this.state = state;
-      this.completedOffsets = completedOffsets;
+        RangeId rangeId, BatchView batch, long completedEndOffset, AppendListener listener) {
+      key = new Key(rangeId, batch.getProducerId());
+      this.completedEndOffset = completedEndOffset;
       this.listener = listener;
-      sequence = requireNonNull(BatchSequence.readSequence(batch));
-      maxTimestamp = batch.getMaxTimestamp();
-      if (sequence.startsLaterEpoch()) {
+      if (batch.getBaseSequence() == 0) {
         copy.wrapBuffer(Unpooled.buffer(batch.getSizeBytes()), 0);
         batch.copyBytesTo(copy.getBuffer());
       }
     }
 
     @Override
-    public boolean admitNewEpoch(int tag, LeaderRange range, long[] retainedOffsets) {
+    public boolean admitNewEpoch(
+        int tag, LeaderRange range, long[] retainedOffsets, int idleSeconds) {
       long newestOffset = retainedOffsets[retainedOffsets.length - 1];
-      // A delayed batch of the previous epoch may have been stored during the search.
-      if (newestOffset == searchedOffset) {
+      // A delayed batch of the previous epoch may have been stored during the comparison.
+      if (newestOffset == comparedOffset || newestOffset < completedEndOffset) {
         return true;
       }
-      var search =
-          new DuplicateSearch(
-              loop.getEventLoop(), loop.reader(), range, copy, retainedOffsets, completedOffsets);
-      if (newestOffset == state.newestOffset && search.getTimestamp() > state.maxTimestamp) {
-        return true;
-      }
-      if (state.searching || newestOffset >= range.getCommitOffset()) {
+      if (newestOffset >= range.getCommitOffset() || !runningComparisons.add(key)) {
         requestRetry(tag, "an earlier batch is still pending");
-      } else {
-        state.searching = true;
-        searchCount.increment();
-        loop.getEventLoop()
-            .execute(() ->
-                search.findCopy(
-                    found -> handleSearchResult(tag, range.getRangeId(), newestOffset, found)));
+        return false;
       }
+      comparisonCount.increment();
+      var comparison =
+          new RetainedBatchComparison(
+              loop.reader(),
+              range,
+              copy,
+              Arrays.stream(retainedOffsets)
+                  .filter(offset -> offset >= completedEndOffset)
+                  .toArray(),
+              result -> handleComparison(tag, newestOffset, idleSeconds, result));
+      loop.getEventLoop().execute(comparison::compareBatches);
       return false;
     }
 
@@ -159,35 +122,50 @@ public final class EpochGuard {
     }
 
     @Override
-    public boolean isOldestPendingBatch(int tag) {
-      return listener.isOldestPendingBatch(tag);
+    public BatchOrder getBatchOrder(int tag) {
+      return listener.getBatchOrder(tag);
+    }
+
+    @Override
+    public void onResendRequired(int tag, LeaderRange range) {
+      listener.onResendRequired(tag, range);
     }
 
     @Override
     public void onAppendCommitted(int tag, long baseOffset, LeaderRange range) {
-      state.recordCommit(sequence, baseOffset, maxTimestamp);
       listener.onAppendCommitted(tag, baseOffset, range);
     }
 
     @Override
     public void onAppendFailed(int tag, Failure failure) {
-      if (state.searching && failure.getCode() == ErrorCode.OUT_OF_ORDER_SEQUENCE) {
+      if (failure.getCode() == ErrorCode.OUT_OF_ORDER_SEQUENCE
+          && runningComparisons.contains(key)) {
         requestRetry(tag, "the epoch's first batch is still pending");
       } else {
         listener.onAppendFailed(tag, failure);
       }
     }
 
-    private void handleSearchResult(
-        int tag, RangeId rangeId, long newestOffset, Result<Boolean> found) {
-      state.searching = false;
-      if (found.isFailure()) {
-        requestRetry(tag, found.getFailure().getMessage());
-      } else if (found.getValue()) {
+    private void handleComparison(
+        int tag, long newestOffset, int idleSeconds, Result<Outcome> result) {
+      runningComparisons.remove(key);
+      if (result.isFailure()) {
+        requestRetry(tag, result.getFailure().getMessage());
+        return;
+      }
+      boolean possibleDuplicate =
+          switch (result.getValue()) {
+            case COPY -> true;
+            case NO_COPY -> false;
+            // The state of removed batches expires early. Otherwise each new epoch would fail the
+            // new records of every quiet partition that has a short retention.
+            case RECORDS_REMOVED -> idleSeconds < Range.MIN_PRODUCER_RETENTION_SECONDS;
+          };
+      if (possibleDuplicate) {
         listener.onAppendFailed(tag, POSSIBLE_DUPLICATE);
       } else {
-        searchedOffset = newestOffset;
-        loop.leaders().appendBatch(rangeId, copy, this, tag);
+        comparedOffset = newestOffset;
+        loop.leaders().appendBatch(key.rangeId(), copy, this, tag);
       }
     }
 

@@ -6,17 +6,23 @@ import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufAllocator;
 import io.seglog.kafka.cluster.RangeServices;
 import io.seglog.kafka.cluster.TopicSelector;
-import io.seglog.kafka.produce.ReportedOutcomes.OffsetInterval;
 import io.seglog.protocol.BatchView;
+import io.seglog.protocol.Failures;
 import io.seglog.protocol.RangeId;
 import io.seglog.protocol.message.Failure;
+import io.seglog.protocol.message.Route;
 import io.seglog.replication.AppendListener;
+import io.seglog.replication.BatchOrder;
 import java.util.function.IntFunction;
 import org.apache.kafka.common.message.ProduceResponseData.PartitionProduceResponse;
 import org.jspecify.annotations.Nullable;
 
 /** One batch of a Produce request. Its result is confined to the loop of the connection. */
 final class PartitionAppend {
+  private static final Failure RESEND_REQUEST =
+      Failures.createOverloaded(
+          "the batch must be sent again, because an earlier one may still be in flight", 0);
+
   private final PendingProduce produce;
   private final TopicSelector topic;
   private final PartitionProduceResponse response;
@@ -24,10 +30,11 @@ final class PartitionAppend {
   private boolean copied;
   private @Nullable RangeId rangeId;
   private @Nullable BatchSequence sequence;
-  private @Nullable ReportedOutcomes outcomes;
-  private @Nullable OffsetInterval completedOffsets;
+  private @Nullable SequenceTracker tracker;
+  private long completedEndOffset;
   private boolean shardUnavailable;
-  private boolean oldestPending;
+  private BatchOrder order = BatchOrder.UNCHECKED;
+  private @Nullable Route resendRoute;
   private boolean reported;
   private @Nullable Failure failure;
 
@@ -61,8 +68,8 @@ final class PartitionAppend {
   }
 
   /** Requires a sequence. */
-  ReportedOutcomes getOutcomes() {
-    return requireNonNull(outcomes);
+  SequenceTracker getTracker() {
+    return requireNonNull(tracker);
   }
 
   @Nullable Failure getFailure() {
@@ -73,8 +80,13 @@ final class PartitionAppend {
     return reported;
   }
 
-  boolean isOldestPending() {
-    return oldestPending;
+  BatchOrder getOrder() {
+    return order;
+  }
+
+  /** Returns the range's route if its leader must receive the batch again, and otherwise null. */
+  @Nullable Route getResendRoute() {
+    return resendRoute;
   }
 
   boolean isShardUnavailable() {
@@ -87,22 +99,21 @@ final class PartitionAppend {
     shardUnavailable = isShardUnavailable;
     sequence = BatchSequence.readSequence(createView());
     if (sequence != null) {
-      outcomes = responder.getOutcomes(range);
-      oldestPending = outcomes.recordSubmission(sequence);
-      completedOffsets =
-          sequence.epoch() > 0 ? outcomes.getCompletedOffsets(sequence.producerId()) : null;
+      tracker = responder.getTracker(range);
+      order = tracker.recordSubmission(sequence);
+      completedEndOffset = tracker.getCompletedEndOffset(sequence.producerId());
     }
   }
 
   /** Appends and releases the batch. Called on the loop of {@code owner}. */
   void submitBatch(
       RangeServices owner, IntFunction<EpochGuard> guardsByLoop, AppendListener listener, int tag) {
-    if (completedOffsets == null) {
+    if (sequence == null || sequence.epoch() == 0) {
       owner.leaders().appendBatch(requireNonNull(rangeId), createView(), listener, tag);
     } else {
       guardsByLoop
           .apply(owner.context().loopIndex())
-          .appendBatch(requireNonNull(rangeId), createView(), completedOffsets, listener, tag);
+          .appendBatch(requireNonNull(rangeId), createView(), completedEndOffset, listener, tag);
     }
     releaseBatch();
   }
@@ -126,6 +137,13 @@ final class PartitionAppend {
       reported = true;
       response.setBaseOffset(baseOffset).setLogStartOffset(startOffset);
       produce.completeStep();
+    }
+  }
+
+  void reportResendRequest(Route route) {
+    if (!reported) {
+      resendRoute = route;
+      reportFailure(RESEND_REQUEST);
     }
   }
 

@@ -137,7 +137,8 @@ final class PendingProduce {
       RangeId rangeId = append.getRangeId();
       BatchSequence sequence = append.getSequence();
       if (isOldest && sequence != null && sequence.startsLaterEpoch()) {
-        // A slow search must not make the whole connection time out, which starts another epoch.
+        // A slow comparison must not make the whole connection time out, which starts another
+        // epoch.
         append.reportFailure(EPOCH_TIMEOUT);
       } else if (rangeId != null && !append.isReported() && !slowGroups.isEmpty()) {
         shards.probeShard(rangeId.getTopicId(), () -> append.reportFailure(SHARD_TIMEOUT));

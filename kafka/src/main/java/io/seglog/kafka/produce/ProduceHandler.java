@@ -15,14 +15,14 @@ import org.apache.kafka.common.requests.ProduceRequest;
 
 /** Serves the APIs of producers on one loop. */
 public final class ProduceHandler {
-  private static final int BYTES_PER_OUTCOMES = 256;
+  private static final int BYTES_PER_TRACKER = 256;
 
   private final AdapterContext context;
   private final IntFunction<EpochGuard> guardsByLoop;
   private final TopicDirectory directory;
 
   /** An eviction costs its producer at most a retry, a new epoch or a failed batch. */
-  private final LruCache<ProduceResponder.OutcomesKey, ReportedOutcomes> outcomesByKey;
+  private final LruCache<ProduceResponder.TrackerKey, SequenceTracker> trackersByKey;
 
   private long sessionCount;
 
@@ -32,7 +32,7 @@ public final class ProduceHandler {
     this.guardsByLoop = guardsByLoop;
     this.context = context;
     this.directory = directory;
-    outcomesByKey = new LruCache<>(context.getLoopMemoryBytes() / 8, _ -> BYTES_PER_OUTCOMES);
+    trackersByKey = new LruCache<>(context.getLoopMemoryBytes() / 4, _ -> BYTES_PER_TRACKER);
   }
 
   public void registerApis(ApiRegistry registry) {
@@ -53,7 +53,8 @@ public final class ProduceHandler {
         context,
         directory,
         connection,
-        new ProduceResponder(context, directory, outcomesByKey, sessionCount++, guardsByLoop));
+        new ProduceResponder(
+            context, directory, connection, trackersByKey, sessionCount++, guardsByLoop));
   }
 
   /** Ids are random, so a new producer depends on no shard. */

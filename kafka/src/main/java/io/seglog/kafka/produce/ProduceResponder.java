@@ -1,15 +1,21 @@
 package io.seglog.kafka.produce;
 
+import static java.util.Objects.requireNonNull;
+
 import io.seglog.kafka.cluster.AdapterContext;
 import io.seglog.kafka.cluster.KafkaErrors;
 import io.seglog.kafka.cluster.LeaderHints;
 import io.seglog.kafka.cluster.ShardMonitor;
 import io.seglog.kafka.cluster.TopicDirectory;
+import io.seglog.kafka.connection.ClientLibrary;
 import io.seglog.kafka.connection.KafkaCall;
 import io.seglog.kafka.connection.KafkaConnection;
+import io.seglog.protocol.Failures;
 import io.seglog.protocol.RangeId;
 import io.seglog.protocol.message.BrokerInfo;
+import io.seglog.protocol.message.ErrorCode;
 import io.seglog.protocol.message.Failure;
+import io.seglog.protocol.message.Route;
 import io.seglog.runtime.LruCache;
 import java.util.ArrayDeque;
 import java.util.List;
@@ -20,20 +26,26 @@ import org.apache.kafka.common.message.ProduceResponseData.PartitionProduceRespo
 import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.common.requests.ProduceRequest;
 import org.apache.kafka.common.requests.ProduceResponse;
+import org.jspecify.annotations.Nullable;
 
 /** Answers the Produce requests of one connection, in request order. */
 final class ProduceResponder {
   private static final int FIRST_LEADER_HINT_VERSION = 10;
 
+  private static final Failure PREDECESSOR_FAILED =
+      Failures.create(ErrorCode.OUTCOME_UNKNOWN, "the preceding batch must be sent again first");
+
   /** Identifies a partition of one connection. */
-  record OutcomesKey(long connectionNumber, RangeId rangeId) {}
+  record TrackerKey(long connectionNumber, RangeId rangeId) {}
 
   private final AdapterContext context;
   private final IntFunction<EpochGuard> guardsByLoop;
   private final TopicDirectory directory;
+  private final KafkaConnection connection;
   private final LongAdder possibleDuplicateCount;
+  private final LongAdder resendRequestCount;
   private final ArrayDeque<PendingProduce> produces = new ArrayDeque<>();
-  private final LruCache<OutcomesKey, ReportedOutcomes> outcomesByKey;
+  private final LruCache<TrackerKey, SequenceTracker> trackersByKey;
   private final long connectionNumber;
   private long partitionCount;
   private boolean progressCheckScheduled;
@@ -41,14 +53,20 @@ final class ProduceResponder {
   ProduceResponder(
       AdapterContext context,
       TopicDirectory directory,
-      LruCache<OutcomesKey, ReportedOutcomes> outcomesByKey,
+      KafkaConnection connection,
+      LruCache<TrackerKey, SequenceTracker> trackersByKey,
       long connectionNumber,
       IntFunction<EpochGuard> guardsByLoop) {
     this.guardsByLoop = guardsByLoop;
-    this.outcomesByKey = outcomesByKey;
+    this.trackersByKey = trackersByKey;
     this.connectionNumber = connectionNumber;
     this.context = context;
     this.directory = directory;
+    this.connection = connection;
+    resendRequestCount =
+        context.registerCounter(
+            "kafka_resend_requests",
+            "Batches that were refused until their producer had resent all earlier ones.");
     possibleDuplicateCount =
         context.registerCounter(
             "kafka_possible_duplicates",
@@ -62,15 +80,15 @@ final class ProduceResponder {
     return produce;
   }
 
-  ReportedOutcomes getOutcomes(RangeId rangeId) {
-    var key = new OutcomesKey(connectionNumber, rangeId);
-    ReportedOutcomes outcomes = outcomesByKey.findValue(key);
-    if (outcomes == null) {
+  SequenceTracker getTracker(RangeId rangeId) {
+    var key = new TrackerKey(connectionNumber, rangeId);
+    SequenceTracker tracker = trackersByKey.findValue(key);
+    if (tracker == null) {
       partitionCount++;
-      outcomes = new ReportedOutcomes();
-      outcomesByKey.putValue(key, outcomes);
+      tracker = new SequenceTracker(connection.getClientLibrary());
+      trackersByKey.putValue(key, tracker);
     }
-    return outcomes;
+    return tracker;
   }
 
   /** Estimates the number of partitions to which the connection has sent idempotent batches. */
@@ -113,7 +131,7 @@ final class ProduceResponder {
     boolean failed = false;
     for (PartitionAppend append : produce.getAppends()) {
       failed |= append.getFailure() != null;
-      describeResult(append, call.getConnection(), hints);
+      describeResult(append, hints);
     }
     if (call.getRequest().acks() != 0) {
       hints
@@ -128,31 +146,64 @@ final class ProduceResponder {
     }
   }
 
-  private void describeResult(
-      PartitionAppend append, KafkaConnection connection, LeaderHints hints) {
+  private void describeResult(PartitionAppend append, LeaderHints hints) {
     BatchSequence sequence = append.getSequence();
-    Failure failure = append.getFailure();
+    Failure failure = findFailure(append, hints);
     if (failure != null) {
-      if (append.getRangeId() != null) {
-        failure = directory.handleRangeFailure(append.getTopic(), failure);
-      }
-      describeFailure(
-          append.getResponse(), failure, selectError(append, failure, connection), hints);
+      describeFailure(append.getResponse(), failure, selectError(append, failure), hints);
     } else if (sequence != null) {
-      append.getOutcomes().recordAcknowledgement(sequence, append.getResponse().baseOffset());
+      append.getTracker().recordAcknowledgement(sequence, append.getResponse().baseOffset());
     }
   }
 
-  private Errors selectError(PartitionAppend append, Failure failure, KafkaConnection connection) {
+  /** Returns the failure that the client is told, or null for an acknowledgement. */
+  private @Nullable Failure findFailure(PartitionAppend append, LeaderHints hints) {
+    BatchSequence sequence = append.getSequence();
+    Failure failure = append.getFailure();
+    if (failure == null) {
+      // An acknowledgement would let newer batches evict the failed one from the producer state.
+      return sequence != null && append.getTracker().followsFailure(sequence)
+          ? PREDECESSOR_FAILED
+          : null;
+    }
+    Route resendRoute = append.getResendRoute();
+    if (resendRoute != null) {
+      resendRequestCount.increment();
+      append.getTracker().recordResendRequest(requireNonNull(sequence));
+      return connection.getClientLibrary() == ClientLibrary.JAVA && hints.isEnabled()
+          ? requestImmediateResend(failure, resendRoute)
+          : failure;
+    }
+    if (failure.getCode() == ErrorCode.DUPLICATE_SEQUENCE
+        && connection.getClientLibrary() == ClientLibrary.OTHER) {
+      // If this client does not resend in order, its state may have started after this batch.
+      return EpochGuard.POSSIBLE_DUPLICATE;
+    }
+    return append.getRangeId() == null
+        ? failure
+        : directory.handleRangeFailure(append.getTopic(), failure);
+  }
+
+  /**
+   * The Java producer skips its backoff of 100 to 1,000 ms if a hint raises the leader epoch. The
+   * next leader's epoch is at least the hinted one, so its metadata is still accepted. See
+   * journal/kafka-producer-epochs.md.
+   */
+  private static Failure requestImmediateResend(Failure failure, Route route) {
+    return failure.toBuilder()
+        .setCode(ErrorCode.NOT_LEADER)
+        .setRoute(route.toBuilder().setEpoch(route.getEpoch() + 1))
+        .build();
+  }
+
+  private Errors selectError(PartitionAppend append, Failure failure) {
     Errors error = KafkaErrors.toProduceError(failure, append.getTopic());
     if (failure.equals(EpochGuard.POSSIBLE_DUPLICATE)) {
       possibleDuplicateCount.increment();
       error = EpochGuard.POSSIBLE_DUPLICATE_ERROR;
     }
     BatchSequence sequence = append.getSequence();
-    return sequence == null
-        ? error
-        : append.getOutcomes().recordFailure(sequence, error, connection.getClientLibrary());
+    return sequence == null ? error : append.getTracker().recordFailure(sequence, error);
   }
 
   private static void describeFailure(
@@ -161,10 +212,6 @@ final class ProduceResponder {
         .setBaseOffset(ProduceResponse.INVALID_OFFSET)
         .setErrorCode(error.code())
         .setErrorMessage(failure.getMessage());
-    if (error == Errors.UNKNOWN_PRODUCER_ID) {
-      // Without a start offset, the Java client repeats the batch instead of starting a new epoch.
-      partition.setLogStartOffset(0);
-    }
     if (hints.addLeader(failure)) {
       partition
           .currentLeader()

@@ -31,13 +31,12 @@ final class SnappyStreams {
   static InputStream openDecompressor(ByteBuf compressed) {
     loadNativeCode();
     boolean framed = skipStreamHeader(compressed);
-    return new BlockInputStream(
-        () -> {
-          while (framed && skipStreamHeader(compressed)) {
-            // Streams may be concatenated. No block size has the sign bit that starts the magic.
-          }
-          return compressed.isReadable() ? readBlock(compressed, framed) : null;
-        });
+    return new BlockInputStream(() -> {
+      while (framed && skipStreamHeader(compressed)) {
+        // Streams may be concatenated. No block size has the sign bit that starts the magic.
+      }
+      return compressed.isReadable() ? readBlock(compressed, framed) : null;
+    });
   }
 
   private static boolean skipStreamHeader(ByteBuf compressed) {

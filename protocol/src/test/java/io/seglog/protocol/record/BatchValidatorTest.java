@@ -1,11 +1,11 @@
 package io.seglog.protocol.record;
 
-import io.netty.buffer.Unpooled;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.code_intelligence.jazzer.junit.FuzzTest;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
+import io.netty.buffer.Unpooled;
 import io.seglog.protocol.BatchView;
 import io.seglog.protocol.message.ErrorCode;
 import io.seglog.protocol.message.Failure;

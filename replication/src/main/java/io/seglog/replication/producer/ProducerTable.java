@@ -115,6 +115,11 @@ public final class ProducerTable {
     return offsets;
   }
 
+  /** Returns when a known producer's newest batch was recorded. */
+  public int getLastAppendSeconds(long producerId) {
+    return getAppendSeconds(findEntry(producerId));
+  }
+
   /** Records a batch that has its offset. */
   public void recordBatch(BatchView batch, int nowSeconds) {
     long producerId = batch.getProducerId();

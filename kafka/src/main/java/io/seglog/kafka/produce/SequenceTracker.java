@@ -1,0 +1,111 @@
+package io.seglog.kafka.produce;
+
+import io.seglog.kafka.connection.ClientLibrary;
+import io.seglog.replication.BatchOrder;
+import io.seglog.replication.producer.ProducerTable;
+import org.apache.kafka.common.protocol.Errors;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What one connection has received from an idempotent producer for one partition, and has answered.
+ * A client reads the response to a batch before it sends that batch again on the same connection.
+ *
+ * <p>The tracker keeps every stored batch that the client may still send among the five that the
+ * producer state retains. Clients have at most five requests in flight on a connection, so it
+ * suffices that no batch is stored or acknowledged ahead of one that is unanswered on another
+ * connection, or that has failed on this one.
+ */
+final class SequenceTracker {
+  private final ClientLibrary library;
+
+  private @Nullable BatchSequence newestReceived;
+
+  /** The end of an unbroken run of received batches that began with the client's oldest one. */
+  private @Nullable BatchSequence lastInOrder;
+
+  private @Nullable BatchSequence lastAcknowledged;
+  private @Nullable BatchSequence lastFailed;
+
+  /** The first of a run of batches that were refused because the producer has no state. */
+  private @Nullable BatchSequence awaitedResend;
+
+  private Errors lastError = Errors.NONE;
+  private long acknowledgedEndOffset;
+
+  /** Possible duplicates that were refused since the last acknowledgement. */
+  private int refusedDuplicateCount;
+
+  SequenceTracker(ClientLibrary library) {
+    this.library = library;
+  }
+
+  BatchOrder recordSubmission(BatchSequence batch) {
+    boolean resent = batch.isAtOrBefore(newestReceived);
+    if (!resent) {
+      newestReceived = batch;
+    }
+    if (!batch.equals(awaitedResend) && batch.isAtOrBefore(awaitedResend)) {
+      awaitedResend = null;
+    }
+    boolean oldest = batch.baseSequence() == 0 || batch.isSuccessorOf(lastAcknowledged);
+    if (library != ClientLibrary.JAVA) {
+      // These clients drain a partition after an error or a leader change, and resend in order.
+      return oldest || batch.equals(awaitedResend) ? BatchOrder.OLDEST : BatchOrder.WITHIN_WINDOW;
+    }
+    // The Java client sends new batches to a new leader while older ones are in flight to the
+    // previous one, but it resends a batch only once that is its oldest.
+    oldest |= resent;
+    boolean inOrder = oldest || batch.isSuccessorOf(lastInOrder);
+    lastInOrder = inOrder ? batch : null;
+    if (oldest) {
+      return BatchOrder.OLDEST;
+    }
+    return inOrder ? BatchOrder.WITHIN_WINDOW : BatchOrder.MAY_OVERTAKE;
+  }
+
+  /** Returns whether the last response reported a failure of the predecessor of {@code batch}. */
+  boolean followsFailure(BatchSequence batch) {
+    return batch.isSuccessorOf(lastFailed);
+  }
+
+  void recordAcknowledgement(BatchSequence batch, long baseOffset) {
+    acknowledgedEndOffset = baseOffset + batch.recordCount();
+    lastAcknowledged = batch;
+    lastFailed = null;
+    refusedDuplicateCount = 0;
+  }
+
+  /** Call this before {@link #recordFailure} for a batch that the leader needs to receive again. */
+  void recordResendRequest(BatchSequence batch) {
+    if (!followsFailure(batch)) {
+      awaitedResend = batch;
+    }
+  }
+
+  /**
+   * Returns the error to report. A batch that is out of order only because the preceding one failed
+   * gets a plain retriable error: a sequence error would make librdkafka renumber all partitions.
+   */
+  Errors recordFailure(BatchSequence batch, Errors error) {
+    if (error != Errors.OUT_OF_ORDER_SEQUENCE_NUMBER || !followsFailure(batch)) {
+      lastError = error;
+    } else if (lastError != Errors.NOT_ENOUGH_REPLICAS) {
+      lastError = Errors.NOT_LEADER_OR_FOLLOWER;
+    }
+    lastFailed = batch;
+    lastInOrder = null;
+    refusedDuplicateCount += error == EpochGuard.POSSIBLE_DUPLICATE_ERROR ? 1 : 0;
+    return lastError;
+  }
+
+  /** Returns the offset below which the producer will send none of its batches again. */
+  long getCompletedEndOffset(long producerId) {
+    if (refusedDuplicateCount >= ProducerTable.RETAINED_BATCH_COUNT) {
+      // Each refusal has completed one of the at most five batches that were in flight.
+      return Long.MAX_VALUE;
+    }
+    return lastAcknowledged != null && lastAcknowledged.producerId() == producerId
+        ? acknowledgedEndOffset
+        : 0;
+  }
+}

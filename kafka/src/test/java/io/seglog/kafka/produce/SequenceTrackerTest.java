@@ -1,0 +1,92 @@
+package io.seglog.kafka.produce;
+
+import static io.seglog.replication.BatchOrder.MAY_OVERTAKE;
+import static io.seglog.replication.BatchOrder.OLDEST;
+import static io.seglog.replication.BatchOrder.WITHIN_WINDOW;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.seglog.kafka.connection.ClientLibrary;
+import io.seglog.replication.BatchOrder;
+import java.util.List;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.apache.kafka.common.protocol.Errors;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+
+class SequenceTrackerTest {
+  private static final long PRODUCER_ID = 7;
+  private static final Errors OUT_OF_ORDER = Errors.OUT_OF_ORDER_SEQUENCE_NUMBER;
+
+  private final SequenceTracker tracker = new SequenceTracker(ClientLibrary.JAVA);
+
+  @Test
+  void reportsSequenceErrorOnlyIfPredecessorIsNotRetried() {
+    tracker.recordFailure(createBatch(0), Errors.NOT_ENOUGH_REPLICAS);
+    assertThat(
+            Stream.of(2, 4, 2)
+                .map(sequence -> tracker.recordFailure(createBatch(sequence), OUT_OF_ORDER)))
+        .containsExactly(Errors.NOT_ENOUGH_REPLICAS, Errors.NOT_ENOUGH_REPLICAS, OUT_OF_ORDER);
+  }
+
+  @Test
+  void admitsJavaBatchesOnlyInRunThatStartsWithResend() {
+    assertThat(submitBatches(tracker, 4, 6, 4, 6, 8, 12))
+        .containsExactly(MAY_OVERTAKE, MAY_OVERTAKE, OLDEST, OLDEST, WITHIN_WINDOW, MAY_OVERTAKE);
+  }
+
+  @Test
+  void endsRunAtFailure() {
+    submitBatches(tracker, 0, 2);
+    tracker.recordFailure(createBatch(0), Errors.REQUEST_TIMED_OUT);
+    assertThat(submitBatches(tracker, 4)).containsExactly(MAY_OVERTAKE);
+  }
+
+  @Test
+  void recognizesResendAcrossSequenceWrap() {
+    int lastSequence = Integer.MAX_VALUE;
+    assertThat(submitBatches(tracker, lastSequence, 1, lastSequence, 1))
+        .containsExactly(MAY_OVERTAKE, MAY_OVERTAKE, OLDEST, OLDEST);
+  }
+
+  @ParameterizedTest
+  @EnumSource(names = {"LIBRDKAFKA", "OTHER"})
+  void letsOnlyOldestResendStartProducerState(ClientLibrary library) {
+    var otherTracker = new SequenceTracker(library);
+    for (int sequence : List.of(4, 6)) {
+      otherTracker.recordResendRequest(createBatch(sequence));
+      otherTracker.recordFailure(createBatch(sequence), Errors.NOT_ENOUGH_REPLICAS);
+    }
+    assertThat(submitBatches(otherTracker, 4, 6, 2, 4))
+        .containsExactly(OLDEST, WITHIN_WINDOW, WITHIN_WINDOW, WITHIN_WINDOW);
+  }
+
+  @Test
+  void countsOffsetsThroughLastAcknowledgementAsCompleted() {
+    tracker.recordAcknowledgement(createBatch(4), 30);
+    tracker.recordAcknowledgement(createBatch(6), 40);
+    assertThat(tracker.getCompletedEndOffset(PRODUCER_ID)).isEqualTo(42);
+    assertThat(tracker.getCompletedEndOffset(PRODUCER_ID + 1)).isZero();
+  }
+
+  /** A producer whose records are all equal would otherwise be refused forever. */
+  @Test
+  void stopsSuspectingDuplicatesAfterFiveRefusals() {
+    for (int count = 0; count < 5; count++) {
+      assertThat(tracker.getCompletedEndOffset(PRODUCER_ID)).isZero();
+      tracker.recordFailure(createBatch(0), EpochGuard.POSSIBLE_DUPLICATE_ERROR);
+    }
+    assertThat(tracker.getCompletedEndOffset(PRODUCER_ID)).isEqualTo(Long.MAX_VALUE);
+  }
+
+  private static List<BatchOrder> submitBatches(SequenceTracker tracker, int... baseSequences) {
+    return IntStream.of(baseSequences)
+        .mapToObj(sequence -> tracker.recordSubmission(createBatch(sequence)))
+        .toList();
+  }
+
+  private static BatchSequence createBatch(int baseSequence) {
+    return new BatchSequence(PRODUCER_ID, (short) 0, baseSequence, 2);
+  }
+}

@@ -1,0 +1,282 @@
+package io.seglog.simulation.guarantees;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.seglog.client.common.TopicRange;
+import io.seglog.groups.statemachine.TopicUuids;
+import io.seglog.metadata.state.Range;
+import io.seglog.protocol.message.Route;
+import io.seglog.protocol.message.TopicInfo;
+import io.seglog.replication.ReplicationSettings;
+import io.seglog.simulation.SimulatedKafkaClient;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Stream;
+import org.apache.kafka.common.compress.Compression;
+import org.apache.kafka.common.errors.RetriableException;
+import org.apache.kafka.common.message.ProduceRequestData;
+import org.apache.kafka.common.message.ProduceRequestData.PartitionProduceData;
+import org.apache.kafka.common.message.ProduceRequestData.TopicProduceData;
+import org.apache.kafka.common.message.ProduceResponseData;
+import org.apache.kafka.common.message.ProduceResponseData.PartitionProduceResponse;
+import org.apache.kafka.common.protocol.Errors;
+import org.apache.kafka.common.record.internal.MemoryRecords;
+import org.apache.kafka.common.record.internal.SimpleRecord;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** G2 for Kafka's idempotent producers: resends, new epochs and expired state. */
+class KafkaProducerTest {
+  private static final String OTHER_LIBRARY = "aiokafka";
+
+  private final ClusterFixture fixture =
+      new ClusterFixture(
+          3, settings -> settings.withValue(ReplicationSettings.PRODUCER_EXPIRY, "20m"));
+
+  /** Five batches are unanswered on a silent connection, so a sixth would evict the first. */
+  @Test
+  void refusesBatchThatOvertakesUnansweredOnes() {
+    SimulatedKafkaClient silent = connectToLeader();
+    for (int sequence = 0; sequence < 5; sequence++) {
+      sendValues(silent, 0, sequence, "value" + sequence);
+    }
+    fixture.runSeconds(1);
+    SimulatedKafkaClient connection = connectToLeader();
+    for (int sequence = 5; sequence < 9; sequence++) {
+      assertThat(produceValues(connection, 0, sequence, "value" + sequence).exception())
+          .isInstanceOf(RetriableException.class);
+    }
+    for (int sequence = 0; sequence < 10; sequence++) {
+      sendValues(connection, 0, sequence, "value" + sequence);
+      assertThat(awaitResults(connection).getFirst().baseOffset()).isEqualTo(sequence);
+    }
+    assertThat(countAppendedRecords()).isEqualTo(10);
+  }
+
+  @Test
+  void raisesHintedEpochSoThatResendSkipsBackoff() {
+    produceValues(connectToLeader(), 0, 0, "first");
+    SimulatedKafkaClient connection = connectToLeader();
+    sendValues(connection, 0, 1, "second");
+    PartitionProduceResponse refusal = awaitResults(connection).getFirst();
+    assertThat(refusal.currentLeader().leaderId()).isEqualTo(lookUpRoute().getLeaderId());
+    assertThat(refusal.currentLeader().leaderEpoch()).isEqualTo(lookUpRoute().getEpoch() + 1);
+    assertThat(produceValues(connection, 0, 1, "second")).isEqualTo(Errors.NONE);
+  }
+
+  /** The last five batches span two segments, and all records have the same timestamp. */
+  @ParameterizedTest
+  @ValueSource(ints = {15, 17, 19})
+  void refusesRenumberedCopyOfRetainedBatch(int copiedIndex) {
+    SimulatedKafkaClient first = connectToLeader();
+    for (int sequence = 0; sequence < 20; sequence++) {
+      assertThat(produceValues(first, 0, sequence, createLargeValue(sequence)))
+          .isEqualTo(Errors.NONE);
+    }
+    assertThat(fixture.listSegments()).hasSizeGreaterThan(2);
+
+    SimulatedKafkaClient second = connectToLeader();
+    assertThat(produceValues(second, 1, 0, createLargeValue(copiedIndex)))
+        .isEqualTo(Errors.UNKNOWN_SERVER_ERROR);
+    assertThat(produceValues(second, 2, 0, createLargeValue(14))).isEqualTo(Errors.NONE);
+    assertThat(countAppendedRecords()).isEqualTo(21);
+  }
+
+  @Test
+  void refusesRenumberedBatchWhoseCopyWasDeletedUntilStateExpires() {
+    produceValues(connectToLeader(), 0, 0, "stored");
+    fixture.<Long>requireSuccess(
+        callback -> fixture.admin.trimRange(new TopicRange(ClusterFixture.TOPIC, 0), 1, callback));
+    fixture.runSeconds(1);
+    assertThat(produceValues(connectToLeader(), 1, 0, "stored"))
+        .isEqualTo(Errors.UNKNOWN_SERVER_ERROR);
+
+    fixture.runSeconds(Range.MIN_PRODUCER_RETENTION_SECONDS);
+    assertThat(produceValues(connectToLeader(), 2, 0, "new")).isEqualTo(Errors.NONE);
+  }
+
+  @Test
+  void refusesRenumberedBatchWithOtherBoundaries() {
+    produceValues(connectToLeader(), 0, 0, "expired", "pending");
+    assertThat(produceValues(connectToLeader(), 1, 0, "pending", "new"))
+        .isEqualTo(Errors.UNKNOWN_SERVER_ERROR);
+  }
+
+  @Test
+  void storesOneCopyIfOldEpochArrivesDuringSearch() {
+    SimulatedKafkaClient delayed = connectToLeader();
+    SimulatedKafkaClient renumbered = connectToLeader();
+    for (int round = 0; round < 20; round++) {
+      assertThat(produceValues(delayed, 2 * round, 0, "first" + round)).isEqualTo(Errors.NONE);
+      sendValues(renumbered, 2 * round + 1, 0, "second" + round);
+      fixture.simulator.runFor(Duration.ofNanos(round * 200_000L));
+      assertThat(
+              List.of(
+                  produceValues(delayed, 2 * round, 1, "second" + round), awaitError(renumbered)))
+          .containsOnlyOnce(Errors.NONE);
+    }
+  }
+
+  @Test
+  void storesEqualRecordsAfterAcknowledgementWithoutReadingLog() {
+    SimulatedKafkaClient connection = connectToLeader();
+    for (int epoch = 0; epoch < 10; epoch++) {
+      sendValues(connection, epoch, 0, "equal");
+      sendValues(connection, epoch, 1, "equal");
+      assertThat(List.of(awaitError(connection), awaitError(connection))).containsOnly(Errors.NONE);
+    }
+    assertThat(countAppendedRecords()).isEqualTo(20);
+    assertThat(fixture.sumCounter("kafka_duplicate_searches")).isZero();
+  }
+
+  @Test
+  void reportsNoSequenceErrorToBatchBehindComparison() {
+    produceValues(connectToLeader(), 0, 0, "first");
+    SimulatedKafkaClient connection = connectToLeader("librdkafka");
+    sendValues(connection, 1, 0, "second");
+    sendValues(connection, 1, 1, "third");
+    assertThat(List.of(awaitError(connection), awaitError(connection)))
+        .containsExactly(Errors.NONE, Errors.NOT_ENOUGH_REPLICAS);
+    assertThat(produceValues(connection, 1, 1, "third")).isEqualTo(Errors.NONE);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {SimulatedKafkaClient.JAVA, "librdkafka", OTHER_LIBRARY})
+  void continuesSequenceAfterStateExpiresWithoutLosingPredecessor(String softwareName) {
+    produceValues(connectToLeader(softwareName), 0, 0, "first");
+    fixture.runSeconds(25 * 60);
+    // The seals of another producer's segments discard the expired state.
+    fixture.appendRecords(40);
+
+    SimulatedKafkaClient connection = connectToLeader(softwareName);
+    assertThat(produceValues(connection, 0, 2, "third").exception())
+        .isInstanceOf(RetriableException.class);
+    if (produceValues(connection, 0, 1, "second").exception() instanceof RetriableException) {
+      assertThat(produceValues(connection, 0, 1, "second")).isEqualTo(Errors.NONE);
+    }
+    assertThat(produceValues(connection, 0, 2, "third")).isEqualTo(Errors.NONE);
+    assertThat(countAppendedRecords()).isEqualTo(43);
+  }
+
+  @Test
+  void neverAcknowledgesBatchThatPrecedesStartOfState() {
+    SimulatedKafkaClient connection = connectToLeader(OTHER_LIBRARY);
+    produceValues(connection, 0, 2, "third");
+    assertThat(produceValues(connection, 0, 2, "third")).isEqualTo(Errors.NONE);
+    assertThat(produceValues(connection, 0, 1, "second")).isEqualTo(Errors.UNKNOWN_SERVER_ERROR);
+  }
+
+  /**
+   * Small requests of a connection with many partitions wait for a round, and large ones do not.
+   */
+  @Test
+  void keepsOrderOfDelayedAndImmediateRequests() {
+    TopicInfo topic =
+        fixture.requireSuccess(
+            callback -> fixture.admin.createTopic("wide", 300, Map.of(), callback));
+    int leaderId = topic.getRoutes(0).getLeaderId();
+    SimulatedKafkaClient connection = openConnection(leaderId, SimulatedKafkaClient.JAVA);
+    for (int sequence = 0; sequence < 4; sequence++) {
+      var data = new TopicProduceData().setTopicId(TopicUuids.toUuid(topic.getTopicId()));
+      for (int index = 0; index < topic.getRoutesCount(); index++) {
+        if (topic.getRoutes(index).getLeaderId() == leaderId) {
+          data.partitionData()
+              .add(
+                  new PartitionProduceData()
+                      .setIndex(index)
+                      .setRecords(createBatch(0, sequence, "x".repeat(sequence == 2 ? 2000 : 1))));
+        }
+      }
+      connection.sendRequest(createProduce(data), 13);
+    }
+    for (long offset = 0; offset < 4; offset++) {
+      assertThat(awaitResults(connection))
+          .hasSizeGreaterThan(64)
+          .extracting(PartitionProduceResponse::baseOffset)
+          .containsOnly(offset);
+    }
+  }
+
+  private long countAppendedRecords() {
+    fixture.runSeconds(1);
+    return fixture.sumCounter("appended_records");
+  }
+
+  private Route lookUpRoute() {
+    return fixture
+        .<TopicInfo>requireSuccess(
+            callback -> fixture.admin.lookupTopic(ClusterFixture.TOPIC, callback))
+        .getRoutes(0);
+  }
+
+  private SimulatedKafkaClient connectToLeader() {
+    return connectToLeader(SimulatedKafkaClient.JAVA);
+  }
+
+  private SimulatedKafkaClient connectToLeader(String softwareName) {
+    return openConnection(lookUpRoute().getLeaderId(), softwareName);
+  }
+
+  private SimulatedKafkaClient openConnection(int brokerId, String softwareName) {
+    return new SimulatedKafkaClient(
+        fixture.cluster,
+        fixture.client.getEnvironment(),
+        fixture.cluster.findBroker(brokerId).orElseThrow(),
+        softwareName);
+  }
+
+  private static String createLargeValue(int index) {
+    return index + "x".repeat(15_000);
+  }
+
+  private Errors produceValues(
+      SimulatedKafkaClient connection, int epoch, int sequence, String... values) {
+    sendValues(connection, epoch, sequence, values);
+    return awaitError(connection);
+  }
+
+  private void sendValues(
+      SimulatedKafkaClient connection, int epoch, int sequence, String... values) {
+    connection.sendRequest(
+        createProduce(
+            new TopicProduceData()
+                .setName(ClusterFixture.TOPIC)
+                .setPartitionData(
+                    List.of(
+                        new PartitionProduceData()
+                            .setRecords(createBatch(epoch, sequence, values))))),
+        12);
+  }
+
+  private MemoryRecords createBatch(int epoch, int sequence, String... values) {
+    return MemoryRecords.withIdempotentRecords(
+        Compression.NONE,
+        1,
+        (short) epoch,
+        sequence,
+        Stream.of(values)
+            .map(value -> new SimpleRecord(1, value.getBytes(UTF_8)))
+            .toArray(SimpleRecord[]::new));
+  }
+
+  private static ProduceRequestData createProduce(TopicProduceData topic) {
+    var request = new ProduceRequestData().setAcks((short) -1);
+    request.topicData().add(topic);
+    return request;
+  }
+
+  private static Errors awaitError(SimulatedKafkaClient connection) {
+    return Errors.forCode(awaitResults(connection).getFirst().errorCode());
+  }
+
+  private static List<PartitionProduceResponse> awaitResults(SimulatedKafkaClient connection) {
+    return ((ProduceResponseData) connection.awaitResponse().orElseThrow())
+        .responses()
+        .iterator()
+        .next()
+        .partitionResponses();
+  }
+}
