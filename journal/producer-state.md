@@ -66,3 +66,30 @@ A `HashMap<Long, Entry>` with an array of batches per entry takes four or five d
 is instead one open-addressed `int[]` per range, with 64 bytes per producer: sequences are contiguous, so record counts
 need no space, and older offsets are 32-bit gaps. Twelve producers take 1 KiB. In a profile of the `main` workload at
 60,000 records/s, the probe had 6 of 185 Java samples of the data loops. The map was not built or timed.
+
+## Short-lived producers
+
+Two failures had one cause, a limit that only the leader enforced, by time. The 16,385th producer within 10 minutes was refused. And a scan
+after a power loss found every producer of the segment, with no append times, so it could evict none: 98,304 producers gave a seal of
+3,424,185 bytes, the shard refused it as invalid, `ShardCalls` turned that into a retryable error, and the same bytes were sent for ever.
+
+| Option | Outcome |
+| --- | --- |
+| Forget producers sooner at the limit | Rejected. At 200 per second, 16,384 entries last 82 s, less than a delivery timeout, so a retry could be stored twice. |
+| A denser snapshot | Rejected. A random id takes 8 of the 25 bytes of a one-batch entry, so the gain is below 2x. Release 0.1 would skip the unknown field, and silently lose the state in a rolling upgrade. |
+| Append times from batch timestamps | Rejected. Clients choose them. |
+| Drop older batches from an oversized snapshot | Rejected. Retries would lose their offsets. A count limit with a proven entry size needs no such case. |
+| 150,000 producers, and seals of up to 11.5 MiB | Chosen. 80 bytes times 150,000 is the most that fits the Raft entry limit that release 0.1 already has. |
+
+Each of four changes removes one failure by itself:
+
+1. **The higher limit** holds 10 minutes of 200 producers per second. From 16,384 on, each seal evicts those past 10 minutes, so the snapshot follows the rate.
+2. **Eviction by order.** A leader holds at most N producers and evicts the least recent first. If N others appended after a producer did, it was
+   therefore evicted. A scan keeps the last N, needs no clock, and bounds its memory and the seal for a segment of any length.
+3. **A roll after 16,384 new producers.** Without it the scan's producers all look new, and fill the range for 10 minutes. With it, at most 16,384 do: 136,000 in all.
+4. **A refused seal is replaced.** After `INVALID_REQUEST` the proposer sends nothing until eviction has made the seal smaller, or another broker has sealed.
+
+The search for siblings found three. A seal that a full shard refused was also resent with the same state, although the refusal asks for an eviction.
+A Raft entry could exceed its limit when large operations of several classes met, which fails all its commands as invalid. And restoring a table
+inserted entries in hash order into a growing array, which clusters under linear probing; the array is now sized first. The other retry loops
+(range reads, reconciliation, retention, the router, the client) stop at a definite failure, or read the state again before each attempt.

@@ -127,6 +127,29 @@ final class DeduplicationTest extends ActiveSegmentFixture {
         .isTrue();
   }
 
+  /** A shard of release 0.1 refuses a large seal as invalid, and a full shard as unavailable. */
+  @ParameterizedTest
+  @EnumSource(names = {"INVALID_REQUEST", "RANGE_UNAVAILABLE"})
+  void replacesRefusedSealOnceItsProducersAreIdle(ErrorCode code) {
+    for (int producerId = 100; producerId < 120; producerId++) {
+      leader.awaitAppend(rangeId, createBatch(producerId, 0, 1));
+    }
+    cluster.runForMillis(300_000);
+    assertThat(appendToCurrentLeader(1).getValue()).isEqualTo(21);
+    cluster.getShard().limitProducerState(100, code);
+
+    leader.getReplication().rollRange(rangeId, new RollTarget(leader.getId(), List.of()));
+    cluster.runForMillis(290_000);
+
+    assertThat(appendToCurrentLeader(2).hasErrorCode(ErrorCode.RANGE_UNAVAILABLE)).isTrue();
+    if (code == ErrorCode.INVALID_REQUEST) {
+      assertThat(cluster.getShard().getRefusedSealCount()).as("one per replica").isBetween(1, 3);
+    }
+    cluster.runForMillis(20_000);
+    assertThat(appendToCurrentLeader(1).getValue()).isEqualTo(21);
+    assertThat(appendToCurrentLeader(2).getValue()).isEqualTo(22);
+  }
+
   @Test
   void producerStateOutlivesIdleSealAndUnload() {
     RangeId idleRangeId = cluster.createRange("segment.ms=5000");

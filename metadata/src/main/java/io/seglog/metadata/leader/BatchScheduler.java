@@ -1,6 +1,7 @@
 package io.seglog.metadata.leader;
 
 import io.seglog.metadata.operation.OperationClass;
+import io.seglog.metadata.operation.OperationValidator;
 import io.seglog.runtime.CoalescedTask;
 import io.seglog.runtime.EventLoop;
 import java.util.ArrayDeque;
@@ -87,20 +88,27 @@ final class BatchScheduler<T> {
   private List<T> takeBatch() {
     var items = new ArrayList<T>();
     long batchBytes = 0;
-    while (entryCount > 0 && batchBytes < MAX_BATCH_BYTES) {
+    int previousCount = -1;
+    while (items.size() > previousCount && batchBytes < MAX_BATCH_BYTES) {
+      previousCount = items.size();
       for (Map.Entry<OperationClass, ClassQueue<T>> queue : queues.entrySet()) {
-        batchBytes += takeItems(queue.getValue(), queue.getKey().getWeight(), items);
+        batchBytes += takeItems(queue.getValue(), queue.getKey().getWeight(), batchBytes, items);
       }
     }
     return items;
   }
 
   /** Moves up to {@code maxCount} items, fewer if they are large, and returns their size. */
-  private long takeItems(ClassQueue<T> queue, int maxCount, List<T> items) {
+  private long takeItems(ClassQueue<T> queue, int maxCount, long batchBytes, List<T> items) {
     long takenBytes = 0;
     for (int count = 0;
         count < maxCount && takenBytes < MAX_BATCH_BYTES && !queue.entries.isEmpty();
         count++) {
+      // A batch above the limit of a Raft entry would fail each of its commands.
+      long newBatchBytes = batchBytes + takenBytes + queue.entries.element().sizeBytes();
+      if (!items.isEmpty() && newBatchBytes > OperationValidator.MAX_SEAL_BYTES) {
+        break;
+      }
       Entry<T> entry = queue.entries.remove();
       items.add(entry.item());
       takenBytes += entry.sizeBytes();

@@ -11,6 +11,7 @@ import io.seglog.protocol.message.OperationResult;
 import io.seglog.protocol.message.RangeKey;
 import io.seglog.protocol.message.SealAndOpen;
 import java.util.concurrent.atomic.LongAdder;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -30,10 +31,12 @@ final class RangeBudget {
   private final ShardCapacity capacity;
   private final TopicTable topics;
   private final RangeMemory memory;
+  private final BooleanSupplier acceptsLargeSeals;
   private final LongAdder refusalCount;
 
-  RangeBudget(ShardContext context, TopicTable topics) {
+  RangeBudget(ShardContext context, TopicTable topics, BooleanSupplier acceptsLargeSeals) {
     this.topics = topics;
+    this.acceptsLargeSeals = acceptsLargeSeals;
     capacity = context.capacity();
     memory = topics.getRangeMemory();
     refusalCount =
@@ -82,8 +85,13 @@ final class RangeBudget {
 
   /** Adds the current restrictions to the result of {@code operation}, if it is a range's state. */
   OperationResult addRestrictions(Operation operation, OperationResult result) {
-    if (!result.hasRange() || memory.getTotalBytes() < computeBudgetBytes() / 2) {
+    if (!result.hasRange()) {
       return result;
+    }
+    OperationResult.Builder restricted = result.toBuilder();
+    restricted.getRangeBuilder().setAcceptsLargeSeals(acceptsLargeSeals.getAsBoolean());
+    if (memory.getTotalBytes() < computeBudgetBytes() / 2) {
+      return restricted.build();
     }
     Range range =
         findRange(
@@ -96,7 +104,6 @@ final class RangeBudget {
             && range.getSealedSegmentCount()
                 >= computeShare(RangeMemory.SEALED_SEGMENT_SIZE_BYTES, MIN_SEGMENT_SHARE);
 
-    OperationResult.Builder restricted = result.toBuilder();
     restricted
         .getRangeBuilder()
         .setRequiresFullSegments(requiresFullSegments)

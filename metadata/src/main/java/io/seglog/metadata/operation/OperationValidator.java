@@ -21,6 +21,10 @@ import org.jspecify.annotations.Nullable;
 public final class OperationValidator {
   public static final int MAX_RANGE_COUNT = 10_000;
   public static final int MAX_UNREACHABLE_BROKER_COUNT = 64;
+
+  /** Holds the largest producer state of a range, and fits in one Raft entry. */
+  public static final int MAX_SEAL_BYTES = (12 << 20) - (512 << 10);
+
   private static final int MAX_OPERATION_BYTES = 3 << 20;
   private static final int MAX_GROUP_LENGTH = 255;
   public static final int MAX_OFFSET_METADATA_LENGTH = 4096;
@@ -29,9 +33,9 @@ public final class OperationValidator {
 
   /** Returns why {@code operation} is invalid, or null if it is valid. */
   public static @Nullable Failure validateOperation(Operation operation) {
-    if (operation.getSerializedSize() > MAX_OPERATION_BYTES) {
-      return checkBounds(
-          "operation sizeBytes", operation.getSerializedSize(), 0, MAX_OPERATION_BYTES);
+    int maxBytes = operation.hasSealAndOpen() ? MAX_SEAL_BYTES : MAX_OPERATION_BYTES;
+    if (operation.getSerializedSize() > maxBytes) {
+      return checkBounds("operation sizeBytes", operation.getSerializedSize(), 0, maxBytes);
     }
     return switch (operation.getKindCase()) {
       case CREATE_TOPIC -> validateCreate(operation.getCreateTopic());

@@ -20,7 +20,7 @@ public final class PendingResponse {
   public static final Failure RESPONSE_FULL =
       Failures.create(ErrorCode.OUTCOME_UNKNOWN, "the shard's response reached its size limit");
 
-  /** One more result, of at most 3 MiB, may exceed this limit. */
+  /** One more result, of at most 12 MiB, may exceed this limit. */
   private static final int SOFT_LIMIT_BYTES = 2 << 20;
 
   private final RpcCall<ShardRequest, ShardResponse> call;

@@ -3,6 +3,7 @@ package io.seglog.metadata.leader;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.seglog.metadata.operation.OperationClass;
+import io.seglog.metadata.operation.OperationValidator;
 import io.seglog.runtime.simulated.Simulator;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -49,5 +50,22 @@ class BatchSchedulerTest {
     assertThat(batches).hasSize(3);
     assertThat(rejectedItems).hasSize(20_000 - batches.stream().mapToInt(List::size).sum());
     assertThat(scheduler.getQueuedBytes(OperationClass.SEAL)).isZero();
+  }
+
+  @Test
+  void keepsLargeItemsOfAllClassesWithinOneRaftEntry() {
+    var sizeBatches = new ArrayList<List<Integer>>();
+    var sizeScheduler =
+        new BatchScheduler<Integer>(
+            simulator.createEnvironment("large").eventLoop(),
+            (items, _) -> sizeBatches.add(items),
+            _ -> {});
+    int sealBytes = OperationValidator.MAX_SEAL_BYTES;
+    sizeScheduler.addItem(OperationClass.SEAL, sealBytes, sealBytes);
+    sizeScheduler.addItem(OperationClass.OFFSET_CHANGE, 3 << 20, 3 << 20);
+
+    simulator.runFor(Duration.ofMillis(1));
+
+    assertThat(sizeBatches).containsExactly(List.of(sealBytes), List.of(3 << 20));
   }
 }

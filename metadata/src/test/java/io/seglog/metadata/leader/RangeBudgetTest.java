@@ -9,6 +9,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.google.protobuf.ByteString;
 import io.seglog.metadata.MetadataCluster;
 import io.seglog.metadata.MetadataSettings;
+import io.seglog.metadata.operation.OperationValidator;
 import io.seglog.protocol.Result;
 import io.seglog.protocol.TopicId;
 import io.seglog.protocol.message.ErrorCode;
@@ -32,6 +33,16 @@ class RangeBudgetTest {
 
     assertThat(sealWithProducerState(1, 8000).getValue().getMaxProducerCount()).isBetween(40, 60);
     assertThat(getRange(2).getMaxProducerCount()).isBetween(40, 60);
+  }
+
+  @Test
+  void keepsTheLargestProducerStateThroughRestarts() {
+    int sizeBytes = OperationValidator.MAX_SEAL_BYTES - 1000;
+    assertThat(sealWithProducerState(0, sizeBytes).getValue().getAcceptsLargeSeals()).isTrue();
+
+    List.copyOf(cluster.brokers).forEach(cluster::restartBroker);
+
+    assertThat(getRange(0).getProducerState().size()).isEqualTo(sizeBytes);
   }
 
   @Test

@@ -1,7 +1,6 @@
 package io.seglog.replication.follower;
 
 import com.google.protobuf.InvalidProtocolBufferException;
-import io.seglog.metadata.state.Range;
 import io.seglog.protocol.BatchView;
 import io.seglog.protocol.MalformedDataException;
 import io.seglog.protocol.SegmentId;
@@ -9,7 +8,6 @@ import io.seglog.protocol.message.RangeState;
 import io.seglog.protocol.message.Route;
 import io.seglog.replication.peer.Routes;
 import io.seglog.replication.peer.Ticker;
-import io.seglog.replication.producer.ProducerSnapshots;
 import io.seglog.replication.producer.ProducerTable;
 import io.seglog.storage.StoredSegment;
 
@@ -72,15 +70,7 @@ final class FollowerReplica {
               .formatted(segmentId, batch.getBaseOffset(), stored.getEndOffset()));
     }
     lastWriteTick = ticker.getTick();
-    int nowSeconds = ticker.getSeconds();
-    int previousCount = producers.getProducerCount();
-    producers.recordBatch(batch, nowSeconds);
-    int producerCount = producers.getProducerCount();
-    // The leader admits more producers than its limit only by evicting idle ones, so do the same.
-    if (producerCount > previousCount
-        && producerCount % ProducerSnapshots.MAX_PRODUCER_COUNT == 0) {
-      producers.evictIdleProducers(nowSeconds - Range.MIN_PRODUCER_RETENTION_SECONDS);
-    }
+    producers.recordBatch(batch, ticker.getSeconds());
     return stored.appendBatch(batch);
   }
 

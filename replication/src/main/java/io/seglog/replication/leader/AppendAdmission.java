@@ -1,6 +1,7 @@
 package io.seglog.replication.leader;
 
 import io.seglog.membership.Membership;
+import io.seglog.metadata.state.Range;
 import io.seglog.protocol.BatchView;
 import io.seglog.protocol.Failures;
 import io.seglog.protocol.message.ErrorCode;
@@ -145,9 +146,15 @@ final class AppendAdmission {
   private @Nullable Failure admitProducer(ProducerTable producers) {
     if (isAtProducerLimit(producers)) {
       throttledProducerCount.increment();
+      String limit =
+          producers.isFull()
+              ? "the range remembers producerCount=%d, which is its limit"
+                  .formatted(producers.getProducerCount())
+              : "the leader remembers producerCount=%d, the limit of producer.state.bytes or state.bytes"
+                  .formatted(producerCount);
       return Failures.createOverloaded(
-          "no capacity for a new producer: the range has producerCount=%d, and its leader %d"
-              .formatted(producers.getProducerCount(), producerCount),
+          "a new producer is refused until another has been idle for %d s: %s"
+              .formatted(Range.MIN_PRODUCER_RETENTION_SECONDS, limit),
           CAPACITY_RETRY_DELAY_MILLIS);
     }
     producerCount++;

@@ -6,10 +6,17 @@ import java.util.concurrent.TimeUnit;
 
 /** Discards the state of producers that have been idle for {@code expiryNanos}. */
 record ProducerExpiry(long expiryNanos) {
-  /** If {@code atLimit} is set, it also evicts those that are past the minimum retention. */
+  /**
+   * If {@code atLimit} is set or the table is large, it also evicts those that are past the minimum
+   * retention. The remaining producers fit in a seal.
+   */
   void evictExpiredProducers(ProducerTable producers, boolean atLimit, int nowSeconds) {
-    int maxSeconds = atLimit ? Range.MIN_PRODUCER_RETENTION_SECONDS : Integer.MAX_VALUE;
+    int maxSeconds =
+        atLimit || producers.getProducerCount() >= ProducerTable.SOFT_PRODUCER_LIMIT
+            ? Range.MIN_PRODUCER_RETENTION_SECONDS
+            : Integer.MAX_VALUE;
     producers.evictIdleProducers(
         nowSeconds - Math.clamp(TimeUnit.NANOSECONDS.toSeconds(expiryNanos), 1, maxSeconds));
+    producers.evictExcessProducers();
   }
 }

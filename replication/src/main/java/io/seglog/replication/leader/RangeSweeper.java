@@ -162,11 +162,11 @@ final class RangeSweeper {
     context.admission().setProducerCount(producerCount);
   }
 
-  /** Scans a table only if new producers are refused. Otherwise its next seal expires entries. */
+  /** Scans a table only near a limit on producers. Otherwise its next seal expires entries. */
   private void expireProducers(ProducerTable producers) {
     int nowSeconds = context.getSeconds();
     if (nowSeconds % EXPIRY_INTERVAL_SECONDS == 0
-        && context.admission().isAtProducerLimit(producers)) {
+        && (producers.isNearlyFull() || context.admission().isAtProducerLimit(producers))) {
       context.producerExpiry().evictExpiredProducers(producers, /* atLimit= */ true, nowSeconds);
     }
   }

@@ -26,7 +26,7 @@ final class RollRateMonitor {
   }
 
   /** Returns the size that the new segment may reach regardless of {@code segment.bytes}. */
-  int recordOpenedSegment(long nowNanos) {
+  int recordOpenedSegment(long nowNanos, int producerStateBytes) {
     if (full) {
       full = false;
       rollingNanos += nowNanos - transitionNanos;
@@ -40,6 +40,6 @@ final class RollRateMonitor {
     rollingNanos = 0;
     writingNanos = 0;
     rollCount = 0;
-    return limitedByRolls ? ENLARGED_SEGMENT_BYTES : 0;
+    return limitedByRolls ? Math.max(ENLARGED_SEGMENT_BYTES, producerStateBytes) : 0;
   }
 }

@@ -5,6 +5,7 @@ import io.seglog.protocol.Result;
 import io.seglog.protocol.SegmentId;
 import io.seglog.protocol.message.AppliedSeal;
 import io.seglog.protocol.message.BrokerIdentity;
+import io.seglog.protocol.message.ErrorCode;
 import io.seglog.protocol.message.Failure;
 import io.seglog.protocol.message.RangeState;
 import io.seglog.protocol.message.Seal;
@@ -16,21 +17,27 @@ import io.seglog.replication.producer.ProducerTable;
 import io.seglog.replication.recovery.SegmentEnd;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Proposes one end of a segment until the shard has applied some end, then tells the replicas which
  * one. It never gives up, because a segment that is frozen or fenced cannot be written again.
  */
 final class SealProposal {
+  private static final Logger LOG = LoggerFactory.getLogger(SealProposal.class);
+
   private final LeaderContext context;
   private final LedRange range;
   private final SegmentId segmentId;
   private final List<BrokerIdentity> replicas;
   private final @Nullable ActiveSegment writer;
-  private final Seal seal;
   private final ProducerTable producers;
   private final boolean empty;
+  private Seal seal;
+  private int sealedProducerCount;
   private int retryCount;
 
   /** {@code writer} is null if this incarnation did not lead the segment. */
@@ -45,8 +52,13 @@ final class SealProposal {
     this.writer = writer;
     segmentId = new SegmentId(range.getRangeId(), segment.getEpoch());
     replicas = segment.getReplicasList();
-    seal = addProducerState(context, end);
     producers = end.producers();
+    context
+        .producerExpiry()
+        .evictExpiredProducers(
+            producers, context.admission().isAtProducerLimit(producers), context.getSeconds());
+    sealedProducerCount = producers.getProducerCount();
+    seal = addProducerState(context, end.seal(), producers);
     empty = seal.getEndOffset() == segment.getBaseOffset();
   }
 
@@ -55,14 +67,11 @@ final class SealProposal {
     context.shard().sealAndOpen(command, result -> onResult(command, result));
   }
 
-  private static Seal addProducerState(LeaderContext context, SegmentEnd end) {
-    ProducerTable producers = end.producers();
-    ProducerExpiry expiry = context.producerExpiry();
-    expiry.evictExpiredProducers(
-        producers, context.admission().isAtProducerLimit(producers), context.getSeconds());
-    return end.seal().toBuilder()
+  private static Seal addProducerState(LeaderContext context, Seal seal, ProducerTable producers) {
+    return seal.toBuilder()
         .setProducerState(ProducerSnapshots.encodeSnapshot(producers, context.getSeconds()))
-        .setProducerStateLifetimeMillis(TimeUnit.NANOSECONDS.toMillis(expiry.expiryNanos()))
+        .setProducerStateLifetimeMillis(
+            TimeUnit.NANOSECONDS.toMillis(context.producerExpiry().expiryNanos()))
         .build();
   }
 
@@ -75,15 +84,68 @@ final class SealProposal {
       return;
     }
     Failure failure = result.getFailure();
-    if (Failures.isRetryable(failure)) {
-      // The followers may be able to reach the shard.
-      detachFollowers();
-      context.scheduleRetry(retryCount++, this::submitCommand);
-      range.refuseRequests(failure);
-    } else {
+    boolean invalid = failure.getCode() == ErrorCode.INVALID_REQUEST;
+    if (!invalid && !Failures.isRetryable(failure)) {
       abandonSegment();
       range.endLeadership(failure);
+      return;
     }
+    // The followers may be able to reach the shard.
+    detachFollowers();
+    if (invalid) {
+      String message =
+          "the shard refused the seal of segmentId=%s: %s"
+              .formatted(segmentId, failure.getMessage());
+      LOG.error("{}", message);
+      scheduleReplacement(command);
+      range.refuseRequests(Failures.create(ErrorCode.RANGE_UNAVAILABLE, message));
+    } else {
+      context.scheduleRetry(retryCount++, () -> retryCommand(failure));
+      range.refuseRequests(failure);
+    }
+  }
+
+  private void retryCommand(Failure failure) {
+    if (failure.getCode() == ErrorCode.RANGE_UNAVAILABLE) {
+      // The shard lacks memory for this much producer state.
+      shrinkSeal();
+    }
+    submitCommand();
+  }
+
+  /**
+   * The shard would refuse {@code refused} again, so this waits until the seal is smaller, or until
+   * another broker has sealed the segment.
+   */
+  private void scheduleReplacement(SealAndOpen refused) {
+    Consumer<Result<RangeState>> onRead =
+        result -> {
+          boolean resolved =
+              result.isSuccess()
+                  ? result.getValue().getEpoch() > segmentId.epoch()
+                  : !Failures.isRetryable(result.getFailure());
+          if (resolved) {
+            onResult(refused, result);
+          } else if (shrinkSeal()) {
+            submitCommand();
+          } else {
+            scheduleReplacement(refused);
+          }
+        };
+    context.scheduleRetry(retryCount++, () -> context.shard().getRange(range.getRangeId(), onRead));
+  }
+
+  /** Removes the producers that are past the minimum retention. Returns whether there were any. */
+  private boolean shrinkSeal() {
+    context
+        .producerExpiry()
+        .evictExpiredProducers(producers, /* atLimit= */ true, context.getSeconds());
+    if (producers.getProducerCount() == sealedProducerCount) {
+      return false;
+    }
+    sealedProducerCount = producers.getProducerCount();
+    seal = addProducerState(context, seal, producers);
+    return true;
   }
 
   private void announceAppliedEnd(SealAndOpen command, RangeState state) {

@@ -18,8 +18,9 @@ import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 
 /**
- * The shard operations of a leader. A failure is definite only if the range does not exist.
- * Otherwise it has a retryable code that tells a client that its own request had no effect.
+ * The shard operations of a leader. A failure is definite only if the range does not exist, or a
+ * seal is invalid. Otherwise it has a retryable code that tells a client that its own request had
+ * no effect.
  */
 record ShardCalls(MetadataService metadata) {
   private static final long TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(2);
@@ -42,12 +43,15 @@ record ShardCalls(MetadataService metadata) {
   }
 
   private void submitOperation(Operation.Builder operation, Consumer<Result<RangeState>> callback) {
+    boolean hasSeal = operation.getSealAndOpen().hasSeal();
     metadata.submitOperation(
-        operation.build(), TIMEOUT_NANOS, result -> callback.accept(convertResult(result)));
+        operation.build(),
+        TIMEOUT_NANOS,
+        result -> callback.accept(convertResult(result, hasSeal)));
   }
 
-  private static Result<RangeState> convertResult(Result<OperationResult> result) {
-    if (result.isSuccess()) {
+  private static Result<RangeState> convertResult(Result<OperationResult> result, boolean hasSeal) {
+    if (result.isSuccess() || (hasSeal && result.hasErrorCode(ErrorCode.INVALID_REQUEST))) {
       return result.map(OperationResult::getRange);
     }
     Failure failure = result.getFailure();

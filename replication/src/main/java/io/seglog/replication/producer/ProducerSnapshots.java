@@ -14,22 +14,28 @@ import java.io.IOException;
  * the shard. It creates no message objects, which took a third of a recovery's CPU time.
  */
 public final class ProducerSnapshots {
-  /** Limit on the producers of one range, which keeps a snapshot near 1 MiB. */
-  public static final int MAX_PRODUCER_COUNT = 16_384;
-
-  /** An entry has at most 121 bytes, so each length prefix is one byte. */
-  private static final int MAX_ENTRY_BYTES = 127;
+  /**
+   * Size of an entry whose fields all have their greatest values, for batches that passed
+   * validation. It is below 128, so each length prefix is one byte.
+   */
+  private static final int MAX_ENTRY_BYTES = 80;
 
   private ProducerSnapshots() {}
 
   /** Returns the producer state at the sealed end of a range. */
   public static ProducerTable restoreTable(RangeState state, int nowSeconds) {
-    var table = new ProducerTable();
+    ProducerTable table = decodeSnapshot(state.getProducerState(), nowSeconds);
     if (state.getProducerState().isEmpty() && state.getSealedEndOffset() > 0) {
       table.markIncomplete();
     }
+    return table;
+  }
+
+  public static ProducerTable decodeSnapshot(ByteString snapshot, int nowSeconds) {
+    var table = new ProducerTable();
     try {
-      CodedInputStream input = state.getProducerState().newCodedInput();
+      table.ensureCapacity(countFields(snapshot.newCodedInput()));
+      CodedInputStream input = snapshot.newCodedInput();
       for (int tag = input.readTag(); tag != 0; tag = input.readTag()) {
         int fieldNumber = WireFormat.getTagFieldNumber(tag);
         if (fieldNumber == ProducerSnapshot.PRODUCERS_FIELD_NUMBER) {
@@ -41,7 +47,8 @@ public final class ProducerSnapshots {
         }
       }
     } catch (IOException e) {
-      throw new AssertionError("producer state at epoch=" + state.getEpoch() + " is malformed", e);
+      throw new AssertionError(
+          "producer snapshot with sizeBytes=" + snapshot.size() + " is malformed", e);
     }
     return table;
   }
@@ -60,6 +67,15 @@ public final class ProducerSnapshots {
       throw new AssertionError("an entry exceeds MAX_ENTRY_BYTES=" + MAX_ENTRY_BYTES, e);
     }
     return ByteString.copyFrom(bytes, 0, output.getTotalBytesWritten());
+  }
+
+  private static int countFields(CodedInputStream input) throws IOException {
+    int count = 0;
+    for (int tag = input.readTag(); tag != 0; tag = input.readTag()) {
+      input.skipField(tag);
+      count++;
+    }
+    return count;
   }
 
   private static void writeEntry(

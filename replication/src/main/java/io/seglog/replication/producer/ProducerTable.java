@@ -2,7 +2,10 @@ package io.seglog.replication.producer;
 
 import io.seglog.protocol.BatchView;
 import io.seglog.protocol.Hashes;
+import io.seglog.protocol.message.RangeState;
 import java.util.Arrays;
+import java.util.Comparator;
+import java.util.stream.IntStream;
 
 /**
  * The last five batches of each producer of one range.
@@ -13,6 +16,18 @@ import java.util.Arrays;
  */
 public final class ProducerTable {
   public static final int RETAINED_BATCH_COUNT = 5;
+
+  /** Limit on the producers of one range. The largest snapshot of so many fits in a seal. */
+  public static final int MAX_PRODUCER_COUNT = 150_000;
+
+  /**
+   * From this count on, a range keeps idle producers only for the minimum retention. It is also the
+   * limit while the range's shard has members of release 0.1, whose seals are at most 3 MiB.
+   */
+  public static final int SOFT_PRODUCER_LIMIT = 16_384;
+
+  /** Only a table that replays batches without the leader's evictions grows to this count. */
+  private static final int REPLAY_PRODUCER_LIMIT = MAX_PRODUCER_COUNT / 3 * 4;
 
   /** Mean heap size of an entry, including unused capacity. */
   public static final int BYTES_PER_PRODUCER = 128;
@@ -43,7 +58,7 @@ public final class ProducerTable {
   private int indexMask;
 
   private int producerCount;
-  private int maxProducerCount = ProducerSnapshots.MAX_PRODUCER_COUNT;
+  private int maxProducerCount = MAX_PRODUCER_COUNT;
   private boolean incomplete;
 
   public int getProducerCount() {
@@ -55,12 +70,16 @@ public final class ProducerTable {
     return producerCount >= maxProducerCount;
   }
 
-  /** Applies the shard's limit on new producers, which is 0 if it has none. */
-  public void setShardLimit(int producerLimit) {
-    maxProducerCount =
-        producerLimit == 0
-            ? ProducerSnapshots.MAX_PRODUCER_COUNT
-            : Math.min(producerLimit, ProducerSnapshots.MAX_PRODUCER_COUNT);
+  public boolean isNearlyFull() {
+    return producerCount >= maxProducerCount - maxProducerCount / 10;
+  }
+
+  /** Applies the limit on new producers that follows from the shard's reply {@code state}. */
+  public void applyShardLimit(RangeState state) {
+    maxProducerCount = state.getAcceptsLargeSeals() ? MAX_PRODUCER_COUNT : SOFT_PRODUCER_LIMIT;
+    if (state.getMaxProducerCount() > 0) {
+      maxProducerCount = Math.min(maxProducerCount, state.getMaxProducerCount());
+    }
   }
 
   public boolean hasProducer(long producerId) {
@@ -127,6 +146,9 @@ public final class ProducerTable {
       int entry =
           prepareEntry(producerId, batch.getProducerEpoch(), batch.getBaseSequence(), nowSeconds);
       addBatch(entry, batch.getRecordCount(), batch.getBaseOffset());
+      if (producerCount >= REPLAY_PRODUCER_LIMIT) {
+        evictExcessProducers();
+      }
     }
   }
 
@@ -137,6 +159,7 @@ public final class ProducerTable {
       evictIdleProducers(Integer.MAX_VALUE);
       markIncomplete();
     }
+    ensureCapacity(producerCount + newer.producerCount);
     for (int source : newer.listEntries()) {
       int batchCount = newer.getBatchCount(source);
       int entry =
@@ -162,16 +185,36 @@ public final class ProducerTable {
 
   /** Removes the producers whose last append was before {@code limitSeconds}. */
   public void evictIdleProducers(int limitSeconds) {
-    int[] startIndexes = listEntries();
-    int retainedCount = 0;
-    for (int entry : startIndexes) {
-      if (getAppendSeconds(entry) >= limitSeconds) {
-        startIndexes[retainedCount++] = entry;
-      }
+    retainEntries(
+        Arrays.stream(listEntries()).filter(entry -> getAppendSeconds(entry) >= limitSeconds));
+  }
+
+  /**
+   * Removes all but the {@link #MAX_PRODUCER_COUNT} producers that appended last. This needs no
+   * append times, which a scan lacks: a leader never holds more producers, and evicts them in the
+   * order of their last appends, so it had already evicted each of the others as idle.
+   */
+  public void evictExcessProducers() {
+    if (producerCount > MAX_PRODUCER_COUNT) {
+      retainEntries(
+          Arrays.stream(listEntries())
+              .boxed()
+              .sorted(
+                  Comparator.comparingInt(this::getAppendSeconds)
+                      .thenComparingLong(
+                          entry -> getBatchCount(entry) == 0 ? -1 : getBaseOffset(entry, 0)))
+              .skip(producerCount - MAX_PRODUCER_COUNT)
+              .mapToInt(Integer::intValue));
     }
-    if (retainedCount < producerCount) {
-      incomplete = true;
-      rebuildTable(Arrays.copyOf(startIndexes, retainedCount));
+  }
+
+  /**
+   * Must precede insertions in the order of another table. They would otherwise fill a part of the
+   * smaller array completely, and take quadratic time.
+   */
+  void ensureCapacity(int entryCount) {
+    if (entryCount > 0 && computeArrayLength(entryCount) > entries.length) {
+      rebuildTable(listEntries(), entryCount);
     }
   }
 
@@ -307,9 +350,7 @@ public final class ProducerTable {
   }
 
   private int insertEntry(long producerId) {
-    if (computeArrayLength(producerCount + 1) > entries.length) {
-      rebuildTable(listEntries());
-    }
+    ensureCapacity(producerCount + 1);
     int entry = probeEntries(producerId);
     setLong(entry + PRODUCER_ID, producerId);
     entries[entry + HEADER] = OCCUPIED_BIT;
@@ -317,10 +358,18 @@ public final class ProducerTable {
     return entry;
   }
 
-  /** Moves {@code retainedEntries} to a new array that has capacity for one more. */
-  private void rebuildTable(int[] retainedEntries) {
+  private void retainEntries(IntStream retained) {
+    int[] retainedEntries = retained.toArray();
+    if (retainedEntries.length < producerCount) {
+      incomplete = true;
+      rebuildTable(retainedEntries, retainedEntries.length + 1);
+    }
+  }
+
+  /** Moves {@code retainedEntries} to a new array for {@code capacity} entries. */
+  private void rebuildTable(int[] retainedEntries, int capacity) {
     var rebuilt = new ProducerTable();
-    rebuilt.entries = new int[computeArrayLength(retainedEntries.length + 1)];
+    rebuilt.entries = new int[computeArrayLength(capacity)];
     rebuilt.indexMask = rebuilt.entries.length - 1;
     for (int entry : retainedEntries) {
       System.arraycopy(

@@ -5,9 +5,11 @@ import static org.junit.jupiter.api.Assertions.assertDoesNotThrow;
 
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
+import io.seglog.metadata.operation.OperationValidator;
 import io.seglog.protocol.BatchView;
 import io.seglog.protocol.message.ProducerSnapshot;
 import io.seglog.protocol.message.RangeState;
+import io.seglog.protocol.record.RecordCursor;
 import org.junit.jupiter.api.Test;
 
 final class ProducerTableTest {
@@ -83,14 +85,56 @@ final class ProducerTableTest {
   }
 
   @Test
-  void largestSnapshotFitsInOneShardOperation() {
-    for (int producerId = 0; producerId < ProducerSnapshots.MAX_PRODUCER_COUNT; producerId++) {
+  void largestSnapshotFitsInOneSeal() {
+    for (int producerId = 0; producerId < ProducerTable.MAX_PRODUCER_COUNT; producerId++) {
       for (int i = 0; i < 5; i++) {
         table.recordBatch(
-            createBatch(producerId, 1000, i << 20, 1 << 20, (1L << 50) + ((long) i << 27)), 0);
+            createBatch(
+                producerId,
+                Short.MAX_VALUE,
+                (1 << 30) + (i << 26),
+                RecordCursor.MAX_DECOMPRESSED_BYTES,
+                (1L << 62) + ((long) i << 30)),
+            0);
       }
     }
-    assertThat(ProducerSnapshots.encodeSnapshot(table, 80_000).size()).isLessThan(1_200_000);
+
+    assertThat(ProducerSnapshots.encodeSnapshot(table, Integer.MAX_VALUE).size())
+        .isBetween(12_000_000, OperationValidator.MAX_SEAL_BYTES - 1000);
+  }
+
+  /** A scan gives all producers one append time, so none of them counts as idle. */
+  @Test
+  void scanOfAnyLengthKeepsExactlyTheProducersThatAppendedLast() {
+    int producerCount = 3 * ProducerTable.MAX_PRODUCER_COUNT;
+    for (int producerId = 0; producerId < producerCount; producerId++) {
+      table.recordBatch(createBatch(producerId, 0, 0, 1, producerId), 0);
+      assertThat(table.getProducerCount()).isLessThan(200_001);
+    }
+    int oldestId = producerCount - ProducerTable.MAX_PRODUCER_COUNT;
+    table.recordBatch(createBatch(oldestId, 0, 1, 1, producerCount), 0);
+    table.recordBatch(createBatch(producerCount, 0, 0, 1, producerCount + 1), 0);
+
+    table.evictExcessProducers();
+
+    ProducerTable restored = copyThroughSnapshot(table);
+    assertThat(restored.getProducerCount()).isEqualTo(ProducerTable.MAX_PRODUCER_COUNT);
+    assertThat(restored.getOriginalOffset(createBatch(oldestId, 0, 0, 1, 0))).isEqualTo(oldestId);
+    assertThat(restored.hasProducer(oldestId + 2)).isTrue();
+    assertThat(restored.checkSequence(createBatch(oldestId + 1, 0, 1, 1, 0), 0))
+        .isEqualTo(SequenceStatus.UNKNOWN_PRODUCER);
+  }
+
+  @Test
+  void keepsTheLowerLimitUntilTheShardAcceptsLargeSeals() {
+    for (int producerId = 0; producerId < ProducerTable.SOFT_PRODUCER_LIMIT; producerId++) {
+      table.recordBatch(createBatch(producerId, 0, 0, 1, producerId), 0);
+    }
+
+    table.applyShardLimit(RangeState.getDefaultInstance());
+    assertThat(table.isFull()).isTrue();
+    table.applyShardLimit(RangeState.newBuilder().setAcceptsLargeSeals(true).build());
+    assertThat(table.isFull()).isFalse();
   }
 
   /** Passes the snapshot through the generated message, which defines the format. */

@@ -40,6 +40,9 @@ public final class TestShard {
   private final Simulator simulator;
   private final ShardState state = new ShardState(0);
   private final Map<Integer, Access> accessByBrokerId = new HashMap<>();
+  private int maxProducerStateBytes = Integer.MAX_VALUE;
+  private ErrorCode sealRefusalCode = ErrorCode.INVALID_REQUEST;
+  private int refusedSealCount;
 
   TestShard(Simulator simulator) {
     this.simulator = simulator;
@@ -47,6 +50,16 @@ public final class TestShard {
 
   public void setAccess(int brokerId, Access access) {
     accessByBrokerId.put(brokerId, access);
+  }
+
+  /** Refuses each seal whose producer state exceeds {@code maxBytes} with {@code code}. */
+  public void limitProducerState(int maxBytes, ErrorCode code) {
+    maxProducerStateBytes = maxBytes;
+    sealRefusalCode = code;
+  }
+
+  public int getRefusedSealCount() {
+    return refusedSealCount;
   }
 
   /** Creates a topic whose ranges broker 0 leads. Each config is {@code KEY=VALUE}. */
@@ -125,6 +138,10 @@ public final class TestShard {
   }
 
   private Result<OperationResult> execute(Operation operation) {
+    if (operation.getSealAndOpen().getSeal().getProducerState().size() > maxProducerStateBytes) {
+      refusedSealCount++;
+      return Result.ofFailure(sealRefusalCode, "the producer state is too large");
+    }
     return switch (operation.getKindCase()) {
       case GET_RANGE, LIST_SEGMENTS, CHECK_REPLICA -> state.executeRead(operation);
       default -> applyCommand(Command.newBuilder().setOperation(operation));

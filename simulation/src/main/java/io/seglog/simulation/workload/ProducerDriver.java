@@ -21,6 +21,7 @@ import java.util.Map;
 /** Sends records through one production producer. */
 final class ProducerDriver {
   private final Workload workload;
+  private final ClientContext client;
   private final ProducerCore producer;
   private final Map<TopicRange, AppendStream> streamsByRange = new HashMap<>();
 
@@ -28,6 +29,7 @@ final class ProducerDriver {
 
   ProducerDriver(Workload workload, ClientContext client, Duration deliveryTimeout) {
     this.workload = workload;
+    this.client = client;
     Sampler sampler = workload.sampler;
     producer =
         new ProducerCore(
@@ -44,6 +46,11 @@ final class ProducerDriver {
     for (long i = workload.sampler.drawLogUniform(1, 4); i > 0; i--) {
       sendRecord(topic, topic.drawRange());
     }
+  }
+
+  /** Closes the producer once all its records have an outcome. */
+  void closeAfterFlush() {
+    producer.flush(() -> client.getEnvironment().eventLoop().execute(producer::close));
   }
 
   void requireAnswer(WorkloadTopic topic, TopicRange range) {

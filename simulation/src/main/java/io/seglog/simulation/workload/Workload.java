@@ -16,6 +16,8 @@ import java.util.function.BiConsumer;
 /** The topics and clients of one simulation. */
 public final class Workload {
   private static final Duration LONG_TIMEOUT = Duration.ofMinutes(1);
+  private static final int CLIENTS_PER_CHURNING_CLIENT = 32;
+  private static final int MAX_SHORT_LIVED_PRODUCER_COUNT = 3000;
 
   final ClusterAccess cluster;
   final Sampler sampler;
@@ -25,6 +27,7 @@ public final class Workload {
   private final List<ConsumerDriver> consumers = new ArrayList<>();
   private final ClientContext verifierClient;
   private final AdminDriver verifierAdmin;
+  private int shortLivedProducerCount;
   private boolean running;
   private boolean wallClocksReliable = true;
 
@@ -80,7 +83,12 @@ public final class Workload {
       var consumer = new ConsumerDriver(this, client);
       producers.add(producer);
       consumers.add(consumer);
-      repeatAction(client, sampler.drawLogUniform(30, 500), producer::sendRecords);
+      long sendGapMillis = sampler.drawLogUniform(30, 500);
+      repeatAction(client, sendGapMillis, producer::sendRecords);
+      // Deriving this from a drawn value leaves the draws of the other seeds unchanged.
+      if (sendGapMillis % CLIENTS_PER_CHURNING_CLIENT == 0) {
+        repeatAction(client, sendGapMillis, () -> runShortLivedProducers(client, timeout));
+      }
       repeatAction(client, sampler.drawLogUniform(500, 4000), consumer::changeAssignment);
       repeatAction(
           client, sampler.drawLogUniform(100, 1500), new AdminDriver(this, client)::runOperation);
@@ -129,6 +137,16 @@ public final class Workload {
 
   boolean areWallClocksReliable() {
     return wallClocksReliable;
+  }
+
+  private void runShortLivedProducers(ClientContext client, Duration timeout) {
+    for (long i = sampler.drawLogUniform(1, 32);
+        i > 0 && shortLivedProducerCount++ < MAX_SHORT_LIVED_PRODUCER_COUNT;
+        i--) {
+      var producer = new ProducerDriver(this, client, timeout);
+      producer.sendRecords();
+      producer.closeAfterFlush();
+    }
   }
 
   private void forEachRange(BiConsumer<WorkloadTopic, TopicRange> action) {
