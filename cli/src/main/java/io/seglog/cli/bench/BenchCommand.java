@@ -24,6 +24,7 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.Callable;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
@@ -87,7 +88,9 @@ public final class BenchCommand implements Callable<Integer> {
       names = "--kafka-property",
       order = 94,
       paramLabel = "KEY=VALUE",
-      description = "With --kafka, a property of every client. Repeatable.")
+      description =
+          "With --kafka, a property of every client. Repeatable. With bootstrap.servers, the"
+              + " cluster may be Kafka's.")
   Map<String, String> kafkaProperties = new LinkedHashMap<>();
 
   @Option(
@@ -188,7 +191,8 @@ public final class BenchCommand implements Callable<Integer> {
     if (eventOptions != null) {
       benchmark.setEvent(eventOptions.createEvent(config, topics, temporaryBrokers));
     }
-    if (topics.partIndex() == 0) {
+    String kafkaBootstrap = kafkaProperties.get("bootstrap.servers");
+    if (topics.partIndex() == 0 && kafkaBootstrap == null) {
       benchmark.setCostMeter(new CostMeter(config));
     }
     if (!datacenter.isEmpty()) {
@@ -196,7 +200,9 @@ public final class BenchCommand implements Callable<Integer> {
     }
     try (Driver driver =
         usesKafkaClient
-            ? new KafkaDriver(findKafkaBootstrap(config), kafkaProperties)
+            ? new KafkaDriver(
+                Objects.requireNonNullElseGet(kafkaBootstrap, () -> findKafkaBootstrap(config)),
+                kafkaProperties)
             : new NativeDriver(config.withDatacenter(datacenter))) {
       benchmark.runBenchmark(driver, brokerProcesses);
     }
