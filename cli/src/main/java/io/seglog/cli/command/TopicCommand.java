@@ -138,6 +138,11 @@ public final class TopicCommand {
                 rangeCount,
                 requireNonNullElse(configs, Map.of()),
                 requireNonNullElse(resetKeys, Set.of()))));
+    if (rangeCount > 0) {
+      terminal.printMessage(
+          "Warning: with more ranges, most keys move to another range. A key's new records are then"
+              + " not ordered after its earlier ones.");
+    }
   }
 
   @Command(
