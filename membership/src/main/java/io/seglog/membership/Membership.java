@@ -32,6 +32,11 @@ public interface Membership {
   /** Returns false while the table holds only persisted hints, which may be of any age. */
   boolean isReady();
 
+  /** Returns false until the data directory has been a member of an initialized cluster. */
+  default boolean isAdmitted() {
+    return true;
+  }
+
   /**
    * Runs {@code listener} on {@code eventLoop} when a member joins, is declared lost, or changes
    * its identity, liveness, state or disk state. Other load changes are not reported.

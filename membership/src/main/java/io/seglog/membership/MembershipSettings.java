@@ -13,7 +13,16 @@ public final class MembershipSettings {
           "Time between failure detection probes. Every gossip timeout is a multiple of it, so it"
               + " should exceed the longest round trip between brokers.");
 
-  public static final List<Setting<?>> ALL = List.of(GOSSIP_INTERVAL);
+  public static final Setting<Long> DISK_REPLACEMENT_DELAY =
+      Setting.ofNanos(
+          "disk.replacement.delay",
+          "1m",
+          "0s",
+          "Time for which a known broker with an empty data directory stays out of the cluster, in"
+              + " case its volume is only unmounted. Afterwards, the previous directory is excluded"
+              + " permanently.");
+
+  public static final List<Setting<?>> ALL = List.of(GOSSIP_INTERVAL, DISK_REPLACEMENT_DELAY);
 
   private MembershipSettings() {}
 }

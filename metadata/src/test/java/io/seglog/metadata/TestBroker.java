@@ -109,7 +109,7 @@ public final class TestBroker {
     var address = new Address(machine.getHostName(), PORT);
     try {
       environment.network().listen(address, acceptor::acceptConnection);
-      membership.startGossip(address);
+      membership.startGossip(address, (_, exclusion) -> exclusion.run());
       ShardHost.start(host, control, machine.getDisk(), settings, membership, shardMap, shards);
     } catch (IOException e) {
       throw new UncheckedIOException(e);

@@ -69,6 +69,7 @@ public enum MessageType {
   SET_BROKER_STATE(192),
   SEAL_LOCAL_REPLICA(193),
   MOVE_LOAD(194),
+  ASSESS_STORAGE_LOSS(203),
 
   // Requests to group coordinators.
   COORDINATOR_HEARTBEAT(220),

@@ -22,6 +22,7 @@ import io.seglog.security.SecuritySettings;
 import io.seglog.security.TopicNameCache;
 import io.seglog.server.balancing.LoadBalancer;
 import io.seglog.server.listener.NativeAuthenticator;
+import io.seglog.server.operations.DiskReplacement;
 import io.seglog.server.operations.OperatorServices;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -128,12 +129,34 @@ final class BrokerStartup {
       network.listen(
           BrokerConfig.getListenAddress(settings, BrokerSettings.KAFKA_PORT),
           createKafkaListener(broker, limiter)::acceptConnection);
-      broker.controlLoop().membership().startGossip(address);
+      broker
+          .controlLoop()
+          .membership()
+          .startGossip(
+              address,
+              (predecessor, exclusion) ->
+                  new DiskReplacement(
+                          broker, predecessor, () -> verifyDirectory(broker.context()), exclusion)
+                      .startWaiting());
     } catch (IOException e) {
       reportFailure(ErrorCode.INVALID_CONFIG, e);
       return;
     }
     callback.accept(Result.ofValue(broker));
+  }
+
+  /**
+   * Stops the process, so that its supervisor restarts it, if a volume now covers its directory.
+   */
+  private boolean verifyDirectory(BrokerContext context) {
+    if (!IdentityFile.hasOtherStorageId(disk, context.identity().getStorageId())) {
+      return true;
+    }
+    host.failProcess(
+        new IOException(
+            "data directory %s was mounted or replaced after the start. Restart the broker."
+                .formatted(disk)));
+    return false;
   }
 
   private static KafkaListener createKafkaListener(Broker broker, ConnectionLimiter limiter) {

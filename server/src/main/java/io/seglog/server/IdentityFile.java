@@ -51,6 +51,16 @@ final class IdentityFile {
         : settings.withValue(BrokerSettings.DATA_LOOP_COUNT, identity.getDataLoopCount());
   }
 
+  /** Returns whether the directory has a readable identity that differs from {@code storageId}. */
+  static boolean hasOtherStorageId(Disk disk, long storageId) {
+    try {
+      StorageIdentity identity = readIdentity(disk);
+      return identity != null && identity.getStorageId() != storageId;
+    } catch (IOException _) {
+      return false;
+    }
+  }
+
   private static @Nullable StorageIdentity readIdentity(Disk disk) throws IOException {
     try {
       Optional<byte[]> payload =

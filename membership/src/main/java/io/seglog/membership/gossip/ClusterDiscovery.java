@@ -26,6 +26,7 @@ final class ClusterDiscovery {
   /** An unanswered attempt delays the next one by this much per pending attempt. */
   private static final int ATTEMPT_DELAY_TICKS = 3;
 
+  private static final int REFRESH_INTERVAL_TICKS = 8;
   private static final int FAILURES_PER_WARNING = 100;
   private static final int MIN_SEED_PING_LIMIT_TICKS = 64;
 
@@ -84,9 +85,12 @@ final class ClusterDiscovery {
     return List.copyOf(remoteSeeds);
   }
 
-  void handleTick() {
+  /** A broker that is {@code awaitingReplacement} gets no gossip, so it keeps pulling the state. */
+  void handleTick(boolean awaitingReplacement) {
     elapsedTicks++;
     if (!complete && elapsedTicks >= ATTEMPT_DELAY_TICKS * pendingAttemptCount) {
+      startAttempt();
+    } else if (awaitingReplacement && elapsedTicks >= REFRESH_INTERVAL_TICKS) {
       startAttempt();
     } else if (local.hasJoined() && elapsedTicks >= seedPingIntervalTicks) {
       pingSeed();

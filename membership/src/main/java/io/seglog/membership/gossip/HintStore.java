@@ -79,6 +79,9 @@ final class HintStore {
     hints.getState().getMembersList().forEach(digest.table()::putRecord);
     hints.getState().getLostStoragesList().forEach(digest.table()::addLostStorage);
     hints.getState().getShardsList().forEach(digest.shards()::storeShard);
+    if (hints.getState().getShardsCount() > 0 && !hints.getUnadmitted()) {
+      local.markAdmitted();
+    }
     local.setState(hints.getLocalState());
     local.supersedeVersion(hints.getLocalVersion());
   }
@@ -113,7 +116,8 @@ final class HintStore {
     long version =
         digest.table().getTopologyVersion()
             + digest.shards().getVersion()
-            + local.getEntry().version();
+            + local.getEntry().version()
+            + (local.isAdmitted() ? 1 : 0);
     if (writing || remainingIntervalTicks > 0 || version == savedVersion) {
       return;
     }
@@ -128,6 +132,7 @@ final class HintStore {
             .setState(collectState())
             .setLocalVersion(local.getEntry().version())
             .setLocalState(local.getPersistentState())
+            .setUnadmitted(!local.isAdmitted())
             .build();
     worker.execute(() -> writeHints(hints));
   }

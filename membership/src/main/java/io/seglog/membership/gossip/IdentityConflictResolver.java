@@ -1,5 +1,6 @@
 package io.seglog.membership.gossip;
 
+import io.seglog.membership.ReplacementGuard;
 import io.seglog.protocol.Result;
 import io.seglog.protocol.message.BrokerIdentity;
 import io.seglog.protocol.message.BrokerState;
@@ -40,8 +41,10 @@ final class IdentityConflictResolver {
   private final Clock clock;
   private final long startNanos;
   private final Set<Long> unresolvedIncarnations = new HashSet<>();
+  private final Set<Long> predecessorStorageIds = new HashSet<>();
   private final LongAdder replacedStorageCount;
   private final LongAdder duplicateCount;
+  private ReplacementGuard guard = (_, _) -> {};
   private boolean localStorageKnown;
 
   IdentityConflictResolver(
@@ -74,8 +77,17 @@ final class IdentityConflictResolver {
                     .build()));
   }
 
+  void setGuard(ReplacementGuard guard) {
+    this.guard = guard;
+  }
+
   boolean hasUnresolvedConflict() {
-    return !unresolvedIncarnations.isEmpty();
+    return !unresolvedIncarnations.isEmpty() || isAwaitingReplacement();
+  }
+
+  /** Returns whether this broker must hold nothing, because its previous directory may return. */
+  boolean isAwaitingReplacement() {
+    return !local.isAdmitted() && !predecessorStorageIds.isEmpty();
   }
 
   /** Returns whether another broker has a record of an earlier process on this data directory. */
@@ -89,7 +101,8 @@ final class IdentityConflictResolver {
         local.hasJoined()
             && hasLocalStorage(other)
             && other.getVersion() < local.getEntry().version();
-    if (table.isLost(other.getIdentity())) {
+    if (table.isLost(other.getIdentity())
+        || predecessorStorageIds.contains(other.getIdentity().getStorageId())) {
       local.supersedeVersion(other.getVersion());
     } else if (!superseded && unresolvedIncarnations.add(other.getIdentity().getIncarnation())) {
       identifyListener(other, 0);
@@ -129,7 +142,7 @@ final class IdentityConflictResolver {
     } else if (!result.getValue().getIdentity().equals(local.getIdentity())) {
       handleDuplicateProcess(other, result.getValue());
     } else if (!hasLocalStorage(other)) {
-      declarePredecessorLost(other.getIdentity());
+      replacePredecessor(other.getIdentity());
     }
     boolean newerThanHints = local.supersedeVersion(other.getVersion()) && !local.hasJoined();
     if (newerThanHints && hasLocalStorage(other) && other.getState() != BrokerState.STOPPING) {
@@ -166,6 +179,22 @@ final class IdentityConflictResolver {
     } else {
       LOG.warn("{}", message);
     }
+  }
+
+  private void replacePredecessor(BrokerIdentity predecessor) {
+    if (table.isLost(predecessor) || !predecessorStorageIds.add(predecessor.getStorageId())) {
+      return;
+    }
+    if (isAwaitingReplacement()) {
+      local.withdrawFromCluster();
+    }
+    guard.awaitSafeExclusion(
+        predecessor,
+        () -> {
+          predecessorStorageIds.remove(predecessor.getStorageId());
+          declarePredecessorLost(predecessor);
+          resolutionListener.run();
+        });
   }
 
   private void declarePredecessorLost(BrokerIdentity predecessor) {

@@ -22,6 +22,7 @@ final class LocalMember {
   private BrokerLoad announcedLoad = BrokerLoad.getDefaultInstance();
   private BrokerState persistentState = BrokerState.ACTIVE;
   private volatile boolean joined;
+  private volatile boolean admitted;
   private boolean failed;
 
   LocalMember(
@@ -76,6 +77,20 @@ final class LocalMember {
   void joinCluster() {
     joined = true;
     announceRecord(getEntry().toRecordBuilder(), /* urgent= */ true);
+  }
+
+  /** Stops announcing this process, which has joined brokers that did not know its predecessor. */
+  void withdrawFromCluster() {
+    joined = false;
+  }
+
+  /** Returns whether the data directory has ever been a member of an initialized cluster. */
+  boolean isAdmitted() {
+    return admitted;
+  }
+
+  void markAdmitted() {
+    admitted = true;
   }
 
   void failProcess(String message) {

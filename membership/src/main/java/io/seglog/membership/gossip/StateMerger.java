@@ -70,7 +70,7 @@ final class StateMerger {
   void mergeLostStorage(LostStorage lostStorage, boolean isRumor) {
     if (local.hasStorage(lostStorage)) {
       local.failProcess(
-          "the data directory of broker.id=%d (storageId=%x) was %s. Start with an empty data directory to rejoin."
+          "the data directory of broker.id=%d (storageId=%x) was %s. If the broker has since run on another directory, such as the mount point of this one, start it on that again. Otherwise start with an empty data directory to rejoin."
               .formatted(
                   lostStorage.getBrokerId(),
                   lostStorage.getStorageId(),

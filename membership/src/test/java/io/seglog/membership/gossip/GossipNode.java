@@ -76,7 +76,7 @@ final class GossipNode {
             Settings.DEFAULTS);
     try {
       environment.network().listen(getBindAddress(), acceptor::acceptConnection);
-      service.startGossip(getBindAddress());
+      service.startGossip(getBindAddress(), (_, exclusion) -> exclusion.run());
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }

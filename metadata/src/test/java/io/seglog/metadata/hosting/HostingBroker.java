@@ -81,7 +81,7 @@ final class HostingBroker implements ShardApplication.Factory<Integer> {
           ShardHost.start(
               process, rpcNode, disk, cluster.settings, membership, membership.getShardMap(), this);
       environment.network().listen(getAddress(id), acceptor::acceptConnection);
-      membership.startGossip(getAddress(id));
+      membership.startGossip(getAddress(id), (_, exclusion) -> exclusion.run());
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }

@@ -60,7 +60,12 @@ public final class PeerRequests {
       new RpcMethod<>(MessageType.WRITE_TAIL, WriteTailRequest.parser(), FenceResponse.parser());
 
   /** The durable end offset of a fenced replica, or -1 if {@code broker} has no replica. */
-  public record FenceReply(BrokerIdentity broker, long endOffset, boolean damaged) {}
+  public record FenceReply(
+      BrokerIdentity broker, long endOffset, boolean damaged, boolean provisional) {
+    public FenceReply(BrokerIdentity broker, long endOffset, boolean damaged) {
+      this(broker, endOffset, damaged, /* provisional= */ false);
+    }
+  }
 
   /** Each group of recoveries would otherwise open another socket to the killed leader. */
   private static final long REFUSAL_LIFETIME_NANOS = TimeUnit.MILLISECONDS.toNanos(200);
@@ -174,7 +179,8 @@ public final class PeerRequests {
     return new FenceReply(
         response.getBroker(),
         response.getEndOffsets(index),
-        response.getDamagedIndexesList().contains(index));
+        response.getDamagedIndexesList().contains(index),
+        response.getProvisional());
   }
 
   private void sendSeals(Endpoint endpoint, List<AppliedSeal> items) {

@@ -84,10 +84,16 @@ final class RecoveryAttempt {
 
   private void onFenceResult(int index, Result<PeerRequests.FenceReply> result) {
     pendingFenceCount--;
-    if (result.isSuccess()) {
+    if (result.isSuccess() && (uncleanAllowed || !mayBeUnmounted(index, result.getValue()))) {
       quorum.recordReply(index, result.getValue());
     }
     checkQuorum();
+  }
+
+  /** Counting an unmounted disk as lost would use up the one loss that a segment tolerates. */
+  private boolean mayBeUnmounted(int index, PeerRequests.FenceReply reply) {
+    return reply.provisional()
+        && reply.broker().getStorageId() != replicas.get(index).getStorageId();
   }
 
   private void checkQuorum() {

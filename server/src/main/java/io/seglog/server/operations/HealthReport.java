@@ -121,6 +121,13 @@ final class HealthReport {
           "only %d brokers accept new segments".formatted(acceptingIds.size()),
           "start, activate or add brokers");
     }
+    if (!membership.isReady()) {
+      addProblem(
+          false,
+          "broker %d has not joined the cluster"
+              .formatted(membership.getLocalMember().getBrokerId()),
+          "read its log; if its volume is not mounted, mount it and restart the broker");
+    }
     addShardProblems();
     stalledRanges.stream()
         .limit(ShardHealthScanner.MAX_STALLED_RANGE_COUNT)
@@ -181,7 +188,15 @@ final class HealthReport {
         "range %d of topic %s takes no appends until its last segment is recovered"
             .formatted(range.getRangeIndex(), range.getTopicName());
     if (range.getAwaitedBrokerIdsCount() > 0) {
-      addProblem(true, description, describeAwaitedBrokers(range.getAwaitedBrokerIdsList()));
+      boolean mayNeedUncleanSeal =
+          range.getAwaitedBrokerIdsCount() + range.getLostBrokerIdsCount() > 1;
+      addProblem(
+          true,
+          description,
+          describeAwaitedBrokers(range.getAwaitedBrokerIdsList())
+              + (mayNeedUncleanSeal
+                  ? "; if two are gone, the range then needs: seglog topic seal-unclean"
+                  : ""));
     } else if (range.getLostBrokerIdsCount() > 1) {
       addProblem(
           true,
@@ -241,7 +256,7 @@ final class HealthReport {
   }
 
   private static String describeAwaitedBrokers(Collection<Integer> brokerIds) {
-    return "restart brokers %s; for each whose disk is gone for good, run: seglog broker declare-lost ID"
+    return "restart brokers %s with their volumes mounted; for each whose disk is gone for good, run: seglog broker declare-lost ID"
         .formatted(formatIds(brokerIds));
   }
 

@@ -35,6 +35,11 @@ public final class OperatorServices {
     rpc.registerMethod(
         UncleanSealer.SEAL_LOCAL_REPLICA,
         call -> sealer.sealLocalReplica(call.getRequest(), call::sendResult));
+    var assessor =
+        new StorageLossAssessor(broker.controlLoop().membership(), caller, healthService);
+    rpc.registerMethod(
+        StorageLossAssessor.ASSESS_STORAGE_LOSS,
+        call -> assessor.assessLoss(call.getRequest(), call::sendResult));
     new LoadReporter(broker).sampleLoad();
     registerGauges(broker, rpc.getEnvironment().metrics());
   }

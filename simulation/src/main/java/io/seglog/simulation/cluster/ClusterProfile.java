@@ -1,5 +1,6 @@
 package io.seglog.simulation.cluster;
 
+import io.seglog.membership.MembershipSettings;
 import io.seglog.metadata.MetadataSettings;
 import io.seglog.metadata.hosting.HostingSettings;
 import io.seglog.replication.ReplicationSettings;
@@ -7,6 +8,7 @@ import io.seglog.replication.maintenance.MaintenanceSettings;
 import io.seglog.runtime.config.Setting;
 import io.seglog.runtime.config.Settings;
 import io.seglog.storage.StorageSettings;
+import java.time.Duration;
 import java.util.List;
 
 /** The topology of a simulated cluster, and the settings that all its brokers share. */
@@ -38,6 +40,11 @@ public record ClusterProfile(
             .withValue(ReplicationSettings.BUFFER_BYTES, sampler.drawLogUniform(64 << 10, 4 << 20))
             .withValue(
                 ReplicationSettings.LEADER_RANGE_BYTES, sampler.drawLogUniform(4 << 10, 4 << 20));
+    settings =
+        settings.withValue(
+            MembershipSettings.DISK_REPLACEMENT_DELAY,
+            Duration.ofNanos(settings.getValue(MetadataSettings.REPAIR_GRACE_PERIOD) / 2).toMillis()
+                + "ms");
     // Half of the seeds use relays. Deriving this from a drawn value leaves later draws unchanged.
     if (settings.getValue(MetadataSettings.CACHE_BYTES) % 2 == 0) {
       settings = settings.withValue(MetadataSettings.RELAY_MIN_BROKERS, 1);

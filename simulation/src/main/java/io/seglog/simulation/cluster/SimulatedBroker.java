@@ -8,6 +8,7 @@ import io.seglog.protocol.Result;
 import io.seglog.protocol.message.BrokerIdentity;
 import io.seglog.protocol.message.ErrorCode;
 import io.seglog.runtime.config.Settings;
+import io.seglog.runtime.simulated.SimulatedDisk;
 import io.seglog.runtime.simulated.SimulatedMachine;
 import io.seglog.runtime.simulated.SimulatedProcess;
 import io.seglog.server.Broker;
@@ -132,6 +133,22 @@ public final class SimulatedBroker {
     machine.killProcess();
     machine.getDisk().wipeContents();
     diskCorrupted = false;
+  }
+
+  /**
+   * Cuts the power, and leaves the empty mount point in the place of the disk. The returned action
+   * stops the process and mounts the disk again.
+   */
+  public Runnable unmountDisk() {
+    machine.cutPower();
+    SimulatedDisk.Snapshot volume = machine.getDisk().createSnapshot();
+    boolean volumeCorrupted = diskCorrupted;
+    wipeDisk();
+    return () -> {
+      machine.killProcess();
+      machine.getDisk().restoreSnapshot(volume);
+      diskCorrupted = volumeCorrupted;
+    };
   }
 
   @Override

@@ -160,6 +160,7 @@ public final class FaultInjector {
           case BAD_SECTOR -> dataLossFaults.createBadSectors();
           case DISK_ROLLBACK -> dataLossFaults.rollBackDisk();
           case DISK_WIPE -> dataLossFaults.wipeDisk();
+          case UNMOUNTED_VOLUME -> new VolumeFaults(cluster).unmountVolumes(broker);
           case JOIN -> membershipChanges.addBroker();
           case GRACEFUL_STOP -> membershipChanges.stopGracefully(broker);
           case DRAIN -> membershipChanges.drainBroker(broker);

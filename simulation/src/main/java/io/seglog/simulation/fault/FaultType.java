@@ -30,6 +30,8 @@ public enum FaultType {
   BAD_SECTOR,
   DISK_ROLLBACK,
   DISK_WIPE,
+  /** Brokers start before their volumes are mounted, and later restart on them. */
+  UNMOUNTED_VOLUME,
   JOIN,
   GRACEFUL_STOP,
   DRAIN,

@@ -27,14 +27,24 @@ public final class FaultCluster extends TestCluster {
   private static final int SHARD_COUNT = 8;
   private static final Map<String, String> SETTINGS =
       Map.of(
-          "storage.file.bytes", "512KiB",
-          "storage.cache.bytes", "1MiB",
-          "storage.reserved.bytes", "16MiB",
-          "shard.compaction.min.bytes", "16KiB",
-          "shard.member.replacement.delay", "5s",
-          "repair.grace.period", "4s",
-          "scrub.interval", "3s",
-          "reconcile.interval", "20s");
+          "storage.file.bytes",
+          "512KiB",
+          "storage.cache.bytes",
+          "1MiB",
+          "storage.reserved.bytes",
+          "16MiB",
+          "shard.compaction.min.bytes",
+          "16KiB",
+          "shard.member.replacement.delay",
+          "5s",
+          "repair.grace.period",
+          "4s",
+          "disk.replacement.delay",
+          "2s",
+          "scrub.interval",
+          "3s",
+          "reconcile.interval",
+          "20s");
 
   private final ClusterOptions options;
   private final RelayNetwork network = new RelayNetwork();

@@ -1,0 +1,118 @@
+package io.seglog.server.operations;
+
+import io.seglog.membership.Member;
+import io.seglog.membership.gossip.MembershipService;
+import io.seglog.protocol.ClientMethods;
+import io.seglog.protocol.MessageType;
+import io.seglog.protocol.Result;
+import io.seglog.protocol.RpcMethod;
+import io.seglog.protocol.message.BrokerIdentity;
+import io.seglog.protocol.message.ClusterHealth;
+import io.seglog.protocol.message.Empty;
+import io.seglog.protocol.message.ErrorCode;
+import io.seglog.protocol.message.Liveness;
+import io.seglog.protocol.message.StorageLossAssessment;
+import io.seglog.protocol.message.raft.DescribeShardReplicasResponse;
+import io.seglog.protocol.message.raft.ShardMemberStatus;
+import io.seglog.protocol.message.raft.ShardReplicaStatus;
+import io.seglog.runtime.FanOut;
+import java.util.List;
+import java.util.function.Consumer;
+
+/** Tells a broker with an empty data directory whether the cluster can do without its old one. */
+record StorageLossAssessor(
+    MembershipService membership, BrokerCaller caller, ClusterHealthService healthService) {
+  static final RpcMethod<BrokerIdentity, StorageLossAssessment> ASSESS_STORAGE_LOSS =
+      new RpcMethod<>(
+          MessageType.ASSESS_STORAGE_LOSS, BrokerIdentity.parser(), StorageLossAssessment.parser());
+
+  void assessLoss(BrokerIdentity storage, Consumer<Result<StorageLossAssessment>> callback) {
+    if (!membership.isReady()) {
+      callback.accept(Result.ofFailure(ErrorCode.UNREACHABLE, "the broker has not joined"));
+      return;
+    }
+    healthService.getHealth(
+        Result.forwardFailure(callback, health -> assessHealth(storage, health, callback)));
+  }
+
+  private void assessHealth(
+      BrokerIdentity storage,
+      ClusterHealth health,
+      Consumer<Result<StorageLossAssessment>> callback) {
+    boolean otherBrokersDown =
+        membership.listMembers().stream()
+            .anyMatch(member ->
+                member.getBrokerId() != storage.getBrokerId()
+                    && member.liveness() != Liveness.ALIVE
+                    && !membership.isLost(member.identity()));
+    Consumer<String> respond =
+        obstacle ->
+            callback.accept(
+                Result.ofValue(
+                    StorageLossAssessment.newBuilder()
+                        .setObstacle(obstacle)
+                        .setOtherBrokersDown(otherBrokersDown)
+                        .build()));
+    if (health.getCounts().getUnreadableCount() > 0) {
+      respond.accept("some sealed segments have no copy on a live broker");
+    } else if (health.getCounts().getStalledCount() > 0
+        && health.getActiveCountsByBrokerOrDefault(storage.getBrokerId(), 0) > 0) {
+      respond.accept("some active segments cannot be recovered");
+    } else if (otherBrokersDown && health.getUnavailableShardIdsCount() > 0) {
+      respond.accept("other brokers are down too, and some shards have no quorum");
+    } else {
+      checkVoters(storage, health.getUnavailableShardIdsList(), respond);
+    }
+  }
+
+  /**
+   * After all voters have restarted, a shard waits for the missing one, and only its exclusion ends
+   * that wait. It is safe if every other voter still has its disk.
+   */
+  private void checkVoters(
+      BrokerIdentity storage, List<Integer> unavailableShardIds, Consumer<String> callback) {
+    List<Integer> voterIds =
+        membership.getShardMap().listShards().stream()
+            .filter(shard -> unavailableShardIds.contains(shard.getShardId()))
+            .flatMap(shard -> shard.getVoterIdsList().stream())
+            .filter(brokerId -> brokerId != storage.getBrokerId())
+            .distinct()
+            .filter(brokerId -> {
+              Member member = membership.findMember(brokerId);
+              return member != null && !membership.isLost(member.identity());
+            })
+            .toList();
+    FanOut.<Integer, DescribeShardReplicasResponse>collectResults(
+        voterIds,
+        (brokerId, done) ->
+            caller.callBroker(
+                brokerId, ClientMethods.DESCRIBE_SHARD_REPLICAS, Empty.getDefaultInstance(), done),
+        result -> {
+          if (result.isFailure()) {
+            callback.accept("a voter of a shard without a quorum does not answer");
+            return;
+          }
+          callback.accept(
+              result.getValue().stream()
+                  .flatMap(response -> response.getReplicasList().stream())
+                  .filter(replica ->
+                      unavailableShardIds.contains(replica.getShardId())
+                          && isSecondLoss(storage, replica))
+                  .findFirst()
+                  .map(replica ->
+                      "shard %d has no quorum, and has already lost a voter"
+                          .formatted(replica.getShardId()))
+                  .orElse(""));
+        });
+  }
+
+  private static boolean isSecondLoss(BrokerIdentity storage, ShardReplicaStatus replica) {
+    List<ShardMemberStatus> voters =
+        replica.getMembersList().stream().filter(ShardMemberStatus::getVoter).toList();
+    return voters.stream()
+            .anyMatch(voter -> voter.getMember().getStorageId() == storage.getStorageId())
+        && voters.stream()
+            .anyMatch(voter ->
+                voter.getLost() && voter.getMember().getBrokerId() != storage.getBrokerId());
+  }
+}
