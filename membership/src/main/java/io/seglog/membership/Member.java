@@ -18,6 +18,8 @@ public record Member(
     long livenessSinceNanos,
     BrokerState state,
     BrokerLoad load) {
+  /** The {@code BrokerInfo.peer_protocol_version} of this release. */
+  public static final int PEER_PROTOCOL_VERSION = 2;
 
   /** Compares the parts of two loads whose changes every broker must learn at once. */
   public static boolean hasSameDiskState(BrokerLoad first, BrokerLoad second) {
@@ -27,6 +29,11 @@ public record Member(
 
   public int getBrokerId() {
     return identity.getBrokerId();
+  }
+
+  /** Returns whether the broker understands every message of this release. */
+  public boolean isUpgraded() {
+    return info.getPeerProtocolVersion() >= PEER_PROTOCOL_VERSION;
   }
 
   public boolean isDead() {

@@ -2,6 +2,7 @@ package io.seglog.server;
 
 import io.seglog.groups.coordinator.GroupSettings;
 import io.seglog.kafka.connection.KafkaSettings;
+import io.seglog.membership.Member;
 import io.seglog.membership.MembershipSettings;
 import io.seglog.metadata.MetadataSettings;
 import io.seglog.metadata.hosting.HostingSettings;
@@ -115,6 +116,7 @@ public final class BrokerConfig {
         .setDatacenter(settings.getValue(BrokerSettings.DATACENTER))
         .setRack(settings.getValue(BrokerSettings.RACK))
         .setDataLoopCount(dataLoopCount)
+        .setPeerProtocolVersion(Member.PEER_PROTOCOL_VERSION)
         .build();
   }
 

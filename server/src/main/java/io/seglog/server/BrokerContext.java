@@ -8,6 +8,7 @@ import io.seglog.runtime.Disk;
 import io.seglog.runtime.Environment;
 import io.seglog.runtime.Host;
 import io.seglog.runtime.config.Settings;
+import io.seglog.runtime.rpc.Initialization;
 import io.seglog.runtime.rpc.RpcNode;
 import io.seglog.security.BrokerSecurity;
 import java.io.IOException;
@@ -23,6 +24,7 @@ public record BrokerContext(
     Disk disk,
     Settings settings,
     String clusterId,
+    Initialization initialization,
     BrokerIdentity identity,
     BrokerInfo info,
     boolean isNewStorage,
@@ -33,9 +35,10 @@ public record BrokerContext(
       Host host,
       Disk disk,
       Settings settings,
-      RandomGenerator random,
+      Environment environment,
       @Nullable BrokerSecurity security)
       throws IOException {
+    RandomGenerator random = environment.random();
     long newStorageId = random.nextLong(1, Long.MAX_VALUE);
     StorageIdentity storage =
         IdentityFile.loadIdentity(
@@ -44,6 +47,7 @@ public record BrokerContext(
                 .setClusterId(settings.getValue(BrokerSettings.CLUSTER_ID))
                 .setBrokerId(settings.getValue(BrokerSettings.BROKER_ID))
                 .setStorageId(newStorageId)
+                .setInitializationId(Initialization.NONE)
                 .setDataLoopCount(BrokerConfig.getDataLoopCount(settings))
                 .build());
     BrokerIdentity identity =
@@ -57,6 +61,12 @@ public record BrokerContext(
         disk,
         settings,
         storage.getClusterId(),
+        new Initialization(
+            storage.getInitializationId(),
+            id ->
+                IdentityFile.writeIdentity(
+                    disk, storage.toBuilder().setInitializationId(id).build()),
+            environment.metrics()),
         identity,
         BrokerConfig.createBrokerInfo(settings, storage.getDataLoopCount()),
         storage.getStorageId() == newStorageId,
@@ -65,7 +75,10 @@ public record BrokerContext(
 
   RpcNode createRpcNode(Environment environment) {
     return new RpcNode(
-        environment, Hello.newBuilder().setClusterId(clusterId).setBroker(identity).build());
+        environment,
+        Hello.newBuilder().setClusterId(clusterId).setBroker(identity).build(),
+        environment.network()::connect,
+        initialization);
   }
 
   Environment secureEnvironment(Environment environment) {

@@ -58,7 +58,7 @@ final class BrokerStartup {
     try {
       var context =
           BrokerContext.createIncarnation(
-              host, disk, settings, controlEnvironment.random(), startSecurity());
+              host, disk, settings, controlEnvironment, startSecurity());
       startDataLoops(
           context,
           ControlLoop.startServices(context, context.secureEnvironment(controlEnvironment)));

@@ -28,7 +28,7 @@ final class IdentityFile {
     StorageIdentity identity = readIdentity(disk);
     if (identity == null) {
       requireEmptyDirectory(disk);
-      new MirroredFile(disk, FILE_NAME, VERSION).writePayload(newIdentity.toByteArray());
+      writeIdentity(disk, newIdentity);
       return newIdentity;
     }
 
@@ -41,6 +41,10 @@ final class IdentityFile {
     // The process that wrote the file may have been killed before it synced the directory.
     disk.syncDirectory("");
     return identity;
+  }
+
+  static void writeIdentity(Disk disk, StorageIdentity identity) throws IOException {
+    new MirroredFile(disk, FILE_NAME, VERSION).writePayload(identity.toByteArray());
   }
 
   /** Returns {@code settings} with the data loop count of the directory, if it is formatted. */

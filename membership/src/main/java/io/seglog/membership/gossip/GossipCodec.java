@@ -31,7 +31,7 @@ final class GossipCodec {
   static final int MAX_BROKER_INFO_BYTES = 450;
 
   /** Upper bound on the bytes of a datagram outside its sender record and its state. */
-  static final int MAX_OVERHEAD_BYTES = 48;
+  static final int MAX_OVERHEAD_BYTES = 57;
 
   private static final int MAX_ITEM_BYTES = 600;
   private static final int HEADER_BYTES = 1 + Long.BYTES;

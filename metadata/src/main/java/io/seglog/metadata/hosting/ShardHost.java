@@ -3,6 +3,7 @@ package io.seglog.metadata.hosting;
 import io.seglog.membership.Member;
 import io.seglog.membership.Membership;
 import io.seglog.membership.ShardMap;
+import io.seglog.metadata.hosting.bootstrap.InitializationUpgrade;
 import io.seglog.metadata.hosting.bootstrap.PlanAcceptor;
 import io.seglog.metadata.hosting.bootstrap.PlanCoordinator;
 import io.seglog.metadata.hosting.placement.LedShard;
@@ -24,6 +25,7 @@ import io.seglog.runtime.Environment;
 import io.seglog.runtime.Host;
 import io.seglog.runtime.config.Settings;
 import io.seglog.runtime.metrics.Metrics;
+import io.seglog.runtime.rpc.Initialization;
 import io.seglog.runtime.rpc.RpcNode;
 import java.io.IOException;
 import java.util.ArrayDeque;
@@ -45,12 +47,13 @@ public final class ShardHost {
   private final ReplicaTable replicas;
   private final HostingContext context;
   private final ShardSupervisor supervisor;
+  private final InitializationUpgrade upgrade;
   private final Deque<Handover> handovers = new ArrayDeque<>();
   private long tick;
   private boolean stopping;
   private volatile int ledShardCount;
 
-  private ShardHost(ReplicaTable replicas, Settings settings) {
+  private ShardHost(ReplicaTable replicas, Initialization initialization, Settings settings) {
     this.replicas = replicas;
     context = replicas.getContext();
     Environment environment = context.environment();
@@ -63,6 +66,9 @@ public final class ShardHost {
             environment.random(),
             Math.ceilDiv(settings.getValue(HostingSettings.REPLACEMENT_DELAY), tickNanos),
             Math.ceilDiv(settings.getValue(HostingSettings.REBALANCE_INTERVAL), tickNanos));
+    upgrade =
+        new InitializationUpgrade(
+            initialization, context.membership(), context.shardMap(), environment.random());
     environment.eventLoop().scheduleRepeating(tickNanos, this::onTick);
     Metrics metrics = environment.metrics();
     metrics.registerGauge(
@@ -93,7 +99,7 @@ public final class ShardHost {
             shardMap,
             applicationFactory);
     replicas.recoverReplicas();
-    var shardHost = new ShardHost(replicas, settings);
+    var shardHost = new ShardHost(replicas, rpcNode.getInitialization(), settings);
     shardHost.registerHandlers(rpcNode, disk);
     return shardHost;
   }
@@ -136,6 +142,7 @@ public final class ShardHost {
     var acceptor =
         new PlanAcceptor(
             context.localId().getStorageId(),
+            rpcNode.getInitialization(),
             disk,
             context.store(),
             context.shardMap(),
@@ -170,6 +177,7 @@ public final class ShardHost {
         supervisor.transferAllLeadership(ledShards);
       }
       supervisor.superviseShards(ledShards, tick);
+      upgrade.runStep(ledShards);
     }
     completeHandovers();
   }

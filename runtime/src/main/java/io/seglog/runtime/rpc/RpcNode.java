@@ -43,6 +43,7 @@ public final class RpcNode {
 
   private final Environment environment;
   private final Hello localHello;
+  private final Initialization initialization;
   private final BiFunction<Address, ConnectionHandler, Connection> connector;
   private final Cancellable sweepTimer;
   private final Map<MessageType, RequestDispatcher> dispatchers = new EnumMap<>(MessageType.class);
@@ -61,6 +62,16 @@ public final class RpcNode {
       Environment environment,
       Hello localHello,
       BiFunction<Address, ConnectionHandler, Connection> connector) {
+    this(environment, localHello, connector, Initialization.createVolatile(environment.metrics()));
+  }
+
+  /** Creates a node that shares {@code initialization} with the other loops of its broker. */
+  public RpcNode(
+      Environment environment,
+      Hello localHello,
+      BiFunction<Address, ConnectionHandler, Connection> connector,
+      Initialization initialization) {
+    this.initialization = initialization;
     this.connector = connector;
     this.environment = environment;
     this.localHello = localHello;
@@ -73,7 +84,6 @@ public final class RpcNode {
                 PingResponse.newBuilder()
                     .setEpochMillis(environment.clock().getEpochMillis())
                     .build()));
-    registerMessage(MessageType.HEARTBEAT, (_, _) -> {});
     // A gauge source is never removed, so short-lived clients must not add one each.
     if (localHello.hasBroker()) {
       environment
@@ -81,6 +91,10 @@ public final class RpcNode {
           .registerGauge(
               "native_connections", "Open connections of the native protocol.", openChannels::size);
     }
+  }
+
+  public Initialization getInitialization() {
+    return initialization;
   }
 
   public Environment getEnvironment() {
@@ -165,8 +179,7 @@ public final class RpcNode {
   public RpcChannel openChannel(Endpoint endpoint) {
     var channel =
         new RpcChannel(this, null, handler -> connector.apply(endpoint.address(), handler));
-    channel.sendMessage(
-        MessageType.HELLO, localHello.toBuilder().setService(endpoint.service()).build());
+    channel.sendHello(localHello.toBuilder().setService(endpoint.service()).build());
     return trackChannel(channel);
   }
 

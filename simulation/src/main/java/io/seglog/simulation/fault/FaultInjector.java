@@ -162,6 +162,8 @@ public final class FaultInjector {
           case DISK_WIPE -> dataLossFaults.wipeDisk();
           case UNMOUNTED_VOLUME -> new VolumeFaults(cluster).unmountVolumes(broker);
           case JOIN -> membershipChanges.addBroker();
+          case SECOND_INITIALIZATION ->
+              new SecondInitialization(cluster).runForeignCluster(dataLossFaults.getBroker());
           case GRACEFUL_STOP -> membershipChanges.stopGracefully(broker);
           case DRAIN -> membershipChanges.drainBroker(broker);
           case DECOMMISSION -> membershipChanges.decommissionBroker(broker);

@@ -33,6 +33,8 @@ public enum FaultType {
   /** Brokers start before their volumes are mounted, and later restart on them. */
   UNMOUNTED_VOLUME,
   JOIN,
+  /** Other brokers with the same cluster.id were initialized separately, and contact these. */
+  SECOND_INITIALIZATION,
   GRACEFUL_STOP,
   DRAIN,
   DECOMMISSION,

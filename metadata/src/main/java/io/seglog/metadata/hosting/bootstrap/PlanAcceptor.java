@@ -12,6 +12,7 @@ import io.seglog.protocol.message.raft.PlanRequest;
 import io.seglog.protocol.message.raft.PlanResponse;
 import io.seglog.runtime.Disk;
 import io.seglog.runtime.MirroredFile;
+import io.seglog.runtime.rpc.Initialization;
 import io.seglog.runtime.rpc.RpcCall;
 import java.io.IOException;
 import java.util.function.Consumer;
@@ -29,6 +30,7 @@ public final class PlanAcceptor {
   private static final Logger LOG = LoggerFactory.getLogger(PlanAcceptor.class);
 
   private final long storageId;
+  private final Initialization initialization;
   private final MirroredFile file;
   private final RaftStore store;
   private final ShardMap shardMap;
@@ -42,12 +44,14 @@ public final class PlanAcceptor {
    */
   public PlanAcceptor(
       long storageId,
+      Initialization initialization,
       Disk disk,
       RaftStore store,
       ShardMap shardMap,
       Consumer<ClusterPlan> planExecutor)
       throws IOException {
     this.storageId = storageId;
+    this.initialization = initialization;
     this.store = store;
     this.shardMap = shardMap;
     this.planExecutor = planExecutor;
@@ -84,13 +88,22 @@ public final class PlanAcceptor {
               call,
               ballot >= state.getPromisedBallot(),
               promised.setAcceptedBallot(ballot).setAcceptedPlan(request.getPlan()));
-      case COMMIT -> {
-        planExecutor.accept(request.getPlan());
-        store.submitWrite(() -> {}, () -> call.sendResponse(PlanResponse.getDefaultInstance()));
-      }
+      case COMMIT -> commitPlan(call, request.getPlan());
       case UNRECOGNIZED ->
           call.sendFailure(
               ErrorCode.UNSUPPORTED, "phase=" + request.getPhaseValue() + " is unknown");
+    }
+  }
+
+  private void commitPlan(RpcCall<PlanRequest, PlanResponse> call, ClusterPlan plan) {
+    if (initialization.admitBroker(plan.getInitializationId())) {
+      planExecutor.accept(plan);
+      store.submitWrite(() -> {}, () -> call.sendResponse(PlanResponse.getDefaultInstance()));
+    } else {
+      call.sendFailure(
+          ErrorCode.SHARD_UNAVAILABLE,
+          "a broker with initializationId=%016x cannot adopt initializationId=%016x"
+              .formatted(initialization.getId(), plan.getInitializationId()));
     }
   }
 

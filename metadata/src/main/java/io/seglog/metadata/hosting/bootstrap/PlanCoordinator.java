@@ -14,6 +14,7 @@ import io.seglog.protocol.message.raft.PlanRequest;
 import io.seglog.protocol.message.raft.PlanResponse;
 import io.seglog.runtime.Backoff;
 import io.seglog.runtime.Environment;
+import io.seglog.runtime.rpc.Initialization;
 import io.seglog.runtime.rpc.RpcCall;
 import io.seglog.runtime.rpc.RpcNode;
 import java.util.ArrayList;
@@ -105,17 +106,27 @@ public final class PlanCoordinator {
             .map(PlanResponse::getState)
             .max(Comparator.comparingLong(PlanAcceptorState::getAcceptedBallot))
             .orElseThrow();
-    if (newest.hasAcceptedPlan()) {
+    // The promises have made this broker adopt the id of any participant.
+    long localId = rpcNode.getInitialization().getId();
+    boolean hasId = localId != Initialization.NONE && localId != Initialization.PENDING;
+    if (newest.hasAcceptedPlan()
+        && (!hasId || newest.getAcceptedPlan().getInitializationId() == localId)) {
       adoptedPlanCount.increment();
       proposePlan(newest.getAcceptedPlan());
-    } else if (promises.stream().anyMatch(PlanResponse::getKnowsAnyShard)) {
+    } else if (hasId || promises.stream().anyMatch(PlanResponse::getKnowsAnyShard)) {
       refuseCalls("the cluster has shards already, and no live broker knows all of them");
     } else {
       List<Member> brokers = new ArrayList<>(participants);
       // In id order, consecutive shards would share their racks.
       Collections.shuffle(brokers, environment.random());
       proposePlan(
-          ClusterPlans.createPlan(brokers, waitingCalls.getFirst().getRequest().getShardCount()));
+          ClusterPlans.createPlan(brokers, waitingCalls.getFirst().getRequest().getShardCount())
+              .toBuilder()
+              .setInitializationId(
+                  localId == Initialization.NONE
+                      ? Initialization.generateId(environment.random())
+                      : localId)
+              .build());
     }
   }
 
