@@ -77,3 +77,10 @@ A later run of 20,000 seeds found two more ways into a fatal layout:
 
 On real processes, two runs of six brokers went through 45 data center outages, rack losses, partitions and pauses without a violation. One shared its
 four cores with ten busy loops, to provoke false suspicions.
+
+## A health report that was too early
+
+In seed 3010150, a data center lost power for 1.13 s, the cluster reported no problem 20 ms after its restart, and the outage of a second one
+then stalled lookups for 12 s. A shard leader counts a voter as reachable for 1.2 s after its last message, in that message's recovery state, so
+the restarted voters looked current although they could not vote yet. A shorter window would only move the gap. A report now counts the voters that
+answered its own ReadIndex round, and waits up to 630 ms for the others.

@@ -86,4 +86,4 @@ of 1,420 seeds (3 were traced), and the simulated operator now repeats it.
 | `c5e8223` | 20,000, from 1430000 | No wrong answer. 2 failures. In seed 1445883, a disk was wiped 0.2 s after it registered, its successor's registration overwrote that record, and a broker that had been down gossiped it later. The successor is now told about it. In seed 1430856, a joining broker retried four departed brokers without end; the previous fix had made that choice deterministic, so it was shuffled. |
 | `c983d28` | The same | No wrong answer. Seed 1430856 failed again: shuffling was the wrong fix, because the table of a broker that has not joined can hold only departed members. Every second attempt now goes to the seeds. |
 | `39d6889` | The same | No failure. Of the three membership tests added for these fixes, only the one for the seeds fails on `005a279`; the other two fixes were checked by replaying their seeds. |
-| `39d6889` | 20,000 new seeds, from 3000000 | No wrong answer. 1 failure, not yet examined: in seed 3010150, a lookup during a data center outage succeeded only after 11.3 s, above the scenario's bound. |
+| `39d6889` | 20,000 new seeds, from 3000000 | No wrong answer. 1 failure: in seed 3010150, a lookup during a data center outage succeeded only after 11.3 s, because [a health report was too early](datacenter-outages.md#a-health-report-that-was-too-early). |

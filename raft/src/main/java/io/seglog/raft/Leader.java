@@ -152,6 +152,10 @@ public final class Leader {
     return getDurableIndexes(member).getHighestValue();
   }
 
+  long getReadRound(MemberId member) {
+    return member.equals(local.id) ? startedReadRound : getReadRounds(member).getHighestValue();
+  }
+
   boolean isReady() {
     return local.getAppliedIndex() >= firstIndexOfTerm;
   }

@@ -315,7 +315,7 @@ public final class RaftNode {
       status.setRecoveryState(contact.recoveryState()).setLowPriority(contact.lowPriority());
     }
     if (leader != null) {
-      status.setMatchIndex(leader.getMatchIndex(member));
+      status.setMatchIndex(leader.getMatchIndex(member)).setReadRound(leader.getReadRound(member));
     }
     return status.build();
   }

@@ -1,16 +1,12 @@
 package io.seglog.server.operations;
 
 import io.seglog.metadata.operation.Operations;
-import io.seglog.protocol.ClientMethods;
 import io.seglog.protocol.Result;
 import io.seglog.protocol.message.ClusterHealth;
-import io.seglog.protocol.message.Empty;
 import io.seglog.protocol.message.GetShardHealth;
 import io.seglog.protocol.message.Operation;
 import io.seglog.protocol.message.ShardHealth;
 import io.seglog.protocol.message.ShardInfo;
-import io.seglog.protocol.message.raft.DescribeShardReplicasResponse;
-import io.seglog.protocol.message.raft.ShardMemberStatus;
 import io.seglog.runtime.FanOut;
 import io.seglog.server.ControlLoop;
 import java.util.ArrayList;
@@ -80,25 +76,15 @@ public final class ClusterHealthService {
                 return;
               }
               ShardHealth health = result.getValue().getShardHealth();
-              caller.callBroker(
-                  health.getLeaderId(),
-                  ClientMethods.DESCRIBE_SHARD_REPLICAS,
-                  Empty.getDefaultInstance(),
-                  replicas -> {
-                    report.addShard(
-                        shard,
-                        health,
-                        replicas.isSuccess() ? listMembers(shard, replicas.getValue()) : List.of());
-                    callback.run();
-                  });
+              new VoterCheck(
+                      caller,
+                      shard.getShardId(),
+                      health.getLeaderId(),
+                      members -> {
+                        report.addShard(shard, health, members);
+                        callback.run();
+                      })
+                  .describeMembers();
             });
-  }
-
-  private static List<ShardMemberStatus> listMembers(
-      ShardInfo shard, DescribeShardReplicasResponse response) {
-    return response.getReplicasList().stream()
-        .filter(replica -> replica.getShardId() == shard.getShardId())
-        .flatMap(replica -> replica.getMembersList().stream())
-        .toList();
   }
 }

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.seglog.metadata.hosting.HostingSettings;
 import io.seglog.protocol.message.ManageBrokerRequest;
 import io.seglog.protocol.message.Problem;
+import io.seglog.protocol.message.ShardInfo;
 import io.seglog.server.BrokerSettings;
 import io.seglog.simulation.cluster.SimulatedBroker;
 import io.seglog.simulation.cluster.SimulatedCluster;
@@ -16,6 +17,7 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** An outage or a suspicion of one data center must not make the outage of another one fatal. */
 class DatacenterOutageTest {
@@ -37,6 +39,26 @@ class DatacenterOutageTest {
     ClusterFixture.setPaused(listDatacenter(replicas.get(secondReplicaIndex)), true);
 
     fixture.appendRecords(20);
+  }
+
+  /** A second outage is safe only once the restarted voters of the first one count again. */
+  @ParameterizedTest
+  @ValueSource(ints = {0, 300, 1100})
+  void doesNotReportHealthRightAfterVoterHasLostPower(int outageMillis) {
+    ShardInfo shard = fixture.getShard(0);
+    int voterId =
+        shard.getVoterIdsList().stream()
+            .filter(id -> id != shard.getLeaderId())
+            .findFirst()
+            .orElseThrow();
+    SimulatedBroker voter = fixture.cluster.findBroker(voterId).orElseThrow();
+    voter.getMachine().cutPower();
+    fixture.simulator.runFor(Duration.ofMillis(outageMillis));
+    voter.startIfStopped();
+
+    fixture.cluster.getOperator().waitUntilHealthy();
+
+    assertThat(voter.isReady()).isTrue();
   }
 
   /** Clients reach both sides. An isolated broker takes 2 s to refuse a lookup. */
