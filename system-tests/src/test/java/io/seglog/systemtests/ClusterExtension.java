@@ -1,5 +1,11 @@
 package io.seglog.systemtests;
 
+import java.nio.file.Files;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.stream.Stream;
+import java.io.UncheckedIOException;
+
 import java.util.Map;
 import org.junit.jupiter.api.extension.AfterAllCallback;
 import org.junit.jupiter.api.extension.AfterEachCallback;
@@ -22,6 +28,22 @@ public final class ClusterExtension extends TestCluster
 
   public ClusterExtension(int brokerCount, Map<String, String> brokerSettings) {
     super(brokerCount, brokerSettings);
+  }
+
+  /** Returns a cluster with TLS and access rules, whose commands and client act as its admin. */
+  public static ClusterExtension createSecured(int brokerCount) {
+    try {
+      Path directory = Files.createTempDirectory("seglog-security");
+      var cluster =
+          new ClusterExtension(
+              brokerCount, new SecurityFiles(directory).createDirectory().getBrokerSettings());
+      try (Stream<Path> paths = Files.walk(directory)) {
+        paths.forEach(path -> path.toFile().deleteOnExit());
+      }
+      return cluster;
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
   }
 
   @Override

@@ -18,7 +18,7 @@ class OperatorCommandsTest {
           .mapToObj(index -> index + "x".repeat(200) + "\n")
           .collect(Collectors.joining());
 
-  @RegisterExtension final ClusterExtension cluster = new ClusterExtension(4);
+  @RegisterExtension final ClusterExtension cluster = ClusterExtension.createSecured(4);
   private int produceCount;
 
   @BeforeEach

@@ -100,7 +100,7 @@ public record ClientGuard(TopicAuthorizer authorizer) implements ChannelGuard {
       case GroupListing listing -> authorizer.getPrincipal().filterGroups(listing);
       case GroupDescription group -> authorizer.getPrincipal().filterRanges(group);
       case GroupOffsetsResponse offsets ->
-          GroupOffsetsResponse.newBuilder()
+          offsets.toBuilder().clearTopics()
               .addAllTopics(
                   authorizer
                       .getPrincipal()

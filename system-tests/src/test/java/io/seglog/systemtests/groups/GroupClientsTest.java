@@ -19,9 +19,9 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
 
-/** The group commands and the clients' group APIs, on a cluster without faults. */
+/** The group commands and the clients' group APIs, on a secured cluster without faults. */
 class GroupClientsTest {
-  @RegisterExtension static final ClusterExtension cluster = new ClusterExtension(3);
+  @RegisterExtension static final ClusterExtension cluster = ClusterExtension.createSecured(3);
 
   /** The name of this test's group, and of its topic, which has the records a to d in one range. */
   private final String name = UUID.randomUUID().toString();
@@ -88,38 +88,6 @@ class GroupClientsTest {
       consumer.poll(Duration.ZERO);
     }
     assertThat(fetchOffsets()).isEqualTo(Map.of(range, recordCount));
-  }
-
-  @Test
-  void admitsNativeMemberDuringFirstClassicRebalance() {
-    cluster.getAdmin().alterTopic(name, 2, Map.of(), Set.of()).join();
-    var config = GroupConsumerConfig.of(name, List.of(name));
-    try (var classicMember =
-        MemberDriver.joinGroup(cluster, MemberDriver.Protocol.CLASSIC, config)) {
-      TestCluster.waitUntil(
-          "the classic member has asked to join",
-          () -> {
-            classicMember.pollRecords((_, _) -> {});
-            return cluster
-                .getClient()
-                .getGroupAdmin()
-                .describeGroup(name)
-                .handle((group, _) -> group != null && group.getMembersCount() > 0)
-                .join();
-          });
-      try (var nativeMember =
-          MemberDriver.joinGroup(cluster, MemberDriver.Protocol.NATIVE, config)) {
-        TestCluster.waitUntil(
-            "each member has one range",
-            () -> {
-              classicMember.pollRecords((_, _) -> {});
-              nativeMember.pollRecords((_, _) -> {});
-              return classicMember.getAssignment().size() == 1
-                  && nativeMember.getAssignment().size() == 1;
-            });
-        assertThat(nativeMember.getAssignment()).isNotEqualTo(classicMember.getAssignment());
-      }
-    }
   }
 
   @Test

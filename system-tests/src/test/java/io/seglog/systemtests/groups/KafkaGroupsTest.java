@@ -142,7 +142,37 @@ class KafkaGroupsTest {
     }
   }
 
-  private Map<TopicPartition, OffsetAndMetadata> listOffsets() throws Exception {
+  @Test
+  void admitsNativeMemberDuringFirstClassicRebalance() {
+    var config = GroupConsumerConfig.of(name, List.of(name));
+    try (var classicMember =
+        MemberDriver.joinGroup(cluster, MemberDriver.Protocol.CLASSIC, config)) {
+      TestCluster.waitUntil(
+          "the classic member has asked to join",
+          () -> {
+            classicMember.pollRecords((_, _) -> {});
+            return cluster
+                .getClient()
+                .getGroupAdmin()
+                .describeGroup(name)
+                .handle((group, _) -> group != null && group.getMembersCount() > 0)
+                .join();
+          });
+      try (var nativeMember =
+          MemberDriver.joinGroup(cluster, MemberDriver.Protocol.NATIVE, config)) {
+        TestCluster.waitUntil(
+            "the members share the three ranges",
+            () -> {
+              classicMember.pollRecords((_, _) -> {});
+              nativeMember.pollRecords((_, _) -> {});
+              return classicMember.getAssignment().size() * nativeMember.getAssignment().size() == 2;
+            });
+        assertThat(nativeMember.getAssignment()).doesNotContainAnyElementsOf(classicMember.getAssignment());
+      }
+    }
+  }
+
+private Map<TopicPartition, OffsetAndMetadata> listOffsets() throws Exception {
     return admin.listConsumerGroupOffsets(name).partitionsToOffsetAndMetadata().get();
   }
 }
