@@ -11,6 +11,7 @@ import io.seglog.protocol.GroupMethods;
 import io.seglog.protocol.MessageType;
 import io.seglog.protocol.Result;
 import io.seglog.protocol.message.Empty;
+import io.seglog.protocol.message.ErrorCode;
 import io.seglog.protocol.message.GroupCommitRequest;
 import io.seglog.protocol.message.GroupDescription;
 import io.seglog.protocol.message.GroupFetchRequest;
@@ -43,6 +44,7 @@ public final class GroupService {
   private final ConcurrencyLimiter listingLimiter;
   private final CoordinatorMethod<GroupHeartbeatRequest, GroupHeartbeatResponse> heartbeatMethod;
   private final CoordinatorMethod<GroupCommitRequest, GroupOffsetsResponse> commitMethod;
+  private final CoordinatorMethod<GroupFetchRequest, GroupOffsetsResponse> fetchMethod;
   private final CoordinatorMethod<GroupName, GroupDescription> describeMethod;
   private final CoordinatorMethod<Empty, GroupListing> listMethod;
   private final CoordinatorMethod<GroupName, Empty> deleteMethod;
@@ -68,6 +70,13 @@ public final class GroupService {
             MessageType.COORDINATOR_COMMIT,
             GroupMethods.COMMIT_OFFSETS,
             coordinator::commitOffsets);
+    fetchMethod =
+        new CoordinatorMethod<>(
+            rpc,
+            locator,
+            MessageType.COORDINATOR_FETCH,
+            GroupMethods.FETCH_OFFSETS,
+            coordinator::fetchOffsets);
     describeMethod =
         new CoordinatorMethod<>(
             rpc,
@@ -118,11 +127,22 @@ public final class GroupService {
 
   public void fetchOffsets(
       GroupFetchRequest request, Consumer<Result<GroupOffsetsResponse>> callback) {
-    new OffsetReader(shards).fetchOffsets(request, callback);
+    fetchMethod.callCoordinator(
+        request.getGroup(),
+        request,
+        result -> {
+          if (result.hasErrorCode(ErrorCode.UNSUPPORTED)) {
+            // A coordinator of release 0.1 does not serve fetches.
+            new OffsetReader(shards).fetchOffsets(request, callback);
+          } else {
+            callback.accept(result);
+          }
+        });
   }
 
   /**
-   * Returns the members, and the offsets and lag of each range that is assigned or has a commit.
+   * Returns the members, and the offsets and lag of each range of the topics that are assigned or
+   * have a commit.
    */
   public void describeGroup(String group, Consumer<Result<GroupDescription>> callback) {
     describeMethod.callCoordinator(

@@ -77,6 +77,7 @@ public enum MessageType {
   COORDINATOR_DESCRIBE(222),
   COORDINATOR_LIST(223),
   COORDINATOR_DELETE(224),
+  COORDINATOR_FETCH(225),
   ;
 
   private static final int FIRST_BROKER_CODE = 100;

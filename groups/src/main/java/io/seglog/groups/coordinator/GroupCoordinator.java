@@ -1,6 +1,7 @@
 package io.seglog.groups.coordinator;
 
 import io.seglog.groups.query.GroupLister;
+import io.seglog.groups.query.OffsetReader;
 import io.seglog.groups.query.ShardAccess;
 import io.seglog.groups.statemachine.StateMachineFactory;
 import io.seglog.protocol.Failures;
@@ -11,6 +12,7 @@ import io.seglog.protocol.message.ErrorCode;
 import io.seglog.protocol.message.Failure;
 import io.seglog.protocol.message.GroupCommitRequest;
 import io.seglog.protocol.message.GroupDescription;
+import io.seglog.protocol.message.GroupFetchRequest;
 import io.seglog.protocol.message.GroupHeartbeatRequest;
 import io.seglog.protocol.message.GroupHeartbeatResponse;
 import io.seglog.protocol.message.GroupListing;
@@ -85,7 +87,27 @@ public final class GroupCoordinator {
         .accept(acquireGroup(request.getGroup()));
   }
 
-  /** Returns the ticket of commits that were sent after {@code nanoTime} on this broker's clock. */
+  /**
+   * Reads each topic after the commits that were admitted before, which may be of a member whose
+   * ranges now belong to the caller.
+   */
+  public void fetchOffsets(
+      GroupFetchRequest request, Consumer<Result<GroupOffsetsResponse>> callback) {
+    Result.<Optional<HostedGroup>, GroupOffsetsResponse>forwardFailure(
+            callback,
+            hosted ->
+                hosted
+                    .map(group ->
+                        new OffsetReader(context.shards(), group.getTopics()::awaitCommits))
+                    .orElse(new OffsetReader(context.shards()))
+                    .fetchOffsets(request, callback))
+        .accept(findGroup(request.getGroup()));
+  }
+
+  /**
+   * Returns the ticket of commits that were sent after {@code nanoTime} on this broker's clock.
+   * Thread-safe.
+   */
   public CommitTicket createTicket(long nanoTime) {
     return context.createTicket(nanoTime);
   }

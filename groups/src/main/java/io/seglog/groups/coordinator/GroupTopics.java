@@ -56,6 +56,16 @@ final class GroupTopics {
         _ -> callback.run());
   }
 
+  /** As {@link TrackedTopic#awaitCommits}, for a topic that may not be tracked. */
+  void awaitCommits(String name, Consumer<Result<Empty>> callback) {
+    TrackedTopic topic = topicsByName.get(name);
+    if (topic == null) {
+      callback.accept(Result.DONE);
+    } else {
+      topic.awaitCommits(callback);
+    }
+  }
+
   boolean isAnyLoading(Collection<String> names) {
     return names.stream().anyMatch(name -> trackTopic(name).isLoading());
   }

@@ -30,11 +30,8 @@ record OffsetCommit(CoordinatorContext context, HostedGroup group, GroupCommitRe
     }
     FanOut.<TopicOffsets, TopicOffsets>collectValues(
         request.getTopicsList(),
-        (offsets, done) -> {
-          TrackedTopic topic = group.getTopics().trackTopic(offsets.getTopic());
-          topic.awaitResolution(() ->
-              commitTopic(topic, offsets, result -> done.accept(completeTopic(offsets, result))));
-        },
+        (offsets, done) ->
+            startTopic(offsets, result -> done.accept(completeTopic(offsets, result))),
         topics -> {
           var response = GroupOffsetsResponse.newBuilder().addAllTopics(topics);
           if (!request.hasMember()) {
@@ -63,21 +60,49 @@ record OffsetCommit(CoordinatorContext context, HostedGroup group, GroupCommitRe
                 request.getTopicsList().stream().map(TopicOffsets::getTopic).toList()));
   }
 
+  /** Reports the topic's range count. The coordinator's view of a topic may be seconds old. */
+  private void startTopic(TopicOffsets offsets, Consumer<Result<Integer>> callback) {
+    TrackedTopic topic = group.getTopics().trackTopic(offsets.getTopic());
+    long commitNumber = topic.assignCommitNumber();
+    Runnable retry = () -> commitTopic(topic, commitNumber, offsets, callback);
+    Runnable attempt =
+        () ->
+            commitTopic(
+                topic,
+                commitNumber,
+                offsets,
+                result -> {
+                  if (result.hasErrorCode(ErrorCode.UNKNOWN_TOPIC) && !offsets.hasTopicId()) {
+                    topic.awaitLookup(retry); // The topic may have been created again.
+                  } else {
+                    callback.accept(result);
+                  }
+                });
+    if (topic.lacksRange(offsets.getOffsetsList())) {
+      topic.awaitLookup(attempt);
+    } else {
+      topic.awaitResolution(attempt);
+    }
+  }
+
   private void commitTopic(
-      TrackedTopic topic, TopicOffsets offsets, Consumer<Result<Empty>> callback) {
-    // The member is checked again, because a rebalance may have happened while the topic loaded.
-    Result<TrackedTopic.OpenTopic> result =
-        topic
-            .getOpenTopic()
-            .flatMap(open ->
-                runCheck(() -> checkTopic(open.topic(), offsets))
-                    .flatMap(_ ->
-                        request.hasMember()
-                            ? Result.DONE
-                            : admitExternalCommit(topic, open.topic(), offsets))
-                    .map(_ -> open));
+      TrackedTopic topic,
+      long commitNumber,
+      TopicOffsets offsets,
+      Consumer<Result<Integer>> callback) {
+    Result<TrackedTopic.OpenTopic> open = topic.getOpenTopic();
+    Result<List<CommittedOffset>> result =
+        open.flatMap(current -> admitOffsets(topic, commitNumber, current.topic(), offsets));
     if (result.isSuccess()) {
-      topic.commitOffsets(result.getValue().session(), offsets.getOffsetsList(), callback);
+      topic.commitOffsets(
+          open.getValue().session(),
+          result.getValue(),
+          outcome -> {
+            if (outcome.isSuccess()) {
+              context.committedOffsetCount().add(result.getValue().size());
+            }
+            callback.accept(outcome.map(_ -> open.getValue().topic().partitionCount()));
+          });
     } else if (request.hasMember()
         && !topic.isAssignable()
         && !group.isDiscarded()
@@ -95,22 +120,36 @@ record OffsetCommit(CoordinatorContext context, HostedGroup group, GroupCommitRe
     }
   }
 
-  private Result<Empty> admitExternalCommit(
-      TrackedTopic topic, AssignableTopic description, TopicOffsets offsets) {
+  /** The member is checked again, because a rebalance may have happened while the topic loaded. */
+  private Result<List<CommittedOffset>> admitOffsets(
+      TrackedTopic topic, long commitNumber, AssignableTopic description, TopicOffsets offsets) {
+    List<CommittedOffset> existingRanges =
+        offsets.getOffsetsList().stream().filter(description::hasRange).toList();
+    TopicOffsets selected =
+        request.getSkipsAbsentRanges() && existingRanges.size() < offsets.getOffsetsCount()
+            ? offsets.toBuilder().clearOffsets().addAllOffsets(existingRanges).build()
+            : offsets;
+    return runCheck(() -> checkTopic(description, selected))
+        .flatMap(
+            _ -> request.hasMember() ? Result.DONE : admitExternalCommit(topic, existingRanges))
+        .flatMap(_ ->
+            topic.recordSubmission(commitNumber)
+                ? Result.ofValue(selected.getOffsetsList())
+                : Result.ofFailure(
+                    ErrorCode.SHARD_UNAVAILABLE,
+                    "a later commit overtook this one while the topic was created again"));
+  }
+
+  private Result<Empty> admitExternalCommit(TrackedTopic topic, List<CommittedOffset> offsets) {
     if (topic.awaitsEarlierMembers()) {
       return Result.ofFailure(HostedGroup.AWAITING_MEMBERS);
     }
     CommitTicket now = context.createTicket(context.getNanoTime());
     CommitTicket ticket = request.hasTicket() ? request.getTicket() : now;
-    List<CommittedOffset> existingRanges =
-        offsets.getOffsetsList().stream()
-            .filter(offset ->
-                offset.getRangeIndex() >= 0
-                    && offset.getRangeIndex() < description.partitionCount())
-            .toList();
+
     if (ticket.getCoordinatorIncarnation() == now.getCoordinatorIncarnation()
         && now.getNanos() - ticket.getNanos() >= 0
-        && topic.getCommitOrder().admitCommit(ticket.getNanos(), existingRanges)) {
+        && topic.getCommitOrder().admitCommit(ticket, offsets)) {
       return Result.DONE;
     }
     context.refusedCommitCount().increment();
@@ -171,10 +210,10 @@ record OffsetCommit(CoordinatorContext context, HostedGroup group, GroupCommitRe
     }
   }
 
-  private TopicOffsets completeTopic(TopicOffsets offsets, Result<Empty> result) {
+  private TopicOffsets completeTopic(TopicOffsets offsets, Result<Integer> result) {
     var response = TopicOffsets.newBuilder().setTopic(offsets.getTopic());
     if (result.isSuccess()) {
-      context.committedOffsetCount().add(offsets.getOffsetsCount());
+      response.setRangeCount(result.getValue());
     } else {
       response.setFailure(result.getFailure());
     }

@@ -20,7 +20,6 @@ import io.seglog.protocol.message.TopicInfo;
 import io.seglog.runtime.Cancellable;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.OptionalLong;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -49,21 +48,29 @@ final class TrackedTopic {
   /** One creation of the topic. */
   record OpenTopic(AssignableTopic topic, long version, OffsetSession session) {}
 
+  /** {@code needsNewLookup} rules out the result of a lookup that began before the waiter came. */
+  private record Waiter(Runnable callback, boolean needsNewLookup) {}
+
   private final CoordinatorContext context;
   private final HostedGroup group;
   private final String name;
   private final MemoryAccount memory;
-  private final List<Runnable> waiters = new ArrayList<>();
+  private final List<Waiter> waiters = new ArrayList<>();
   private @Nullable OpenTopic openTopic;
 
   /** Why the last refresh failed, or null if it succeeded. */
   private @Nullable Failure failure;
 
   private Cancellable retryTimer = Cancellable.NONE;
-  private CommitOrder commitOrder = new CommitOrder(OptionalLong.empty());
+  private CommitOrder commitOrder = new CommitOrder(null);
 
   /** Present while members of an earlier coordinator may still join. */
   private @Nullable Cancellable rejoinTimer;
+
+  private long lastCommitNumber;
+
+  /** The number of the last commit that the current session has received. */
+  private long lastSubmittedNumber;
 
   private int failedRefreshCount;
   private int unusedTickCount;
@@ -90,13 +97,37 @@ final class TrackedTopic {
    * for a shard that is known to be unavailable.
    */
   void awaitResolution(Runnable callback) {
-    unusedTickCount = 0;
-    if (isClosed || (failure == null ? openTopic != null : Failures.isRetryable(failure))) {
-      callback.run();
+    addWaiter(new Waiter(callback, /* needsNewLookup= */ false));
+  }
+
+  /** As {@link #awaitResolution}, but the result reflects every earlier change of the topic. */
+  void awaitLookup(Runnable callback) {
+    addWaiter(new Waiter(callback, /* needsNewLookup= */ true));
+  }
+
+  /** Succeeds once no commit that was submitted before can take effect any more. */
+  void awaitCommits(Consumer<Result<Empty>> callback) {
+    if (openTopic != null && openTopic.session().hasPendingCommits()) {
+      commitOffsets(openTopic.session(), List.of(), callback);
     } else {
-      waiters.add(callback);
-      refreshTopic();
+      callback.accept(Result.DONE);
     }
+  }
+
+  /** Returns whether the last lookup found the topic without the range of an offset. */
+  boolean lacksRange(List<CommittedOffset> offsets) {
+    return openTopic != null && !offsets.stream().allMatch(openTopic.topic()::hasRange);
+  }
+
+  /** Numbers the commits in their order of arrival. */
+  long assignCommitNumber() {
+    return ++lastCommitNumber;
+  }
+
+  /** Records a submission, or returns false if the session has received a later commit. */
+  boolean recordSubmission(long commitNumber) {
+    lastSubmittedNumber = Math.max(lastSubmittedNumber, commitNumber);
+    return lastSubmittedNumber == commitNumber;
   }
 
   Result<OpenTopic> getOpenTopic() {
@@ -233,11 +264,23 @@ final class TrackedTopic {
     group
         .getStateMachine()
         .setTopic(name, isAssignable() ? requireNonNull(openTopic).topic() : null);
-    // The topic may have been created after the lookup and before a later waiter arrived.
-    runWaiters(result.hasErrorCode(ErrorCode.UNKNOWN_TOPIC) ? earlierWaiterCount : waiters.size());
+    runWaiters(countDueWaiters(result, earlierWaiterCount));
     if (!waiters.isEmpty()) {
       refreshTopic();
     }
+  }
+
+  private int countDueWaiters(Result<OpenTopic> result, int earlierWaiterCount) {
+    if (result.isFailure()) {
+      // The topic may have been created after the lookup and before a later waiter arrived.
+      return result.hasErrorCode(ErrorCode.UNKNOWN_TOPIC) ? earlierWaiterCount : waiters.size();
+    }
+    return earlierWaiterCount
+        + (int)
+            waiters.stream()
+                .skip(earlierWaiterCount)
+                .takeWhile(waiter -> !waiter.needsNewLookup())
+                .count();
   }
 
   private void recordSuccess(OpenTopic current) {
@@ -255,8 +298,9 @@ final class TrackedTopic {
     commitOrder =
         new CommitOrder(
             session.hasCoordinatorChanged()
-                ? OptionalLong.of(context.getNanoTime())
-                : OptionalLong.empty());
+                ? new CommitOrder.Takeover(context.getNanoTime(), session.getIdleMillis())
+                : null);
+    lastSubmittedNumber = 0;
     if (session.hasMembers()) {
       rejoinTimer =
           context
@@ -300,9 +344,23 @@ final class TrackedTopic {
     }
   }
 
+  private void addWaiter(Waiter waiter) {
+    unusedTickCount = 0;
+    boolean isResolved =
+        failure == null
+            ? openTopic != null && waiters.isEmpty() && !waiter.needsNewLookup()
+            : Failures.isRetryable(failure);
+    if (isClosed || isResolved) {
+      waiter.callback().run();
+    } else {
+      waiters.add(waiter);
+      refreshTopic();
+    }
+  }
+
   private void runWaiters(int count) {
-    List<Runnable> dueWaiters = List.copyOf(waiters.subList(0, count));
+    List<Waiter> dueWaiters = List.copyOf(waiters.subList(0, count));
     waiters.subList(0, count).clear();
-    dueWaiters.forEach(Runnable::run);
+    dueWaiters.forEach(waiter -> waiter.callback().run());
   }
 }

@@ -8,10 +8,12 @@ import io.seglog.protocol.RangeId;
 import io.seglog.protocol.Result;
 import io.seglog.protocol.TopicId;
 import io.seglog.protocol.message.CommittedOffset;
+import io.seglog.protocol.message.GetRange;
 import io.seglog.protocol.message.GroupDescription;
 import io.seglog.protocol.message.GroupMember;
 import io.seglog.protocol.message.GroupSummary;
 import io.seglog.protocol.message.GroupTopicSummary;
+import io.seglog.protocol.message.Operation;
 import io.seglog.protocol.message.RangeLag;
 import io.seglog.protocol.message.TopicAssignment;
 import io.seglog.protocol.message.TopicOffsets;
@@ -96,6 +98,9 @@ public final class LagReader {
                 .formatted(Failures.quoteText(topic.getTopic())));
       }
     }
+    for (int index = 0; index < topic.getRangeCount(); index++) {
+      getRange(topic.getTopic(), index);
+    }
     for (CommittedOffset offset : topic.getOffsetsList()) {
       if (offset.getOffset() >= 0) {
         getRange(topic.getTopic(), offset.getRangeIndex()).setCommittedOffset(offset.getOffset());
@@ -112,7 +117,7 @@ public final class LagReader {
         (range, rangeCallback) ->
             limiter.submitTask(done -> readEndOffset(range, done), rangeCallback),
         ranges -> {
-          long failedCount = ranges.stream().filter(range -> !range.hasEndOffset()).count();
+          long failedCount = ranges.stream().filter(range -> !range.hasLag()).count();
           if (failedCount > 0) {
             description.addProblems("the leaders of " + failedCount + " ranges did not answer");
           }
@@ -129,14 +134,38 @@ public final class LagReader {
             rangeId.toKey(),
             ShardAccess.TIMEOUT_NANOS,
             result -> {
-              if (result.isSuccess()) {
-                range.setEndOffset(result.getValue().getOffset());
-                if (range.hasCommittedOffset()) {
-                  range.setLag(Math.max(0, range.getEndOffset() - range.getCommittedOffset()));
-                }
+              if (result.isFailure()) {
+                callback.accept(range.build());
+                return;
               }
-              callback.accept(range.build());
+              range.setEndOffset(result.getValue().getOffset());
+              findResumeOffset(
+                  range,
+                  rangeId,
+                  start -> {
+                    if (start.isSuccess()) {
+                      range.setLag(Math.max(0, range.getEndOffset() - start.getValue()));
+                    }
+                    callback.accept(range.build());
+                  });
             });
+  }
+
+  /** A group that has not committed a range has processed none of its retained records. */
+  private void findResumeOffset(
+      RangeLag.Builder range, RangeId rangeId, Consumer<Result<Long>> callback) {
+    if (range.hasCommittedOffset() || range.getEndOffset() == 0) {
+      callback.accept(Result.ofValue(range.getCommittedOffset()));
+      return;
+    }
+    shards
+        .metadata()
+        .submitOperation(
+            Operation.newBuilder()
+                .setGetRange(GetRange.newBuilder().setRange(rangeId.toKey()))
+                .build(),
+            ShardAccess.TIMEOUT_NANOS,
+            result -> callback.accept(result.map(value -> value.getRange().getStartOffset())));
   }
 
   private RangeLag.Builder getRange(String topic, int index) {

@@ -3,23 +3,37 @@ package io.seglog.groups.query;
 import io.seglog.metadata.operation.OperationValidator;
 import io.seglog.metadata.operation.Operations;
 import io.seglog.protocol.Result;
+import io.seglog.protocol.message.CommittedOffset;
+import io.seglog.protocol.message.Empty;
 import io.seglog.protocol.message.ErrorCode;
 import io.seglog.protocol.message.Failure;
 import io.seglog.protocol.message.GroupFetchRequest;
+import io.seglog.protocol.message.GroupOffsets;
 import io.seglog.protocol.message.GroupOffsetsResponse;
 import io.seglog.protocol.message.GroupTopic;
 import io.seglog.protocol.message.Operation;
-import io.seglog.protocol.message.TopicKey;
+import io.seglog.protocol.message.TopicInfo;
 import io.seglog.protocol.message.TopicOffsets;
 import io.seglog.runtime.ConcurrencyLimiter;
 import io.seglog.runtime.FanOut;
 import java.util.List;
 import java.util.Set;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 
-/** Reads committed offsets from the shards, so a result is current on any broker. */
-public record OffsetReader(ShardAccess shards) {
+/**
+ * Reads committed offsets from the shards.
+ *
+ * @param commitBarrier delays the read of the named topic, or fails it
+ */
+public record OffsetReader(
+    ShardAccess shards, BiConsumer<String, Consumer<Result<Empty>>> commitBarrier) {
   private static final int MAX_CONCURRENT_TOPIC_COUNT = 1024;
+
+  /** Creates a reader that sees every acknowledged commit, and waits for no other. */
+  public OffsetReader(ShardAccess shards) {
+    this(shards, (_, callback) -> callback.accept(Result.DONE));
+  }
 
   public void fetchOffsets(
       GroupFetchRequest request, Consumer<Result<GroupOffsetsResponse>> callback) {
@@ -71,21 +85,54 @@ public record OffsetReader(ShardAccess shards) {
             ShardAccess.TIMEOUT_NANOS,
             Result.forwardFailure(
                 callback,
-                lookup -> {
-                  TopicKey topicId = lookup.getTopic().getTopicId();
-                  var key = GroupTopic.newBuilder().setGroup(group).setTopicId(topicId);
-                  var topic = TopicOffsets.newBuilder().setTopic(name).setTopicId(topicId);
-                  shards
-                      .metadata()
-                      .submitOperation(
-                          Operation.newBuilder().setFetchOffsets(key).build(),
-                          ShardAccess.TIMEOUT_NANOS,
-                          result ->
-                              callback.accept(
-                                  result.map(value ->
-                                      topic
-                                          .addAllOffsets(value.getGroupOffsets().getOffsetsList())
-                                          .build())));
-                }));
+                lookup ->
+                    commitBarrier.accept(
+                        name,
+                        barrier -> {
+                          // The pending commits may be of a deleted topic of the same name.
+                          if (barrier.isSuccess()
+                              || barrier.hasErrorCode(ErrorCode.UNKNOWN_TOPIC)) {
+                            readOffsets(group, lookup.getTopic(), callback);
+                          } else {
+                            callback.accept(Result.ofFailure(barrier.getFailure()));
+                          }
+                        })));
+  }
+
+  private void readOffsets(String group, TopicInfo topic, Consumer<Result<TopicOffsets>> callback) {
+    var key = GroupTopic.newBuilder().setGroup(group).setTopicId(topic.getTopicId());
+    shards
+        .metadata()
+        .submitOperation(
+            Operation.newBuilder().setFetchOffsets(key).build(),
+            ShardAccess.TIMEOUT_NANOS,
+            result ->
+                callback.accept(
+                    result.map(value -> createResponse(topic, value.getGroupOffsets()))));
+  }
+
+  private static TopicOffsets createResponse(TopicInfo topic, GroupOffsets stored) {
+    return TopicOffsets.newBuilder()
+        .setTopic(topic.getName())
+        .setTopicId(topic.getTopicId())
+        .setRangeCount(topic.getRoutesCount())
+        .addAllOffsets(
+            stored.getOffsetsList().stream()
+                .map(offset ->
+                    hasPossibleLeaderEpoch(topic, offset)
+                        ? offset
+                        : offset.toBuilder().clearLeaderEpoch().build())
+                .toList())
+        .build();
+  }
+
+  /**
+   * No segment has epoch 0, which Go clients commit for "none". A Kafka consumer would read it as a
+   * truncation and restart, and would wait for ever for the leader of a future epoch.
+   */
+  private static boolean hasPossibleLeaderEpoch(TopicInfo topic, CommittedOffset offset) {
+    return offset.getLeaderEpoch() > 0
+        && offset.getRangeIndex() < topic.getRoutesCount()
+        && offset.getLeaderEpoch() <= topic.getRoutes(offset.getRangeIndex()).getEpoch();
   }
 }

@@ -1,6 +1,7 @@
 package io.seglog.groups.statemachine;
 
 import io.seglog.protocol.TopicId;
+import io.seglog.protocol.message.CommittedOffset;
 import java.util.ArrayList;
 import java.util.List;
 import org.apache.kafka.common.Uuid;
@@ -9,6 +10,10 @@ import org.apache.kafka.coordinator.common.runtime.CoordinatorMetadataImage;
 /** A topic whose ranges the state machine may assign. */
 public record AssignableTopic(String name, TopicId topicId, int partitionCount)
     implements CoordinatorMetadataImage.TopicMetadata {
+
+  public boolean hasRange(CommittedOffset offset) {
+    return offset.getRangeIndex() >= 0 && offset.getRangeIndex() < partitionCount;
+  }
 
   @Override
   public Uuid id() {

@@ -6,9 +6,8 @@ import io.seglog.protocol.message.CommitTicket;
 import io.seglog.protocol.message.ErrorCode;
 import io.seglog.protocol.message.GroupCommitRequest;
 import io.seglog.protocol.message.GroupOffsetsResponse;
-import java.util.OptionalLong;
+import io.seglog.protocol.message.TopicOffsets;
 import java.util.function.Consumer;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Gives tickets to the commits that one connection sends from outside a group. A client that times
@@ -17,44 +16,38 @@ import org.jspecify.annotations.Nullable;
  */
 final class CommitSession {
   private final GroupCoordinator coordinator;
-  private final OptionalLong startNanos;
-  private final Runnable connectionCloser;
-  private @Nullable CommitTicket ticket;
 
-  /**
-   * Without {@code startNanos}, the first commit is exempt, and supplies the ticket of the others.
-   */
-  CommitSession(GroupCoordinator coordinator, OptionalLong startNanos, Runnable connectionCloser) {
+  private final Runnable connectionCloser;
+  private CommitTicket ticket;
+
+  /** {@code ticket} is of the time at which the connection opened. */
+  CommitSession(GroupCoordinator coordinator, CommitTicket ticket, Runnable connectionCloser) {
     this.coordinator = coordinator;
-    this.startNanos = startNanos;
+    this.ticket = ticket;
     this.connectionCloser = connectionCloser;
   }
 
   void commitOffsets(
       GroupCommitRequest.Builder commit, Consumer<Result<GroupOffsetsResponse>> callback) {
-    if (ticket == null && startNanos.isPresent()) {
-      ticket = coordinator.createTicket(startNanos.getAsLong());
-    }
-    if (ticket != null) {
-      commit.setTicket(ticket);
-    }
     coordinator.commitOffsets(
-        commit.build(),
+        commit.setTicket(ticket).build(),
         result -> {
           if (result.isSuccess() && result.getValue().hasTicket()) {
-            handleResponse(result.getValue(), commit.hasTicket());
+            handleResponse(result.getValue());
           }
           callback.accept(result);
         });
   }
 
-  private void handleResponse(GroupOffsetsResponse response, boolean hadTicket) {
-    if (!hadTicket) {
-      ticket = response.getTicket();
-    } else if (response.getTopicsList().stream()
+  private void handleResponse(GroupOffsetsResponse response) {
+    if (response.getTopicsList().stream()
         .anyMatch(topic -> topic.getFailure().getCode() == ErrorCode.STALE_EPOCH)) {
       // Only a client that still waits for the commit repeats it, on a new connection.
       connectionCloser.run();
+    } else if (ticket.getUsesShardClock()
+        && response.getTopicsList().stream().noneMatch(TopicOffsets::hasFailure)) {
+      // The connection may live for days, and its start would lose against every other client.
+      ticket = response.getTicket();
     }
   }
 }

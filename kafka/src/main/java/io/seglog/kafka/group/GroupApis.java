@@ -1,6 +1,7 @@
 package io.seglog.kafka.group;
 
 import io.seglog.groups.GroupService;
+import io.seglog.groups.coordinator.GroupCoordinator;
 import io.seglog.groups.coordinator.HostedGroup;
 import io.seglog.groups.statemachine.GroupErrors;
 import io.seglog.groups.statemachine.MemberClient;
@@ -9,8 +10,8 @@ import io.seglog.kafka.connection.ClientLibrary;
 import io.seglog.kafka.connection.KafkaCall;
 import io.seglog.kafka.connection.KafkaConnection;
 import io.seglog.protocol.Result;
+import io.seglog.protocol.message.CommitTicket;
 import io.seglog.runtime.EventLoop;
-import java.util.OptionalLong;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -84,15 +85,14 @@ public record GroupApis(ApiRegistry registry, EventLoop connectionLoop, GroupSer
 
   private OffsetCommitHandler createCommitHandler(KafkaConnection connection) {
     // librdkafka's admin client does not repeat a commit after a disconnect.
-    OptionalLong startNanos =
-        connection.getClientLibrary() == ClientLibrary.JAVA
-            ? OptionalLong.of(connection.getStartNanos())
-            : OptionalLong.empty();
+    GroupCoordinator coordinator = groups.getLocalCoordinator();
+    CommitTicket ticket =
+        coordinator.createTicket(connection.getStartNanos()).toBuilder()
+            .setUsesShardClock(connection.getClientLibrary() != ClientLibrary.JAVA)
+            .build();
     return new OffsetCommitHandler(
-        new CommitSession(
-            groups.getLocalCoordinator(),
-            startNanos,
-            () -> connectionLoop.execute(connection::close)));
+        new CommitSession(coordinator, ticket, () -> connectionLoop.execute(connection::close)),
+        connection.getClientLibrary());
   }
 
   private void registerMembershipApis() {

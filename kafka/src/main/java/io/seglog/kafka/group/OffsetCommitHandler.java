@@ -3,10 +3,12 @@ package io.seglog.kafka.group;
 import static java.util.Objects.requireNonNullElse;
 
 import io.seglog.groups.statemachine.GroupErrors;
+import io.seglog.kafka.connection.ClientLibrary;
 import io.seglog.metadata.operation.OperationValidator;
 import io.seglog.protocol.Result;
 import io.seglog.protocol.message.CommittedOffset;
 import io.seglog.protocol.message.CommittingMember;
+import io.seglog.protocol.message.ErrorCode;
 import io.seglog.protocol.message.GroupCommitRequest;
 import io.seglog.protocol.message.GroupOffsetsResponse;
 import io.seglog.protocol.message.TopicOffsets;
@@ -28,10 +30,11 @@ import org.apache.kafka.common.requests.OffsetCommitRequest;
 import org.apache.kafka.common.requests.OffsetDeleteRequest;
 
 /** OffsetCommit, and OffsetDelete, which is a commit of absent offsets. */
-record OffsetCommitHandler(CommitSession session) {
+record OffsetCommitHandler(CommitSession session, ClientLibrary library) {
   void commitOffsets(OffsetCommitRequest request, Consumer<Result<ApiMessage>> callback) {
     OffsetCommitRequestData data = request.data();
-    var commit = GroupCommitRequest.newBuilder().setGroup(data.groupId());
+    var commit =
+        GroupCommitRequest.newBuilder().setGroup(data.groupId()).setSkipsAbsentRanges(true);
     if (data.generationIdOrMemberEpoch() >= 0) {
       CommittingMember.Builder member =
           commit
@@ -56,7 +59,10 @@ record OffsetCommitHandler(CommitSession session) {
   }
 
   void deleteOffsets(OffsetDeleteRequest request, Consumer<Result<ApiMessage>> callback) {
-    var commit = GroupCommitRequest.newBuilder().setGroup(request.data().groupId());
+    var commit =
+        GroupCommitRequest.newBuilder()
+            .setGroup(request.data().groupId())
+            .setSkipsAbsentRanges(true);
     for (var topic : request.data().topics()) {
       TopicOffsets.Builder offsets = commit.addTopicsBuilder().setTopic(topic.name());
       topic
@@ -87,16 +93,12 @@ record OffsetCommitHandler(CommitSession session) {
     return offset.build();
   }
 
-  private static ApiMessage createCommitResponse(
+  private ApiMessage createCommitResponse(
       OffsetCommitRequestData request, GroupOffsetsResponse outcome) {
     var response = new OffsetCommitResponseData();
     Iterator<TopicOffsets> outcomes = outcome.getTopicsList().iterator();
     for (var topic : request.topics()) {
-      Errors error = getError(outcomes.next());
-      if (error == Errors.NON_EMPTY_GROUP) {
-        error =
-            Errors.UNKNOWN_MEMBER_ID; // Kafka's error for a commit from outside an active group.
-      }
+      TopicOffsets topicOutcome = outcomes.next();
       var responseTopic = new OffsetCommitResponseTopic().setName(topic.name());
       for (var partition : topic.partitions()) {
         responseTopic
@@ -105,7 +107,9 @@ record OffsetCommitHandler(CommitSession session) {
                 new OffsetCommitResponsePartition()
                     .setPartitionIndex(partition.partitionIndex())
                     .setErrorCode(
-                        (hasValidMetadata(partition) ? error : Errors.OFFSET_METADATA_TOO_LARGE)
+                        (hasValidMetadata(partition)
+                                ? getCommitError(topicOutcome, partition.partitionIndex())
+                                : Errors.OFFSET_METADATA_TOO_LARGE)
                             .code()));
       }
       response.topics().add(responseTopic);
@@ -118,7 +122,7 @@ record OffsetCommitHandler(CommitSession session) {
     var response = new OffsetDeleteResponseData();
     Iterator<TopicOffsets> outcomes = outcome.getTopicsList().iterator();
     for (var topic : request.topics()) {
-      Errors error = getError(outcomes.next());
+      TopicOffsets topicOutcome = outcomes.next();
       var responseTopic = new OffsetDeleteResponseTopic().setName(topic.name());
       for (var partition : topic.partitions()) {
         responseTopic
@@ -126,14 +130,31 @@ record OffsetCommitHandler(CommitSession session) {
             .add(
                 new OffsetDeleteResponsePartition()
                     .setPartitionIndex(partition.partitionIndex())
-                    .setErrorCode(error.code()));
+                    .setErrorCode(getError(topicOutcome, partition.partitionIndex()).code()));
       }
       response.topics().add(responseTopic);
     }
     return response;
   }
 
-  private static Errors getError(TopicOffsets outcome) {
-    return outcome.hasFailure() ? GroupErrors.toKafkaError(outcome.getFailure()) : Errors.NONE;
+  /**
+   * {@code UNKNOWN_MEMBER_ID} is Kafka's error for a commit from outside an active group. aiokafka
+   * sends one after it has lost its member id, and joins again only after that error.
+   */
+  private Errors getCommitError(TopicOffsets outcome, int partitionIndex) {
+    ErrorCode code = outcome.getFailure().getCode();
+    return code == ErrorCode.GROUP_NOT_EMPTY
+            || (code == ErrorCode.COORDINATOR_LOADING && library == ClientLibrary.OTHER)
+        ? Errors.UNKNOWN_MEMBER_ID
+        : getError(outcome, partitionIndex);
+  }
+
+  private static Errors getError(TopicOffsets outcome, int partitionIndex) {
+    if (outcome.hasFailure()) {
+      return GroupErrors.toKafkaError(outcome.getFailure());
+    }
+    return partitionIndex >= 0 && partitionIndex < outcome.getRangeCount()
+        ? Errors.NONE
+        : Errors.UNKNOWN_TOPIC_OR_PARTITION;
   }
 }

@@ -2,8 +2,10 @@ package io.seglog.kafka.group;
 
 import io.seglog.groups.GroupService;
 import io.seglog.groups.statemachine.GroupErrors;
+import io.seglog.protocol.Failures;
 import io.seglog.protocol.Result;
 import io.seglog.protocol.message.CommittedOffset;
+import io.seglog.protocol.message.Failure;
 import io.seglog.protocol.message.GroupFetchRequest;
 import io.seglog.protocol.message.GroupOffsetsResponse;
 import io.seglog.protocol.message.TopicOffsets;
@@ -62,8 +64,15 @@ record OffsetFetchHandler(GroupService groups) {
               response.isSuccess()
                   ? response.getValue().setGroupId(group.groupId())
                   : OffsetFetchResponse.groupError(
-                      group, GroupErrors.toKafkaError(response.getFailure()), version));
+                      group, toGroupError(response.getFailure()), version));
         });
+  }
+
+  /** Any broker can forward the retry, and librdkafka makes none after {@code NOT_COORDINATOR}. */
+  private static Errors toGroupError(Failure failure) {
+    return Failures.isRetryable(failure)
+        ? Errors.COORDINATOR_LOAD_IN_PROGRESS
+        : GroupErrors.toKafkaError(failure);
   }
 
   /**

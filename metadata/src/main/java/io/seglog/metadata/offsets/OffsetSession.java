@@ -51,6 +51,7 @@ public final class OffsetSession {
   private final GroupEpoch writer;
   private final long timeoutNanos;
   private final boolean coordinatorChanged;
+  private final long idleMillis;
   private final CoalescedTask sendTask;
   private final Deque<Commit> queue = new ArrayDeque<>();
 
@@ -63,6 +64,9 @@ public final class OffsetSession {
   private boolean isRequestInFlight;
   private boolean isRefreshDue;
   private boolean hasMembers;
+
+  /** Whether the shard may still apply a write that has not succeeded. The next write fences it. */
+  private boolean isWriteUnresolved;
 
   /** The value of {@code hasMembers} that the shard is known to hold, or null. */
   private @Nullable Boolean confirmedHasMembers;
@@ -81,6 +85,7 @@ public final class OffsetSession {
     this.timeoutNanos = timeoutNanos;
     writer = GroupEpoch.newBuilder().setKey(key).setEpoch(stored.getEpoch()).build();
     coordinatorChanged = stored.getCoordinatorChanged();
+    idleMillis = stored.getIdleMillis();
     hasMembers = stored.getHasMembers();
     confirmedHasMembers = hasMembers;
     stored.getOffsetsList().forEach(this::confirmOffset);
@@ -127,6 +132,16 @@ public final class OffsetSession {
   /** Returns whether another broker opened the previous session. */
   public boolean hasCoordinatorChanged() {
     return coordinatorChanged;
+  }
+
+  /** Returns for how long the offsets had not been written when the session opened, at least. */
+  public long getIdleMillis() {
+    return idleMillis;
+  }
+
+  /** Returns whether a commit may still take effect. None can once a later one has succeeded. */
+  public boolean hasPendingCommits() {
+    return isWriteUnresolved || !queue.isEmpty();
   }
 
   /** Returns the last value that this or an earlier session has set. */
@@ -214,6 +229,7 @@ public final class OffsetSession {
       confirmedHasMembers = null;
     }
     isRequestInFlight = true;
+    isWriteUnresolved = request.hasCommitOffsets();
     metadata.submitOperation(
         request,
         timeoutNanos,
@@ -223,6 +239,7 @@ public final class OffsetSession {
           if (result.isSuccess()) {
             changes.values().forEach(this::confirmOffset);
             confirmedHasMembers = sentHasMembers;
+            isWriteUnresolved = false;
           }
           completeCommits(commits, result.flatMap(_ -> Result.DONE));
         });
@@ -239,7 +256,10 @@ public final class OffsetSession {
   }
 
   private Operation createRequest(Collection<CommittedOffset> changes) {
-    if (changes.isEmpty() && !isRefreshDue && Objects.equals(confirmedHasMembers, hasMembers)) {
+    if (changes.isEmpty()
+        && !isRefreshDue
+        && !isWriteUnresolved
+        && Objects.equals(confirmedHasMembers, hasMembers)) {
       return Operation.newBuilder().setCheckGroupEpoch(writer).build();
     }
     isRefreshDue = false;

@@ -47,6 +47,13 @@ final class GroupEntry {
     return expiryMillis;
   }
 
+  /** Returns the time since the last advance or commit, or 0 if the offsets never expire. */
+  long computeIdleMillis(long timeMillis) {
+    return expiryMillis == Expiry.NEVER
+        ? 0
+        : Math.max(0, timeMillis - (expiryMillis - advance.getRetentionMillis()));
+  }
+
   long getSizeBytes() {
     return sizeBytes;
   }

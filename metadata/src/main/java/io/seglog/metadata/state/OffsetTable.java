@@ -73,6 +73,7 @@ final class OffsetTable {
   Result<Reply> advanceEpoch(Topic topic, AdvanceGroupEpoch advance, CommandContext context) {
     GroupEntry entry = findEntry(advance.getKey());
     boolean isRetry = entry != null && entry.getAdvance().getRequestId() == advance.getRequestId();
+    long idleMillis = entry == null || isRetry ? 0 : entry.computeIdleMillis(context.timeMillis());
     if (entry == null) {
       if (sizeBytes + GroupEntry.EMPTY_SIZE_BYTES > context.maxOffsetBytes()) {
         return createCapacityFailure(context);
@@ -84,7 +85,8 @@ final class OffsetTable {
       context.listener().onExpirySet(topic.getId(), entry.getExpiryMillis());
     }
     // Built now: a lazy reply could hand out the epoch of a later advance in the same batch.
-    return Result.ofValue(OperationResult.newBuilder().setGroupOffsets(entry.toOffsets())::build);
+    GroupOffsets offsets = entry.toOffsets().toBuilder().setIdleMillis(idleMillis).build();
+    return Result.ofValue(OperationResult.newBuilder().setGroupOffsets(offsets)::build);
   }
 
   Result<Reply> commitOffsets(Topic topic, CommitOffsets commit, CommandContext context) {

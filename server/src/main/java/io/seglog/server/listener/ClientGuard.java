@@ -100,7 +100,8 @@ public record ClientGuard(TopicAuthorizer authorizer) implements ChannelGuard {
       case GroupListing listing -> authorizer.getPrincipal().filterGroups(listing);
       case GroupDescription group -> authorizer.getPrincipal().filterRanges(group);
       case GroupOffsetsResponse offsets ->
-          offsets.toBuilder().clearTopics()
+          offsets.toBuilder()
+              .clearTopics()
               .addAllTopics(
                   authorizer
                       .getPrincipal()

@@ -9,11 +9,12 @@ import io.seglog.protocol.message.GroupName;
 import io.seglog.protocol.message.TopicOffsets;
 import io.seglog.simulation.SimulatedKafkaClient;
 import io.seglog.simulation.cluster.SimulatedBroker;
+import io.seglog.simulation.groups.GroupCluster.TestMember;
 import java.time.Duration;
 import java.util.List;
 import org.apache.kafka.common.message.OffsetCommitRequestData;
 import org.apache.kafka.common.message.OffsetCommitRequestData.OffsetCommitRequestPartition;
-import org.apache.kafka.common.message.OffsetCommitRequestData.OffsetCommitRequestTopic;
+import org.apache.kafka.common.protocol.Errors;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -103,6 +104,49 @@ class ExternalCommitTest {
     assertThat(cluster.fetchOffsets(TOPIC)).containsExactly(2L);
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void refusesOvertakenFirstCommitOfOtherLibrary(boolean coordinatorMoves) {
+    SimulatedBroker oldCoordinator = cluster.getCoordinator();
+    SimulatedKafkaClient delayed = cluster.connectKafkaClient("librdkafka");
+    if (coordinatorMoves) {
+      pauseCoordinator();
+    }
+    assertThat(commitOnNewConnection("librdkafka", 2)).containsExactly(Errors.NONE);
+    oldCoordinator.getMachine().getProcess().setPaused(false);
+    cluster.simulator.runFor(Duration.ofSeconds(20));
+
+    delayed.sendRequest(createCommit(1), 8);
+    assertThat(delayed.awaitResponse()).isEmpty();
+    assertThat(cluster.fetchOffsets(TOPIC)).containsExactly(2L);
+  }
+
+  /** librdkafka's admin client repeats no commit. */
+  @Test
+  void acceptsFirstCommitOfOtherLibraryAfterMove() {
+    assertThat(commitOnNewConnection("librdkafka", 1)).containsExactly(Errors.NONE);
+    pauseCoordinator();
+    assertThat(commitOnNewConnection("librdkafka", 2)).containsExactly(Errors.NONE);
+  }
+
+  /** aiokafka commits without a member id before it joins again, and retries a retryable error. */
+  @Test
+  void refusesCommitOfFormerMemberWithErrorThatMakesItJoin() {
+    TestMember member = cluster.addMember(TOPIC);
+    member.awaitRangeCount(1);
+    member.commitOffset(5);
+    member.machine.killProcess();
+    pauseCoordinator();
+
+    assertThat(commitOnNewConnection("aiokafka", 6)).containsExactly(Errors.UNKNOWN_MEMBER_ID);
+  }
+
+  private List<Errors> commitOnNewConnection(String softwareName, long offset) {
+
+    return GroupCluster.listErrors(
+        cluster.connectKafkaClient(softwareName).callApi(createCommit(offset), 8));
+  }
+
   private void pauseCoordinator() {
     SimulatedBroker coordinator = cluster.getCoordinator();
     coordinator.getMachine().getProcess().setPaused(true);
@@ -111,13 +155,7 @@ class ExternalCommitTest {
   }
 
   private static OffsetCommitRequestData createCommit(long offset) {
-    return new OffsetCommitRequestData()
-        .setGroupId(GroupCluster.GROUP)
-        .setTopics(
-            List.of(
-                new OffsetCommitRequestTopic()
-                    .setName(TOPIC)
-                    .setPartitions(
-                        List.of(new OffsetCommitRequestPartition().setCommittedOffset(offset)))));
+    return GroupCluster.createKafkaCommit(
+        TOPIC, new OffsetCommitRequestPartition().setCommittedOffset(offset));
   }
 }

@@ -8,9 +8,16 @@ import io.seglog.client.common.ClientContext;
 import io.seglog.client.common.TopicRange;
 import io.seglog.client.group.GroupConsumerConfig;
 import io.seglog.client.group.GroupSession;
+import io.seglog.client.producer.ProducerConfig;
+import io.seglog.client.producer.ProducerCore;
+import io.seglog.client.producer.ProducerRecord;
+import io.seglog.client.producer.SendCallback;
+import io.seglog.groups.GroupService;
 import io.seglog.groups.coordinator.GroupSettings;
+import io.seglog.groups.coordinator.HostedGroup;
 import io.seglog.metadata.hosting.HostingSettings;
 import io.seglog.protocol.GroupMethods;
+import io.seglog.protocol.RangeId;
 import io.seglog.protocol.Result;
 import io.seglog.protocol.RpcMethod;
 import io.seglog.protocol.message.CommittedOffset;
@@ -18,7 +25,9 @@ import io.seglog.protocol.message.CommittingMember;
 import io.seglog.protocol.message.ErrorCode;
 import io.seglog.protocol.message.Failure;
 import io.seglog.protocol.message.GroupCommitRequest;
+import io.seglog.protocol.message.GroupDescription;
 import io.seglog.protocol.message.GroupFetchRequest;
+import io.seglog.protocol.message.GroupName;
 import io.seglog.protocol.message.GroupOffsetsResponse;
 import io.seglog.protocol.message.TopicInfo;
 import io.seglog.protocol.message.TopicOffsets;
@@ -32,6 +41,7 @@ import io.seglog.simulation.cluster.Sampler;
 import io.seglog.simulation.cluster.SimulatedBroker;
 import io.seglog.simulation.cluster.SimulatedCluster;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -40,6 +50,13 @@ import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
+import org.apache.kafka.common.message.ConsumerGroupDescribeResponseData;
+import org.apache.kafka.common.message.OffsetCommitRequestData;
+import org.apache.kafka.common.message.OffsetCommitRequestData.OffsetCommitRequestPartition;
+import org.apache.kafka.common.message.OffsetCommitRequestData.OffsetCommitRequestTopic;
+import org.apache.kafka.common.message.OffsetCommitResponseData;
+import org.apache.kafka.common.protocol.ApiMessage;
+import org.apache.kafka.common.protocol.Errors;
 import org.jspecify.annotations.Nullable;
 
 /** Complete simulated brokers, and the calls with which tests drive the group {@link #GROUP}. */
@@ -197,9 +214,68 @@ final class GroupCluster {
         .orElseThrow();
   }
 
+  GroupService getGroupService() {
+    return getCoordinator().findInstance().orElseThrow().controlLoop().groups();
+  }
+
+  GroupDescription describeGroup() {
+    return callMethod(GroupMethods.DESCRIBE_GROUP, GroupName.newBuilder().setGroup(GROUP).build())
+        .getValue();
+  }
+
+  HostedGroup acquireGroup() {
+    return getGroupService().getLocalCoordinator().acquireGroup(GROUP).getValue();
+  }
+
+  ConsumerGroupDescribeResponseData.DescribedGroup describeConsumerGroup() {
+    return acquireGroup().getStateMachine().describeConsumerGroup();
+  }
+
+  void appendRecords(String topic, int rangeIndex, int recordCount) {
+    var offsets = new ArrayList<Long>();
+    var producer = new ProducerCore(client, ProducerConfig.DEFAULT);
+    for (int i = 0; i < recordCount; i++) {
+      producer.send(
+          ProducerRecord.of(topic, new byte[1]).withRangeIndex(rangeIndex),
+          new SendCallback() {
+            @Override
+            public void onAcknowledged(RangeId rangeId, long offset) {
+              offsets.add(offset);
+            }
+
+            @Override
+            public void onFailed(Failure failure) {
+              throw new AssertionError(failure);
+            }
+          });
+    }
+    runUntil(() -> offsets.size() == recordCount);
+  }
+
   SimulatedKafkaClient connectKafkaClient() {
+    return connectKafkaClient(SimulatedKafkaClient.JAVA);
+  }
+
+  SimulatedKafkaClient connectKafkaClient(String softwareName) {
     return new SimulatedKafkaClient(
-        brokers, client.getEnvironment(), getCoordinator(), SimulatedKafkaClient.JAVA);
+        brokers, client.getEnvironment(), getCoordinator(), softwareName);
+  }
+
+  /** Returns a commit from outside the group. */
+  static OffsetCommitRequestData createKafkaCommit(
+      String topic, OffsetCommitRequestPartition... partitions) {
+    return new OffsetCommitRequestData()
+        .setGroupId(GROUP)
+        .setTopics(
+            List.of(
+                new OffsetCommitRequestTopic().setName(topic).setPartitions(List.of(partitions))));
+  }
+
+  static List<Errors> listErrors(ApiMessage commitResponse) {
+    return ((OffsetCommitResponseData) commitResponse)
+        .topics().getFirst().partitions().stream()
+            .map(partition -> Errors.forCode(partition.errorCode()))
+            .toList();
   }
 
   long getCoordinatorMetric(String name) {

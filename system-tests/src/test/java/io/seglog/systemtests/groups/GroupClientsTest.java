@@ -5,15 +5,12 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.seglog.client.common.TopicRange;
 import io.seglog.client.group.GroupConsumer;
-import io.seglog.client.group.GroupConsumerConfig;
 import io.seglog.protocol.ClientMethods;
 import io.seglog.systemtests.ClusterExtension;
 import io.seglog.systemtests.CommandResult;
 import io.seglog.systemtests.TestCluster;
 import java.time.Duration;
-import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.UUID;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;

@@ -165,14 +165,16 @@ class KafkaGroupsTest {
             () -> {
               classicMember.pollRecords((_, _) -> {});
               nativeMember.pollRecords((_, _) -> {});
-              return classicMember.getAssignment().size() * nativeMember.getAssignment().size() == 2;
+              return classicMember.getAssignment().size() * nativeMember.getAssignment().size()
+                  == 2;
             });
-        assertThat(nativeMember.getAssignment()).doesNotContainAnyElementsOf(classicMember.getAssignment());
+        assertThat(nativeMember.getAssignment())
+            .doesNotContainAnyElementsOf(classicMember.getAssignment());
       }
     }
   }
 
-private Map<TopicPartition, OffsetAndMetadata> listOffsets() throws Exception {
+  private Map<TopicPartition, OffsetAndMetadata> listOffsets() throws Exception {
     return admin.listConsumerGroupOffsets(name).partitionsToOffsetAndMetadata().get();
   }
 }
