@@ -147,6 +147,11 @@ final class HealthReport {
         member -> !member.isDead() && member.load().getMemoryExhausted(),
         "brokers that have reached state.bytes: ",
         "delete topics, raise the heap size, or add brokers");
+    addBrokerProblem(
+        member -> !member.isDead() && member.load().getRefusesProducers(),
+        "brokers that refuse new producers at a limit on producer state: ",
+        "reuse producers, add ranges to their topic, or raise the heap size; their error names the"
+            + " limit");
     return health.addAllUnavailableShardIds(unavailableShardIds).build();
   }
 

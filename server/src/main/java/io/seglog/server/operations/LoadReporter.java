@@ -80,6 +80,7 @@ final class LoadReporter {
                         || !broker.controlLoop().shardHost().isStorageHealthy()
                         || stateMemory.isAtSegmentLimit())
                 .setMemoryExhausted(stateMemory.sampleExhaustion())
+                .setRefusesProducers(stateMemory.sampleProducerRefusals())
                 .setStorageFailed(storageDownNanos > gracePeriodNanos)
                 .setStarved(starvation.isStarved())
                 .build());

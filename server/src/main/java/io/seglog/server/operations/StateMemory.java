@@ -30,9 +30,14 @@ final class StateMemory {
           new Cost("group_memory_bytes", 1));
   private static final int SAMPLES_PER_WARNING = 120;
 
+  /** Covers several retries of a refused producer. */
+  private static final int PRODUCER_REFUSAL_SAMPLE_COUNT = 60;
+
   private final Metrics metrics;
   private final long limitBytes;
   private long exhaustedSampleCount;
+  private long refusedProducerCount;
+  private long samplesSinceProducerRefusal = PRODUCER_REFUSAL_SAMPLE_COUNT;
 
   StateMemory(Metrics metrics, long limitBytes) {
     this.metrics = metrics;
@@ -53,6 +58,15 @@ final class StateMemory {
           limitBytes);
     }
     return exhausted;
+  }
+
+  /** Returns whether a range of this broker has refused a new producer in the last half minute. */
+  boolean sampleProducerRefusals() {
+    long count = metrics.getValue("replication_throttled_producers");
+    samplesSinceProducerRefusal =
+        count > refusedProducerCount ? 0 : samplesSinceProducerRefusal + 1;
+    refusedProducerCount = count;
+    return samplesSinceProducerRefusal < PRODUCER_REFUSAL_SAMPLE_COUNT;
   }
 
   /**

@@ -4,6 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
+import io.seglog.client.producer.ProducerConfig;
+import io.seglog.client.producer.ProducerCore;
 import io.seglog.protocol.BatchView;
 import io.seglog.protocol.RangeId;
 import io.seglog.protocol.TopicId;
@@ -12,6 +14,7 @@ import io.seglog.protocol.message.TopicInfo;
 import io.seglog.protocol.record.BatchBuilder;
 import io.seglog.replication.AppendListener;
 import io.seglog.replication.LeaderRange;
+import io.seglog.replication.ReplicationSettings;
 import io.seglog.server.Broker;
 import io.seglog.server.DataLoop;
 import io.seglog.simulation.cluster.SimulatedBroker;
@@ -29,19 +32,20 @@ class ProducerChurnTest {
   private static final int BATCHES_PER_PRODUCER = 3;
   private static final int PRODUCERS_PER_SECOND = 200;
 
-  private final ClusterFixture fixture =
-      new ClusterFixture(
-          3,
-          1,
-          settings ->
-              settings
-                  .withValue(StorageSettings.CACHE_BYTES, "16MiB")
-                  .withValue(StorageSettings.FILE_BYTES, "4MiB")
-                  .withValue(StorageSettings.RESERVED_BYTES, "64MiB"));
+  private ClusterFixture fixture;
 
   /** The state of the last 10 minutes takes 3.5 MB, above the size of other shard operations. */
   @Test
   void accepts200NewProducersPerSecondBeforeAndAfterPowerLoss() {
+    fixture =
+        new ClusterFixture(
+            3,
+            1,
+            settings ->
+                settings
+                    .withValue(StorageSettings.CACHE_BYTES, "16MiB")
+                    .withValue(StorageSettings.FILE_BYTES, "4MiB")
+                    .withValue(StorageSettings.RESERVED_BYTES, "64MiB"));
     fixture.<TopicInfo>requireSuccess(
         callback -> fixture.admin.createTopic(TOPIC, 1, Map.of(), callback));
     runProducers(0, 1200);
@@ -55,6 +59,27 @@ class ProducerChurnTest {
       appendBatchesOfSecond(second);
     }
     runProducers(1200, 1500);
+  }
+
+  @Test
+  void reportsBrokerThatRefusesNewProducers() {
+    fixture =
+        new ClusterFixture(
+            3, settings -> settings.withValue(ReplicationSettings.PRODUCER_STATE_BYTES, "1KiB"));
+    var config = ProducerConfig.DEFAULT.withDeliveryTimeout(Duration.ofSeconds(5));
+    for (int i = 0; i < 9; i++) {
+      fixture.sendRecord(new ProducerCore(fixture.client, config), ClusterFixture.TOPIC);
+    }
+    fixture.awaitAppends();
+
+    assertThat(fixture.appendFailures)
+        .singleElement()
+        .matches(failure -> failure.getMessage().contains("producer.state.bytes"));
+    assertThat(fixture.getHealth().getProblemsList())
+        .singleElement()
+        .matches(problem -> problem.getDescription().contains("refuse new producers"));
+    fixture.runSeconds(60);
+    assertThat(fixture.getHealth().getProblemsList()).isEmpty();
   }
 
   private void runProducers(int startSecond, int endSecond) {
