@@ -5,7 +5,22 @@ import io.seglog.protocol.SegmentId;
 import io.seglog.protocol.message.Empty;
 import io.seglog.runtime.Cancellable;
 import io.seglog.runtime.metrics.Metrics;
+import io.seglog.storage.context.DiskWorker;
+import io.seglog.storage.context.StoreContext;
+import io.seglog.storage.context.StoreLimits;
 import io.seglog.storage.format.SegmentEvent;
+import io.seglog.storage.inventory.DataFile;
+import io.seglog.storage.inventory.Inventory;
+import io.seglog.storage.inventory.Replica;
+import io.seglog.storage.log.DiskPacer;
+import io.seglog.storage.log.SharedLog;
+import io.seglog.storage.log.TailCache;
+import io.seglog.storage.read.ReadScheduler;
+import io.seglog.storage.recovery.Checkpointer;
+import io.seglog.storage.space.Cleaner;
+import io.seglog.storage.space.CleaningPolicy;
+import io.seglog.storage.space.DiskSpace;
+import io.seglog.storage.space.UsageCounter;
 import java.io.IOException;
 import java.nio.file.FileSystemException;
 import java.util.LinkedHashMap;
@@ -152,6 +167,11 @@ final class LogStore implements SegmentStore, SharedLog.Listener {
       return Health.FAILED;
     }
     return log.isHung() ? Health.HUNG : space.getHealth();
+  }
+
+  @Override
+  public long getRecentCommitNanos() {
+    return log.getRecentCommitNanos();
   }
 
   @Override

@@ -5,6 +5,9 @@ import io.seglog.protocol.BatchView;
 import io.seglog.protocol.Result;
 import io.seglog.protocol.SegmentId;
 import io.seglog.storage.format.SegmentEvent;
+import io.seglog.storage.inventory.Replica;
+import io.seglog.storage.log.TailCache;
+import io.seglog.storage.read.ReadScheduler;
 import java.util.function.Consumer;
 
 /** Connects one {@link Replica} to the tail cache, the log and the disk readers of its store. */

@@ -7,7 +7,13 @@ import io.seglog.runtime.Disk;
 import io.seglog.runtime.Environment;
 import io.seglog.runtime.Host;
 import io.seglog.runtime.config.Settings;
+import io.seglog.storage.context.DiskWorker;
+import io.seglog.storage.context.StoreContext;
+import io.seglog.storage.context.StoreMetrics;
 import io.seglog.storage.format.StoreDirectory;
+import io.seglog.storage.inventory.Inventory;
+import io.seglog.storage.recovery.StoreRecovery;
+import io.seglog.storage.space.DiskSpace;
 import java.io.IOException;
 import java.util.function.Consumer;
 
@@ -32,15 +38,13 @@ public final class SegmentStores {
       int loopCount,
       Consumer<Result<SegmentStore>> callback) {
     var directory = new StoreDirectory(disk, "segments-" + loopIndex);
-    var metrics = new StoreMetrics(environment.metrics());
     var context =
         new StoreContext(
             host,
             environment,
             directory,
-            StoreLimits.fromSettings(settings, loopCount),
-            metrics,
-            new IndexFiles(directory, environment.allocator(), metrics));
+            StorageSettings.deriveLimits(settings, loopCount),
+            new StoreMetrics(environment.metrics()));
     long newSalt = environment.random().nextLong();
     DiskWorker worker = context.createWorker("maintenance");
     worker.submitQuery(

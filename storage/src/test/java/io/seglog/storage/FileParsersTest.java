@@ -6,6 +6,7 @@ import com.code_intelligence.jazzer.junit.FuzzTest;
 import io.seglog.protocol.MalformedDataException;
 import io.seglog.runtime.Disk;
 import io.seglog.runtime.DiskFile;
+import io.seglog.storage.context.DiskWorker;
 import io.seglog.storage.format.Catalog;
 import io.seglog.storage.format.Checksums;
 import io.seglog.storage.format.Frame;

@@ -3,6 +3,7 @@ package io.seglog.storage;
 import static io.seglog.storage.StoreFixture.FILE_BYTES;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.seglog.storage.inventory.Replica;
 import java.time.Duration;
 import org.junit.jupiter.api.Test;
 

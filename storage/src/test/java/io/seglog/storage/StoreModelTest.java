@@ -6,6 +6,7 @@ import io.netty.buffer.ByteBufUtil;
 import io.seglog.protocol.Result;
 import io.seglog.protocol.SegmentId;
 import io.seglog.protocol.message.ErrorCode;
+import io.seglog.storage.context.DiskWorker;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;

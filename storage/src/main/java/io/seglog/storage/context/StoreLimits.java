@@ -1,0 +1,52 @@
+package io.seglog.storage.context;
+
+import io.seglog.runtime.Disk;
+import io.seglog.storage.index.Extent;
+
+/** The sizes and timeouts of one store, derived from the broker settings. */
+public record StoreLimits(
+    long cacheBytes,
+    int fileBytes,
+    long reservedBytes,
+    int readThreadCount,
+    long hungTickCount,
+    long backgroundBytesPerTick) {
+  public static final int TICKS_PER_SECOND = 4;
+
+  /** Period of the store's only timer. */
+  public static final long TICK_NANOS = 1_000_000_000 / TICKS_PER_SECOND;
+
+  private static final int HUGE_PAGE_BYTES = 2 << 20;
+
+  /** Returns the size of a span, which bounds the scan of a timestamp search. */
+  public int getMaxSpanBytes() {
+    return Math.min(fileBytes, Extent.MAX_SIZE_BYTES);
+  }
+
+  /**
+   * Returns the alignment that lets a buffer consist of huge pages, unless memory is scarce. A
+   * device request then has one memory segment instead of hundreds, which can double the write
+   * bandwidth.
+   */
+  int getBufferAlignmentBytes() {
+    return cacheBytes >= 16L * HUGE_PAGE_BYTES ? HUGE_PAGE_BYTES : Disk.BLOCK_SIZE_BYTES;
+  }
+
+  public int getCachePageBytes() {
+    return Math.clamp(cacheBytes / 32, 1 << 10, 4 << 20);
+  }
+
+  public int getMaxBacklogBytes() {
+    return Math.clamp(cacheBytes / 2, 1 << 10, 32 << 20);
+  }
+
+  /** Returns the size at which a group commit takes no more writes. */
+  public int getMaxFrameBytes() {
+    return Math.min(4 << 20, Math.min(fileBytes / 4, getMaxBacklogBytes()));
+  }
+
+  /** Returns the cost of the reads that one worker may queue in front of a group commit. */
+  public int getMaxReadBytes() {
+    return Math.clamp(cacheBytes / 16, 16 << 10, 256 << 10);
+  }
+}

@@ -1,0 +1,79 @@
+package io.seglog.storage.inventory;
+
+import io.seglog.storage.format.DataFileName;
+import io.seglog.storage.format.Frame;
+import io.seglog.storage.index.Extent;
+import io.seglog.storage.index.IndexBuilder;
+import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/** The in-memory state of a log or pack file, whose size does not depend on the file's contents. */
+public final class DataFile {
+  /** The part of a file that belongs to existing replicas. */
+  public record Usage(int extentCount, int sizeBytes) {
+    public static Usage fromExtents(List<Extent> extents) {
+      return new Usage(extents.size(), extents.stream().mapToInt(Extent::sizeBytes).sum());
+    }
+  }
+
+  public final DataFileName name;
+
+  /** The value that marks the file's frames. */
+  public final long tag;
+
+  /** The durable chunks, until the index file exists. Workers use it. */
+  public volatile @Nullable IndexBuilder indexBuilder;
+
+  /** The end of the durable frames, or the size of a file that recovery scanned. */
+  public int sizeBytes;
+
+  /** Worker tasks in progress, which keep the file from being reclaimed. */
+  public int readerCount;
+
+  /** Whether recovery does not replay the file, so that it may be cleaned and reclaimed. */
+  public boolean checkpointed;
+
+  /** The tick at which the file was completed or recovered. */
+  public long completionTick;
+
+  /** The result of the last count, and thus an upper bound. */
+  public Usage usage = new Usage(0, 0);
+
+  /** An estimate of the bytes deleted since that count. It is positive if any were. */
+  public long uncountedDeletedBytes;
+
+  // The state of FilePrefetcher.
+  public boolean prefetchStarted;
+  public boolean prefetched;
+  public int requestCount;
+  public long requestPeriodStartTick;
+
+  DataFile(DataFileName name, long tag) {
+    this.name = name;
+    this.tag = tag;
+  }
+
+  public IndexBuilder getIndexBuilder() {
+    return Objects.requireNonNull(indexBuilder);
+  }
+
+  /** Frees the builder after the queries that hold its lock. */
+  public void releaseIndexBuilder() {
+    IndexBuilder builder = indexBuilder;
+    indexBuilder = null;
+    if (builder != null) {
+      builder.close();
+    }
+  }
+
+  /** Returns an estimate of the space that rewriting the live extents would free. */
+  public int getGarbageBytes() {
+    int maxChunkCount = usage.extentCount + usage.sizeBytes / (Frame.MAX_CHUNK_BYTES / 2);
+    return Math.max(0, sizeBytes - Frame.computeSizeBytes(0, maxChunkCount, usage.sizeBytes));
+  }
+
+  public double getGarbageRatio() {
+    return (double) getGarbageBytes() / Math.max(1, sizeBytes);
+  }
+}

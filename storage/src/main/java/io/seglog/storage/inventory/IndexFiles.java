@@ -1,0 +1,148 @@
+package io.seglog.storage.inventory;
+
+import io.netty.buffer.ByteBufAllocator;
+import io.seglog.protocol.MalformedDataException;
+import io.seglog.runtime.Disk;
+import io.seglog.runtime.DiskFile;
+import io.seglog.storage.context.AlignedBuffer;
+import io.seglog.storage.context.StoreMetrics;
+import io.seglog.storage.format.Frame;
+import io.seglog.storage.format.StoreDirectory;
+import io.seglog.storage.format.StoreDirectory.FileType;
+import io.seglog.storage.index.Extent;
+import io.seglog.storage.index.FileIndex;
+import io.seglog.storage.index.IndexBuilder;
+import io.seglog.storage.index.IndexFile;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.file.NoSuchFileException;
+import java.util.List;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Writes and queries the index files of a store, and rebuilds a damaged one from its data file.
+ * Thread-safe; every call blocks.
+ */
+public final class IndexFiles {
+  private static final Logger LOGGER = LoggerFactory.getLogger(IndexFiles.class);
+
+  /** A use of an index. It runs again after it has failed because the index is damaged. */
+  public interface Query<I, T> {
+    T queryIndex(I index) throws IOException;
+  }
+
+  /** The frames of a data file that have an intact header, and the size of the file. */
+  public record Contents(List<Frame> frames, int sizeBytes) {}
+
+  private final StoreDirectory directory;
+  private final ByteBufAllocator allocator;
+  private final StoreMetrics metrics;
+
+  IndexFiles(StoreDirectory directory, ByteBufAllocator allocator, StoreMetrics metrics) {
+    this.directory = directory;
+    this.allocator = allocator;
+    this.metrics = metrics;
+  }
+
+  /**
+   * Replaces the index builder of a complete file with an index file, without syncing the
+   * directory. Returns the usage if no replica were deleted.
+   */
+  public DataFile.Usage finishIndex(DataFile file) throws IOException {
+    List<Extent> extents = writeIndex(file, file.getIndexBuilder(), file.sizeBytes);
+    file.releaseIndexBuilder();
+    return DataFile.Usage.fromExtents(extents);
+  }
+
+  /** Queries the index of a file that may be incomplete. */
+  public <T> T queryIndex(DataFile file, Query<FileIndex, T> query) throws IOException {
+    IndexBuilder builder = file.indexBuilder;
+    if (builder != null) {
+      synchronized (builder) {
+        if (file.indexBuilder != null) {
+          return query.queryIndex(builder);
+        }
+      }
+    }
+    return queryIndexFile(file, query::queryIndex);
+  }
+
+  public <T> T queryIndexFile(DataFile file, Query<IndexFile, T> query) throws IOException {
+    try {
+      return runQuery(file, query);
+    } catch (MalformedDataException | NoSuchFileException e) {
+      return repairAndQuery(file, query);
+    }
+  }
+
+  public Contents readContents(DataFile dataFile, AlignedBuffer buffer) throws IOException {
+    try (DiskFile file = directory.openDataFile(dataFile.name, Disk.OpenOption.DIRECT)) {
+      // The last write of a killed process can be readable without being durable.
+      file.sync();
+      ByteBuffer bytes = buffer.reserveBytes(Math.toIntExact(file.getSizeBytes()));
+      int sizeBytes = bytes.hasRemaining() ? file.read(bytes, 0) : 0;
+      return new Contents(Frame.parseFrames(bytes.slice(0, sizeBytes), dataFile.tag), sizeBytes);
+    } catch (NoSuchFileException e) {
+      return new Contents(List.of(), 0);
+    }
+  }
+
+  private <T> T runQuery(DataFile dataFile, Query<IndexFile, T> query) throws IOException {
+    try (DiskFile file = directory.openFile(dataFile.name.number(), FileType.INDEX)) {
+      return query.queryIndex(new IndexFile(file, dataFile.name.number()));
+    }
+  }
+
+  /** The lock bounds the memory to one data file. Its previous holder may have done the repair. */
+  private synchronized <T> T repairAndQuery(DataFile file, Query<IndexFile, T> query)
+      throws IOException {
+    String path = directory.getFilePath(file.name.number(), FileType.INDEX);
+    try {
+      return runQuery(file, query);
+    } catch (MalformedDataException | NoSuchFileException e) {
+      LOGGER.warn("Rebuilding {}: {}", path, e.toString());
+    }
+    try {
+      rebuildIndex(file);
+      return runQuery(file, query);
+    } catch (MalformedDataException e) {
+      throw new IOException("cannot use the rebuilt " + path + ": " + e.getMessage(), e);
+    }
+  }
+
+  private void rebuildIndex(DataFile file) throws IOException {
+    metrics.rebuiltIndexes.increment();
+    try (var buffer = new AlignedBuffer(allocator);
+        var builder = new IndexBuilder(allocator)) {
+      Contents contents = readContents(file, buffer);
+      List<Frame> frames = contents.frames;
+      if (file.name.isLog() && !frames.isEmpty() && !frames.getLast().isIntact()) {
+        // An earlier recovery may have discarded it. If not, its absence is detected as damage.
+        frames = frames.subList(0, frames.size() - 1);
+      }
+      for (Frame frame : frames) {
+        frame.chunks().stream().filter(Frame.Chunk::intact).forEach(builder::addChunk);
+      }
+      writeIndex(file, builder, contents.sizeBytes);
+    }
+  }
+
+  private List<Extent> writeIndex(DataFile dataFile, IndexBuilder builder, int dataBytes)
+      throws IOException {
+    long number = dataFile.name.number();
+    List<Extent> extents = builder.listExtents();
+    int sizeBytes = IndexFile.computeSizeBytes(extents);
+    try (var buffer = new AlignedBuffer(allocator);
+        DiskFile file =
+            directory.openFile(number, FileType.PARTIAL_INDEX, Disk.OpenOption.CREATE)) {
+      ByteBuffer contents = buffer.reserveBytes(sizeBytes).limit(sizeBytes);
+      IndexFile.encodeIndex(number, dataBytes, builder, extents, contents);
+      file.write(contents, 0);
+      file.sync();
+    }
+    metrics.writtenBytes.add(sizeBytes);
+    directory.changeFileType(number, FileType.PARTIAL_INDEX, FileType.INDEX);
+    return extents;
+  }
+}

@@ -1,0 +1,199 @@
+package io.seglog.storage.inventory;
+
+import io.seglog.protocol.Searches;
+import io.seglog.protocol.SegmentId;
+import io.seglog.storage.StoredSegment;
+import io.seglog.storage.format.Catalog;
+import io.seglog.storage.format.DataFileName;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+
+/** The recoverable state of one segment replica: its attributes and its spans in offset order. */
+public final class Replica {
+  /** Keeps the first batch of a slow segment from counting as a high rate. */
+  private static final int MIN_AGE_FRAMES = 16;
+
+  private static final long FIRST_SPAN_WIDTH_FILES = 256;
+  private static final int SPANS_PER_WIDTH_DOUBLING = 4;
+
+  public final long number;
+  public final SegmentId segmentId;
+  public final long baseOffset;
+  public long endOffset;
+  public long sealedEndOffset = StoredSegment.NOT_SEALED;
+  public long sizeBytes;
+  public long maxTimestamp = -1;
+  public boolean published;
+  public boolean damaged;
+  public boolean deleted;
+
+  /** Whether the next checkpoint must store the replica. */
+  boolean changed;
+
+  /** Gaps exist only in a damaged replica. */
+  private final List<Span> spans = new ArrayList<>(0);
+
+  // Appends to this log file extend the last span lazily, which saves a cache miss for each batch.
+  private long openLogNumber = -1;
+  private int remainingSpanBytes;
+  private int deferredSpanBytes;
+
+  /** The first frame of this process that has a chunk of the replica, or -1. */
+  private long firstFrameSequence = -1;
+
+  Replica(long number, SegmentId segmentId, long baseOffset) {
+    this.number = number;
+    this.segmentId = segmentId;
+    this.baseOffset = baseOffset;
+    endOffset = baseOffset;
+  }
+
+  static Replica fromState(Catalog.SegmentState state) {
+    var replica = new Replica(state.segmentNumber(), state.segmentId(), state.baseOffset());
+    replica.endOffset = state.endOffset();
+    replica.sealedEndOffset = state.sealedEndOffset();
+    replica.sizeBytes = state.sizeBytes();
+    replica.maxTimestamp = state.maxTimestamp();
+    replica.published = state.published();
+    replica.damaged = state.damaged();
+    return replica;
+  }
+
+  Catalog.SegmentState toState() {
+    return new Catalog.SegmentState(
+        number,
+        segmentId,
+        baseOffset,
+        endOffset,
+        sealedEndOffset,
+        sizeBytes,
+        maxTimestamp,
+        published,
+        damaged);
+  }
+
+  /** Accounts for batches that were appended to {@code file}, like {@link #recordLocation}. */
+  void recordAppend(
+      DataFileName file,
+      long firstOffset,
+      long limitOffset,
+      int addedBytes,
+      long addedMaxTimestamp,
+      int maxSpanBytes) {
+    if (file.number() == openLogNumber
+        && firstOffset == endOffset
+        && addedBytes <= remainingSpanBytes) {
+      remainingSpanBytes -= addedBytes;
+      deferredSpanBytes += addedBytes;
+    } else {
+      if (openLogNumber < 0) {
+        // A recovered span can end in a pack file of format version 1, numbered after this file.
+        spans.add(new Span(firstOffset, file.number()));
+      }
+      recordLocation(file, firstOffset, limitOffset, addedBytes, addedMaxTimestamp, maxSpanBytes);
+      openLogNumber = file.number();
+      remainingSpanBytes = maxSpanBytes - spans.getLast().sizeBytes;
+    }
+    endOffset = limitOffset;
+    sizeBytes += addedBytes;
+    maxTimestamp = Math.max(maxTimestamp, addedMaxTimestamp);
+  }
+
+  /** Returns the binary logarithm of the mean bytes per frame. */
+  public int estimateRateClass(long frameSequence) {
+    if (firstFrameSequence < 0) {
+      firstFrameSequence = frameSequence;
+    }
+    float frameCount = (float) (frameSequence - firstFrameSequence + MIN_AGE_FRAMES);
+    return Math.getExponent((float) sizeBytes / frameCount);
+  }
+
+  /** Records that {@code file} holds the batches with offsets [firstOffset, limitOffset). */
+  void recordLocation(
+      DataFileName file,
+      long firstOffset,
+      long limitOffset,
+      int addedBytes,
+      long addedMaxTimestamp,
+      int maxSpanBytes) {
+    updateLastSpan();
+    Span span = spans.isEmpty() ? null : spans.getLast();
+    if (span == null
+        || span.endOffset != firstOffset
+        || (span.sizeBytes > 0 && addedBytes > maxSpanBytes - span.sizeBytes)
+        || (span.lastLogNumber != file.lastLogNumber() && isTooWide(span, file))) {
+      span = new Span(firstOffset, file.firstLogNumber());
+      spans.add(span);
+    }
+    span.endOffset = limitOffset;
+    span.lastLogNumber = file.lastLogNumber();
+    span.sizeBytes += addedBytes;
+    span.maxTimestamp = Math.max(span.maxTimestamp, addedMaxTimestamp);
+  }
+
+  /**
+   * Marks the replica as damaged unless its spans cover all its offsets. Also sorts them and drops
+   * redundant ones, because the pack files of format version 1 are not in log order.
+   */
+  public void validateSpans() {
+    List<Span> candidates = new ArrayList<>(spans);
+    candidates.sort(Comparator.comparingLong(span -> span.baseOffset));
+    clearSpans();
+    long nextOffset = baseOffset;
+    for (Span span : candidates) {
+      if (span.endOffset > nextOffset) {
+        damaged |= span.baseOffset > nextOffset;
+        spans.add(span);
+        nextOffset = span.endOffset;
+      }
+    }
+    damaged |= nextOffset != endOffset;
+  }
+
+  /** Returns a view of the spans that end after {@code offset}. */
+  public List<Span> getSpansFrom(long offset) {
+    updateLastSpan();
+    int firstIndex =
+        Searches.findFirstIndex(spans.size(), index -> spans.get(index).endOffset > offset);
+    return spans.subList(firstIndex, spans.size());
+  }
+
+  /** Returns an offset before which every batch has a maximum timestamp below {@code timestamp}. */
+  public long findScanOffset(long timestamp) {
+    if (maxTimestamp < timestamp && !damaged) {
+      return endOffset;
+    }
+    updateLastSpan();
+    long offset = baseOffset;
+    for (Span span : spans) {
+      if (span.baseOffset > offset || span.maxTimestamp >= timestamp) {
+        break;
+      }
+      offset = span.endOffset;
+    }
+    return offset;
+  }
+
+  void clearSpans() {
+    spans.clear();
+    openLogNumber = -1;
+    deferredSpanBytes = 0;
+  }
+
+  private void updateLastSpan() {
+    if (deferredSpanBytes > 0) {
+      Span span = spans.getLast();
+      span.endOffset = endOffset;
+      span.sizeBytes += deferredSpanBytes;
+      span.maxTimestamp = maxTimestamp;
+      deferredSpanBytes = 0;
+    }
+  }
+
+  /** The limit grows with the span count, so a slow segment has a logarithmic number of spans. */
+  private boolean isTooWide(Span span, DataFileName file) {
+    int doublingCount = Math.min(spans.size() / SPANS_PER_WIDTH_DOUBLING, Integer.SIZE);
+    return file.lastLogNumber() - span.firstLogNumber >= FIRST_SPAN_WIDTH_FILES << doublingCount;
+  }
+}

@@ -1,0 +1,249 @@
+package io.seglog.storage.read;
+
+import io.seglog.runtime.Disk;
+import io.seglog.runtime.DiskFile;
+import io.seglog.storage.context.AlignedBuffer;
+import io.seglog.storage.context.StoreContext;
+import io.seglog.storage.format.Checksums;
+import io.seglog.storage.format.Frame;
+import io.seglog.storage.index.ChunkTable;
+import io.seglog.storage.inventory.DataFile;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.file.NoSuchFileException;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+
+/**
+ * Reads and verifies a set of chunks of one data file on a worker, with one request for nearby
+ * chunks. It allocates nothing per chunk, and keeps no file open between calls.
+ */
+public final class ChunkReader {
+  /** Reading a gap of this size costs an SSD about as much as one more request. */
+  static final int REQUEST_COST_BYTES = 32 << 10;
+
+  private static final int FIELD_COUNT = 3;
+
+  /** What a read can expect from the page cache for a file. */
+  enum CacheState {
+    /** Nothing. */
+    COLD,
+    /** Many segments read the file, so other reads will need the adjacent blocks. */
+    SHARED,
+    /** The whole file was loaded recently. */
+    LOADED
+  }
+
+  /** Receives each chunk that is missing or fails verification. */
+  public interface DamageHandler {
+    void handleDamage(long segmentNumber, int destinationIndex, int payloadBytes);
+  }
+
+  /** Where the payloads go, and the memory through which they are read. */
+  public record Target(
+      ByteBuffer payloads, AlignedBuffer regionBuffer, DamageHandler damageHandler) {}
+
+  final DataFile dataFile;
+  private final StoreContext context;
+
+  /** For each chunk, its file position followed by its 32-bit index in {@link #fields}. */
+  private long[] keys = new long[8];
+
+  /** For each chunk: segment number, base offset, and destination index with payload size. */
+  private long[] fields = new long[keys.length * FIELD_COUNT];
+
+  private int chunkCount;
+  private int nextChunk;
+  private int requestCount;
+
+  public ChunkReader(StoreContext context, DataFile dataFile) {
+    this.context = context;
+    this.dataFile = dataFile;
+  }
+
+  /** Sets the capacity to {@code capacity} chunks. */
+  public void reserveChunks(int capacity) {
+    keys = Arrays.copyOf(keys, capacity);
+    fields = Arrays.copyOf(fields, capacity * FIELD_COUNT);
+  }
+
+  /** Adds the current chunk of {@code table}, before the first read. */
+  public void addChunk(ChunkTable table, int destinationIndex) {
+    if (chunkCount == keys.length) {
+      reserveChunks(2 * chunkCount + 1);
+    }
+    int index = chunkCount * FIELD_COUNT;
+    keys[chunkCount++] = ((long) table.getPosition() << Integer.SIZE) | index;
+    fields[index] = table.getSegmentNumber();
+    fields[index + 1] = table.getBaseOffset();
+    fields[index + 2] = ((long) destinationIndex << Integer.SIZE) | table.getPayloadBytes();
+  }
+
+  public boolean hasRemainingChunks() {
+    return nextChunk < chunkCount;
+  }
+
+  /** Returns the number of device requests so far, had nothing been in the page cache. */
+  int getRequestCount() {
+    return requestCount;
+  }
+
+  /** Copies the next chunks with sequential direct reads that cost about {@code maxCostBytes}. */
+  public void copyNextChunks(Target target, long maxCostBytes) throws IOException {
+    sortChunks();
+    try (DiskFile file = context.directory().openDataFile(dataFile.name, Disk.OpenOption.DIRECT)) {
+      for (long costBytes = 0; hasRemainingChunks() && costBytes < maxCostBytes; requestCount++) {
+        int endChunk = findRegionEnd(nextChunk, chunkCount, REQUEST_COST_BYTES);
+        costBytes += REQUEST_COST_BYTES + copyRegion(file, endChunk, Disk.BLOCK_SIZE_BYTES, target);
+      }
+    } catch (NoSuchFileException e) {
+      reportRemainingChunks(target);
+    }
+  }
+
+  /**
+   * Copies all chunks. Scattered ones go through the page cache, which reads several at a time and
+   * keeps the blocks for the other segments in them.
+   */
+  void copyAllChunks(Target target, CacheState cacheState) throws IOException {
+    sortChunks();
+    boolean readsAround =
+        cacheState == CacheState.SHARED
+            && getEndPosition(chunkCount - 1) - getPosition(0) < REQUEST_COST_BYTES;
+    // A file without an index file may still get direct writes, which must not race with the cache.
+    if (dataFile.indexBuilder != null
+        || !(cacheState == CacheState.LOADED || readsAround || isScattered())) {
+      copyNextChunks(target, Long.MAX_VALUE);
+      return;
+    }
+    try (DiskFile file = context.directory().openDataFile(dataFile.name)) {
+      while (hasRemainingChunks()) {
+        int endChunk =
+            readsAround
+                ? prefetchAroundChunks(file)
+                : prefetchChunks(file, cacheState == CacheState.LOADED);
+        while (nextChunk < endChunk) {
+          copyRegion(file, findRegionEnd(nextChunk, endChunk, Disk.BLOCK_SIZE_BYTES), 1, target);
+        }
+      }
+    } catch (NoSuchFileException e) {
+      reportRemainingChunks(target);
+    }
+  }
+
+  private void sortChunks() {
+    if (nextChunk == 0) {
+      Arrays.sort(keys, 0, chunkCount);
+    }
+  }
+
+  /** Returns whether a gap, and not only the size limit, divides the chunks into requests. */
+  private boolean isScattered() {
+    for (int chunk = 1; chunk < chunkCount; chunk++) {
+      if (getPosition(chunk) - getEndPosition(chunk - 1) > REQUEST_COST_BYTES) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  /** Starts as many requests as may precede a group commit, and returns the chunk after them. */
+  private int prefetchChunks(DiskFile file, boolean cached) throws IOException {
+    List<DiskFile.Region> regions = new ArrayList<>();
+    int chunk = nextChunk;
+    for (int costBytes = 0;
+        chunk < chunkCount && costBytes < context.limits().getMaxReadBytes();
+        requestCount++) {
+      int position = getPosition(chunk);
+      chunk = findRegionEnd(chunk, chunkCount, REQUEST_COST_BYTES);
+      int sizeBytes = getEndPosition(chunk - 1) - position;
+      regions.add(new DiskFile.Region(position, sizeBytes));
+      costBytes += REQUEST_COST_BYTES + sizeBytes;
+    }
+    if (!cached) {
+      file.prefetchRegions(regions);
+    }
+    return chunk;
+  }
+
+  /** Starts to load the aligned regions that contain all chunks, and returns the chunk count. */
+  private int prefetchAroundChunks(DiskFile file) throws IOException {
+    int regionBytes = context.limits().getMaxReadBytes();
+    int position = getPosition(0) / regionBytes * regionBytes;
+    int regionCount = Math.ceilDiv(getEndPosition(chunkCount - 1) - position, regionBytes);
+    file.prefetchRegions(List.of(new DiskFile.Region(position, regionCount * regionBytes)));
+    return chunkCount;
+  }
+
+  private int findRegionEnd(int firstChunk, int limitChunk, int maxGapBytes) {
+    int limitPosition = getPosition(firstChunk) + context.limits().getMaxReadBytes();
+    int chunk = firstChunk + 1;
+    while (chunk < limitChunk
+        && getEndPosition(chunk) <= limitPosition
+        && getPosition(chunk) - getEndPosition(chunk - 1) <= maxGapBytes) {
+      chunk++;
+    }
+    return chunk;
+  }
+
+  /** Copies the chunks before {@code endChunk} with one read, and returns its size. */
+  private int copyRegion(DiskFile file, int endChunk, int alignmentBytes, Target target)
+      throws IOException {
+    int startPosition = getPosition(nextChunk) & -alignmentBytes;
+    int sizeBytes =
+        (getEndPosition(endChunk - 1) - startPosition + alignmentBytes - 1) & -alignmentBytes;
+    ByteBuffer region = target.regionBuffer.reserveBytes(sizeBytes).limit(sizeBytes);
+    int readBytes = file.read(region, startPosition);
+    context.metrics().readBytes.add(readBytes);
+    var checksums = new Checksums(region);
+    for (; nextChunk < endChunk; nextChunk++) {
+      int index = getPosition(nextChunk) - startPosition;
+      int payloadIndex = index + Frame.CHUNK_HEADER_BYTES;
+      int payloadBytes = getPayloadBytes(nextChunk);
+      if (payloadIndex + payloadBytes <= readBytes
+          && checksums.isChunkValid(index, payloadBytes, getSegmentNumber(nextChunk))
+          && region.getLong(payloadIndex) == getBaseOffset(nextChunk)) {
+        target.payloads.put(getDestinationIndex(nextChunk), region, payloadIndex, payloadBytes);
+      } else {
+        reportNextChunk(target);
+      }
+    }
+    return readBytes;
+  }
+
+  private void reportRemainingChunks(Target target) {
+    for (; hasRemainingChunks(); nextChunk++) {
+      reportNextChunk(target);
+    }
+  }
+
+  private void reportNextChunk(Target target) {
+    target.damageHandler.handleDamage(
+        getSegmentNumber(nextChunk), getDestinationIndex(nextChunk), getPayloadBytes(nextChunk));
+  }
+
+  private int getPosition(int chunk) {
+    return (int) (keys[chunk] >> Integer.SIZE);
+  }
+
+  private int getEndPosition(int chunk) {
+    return getPosition(chunk) + Frame.CHUNK_HEADER_BYTES + getPayloadBytes(chunk);
+  }
+
+  private long getSegmentNumber(int chunk) {
+    return fields[(int) keys[chunk]];
+  }
+
+  private long getBaseOffset(int chunk) {
+    return fields[(int) keys[chunk] + 1];
+  }
+
+  private int getDestinationIndex(int chunk) {
+    return (int) (fields[(int) keys[chunk] + 2] >> Integer.SIZE);
+  }
+
+  private int getPayloadBytes(int chunk) {
+    return (int) fields[(int) keys[chunk] + 2];
+  }
+}

@@ -1,0 +1,226 @@
+package io.seglog.storage.read;
+
+import io.netty.buffer.ByteBuf;
+import io.seglog.protocol.BatchView;
+import io.seglog.storage.context.AlignedBuffer;
+import io.seglog.storage.context.StoreContext;
+import io.seglog.storage.index.ChunkTable;
+import io.seglog.storage.index.Extent;
+import io.seglog.storage.inventory.DataFile;
+import io.seglog.storage.inventory.DataFiles;
+import io.seglog.storage.inventory.IndexFiles;
+import io.seglog.storage.inventory.Span;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+
+/** One read of batches that left the tail cache. The loop plans it, and a worker performs it. */
+final class DiskRead {
+  // These two limits bound the time for which a read of a sparse segment occupies a worker.
+  private static final int MAX_FILE_COUNT = 64;
+  private static final int MAX_CHUNK_COUNT = 512;
+
+  /** The offsets of a span, and the files that may hold it. */
+  private record Source(long baseOffset, long endOffset, List<DataFile> files) {}
+
+  /** How the batches of a span in one file relate to the offset that is searched. */
+  private enum Match {
+    ABSENT,
+    EARLIER,
+    FOUND,
+    LATER
+  }
+
+  private final StoreContext context;
+  private final IndexFiles indexes;
+  private final long segmentNumber;
+  private final long offset;
+  private final long limitOffset;
+  private final int maxBytes;
+  private final List<Source> sources = new ArrayList<>();
+  private final List<ChunkReader> readers = new ArrayList<>();
+  private final Map<DataFile, ChunkReader.CacheState> cacheStates = new HashMap<>();
+  private long nextOffset;
+  private int sizeBytes;
+  private int skippedBytes;
+  private int chunkCount;
+  private boolean damaged;
+
+  /** Selects the files to search, and retains them until {@link #releaseFiles}. */
+  DiskRead(
+      StoreContext context,
+      DataFiles files,
+      FilePrefetcher prefetcher,
+      ReadScheduler.Request request) {
+    this.context = context;
+    indexes = files.indexes;
+    segmentNumber = request.replica().number;
+    offset = request.offset();
+    limitOffset = request.limitOffset();
+    maxBytes = request.maxBytes();
+    nextOffset = offset;
+    long plannedOffset = offset;
+    long plannedBytes = 0;
+    int fileCount = 0;
+    for (Span span : request.replica().getSpansFrom(offset)) {
+      if (span.baseOffset > plannedOffset) {
+        break;
+      }
+      List<DataFile> spanFiles =
+          List.copyOf(files.findFiles(span.firstLogNumber, span.lastLogNumber));
+      for (DataFile file : spanFiles) {
+        file.readerCount++;
+        ChunkReader.CacheState cacheState = prefetcher.getCacheState(file);
+        if (cacheState != ChunkReader.CacheState.COLD) {
+          cacheStates.put(file, cacheState);
+        }
+      }
+      sources.add(new Source(span.baseOffset, span.endOffset, spanFiles));
+      plannedOffset = span.endOffset;
+      plannedBytes += span.baseOffset < offset ? 0 : span.sizeBytes;
+      fileCount += spanFiles.size();
+      if (plannedOffset >= limitOffset || plannedBytes >= maxBytes || fileCount >= MAX_FILE_COUNT) {
+        break;
+      }
+    }
+  }
+
+  void releaseFiles(FilePrefetcher prefetcher) {
+    readers.forEach(reader -> prefetcher.recordRequests(reader.dataFile, reader.getRequestCount()));
+    sources.forEach(source -> source.files.forEach(file -> file.readerCount--));
+  }
+
+  /** Returns the batches, which the caller must release, or nothing if they are damaged. Blocks. */
+  Optional<ByteBuf> readBatches() throws IOException {
+    for (Source source : sources) {
+      if (!isComplete() && nextOffset >= source.baseOffset) {
+        selectChunks(source);
+      }
+    }
+    if (sizeBytes == 0) {
+      return Optional.empty();
+    }
+    ByteBuf batches = context.environment().allocator().buffer(sizeBytes).writerIndex(sizeBytes);
+    try (AlignedBuffer regionBuffer = context.createBuffer()) {
+      var target =
+          new ChunkReader.Target(
+              batches.nioBuffer().slice(), regionBuffer, (_, _, _) -> damaged = true);
+      for (ChunkReader reader : readers) {
+        reader.copyAllChunks(
+            target, cacheStates.getOrDefault(reader.dataFile, ChunkReader.CacheState.COLD));
+      }
+      return damaged ? Optional.empty() : Optional.of(trimBatches(batches).retain());
+    } finally {
+      batches.release();
+    }
+  }
+
+  private boolean isComplete() {
+    return chunkCount > 0
+        && (nextOffset >= limitOffset
+            || sizeBytes - skippedBytes >= maxBytes
+            || chunkCount >= MAX_CHUNK_COUNT);
+  }
+
+  private void selectChunks(Source source) throws IOException {
+    int firstIndex = searchFirstFile(source);
+    int endIndex = Math.min(source.files.size(), firstIndex + MAX_FILE_COUNT);
+    for (int index = firstIndex + 1;
+        index < endIndex && nextOffset < source.endOffset && !isComplete();
+        index++) {
+      searchFile(source, index);
+    }
+  }
+
+  /**
+   * Bisects the files for the one that holds {@link #nextOffset}. Returns its index, or the number
+   * of files.
+   */
+  private int searchFirstFile(Source source) throws IOException {
+    if (source.files.isEmpty() || searchFile(source, 0) == Match.FOUND) {
+      return 0;
+    }
+    int low = 1;
+    int high = source.files.size();
+    while (low < high) {
+      int middle = (low + high) >>> 1;
+      int index = middle;
+      Match match = searchFile(source, index);
+      while (match == Match.ABSENT && index + 1 < high) {
+        match = searchFile(source, ++index);
+      }
+      switch (match) {
+        case FOUND -> {
+          return index;
+        }
+        case EARLIER -> low = index + 1;
+        case ABSENT, LATER -> high = middle;
+      }
+    }
+    // A pack file of format version 1 is out of order, so only a full scan proves damage.
+    for (int index = 1; index < source.files.size(); index++) {
+      if (searchFile(source, index) == Match.FOUND) {
+        return index;
+      }
+    }
+    return source.files.size();
+  }
+
+  /** Selects the chunks of one file from {@link #nextOffset}, if it holds that offset. */
+  private Match searchFile(Source source, int fileIndex) throws IOException {
+    DataFile file = source.files.get(fileIndex);
+    long searchedOffset = nextOffset;
+    return indexes.queryIndex(
+        file,
+        index -> {
+          Match match = Match.ABSENT;
+          for (Extent extent : index.findExtents(segmentNumber)) {
+            if (extent.baseOffset() > nextOffset) {
+              match = Match.LATER;
+            } else if (extent.getEndOffset() <= nextOffset) {
+              match = Match.EARLIER;
+            } else if (!isComplete()) {
+              addChunks(file, index.readTable(extent));
+            }
+          }
+          return nextOffset > searchedOffset ? Match.FOUND : match;
+        });
+  }
+
+  private void addChunks(DataFile file, ChunkTable table) {
+    while (!isComplete() && table.advanceCursor()) {
+      if (chunkCount == 0 ? table.getEndOffset() > offset : table.getBaseOffset() == nextOffset) {
+        if (readers.isEmpty() || !readers.getLast().dataFile.equals(file)) {
+          readers.add(new ChunkReader(context, file));
+        }
+        readers.getLast().addChunk(table, sizeBytes);
+        chunkCount++;
+        sizeBytes += table.getPayloadBytes();
+        skippedBytes += table.getBaseOffset() < offset ? table.getPayloadBytes() : 0;
+        nextOffset = table.getEndOffset();
+      }
+    }
+  }
+
+  /** Returns the slice of whole chunks that the request covers. */
+  private ByteBuf trimBatches(ByteBuf batches) {
+    var batch = new BatchView();
+    int startIndex = 0;
+    int endIndex = 0;
+    while (endIndex < batches.writerIndex()) {
+      batch.wrapBuffer(batches, endIndex);
+      int nextIndex = endIndex + batch.getSizeBytes();
+      if (batch.getEndOffset() <= offset) {
+        startIndex = nextIndex;
+      } else if (endIndex > startIndex
+          && (batch.getBaseOffset() >= limitOffset || nextIndex - startIndex > maxBytes)) {
+        break;
+      }
+      endIndex = nextIndex;
+    }
+    return batches.slice(startIndex, endIndex - startIndex);
+  }
+}

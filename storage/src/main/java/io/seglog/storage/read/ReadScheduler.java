@@ -1,0 +1,161 @@
+package io.seglog.storage.read;
+
+import io.netty.buffer.ByteBuf;
+import io.seglog.protocol.Failures;
+import io.seglog.protocol.Result;
+import io.seglog.protocol.message.ErrorCode;
+import io.seglog.storage.context.DiskWorker;
+import io.seglog.storage.context.StoreContext;
+import io.seglog.storage.inventory.DataFiles;
+import io.seglog.storage.inventory.Replica;
+import io.seglog.storage.log.DiskPacer;
+import java.io.IOException;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.Optional;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** Queues disk reads for a bounded set of workers, which are separate from the log's worker. */
+public final class ReadScheduler {
+  private static final int MAX_QUEUED_READS = 16_384;
+  private static final int RETRY_DELAY_MILLIS = 50;
+
+  /** Bounds the device requests that group commits queue behind. */
+  private static final int MAX_RUNNING_READS_DURING_APPENDS = 2;
+
+  /** The arguments of {@link StoredSegment#readBatches}. */
+  public record Request(
+      Replica replica,
+      long offset,
+      long limitOffset,
+      int maxBytes,
+      Consumer<Result<ByteBuf>> callback) {
+    void failRead(ErrorCode code, String reason) {
+      callback.accept(
+          Result.ofFailure(
+              code,
+              "cannot read segmentId=%s at offset=%d: %s"
+                  .formatted(replica.segmentId, offset, reason)));
+    }
+  }
+
+  private final StoreContext context;
+  private final Consumer<Replica> damageHandler;
+  private final Consumer<IOException> errorHandler;
+  private final DataFiles files;
+  private final DiskPacer pacer;
+  private final FilePrefetcher prefetcher;
+  private final Deque<Request> requests = new ArrayDeque<>();
+
+  /** A stack, so that a light load keeps only one thread alive. */
+  private final Deque<DiskWorker> idleWorkers = new ArrayDeque<>();
+
+  private boolean closed;
+  private @Nullable Runnable closeCallback;
+
+  public ReadScheduler(
+      StoreContext context,
+      DataFiles files,
+      DiskPacer pacer,
+      Consumer<Replica> damageHandler,
+      Consumer<IOException> errorHandler) {
+    this.context = context;
+    this.damageHandler = damageHandler;
+    this.errorHandler = errorHandler;
+    this.files = files;
+    this.pacer = pacer;
+    prefetcher = new FilePrefetcher(context, files, pacer, errorHandler);
+    for (int i = 0; i < context.limits().readThreadCount(); i++) {
+      idleWorkers.add(context.createWorker("read-" + i));
+    }
+  }
+
+  public void submitRead(Request request) {
+    if (closed) {
+      request.failRead(ErrorCode.STORAGE_FAILED, "the store is closed");
+    } else if (requests.size() == MAX_QUEUED_READS) {
+      context.metrics().rejectedReads.increment();
+      String message = "the disk read queue is at its limit of " + MAX_QUEUED_READS;
+      request.callback.accept(
+          Result.ofFailure(Failures.createOverloaded(message, RETRY_DELAY_MILLIS)));
+    } else {
+      requests.add(request);
+      dispatchReads();
+    }
+  }
+
+  /** Returns whether more than a single background reader is reading. */
+  public boolean isBusy() {
+    return !requests.isEmpty() || getRunningCount() > 1;
+  }
+
+  /** Refuses new reads, and runs {@code callback} once the accepted ones are complete. */
+  public void close(Runnable callback) {
+    closed = true;
+    closeCallback = callback;
+    dispatchReads();
+  }
+
+  private int getRunningCount() {
+    return context.limits().readThreadCount() - idleWorkers.size();
+  }
+
+  private boolean canStartRead() {
+    return !idleWorkers.isEmpty()
+        && (getRunningCount() < MAX_RUNNING_READS_DURING_APPENDS || !pacer.hasRecentCommits());
+  }
+
+  private void dispatchReads() {
+    while (!requests.isEmpty() && canStartRead()) {
+      startRead(requests.remove(), idleWorkers.pop());
+    }
+    if (closeCallback != null && getRunningCount() == 0) {
+      prefetcher.close(closeCallback);
+      closeCallback = null;
+    }
+  }
+
+  private void startRead(Request request, DiskWorker worker) {
+    context.metrics().diskReads.increment();
+    var read = new DiskRead(context, files, prefetcher, request);
+    long startNanos = context.getNanoTime();
+    worker.submitQuery(
+        read::readBatches,
+        batches -> {
+          finishRead(read, worker, startNanos);
+          deliverResult(request, batches);
+          batches.ifPresent(ByteBuf::release);
+        },
+        error -> {
+          finishRead(read, worker, startNanos);
+          errorHandler.accept(error);
+          request.failRead(ErrorCode.STORAGE_FAILED, error.toString());
+        });
+  }
+
+  private void finishRead(DiskRead read, DiskWorker worker, long startNanos) {
+    read.releaseFiles(prefetcher);
+    if (pacer.areCommitsSlow()) {
+      context.metrics().throttledReads.increment();
+    }
+    pacer.awaitNextStep(
+        startNanos,
+        0,
+        () -> {
+          idleWorkers.push(worker);
+          dispatchReads();
+        });
+  }
+
+  private void deliverResult(Request request, Optional<ByteBuf> batches) {
+    if (request.replica.deleted) {
+      request.failRead(ErrorCode.REPLICA_UNAVAILABLE, "the replica was deleted");
+    } else if (batches.isPresent()) {
+      request.callback.accept(Result.ofValue(batches.get()));
+    } else {
+      damageHandler.accept(request.replica);
+      request.failRead(ErrorCode.DATA_DAMAGED, "the stored data is damaged");
+    }
+  }
+}

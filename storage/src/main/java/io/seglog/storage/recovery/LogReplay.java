@@ -1,0 +1,102 @@
+package io.seglog.storage.recovery;
+
+import io.seglog.protocol.MalformedDataException;
+import io.seglog.storage.StoredSegment;
+import io.seglog.storage.context.StoreMetrics;
+import io.seglog.storage.format.Frame;
+import io.seglog.storage.inventory.DataFile;
+import io.seglog.storage.inventory.Inventory;
+import io.seglog.storage.inventory.Replica;
+import java.util.LinkedHashSet;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Applies the frames after a checkpoint to the inventory. Only the last frame can be a torn write.
+ * A defect in any earlier one is damage to synced data, and marks the affected replicas.
+ */
+final class LogReplay {
+  private record LocatedFrame(DataFile file, Frame frame) {}
+
+  private final Inventory inventory;
+  private final StoreMetrics metrics;
+
+  /** Replicas that may have had batches in a frame whose header is unreadable. */
+  private final Set<Replica> suspectReplicas = new LinkedHashSet<>();
+
+  private @Nullable LocatedFrame lastFrame;
+
+  LogReplay(Inventory inventory, StoreMetrics metrics) {
+    this.inventory = inventory;
+    this.metrics = metrics;
+  }
+
+  /** Takes the next frame that has an intact header. */
+  void addFrame(DataFile file, Frame frame) {
+    if (lastFrame != null) {
+      applyFrame(lastFrame.file, lastFrame.frame);
+    }
+    if (frame.header().sequence() != inventory.nextFrameSequence) {
+      recoverLostFrames(file, frame.header());
+    }
+    lastFrame = new LocatedFrame(file, frame);
+  }
+
+  void finishReplay() {
+    if (lastFrame != null) {
+      if (lastFrame.frame.isIntact()) {
+        applyFrame(lastFrame.file, lastFrame.frame);
+      } else {
+        metrics.tornFrames.increment();
+      }
+    }
+    suspectReplicas.forEach(replica -> replica.damaged = true);
+  }
+
+  private void recoverLostFrames(DataFile file, Frame.Header nextFrame) {
+    if (nextFrame.firstRepeatedSequence() > inventory.nextFrameSequence
+        || nextFrame.sequence() < inventory.nextFrameSequence) {
+      // Opening the store could report a replica that these frames created as absent.
+      throw new MalformedDataException(
+          "the synced frames with sequences [%d, %d) are unreadable, in or before log fileNumber=%d"
+              .formatted(inventory.nextFrameSequence, nextFrame.sequence(), file.name.number()));
+    }
+    metrics.lostFrames.add(nextFrame.sequence() - inventory.nextFrameSequence);
+    nextFrame.repeatedEvents().forEach(inventory::applyEvent);
+    for (Replica replica : inventory.listReplicas()) {
+      if (replica.sealedEndOffset == StoredSegment.NOT_SEALED
+          || replica.endOffset < replica.sealedEndOffset) {
+        suspectReplicas.add(replica);
+      }
+    }
+  }
+
+  private void applyFrame(DataFile file, Frame frame) {
+    inventory.nextFrameSequence = frame.header().sequence() + 1;
+
+    frame.header().events().forEach(inventory::applyEvent);
+    for (Frame.Chunk chunk : frame.chunks()) {
+      Replica replica = inventory.findReplica(chunk.segmentNumber());
+      if (replica != null) {
+        applyChunk(file, replica, chunk);
+      }
+    }
+  }
+
+  private void applyChunk(DataFile file, Replica replica, Frame.Chunk chunk) {
+    // The chunk's base offset shows whether a lost frame held batches of this replica.
+    suspectReplicas.remove(replica);
+    replica.damaged |= !chunk.intact() || chunk.baseOffset() != replica.endOffset;
+    long baseOffset = chunk.intact() ? chunk.baseOffset() : replica.endOffset;
+    inventory.recordAppend(
+        replica,
+        file,
+        baseOffset,
+        baseOffset + chunk.recordCount(),
+        chunk.payloadBytes(),
+        chunk.maxTimestamp());
+    if (chunk.intact()) {
+      file.getIndexBuilder().addChunk(chunk);
+    }
+  }
+}

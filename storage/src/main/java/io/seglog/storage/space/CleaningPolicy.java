@@ -1,0 +1,172 @@
+package io.seglog.storage.space;
+
+import io.seglog.storage.context.StoreLimits;
+import io.seglog.storage.inventory.DataFile;
+import io.seglog.storage.inventory.DataFiles;
+import java.util.List;
+import java.util.function.Predicate;
+import java.util.function.ToDoubleFunction;
+
+/**
+ * Chooses the consecutive files that the next pack file replaces. Batches stay in the log, written
+ * once, unless:
+ *
+ * <ol>
+ *   <li>deleted data takes too much of the free space;
+ *   <li>a quarter of the store is garbage, and an old file has little live data; or
+ *   <li>appends and reads leave background bandwidth, which sorts old log files for faster reads.
+ * </ol>
+ */
+public final class CleaningPolicy {
+  // These two limits bound the heap use and the first step of a pass.
+  private static final int MIN_FILE_BYTES_PER_EXTENT = 1024;
+  private static final int MAX_FILES_PER_PASS = 32;
+
+  /** Optional work waits this long, so that short-lived data expires uncopied. */
+  private static final int MIN_AGE_TICKS = 15 * StoreLimits.TICKS_PER_SECOND;
+
+  private static final double URGENT_GARBAGE_RATIO = 0.125;
+  private static final double BACKGROUND_GARBAGE_RATIO = 0.5;
+  static final double CHEAP_GARBAGE_RATIO = 0.75;
+  private static final int SMALL_PACKS_PER_FILE = 8;
+
+  private final StoreLimits limits;
+  private final DataFiles files;
+  private final DiskSpace space;
+  private long backgroundCreditBytes;
+
+  private final class Selection {
+    final Predicate<DataFile> filter;
+    long sizeBytes;
+    long extentCount;
+    int fileCount;
+
+    Selection(Predicate<DataFile> filter) {
+      this.filter = filter;
+    }
+
+    void addFile(DataFile file) {
+      sizeBytes += file.usage.sizeBytes();
+      extentCount += file.usage.extentCount();
+      fileCount++;
+    }
+
+    boolean tryAddFile(DataFile file) {
+      boolean accepted =
+          file.checkpointed && fitsWithinLimits(file) && (filter.test(file) || isMergeable(file));
+      if (accepted) {
+        addFile(file);
+      }
+      return accepted;
+    }
+
+    private boolean fitsWithinLimits(DataFile file) {
+      return fileCount < MAX_FILES_PER_PASS
+          && sizeBytes + file.usage.sizeBytes() <= limits.fileBytes()
+          && (fileCount == 1
+              || (extentCount + file.usage.extentCount()) * MIN_FILE_BYTES_PER_EXTENT
+                  <= limits.fileBytes());
+    }
+
+    /**
+     * A small file joins only if the selection has half its size, so merging copies a byte a
+     * logarithmic number of times.
+     */
+    private boolean isMergeable(DataFile file) {
+      return !file.name.isLog()
+          && file.usage.sizeBytes()
+              <= Math.min(2 * sizeBytes, limits.fileBytes() / SMALL_PACKS_PER_FILE);
+    }
+  }
+
+  public CleaningPolicy(StoreLimits limits, DataFiles files, DiskSpace space) {
+    this.limits = limits;
+    this.files = files;
+    this.space = space;
+  }
+
+  /** {@code appendedBytes} is the payload that the log took since the previous tick. */
+  public void handleTick(long appendedBytes, boolean readsAreBusy) {
+    long allowanceBytes = (readsAreBusy ? -1 : 1) * limits.backgroundBytesPerTick() - appendedBytes;
+    backgroundCreditBytes =
+        Math.clamp(
+            backgroundCreditBytes + allowanceBytes,
+            -2L * limits.fileBytes(),
+            limits.backgroundBytesPerTick());
+  }
+
+  /** Returns the sources of the next pack file, or none if no work is due. */
+  List<DataFile> selectFiles() {
+    long garbageBytes = 0;
+    long storedBytes = 0;
+    for (DataFile file : files.getFiles()) {
+      if (file.checkpointed) {
+        garbageBytes += file.getGarbageBytes();
+        storedBytes += file.sizeBytes;
+      }
+    }
+    // With a long retention the oldest files always hold garbage, but the rest of them soon
+    // expires.
+    boolean hasMuchGarbage = garbageBytes > storedBytes / 4;
+    List<DataFile> sources = List.of();
+    if (space.isLow() || garbageBytes > space.getFreeBytes() / 4) {
+      sources = selectGarbageFiles(URGENT_GARBAGE_RATIO, 0);
+    } else if (hasMuchGarbage) {
+      sources = selectGarbageFiles(CHEAP_GARBAGE_RATIO, MIN_AGE_TICKS);
+    }
+    return sources.isEmpty() && backgroundCreditBytes > 0
+        ? selectBackgroundWork(hasMuchGarbage)
+        : sources;
+  }
+
+  private List<DataFile> selectBackgroundWork(boolean hasMuchGarbage) {
+    List<DataFile> sources =
+        hasMuchGarbage ? selectGarbageFiles(BACKGROUND_GARBAGE_RATIO, MIN_AGE_TICKS) : List.of();
+    if (sources.isEmpty()) {
+      sources =
+          selectAroundBestFile(
+              file -> file.name.isLog() && hasAge(file, MIN_AGE_TICKS),
+              file -> (double) -file.name.number());
+    }
+    backgroundCreditBytes -= sources.stream().mapToLong(file -> file.usage.sizeBytes()).sum();
+    return sources;
+  }
+
+  private boolean hasAge(DataFile file, int minAgeTicks) {
+    return files.tickCount - file.completionTick >= minAgeTicks;
+  }
+
+  private List<DataFile> selectGarbageFiles(double minGarbageRatio, int minAgeTicks) {
+    return selectAroundBestFile(
+        file -> hasAge(file, minAgeTicks) && file.getGarbageRatio() >= minGarbageRatio,
+        DataFile::getGarbageRatio);
+  }
+
+  private List<DataFile> selectAroundBestFile(
+      Predicate<DataFile> filter, ToDoubleFunction<DataFile> getScore) {
+    List<DataFile> allFiles = files.getFiles();
+    int bestIndex = -1;
+    double bestScore = Double.NEGATIVE_INFINITY;
+    for (int index = 0; index < allFiles.size(); index++) {
+      DataFile file = allFiles.get(index);
+      if (file.checkpointed && filter.test(file) && getScore.applyAsDouble(file) > bestScore) {
+        bestIndex = index;
+        bestScore = getScore.applyAsDouble(file);
+      }
+    }
+    return bestIndex < 0 ? List.of() : selectNeighbors(bestIndex, new Selection(filter));
+  }
+
+  private List<DataFile> selectNeighbors(int index, Selection selection) {
+    List<DataFile> allFiles = files.getFiles();
+    selection.addFile(allFiles.get(index));
+    int endIndex = index + 1;
+    while (endIndex < allFiles.size() && selection.tryAddFile(allFiles.get(endIndex))) {
+      endIndex++;
+    }
+    while (index > 0 && selection.tryAddFile(allFiles.get(index - 1))) {
+      index--;
+    }
+    return List.copyOf(allFiles.subList(index, endIndex));
+  }
+}

@@ -1,0 +1,172 @@
+package io.seglog.storage.space;
+
+import io.seglog.storage.SegmentStore.Health;
+import io.seglog.storage.context.DiskWorker;
+import io.seglog.storage.context.StoreContext;
+import io.seglog.storage.context.StoreLimits;
+import io.seglog.storage.format.StoreDirectory;
+import io.seglog.storage.format.StoreDirectory.FileType;
+import io.seglog.storage.inventory.DataFile;
+import io.seglog.storage.inventory.DataFiles;
+import io.seglog.storage.log.DiskPacer;
+import io.seglog.storage.log.SharedLog;
+import java.io.IOException;
+import java.util.Deque;
+import java.util.List;
+
+/** Tracks free space, and recycles or deletes the data files that have no live extent. */
+public final class DiskSpace {
+
+  /** Spare files that were not needed for this long are deleted. */
+  private static final int SPARE_PERIOD_TICKS = 30 * StoreLimits.TICKS_PER_SECOND;
+
+  /** A store that completes no log file for this long keeps one spare file. */
+  private static final int IDLE_TICKS = 10 * StoreLimits.TICKS_PER_SECOND;
+
+  /** One measurement of the file system. */
+  public record Reading(long freeBytes, long totalBytes) {
+    public static Reading measureDisk(StoreDirectory directory) throws IOException {
+      return new Reading(directory.disk().getFreeBytes(), directory.disk().getTotalBytes());
+    }
+  }
+
+  private final StoreContext context;
+  private final DataFiles files;
+  private final SharedLog log;
+  private final DiskWorker worker;
+  private final DiskPacer pacer;
+  private final FileDeleter deleter;
+  private final Runnable healthListener;
+  private Reading reading;
+  private boolean measuring;
+  private long lastCompletionTick;
+
+  /** The lowest number of spare files in the current period. */
+  private int unusedSpareCount;
+
+  public DiskSpace(
+      StoreContext context,
+      DataFiles files,
+      SharedLog log,
+      DiskWorker worker,
+      Reading reading,
+      Runnable healthListener) {
+    this.context = context;
+    this.files = files;
+    this.log = log;
+    this.worker = worker;
+    this.reading = reading;
+    this.healthListener = healthListener;
+    pacer = new DiskPacer(context, log);
+    deleter = new FileDeleter(context, log, worker, this);
+  }
+
+  public long getFreeBytes() {
+    return reading.freeBytes + (long) files.spareNumbers.size() * context.limits().fileBytes();
+  }
+
+  public long getTotalBytes() {
+    return reading.totalBytes;
+  }
+
+  public Health getHealth() {
+    long reservedBytes = context.limits().reservedBytes();
+    if (reading.freeBytes < reservedBytes) {
+      return Health.FULL;
+    }
+    return reading.freeBytes / 2 < reservedBytes ? Health.NEARLY_FULL : Health.HEALTHY;
+  }
+
+  /** Returns whether the disk is close to {@link Health#NEARLY_FULL}, or beyond it. */
+  public boolean isLow() {
+    return reading.freeBytes / 3 < context.limits().reservedBytes();
+  }
+
+  /** Paces work that frees space like {@link DiskPacer#awaitNextStep}, unless space is low. */
+  void awaitNextStep(long startNanos, int minIdleFactor, Runnable callback) {
+    if (isLow()) {
+      callback.run();
+    } else {
+      pacer.awaitNextStep(startNanos, minIdleFactor, callback);
+    }
+  }
+
+  public void recordCompletedFile() {
+    lastCompletionTick = files.tickCount;
+
+    measureDisk();
+  }
+
+  public void handleTick() {
+    reclaimFiles();
+    deleteSurplusSpareFiles();
+    if (files.tickCount % StoreLimits.TICKS_PER_SECOND == 0) {
+      measureDisk();
+    }
+  }
+
+  void reclaimFiles() {
+    List<DataFile> unreadFiles =
+        files.unusedFiles.stream().filter(file -> file.readerCount == 0).toList();
+    files.unusedFiles.removeIf(file -> file.readerCount == 0);
+    for (DataFile file : unreadFiles) {
+      // A crash would otherwise undo the deletes that released the file, but not its removal.
+      log.awaitDurability(result -> {
+        if (result.isSuccess()) {
+          reclaimFile(file);
+        }
+      });
+    }
+  }
+
+  private void reclaimFile(DataFile file) {
+    StoreDirectory directory = context.directory();
+    context.metrics().reclaimedFiles.increment();
+    if (!isLow() && file.name.isLog() && file.sizeBytes >= context.limits().fileBytes()) {
+      worker.submitTask(
+          () -> directory.changeFileType(file.name.number(), FileType.LOG, FileType.SPARE),
+          () -> files.spareNumbers.add(file.name.number()),
+          log::failLog);
+    } else {
+      deleter.deleteFile(directory.getDataFilePath(file.name));
+    }
+    deleteFile(file.name.number(), FileType.INDEX);
+  }
+
+  private void deleteSurplusSpareFiles() {
+    Deque<Long> spareNumbers = files.spareNumbers;
+    long maxSpareCount = isLow() ? 0 : 1 + reading.freeBytes / 4 / context.limits().fileBytes();
+    if (files.tickCount - lastCompletionTick >= IDLE_TICKS) {
+      maxSpareCount = Math.min(maxSpareCount, 1);
+    }
+    unusedSpareCount = Math.min(unusedSpareCount, spareNumbers.size());
+    if (files.tickCount % SPARE_PERIOD_TICKS == 0) {
+      maxSpareCount = Math.min(maxSpareCount, 1L + spareNumbers.size() - unusedSpareCount);
+      unusedSpareCount = spareNumbers.size();
+    }
+    while (spareNumbers.size() > maxSpareCount) {
+      deleteFile(spareNumbers.remove(), FileType.SPARE);
+    }
+  }
+
+  private void deleteFile(long number, FileType type) {
+    deleter.deleteFile(context.directory().getFilePath(number, type));
+  }
+
+  private void measureDisk() {
+    if (!measuring) {
+      measuring = true;
+      worker.submitQuery(
+          () -> Reading.measureDisk(context.directory()), this::applyReading, log::failLog);
+    }
+  }
+
+  private void applyReading(Reading newReading) {
+    Health oldHealth = getHealth();
+    measuring = false;
+    reading = newReading;
+    if (getHealth() != oldHealth) {
+      healthListener.run();
+    }
+  }
+}
