@@ -81,6 +81,9 @@ sealed interface Event {
   record Join(Map<String, List<Integer>> replicasBefore, Map<String, List<Integer>> replicasAfter)
       implements Event {}
 
+  /** A writer whose appends kept failing after a fault, with its results in the last window. */
+  record Livelock(String client, long acknowledgedCount, long failedCount) implements Event {}
+
   /** A failure or a stall that no promise permits. */
   record UnexpectedFailure(String client, String description) implements Event {}
 }

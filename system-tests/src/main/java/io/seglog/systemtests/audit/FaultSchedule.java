@@ -31,6 +31,9 @@ final class FaultSchedule {
   /** Longer than the time after which a replication connection suspends its heartbeats. */
   private static final Duration IDLE_DURATION = Duration.ofSeconds(3);
 
+  private static final Duration RECOVERY_WINDOW = Duration.ofSeconds(2);
+  private static final int MAX_RECOVERY_WINDOW_COUNT = 10;
+
   private final FaultCluster cluster;
   private final Recorder recorder;
   private final Sampler sampler;
@@ -63,7 +66,17 @@ final class FaultSchedule {
   }
 
   /** Full replication before the next fault keeps the run within the promises' fault budget. */
-  private void awaitRecovery() {
+  private void awaitRecovery() throws InterruptedException {
+    WriterMonitor writers = recorder.getWriters();
+    for (int index = 0; index < MAX_RECOVERY_WINDOW_COUNT; index++) {
+      writers.startWindow();
+      Thread.sleep(RECOVERY_WINDOW);
+      if (writers.endWindow()) {
+        LOG.info("All writers have recovered after {}", RECOVERY_WINDOW.multipliedBy(index));
+        break;
+      }
+    }
+    writers.takeLivelocks().forEach(recorder::addEvent);
     recorder.awaitProgress(_ -> true);
     cluster.waitUntilHealthy();
   }

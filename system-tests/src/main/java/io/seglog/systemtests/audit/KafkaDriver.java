@@ -87,7 +87,7 @@ final class KafkaDriver implements Driver {
                 new ProducerRecord<>(
                     range.topic(),
                     range.index(),
-                    Payloads.getTimestamp(recordId),
+                    Payloads.getTimestamp(range, recordId),
                     null,
                     Payloads.encodeId(recordId)),
                 (metadata, failure) -> {

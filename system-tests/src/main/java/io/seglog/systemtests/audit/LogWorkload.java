@@ -31,8 +31,9 @@ final class LogWorkload {
 
   private static final List<String> GROUP_TOPICS = TOPICS.subList(2, 6);
 
-  /** Shorter than most faults, so that many appends end with an unknown outcome. */
-  private static final Duration SHORT_DELIVERY_TIMEOUT = Duration.ofSeconds(1);
+  /** Two are shorter than most faults, so that many appends end with an unknown outcome. */
+  private static final List<Duration> DELIVERY_TIMEOUTS =
+      List.of(Duration.ofSeconds(1), Duration.ofSeconds(3), TestCluster.TIMEOUT);
 
   private static final int POLLS_PER_SEEK = 20;
 
@@ -46,13 +47,13 @@ final class LogWorkload {
   }
 
   void startWriters(ClientThreads threads, Driver driver, int recordsPerSecond) {
-    for (Duration timeout : List.of(SHORT_DELIVERY_TIMEOUT, TestCluster.TIMEOUT)) {
+    for (Duration timeout : DELIVERY_TIMEOUTS) {
       threads.startClient(
           driver.getName() + "-writer-" + timeout,
           client -> {
             RANGES.forEach(range -> recorder.markProgress(client, range, 0));
             long recordsPerStep =
-                Math.ceilDiv(recordsPerSecond * ClientThreads.STEP_INTERVAL.toMillis(), 2 * 1000);
+                Math.ceilDiv(recordsPerSecond * ClientThreads.STEP_INTERVAL.toMillis(), DELIVERY_TIMEOUTS.size() * 1000L);
             try (Driver.Writer writer = driver.createWriter(timeout)) {
               threads.repeatStep(
                   driver,
@@ -133,13 +134,14 @@ final class LogWorkload {
             .sendRecord(range, startTick)
             .whenComplete((offset, wrappedFailure) -> {
               long endTick = recorder.drawTick();
+              recorder.getWriters().countResult(client, wrappedFailure == null);
               if (wrappedFailure == null) {
                 recorder.addEvent(
                     new Event.Append(
                         client, range, startTick, endTick, Outcome.ACKNOWLEDGED, offset));
                 recorder.markProgress(client, range, startTick);
                 acknowledgedEnds.merge(range, offset + 1, Math::max);
-                acknowledgedTimestamps.merge(range, Payloads.getTimestamp(startTick), Math::max);
+                acknowledgedTimestamps.merge(range, Payloads.getTimestamp(range, startTick), Math::max);
                 return;
               }
               Throwable failure = ClientThreads.unwrapFailure(wrappedFailure);

@@ -55,7 +55,7 @@ final class NativeDriver implements Driver {
             .send(
                 ProducerRecord.of(range.topic(), Payloads.encodeId(recordId))
                     .withRangeIndex(range.index())
-                    .withTimestamp(Payloads.getTimestamp(recordId)))
+                    .withTimestamp(Payloads.getTimestamp(range, recordId)))
             .thenApply(RecordPosition::offset);
       }
 

@@ -1,5 +1,7 @@
 package io.seglog.systemtests.audit;
 
+import io.seglog.client.common.TopicRange;
+import io.seglog.protocol.Hashes;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.SplittableRandom;
@@ -15,9 +17,15 @@ final class Payloads {
 
   private Payloads() {}
 
-  /** Ids are the ticks of sends, so timestamps repeat, and decrease after a delayed append. */
-  static long getTimestamp(long recordId) {
-    return recordId / IDS_PER_TIMESTAMP;
+  /**
+   * Ids are the ticks of sends, so timestamps repeat, and decrease after a delayed append. Ranges
+   * with an even index get event times instead, which lie anywhere in the past.
+   */
+  static long getTimestamp(TopicRange range, long recordId) {
+    long sendTimestamp = recordId / IDS_PER_TIMESTAMP;
+    return range.index() % 2 == 0
+        ? Math.floorMod(Hashes.mixBits(recordId), Math.max(sendTimestamp, 0) + 1)
+        : sendTimestamp;
   }
 
   static byte[] encodeId(long recordId) {

@@ -33,6 +33,8 @@ final class PromiseChecker {
     }
     selectEvents(events, Event.UnexpectedFailure.class)
         .forEach(failure -> findings.checkRule(Rule.FAILURES_ARE_TEMPORARY, false, failure));
+    selectEvents(events, Event.Livelock.class)
+        .forEach(livelock -> findings.checkRule(Rule.WRITERS_RECOVER, false, livelock));
     return findings;
   }
 

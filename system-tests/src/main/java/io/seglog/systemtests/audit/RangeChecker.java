@@ -81,7 +81,7 @@ final class RangeChecker {
       if (append.outcome() == Outcome.ACKNOWLEDGED) {
         findings.checkRule(
             Rule.ACKNOWLEDGED_RECORD_IS_AT_ITS_OFFSET,
-            isStoredAt(getAcknowledgedOffset(append), append.startTick()),
+            isStoredAt(append.offset(), append.startTick()),
             append);
       } else if (append.outcome() == Outcome.REFUSED) {
         findings.checkRule(Rule.REFUSED_RECORD_IS_ABSENT, offset == null, append);
@@ -113,14 +113,14 @@ final class RangeChecker {
     List<EndOffset> ends = selectEvents(events, EndOffset.class);
     var visibleEnd = new Watermark();
     acknowledged.forEach(
-        append -> visibleEnd.addObservation(append.endTick(), getAcknowledgedOffset(append) + 1));
+        append -> visibleEnd.addObservation(append.endTick(), append.offset() + 1));
     reads.forEach(
         read -> visibleEnd.addObservation(read.endTick(), read.position() + read.offsets().length));
     ends.forEach(end -> visibleEnd.addObservation(end.endTick(), end.offset()));
     for (Append append : acknowledged) {
       findings.checkRule(
           Rule.APPEND_FOLLOWS_VISIBLE_RECORDS,
-          getAcknowledgedOffset(append) >= visibleEnd.getOffsetAt(append.startTick()),
+          append.offset() >= visibleEnd.getOffsetAt(append.startTick()),
           append);
     }
     for (EndOffset end : ends) {
@@ -138,7 +138,7 @@ final class RangeChecker {
     // Only a record whose timestamp exceeds all earlier ones can be a first match.
     var offsetsByTimestamp = new TreeMap<Long, Integer>();
     for (int offset = 0; offset < finalRecordIds.length; offset++) {
-      long timestamp = Payloads.getTimestamp(finalRecordIds[offset]);
+      long timestamp = Payloads.getTimestamp(events.getFirst().range(), finalRecordIds[offset]);
       if (offsetsByTimestamp.ceilingKey(timestamp) == null) {
         offsetsByTimestamp.put(timestamp, offset);
       }
@@ -189,13 +189,6 @@ final class RangeChecker {
           firstTicksByOffset.getOrDefault(fetch.offset(), Long.MAX_VALUE) < fetch.endTick(),
           fetch);
     }
-  }
-
-  /** Kafka's protocol acknowledges an old retry without an offset. It must still be in the log. */
-  private long getAcknowledgedOffset(Append append) {
-    return append.offset() == -1 && append.client().startsWith(KafkaDriver.NAME)
-        ? offsetsById.getOrDefault(append.startTick(), finalRecordIds.length)
-        : append.offset();
   }
 
   private boolean isStoredAt(long offset, long recordId) {

@@ -26,9 +26,14 @@ final class Recorder {
 
   private record Activity(String client, TopicRange range) {}
 
+  private final WriterMonitor writers = new WriterMonitor();
   private final AtomicLong lastTick = new AtomicLong();
   private final Queue<Event> events = new ConcurrentLinkedQueue<>();
   private final Map<Activity, Long> progressTicks = new ConcurrentHashMap<>();
+
+  WriterMonitor getWriters() {
+    return writers;
+  }
 
   long drawTick() {
     return lastTick.incrementAndGet();

@@ -27,7 +27,7 @@ class PromiseCheckerTest {
   /** The log holds the records 10, 30 and 50. The records 20 and 40 timed out and were refused. */
   private static final List<Event> VALID_EVENTS =
       List.of(
-          new Append(KafkaDriver.NAME, RANGE, 10, 15, ACKNOWLEDGED, -1),
+          new Append(KafkaDriver.NAME, RANGE, 10, 15, ACKNOWLEDGED, 0),
           new Append("a", RANGE, 20, 25, UNKNOWN, -1),
           new Append("a", RANGE, 30, 35, Event.Outcome.SEQUENCE_GAP, -1),
           new Append("b", RANGE, 40, 45, REFUSED, -1),
@@ -134,6 +134,23 @@ class PromiseCheckerTest {
   void detectsTopicOperationsThatAreNotLinearizable(String operations) {
     assertThat(checkTopicOperations(operations).getViolatedRules())
         .containsExactly(Rule.TOPIC_IS_LINEARIZABLE);
+  }
+
+  @Test
+  void detectsWriterThatProgressesButKeepsFailing() {
+    var monitor = new WriterMonitor();
+    for (int windowIndex = 0; windowIndex < 3; windowIndex++) {
+      monitor.startWindow();
+      for (String client : List.of("recovered", "livelocked")) {
+        monitor.countResult(client, true);
+        monitor.countResult(client, windowIndex == 1 && client.equals("recovered"));
+      }
+      assertThat(monitor.endWindow()).isFalse();
+    }
+    List<Event> livelocks = List.copyOf(monitor.takeLivelocks());
+    assertThat(livelocks).containsExactly(new Event.Livelock("livelocked", 1, 1));
+    assertThat(PromiseChecker.checkEvents(livelocks).getViolatedRules())
+        .containsExactly(Rule.WRITERS_RECOVER);
   }
 
   @Test
