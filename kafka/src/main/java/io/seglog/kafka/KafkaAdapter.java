@@ -1,5 +1,10 @@
 package io.seglog.kafka;
 
+import java.util.List;
+import java.util.Set;
+import java.util.LinkedHashSet;
+import java.util.concurrent.TimeUnit;
+import org.apache.kafka.common.protocol.ApiKeys;
 import static java.util.Objects.requireNonNull;
 
 import io.netty.buffer.ByteBuf;
@@ -37,6 +42,10 @@ import org.slf4j.LoggerFactory;
 final class KafkaAdapter {
   private static final Logger LOG = LoggerFactory.getLogger(KafkaAdapter.class);
 
+  private static final long DRAIN_POLL_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(20);
+  private static final int MAX_DRAIN_POLL_COUNT = 100;
+
+  private final Set<KafkaConnection> connections = new LinkedHashSet<>();
   private final ApiRegistry registry = new ApiRegistry();
   private final long memoryBytes;
   private final TopicCatalog catalog;
@@ -73,10 +82,29 @@ final class KafkaAdapter {
     return catalog;
   }
 
+  /** Disconnects all clients. {@code callback} runs once their last batches are stored. */
+  void drainConnections(Runnable callback) {
+    connections.forEach(KafkaConnection::closeOutput);
+    awaitProducers(MAX_DRAIN_POLL_COUNT, callback);
+  }
+
+  private void awaitProducers(int remainingPollCount, Runnable callback) {
+    if (remainingPollCount > 0
+        && connections.stream().anyMatch(connection -> connection.hasUsedApi(ApiKeys.PRODUCE))) {
+      environment
+          .eventLoop()
+          .schedule(DRAIN_POLL_INTERVAL_NANOS, () -> awaitProducers(remainingPollCount - 1, callback));
+    } else {
+      callback.run();
+    }
+  }
+
   /** Starts serving {@code connection}, and releases {@code firstFrame}. */
   ConnectionHandler adoptConnection(
       Connection connection, ByteBuf firstFrame, Runnable closeListener) {
     var handler = new KafkaConnection(environment, connection, registry, memoryBytes);
+    connections.add(handler);
+    handler.setFinishListener(() -> connections.remove(handler));
     handler.addCloseListener(closeListener);
     connectionInitializer.accept(handler);
     try {

@@ -1,5 +1,8 @@
 package io.seglog.kafka;
 
+import io.seglog.kafka.produce.AppendForwarder;
+import io.seglog.kafka.cluster.RangeServices;
+import io.seglog.runtime.FanOut;
 import io.netty.buffer.ByteBuf;
 import io.seglog.kafka.cluster.BrokerServices;
 import io.seglog.kafka.metadata.TopicCatalog;
@@ -26,11 +29,38 @@ public final class KafkaListener {
   private final @Nullable KafkaAdapter[] adapters;
 
   private int nextLoopIndex;
+  private boolean draining;
 
   public KafkaListener(BrokerServices broker, ConnectionLimiter limiter) {
     this.limiter = limiter;
     this.broker = broker;
     adapters = new KafkaAdapter[broker.dataLoops().size()];
+    for (RangeServices loop : broker.dataLoops()) {
+      loop.getEventLoop().execute(() -> AppendForwarder.registerReceiver(loop));
+    }
+  }
+
+  /**
+   * Disconnects all clients before the broker stops. {@code callback} runs on the control loop once
+   * the batches that producers with {@code acks=0} have sent are stored, or after a timeout.
+   */
+  public void drainConnections(Runnable callback) {
+    draining = true;
+    FanOut.<RangeServices, RangeServices>collectValues(
+        broker.dataLoops(),
+        (loop, done) ->
+            loop.getEventLoop()
+                .execute(() -> drainLoop(loop, () -> broker.controlLoop().execute(() -> done.accept(loop)))),
+        _ -> callback.run());
+  }
+
+  private void drainLoop(RangeServices loop, Runnable callback) {
+    KafkaAdapter adapter = adapters[loop.context().loopIndex()];
+    if (adapter == null) {
+      callback.run();
+    } else {
+      adapter.drainConnections(callback);
+    }
   }
 
   /** Accepts a connection on the control loop. */
@@ -46,7 +76,7 @@ public final class KafkaListener {
       public void onFrame(ByteBuf frame) {
         timeout.cancel();
         limiter.endHandshake(connection);
-        if (limiter.admitClient() != null) {
+        if (draining || limiter.admitClient() != null) {
           // The protocol has no refusal for a connection; clients reconnect with a backoff.
           connection.close();
           return;

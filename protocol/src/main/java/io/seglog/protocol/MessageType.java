@@ -61,6 +61,7 @@ public enum MessageType {
   PROBE_LEADER(166),
   READ_TAIL(167),
   WRITE_TAIL(168),
+  FORWARD_APPEND(178),
   SUSPEND_HEARTBEATS(179),
 
   // Replica maintenance.

@@ -60,6 +60,13 @@ public interface Connection {
    */
   void transferTo(EventLoop eventLoop, Function<Connection, ConnectionHandler> acceptor);
 
+  /**
+   * Ends the outgoing stream after the queued frames, and discards later ones. Frames are still
+   * received until the peer closes, so none that it has sent is lost. The connection must be
+   * established.
+   */
+  void closeOutput();
+
   /** Tries once to send the queued frames, then closes. The handler gets only its close event. */
   void close();
 }

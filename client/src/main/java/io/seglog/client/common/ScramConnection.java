@@ -96,6 +96,11 @@ final class ScramConnection implements Connection {
   }
 
   @Override
+  public void closeOutput() {
+    transport.closeOutput();
+  }
+
+  @Override
   public void close() {
     transport.close();
   }

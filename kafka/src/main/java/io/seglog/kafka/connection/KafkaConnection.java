@@ -57,7 +57,9 @@ public final class KafkaConnection implements ConnectionHandler {
   private CallGuard guard = (_, handler) -> handler.run();
   private @Nullable TopicAuthorizer authorizer;
   private @Nullable Consumer<byte[]> tokenHandler;
+  private Runnable finishListener = () -> {};
   private int pauseCount;
+  private boolean closed;
 
   public KafkaConnection(
       Environment environment,
@@ -165,6 +167,19 @@ public final class KafkaConnection implements ConnectionHandler {
     connection.close();
   }
 
+  /**
+   * Makes the client close the connection, and serves the requests that it sends until then. They
+   * get no response.
+   */
+  public void closeOutput() {
+    connection.closeOutput();
+  }
+
+  /** Sets a listener that runs once the connection is closed and all its requests are complete. */
+  public void setFinishListener(Runnable listener) {
+    finishListener = listener;
+  }
+
   @Override
   public void onFrame(ByteBuf frame) {
     Consumer<byte[]> handler = tokenHandler;
@@ -202,7 +217,9 @@ public final class KafkaConnection implements ConnectionHandler {
 
   @Override
   public void onClose(Failure cause) {
+    closed = true;
     closeListeners.forEach(Runnable::run);
+    reportIfFinished();
   }
 
   /** Returns the frame, or closes the connection if the version cannot express the response. */
@@ -225,6 +242,13 @@ public final class KafkaConnection implements ConnectionHandler {
     }
     responses.completeSlot(slot, frame);
     updateReading();
+    reportIfFinished();
+  }
+
+  private void reportIfFinished() {
+    if (closed && responses.isEmpty()) {
+      finishListener.run();
+    }
   }
 
   private void handleRequest(ByteBuffer buffer) {

@@ -50,6 +50,10 @@ final class ResponseQueue {
     }
   }
 
+  boolean isEmpty() {
+    return slots.isEmpty();
+  }
+
   boolean isFull() {
     return slots.size() >= MAX_CALL_COUNT || sizeBytes >= MAX_SIZE_BYTES;
   }

@@ -108,12 +108,16 @@ final class PartitionAppend {
   /** Appends and releases the batch. Called on the loop of {@code owner}. */
   void submitBatch(
       RangeServices owner, IntFunction<EpochGuard> guardsByLoop, AppendListener listener, int tag) {
-    if (sequence == null || sequence.epoch() == 0) {
-      owner.leaders().appendBatch(requireNonNull(rangeId), createView(), listener, tag);
-    } else {
+    RangeId range = requireNonNull(rangeId);
+    BatchView view = createView();
+    if (sequence != null && sequence.epoch() > 0) {
       guardsByLoop
           .apply(owner.context().loopIndex())
-          .appendBatch(requireNonNull(rangeId), createView(), completedEndOffset, listener, tag);
+          .appendBatch(range, view, completedEndOffset, listener, tag);
+    } else if (produce.getCall().getRequest().acks() == 0) {
+      owner.leaders().appendBatch(range, view, new AppendForwarder(owner, range, view, listener), tag);
+    } else {
+      owner.leaders().appendBatch(range, view, listener, tag);
     }
     releaseBatch();
   }

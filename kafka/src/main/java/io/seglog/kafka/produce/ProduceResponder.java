@@ -138,12 +138,14 @@ final class ProduceResponder {
           .getBrokers()
           .forEach(broker -> produce.getResponse().nodeEndpoints().add(describeBroker(broker)));
       call.sendResponse(produce.getResponse());
-    } else if (failed) {
-      // Only a closed connection makes a producer with acks=0 refresh its metadata.
-      call.closeConnection();
-    } else {
-      call.skipResponse();
+      return;
     }
+    if (failed) {
+      // Only a disconnect makes a producer with acks=0 refresh its metadata. A full close would
+      // discard the batches that it has sent since.
+      connection.closeOutput();
+    }
+    call.skipResponse();
   }
 
   private void describeResult(PartitionAppend append, LeaderHints hints) {

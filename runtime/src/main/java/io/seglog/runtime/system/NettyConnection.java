@@ -1,5 +1,7 @@
 package io.seglog.runtime.system;
 
+import io.netty.channel.socket.DuplexChannel;
+import io.netty.buffer.Unpooled;
 import static java.util.Objects.requireNonNull;
 
 import io.netty.buffer.ByteBuf;
@@ -72,6 +74,7 @@ final class NettyConnection extends ChannelInboundHandlerAdapter implements Conn
   /** Whether the socket is closed, and received frames wait for reading to resume. */
   private boolean draining;
 
+  private boolean outputClosed;
   private boolean closed;
 
   NettyConnection(NettyEventLoop eventLoop, Address remoteAddress) {
@@ -134,7 +137,7 @@ final class NettyConnection extends ChannelInboundHandlerAdapter implements Conn
 
   @Override
   public void sendFrame(ByteBuf frame) {
-    if (closed || draining) {
+    if (closed || draining || outputClosed) {
       frame.release();
     } else if (channel == null) {
       framesBeforeConnect.add(frame);
@@ -173,7 +176,7 @@ final class NettyConnection extends ChannelInboundHandlerAdapter implements Conn
     return !closed
         && (channel == null
             ? bytesBeforeConnect <= WRITE_LIMIT_BYTES
-            : draining || channel.isWritable());
+            : draining || outputClosed || channel.isWritable());
   }
 
   @Override
@@ -236,6 +239,16 @@ final class NettyConnection extends ChannelInboundHandlerAdapter implements Conn
     // The task runs after any flush or delivery that this connection has queued on the old loop.
     eventLoop.execute(
         () -> movedChannel.deregister().addListener(_ -> target.execute(registration)));
+  }
+
+  @Override
+  public void closeOutput() {
+    if (!closed && !draining && !outputClosed) {
+      outputClosed = true;
+      var socket = (DuplexChannel) requireNonNull(channel);
+      socket.writeAndFlush(Unpooled.EMPTY_BUFFER).addListener(_ -> socket.shutdownOutput());
+      eventLoop.execute(this::reportWritable);
+    }
   }
 
   @Override

@@ -38,6 +38,7 @@ final class SimulatedConnection implements Connection {
   private boolean writableEventPending;
   private boolean flushRequested;
   private boolean readingPaused;
+  private boolean outputClosed;
   private boolean closed;
 
   SimulatedConnection(
@@ -59,7 +60,7 @@ final class SimulatedConnection implements Connection {
 
   @Override
   public void sendFrame(ByteBuf frame) {
-    if (!closed) {
+    if (!closed && !outputClosed) {
       int payloadBytes = frame.writerIndex() - LENGTH_PREFIX_BYTES;
       unsentFrames.add(ByteBufUtil.getBytes(frame, LENGTH_PREFIX_BYTES, payloadBytes));
       unsentBytes += frame.writerIndex();
@@ -103,6 +104,14 @@ final class SimulatedConnection implements Connection {
     readingPaused = false;
     eventLoop = (SimulatedEventLoop) targetLoop;
     eventLoop.execute(() -> attachHandler(acceptor));
+  }
+
+  @Override
+  public void closeOutput() {
+    if (!closed && !outputClosed) {
+      outputClosed = true;
+      flushFrames();
+    }
   }
 
   @Override
@@ -182,6 +191,9 @@ final class SimulatedConnection implements Connection {
     flushRequested = false;
     if (output != null && !closed) {
       unsentBytes -= output.sendFrames(unsentFrames);
+      if (outputClosed && unsentFrames.isEmpty()) {
+        output.sendEndOfStream();
+      }
       if (!writable && unsentBytes < WRITE_LIMIT_BYTES / 2) {
         writable = true;
         writableEventPending = true;

@@ -1,5 +1,6 @@
 package io.seglog.systemtests.kafka;
 
+import java.util.stream.IntStream;
 import static io.seglog.systemtests.kafka.WireTopic.FETCH_VERSION;
 import static io.seglog.systemtests.kafka.WireTopic.checkSuccessOrRetriable;
 import static io.seglog.systemtests.kafka.WireTopic.createBatch;
@@ -81,6 +82,27 @@ class KafkaFailoverTest {
       assertThat(JavaClients.pollValues(lateConsumer, values.size())).isEqualTo(values);
       assertThat(topic.findEndOffset(0)).isEqualTo(values.size());
     }
+  }
+
+  /** The topic's leader changes with almost every roll, and then its leader stops gracefully. */
+  @Test
+  void storesEveryUnacknowledgedRecordAcrossPlannedMoves() throws InterruptedException {
+    WireTopic topic = WireTopic.createTopic(CLUSTER, 1, SMALL_SEGMENTS);
+    List<String> values = IntStream.range(0, 3000).mapToObj("%0100d"::formatted).toList();
+    CompletableFuture<Void> stop = CompletableFuture.completedFuture(null);
+    try (var producer = clients.createProducer(Map.of("acks", "0", "linger.ms", 0))) {
+      for (int index = 0; index < values.size(); index++) {
+        var _ = producer.send(new ProducerRecord<>(topic.name(), values.get(index)));
+        Thread.sleep(1);
+        if (index == values.size() / 2) {
+          stop = CompletableFuture.runAsync(() -> CLUSTER.stopBrokers(List.of(topic.findLeaderId(0))));
+        }
+      }
+    }
+    stop.join();
+    TestCluster.waitUntil("all records are stored", () -> topic.findEndOffset(0) >= values.size());
+    assertThat(topic.readValues()).containsExactlyInAnyOrderElementsOf(values);
+    assertThat(topic.listSegmentLeaderIds(0)).hasSizeGreaterThan(1);
   }
 
   /** K3 and P1: a hint leads to a broker that accepts the retry and returns the original offset. */
