@@ -1,5 +1,6 @@
 package io.seglog.server;
 
+import io.seglog.kafka.KafkaListener;
 import io.seglog.protocol.Result;
 import io.seglog.runtime.Disk;
 import io.seglog.runtime.EventLoop;
@@ -11,7 +12,7 @@ import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 
 /** A running broker, on a real or a simulated host. Call its methods on the control loop. */
-public record Broker(BrokerContext context, ControlLoop controlLoop, List<DataLoop> dataLoops) {
+public record Broker(BrokerContext context, ControlLoop controlLoop, List<DataLoop> dataLoops, KafkaListener kafkaListener) {
 
   /** Starts a broker. {@code callback} runs on its control loop once the listeners are bound. */
   public static void start(

@@ -95,7 +95,7 @@ final class BrokerStartup {
                       controlEnvironment.eventLoop().bindCallback(loopCallback)));
         },
         Result.forwardFailure(
-            callback, dataLoops -> bindListeners(new Broker(context, control, dataLoops))));
+            callback, dataLoops -> bindListeners(context, control, dataLoops)));
   }
 
   private Environment createDataEnvironment(int loopIndex) {
@@ -104,16 +104,18 @@ final class BrokerStartup {
         : host.createEnvironment("data-" + loopIndex);
   }
 
-  private void bindListeners(Broker broker) {
+  private void bindListeners(BrokerContext context, ControlLoop control, List<DataLoop> dataLoops) {
+    var limiter =
+        new ConnectionLimiter(
+            settings.getValue(BrokerSettings.MAX_CONNECTIONS),
+            control.membership()::isMemoryExhausted,
+            controlEnvironment.metrics());
+    var broker =
+        new Broker(context, control, dataLoops, createKafkaListener(context, control, dataLoops, limiter));
     OperatorServices.startServices(broker);
     LoadBalancer.startBalancing(broker);
     var nodesByService = new ArrayList<RpcNode>(List.of(broker.controlLoop().rpc()));
     broker.dataLoops().forEach(dataLoop -> nodesByService.add(dataLoop.context().rpc()));
-    var limiter =
-        new ConnectionLimiter(
-            settings.getValue(BrokerSettings.MAX_CONNECTIONS),
-            broker.controlLoop().membership()::isMemoryExhausted,
-            controlEnvironment.metrics());
     var acceptor =
         new RpcAcceptor(
             controlEnvironment.eventLoop(),
@@ -128,7 +130,7 @@ final class BrokerStartup {
       network.listen(address, acceptor::acceptConnection);
       network.listen(
           BrokerConfig.getListenAddress(settings, BrokerSettings.KAFKA_PORT),
-          createKafkaListener(broker, limiter)::acceptConnection);
+          broker.kafkaListener()::acceptConnection);
       broker
           .controlLoop()
           .membership()
@@ -159,22 +161,21 @@ final class BrokerStartup {
     return false;
   }
 
-  private static KafkaListener createKafkaListener(Broker broker, ConnectionLimiter limiter) {
-    ControlLoop control = broker.controlLoop();
+  private static KafkaListener createKafkaListener(BrokerContext context, ControlLoop control, List<DataLoop> loops, ConnectionLimiter limiter) {
     List<RangeServices> dataLoops =
-        broker.dataLoops().stream()
+        loops.stream()
             .map(loop ->
                 new RangeServices(
                     loop.context(), loop.replication().getRangeLeaders(), loop.reader()))
             .toList();
     return new KafkaListener(
         new BrokerServices(
-            broker.context().clusterId(),
+            context.clusterId(),
             dataLoops,
             control.membership().getShardMap(),
-            broker.getEventLoop(),
+            control.environment().eventLoop(),
             control.groups(),
-            broker.context().security()),
+            context.security()),
         limiter);
   }
 

@@ -58,6 +58,10 @@ public final class GracefulShutdown {
       return;
     }
     LOG.info("stopping with activeReplicaCount={}", replicaCount);
+    broker.kafkaListener().drainConnections(this::closeStores);
+  }
+
+  private void closeStores() {
     broker.<Result<Empty>>queryDataLoops(
         (loop, done) -> loop.context().store().close(() -> done.accept(Result.DONE)),
         _ -> callback.run());
