@@ -1,10 +1,5 @@
 package io.seglog.kafka;
 
-import java.util.List;
-import java.util.Set;
-import java.util.LinkedHashSet;
-import java.util.concurrent.TimeUnit;
-import org.apache.kafka.common.protocol.ApiKeys;
 import static java.util.Objects.requireNonNull;
 
 import io.netty.buffer.ByteBuf;
@@ -33,8 +28,12 @@ import io.seglog.runtime.Environment;
 import io.seglog.security.BrokerSecurity;
 import io.seglog.security.TopicNameCache;
 import io.seglog.security.policy.Permission;
+import java.util.LinkedHashSet;
+import java.util.Set;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.IntFunction;
+import org.apache.kafka.common.protocol.ApiKeys;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -93,7 +92,8 @@ final class KafkaAdapter {
         && connections.stream().anyMatch(connection -> connection.hasUsedApi(ApiKeys.PRODUCE))) {
       environment
           .eventLoop()
-          .schedule(DRAIN_POLL_INTERVAL_NANOS, () -> awaitProducers(remainingPollCount - 1, callback));
+          .schedule(
+              DRAIN_POLL_INTERVAL_NANOS, () -> awaitProducers(remainingPollCount - 1, callback));
     } else {
       callback.run();
     }

@@ -1,17 +1,17 @@
 package io.seglog.kafka;
 
-import io.seglog.kafka.produce.AppendForwarder;
-import io.seglog.kafka.cluster.RangeServices;
-import io.seglog.runtime.FanOut;
 import io.netty.buffer.ByteBuf;
 import io.seglog.kafka.cluster.BrokerServices;
+import io.seglog.kafka.cluster.RangeServices;
 import io.seglog.kafka.metadata.TopicCatalog;
+import io.seglog.kafka.produce.AppendForwarder;
 import io.seglog.protocol.Frames;
 import io.seglog.protocol.message.Failure;
 import io.seglog.runtime.Cancellable;
 import io.seglog.runtime.Connection;
 import io.seglog.runtime.ConnectionHandler;
 import io.seglog.runtime.ConnectionLimiter;
+import io.seglog.runtime.FanOut;
 import io.seglog.runtime.rpc.RpcAcceptor;
 import io.seglog.security.BrokerSecurity;
 import java.util.function.Consumer;
@@ -50,7 +50,8 @@ public final class KafkaListener {
         broker.dataLoops(),
         (loop, done) ->
             loop.getEventLoop()
-                .execute(() -> drainLoop(loop, () -> broker.controlLoop().execute(() -> done.accept(loop)))),
+                .execute(() ->
+                    drainLoop(loop, () -> broker.controlLoop().execute(() -> done.accept(loop)))),
         _ -> callback.run());
   }
 

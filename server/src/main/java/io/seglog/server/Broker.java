@@ -12,7 +12,11 @@ import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 
 /** A running broker, on a real or a simulated host. Call its methods on the control loop. */
-public record Broker(BrokerContext context, ControlLoop controlLoop, List<DataLoop> dataLoops, KafkaListener kafkaListener) {
+public record Broker(
+    BrokerContext context,
+    ControlLoop controlLoop,
+    List<DataLoop> dataLoops,
+    KafkaListener kafkaListener) {
 
   /** Starts a broker. {@code callback} runs on its control loop once the listeners are bound. */
   public static void start(

@@ -94,8 +94,7 @@ final class BrokerStartup {
                       loopIndex,
                       controlEnvironment.eventLoop().bindCallback(loopCallback)));
         },
-        Result.forwardFailure(
-            callback, dataLoops -> bindListeners(context, control, dataLoops)));
+        Result.forwardFailure(callback, dataLoops -> bindListeners(context, control, dataLoops)));
   }
 
   private Environment createDataEnvironment(int loopIndex) {
@@ -111,7 +110,8 @@ final class BrokerStartup {
             control.membership()::isMemoryExhausted,
             controlEnvironment.metrics());
     var broker =
-        new Broker(context, control, dataLoops, createKafkaListener(context, control, dataLoops, limiter));
+        new Broker(
+            context, control, dataLoops, createKafkaListener(context, control, dataLoops, limiter));
     OperatorServices.startServices(broker);
     LoadBalancer.startBalancing(broker);
     var nodesByService = new ArrayList<RpcNode>(List.of(broker.controlLoop().rpc()));
@@ -161,7 +161,8 @@ final class BrokerStartup {
     return false;
   }
 
-  private static KafkaListener createKafkaListener(BrokerContext context, ControlLoop control, List<DataLoop> loops, ConnectionLimiter limiter) {
+  private static KafkaListener createKafkaListener(
+      BrokerContext context, ControlLoop control, List<DataLoop> loops, ConnectionLimiter limiter) {
     List<RangeServices> dataLoops =
         loops.stream()
             .map(loop ->

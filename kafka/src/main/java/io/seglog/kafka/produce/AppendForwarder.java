@@ -1,6 +1,5 @@
 package io.seglog.kafka.produce;
 
-import io.seglog.protocol.message.Empty;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.seglog.kafka.cluster.RangeServices;
@@ -10,6 +9,7 @@ import io.seglog.protocol.Frames;
 import io.seglog.protocol.MessageType;
 import io.seglog.protocol.RangeId;
 import io.seglog.protocol.RpcMethod;
+import io.seglog.protocol.message.Empty;
 import io.seglog.protocol.message.ErrorCode;
 import io.seglog.protocol.message.Failure;
 import io.seglog.protocol.message.RangeKey;
@@ -87,7 +87,8 @@ public final class AppendForwarder implements AppendListener {
             TIMEOUT_NANOS,
             (result, _) -> {
               // Only these refusals are retried, because they mean that nothing was stored.
-              if (result.hasErrorCode(ErrorCode.NOT_LEADER) || result.hasErrorCode(ErrorCode.OVERLOADED)) {
+              if (result.hasErrorCode(ErrorCode.NOT_LEADER)
+                  || result.hasErrorCode(ErrorCode.OVERLOADED)) {
                 retryForwarding(route, result.getFailure().getRoute(), callback);
               } else {
                 callback.run();

@@ -115,7 +115,9 @@ final class PartitionAppend {
           .apply(owner.context().loopIndex())
           .appendBatch(range, view, completedEndOffset, listener, tag);
     } else if (produce.getCall().getRequest().acks() == 0) {
-      owner.leaders().appendBatch(range, view, new AppendForwarder(owner, range, view, listener), tag);
+      owner
+          .leaders()
+          .appendBatch(range, view, new AppendForwarder(owner, range, view, listener), tag);
     } else {
       owner.leaders().appendBatch(range, view, listener, tag);
     }

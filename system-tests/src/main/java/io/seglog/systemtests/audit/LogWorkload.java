@@ -53,7 +53,9 @@ final class LogWorkload {
           client -> {
             RANGES.forEach(range -> recorder.markProgress(client, range, 0));
             long recordsPerStep =
-                Math.ceilDiv(recordsPerSecond * ClientThreads.STEP_INTERVAL.toMillis(), DELIVERY_TIMEOUTS.size() * 1000L);
+                Math.ceilDiv(
+                    recordsPerSecond * ClientThreads.STEP_INTERVAL.toMillis(),
+                    DELIVERY_TIMEOUTS.size() * 1000L);
             try (Driver.Writer writer = driver.createWriter(timeout)) {
               threads.repeatStep(
                   driver,
@@ -141,7 +143,8 @@ final class LogWorkload {
                         client, range, startTick, endTick, Outcome.ACKNOWLEDGED, offset));
                 recorder.markProgress(client, range, startTick);
                 acknowledgedEnds.merge(range, offset + 1, Math::max);
-                acknowledgedTimestamps.merge(range, Payloads.getTimestamp(range, startTick), Math::max);
+                acknowledgedTimestamps.merge(
+                    range, Payloads.getTimestamp(range, startTick), Math::max);
                 return;
               }
               Throwable failure = ClientThreads.unwrapFailure(wrappedFailure);

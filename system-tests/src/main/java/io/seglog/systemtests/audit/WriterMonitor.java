@@ -1,6 +1,5 @@
 package io.seglog.systemtests.audit;
 
-import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -50,7 +49,9 @@ final class WriterMonitor {
             .filter(entry -> !recoveredClients.contains(entry.getKey()))
             .map(entry ->
                 new Event.Livelock(
-                    entry.getKey(), entry.getValue().acknowledgedCount, entry.getValue().failedCount))
+                    entry.getKey(),
+                    entry.getValue().acknowledgedCount,
+                    entry.getValue().failedCount))
             .toList();
     recoveredClients.clear();
     return livelocks;

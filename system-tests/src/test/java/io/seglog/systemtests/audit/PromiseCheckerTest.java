@@ -54,9 +54,6 @@ class PromiseCheckerTest {
   static List<Alteration> listAlterations() {
     return List.of(
         new Alteration(
-            Rule.ACKNOWLEDGED_RECORD_IS_AT_ITS_OFFSET,
-            new Append(KafkaDriver.NAME, RANGE, 80, 85, ACKNOWLEDGED, -1)),
-        new Alteration(
             Rule.FAILURES_ARE_TEMPORARY,
             new Append("a", RANGE, 80, 85, Event.Outcome.SEQUENCE_GAP, -1)),
         new Alteration(
@@ -134,6 +131,14 @@ class PromiseCheckerTest {
   void detectsTopicOperationsThatAreNotLinearizable(String operations) {
     assertThat(checkTopicOperations(operations).getViolatedRules())
         .containsExactly(Rule.TOPIC_IS_LINEARIZABLE);
+  }
+
+  @Test
+  void detectsAcknowledgementWithoutOffset() {
+    var events = new ArrayList<>(VALID_EVENTS);
+    events.set(0, new Append(KafkaDriver.NAME, RANGE, 10, 15, ACKNOWLEDGED, -1));
+    assertThat(PromiseChecker.checkEvents(events).getViolatedRules())
+        .contains(Rule.ACKNOWLEDGED_RECORD_IS_AT_ITS_OFFSET);
   }
 
   @Test

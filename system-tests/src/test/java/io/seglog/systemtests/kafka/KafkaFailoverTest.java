@@ -1,6 +1,5 @@
 package io.seglog.systemtests.kafka;
 
-import java.util.stream.IntStream;
 import static io.seglog.systemtests.kafka.WireTopic.FETCH_VERSION;
 import static io.seglog.systemtests.kafka.WireTopic.checkSuccessOrRetriable;
 import static io.seglog.systemtests.kafka.WireTopic.createBatch;
@@ -19,6 +18,7 @@ import java.util.Map;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
+import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.apache.kafka.clients.producer.ProducerRecord;
@@ -95,7 +95,8 @@ class KafkaFailoverTest {
         var _ = producer.send(new ProducerRecord<>(topic.name(), values.get(index)));
         Thread.sleep(1);
         if (index == values.size() / 2) {
-          stop = CompletableFuture.runAsync(() -> CLUSTER.stopBrokers(List.of(topic.findLeaderId(0))));
+          stop =
+              CompletableFuture.runAsync(() -> CLUSTER.stopBrokers(List.of(topic.findLeaderId(0))));
         }
       }
     }

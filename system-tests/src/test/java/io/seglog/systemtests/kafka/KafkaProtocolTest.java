@@ -148,6 +148,8 @@ class KafkaProtocolTest {
       }
       assertThat(leader.receiveResponse()).isInstanceOf(ApiVersionsResponseData.class);
       assertThat(topic.produceBatch(leader, 0, createBatch(2, 1, 10)).errorCode())
+          .isEqualTo(Errors.NOT_ENOUGH_REPLICAS.code());
+      assertThat(topic.produceBatch(leader, 0, createBatch(1, 100, 10)).errorCode())
           .isEqualTo(Errors.OUT_OF_ORDER_SEQUENCE_NUMBER.code());
     }
   }
