@@ -1,5 +1,7 @@
 package io.seglog.history;
 
+import java.util.function.LongSupplier;
+import static java.util.Objects.requireNonNull;
 import io.seglog.protocol.TopicId;
 import java.util.LinkedHashMap;
 import java.util.Map;
@@ -42,8 +44,9 @@ public final class RangeHistory {
   }
 
   public LatestOffsetQuery beginLatestOffsetQuery(TopicId topicId) {
-    long minOffset = getCommittedEndOffset(topicId);
+    LongSupplier committedEndOffset = trackOffset(topicId, getCommittedEndOffset(topicId));
     return latestOffset -> {
+      long minOffset = committedEndOffset.getAsLong();
       if (latestOffset < minOffset) {
         addViolation(
             Violation.Kind.STALE_LATEST_OFFSET,
@@ -53,6 +56,35 @@ public final class RangeHistory {
         getLog(topicId).extendEndOffset(latestOffset);
       }
     };
+  }
+
+  /** Returns a view of {@code offset} that truncations after this call lower. */
+  public LongSupplier trackOffset(TopicId topicId, long offset) {
+    synchronized (topic) {
+      RangeLog log = getLog(topicId);
+      int truncationCount = log.getTruncationCount();
+      return () -> {
+        synchronized (topic) {
+          return log.applyTruncations(truncationCount, offset);
+        }
+      };
+    }
+  }
+
+  /**
+   * Records that an unclean seal is about to drop the records from {@code endOffset} on. Clients
+   * must have received every response of the sealed segment.
+   */
+  public void recordTruncation(TopicId topicId, long endOffset) {
+    synchronized (topic) {
+      RangeLog log = getLog(topicId);
+      log.truncateTo(
+          endOffset,
+          recordId ->
+              requireNonNull(streamsById.get(AppendStream.getStreamId(recordId)))
+                  .recordRemoval(recordId));
+      streamsById.values().forEach(stream -> stream.lowerSendPositions(log, endOffset));
+    }
   }
 
   /** Returns the offset below which every record is known to have been committed. */
@@ -87,8 +119,9 @@ public final class RangeHistory {
     }
   }
 
-  long getMaxStartOffset() {
-    return maxStartOffset;
+  /** Returns the offset below which records may have been trimmed. */
+  public long getMaxStartOffset() {
+    synchronized (topic) { return maxStartOffset; }
   }
 
   @Nullable RangeLog getNewestLog() {

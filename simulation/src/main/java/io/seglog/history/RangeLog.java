@@ -1,5 +1,8 @@
 package io.seglog.history;
 
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.LongConsumer;
 import io.seglog.protocol.TopicId;
 import java.util.HashMap;
 import java.util.Map;
@@ -14,6 +17,7 @@ final class RangeLog {
   private final TopicId topicId;
   private final int logIndex;
   private final Map<Long, long[]> recordIdsByPageIndex = new HashMap<>();
+  private final List<Long> truncatedEndOffsets = new ArrayList<>(0);
   private long endOffset;
   private long requiredEndOffset = -1;
   private long finalReadEndOffset;
@@ -55,6 +59,31 @@ final class RangeLog {
 
   void extendEndOffset(long offset) {
     endOffset = Math.max(endOffset, offset);
+  }
+
+  /** Forgets the records from {@code offset} on, and passes the id of each to {@code onRemoved}. */
+  void truncateTo(long offset, LongConsumer onRemoved) {
+    for (long removedOffset = offset; removedOffset < endOffset; removedOffset++) {
+      long recordId = putRecordId(removedOffset, 0);
+      if (recordId != 0) {
+        onRemoved.accept(recordId);
+      }
+    }
+    endOffset = Math.min(endOffset, offset);
+    truncatedEndOffsets.add(offset);
+  }
+
+  int getTruncationCount() {
+    return truncatedEndOffsets.size();
+  }
+
+  /** Returns where {@code offset} is after all but the first {@code skippedCount} truncations. */
+  long applyTruncations(int skippedCount, long offset) {
+    long truncatedOffset = offset;
+    for (int index = skippedCount; index < truncatedEndOffsets.size(); index++) {
+      truncatedOffset = Math.min(truncatedOffset, truncatedEndOffsets.get(index));
+    }
+    return truncatedOffset;
   }
 
   void beginFinalReads() {

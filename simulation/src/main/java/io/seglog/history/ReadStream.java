@@ -7,10 +7,16 @@ public final class ReadStream {
   private final boolean finalRead;
   private long nextOffset;
 
+  /** The truncations that preceded the last record, or else the start. */
+  private int truncationCount;
+
+  private boolean hasRecords;
+
   ReadStream(RangeHistory range, RangeLog log, long offset) {
     this.range = range;
     this.log = log;
     nextOffset = offset;
+    truncationCount = log.getTruncationCount();
     finalRead =
         log.getRequiredEndOffset() >= 0
             && offset <= Math.max(range.getMaxStartOffset(), log.getFinalReadEndOffset());
@@ -19,6 +25,13 @@ public final class ReadStream {
   public long getNextOffset() {
     synchronized (range.topic) {
       return nextOffset;
+    }
+  }
+
+  /** Returns whether a truncation requires the consumer to move back to {@code offset}. */
+  public boolean expectsRewindTo(long offset) {
+    synchronized (range.topic) {
+      return offset < nextOffset && offset == log.applyTruncations(truncationCount, nextOffset);
     }
   }
 
@@ -33,13 +46,17 @@ public final class ReadStream {
   /** Records only the offset of a received record, whose append is in another process's history. */
   public void recordOffset(long offset) {
     synchronized (range.topic) {
-      if (offset != nextOffset) {
+      long expectedOffset = log.applyTruncations(truncationCount, nextOffset);
+      // A consumer may have resolved its start only after the truncation.
+      if (offset != expectedOffset && (hasRecords || offset != nextOffset)) {
         range.addViolation(
             Violation.Kind.READ_GAP,
-            "read offset=%d; expected offset=%d".formatted(offset, nextOffset));
+            "read offset=%d; expected offset=%d".formatted(offset, expectedOffset));
       }
 
       nextOffset = offset + 1;
+      truncationCount = log.getTruncationCount();
+      hasRecords = true;
       if (finalRead) {
         log.extendFinalRead(nextOffset);
       }
@@ -49,7 +66,9 @@ public final class ReadStream {
   /** Records OFFSET_OUT_OF_RANGE for a stream that did not start beyond the committed end. */
   public void recordOutOfRange() {
     synchronized (range.topic) {
-      if (nextOffset >= range.getMaxStartOffset()) {
+      long expectedOffset = log.applyTruncations(truncationCount, nextOffset);
+      if (expectedOffset >= range.getMaxStartOffset()
+          && (hasRecords || expectedOffset == nextOffset)) {
         range.addViolation(
             Violation.Kind.LOST_RECORD,
             "valid offset=" + nextOffset + " was reported out of range");

@@ -225,9 +225,8 @@ final class ReplicaAuditor {
   /** Returns -1 if the disk or its replica does not exist. */
   private long getStoredEndOffset(ListedSegment segment, BrokerIdentity replica) {
     return findBroker(replica)
-        .map(Broker::dataLoops)
-        .map(loops -> loops.get(segment.id().rangeId().getLoopIndex(loops.size())))
-        .map(loop -> loop.context().store().findSegment(segment.id()))
+        .flatMap(_ -> cluster.findBroker(replica.getBrokerId()))
+        .flatMap(broker -> broker.findStoredSegment(segment.id()))
         .map(StoredSegment::getEndOffset)
         .orElse(-1L);
   }

@@ -14,6 +14,7 @@ interface Scenario {
       case 3, 4 -> new RollbackScenario();
       case 5 -> new ElasticityScenario();
       case 6 -> new DatacenterOutageScenario();
+      case 7 -> new DoubleLossScenario();
       default -> new MixedFaultScenario();
     };
   }

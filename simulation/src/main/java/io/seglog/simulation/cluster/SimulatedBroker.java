@@ -1,5 +1,7 @@
 package io.seglog.simulation.cluster;
 
+import io.seglog.protocol.SegmentId;
+import io.seglog.storage.StoredSegment;
 import com.google.protobuf.TextFormat;
 import io.seglog.history.Violation;
 import io.seglog.membership.Membership;
@@ -72,6 +74,14 @@ public final class SimulatedBroker {
    */
   Optional<BrokerIdentity> findLastIdentity() {
     return Optional.ofNullable(broker).map(instance -> instance.context().identity());
+  }
+
+  /** Returns the replica in the store of the running process. */
+  public Optional<StoredSegment> findStoredSegment(SegmentId segmentId) {
+    return findInstance()
+        .map(Broker::dataLoops)
+        .map(loops -> loops.get(segmentId.rangeId().getLoopIndex(loops.size())))
+        .map(loop -> loop.context().store().findSegment(segmentId));
   }
 
   public boolean isReady() {

@@ -1,5 +1,7 @@
 package io.seglog.simulation.workload;
 
+import io.seglog.protocol.message.ErrorCode;
+import java.util.function.LongSupplier;
 import io.seglog.client.admin.AdminCore;
 import io.seglog.client.common.ClientContext;
 import io.seglog.client.common.TopicRange;
@@ -87,8 +89,16 @@ final class AdminDriver {
     RangeHistory history = topic.getHistory().getRange(range.index());
     long offset = topic.drawCommittedOffset(range.index());
     history.permitTrim(offset);
+    LongSupplier remainingOffset = history.trackOffset(topic.getLastKnownId(), offset);
+    Consumer<Result<Long>> callback = monitorResult("trim", topic, history::recordStartOffset, _ -> {});
     admin.trimRange(
-        range, offset, monitorResult("trim", topic, history::recordStartOffset, _ -> {}));
+        range,
+        offset,
+        result -> {
+          boolean truncated =
+              result.hasErrorCode(ErrorCode.OFFSET_OUT_OF_RANGE) && remainingOffset.getAsLong() < offset;
+          callback.accept(truncated ? Result.ofValue(0L) : result);
+        });
   }
 
   private void findLatestOffset(WorkloadTopic topic) {
@@ -106,7 +116,7 @@ final class AdminDriver {
     TopicRange range = topic.drawRange();
     RangeHistory history = topic.getHistory().getRange(range.index());
     TopicId topicId = topic.getLastKnownId();
-    long endOffset = history.getCommittedEndOffset(topicId);
+    LongSupplier endOffset = history.trackOffset(topicId, history.getCommittedEndOffset(topicId));
     long timestamp =
         Payloads.getTimestamp(
             history.findRecordId(topicId, topic.drawCommittedOffset(range.index())));
@@ -115,9 +125,10 @@ final class AdminDriver {
           // A record that was committed after the search may be at the returned end offset.
           long lastOffset =
               response.getTimestamp() < 0
-                  ? Math.max(endOffset, response.getOffset()) - 1
+                  ? Math.max(endOffset.getAsLong(), response.getOffset()) - 1
                   : response.getOffset();
-          for (long offset = 0; offset <= lastOffset; offset++) {
+          long firstOffset = Math.min(history.getMaxStartOffset(), response.getOffset());
+          for (long offset = firstOffset; offset <= lastOffset; offset++) {
             long recordId = history.findRecordId(topicId, offset);
             if (recordId != 0
                 && (Payloads.getTimestamp(recordId) >= timestamp)
