@@ -1,10 +1,11 @@
 package io.seglog.history;
 
-import java.util.function.LongSupplier;
 import static java.util.Objects.requireNonNull;
+
 import io.seglog.protocol.TopicId;
 import java.util.LinkedHashMap;
 import java.util.Map;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /** The appends and reads of one range index of one topic name, across recreations of the topic. */
@@ -121,7 +122,9 @@ public final class RangeHistory {
 
   /** Returns the offset below which records may have been trimmed. */
   public long getMaxStartOffset() {
-    synchronized (topic) { return maxStartOffset; }
+    synchronized (topic) {
+      return maxStartOffset;
+    }
   }
 
   @Nullable RangeLog getNewestLog() {

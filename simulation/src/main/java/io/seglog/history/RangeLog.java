@@ -1,11 +1,11 @@
 package io.seglog.history;
 
-import java.util.ArrayList;
-import java.util.List;
-import java.util.function.LongConsumer;
 import io.seglog.protocol.TopicId;
+import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
+import java.util.function.LongConsumer;
 
 /** What clients have learned about the committed records of one range of one topic id. */
 final class RangeLog {

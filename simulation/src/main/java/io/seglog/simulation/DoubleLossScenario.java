@@ -1,35 +1,36 @@
 package io.seglog.simulation;
 
 import io.seglog.client.admin.AdminCore;
-import java.util.ArrayList;
-import java.util.function.BooleanSupplier;
+import io.seglog.client.admin.RangeDescription;
+import io.seglog.client.admin.TopicDescription;
+import io.seglog.client.common.TopicRange;
+import io.seglog.history.RangeHistory;
+import io.seglog.metadata.state.ReplicaSet;
+import io.seglog.protocol.Failures;
+import io.seglog.protocol.RangeId;
+import io.seglog.protocol.Result;
+import io.seglog.protocol.SegmentId;
+import io.seglog.protocol.TopicId;
 import io.seglog.protocol.message.BrokerIdentity;
-import io.seglog.simulation.cluster.ClusterProfile;
-import java.util.Comparator;
-import java.time.Duration;
 import io.seglog.protocol.message.Empty;
 import io.seglog.protocol.message.ErrorCode;
-import io.seglog.protocol.Failures;
-import java.util.List;
 import io.seglog.protocol.message.ManageBrokerRequest;
-import io.seglog.client.admin.RangeDescription;
-import io.seglog.history.RangeHistory;
-import io.seglog.protocol.RangeId;
-import io.seglog.replication.RangeLoad;
-import io.seglog.metadata.state.ReplicaSet;
-import io.seglog.protocol.Result;
 import io.seglog.protocol.message.Route;
-import io.seglog.simulation.cluster.Sampler;
-import io.seglog.protocol.SegmentId;
 import io.seglog.protocol.message.SegmentInfo;
+import io.seglog.replication.RangeLoad;
+import io.seglog.simulation.cluster.ClusterProfile;
+import io.seglog.simulation.cluster.Sampler;
 import io.seglog.simulation.cluster.SimulatedBroker;
 import io.seglog.simulation.cluster.SimulatedCluster;
-import io.seglog.storage.StoredSegment;
-import io.seglog.client.admin.TopicDescription;
-import io.seglog.protocol.TopicId;
-import io.seglog.client.common.TopicRange;
 import io.seglog.simulation.workload.Workload;
 import io.seglog.simulation.workload.WorkloadTopic;
+import io.seglog.storage.StoredSegment;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.function.BooleanSupplier;
+
 /**
  * Two replicas of an active segment are lost, which is outside G1. The operator's unclean seals may
  * drop only what the third replica lacks, and consumers must move back to the reused offsets.
@@ -82,7 +83,8 @@ final class DoubleLossScenario implements Scenario {
         cluster.removeBroker(broker);
       }
       survivor.startIfStopped();
-      repeatUntilTrue(() -> survivor.isReady() && cluster.getOperator().completeActions().isEmpty());
+      repeatUntilTrue(
+          () -> survivor.isReady() && cluster.getOperator().completeActions().isEmpty());
       cluster.getSimulator().runFor(SETTLING_DELAY);
       List<Integer> lostIds = lostBrokers.stream().map(SimulatedBroker::getId).toList();
       for (WorkloadTopic topic : workload.getTopics()) {

@@ -12,14 +12,17 @@ import io.seglog.protocol.ClientMethods;
 import io.seglog.protocol.RangeId;
 import io.seglog.protocol.Result;
 import io.seglog.protocol.Truncations;
+import io.seglog.protocol.message.ErrorCode;
 import io.seglog.protocol.message.FindOffsetResponse;
 import io.seglog.protocol.message.ListSegments;
 import io.seglog.protocol.message.Operation;
 import io.seglog.protocol.message.OperationResult;
 import io.seglog.protocol.message.SegmentPage;
+import io.seglog.replication.LeaderRange;
 import io.seglog.runtime.Cancellable;
 import io.seglog.runtime.FanOut;
 import java.util.List;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import org.apache.kafka.common.message.ListOffsetsRequestData.ListOffsetsPartition;
 import org.apache.kafka.common.message.ListOffsetsRequestData.ListOffsetsTopic;
@@ -37,6 +40,8 @@ import org.apache.kafka.common.requests.OffsetsForLeaderEpochRequest;
 
 /** Serves ListOffsets and OffsetForLeaderEpoch. Neither answers from a deposed leader's state. */
 public record OffsetHandler(AdapterContext context, TopicDirectory directory) {
+  private static final long LOAD_TIMEOUT_NANOS = TimeUnit.MILLISECONDS.toNanos(200);
+
   public void registerApis(ApiRegistry registry) {
     // Later versions add only searches for the greatest timestamp and for tiered storage.
     registry.registerApi(ApiKeys.LIST_OFFSETS, 6, ListOffsetsRequest.class, this::listOffsets);
@@ -64,6 +69,7 @@ public record OffsetHandler(AdapterContext context, TopicDirectory directory) {
                 topic,
                 partition.partitionIndex(),
                 partition.timestamp(),
+                /* awaitsLoad= */ true,
                 result -> done.accept(describeOffset(topic, partition, result))),
         partitions ->
             callback.accept(
@@ -131,6 +137,7 @@ public record OffsetHandler(AdapterContext context, TopicDirectory directory) {
         topic,
         request.partition(),
         ClientMethods.LATEST_TIMESTAMP,
+        /* awaitsLoad= */ false,
         Result.forwardFailure(
             callback,
             latest ->
@@ -169,10 +176,16 @@ public record OffsetHandler(AdapterContext context, TopicDirectory directory) {
             }));
   }
 
+  /**
+   * Without {@code awaitsLoad}, a range that is not loaded soon gets a retriable error, and its
+   * load continues. Responses keep their order, so a wait would stall the fetches of all other
+   * ranges.
+   */
   private void findOffset(
       TopicSelector topic,
       int partitionIndex,
       long timestamp,
+      boolean awaitsLoad,
       Consumer<Result<FindOffsetResponse>> callback) {
     directory.resolveId(
         topic,
@@ -180,7 +193,7 @@ public record OffsetHandler(AdapterContext context, TopicDirectory directory) {
             callback,
             topicId ->
                 new OffsetSearch(topic, callback)
-                    .startSearch(topicId.getRangeId(partitionIndex), timestamp)));
+                    .startSearch(topicId.getRangeId(partitionIndex), timestamp, awaitsLoad)));
   }
 
   /** Reports the answer of the range's loop, or fails earlier if the range's shard is down. */
@@ -195,7 +208,7 @@ public record OffsetHandler(AdapterContext context, TopicDirectory directory) {
       this.callback = callback;
     }
 
-    void startSearch(RangeId rangeId, long timestamp) {
+    void startSearch(RangeId rangeId, long timestamp, boolean awaitsLoad) {
       probeTimer =
           context
               .getEventLoop()
@@ -213,13 +226,31 @@ public record OffsetHandler(AdapterContext context, TopicDirectory directory) {
           context.getEventLoop().bindCallback(this::reportResult);
       context.runOnLoop(
           owner,
-          () ->
-              owner
-                  .leaders()
-                  .loadRange(
-                      rangeId,
-                      Result.forwardFailure(
-                          done, range -> owner.reader().findOffset(range, timestamp, done))));
+          () -> {
+            Cancellable loadTimer =
+                awaitsLoad
+                    ? Cancellable.NONE
+                    : owner
+                        .getEventLoop()
+                        .schedule(
+                            LOAD_TIMEOUT_NANOS,
+                            () ->
+                                done.accept(
+                                    Result.ofFailure(
+                                        ErrorCode.RANGE_UNAVAILABLE,
+                                        "the range is being loaded or recovered")));
+            Consumer<Result<LeaderRange>> search =
+                Result.forwardFailure(
+                    done, range -> owner.reader().findOffset(range, timestamp, done));
+            owner
+                .leaders()
+                .loadRange(
+                    rangeId,
+                    result -> {
+                      loadTimer.cancel();
+                      search.accept(result);
+                    });
+          });
     }
 
     private void reportResult(Result<FindOffsetResponse> result) {

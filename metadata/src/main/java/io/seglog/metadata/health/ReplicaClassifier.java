@@ -49,7 +49,8 @@ public record ReplicaClassifier(Membership membership, Clock clock, long gracePe
         && !isLeaving(replica);
   }
 
-  boolean keepsCopies(BrokerIdentity replica) {
+  /** Returns whether the replica is readable, and its broker is not leaving. */
+  public boolean keepsCopies(BrokerIdentity replica) {
     return isReadable(replica) && !isLeaving(replica);
   }
 

@@ -2,6 +2,7 @@ package io.seglog.metadata.leader;
 
 import io.seglog.membership.Member;
 import io.seglog.metadata.health.RepairPolicy;
+import io.seglog.metadata.state.ReplicaSet;
 import io.seglog.metadata.state.SealedSegments;
 import io.seglog.metadata.state.TopicTable;
 import io.seglog.protocol.Hashes;
@@ -81,6 +82,14 @@ final class RepairPlanner {
 
   void scheduleScan() {
     scanRequested = true;
+  }
+
+  /** A late seal can list a complete copy on a broker that failed before the last scan. */
+  void checkReplicas(ReplicaSet replicaSet) {
+    if (replicaSet.completeMask() != ReplicaSet.FULL_MASK
+        || !replicaSet.replicas().stream().allMatch(context.replicaClassifier()::keepsCopies)) {
+      scheduleScan();
+    }
   }
 
   void runTick() {

@@ -1,5 +1,6 @@
 package io.seglog.metadata.leader;
 
+import io.seglog.metadata.state.ReplicaSet;
 import io.seglog.metadata.state.ShardListener;
 import io.seglog.metadata.state.ShardState;
 import io.seglog.metadata.state.Topic;
@@ -65,8 +66,8 @@ final class ShardMaintenance implements ShardListener {
   }
 
   @Override
-  public void onSegmentIncomplete() {
-    repairPlanner.scheduleScan();
+  public void onReplicasListed(ReplicaSet replicaSet) {
+    repairPlanner.checkReplicas(replicaSet);
   }
 
   @Override

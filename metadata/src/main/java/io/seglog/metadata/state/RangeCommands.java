@@ -1,5 +1,7 @@
 package io.seglog.metadata.state;
 
+import static java.util.Objects.requireNonNull;
+
 import io.seglog.protocol.RangeId;
 import io.seglog.protocol.Result;
 import io.seglog.protocol.message.BrokerIdentity;
@@ -55,7 +57,10 @@ final class RangeCommands {
           request.getSeal(),
           context.timeMillis(),
           context.createDeletionReporter(rangeId));
-      reportIfIncomplete(request.getSeal().getCompleteReplicaMask(), context);
+      SegmentInfo sealed = requireNonNull(range.getChain()).findSegment(request.getExpectedEpoch());
+      if (sealed != null) {
+        context.listener().onReplicasListed(ReplicaSet.fromSegment(sealed));
+      }
     }
     if (successor.isEmpty()) {
       range.startIdleEpoch(request.getIdleLeaderId());
@@ -126,7 +131,7 @@ final class RangeCommands {
     if (chain != null && segment != null) {
       ReplicaSet replicaSet = ReplicaSet.fromSegment(segment).applyUpdate(update);
       chain.setReplicaSet(key.getEpoch(), replicaSet);
-      reportIfIncomplete(replicaSet.completeMask(), context);
+      context.listener().onReplicasListed(replicaSet);
     }
   }
 
@@ -146,12 +151,6 @@ final class RangeCommands {
             .onRetentionApplied(
                 topic.getId().getRangeId(index), range.getLeaderId(), range.getStartOffset());
       }
-    }
-  }
-
-  private static void reportIfIncomplete(int completeMask, CommandContext context) {
-    if (completeMask != ReplicaSet.FULL_MASK) {
-      context.listener().onSegmentIncomplete();
     }
   }
 

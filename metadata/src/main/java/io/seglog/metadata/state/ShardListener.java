@@ -12,8 +12,8 @@ public interface ShardListener {
 
   default void onSegmentOpened(BrokerIdentity leader) {}
 
-  /** A sealed segment is now listed with fewer than three complete replicas. */
-  default void onSegmentIncomplete() {}
+  /** A seal or an update has set the replicas of a sealed segment. */
+  default void onReplicasListed(ReplicaSet replicaSet) {}
 
   default void onSegmentDeleted(RangeId rangeId, SegmentInfo segment) {}
 

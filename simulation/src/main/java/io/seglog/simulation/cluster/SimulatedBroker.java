@@ -1,12 +1,11 @@
 package io.seglog.simulation.cluster;
 
-import io.seglog.protocol.SegmentId;
-import io.seglog.storage.StoredSegment;
 import com.google.protobuf.TextFormat;
 import io.seglog.history.Violation;
 import io.seglog.membership.Membership;
 import io.seglog.membership.gossip.MembershipRefusedException;
 import io.seglog.protocol.Result;
+import io.seglog.protocol.SegmentId;
 import io.seglog.protocol.message.BrokerIdentity;
 import io.seglog.protocol.message.ErrorCode;
 import io.seglog.runtime.config.Settings;
@@ -15,6 +14,7 @@ import io.seglog.runtime.simulated.SimulatedMachine;
 import io.seglog.runtime.simulated.SimulatedProcess;
 import io.seglog.server.Broker;
 import io.seglog.server.BrokerSettings;
+import io.seglog.storage.StoredSegment;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;

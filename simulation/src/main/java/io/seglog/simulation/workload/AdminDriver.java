@@ -1,7 +1,5 @@
 package io.seglog.simulation.workload;
 
-import io.seglog.protocol.message.ErrorCode;
-import java.util.function.LongSupplier;
 import io.seglog.client.admin.AdminCore;
 import io.seglog.client.common.ClientContext;
 import io.seglog.client.common.TopicRange;
@@ -11,12 +9,14 @@ import io.seglog.history.Violation;
 import io.seglog.protocol.ClientMethods;
 import io.seglog.protocol.Result;
 import io.seglog.protocol.TopicId;
+import io.seglog.protocol.message.ErrorCode;
 import io.seglog.protocol.message.Failure;
 import io.seglog.protocol.message.FindOffsetResponse;
 import io.seglog.protocol.message.TopicInfo;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Consumer;
+import java.util.function.LongSupplier;
 
 /** Runs topic operations and offset queries through one production admin client. */
 final class AdminDriver {
@@ -90,13 +90,15 @@ final class AdminDriver {
     long offset = topic.drawCommittedOffset(range.index());
     history.permitTrim(offset);
     LongSupplier remainingOffset = history.trackOffset(topic.getLastKnownId(), offset);
-    Consumer<Result<Long>> callback = monitorResult("trim", topic, history::recordStartOffset, _ -> {});
+    Consumer<Result<Long>> callback =
+        monitorResult("trim", topic, history::recordStartOffset, _ -> {});
     admin.trimRange(
         range,
         offset,
         result -> {
           boolean truncated =
-              result.hasErrorCode(ErrorCode.OFFSET_OUT_OF_RANGE) && remainingOffset.getAsLong() < offset;
+              result.hasErrorCode(ErrorCode.OFFSET_OUT_OF_RANGE)
+                  && remainingOffset.getAsLong() < offset;
           callback.accept(truncated ? Result.ofValue(0L) : result);
         });
   }

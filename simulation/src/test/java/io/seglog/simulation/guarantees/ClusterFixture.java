@@ -32,6 +32,7 @@ import io.seglog.runtime.DiskFile;
 import io.seglog.runtime.config.Settings;
 import io.seglog.runtime.simulated.SimulatedDisk;
 import io.seglog.runtime.simulated.Simulator;
+import io.seglog.simulation.SimulatedKafkaClient;
 import io.seglog.simulation.cluster.ClusterProfile;
 import io.seglog.simulation.cluster.SimulatedBroker;
 import io.seglog.simulation.cluster.SimulatedCluster;
@@ -49,6 +50,11 @@ import java.util.TreeMap;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.UnaryOperator;
+import org.apache.kafka.common.message.OffsetForLeaderEpochRequestData;
+import org.apache.kafka.common.message.OffsetForLeaderEpochRequestData.OffsetForLeaderPartition;
+import org.apache.kafka.common.message.OffsetForLeaderEpochRequestData.OffsetForLeaderTopic;
+import org.apache.kafka.common.message.OffsetForLeaderEpochResponseData;
+import org.apache.kafka.common.message.OffsetForLeaderEpochResponseData.EpochEndOffset;
 
 /** Whole simulated brokers in three data centers, and a client of topics that have one range. */
 final class ClusterFixture {
@@ -217,6 +223,19 @@ final class ClusterFixture {
   /** Returns the replicas of the newest segment, with its leader first. */
   List<SimulatedBroker> listActiveReplicas() {
     return listReplicas(listSegments().getLast());
+  }
+
+  /** Sends Kafka's OffsetForLeaderEpoch for {@link #TOPIC} on a new connection. */
+  EpochEndOffset findEpochEnd(SimulatedBroker broker, int epoch) {
+    var topic = new OffsetForLeaderTopic().setTopic(TOPIC);
+    topic.partitions().add(new OffsetForLeaderPartition().setLeaderEpoch(epoch));
+    var request = new OffsetForLeaderEpochRequestData().setReplicaId(-1);
+    request.topics().add(topic);
+    var kafkaClient =
+        new SimulatedKafkaClient(
+            cluster, client.getEnvironment(), broker, SimulatedKafkaClient.JAVA);
+    var response = (OffsetForLeaderEpochResponseData) kafkaClient.callApi(request, 4);
+    return response.topics().find(TOPIC).partitions().getFirst();
   }
 
   ShardInfo getShard(int shardId) {

@@ -1,0 +1,64 @@
+package io.seglog.simulation.guarantees;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.seglog.protocol.message.BrokerIdentity;
+import io.seglog.protocol.message.ManageBrokerRequest;
+import io.seglog.protocol.message.SegmentInfo;
+import io.seglog.runtime.simulated.SimulatedNetwork;
+import io.seglog.simulation.cluster.SimulatedBroker;
+import java.time.Duration;
+import java.util.List;
+import org.apache.kafka.common.message.OffsetForLeaderEpochResponseData.EpochEndOffset;
+import org.apache.kafka.common.protocol.Errors;
+import org.junit.jupiter.api.Test;
+
+/** What else waits, or is overlooked, when the seal of one segment comes late. */
+class DelayedRecoveryTest {
+  private final ClusterFixture fixture = new ClusterFixture(9, settings -> settings);
+
+  /** The seal lists three complete replicas, and commits after the scan that followed the loss. */
+  @Test
+  void repairsSegmentThatIsSealedAfterItsFollowerIsLost() {
+    fixture.appendRecords(2);
+    fixture.runSeconds(5);
+    List<SimulatedBroker> replicas = fixture.listActiveReplicas();
+    SimulatedBroker shardLeader =
+        fixture.cluster.findBroker(fixture.getShard(0).getLeaderId()).orElseThrow();
+    SimulatedBroker follower = replicas.get(replicas.getLast().equals(shardLeader) ? 1 : 2);
+    fixture.cluster.getOperator().startAction(follower, ManageBrokerRequest.Action.DECLARE_LOST);
+    fixture.cluster.removeBroker(follower);
+    SimulatedNetwork network = fixture.simulator.getNetwork();
+    String leaderHost = replicas.getFirst().getMachine().getHostName();
+    String shardHost = shardLeader.getMachine().getHostName();
+    network.blockLink(leaderHost, shardHost);
+    fixture.runSeconds(30);
+    assertThat(fixture.listSegments()).noneMatch(SegmentInfo::hasEndOffset);
+    network.unblockLink(leaderHost, shardHost);
+    fixture.runSeconds(30);
+
+    assertThat(fixture.listSegments().getFirst().getReplicasList())
+        .extracting(BrokerIdentity::getBrokerId)
+        .hasSize(3)
+        .doesNotContain(follower.getId());
+  }
+
+  /** Responses keep their order, so a waiting validation would stall every fetch behind it. */
+  @Test
+  void refusesEpochValidationOfRangeInRecoveryPromptly() {
+    fixture.appendRecords(2);
+    List<SimulatedBroker> replicas = fixture.listActiveReplicas();
+    ClusterFixture.setPaused(replicas.subList(1, 3), true);
+    replicas.getFirst().getMachine().killProcess();
+    fixture.runSeconds(10);
+    replicas.getFirst().startIfStopped();
+    fixture.simulator.runUntil(replicas.getFirst()::isReady, Duration.ofSeconds(30));
+    long startNanos = fixture.simulator.getNanoTime();
+
+    EpochEndOffset end = fixture.findEpochEnd(replicas.getFirst(), 1);
+
+    assertThat(Errors.forCode(end.errorCode())).isEqualTo(Errors.NOT_LEADER_OR_FOLLOWER);
+    assertThat(Duration.ofNanos(fixture.simulator.getNanoTime() - startNanos))
+        .isLessThan(Duration.ofMillis(500));
+  }
+}
