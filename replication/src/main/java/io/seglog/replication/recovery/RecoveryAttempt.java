@@ -1,4 +1,8 @@
 package io.seglog.replication.recovery;
+import io.seglog.protocol.message.Liveness;
+import io.seglog.protocol.message.BrokerState;
+import io.seglog.membership.Membership;
+import org.jspecify.annotations.Nullable;
 
 import io.seglog.membership.Member;
 import io.seglog.protocol.Hashes;
@@ -244,7 +248,9 @@ final class RecoveryAttempt {
                 brokerId -> context.health().isExcluded(brokerId) || runsOnListedDisk(brokerId),
                 member -> Hashes.mixBits((long) segmentId.hashCode() + member.getBrokerId()));
     if (target == null) {
-      failAsBlocked();
+      target = findDrainingSpare(keptIds);
+    }
+    if (target == null) { failAsBlocked();
       return;
     }
     markComplete(seal, index);
@@ -257,6 +263,16 @@ final class RecoveryAttempt {
         state.getSealedEndOffset(),
         seal.getEndOffset(),
         result -> callback.accept(result.map(_ -> new SegmentEnd(seal.build(), producers))));
+  }
+
+  /** A draining broker keeps sealed data, and a replaced one joins only after this recovery. */
+  private @Nullable Member findDrainingSpare(List<Integer> keptIds) {
+    Membership membership = context.loop().membership();
+    return membership.listMembers().stream()
+        .filter(member -> member.state() == BrokerState.DRAINING && member.liveness() == Liveness.ALIVE && !member.load().getRefusesSegments())
+        .filter(member -> !keptIds.contains(member.getBrokerId()) && !runsOnListedDisk(member.getBrokerId()))
+        .findFirst()
+        .orElse(null);
   }
 
   private boolean runsOnListedDisk(int brokerId) {
