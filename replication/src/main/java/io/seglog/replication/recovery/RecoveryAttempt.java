@@ -1,16 +1,15 @@
 package io.seglog.replication.recovery;
-import io.seglog.protocol.message.Liveness;
-import io.seglog.protocol.message.BrokerState;
-import io.seglog.membership.Membership;
-import org.jspecify.annotations.Nullable;
 
 import io.seglog.membership.Member;
+import io.seglog.membership.Membership;
 import io.seglog.protocol.Hashes;
 import io.seglog.protocol.Result;
 import io.seglog.protocol.SegmentId;
 import io.seglog.protocol.message.BrokerIdentity;
+import io.seglog.protocol.message.BrokerState;
 import io.seglog.protocol.message.Empty;
 import io.seglog.protocol.message.ErrorCode;
+import io.seglog.protocol.message.Liveness;
 import io.seglog.protocol.message.RangeState;
 import io.seglog.protocol.message.Seal;
 import io.seglog.protocol.message.SegmentInfo;
@@ -26,6 +25,7 @@ import java.util.List;
 import java.util.Queue;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One attempt to find the end of an active segment. It fences a quorum, extends the local replica
@@ -250,7 +250,8 @@ final class RecoveryAttempt {
     if (target == null) {
       target = findDrainingSpare(keptIds);
     }
-    if (target == null) { failAsBlocked();
+    if (target == null) {
+      failAsBlocked();
       return;
     }
     markComplete(seal, index);
@@ -269,8 +270,12 @@ final class RecoveryAttempt {
   private @Nullable Member findDrainingSpare(List<Integer> keptIds) {
     Membership membership = context.loop().membership();
     return membership.listMembers().stream()
-        .filter(member -> member.state() == BrokerState.DRAINING && member.liveness() == Liveness.ALIVE && !member.load().getRefusesSegments())
-        .filter(member -> !keptIds.contains(member.getBrokerId()) && !runsOnListedDisk(member.getBrokerId()))
+        .filter(member ->
+            member.state() == BrokerState.DRAINING
+                && member.liveness() == Liveness.ALIVE
+                && !member.load().getRefusesSegments())
+        .filter(member ->
+            !keptIds.contains(member.getBrokerId()) && !runsOnListedDisk(member.getBrokerId()))
         .findFirst()
         .orElse(null);
   }

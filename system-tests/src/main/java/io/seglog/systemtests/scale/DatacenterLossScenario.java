@@ -38,7 +38,7 @@ record DatacenterLossScenario(ScenarioContext context) implements Scenario {
             "majority side stall (ms)",
             timeline.getPercentileMillis(
                 Series.APPEND, -PARTITION_MARGIN_SECONDS, Timeline.END_SECOND, 100),
-            10_000),
+            5000),
         Figure.createInfo(
             "appends sent on the minority side",
             (double)

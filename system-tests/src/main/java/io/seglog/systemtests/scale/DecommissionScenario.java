@@ -65,7 +65,10 @@ final class DecommissionScenario implements Scenario {
             "append p99 while removing (ms)",
             timeline.getPercentileMillis(Series.APPEND, 0, (int) Math.ceil(durationSeconds), 99),
             2 * baselineP99Millis),
-        Figure.createInfo("longest append (ms)", timeline.getStallMillis(Series.APPEND)));
+        Figure.createAtMost(
+            "longest append (ms)",
+            timeline.getStallMillis(Series.APPEND),
+            context.options.getPlannedStallLimitMillis()));
   }
 
   /** The request is idempotent, so the next poll repeats one that fails. */

@@ -20,6 +20,8 @@ final class FaultObserver {
           "repair_replacements",
           "repair_copied_bytes",
           "raft_elections_won",
+          "idle_range_moves",
+          "shard_reads",
           "gossip_refutations",
           "cpu_starvations");
 

@@ -59,7 +59,10 @@ record GrowthScenario(ScenarioContext context) implements Scenario {
             "append p99 while adding (ms)",
             timeline.getPercentileMillis(Series.APPEND, 0, plan.getDurationSeconds(), 99),
             2 * baselineP99Millis),
-        Figure.createInfo("longest append (ms)", timeline.getStallMillis(Series.APPEND)));
+        Figure.createAtMost(
+            "longest append (ms)",
+            timeline.getStallMillis(Series.APPEND),
+            context.options.getPlannedStallLimitMillis()));
   }
 
   private long countWritingBrokers(FaultPlan plan) {

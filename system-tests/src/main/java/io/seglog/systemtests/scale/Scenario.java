@@ -1,10 +1,18 @@
 package io.seglog.systemtests.scale;
 
+import io.seglog.loadgen.PhaseResult;
 import java.util.List;
 import java.util.function.Predicate;
 
 /** One fault under load. The runner calls the methods in the order of their declaration. */
 interface Scenario {
+  /**
+   * Offers load until {@code endMillis} after the start of the fault, and waits for its records.
+   */
+  interface LoadSource {
+    PhaseResult runPhase(long endMillis, long recordsPerSecond);
+  }
+
   /** Selects the fault, without its times. Only the coordinator calls this. */
   FaultPlan planFault();
 
@@ -19,6 +27,11 @@ interface Scenario {
    */
   default FaultPlan selectBrokers(FaultPlan plan) {
     return plan;
+  }
+
+  /** Offers this part's load. The call starts before the fault. */
+  default void offerLoad(LoadSource load, FaultPlan plan, long endMillis, long recordsPerSecond) {
+    load.runPhase(endMillis, recordsPerSecond);
   }
 
   /** Runs this part's clients beside the load. The call starts before the fault. */

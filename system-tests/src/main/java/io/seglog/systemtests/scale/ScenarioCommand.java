@@ -66,6 +66,8 @@ public final class ScenarioCommand implements Callable<Integer> {
               ShardLossScenario::new,
               "datacenter-loss",
               DatacenterLossScenario::new,
+              "overload",
+              OverloadScenario::new,
               "steady",
               context -> new SteadyScenario(context, false),
               "starvation",
@@ -76,8 +78,8 @@ public final class ScenarioCommand implements Callable<Integer> {
       paramLabel = "SCENARIO",
       description =
           "rack-loss, growth, decommission, stampede, kafka-stampede, shard-loss, datacenter-loss,"
-              + " steady or starvation. Several run in order. A suffix such as :20s overrides"
-              + " --fault-duration, and :20s:5000 also --rate.")
+              + " steady, starvation or overload. Several run in order. A suffix such as :20s"
+              + " overrides --fault-duration, and :20s:5000 also --rate.")
   List<String> scenarioNames = new ArrayList<>();
 
   @Mixin ScenarioOptions options = new ScenarioOptions();

@@ -3,6 +3,7 @@ package io.seglog.systemtests.scale;
 import io.seglog.cli.command.Converters;
 import io.seglog.loadgen.workload.TopicSet;
 import io.seglog.loadgen.workload.Workload;
+import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.HashMap;
@@ -16,6 +17,8 @@ import picocli.CommandLine.Option;
  * data center.
  */
 final class ScenarioOptions {
+  private static final int BROKERS_PER_TEAM = 10;
+
   @Option(
       names = "--brokers",
       paramLabel = "N",
@@ -64,8 +67,21 @@ final class ScenarioOptions {
       names = "-w",
       paramLabel = "KEY=VALUE",
       description =
-          "Workload setting, as for `seglog bench`. Default: 100 topics per broker, of 13 ranges")
+          "Setting of the teams workload, as for `seglog bench`. Default: a team per 10 brokers,"
+              + " with 1,000 topics of 13 ranges")
   Map<String, String> workloadOverrides = new HashMap<>();
+
+  @Option(names = "--kafka", description = "Generates the load with Kafka's Java client.")
+  boolean usesKafka;
+
+  @Option(names = "-X", paramLabel = "KEY=VALUE", description = "Property of the Kafka clients.")
+  Map<String, String> kafkaProperties = new HashMap<>();
+
+  @Option(
+      names = "--skip-reread",
+      description =
+          "Verifies each record only as it arrives, and not again from offset 0 at the end.")
+  boolean rereadSkipped;
 
   @Option(
       names = "--warm-up",
@@ -114,8 +130,13 @@ final class ScenarioOptions {
       description = "Receives the figures and plots. Default: ${DEFAULT-VALUE}")
   Path outputDirectory = Path.of("target", "scenarios");
 
+  /** Returns the longest wait of an append while brokers join or leave. */
+  int getPlannedStallLimitMillis() {
+    return usesKafka ? 1000 : 250;
+  }
+
   /** Derives each omitted count from the broker count, and returns this part's topics. */
-  TopicSet resolveDefaults() {
+  TopicSet resolveDefaults() throws IOException {
     if (partCount > 1 && runName == null) {
       throw new IllegalArgumentException("--parts requires --run");
     }
@@ -126,30 +147,19 @@ final class ScenarioOptions {
     creationCount = creationCount > 0 ? creationCount : 20 * brokerCount;
     clientCount = clientCount > 0 ? clientCount : 10 * brokerCount;
     churnPerSecond = churnPerSecond > 0 ? churnPerSecond : Math.max(10, brokerCount / 10);
+    int teamCount = Math.ceilDiv(brokerCount, BROKERS_PER_TEAM);
     var values =
         new HashMap<>(
             Map.of(
+                "teams",
+                String.valueOf(teamCount),
                 "topics",
-                String.valueOf(100 * brokerCount),
+                String.valueOf(100 * brokerCount / teamCount),
                 "ranges",
-                "13",
-                "topic.zipf.exponent",
-                "1.0",
-                "keys",
-                "1000000",
-                "key.zipf.exponent",
-                "1.0",
-                "value.size",
-                "530",
-                "producers",
-                "1",
-                "readers",
-                "0",
-                "consumers.per.reader",
-                "1"));
+                "13"));
     values.putAll(workloadOverrides);
     return new TopicSet(
-        Workload.fromValues(values),
+        Workload.load("teams", values),
         Objects.requireNonNullElse(runName, "run" + System.currentTimeMillis()) + "-",
         partIndex,
         partCount);

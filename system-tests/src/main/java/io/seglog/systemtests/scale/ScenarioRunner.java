@@ -8,6 +8,7 @@ import io.seglog.loadgen.Phase;
 import io.seglog.loadgen.TopicSetup;
 import io.seglog.loadgen.VerificationResult;
 import io.seglog.loadgen.driver.Driver;
+import io.seglog.loadgen.driver.KafkaDriver;
 import io.seglog.loadgen.driver.NativeDriver;
 import io.seglog.systemtests.scale.FaultPlan.Action;
 import io.seglog.systemtests.scale.Timeline.Series;
@@ -15,6 +16,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
@@ -25,12 +27,15 @@ import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.function.ToLongFunction;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /** Runs scenarios one after another on the same topics, in step with the other parts. */
 final class ScenarioRunner implements AutoCloseable {
   private static final Executor AFTER_CHURN_LIFETIME =
       CompletableFuture.delayedExecutor(2, TimeUnit.SECONDS);
+
+  private static final int KAFKA_BOOTSTRAP_COUNT = 5;
 
   private record PartResult(
       VerificationResult load, long failureCount, List<String> historyViolations) {}
@@ -53,10 +58,9 @@ final class ScenarioRunner implements AutoCloseable {
     this.faultInjector = faultInjector;
     options = context.options;
     exchange = PartExchange.openForLoadParts(context.client, context.topics);
-    driver = new TimelineDriver(new NativeDriver(context.config), context);
+    driver = new TimelineDriver(createDriver(), context);
     runSetupStep("Created the topics", () -> TopicSetup.createTopics(driver, context.topics));
     generator = new LoadGenerator(driver, context.topics, context.config.timeout(), List::of);
-    generator.rereadTopics();
     runSetupStep("Wrote and read a record in every range", generator::fillRanges);
   }
 
@@ -88,7 +92,9 @@ final class ScenarioRunner implements AutoCloseable {
 
   /** Verifies the records and histories of all parts, and returns every figure of the run. */
   List<Figure> finishRun() throws IOException {
-    runSetupStep("Read every range again", generator::rereadTopics);
+    if (!options.rereadSkipped) {
+      runSetupStep("Read every range again", generator::rereadTopics);
+    }
     List<PartResult> results =
         exchange.exchangeValues(
             new PartResult(
@@ -129,6 +135,20 @@ final class ScenarioRunner implements AutoCloseable {
     driver.close();
   }
 
+  private Driver createDriver() {
+    if (!options.usesKafka) {
+      return new NativeDriver(context.config);
+    }
+    var brokers = new ArrayList<>(context.probe.listBrokers());
+    Collections.shuffle(brokers);
+    return new KafkaDriver(
+        brokers.stream()
+            .limit(KAFKA_BOOTSTRAP_COUNT)
+            .map(broker -> broker.getHost() + ":" + broker.getKafkaPort())
+            .collect(Collectors.joining(",")),
+        options.kafkaProperties);
+  }
+
   private void runSetupStep(String description, Runnable step) {
     exchange.waitForParts();
     long startNanos = System.nanoTime();
@@ -163,10 +183,17 @@ final class ScenarioRunner implements AutoCloseable {
                 () -> churnTopics(plan, endMillis))
             .map(task -> CompletableFuture.runAsync(task, threads))
             .toList();
-    generator.runPhase(
-        Phase.createOpenLoop(
-            "scenario", Duration.ofMillis(endMillis - plan.getElapsedMillis()), recordsPerSecond),
-        _ -> {});
+    scenario.offerLoad(
+        (phaseEndMillis, rate) ->
+            generator.runPhase(
+                Phase.createOpenLoop(
+                    "scenario",
+                    Duration.ofMillis(Math.max(1, phaseEndMillis - plan.getElapsedMillis())),
+                    rate),
+                _ -> {}),
+        plan,
+        endMillis,
+        recordsPerSecond);
     tasks.forEach(CompletableFuture::join);
     return observations.stream().flatMap(figures -> figures.join().stream()).toList();
   }

@@ -13,7 +13,9 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.function.IntPredicate;
@@ -23,7 +25,8 @@ import java.util.stream.Stream;
 
 /**
  * The leader of a hot topic and the leader of its shard go silent. Then many clients, each with its
- * own connections and a stale route, refresh that topic at once.
+ * own connections and a stale route, refresh that topic and append to it at once. Half of the Kafka
+ * clients get the full broker list.
  */
 final class StampedeScenario implements Scenario {
   /**
@@ -33,12 +36,14 @@ final class StampedeScenario implements Scenario {
 
   private static final long LOOKUP_INTERVAL_MILLIS = 10;
   private static final long LOOKUP_PERIOD_MILLIS = 3000;
+  private static final long HOT_PERIOD_MILLIS = 1000;
   private static final int BOOTSTRAP_BROKER_COUNT = 3;
 
   private final ScenarioContext context;
   private final boolean usesKafka;
   private final List<CheckedClient> nativeClients = new ArrayList<>();
-  private final List<KafkaMetadataClient> kafkaClients = new ArrayList<>();
+  private final List<KafkaStampedeClient> kafkaClients = new ArrayList<>();
+  private final Set<Long> kafkaOffsets = ConcurrentHashMap.newKeySet();
   private TopicInfo hotTopic = TopicInfo.getDefaultInstance();
   private Route hotRoute = Route.getDefaultInstance();
   private ShardInfo shard = ShardInfo.getDefaultInstance();
@@ -94,6 +99,9 @@ final class StampedeScenario implements Scenario {
 
   @Override
   public void runClients(FaultPlan plan) {
+    if (context.isCoordinator()) {
+      keepTopicHot(plan);
+    }
     plan.sleepUntil(START_DELAY_MILLIS);
     // If both paused brokers hold the hot segment, it is not recovered, and its leader resumes.
     IntPredicate isPaused =
@@ -147,7 +155,7 @@ final class StampedeScenario implements Scenario {
       context.waitForOperations(List.of(context.checkedClient.readRecords(hotTopic)));
     }
     nativeClients.forEach(CheckedClient::closeClient);
-    kafkaClients.forEach(KafkaMetadataClient::closeClient);
+    kafkaClients.forEach(KafkaStampedeClient::closeClient);
   }
 
   @Override
@@ -157,14 +165,30 @@ final class StampedeScenario implements Scenario {
         Figure.createInfo(
             "clients refreshed", (double) timeline.countOperations(Series.BURST, 0, 1)),
         Figure.createAtMost(
-            usesKafka ? "all clients know the new leader (ms)" : "all clients appending again (ms)",
-            timeline.getStallMillis(Series.BURST),
-            3000),
+            "all clients appending again (ms)", timeline.getStallMillis(Series.BURST), 3000),
         Figure.createAtMost(
             "lookup p99 of another topic (ms)",
             timeline.getPercentileMillis(Series.LOOKUP, 0, Timeline.END_SECOND, 99),
             50),
         Figure.createInfo("stall of other topics (ms)", timeline.getStallMillis(Series.APPEND)));
+  }
+
+  /** Appends until shortly before the fault, because followers recover a quiet range later. */
+  private void keepTopicHot(FaultPlan plan) {
+    for (long dueMillis = -HOT_PERIOD_MILLIS;
+        dueMillis < -START_DELAY_MILLIS;
+        dueMillis += LOOKUP_INTERVAL_MILLIS) {
+      plan.sleepUntil(dueMillis);
+      if (plan.getElapsedMillis() < -START_DELAY_MILLIS) {
+        context.waitForOperations(List.of(context.checkedClient.appendRecord(hotTopic)));
+      }
+    }
+  }
+
+  private void checkOffset(long offset) {
+    if (!kafkaOffsets.add(offset)) {
+      throw new IllegalStateException("offset=" + offset + " was acknowledged to two clients");
+    }
   }
 
   private void addClient(int index, List<BrokerInfo> bootstrapBrokers) {
@@ -175,7 +199,11 @@ final class StampedeScenario implements Scenario {
             .toList();
     if (usesKafka) {
       kafkaClients.add(
-          new KafkaMetadataClient(context.getEnvironment(index), addresses, hotTopic.getName()));
+          new KafkaStampedeClient(
+              context.getEnvironment(index),
+              addresses,
+              hotTopic.getName(),
+              index % 2 == 0 ? KafkaStampedeClient.JAVA_LIBRARY : KafkaStampedeClient.LIBRDKAFKA));
     } else {
       nativeClients.add(
           context.connectClient(
@@ -193,7 +221,8 @@ final class StampedeScenario implements Scenario {
     kafkaClients.forEach(client ->
         refreshes.add(
             client
-                .findLeader(isPaused)
+                .appendRecord(isPaused)
+                .thenAccept(this::checkOffset)
                 .orTimeout(context.config.timeout().toMillis(), TimeUnit.MILLISECONDS)));
     return refreshes;
   }

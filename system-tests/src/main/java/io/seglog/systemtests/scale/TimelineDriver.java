@@ -41,6 +41,11 @@ record TimelineDriver(Driver delegate, ScenarioContext context) implements Drive
 
   private record TimedSender(Sender sender, ScenarioContext context) implements Sender {
     @Override
+    public void prepareTopics(List<String> topicNames) {
+      sender.prepareTopics(topicNames);
+    }
+
+    @Override
     public void sendRecord(
         String topicName, int rangeIndex, long key, byte[] value, SendListener listener) {
       long dueNanos = RecordFormat.getIntendedNanos(ByteBuffer.wrap(value));

@@ -70,11 +70,10 @@ record WriteShares(Map<Integer, Double> sharesByBrokerId, double hottestRangeSha
   /** Returns the fraction of all records that go to the hottest range of the hottest topic. */
   private static double measureHottestRangeTraffic(ScenarioContext context) {
     Workload workload = context.topics.workload();
-    var hottestTopic =
-        new TopicSet(workload, context.topics.namePrefix(), 0, workload.topicCount());
+    TopicSet topics = context.topics;
     LongSummaryStatistics endOffsets =
         IntStream.range(0, workload.rangesPerTopic())
-            .mapToObj(index -> new TopicRange(hottestTopic.getTopicName(0), index))
+            .mapToObj(index -> new TopicRange(topics.getTopicName(0), index))
             .mapToLong(range ->
                 context
                     .client
@@ -83,7 +82,12 @@ record WriteShares(Map<Integer, Double> sharesByBrokerId, double hottestRangeSha
                     .join()
                     .getOffset())
             .summaryStatistics();
-    return hottestTopic.getTrafficShare()
+    double topicWeightSum =
+        IntStream.rangeClosed(1, workload.topicCount())
+            .mapToDouble(rank -> Math.pow(rank, -workload.topicZipfExponent()))
+            .sum();
+    return workload.getTeamShare(0)
+        / topicWeightSum
         * (double) endOffsets.getMax()
         / (double) endOffsets.getSum();
   }
