@@ -89,6 +89,9 @@ Each of four changes removes one failure by itself:
 3. **A roll after 16,384 new producers.** Without it the scan's producers all look new, and fill the range for 10 minutes. With it, at most 16,384 do: 136,000 in all.
 4. **A refused seal is replaced.** After `INVALID_REQUEST` the proposer sends nothing until eviction has made the seal smaller, or another broker has sealed.
 
+The higher limit applies once every broker is upgraded. The first version asked only the shard's members, and missed that an old broker
+validates its own seal before it sends it.
+
 The search for siblings found three. A seal that a full shard refused was also resent with the same state, although the refusal asks for an eviction.
 A Raft entry could exceed its limit when large operations of several classes met, which fails all its commands as invalid. And restoring a table
 inserted entries in hash order into a growing array, which clusters under linear probing; the array is now sized first. The other retry loops

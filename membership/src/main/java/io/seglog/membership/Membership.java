@@ -29,6 +29,12 @@ public interface Membership {
    */
   boolean isLost(BrokerIdentity broker);
 
+  /** Returns whether every broker that can still run understands the messages of this release. */
+  default boolean areAllMembersUpgraded() {
+    return listMembers().stream()
+        .allMatch(member -> member.isUpgraded() || isLost(member.identity()));
+  }
+
   /** Returns false while the table holds only persisted hints, which may be of any age. */
   boolean isReady();
 

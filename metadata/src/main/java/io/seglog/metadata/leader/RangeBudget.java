@@ -11,7 +11,6 @@ import io.seglog.protocol.message.OperationResult;
 import io.seglog.protocol.message.RangeKey;
 import io.seglog.protocol.message.SealAndOpen;
 import java.util.concurrent.atomic.LongAdder;
-import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -31,12 +30,10 @@ final class RangeBudget {
   private final ShardCapacity capacity;
   private final TopicTable topics;
   private final RangeMemory memory;
-  private final BooleanSupplier acceptsLargeSeals;
   private final LongAdder refusalCount;
 
-  RangeBudget(ShardContext context, TopicTable topics, BooleanSupplier acceptsLargeSeals) {
+  RangeBudget(ShardContext context, TopicTable topics) {
     this.topics = topics;
-    this.acceptsLargeSeals = acceptsLargeSeals;
     capacity = context.capacity();
     memory = topics.getRangeMemory();
     refusalCount =
@@ -85,13 +82,8 @@ final class RangeBudget {
 
   /** Adds the current restrictions to the result of {@code operation}, if it is a range's state. */
   OperationResult addRestrictions(Operation operation, OperationResult result) {
-    if (!result.hasRange()) {
+    if (!result.hasRange() || memory.getTotalBytes() < computeBudgetBytes() / 2) {
       return result;
-    }
-    OperationResult.Builder restricted = result.toBuilder();
-    restricted.getRangeBuilder().setAcceptsLargeSeals(acceptsLargeSeals.getAsBoolean());
-    if (memory.getTotalBytes() < computeBudgetBytes() / 2) {
-      return restricted.build();
     }
     Range range =
         findRange(
@@ -104,6 +96,7 @@ final class RangeBudget {
             && range.getSealedSegmentCount()
                 >= computeShare(RangeMemory.SEALED_SEGMENT_SIZE_BYTES, MIN_SEGMENT_SHARE);
 
+    OperationResult.Builder restricted = result.toBuilder();
     restricted
         .getRangeBuilder()
         .setRequiresFullSegments(requiresFullSegments)

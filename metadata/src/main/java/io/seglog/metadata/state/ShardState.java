@@ -40,9 +40,6 @@ public final class ShardState {
   /** The first version with {@code EvictProducerState}. */
   public static final int EVICTION_COMMAND_VERSION = 2;
 
-  /** The first version whose leaders accept a seal above 3 MiB. */
-  public static final int LARGE_SEAL_COMMAND_VERSION = 3;
-
   /** The answer to a delete until its topic is removed. The requester retries. */
   public static final Failure DELETE_PENDING =
       Failures.create(
@@ -54,7 +51,6 @@ public final class ShardState {
   private final TopicTable topics;
   private final OffsetTable offsets;
   private final TopicCommands topicCommands;
-  private int highestAppliedVersion;
 
   public ShardState(int shardId) {
     this(shardId, ShardRecord.getDefaultInstance());
@@ -70,14 +66,6 @@ public final class ShardState {
     return topics;
   }
 
-  /**
-   * Returns the highest command version that this instance has applied, which every member
-   * supported. Unlike the leader's view, it does not fall while a member is down.
-   */
-  public int getHighestAppliedVersion() {
-    return highestAppliedVersion;
-  }
-
   public long getOffsetBytes() {
     return offsets.getSizeBytes();
   }
@@ -88,7 +76,6 @@ public final class ShardState {
       throw new MalformedDataException(
           "command version=%d must be in [1, %d]".formatted(batch.getVersion(), COMMAND_VERSION));
     }
-    highestAppliedVersion = Math.max(highestAppliedVersion, batch.getVersion());
     var context =
         new CommandContext(
             batch.getVersion(),

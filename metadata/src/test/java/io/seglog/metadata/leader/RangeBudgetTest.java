@@ -38,7 +38,7 @@ class RangeBudgetTest {
   @Test
   void keepsTheLargestProducerStateThroughRestarts() {
     int sizeBytes = OperationValidator.MAX_SEAL_BYTES - 1000;
-    assertThat(sealWithProducerState(0, sizeBytes).getValue().getAcceptsLargeSeals()).isTrue();
+    assertThat(sealWithProducerState(0, sizeBytes).isSuccess()).isTrue();
 
     List.copyOf(cluster.brokers).forEach(cluster::restartBroker);
 

@@ -130,12 +130,18 @@ final class AppendAdmission {
 
   /** Returns whether a new producer of this range would be refused. */
   boolean isAtProducerLimit(ProducerTable producers) {
-    return isAtLimit(producerCount, maxProducerCount) || producers.isFull();
+    return isAtLimit(producerCount, maxProducerCount) || isAtRangeLimit(producers);
   }
 
   /** Corrects the count of entries in all tables, which otherwise only grows. */
   void setProducerCount(long producerCount) {
     this.producerCount = producerCount;
+  }
+
+  private boolean isAtRangeLimit(ProducerTable producers) {
+    return producers.isFull()
+        || (producers.getProducerCount() >= ProducerTable.SOFT_PRODUCER_LIMIT
+            && !membership.areAllMembersUpgraded());
   }
 
   private boolean isAtLimit(long count, long maxCount) {
@@ -147,7 +153,7 @@ final class AppendAdmission {
     if (isAtProducerLimit(producers)) {
       throttledProducerCount.increment();
       String limit =
-          producers.isFull()
+          isAtRangeLimit(producers)
               ? "the range remembers producerCount=%d, which is its limit"
                   .formatted(producers.getProducerCount())
               : "the leader remembers producerCount=%d, the limit of producer.state.bytes or state.bytes"

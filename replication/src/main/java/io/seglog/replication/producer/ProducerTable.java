@@ -2,7 +2,6 @@ package io.seglog.replication.producer;
 
 import io.seglog.protocol.BatchView;
 import io.seglog.protocol.Hashes;
-import io.seglog.protocol.message.RangeState;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.stream.IntStream;
@@ -22,7 +21,7 @@ public final class ProducerTable {
 
   /**
    * From this count on, a range keeps idle producers only for the minimum retention. It is also the
-   * limit while the range's shard has members of release 0.1, whose seals are at most 3 MiB.
+   * limit while the cluster has brokers of release 0.1, whose seals are at most 3 MiB.
    */
   public static final int SOFT_PRODUCER_LIMIT = 16_384;
 
@@ -74,12 +73,10 @@ public final class ProducerTable {
     return producerCount >= maxProducerCount - maxProducerCount / 10;
   }
 
-  /** Applies the limit on new producers that follows from the shard's reply {@code state}. */
-  public void applyShardLimit(RangeState state) {
-    maxProducerCount = state.getAcceptsLargeSeals() ? MAX_PRODUCER_COUNT : SOFT_PRODUCER_LIMIT;
-    if (state.getMaxProducerCount() > 0) {
-      maxProducerCount = Math.min(maxProducerCount, state.getMaxProducerCount());
-    }
+  /** Applies the shard's limit on new producers, which is 0 if it has none. */
+  public void setShardLimit(int producerLimit) {
+    maxProducerCount =
+        producerLimit == 0 ? MAX_PRODUCER_COUNT : Math.min(producerLimit, MAX_PRODUCER_COUNT);
   }
 
   public boolean hasProducer(long producerId) {

@@ -125,18 +125,6 @@ final class ProducerTableTest {
         .isEqualTo(SequenceStatus.UNKNOWN_PRODUCER);
   }
 
-  @Test
-  void keepsTheLowerLimitUntilTheShardAcceptsLargeSeals() {
-    for (int producerId = 0; producerId < ProducerTable.SOFT_PRODUCER_LIMIT; producerId++) {
-      table.recordBatch(createBatch(producerId, 0, 0, 1, producerId), 0);
-    }
-
-    table.applyShardLimit(RangeState.getDefaultInstance());
-    assertThat(table.isFull()).isTrue();
-    table.applyShardLimit(RangeState.newBuilder().setAcceptsLargeSeals(true).build());
-    assertThat(table.isFull()).isFalse();
-  }
-
   /** Passes the snapshot through the generated message, which defines the format. */
   private static ProducerTable copyThroughSnapshot(ProducerTable source) {
     ProducerSnapshot snapshot =

@@ -35,9 +35,7 @@ public record InitializationUpgrade(
   }
 
   private boolean areAllBrokersUpgraded() {
-    return membership.isReady()
-        && membership.listMembers().stream()
-            .allMatch(member -> member.isUpgraded() || membership.isLost(member.identity()));
+    return membership.isReady() && membership.areAllMembersUpgraded();
   }
 
   private void proposeId(LedShard shard) {
