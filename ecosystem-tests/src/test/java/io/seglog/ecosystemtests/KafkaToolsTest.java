@@ -29,6 +29,7 @@ class KafkaToolsTest {
     runTool("TopicCommand --alter --topic managed --partitions 3");
     assertThat(runTool("TopicCommand --describe --topic managed"))
         .contains("PartitionCount: 3", "retention.ms=60000", "Partition: 2");
+    assertThat(runTool("TopicCommand --describe --under-min-isr-partitions")).isEmpty();
     assertThat(runTool("TopicCommand --list")).contains("managed");
     runTool("TopicCommand --delete --topic managed");
     CLUSTER.runCommand("topic describe managed").requireFailure(1, "UNKNOWN_TOPIC");

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.util.Map;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -30,5 +31,11 @@ class BrokerConfigTest {
             BrokerConfig.validateSettings(Map.of("advertised.host", host))
                 .getValue(BrokerSettings.ADVERTISED_HOST))
         .isEqualTo(host);
+  }
+
+  @Test
+  void refusesListOfDataDirectories() {
+    assertThatThrownBy(() -> BrokerConfig.validateSettings(Map.of("data.dir", "/disk1,/disk2")))
+        .hasMessageContainingAll("data.dir", "one path", "commas");
   }
 }

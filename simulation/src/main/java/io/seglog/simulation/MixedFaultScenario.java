@@ -23,10 +23,10 @@ final class MixedFaultScenario implements Scenario {
     List<FaultType> allTypes = List.of(FaultType.values());
     List<FaultType> types =
         sampler.drawElements(allTypes, (int) sampler.drawLogUniform(2, allTypes.size()));
-    if (types.contains(FaultType.CLOCK_JUMP)) {
-      workload.expectClockJumps();
+    var injector = new FaultInjector(cluster);
+    if (sampler.drawBoolean(0.25)) {
+      injector.shiftBrokerClock();
     }
-
-    new FaultInjector(cluster).runWithFaults(types, sampler.drawDuration(8000, 40_000));
+    injector.runWithFaults(types, sampler.drawDuration(8000, 40_000));
   }
 }

@@ -70,10 +70,7 @@ final class ReplicaAuditor {
   Optional<String> findProblem() {
     List<ListedSegment> segments = new ArrayList<>();
     for (WorkloadTopic topic : workload.getTopics()) {
-      Result<TopicDescription> result =
-          cluster
-              .getSimulator()
-              .awaitResult(callback -> admin.describeTopic(topic.getName(), callback));
+      Result<TopicDescription> result = describeTopic(topic);
       if (result.isSuccess()) {
         addSegments(topic, result.getValue(), segments);
       } else if (!result.hasErrorCode(ErrorCode.UNKNOWN_TOPIC)) {
@@ -84,6 +81,23 @@ final class ReplicaAuditor {
         .or(() -> findSegmentProblem(segments, this::findUnreadableCopy))
         .or(() -> findUnlistedReplica(segments))
         .or(this::findReportedProblem);
+  }
+
+  /** Describes a segment of {@code topic}, if it has any. Advances the simulation. */
+  Optional<String> findRetainedRecords(WorkloadTopic topic) {
+    Result<TopicDescription> result = describeTopic(topic);
+    if (result.isFailure()) {
+      return Optional.of("cannot describe topic=" + topic.getName() + ": " + result);
+    }
+    List<ListedSegment> segments = new ArrayList<>();
+    addSegments(topic, result.getValue(), segments);
+    return segments.stream()
+        .map(segment -> "retention has not deleted " + describeSegment(segment))
+        .findFirst();
+  }
+
+  private Result<TopicDescription> describeTopic(WorkloadTopic topic) {
+    return cluster.getSimulator().awaitResult(done -> admin.describeTopic(topic.getName(), done));
   }
 
   private static void addSegments(

@@ -10,6 +10,7 @@ import io.seglog.simulation.cluster.SimulatedCluster;
 import io.seglog.simulation.fault.FaultInjector;
 import io.seglog.simulation.fault.FaultType;
 import io.seglog.simulation.workload.Workload;
+import io.seglog.simulation.workload.WorkloadTopic;
 import java.time.Duration;
 import java.util.HashSet;
 import java.util.Map;
@@ -30,6 +31,9 @@ public final class Simulation {
 
   private static final Duration READER_STALL_TIMEOUT = Duration.ofSeconds(30);
 
+  /** Covers the age limit of a segment, and its recovery after the last power loss. */
+  private static final Duration EXPIRY_MARGIN = Duration.ofSeconds(30);
+
   private final long seed;
   private final Simulator simulator;
   private final Scenario scenario;
@@ -45,6 +49,7 @@ public final class Simulation {
     cluster = new SimulatedCluster(simulator, scenario.drawProfile(sampler));
     workload = new Workload(cluster);
     history = cluster.getHistory();
+    cluster.setClockJumpListener(workload::recordClockJump);
     simulator.getNetwork().setLatency(Duration.ofNanos(20_000), sampler.drawDuration(0.1, 10));
   }
 
@@ -137,6 +142,15 @@ public final class Simulation {
     awaitReaders();
     runOperations(workload::lookUpTopics);
     history.checkHistory();
+    awaitExpiry();
+  }
+
+  private void awaitExpiry() {
+    var auditor = new ReplicaAuditor(cluster, workload);
+    for (WorkloadTopic topic : workload.listExpiringTopics()) {
+      awaitAbsence(
+          () -> auditor.findRetainedRecords(topic), topic.getRetention().plus(EXPIRY_MARGIN));
+    }
   }
 
   private Optional<String> findUnreadyBroker() {

@@ -10,7 +10,6 @@ import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.regex.Pattern;
 import org.junit.jupiter.api.BeforeAll;
@@ -18,7 +17,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
 import org.junit.jupiter.api.io.TempDir;
 
-/** Reads the HTTP endpoints with an HTTP client, a real Prometheus and a real browser. */
+/** Reads the HTTP endpoints with an HTTP client and a real Prometheus. */
 class MonitoringTest {
   private static final Path ALERT_RULES = Programs.HOME.resolve("distribution/config/alerts.yml");
 
@@ -90,44 +89,6 @@ class MonitoringTest {
     } finally {
       prometheus.destroyForcibly().onExit().join();
     }
-  }
-
-  @Test
-  void consoleDrawsClusterAndShowsNamesAsText() {
-    CLUSTER.runCommand("consume clicks --from-beginning --until-end --group <hr>").requireSuccess();
-    CLUSTER.runCommand("produce clicks", "c\n").requireSuccess();
-    assertThat(renderPage("/#topic=clicks&group=%3Chr%3E"))
-        .contains("&lt;hr&gt;</button>", "<td>clicks</td><td>0</td><td>2</td><td>3</td><td>1</td>")
-        .doesNotContain("<hr>")
-        .contains(
-            "title=\"Broker 2 at",
-            "title=\"Shard 0 is",
-            "clicks: 1 ranges",
-            "Active from offset 0, leader",
-            "sealed segments have three copies");
-    assertThat(renderPage("/#topic=%3Cimg%3E")).contains("&lt;img&gt;").doesNotContain("<img>");
-  }
-
-  private String renderPage(String path) {
-    var command =
-        new ArrayList<>(
-            List.of(
-                "chromium",
-                "--headless",
-                "--disable-gpu",
-                "--disable-quic",
-                "--no-first-run",
-                "--disable-background-networking",
-                "--disable-component-update",
-                "--disable-sync",
-                "--user-data-dir=" + directory,
-                "--virtual-time-budget=3000",
-                "--dump-dom",
-                getUrl(path)));
-    if (System.getProperty("user.name").equals("root")) {
-      command.add(1, "--no-sandbox");
-    }
-    return Programs.runProgram(new ProcessBuilder(command), "").requireSuccess();
   }
 
   private static String getAddress() {

@@ -187,7 +187,7 @@ public final class ClusterCommand {
       name = "status",
       description = {
         "Reports the health of the brokers and shards.",
-        "Exits with 75 if the cluster does not answer or a shard is unavailable."
+        "Exits with 75 if the cluster does not answer, or if it reports anything as unavailable."
       },
       footer = {
         "  seglog cluster status",

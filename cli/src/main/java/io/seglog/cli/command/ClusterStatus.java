@@ -19,12 +19,14 @@ import java.util.TreeMap;
 /**
  * The result of {@code seglog cluster status}.
  *
+ * @param available false if a problem makes operations fail, as opposed to reducing redundancy
  * @param problems each with the step that resolves it
  * @param unsafeToStop the reason, by broker id
  */
 record ClusterStatus(
     String clusterId,
     boolean healthy,
+    boolean available,
     int shardCount,
     List<Integer> unavailableShards,
     long topicCount,
@@ -51,8 +53,9 @@ record ClusterStatus(
     } else {
       status.printText(terminal);
     }
-    if (status.shardCount == 0 || !status.unavailableShards.isEmpty()) {
-      throw new CommandException(CommandException.RETRYABLE_STATUS, "not every shard is available");
+    if (!status.available) {
+      throw new CommandException(
+          CommandException.RETRYABLE_STATUS, "some appends, reads or lookups are unavailable");
     }
   }
 
@@ -96,6 +99,8 @@ record ClusterStatus(
       return new ClusterStatus(
           cluster.getClusterId(),
           problems.isEmpty(),
+          cluster.getShardsCount() > 0
+              && health.getProblemsList().stream().noneMatch(Problem::getUnavailable),
           cluster.getShardsCount(),
           health.getUnavailableShardIdsList(),
           health.getCounts().getTopicCount(),
@@ -119,7 +124,7 @@ record ClusterStatus(
         "Cluster %s is %s: %d of %d brokers are alive, and %d of %d shards are available.\n"
             .formatted(
                 clusterId,
-                healthy ? "healthy" : "degraded",
+                describeState(),
                 brokers.stream().filter(broker -> broker.liveness() == Liveness.ALIVE).count(),
                 brokers.size(),
                 shardCount - unavailableShards.size(),
@@ -135,5 +140,12 @@ record ClusterStatus(
     if (!healthy) {
       terminal.printLine("\n" + String.join("\n", problems));
     }
+  }
+
+  private String describeState() {
+    if (healthy) {
+      return "healthy";
+    }
+    return available ? "degraded" : "partly unavailable";
   }
 }

@@ -47,8 +47,7 @@ final class HostedShard implements ShardApplication<List<Result<Reply>>> {
 
   @Override
   public List<Result<Reply>> applyCommand(ByteString command) {
-    // Followers sample too, so that a new leader has the time before its first command.
-    context.clusterClock().sampleIfDue();
+
     try {
       return state.applyBatch(
           CommandBatch.parseFrom(command),

@@ -30,6 +30,7 @@ final class ReadExecutor {
   private final ShardState state;
   private final RangeLeaderAssigner assigner;
   private final RangeBudget budget;
+  private final ShardClock clock;
   private final BatchScheduler<Read> scheduler;
   private final LongAdder readCount;
   private boolean closed;
@@ -39,7 +40,9 @@ final class ReadExecutor {
       ShardGroup<?> group,
       ShardState state,
       RangeLeaderAssigner assigner,
-      RangeBudget budget) {
+      RangeBudget budget,
+      ShardClock clock) {
+    this.clock = clock;
     this.budget = budget;
     this.group = group;
     this.state = state;
@@ -125,7 +128,7 @@ final class ReadExecutor {
           context.getEventLoop(),
           state.getTopics(),
           context.replicaClassifier(),
-          context.getEpochMillis(),
+          clock.getLatestMillis(),
           health ->
               read.complete(
                   closed

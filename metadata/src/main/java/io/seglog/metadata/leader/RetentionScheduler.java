@@ -69,7 +69,8 @@ final class RetentionScheduler {
     if (remainingNanos > 0
         && !entriesByTime.isEmpty()
         && entriesByTime.first().dueMillis()
-            <= context.getEpochMillis() + TimeUnit.NANOSECONDS.toMillis(remainingNanos)) {
+            <= proposer.getClock().getEarliestMillis()
+                + TimeUnit.NANOSECONDS.toMillis(remainingNanos)) {
       rerunTimer =
           context.getEventLoop().schedule(RERUN_DELAY_NANOS, () -> runTick(remainingNanos));
     }
@@ -83,9 +84,9 @@ final class RetentionScheduler {
     if (entriesByTime.isEmpty()) {
       return;
     }
-    context.clusterClock().sampleIfDue();
-    long nowMillis = context.getEpochMillis();
-    while (context.clusterClock().isConfirmed()
+    proposer.getClock().sampleIfDue();
+    long nowMillis = proposer.getClock().getEarliestMillis();
+    while (proposer.getClock().hasBounds()
         && pendingCommandCount < MAX_PENDING_COMMAND_COUNT
         && !entriesByTime.isEmpty()
         && entriesByTime.first().dueMillis() <= nowMillis) {

@@ -24,7 +24,6 @@ record ShardContext(
     Placement placement,
     ReplicaClassifier replicaClassifier,
     EncodedTopicCache encodedTopics,
-    ClusterClock clusterClock,
     long maxQueueBytes,
     ShardCapacity capacity,
     Executor guard) {
@@ -42,7 +41,6 @@ record ShardContext(
         placement,
         new ReplicaClassifier(membership, rpc.getEnvironment().clock(), settings),
         new EncodedTopicCache(settings.getValue(MetadataSettings.CACHE_BYTES)),
-        new ClusterClock(rpc, membership),
         settings.getValue(MetadataSettings.QUEUE_BYTES),
         capacity,
         Runnable::run);
@@ -56,7 +54,6 @@ record ShardContext(
         placement,
         replicaClassifier,
         encodedTopics,
-        clusterClock,
         maxQueueBytes,
         capacity,
         shardGuard);
@@ -64,10 +61,6 @@ record ShardContext(
 
   EventLoop getEventLoop() {
     return new GuardedEventLoop(rpc.getEnvironment().eventLoop(), guard);
-  }
-
-  long getEpochMillis() {
-    return clusterClock.getEpochMillis();
   }
 
   LongAdder registerCounter(String name, String help) {

@@ -23,6 +23,9 @@ public final class TopicConfigs {
   /** The retention that keeps everything. */
   public static final long UNLIMITED = -1;
 
+  private static final long MIN_RETENTION_MARGIN_MILLIS = 5000;
+  private static final int RETENTION_MARGIN_DIVISOR = 10;
+
   private static final Setting<Long> SEGMENT_BYTES =
       declareInteger(
           "segment.bytes", 256L << 20, 1, Integer.MAX_VALUE, "Size at which a segment is sealed.");
@@ -127,6 +130,20 @@ public final class TopicConfigs {
             new Settings(
                 overrides.stream()
                     .collect(Collectors.toMap(ConfigEntry::getKey, ConfigEntry::getValue))));
+  }
+
+  /**
+   * Returns the age at which an active segment is sealed. Retention counts from the seal, so this
+   * is also the time by which a record can outlive {@code retention.ms}.
+   */
+  public static long computeMaxSegmentAgeMillis(TopicConfig config) {
+    return config.getRetentionMillis() == UNLIMITED
+        ? config.getSegmentMillis()
+        : Math.min(
+            config.getSegmentMillis(),
+            Math.max(
+                MIN_RETENTION_MARGIN_MILLIS,
+                config.getRetentionMillis() / RETENTION_MARGIN_DIVISOR));
   }
 
   private static TopicConfig createConfig(Settings settings) {

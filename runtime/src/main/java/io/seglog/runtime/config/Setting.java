@@ -14,7 +14,7 @@ import java.util.regex.Pattern;
 public record Setting<T>(
     String key, String defaultValue, String description, Function<String, T> parser) {
 
-  private static final Pattern PATH = Pattern.compile("(?![\"'~$])(?!.*\\s[#;]).*");
+  private static final Pattern PATH = Pattern.compile("(?![\"'~$])(?!.*\\s[#;])[^,]*");
 
   public static Setting<String> ofText(String key, String defaultValue, String description) {
     return new Setting<>(key, defaultValue, description, text -> text);
@@ -36,11 +36,12 @@ public record Setting<T>(
   }
 
   /**
-   * Declares an optional path. Shell syntax is refused, because it would name another directory.
+   * Declares an optional path. Shell syntax and lists are refused, because they would name another
+   * directory.
    */
   public static Setting<String> ofPath(String key, String description) {
     return ofPattern(
-        key, "", PATH, "a path without quotes, ~, $ or a trailing comment", description);
+        key, "", PATH, "one path without quotes, ~, $, commas or a trailing comment", description);
   }
 
   public static Setting<Boolean> ofBoolean(String key, boolean defaultValue, String description) {

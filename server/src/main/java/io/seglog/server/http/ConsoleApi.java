@@ -1,6 +1,7 @@
 package io.seglog.server.http;
 
 import io.seglog.metadata.admin.TopicAdmin;
+import io.seglog.metadata.health.ReplicaClassifier;
 import io.seglog.metadata.operation.Operations;
 import io.seglog.protocol.Failures;
 import io.seglog.protocol.Result;
@@ -11,6 +12,7 @@ import io.seglog.protocol.message.Failure;
 import io.seglog.protocol.message.ListSegments;
 import io.seglog.protocol.message.Operation;
 import io.seglog.protocol.message.OperationResult;
+import io.seglog.protocol.message.SegmentPage;
 import io.seglog.protocol.message.TopicInfo;
 import io.seglog.runtime.config.Units;
 import io.seglog.security.Principal;
@@ -20,6 +22,7 @@ import io.seglog.security.policy.Permission;
 import io.seglog.security.policy.ResourceKind;
 import io.seglog.server.ControlLoop;
 import io.seglog.server.operations.ClusterHealthService;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
@@ -31,6 +34,9 @@ final class ConsoleApi {
   private static final long TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(3);
   private static final int MAX_TOPIC_COUNT = 50;
   private static final int MAX_SEGMENT_COUNT = 100;
+
+  /** {@code replicaAvailability} has one element for each replica of each segment of the page. */
+  record SegmentListing(SegmentPage page, List<List<Boolean>> replicaAvailability) {}
 
   private final ControlLoop control;
   private final @Nullable Principal principal;
@@ -129,8 +135,27 @@ final class ConsoleApi {
               topicAdmin.executeOperation(
                   Operation.newBuilder().setListSegments(request).build(),
                   TIMEOUT_NANOS,
-                  result -> callback.accept(result.map(OperationResult::getSegmentPage)));
+                  result ->
+                      callback.accept(
+                          result.map(value -> describeSegments(value.getSegmentPage()))));
             }));
+  }
+
+  private SegmentListing describeSegments(SegmentPage page) {
+    var classifier =
+        new ReplicaClassifier(
+            control.membership(), control.environment().clock(), /* gracePeriodNanos= */ 0);
+    return new SegmentListing(
+        page,
+        page.getSegmentsList().stream()
+            .map(segment ->
+                segment.getReplicasList().stream()
+                    .map(replica ->
+                        segment.hasEndOffset()
+                            ? classifier.isReadable(replica)
+                            : classifier.isRunning(replica))
+                    .toList())
+            .toList());
   }
 
   private static <T> Consumer<Result<T>> widenCallback(Consumer<Result<Object>> callback) {

@@ -2,6 +2,7 @@
 // Renders the console. Text from the cluster enters the page only as text nodes and attributes.
 
 const REFRESH_INTERVAL_MILLIS = 5000;
+const REQUEST_TIMEOUT_MILLIS = 8000;
 const MAX_LABELED_BROKER_COUNT = 150;
 const MAX_LINK_COUNT = 200;
 
@@ -52,9 +53,15 @@ function createLink(label, changes, isCurrent = false) {
 
 /** @type {(query: string, parameters?: Record<string, string>) => Promise<Message>} */
 async function fetchJson(query, parameters = {}) {
-  const response = await fetch(`api/${query}?${new URLSearchParams(parameters)}`);
-  if (!response.ok) throw new Error(await response.text());
-  return response.json();
+  const signal = AbortSignal.timeout(REQUEST_TIMEOUT_MILLIS);
+  try {
+    const response = await fetch(`api/${query}?${new URLSearchParams(parameters)}`, { signal });
+    if (!response.ok) throw new Error(await response.text());
+    return await response.json();
+  } catch (error) {
+    if (!signal.aborted && !(error instanceof TypeError)) throw error;
+    throw new Error(`The broker at ${location.host} does not answer. Open the console of another broker.`);
+  }
 }
 
 /** @type {Map<string, Promise<Child[]>>} */
@@ -68,7 +75,8 @@ async function updatePanel(id, contents) {
 }
 
 /** @type {(health: Message) => Child[]} */
-function renderHealth({ counts = {}, problems }) {
+function renderHealth({ counts = {}, problems, unavailableShardIds }) {
+  const isPartial = unavailableShardIds.length > 0;
   const sealedCount = Number(counts.sealedCount ?? 0);
   const completeCount = sealedCount - Number(counts.underReplicatedCount ?? 0) - Number(counts.unreadableCount ?? 0);
   const figures = Object.entries({
@@ -77,11 +85,14 @@ function renderHealth({ counts = {}, problems }) {
     "active segments": counts.activeCount,
     "awaiting recovery": counts.stalledCount,
     "awaiting repair": sealedCount - completeCount,
-  }).map(([label, value]) => createBox("figure", createElement("b", {}, formatCount(value ?? 0)), label));
+  }).map(([label, value]) =>
+    createBox("figure", createElement("b", {}, `${isPartial ? "at least " : ""}${formatCount(value ?? 0)}`), label),
+  );
   const progress = createElement("progress", { max: 1, value: sealedCount ? completeCount / sealedCount : 1 });
   const progressText = `${formatCount(completeCount)} of ${formatCount(sealedCount)} sealed segments have three copies`;
   return [
-    createBox("columns", ...figures, createBox("figure", createElement("b", {}, progress), progressText)),
+    createBox("columns", ...figures, isPartial ? "" : createBox("figure", createElement("b", {}, progress), progressText)),
+    isPartial ? createNote(`The totals omit shards ${unavailableShardIds.join(", ")}, which did not answer.`, "error") : "",
     ...problems.map((/** @type {Message} */ problem) =>
       createNote(`${problem.description}. Remedy: ${problem.remedy}`, problem.unavailable ? "error" : ""),
     ),
@@ -151,12 +162,21 @@ function renderListing({ items, hasMore, unavailableShardIds }, createItem) {
   ];
 }
 
+/**
+ * An active segment takes appends only while its leader and a follower run.
+ * @type {(segment: Message) => boolean}
+ */
+const isStalled = ({ endOffset, availability }) =>
+  endOffset === undefined && !(availability[0] && availability.slice(1).includes(true));
+
 /** @type {(segment: Message, brokerId: number) => Child} */
 function renderReplica(segment, brokerId) {
   const index = segment.replicas.findIndex((/** @type {Message} */ replica) => replica.brokerId === brokerId);
   if (index < 0) return "";
+  if (!segment.availability[index]) return createCell("unavailable", `The copy on broker ${brokerId} is unavailable`);
   if (segment.endOffset === undefined) {
-    return createCell("active", `Active from offset ${segment.baseOffset}, ${index ? "follower" : "leader"}`);
+    const position = `from offset ${segment.baseOffset}, ${index ? "follower" : "leader"}`;
+    return isStalled(segment) ? createCell("degraded", `Stalled ${position}`) : createCell("active", `Active ${position}`);
   }
   const title = `Offsets ${segment.baseOffset} to ${segment.endOffset}, ${formatBytes(segment.sizeBytes)}`;
   const state = segment.completeReplicaMask & (1 << index) ? "healthy" : "degraded";
@@ -176,18 +196,33 @@ function renderSegments(segments) {
 async function loadTopic() {
   const { topic: name, range = "0", from = "0" } = getSelection();
   if (!name) return [];
-  const [topic, page] = await Promise.all([fetchJson("topic", { name }), fetchJson("segments", { name, range, from })]);
-  const rangeLinks = Object.keys(topic.routes.slice(0, MAX_LINK_COUNT)).map((index) =>
-    createLink(index, { range: index, from: "0" }, index === range),
-  );
+  const [topic, { page, replicaAvailability }] = await Promise.all([
+    fetchJson("topic", { name }),
+    fetchJson("segments", { name, range, from }),
+  ]);
+  const segments = /** @type {Message[]} */ (page.segments).map((segment, index) => ({
+    ...segment,
+    availability: replicaAvailability[index],
+  }));
+  const firstIndex = Number(range) - (Number(range) % MAX_LINK_COUNT);
+  const endIndex = firstIndex + MAX_LINK_COUNT;
+  const rangeLinks = [
+    firstIndex > 0 ? createLink("Earlier ranges", { range: String(firstIndex - 1), from: "0" }) : "",
+    ...Object.keys(topic.routes)
+      .slice(firstIndex, endIndex)
+      .map((index) => createLink(index, { range: index, from: "0" }, index === range)),
+    endIndex < topic.routes.length ? createLink("Later ranges", { range: String(endIndex), from: "0" }) : "",
+  ];
   return [
     createElement("h3", {}, `${topic.name}: ${topic.routes.length} ranges in shard ${topic.shardId}`),
     createBox("row", ...rangeLinks),
     createNote(
       `Range ${range} is led by broker ${page.route.leaderId} and starts at offset ${page.startOffset}. ` +
-        "One column per segment, oldest first. Green: sealed. Orange: incomplete copy. Blue: active.",
+        "One column per segment, oldest first. Green: sealed. Blue: active. Orange: incomplete or stalled. " +
+        "Red: unavailable.",
     ),
-    renderSegments(page.segments),
+    segments.some(isStalled) ? createNote(`Range ${range} takes no appends until it is recovered.`, "error") : "",
+    renderSegments(segments),
     page.hasMore ? createLink("Later segments", { from: page.segments.at(-1).endOffset }) : "",
   ];
 }
@@ -225,8 +260,15 @@ async function loadGroup() {
       topic,
       ...[rangeIndex, committedOffset, endOffset, lag].map((value) => (value === undefined ? "-" : formatCount(value))),
     ]);
+  const lags = /** @type {Message[]} */ (ranges).flatMap(({ lag }) => (lag === undefined ? [] : [BigInt(lag)]));
+  const totalLag = String(lags.reduce((sum, lag) => sum + lag, 0n));
+  const isPartial = problems.length > 0 || lags.length < ranges.length;
   return [
     createElement("h3", {}, `${name}: ${summary.state}, ${summary.memberCount} members`),
+    createNote(`Total lag: ${isPartial ? "at least " : ""}${formatCount(totalLag)}.`),
+    rows.length < ranges.length
+      ? createNote(`Showing the ${rows.length} of ${formatCount(ranges.length)} ranges with the most lag.`)
+      : "",
     createTable(["Topic", "Range", "Committed", "End", "Lag"], rows),
     ...renderProblems(problems),
   ];
@@ -264,6 +306,13 @@ async function refreshRepeatedly() {
 
 searchInput.addEventListener("input", () => updatePanel("topics", loadTopics()));
 addEventListener("hashchange", refreshSelection);
+// A hidden page is not refreshed, so what it shows on its return may be of any age.
+document.addEventListener("visibilitychange", () => {
+  if (document.hidden) return;
+  for (const id of ["health", "brokers", "shards", "topic", "group"]) document.getElementById(id)?.replaceChildren();
+  refreshCluster();
+  refreshSelection();
+});
 // Listing groups asks every broker, so it is not repeated.
 updatePanel("groups", loadGroups());
 refreshRepeatedly();

@@ -21,6 +21,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.function.Function;
+import java.util.function.IntConsumer;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
@@ -40,6 +41,7 @@ public final class SimulatedCluster implements ClusterAccess {
   private final List<Address> seeds;
   private final Operator operator;
   private int nextBrokerId;
+  private IntConsumer clockJumpListener = _ -> {};
 
   public SimulatedCluster(Simulator simulator, ClusterProfile profile) {
     this.simulator = simulator;
@@ -189,5 +191,16 @@ public final class SimulatedCluster implements ClusterAccess {
 
   private static String getHostName(int brokerId) {
     return "broker-" + brokerId;
+  }
+
+  /** Sets the listener that receives a broker's id before its wall clock jumps. */
+  public void setClockJumpListener(IntConsumer listener) {
+    clockJumpListener = listener;
+  }
+
+  public void reportClockJump(SimulatedMachine machine) {
+    getBrokers().stream()
+        .filter(broker -> broker.getMachine().equals(machine))
+        .forEach(broker -> clockJumpListener.accept(broker.getId()));
   }
 }

@@ -72,6 +72,12 @@ public final class FaultInjector {
     List.copyOf(activeFaults).forEach(this::revertFault);
   }
 
+  /** Makes the first broker's wall clock wrong until the other faults are reverted. */
+  public void shiftBrokerClock() {
+    SimulatedBroker broker = cluster.getBrokers().getFirst();
+    injectFault(FaultType.CLOCK_JUMP, broker, broker.getMachine());
+  }
+
   /** Runs the simulation for a while, and then for {@code duration} with one faulty broker. */
   public void runWithBrokerFault(FaultType type, Duration duration) {
     cluster.getSimulator().runFor(sampler.drawDuration(1000, 8000));

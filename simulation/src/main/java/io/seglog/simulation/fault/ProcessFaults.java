@@ -60,6 +60,7 @@ record ProcessFaults(SimulatedCluster cluster, Sampler sampler) {
         sampler
             .drawDuration(100, MAX_CLOCK_JUMP_MILLIS)
             .multipliedBy(sampler.drawBoolean(0.5) ? 1 : -1);
+    cluster.reportClockJump(machine);
     machine.shiftWallClock(offset);
     return new Fault(machine + " by " + offset, () -> machine.shiftWallClock(offset.negated()));
   }

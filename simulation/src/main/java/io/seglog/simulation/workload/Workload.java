@@ -8,8 +8,10 @@ import io.seglog.simulation.cluster.Sampler;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BiConsumer;
 
@@ -25,11 +27,11 @@ public final class Workload {
   private final List<WorkloadTopic> topics = new ArrayList<>();
   private final List<ProducerDriver> producers = new ArrayList<>();
   private final List<ConsumerDriver> consumers = new ArrayList<>();
+  private final Set<Integer> shiftedBrokerIds = new HashSet<>();
   private final ClientContext verifierClient;
   private final AdminDriver verifierAdmin;
   private int shortLivedProducerCount;
   private boolean running;
-  private boolean wallClocksReliable = true;
 
   public Workload(ClusterAccess cluster) {
     this(cluster, "");
@@ -101,9 +103,24 @@ public final class Workload {
     consumers.forEach(ConsumerDriver::resumeDelivery);
   }
 
-  /** Stops checking time-based retention, which a clock jump may legitimately trigger early. */
-  public void expectClockJumps() {
-    wallClocksReliable = false;
+  /**
+   * Records a jump of a broker's wall clock. One wrong clock may only delay retention. Two can be
+   * the majority of a shard, which may then delete records at any time.
+   */
+  public void recordClockJump(int brokerId) {
+    shiftedBrokerIds.add(brokerId);
+    if (!areWallClocksReliable()) {
+      topics.forEach(WorkloadTopic::permitEarlyExpiry);
+    }
+  }
+
+  /** Returns the topics whose records must disappear within their retention and its margin. */
+  public List<WorkloadTopic> listExpiringTopics() {
+    return topics.stream()
+        .filter(topic ->
+            shiftedBrokerIds.isEmpty()
+                && topic.getLifecycle() == WorkloadTopic.Lifecycle.TIME_RETENTION)
+        .toList();
   }
 
   /** Makes {@link #probeProducers} require a new answer for every producer and range. */
@@ -136,7 +153,7 @@ public final class Workload {
   }
 
   boolean areWallClocksReliable() {
-    return wallClocksReliable;
+    return shiftedBrokerIds.size() <= 1;
   }
 
   private void runShortLivedProducers(ClientContext client, Duration timeout) {

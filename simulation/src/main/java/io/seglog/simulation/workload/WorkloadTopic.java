@@ -63,6 +63,10 @@ public final class WorkloadTopic {
     return cluster.getHistory().getTopic(name);
   }
 
+  public Duration getRetention() {
+    return retention;
+  }
+
   Lifecycle getLifecycle() {
     return lifecycle;
   }
@@ -119,6 +123,13 @@ public final class WorkloadTopic {
       cluster.scheduleTask(
           wallClocksReliable ? retention.minusMillis(1) : Duration.ZERO,
           () -> range.permitTrim(sentCount));
+    }
+  }
+
+  /** Lets retention by time delete every record that has been sent. */
+  void permitEarlyExpiry() {
+    for (int index = 0; lifecycle == Lifecycle.TIME_RETENTION && index < getRangeCount(); index++) {
+      getHistory().getRange(index).permitTrim(sentRecordCounts[index]);
     }
   }
 }
