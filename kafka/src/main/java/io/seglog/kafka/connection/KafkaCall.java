@@ -50,6 +50,7 @@ public final class KafkaCall<R extends AbstractRequest> {
 
   /** Fails every item of the request with the error code of {@code exception}. */
   public void sendError(ApiException exception) {
+    connection.logRefusal(header, exception);
     ApiMessage response;
     try {
       response = request.getErrorResponse(exception).data();

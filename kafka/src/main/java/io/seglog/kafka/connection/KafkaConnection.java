@@ -24,6 +24,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import org.apache.kafka.common.errors.ApiException;
 import org.apache.kafka.common.message.RequestHeaderData;
 import org.apache.kafka.common.protocol.ApiKeys;
 import org.apache.kafka.common.protocol.ApiMessage;
@@ -42,7 +43,7 @@ public final class KafkaConnection implements ConnectionHandler {
   private static final Logger LOG = LoggerFactory.getLogger(KafkaConnection.class);
 
   /** The API key, the version and the correlation id, which start every header version. */
-  private static final int HEADER_PREFIX_BYTES = 8;
+  static final int HEADER_PREFIX_BYTES = 8;
 
   private final Connection connection;
   private ApiRegistry registry;
@@ -52,6 +53,7 @@ public final class KafkaConnection implements ConnectionHandler {
   private final List<Runnable> closeListeners = new ArrayList<>(0);
   private ClientLibrary clientLibrary = ClientLibrary.OTHER;
   private final Set<ApiKeys> usedApis = EnumSet.noneOf(ApiKeys.class);
+  private final Set<ApiKeys> refusedApis = EnumSet.noneOf(ApiKeys.class);
   private final Throttle throttle;
   private final long startNanos;
   private CallGuard guard = (_, handler) -> handler.run();
@@ -204,8 +206,7 @@ public final class KafkaConnection implements ConnectionHandler {
           responses.reserveSlot(0),
           encodeResponse(buffer.getInt(Integer.BYTES), refusal, (short) 0));
     } else {
-      throw new MalformedDataException(
-          "Kafka request with apiKey=%d, version=%d is not supported".formatted(keyId, version));
+      throw new MalformedDataException(RequestNames.describeFrame(buffer) + " is not supported");
     }
     updateReading();
   }
@@ -263,7 +264,8 @@ public final class KafkaConnection implements ConnectionHandler {
       request = AbstractRequest.parseRequest(header.apiKey(), header.apiVersion(), reader).request;
     } catch (RuntimeException e) {
       throw new MalformedDataException(
-          "malformed Kafka request: " + Failures.quoteText(e.toString()), e);
+          RequestNames.describeFrame(buffer) + " is malformed: " + Failures.quoteText(e.toString()),
+          e);
     }
     var call =
         new KafkaCall<>(
@@ -271,6 +273,17 @@ public final class KafkaConnection implements ConnectionHandler {
     // The guard may replace the registry, so the field is read only when the handler runs.
     guard.admitCall(call, () -> registry.dispatchCall(call));
     usedApis.add(header.apiKey());
+  }
+
+  /** Logs the first refusal of each API. */
+  void logRefusal(RequestHeader header, ApiException cause) {
+    if (refusedApis.add(header.apiKey())) {
+      LOG.warn(
+          "refusing {} from {}: {}",
+          RequestNames.describeRequest(header.apiKey().id, header.apiVersion(), header.clientId()),
+          getRemoteAddress(),
+          Failures.quoteText(String.valueOf(cause.getMessage())));
+    }
   }
 
   private void updateReading() {
