@@ -76,7 +76,10 @@ final class FaultSchedule {
         break;
       }
     }
-    writers.takeLivelocks().forEach(recorder::addEvent);
+    for (Event.Livelock livelock : writers.takeLivelocks()) {
+      LOG.error("No recovery: {}", livelock);
+      recorder.addEvent(livelock);
+    }
     recorder.awaitProgress(_ -> true);
     cluster.waitUntilHealthy();
   }
