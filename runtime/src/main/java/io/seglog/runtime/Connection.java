@@ -19,9 +19,9 @@ public interface Connection {
   ByteBuf allocateFrame(int initialCapacityBytes);
 
   /**
-   * Takes ownership of a buffer from {@link #allocateFrame} and queues it, even if the connection
-   * is not writable. Frames queued in one loop iteration share a system call. A closed connection
-   * discards the frame.
+   * Takes ownership of a buffer from {@link #allocateFrame}, or of a composite that starts with
+   * one, and queues it, even if the connection is not writable. Frames queued in one loop iteration
+   * share a system call. A closed connection discards the frame.
    */
   void sendFrame(ByteBuf frame);
 

@@ -1,67 +1,96 @@
 package io.seglog.kafka.metadata;
 
 import io.netty.buffer.ByteBuf;
+import io.netty.buffer.CompositeByteBuf;
 import io.netty.buffer.Unpooled;
+import io.seglog.kafka.cluster.AdapterContext;
 import io.seglog.kafka.connection.KafkaCall;
-import io.seglog.runtime.EventLoop;
+import io.seglog.security.TopicAuthorizer;
+import io.seglog.security.policy.Permission;
+import io.seglog.security.policy.ResourceKind;
 import java.nio.ByteBuffer;
-import java.util.Iterator;
-import java.util.List;
+import java.util.function.Predicate;
 import org.apache.kafka.common.message.MetadataResponseData;
 import org.apache.kafka.common.protocol.ByteBufferAccessor;
 import org.apache.kafka.common.requests.MetadataRequest;
 import org.apache.kafka.common.requests.RequestUtils;
 import org.apache.kafka.common.requests.ResponseHeader;
+import org.jspecify.annotations.Nullable;
 
-/**
- * Sends a Metadata response of encoded topics. It copies them in steps, between which appends run.
- */
-record ListingWriter(EventLoop eventLoop, KafkaCall<MetadataRequest> call) {
-  private static final int STEP_BYTES = 1 << 20;
-  private static final long STEP_DELAY_NANOS = 100_000;
-  private static final int FIRST_FLEXIBLE_VERSION = 9;
+/** Sends a Metadata response that refers to the chunks of a listing instead of copying them. */
+final class ListingWriter {
+  /** Lets appends run between the chunks, and a response drain before the next one is queued. */
+  private static final long STEP_NANOS_PER_BYTE = 2;
+
+  private final AdapterContext context;
+  private final KafkaCall<MetadataRequest> call;
+  private final EncodedListing listing;
+  private final @Nullable Predicate<String> filter;
+  private final CompositeByteBuf frame;
+  private int topicCount;
+
+  ListingWriter(AdapterContext context, KafkaCall<MetadataRequest> call, EncodedListing listing) {
+    this.context = context;
+    this.call = call;
+    this.listing = listing;
+    TopicAuthorizer authorizer = call.getConnection().getAuthorizer();
+    filter =
+        authorizer == null
+            ? null
+            : name ->
+                authorizer.getPrincipal().isAllowed(Permission.DESCRIBE, ResourceKind.TOPIC, name);
+    frame = context.getEnvironment().allocator().compositeBuffer(Integer.MAX_VALUE);
+  }
 
   /** {@code response} has all fields but the topics. */
-  void sendResponse(MetadataResponseData response, List<EncodedTopic> topics, Runnable callback) {
-    short version = call.getVersion();
-    ResponseHeader header = call.getHeader().toResponseHeader();
-    ByteBuf envelope =
-        Unpooled.wrappedBuffer(
-            RequestUtils.serialize(header.data(), header.headerVersion(), response, version));
-    int sizeBytes =
-        envelope.readableBytes()
-            + Integer.BYTES
-            + topics.stream().mapToInt(EncodedTopic::getSizeBytes).sum();
-    int emptyArrayBytes = encodeArrayLength(0).remaining();
-    ByteBuf frame =
-        call.getConnection()
-            .allocateFrame(sizeBytes)
-            .writeBytes(envelope, envelope.readableBytes() - getTrailerBytes() - emptyArrayBytes)
-            .writeBytes(encodeArrayLength(topics.size()));
-    writeTopics(
-        frame,
-        topics.iterator(),
+  void sendResponse(MetadataResponseData response, Runnable callback) {
+    addChunks(
+        0,
         () -> {
-          call.sendFrame(frame.writeBytes(envelope.skipBytes(emptyArrayBytes)));
+          addEnvelope(response);
+          call.sendFrame(frame);
           callback.run();
         });
   }
 
-  private void writeTopics(ByteBuf frame, Iterator<EncodedTopic> topics, Runnable callback) {
-    int limitIndex = frame.writerIndex() + STEP_BYTES;
-    while (topics.hasNext() && frame.writerIndex() < limitIndex) {
-      topics.next().writeTo(frame);
-    }
-    if (topics.hasNext()) {
-      eventLoop.schedule(STEP_DELAY_NANOS, () -> writeTopics(frame, topics, callback));
-    } else {
+  private void addChunks(int chunkIndex, Runnable callback) {
+    if (chunkIndex == listing.getChunkCount()) {
       callback.run();
+      return;
     }
+    EncodedListing.Selection selection = listing.selectEntries(chunkIndex, filter);
+    long delayNanos = STEP_NANOS_PER_BYTE * selection.entries().readableBytes();
+    frame.addComponent(true, selection.entries());
+    topicCount += selection.topicCount();
+    context.getEventLoop().schedule(delayNanos, () -> addChunks(chunkIndex + 1, callback));
+  }
+
+  private void addEnvelope(MetadataResponseData response) {
+    ResponseHeader header = call.getHeader().toResponseHeader();
+    ByteBuf envelope =
+        Unpooled.wrappedBuffer(
+            RequestUtils.serialize(
+                header.data(), header.headerVersion(), response, call.getVersion()));
+    int emptyArrayBytes = encodeArrayLength(0).remaining();
+    frame.addComponent(
+        true,
+        0,
+        call.getConnection()
+            .allocateFrame(envelope.readableBytes())
+            .writeBytes(envelope, envelope.readableBytes() - getTrailerBytes() - emptyArrayBytes)
+            .writeBytes(encodeArrayLength(topicCount)));
+    frame.addComponent(
+        true,
+        context
+            .getEnvironment()
+            .allocator()
+            .buffer()
+            .writeBytes(envelope.skipBytes(emptyArrayBytes)));
   }
 
   private ByteBuffer encodeArrayLength(int topicCount) {
     ByteBuffer length = ByteBuffer.allocate(Integer.BYTES + 1);
-    if (call.getVersion() >= FIRST_FLEXIBLE_VERSION) {
+    if (call.getVersion() >= EncodedListing.FIRST_FLEXIBLE_VERSION) {
       new ByteBufferAccessor(length).writeUnsignedVarint(topicCount + 1);
     } else {
       length.putInt(topicCount);
@@ -74,7 +103,7 @@ record ListingWriter(EventLoop eventLoop, KafkaCall<MetadataRequest> call) {
     short version = call.getVersion();
     int authorizedOperationsBytes = version >= 8 && version <= 10 ? Integer.BYTES : 0;
     int errorCodeBytes = version >= 13 ? Short.BYTES : 0;
-    int taggedFieldsBytes = version >= FIRST_FLEXIBLE_VERSION ? 1 : 0;
+    int taggedFieldsBytes = version >= EncodedListing.FIRST_FLEXIBLE_VERSION ? 1 : 0;
     return authorizedOperationsBytes + errorCodeBytes + taggedFieldsBytes;
   }
 }

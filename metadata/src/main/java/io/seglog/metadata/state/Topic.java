@@ -162,12 +162,16 @@ public final class Topic {
     return info.build();
   }
 
-  TopicSummary toSummary() {
-    return TopicSummary.newBuilder()
-        .setName(name)
-        .setTopicId(id.toKey())
-        .setRangeCount(ranges.getCount())
-        .build();
+  TopicSummary toSummary(boolean includesRoutes) {
+    var summary =
+        TopicSummary.newBuilder()
+            .setName(name)
+            .setTopicId(id.toKey())
+            .setRangeCount(ranges.getCount());
+    for (int index = 0; includesRoutes && index < ranges.getCount(); index++) {
+      summary.addRoutes(getRange(index).toRoute());
+    }
+    return summary.build();
   }
 
   TopicRecord toRecord() {

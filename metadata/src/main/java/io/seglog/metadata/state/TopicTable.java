@@ -13,6 +13,7 @@ import io.seglog.protocol.message.OperationResult;
 import io.seglog.protocol.message.RangeKey;
 import io.seglog.protocol.message.TopicKey;
 import io.seglog.protocol.message.TopicPage;
+import io.seglog.protocol.message.TopicSummary;
 import io.seglog.protocol.message.shard.ShardRecord;
 import io.seglog.protocol.message.shard.TopicRecord;
 import io.seglog.protocol.message.shard.TopicRecordOrBuilder;
@@ -28,6 +29,8 @@ import org.jspecify.annotations.Nullable;
 
 /** A shard's topics by name and by id, and the epochs that outlive them. */
 public final class TopicTable {
+  private static final int MAX_PAGE_ROUTE_COUNT = 10_000;
+
   /**
    * Names share an epoch floor by hash, which bounds the memory. A single floor would advance with
    * the churn of the whole shard and could exhaust Kafka's 31-bit epochs within days.
@@ -117,14 +120,18 @@ public final class TopicTable {
     boolean startsAtPrefix = prefix.compareTo(request.getAfterName()) > 0;
     String firstName = startsAtPrefix ? prefix : request.getAfterName();
     var page = TopicPage.newBuilder();
+    int routeLimit = Math.min(request.getRouteLimit(), MAX_PAGE_ROUTE_COUNT);
+    int routeCount = 0;
     for (Topic topic : topicsByName.tailMap(firstName, startsAtPrefix).values()) {
       if (!topic.getName().startsWith(prefix)) {
         break;
       }
-      if (page.getTopicsCount() == limit) {
+      if (page.getTopicsCount() == limit || (routeLimit > 0 && routeCount >= routeLimit)) {
         return page.setHasMore(true).build();
       }
-      page.addTopics(topic.toSummary());
+      TopicSummary summary = topic.toSummary(routeLimit > 0);
+      routeCount += summary.getRoutesCount();
+      page.addTopics(summary);
     }
     return page.build();
   }

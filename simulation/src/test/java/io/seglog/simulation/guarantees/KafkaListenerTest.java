@@ -2,16 +2,23 @@ package io.seglog.simulation.guarantees;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.seglog.kafka.connection.KafkaSettings;
 import io.seglog.protocol.message.TopicInfo;
 import io.seglog.simulation.SimulatedKafkaClient;
 import io.seglog.simulation.cluster.SimulatedBroker;
 import java.util.List;
+import java.util.Map;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.apache.kafka.clients.producer.internals.ProducerMetadata;
+import org.apache.kafka.common.internals.ClusterResourceListeners;
 import org.apache.kafka.common.message.DeleteTopicsRequestData;
 import org.apache.kafka.common.message.MetadataRequestData;
 import org.apache.kafka.common.message.MetadataRequestData.MetadataRequestTopic;
 import org.apache.kafka.common.message.MetadataResponseData;
 import org.apache.kafka.common.protocol.Errors;
+import org.apache.kafka.common.requests.MetadataResponse;
+import org.apache.kafka.common.utils.internals.LogContext;
 import org.junit.jupiter.api.Test;
 
 /** The Kafka listener's rules for listings and unavailable shards. */
@@ -29,6 +36,69 @@ class KafkaListenerTest {
           .isEqualTo(
               connection.callApi(createMetadataRequest(ClusterFixture.TOPIC, "other"), version));
     }
+  }
+
+  @Test
+  void listsAllNamesButOnlyPartitionsThatFitInMemory() {
+    var limited =
+        new ClusterFixture(
+            3, 2, settings -> settings.withValue(KafkaSettings.MEMORY_BYTES, "1MiB"));
+    List<String> names = IntStream.range(0, 60).mapToObj(index -> "topic" + index).toList();
+    for (String name : names) {
+      limited.<TopicInfo>requireSuccess(
+          callback -> limited.admin.createTopic(name, 500, Map.of(), callback));
+    }
+    var response =
+        (MetadataResponseData)
+            connectToBroker(limited, 0).callApi(new MetadataRequestData().setTopics(null), 12);
+
+    assertThat(response.topics())
+        .extracting(topic -> topic.name())
+        .containsExactlyInAnyOrderElementsOf(names);
+    assertThat(
+            response.topics().stream()
+                .map(topic -> Errors.forCode(topic.errorCode()) + " " + topic.partitions().size()))
+        .containsOnly("NONE 500", "LEADER_NOT_AVAILABLE 0");
+    assertThat(limited.sumCounter("kafka_truncated_topic_listings")).isOne();
+  }
+
+  /** The producer asks any broker for only its new topic, and replaces its whole broker list. */
+  @Test
+  void keepsLeadersOfJavaProducerThatMeetsNewTopicInLargeCluster() {
+    var large = new ClusterFixture(66, 1, settings -> settings);
+    large.<TopicInfo>requireSuccess(
+        callback -> large.admin.createTopic("old", 100, Map.of(), callback));
+    large.createTopic("new");
+    var metadata =
+        new ProducerMetadata(
+            0,
+            0,
+            Long.MAX_VALUE / 2,
+            Long.MAX_VALUE / 2,
+            new LogContext(),
+            new ClusterResourceListeners());
+    List<String> names = List.of("old", "new");
+    for (int index = 0; index < names.size(); index++) {
+      metadata.add(names.get(index), 0);
+      var request = metadata.newMetadataRequestAndVersion(0);
+      var response =
+          (MetadataResponseData)
+              connectToBroker(large, index).callApi(request.requestBuilder.build().data(), 12);
+      metadata.update(
+          request.requestVersion,
+          new MetadataResponse(response, (short) 12),
+          request.isPartialUpdate,
+          0);
+    }
+    assertThat(metadata.fetch().availablePartitionsForTopic("old")).hasSize(100);
+  }
+
+  private static SimulatedKafkaClient connectToBroker(ClusterFixture owner, int brokerIndex) {
+    return new SimulatedKafkaClient(
+        owner.cluster,
+        owner.client.getEnvironment(),
+        owner.cluster.getBrokers().get(brokerIndex),
+        SimulatedKafkaClient.JAVA);
   }
 
   /**

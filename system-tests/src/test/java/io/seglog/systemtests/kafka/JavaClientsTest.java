@@ -209,9 +209,9 @@ class JavaClientsTest {
               topic.produceBatch(
                   currentLeader, 0, WireTopic.createBatch(nextProducerId.getAndIncrement(), 0, 1));
               return topic
-                      .produceBatch(currentLeader, 0, WireTopic.createBatch(1, 9, 1))
-                      .errorCode()
-                  == Errors.UNKNOWN_PRODUCER_ID.code();
+                  .produceBatch(currentLeader, 0, WireTopic.createBatch(1, 9, 1))
+                  .errorMessage()
+                  .contains("must be sent again");
             }
           });
       long endOffset = topic.findEndOffset(0);

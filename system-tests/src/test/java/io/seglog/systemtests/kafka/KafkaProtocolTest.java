@@ -333,23 +333,21 @@ class KafkaProtocolTest {
   /** K6: some clients request all topics by default. */
   @Test
   void listsEveryNameButOmitsPartitionsBeyondMemoryLimit() {
-    WireTopic small = createTopic(1);
-    for (String name : List.of("very-big-1", "very-big-2", "very-large")) {
-      CLUSTER.getAdmin().createTopic(name, 10_000, Map.of()).join();
-    }
+    List<String> names = List.of("large-1", "large-2", "large-3", "large-4");
+    names.forEach(name -> CLUSTER.getAdmin().createTopic(name, 10_000, Map.of()).join());
     try (var connection = new WireClient(CLUSTER, 0)) {
       var topics =
           ((MetadataResponseData) connection.callApi(new MetadataRequestData().setTopics(null), 12))
               .topics();
-      assertThat(topics.find(small.name()).partitions()).hasSize(1);
-      assertThat(topics.find("very-large").errorCode())
-          .isEqualTo(Errors.LEADER_NOT_AVAILABLE.code());
-      assertThat(
-              describeTopics(connection, List.of("very-large"), false)
-                  .topics()
-                  .find("very-large")
-                  .partitions())
-          .hasSize(10_000);
+      assertThat(names)
+          .extracting(name ->
+              Errors.forCode(topics.find(name).errorCode())
+                  + " "
+                  + topics.find(name).partitions().size())
+          .containsOnly("NONE 10000", "LEADER_NOT_AVAILABLE 0");
+      assertThat(describeTopics(connection, names, false).topics())
+          .hasSameSizeAs(names)
+          .allSatisfy(topic -> assertThat(topic.partitions()).hasSize(10_000));
       assertThat(describeTopics(connection, List.of(), false).topics()).isEmpty();
     }
   }

@@ -1,0 +1,202 @@
+package io.seglog.kafka.metadata;
+
+import io.seglog.groups.statemachine.TopicUuids;
+import io.seglog.kafka.cluster.AdapterContext;
+import io.seglog.kafka.cluster.ShardMonitor;
+import io.seglog.kafka.cluster.TopicSelector;
+import io.seglog.protocol.message.ErrorCode;
+import io.seglog.protocol.message.ListTopics;
+import io.seglog.protocol.message.LookupTopic;
+import io.seglog.protocol.message.Operation;
+import io.seglog.protocol.message.ShardInfo;
+import io.seglog.protocol.message.TopicInfo;
+import io.seglog.protocol.message.TopicPage;
+import io.seglog.protocol.message.TopicSummary;
+import io.seglog.runtime.FanOut;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Queue;
+import java.util.function.Consumer;
+import org.apache.kafka.common.message.MetadataResponseData.MetadataResponseTopic;
+import org.apache.kafka.common.protocol.Errors;
+
+/**
+ * One pass over the topics of all shards, a few small pages at a time so that appends run between
+ * them. Topics get their partitions until the listing takes half of {@code maxBytes}, and the rest
+ * get a retriable error instead.
+ */
+final class CatalogScan {
+  /** The first pages of all shards are requested at once, so that their timeouts overlap. */
+  private static final int FIRST_PAGE_TOPIC_COUNT = 16;
+
+  private static final int FIRST_PAGE_ROUTE_COUNT = 64;
+  private static final int PAGE_TOPIC_COUNT = 1000;
+  private static final int PAGE_ROUTE_COUNT = 2000;
+  private static final int MAX_RUNNING_PAGE_COUNT = 4;
+
+  /** The topics of a shard after {@code afterName}. */
+  private record Cursor(int shardId, String afterName) {}
+
+  private final AdapterContext context;
+  private final ShardMonitor shardMonitor;
+  private final TopicDescriber describer;
+  private final long maxBytes;
+  private final EncodedListing listing;
+  private final ListedNames previousNames;
+  private final ListedNames names = new ListedNames();
+  private final Queue<Cursor> waitingCursors = new ArrayDeque<>();
+  private final Consumer<CatalogScan> callback;
+  private int runningPageCount;
+  private boolean truncated;
+
+  CatalogScan(
+      TopicDescriber describer,
+      short version,
+      long maxBytes,
+      ListedNames previousNames,
+      Consumer<CatalogScan> callback) {
+    this.describer = describer;
+    this.maxBytes = maxBytes;
+    this.previousNames = previousNames;
+    this.callback = callback;
+    context = describer.context();
+    shardMonitor = describer.directory().getShardMonitor();
+    listing = new EncodedListing(context.getEnvironment().allocator(), version);
+  }
+
+  /** {@code shards} must not be empty. */
+  void scanShards(List<ShardInfo> shards) {
+    shards.forEach(shard ->
+        requestPage(
+            new Cursor(shard.getShardId(), ""), FIRST_PAGE_TOPIC_COUNT, FIRST_PAGE_ROUTE_COUNT));
+  }
+
+  EncodedListing getListing() {
+    return listing;
+  }
+
+  ListedNames getNames() {
+    return names;
+  }
+
+  /** Returns whether some topics lack their partitions to save memory. */
+  boolean isTruncated() {
+    return truncated;
+  }
+
+  /** Returns whether the scan has stopped because even the names do not fit. */
+  boolean isOversized() {
+    return listing.getSizeBytes() > maxBytes;
+  }
+
+  private boolean includesPartitions() {
+    return listing.getSizeBytes() < maxBytes / 2;
+  }
+
+  private void requestPage(Cursor cursor, int topicCount, int routeCount) {
+    runningPageCount++;
+    var request =
+        ListTopics.newBuilder()
+            .setShardId(cursor.shardId())
+            .setAfterName(cursor.afterName())
+            .setLimit(topicCount)
+            .setRouteLimit(includesPartitions() ? routeCount : 0);
+    context
+        .getMetadata()
+        .submitOperation(
+            Operation.newBuilder().setListTopics(request).build(),
+            ShardMonitor.LOOKUP_TIMEOUT_NANOS,
+            result -> {
+              if (result.isSuccess()) {
+                addPage(cursor.shardId(), result.getValue().getTopicPage());
+              } else {
+                addUnavailableShard(cursor);
+                completePage();
+              }
+            });
+  }
+
+  private void addPage(int shardId, TopicPage page) {
+    names.addNames(shardId, page.getTopicsList().stream().map(TopicSummary::getName).toList());
+    var unresolvedNames = new ArrayList<String>();
+    for (TopicSummary topic : page.getTopicsList()) {
+      if (!includesPartitions()) {
+        truncated = true;
+        listing.addTopic(
+            describeUnavailableTopic(topic.getName())
+                .setTopicId(TopicUuids.toUuid(topic.getTopicId())));
+      } else if (!addDescribedTopic(topic)) {
+        unresolvedNames.add(topic.getName());
+      }
+    }
+    FanOut.<String, String>collectValues(
+        unresolvedNames,
+        (name, done) -> lookUpTopic(name, () -> done.accept(name)),
+        _ -> {
+          if (page.getHasMore()) {
+            waitingCursors.add(new Cursor(shardId, page.getTopicsList().getLast().getName()));
+          }
+          completePage();
+        });
+  }
+
+  /**
+   * Returns false if the topic needs a lookup: only that makes the shard replace the dead leader of
+   * an idle range, and a shard leader of release 0.1 lists no routes.
+   */
+  private boolean addDescribedTopic(TopicSummary topic) {
+    MetadataResponseTopic description =
+        describer.describeRoutes(
+            TopicInfo.newBuilder()
+                .setName(topic.getName())
+                .setTopicId(topic.getTopicId())
+                .addAllRoutes(topic.getRoutesList())
+                .build());
+    boolean complete =
+        topic.getRoutesCount() == topic.getRangeCount()
+            && description.partitions().stream().allMatch(partition -> partition.errorCode() == 0);
+    if (complete) {
+      listing.addTopic(description);
+    }
+    return complete;
+  }
+
+  /** Bypasses the directory, whose cache would retain every topic. */
+  private void lookUpTopic(String name, Runnable done) {
+    shardMonitor.lookUpTopic(
+        LookupTopic.newBuilder().setName(name).build(),
+        result -> {
+          if (!result.hasErrorCode(ErrorCode.UNKNOWN_TOPIC)) {
+            listing.addTopic(describer.describeResult(TopicSelector.ofName(name), result));
+          }
+          done.run();
+        });
+  }
+
+  private void addUnavailableShard(Cursor cursor) {
+    // The protocol has no field that marks a listing as incomplete. No topic can have this name.
+    listing.addTopic(describeUnavailableTopic("<unavailable-shard-" + cursor.shardId() + ">"));
+    // The shard's topics must not look deleted.
+    List<String> remainingNames =
+        previousNames.listNamesAfter(cursor.shardId(), cursor.afterName());
+    remainingNames.forEach(name -> listing.addTopic(describeUnavailableTopic(name)));
+    names.addNames(cursor.shardId(), remainingNames);
+  }
+
+  private void completePage() {
+    runningPageCount--;
+    while (runningPageCount < MAX_RUNNING_PAGE_COUNT
+        && !waitingCursors.isEmpty()
+        && !isOversized()) {
+      requestPage(waitingCursors.remove(), PAGE_TOPIC_COUNT, PAGE_ROUTE_COUNT);
+    }
+    if (runningPageCount == 0) {
+      callback.accept(this);
+    }
+  }
+
+  private static MetadataResponseTopic describeUnavailableTopic(String name) {
+    return TopicDescriber.describeError(TopicSelector.ofName(name), Errors.LEADER_NOT_AVAILABLE);
+  }
+}

@@ -1,0 +1,96 @@
+package io.seglog.kafka.metadata;
+
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufAllocator;
+import io.netty.buffer.Unpooled;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Predicate;
+import org.apache.kafka.common.message.MetadataResponseData.MetadataResponseTopic;
+import org.apache.kafka.common.protocol.ByteBufferAccessor;
+import org.apache.kafka.common.protocol.ObjectSerializationCache;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The topic entries of a Metadata response, in chunks outside the heap that all its receivers
+ * share. One loop adds the entries, after which any loop may read them.
+ */
+final class EncodedListing {
+  static final int FIRST_FLEXIBLE_VERSION = 9;
+
+  private static final int CHUNK_BYTES = 512 << 10;
+
+  /** Consecutive entries, and the 32-bit index at which each ends. */
+  private record Chunk(ByteBuf entries, ByteBuf endIndexes) {}
+
+  /** Entries that the receiver must release. */
+  record Selection(ByteBuf entries, int topicCount) {}
+
+  private final ByteBufAllocator allocator;
+  private final short version;
+  private final List<Chunk> chunks = new ArrayList<>();
+  private long sizeBytes;
+
+  EncodedListing(ByteBufAllocator allocator, short version) {
+    this.allocator = allocator;
+    this.version = version;
+  }
+
+  long getSizeBytes() {
+    return sizeBytes;
+  }
+
+  int getChunkCount() {
+    return chunks.size();
+  }
+
+  void addTopic(MetadataResponseTopic topic) {
+    var cache = new ObjectSerializationCache();
+    int entryBytes = topic.size(cache, version);
+    if (chunks.isEmpty() || !chunks.getLast().entries().isWritable(entryBytes)) {
+      int capacityBytes = Math.max(entryBytes, (int) Math.min(sizeBytes, CHUNK_BYTES));
+      chunks.add(new Chunk(allocator.buffer(capacityBytes), Unpooled.buffer()));
+    }
+    ByteBuf entries = chunks.getLast().entries();
+    int startIndex = entries.writerIndex();
+    topic.write(new ByteBufferAccessor(entries.nioBuffer(startIndex, entryBytes)), cache, version);
+    entries.writerIndex(startIndex + entryBytes);
+    chunks.getLast().endIndexes().writeInt(entries.writerIndex());
+    sizeBytes += entryBytes;
+  }
+
+  /** Returns a chunk's entries whose names pass {@code filter}, or without a filter all of them. */
+  Selection selectEntries(int chunkIndex, @Nullable Predicate<String> filter) {
+    Chunk chunk = chunks.get(chunkIndex);
+    if (filter == null) {
+      return new Selection(
+          chunk.entries().slice().retain(), chunk.endIndexes().readableBytes() / Integer.BYTES);
+    }
+    ByteBuf selected = allocator.buffer();
+    int topicCount = 0;
+    int startIndex = 0;
+    for (ByteBuf endIndexes = chunk.endIndexes().duplicate(); endIndexes.isReadable(); ) {
+      int endIndex = endIndexes.readInt();
+      ByteBuffer entry = chunk.entries().nioBuffer(startIndex, endIndex - startIndex);
+      if (filter.test(readName(entry.duplicate()))) {
+        selected.writeBytes(entry);
+        topicCount++;
+      }
+      startIndex = endIndex;
+    }
+    return new Selection(selected, topicCount);
+  }
+
+  void releaseChunks() {
+    chunks.forEach(chunk -> chunk.entries().release());
+  }
+
+  /** The name follows the error code in every version. */
+  private String readName(ByteBuffer entry) {
+    var reader = new ByteBufferAccessor(entry);
+    reader.readShort();
+    return reader.readString(
+        version >= FIRST_FLEXIBLE_VERSION ? reader.readUnsignedVarint() - 1 : reader.readShort());
+  }
+}
