@@ -128,6 +128,11 @@ public class BrokerLink {
     return batcher.beginEntry();
   }
 
+  /** Returns whether {@link #beginEntry} would add to a frame that already has entries. */
+  public final boolean hasOpenFrame() {
+    return batcher != null && batcher.getAllocatedBytes() > 0;
+  }
+
   protected final boolean isWritable() {
     return channel == null || channel.isWritable();
   }

@@ -24,6 +24,11 @@ final class PendingBatch {
   /** Whether an attempt awaits its reply. */
   boolean inFlight;
 
+  /** Whether the last attempt was the first of its frame. Only then is {@code sendNanos} set. */
+  boolean startsFrame;
+
+  long sendNanos;
+
   /** Whether an attempt ended with an unknown outcome. The batch must then keep its sequence. */
   boolean possiblyStored;
 

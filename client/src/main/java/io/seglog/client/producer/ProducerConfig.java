@@ -9,7 +9,8 @@ import java.time.Duration;
 /**
  * Settings of a producer.
  *
- * @param linger the longest time that a record waits for others before it is sent
+ * @param linger how long a record waits for others before it is sent. While earlier records await
+ *     their replies, it may wait up to 10 ms instead
  * @param deliveryTimeout how long a record is retried; at most 10 minutes
  * @param bufferBytes limit on the memory of unacknowledged records
  * @param batchBytes size at which a batch takes no further record; the topic's {@code

@@ -47,7 +47,7 @@ public final class ProducerCore implements AutoCloseable {
             config,
             new LinkPool<>(endpoint -> new AppendLink(client, endpoint)),
             tracker,
-            new SendScheduler(environment.eventLoop(), config, tracker, recordSource),
+            new SendScheduler(environment, config, tracker, recordSource),
             new ExpiryMonitor(environment, config, budget, topicsByName::size),
             environment
                 .metrics()

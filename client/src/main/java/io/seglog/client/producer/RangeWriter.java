@@ -186,6 +186,7 @@ final class RangeWriter extends BatchQueue {
       batch.assignSequence(nextSequence);
       nextSequence = (nextSequence + batch.getRecordCount()) & Integer.MAX_VALUE;
     }
+    context.scheduler().recordSend(batch, target);
     batch.writeBatch(
         target.beginAppend(batch, route),
         context.config().compression(),
@@ -199,6 +200,7 @@ final class RangeWriter extends BatchQueue {
   private void finishAttempt(PendingBatch batch) {
     batch.inFlight = false;
     inFlightCount--;
+    context.scheduler().recordReply(batch);
     advanceQueue();
     if (inFlightCount == 0 && stopped) {
       topic.handleDrainedRange();

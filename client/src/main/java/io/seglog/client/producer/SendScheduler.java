@@ -1,16 +1,26 @@
 package io.seglog.client.producer;
 
 import io.seglog.runtime.Cancellable;
+import io.seglog.runtime.Clock;
 import io.seglog.runtime.CoalescedTask;
+import io.seglog.runtime.Environment;
 import io.seglog.runtime.EventLoop;
+import io.seglog.runtime.Pacer;
 import java.util.ArrayDeque;
+import java.util.concurrent.TimeUnit;
 
 /**
  * Sends all ready ranges in one round, so that each endpoint gets one frame. The first ready range
- * starts the linger timer, which all ranges share.
+ * starts the linger timer, which all ranges share. A {@link Pacer} extends it while frames await
+ * their replies.
  */
 final class SendScheduler {
+  private static final long NANOS_PER_FRAME = TimeUnit.MICROSECONDS.toNanos(500);
+  private static final long MAX_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(10);
+
   private final EventLoop eventLoop;
+  private final Clock clock;
+  private final Pacer pacer;
   private final long lingerNanos;
   private final DeliveryTracker tracker;
   private final Runnable recordSource;
@@ -18,11 +28,18 @@ final class SendScheduler {
   private final ArrayDeque<RangeWriter> readyRanges = new ArrayDeque<>();
   private Cancellable lingerTimer = Cancellable.NONE;
   private boolean roundScheduled;
+  private int roundFrameCount;
+  private int inFlightBatchCount;
 
   /** {@code recordSource} runs at the start of each round, and may add records to it. */
   SendScheduler(
-      EventLoop eventLoop, ProducerConfig config, DeliveryTracker tracker, Runnable recordSource) {
-    this.eventLoop = eventLoop;
+      Environment environment,
+      ProducerConfig config,
+      DeliveryTracker tracker,
+      Runnable recordSource) {
+    eventLoop = environment.eventLoop();
+    clock = environment.clock();
+    pacer = new Pacer(clock, NANOS_PER_FRAME, MAX_INTERVAL_NANOS);
     this.tracker = tracker;
     this.recordSource = recordSource;
     lingerNanos = config.linger().toNanos();
@@ -34,13 +51,36 @@ final class SendScheduler {
     scheduleRound();
   }
 
-  /** Starts a round within the linger time. */
+  /** Starts a round after the linger time, or after the pacer's delay if that is longer. */
   void scheduleRound() {
-    if (lingerNanos == 0 || tracker.isFlushing()) {
+    if (tracker.isFlushing()) {
       scheduleImmediateRound();
     } else if (!roundScheduled) {
       roundScheduled = true;
-      lingerTimer = eventLoop.schedule(lingerNanos, this::runRound);
+      long delayNanos = Math.max(lingerNanos, inFlightBatchCount > 0 ? pacer.getDelayNanos() : 0);
+      if (delayNanos == 0) {
+        roundTask.requestRun();
+      } else {
+        lingerTimer = eventLoop.schedule(delayNanos, this::runRound);
+      }
+    }
+  }
+
+  /** Records the start of a batch's attempt, before the batch is added to {@code link}. */
+  void recordSend(PendingBatch batch, AppendLink link) {
+    inFlightBatchCount++;
+    batch.startsFrame = !link.hasOpenFrame();
+    if (batch.startsFrame) {
+      batch.sendNanos = clock.getNanoTime();
+      roundFrameCount++;
+    }
+  }
+
+  /** Records the end of a batch's attempt. */
+  void recordReply(PendingBatch batch) {
+    inFlightBatchCount--;
+    if (batch.startsFrame) {
+      pacer.recordRoundTrip(batch.sendNanos);
     }
   }
 
@@ -54,8 +94,10 @@ final class SendScheduler {
     roundScheduled = true;
     recordSource.run();
     roundScheduled = false;
+    roundFrameCount = 0;
     for (int count = readyRanges.size(); count > 0; count--) {
       readyRanges.remove().sendBatches();
     }
+    pacer.recordRound(roundFrameCount);
   }
 }

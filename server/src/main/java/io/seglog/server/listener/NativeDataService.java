@@ -6,6 +6,7 @@ import io.seglog.replication.DataLoopContext;
 import io.seglog.replication.RangeLeaders;
 import io.seglog.replication.RangeReader;
 import io.seglog.runtime.PacedExecutor;
+import io.seglog.runtime.Pacer;
 import io.seglog.runtime.rpc.RpcChannel;
 import io.seglog.server.BrokerSettings;
 import java.util.concurrent.Executor;
@@ -13,11 +14,10 @@ import java.util.concurrent.TimeUnit;
 
 /** Handles the append and subscription messages that clients send to one data loop. */
 public final class NativeDataService {
-  /**
-   * A busy loop sends to its consumers at most this often. Otherwise each commit costs one system
-   * call per consumer, during which acknowledgements wait.
-   */
-  private static final long PUSH_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(2);
+  /** Pushes wait longer than appends, because no producer waits for them. */
+  private static final long NANOS_PER_PUSH_FRAME = TimeUnit.MICROSECONDS.toNanos(500);
+
+  private static final long MAX_PUSH_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(30);
 
   private final Executor pushExecutor;
   private final DataLoopContext context;
@@ -31,7 +31,11 @@ public final class NativeDataService {
     this.context = context;
     this.leaders = leaders;
     this.reader = reader;
-    pushExecutor = new PacedExecutor(context.environment(), PUSH_INTERVAL_NANOS);
+    pushExecutor =
+        new PacedExecutor(
+            context.environment().eventLoop(),
+            new Pacer(
+                context.environment().clock(), NANOS_PER_PUSH_FRAME, MAX_PUSH_INTERVAL_NANOS));
     counters = new ListenerCounters(context.environment().metrics());
     subscriptionBudget =
         new SubscriptionBudget(
