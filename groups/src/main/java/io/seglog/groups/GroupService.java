@@ -1,5 +1,13 @@
 package io.seglog.groups;
 
+import io.seglog.groups.coordinator.GroupHandover;
+
+import java.util.function.BiConsumer;
+import io.seglog.protocol.message.ClassicHeartbeatRequest;
+import io.seglog.protocol.message.ClassicHeartbeatResponse;
+import com.google.protobuf.MessageLite;
+import io.seglog.protocol.RpcMethod;
+
 import io.seglog.groups.coordinator.CoordinatorLocator;
 import io.seglog.groups.coordinator.GroupCoordinator;
 import io.seglog.groups.query.GroupLister;
@@ -38,12 +46,17 @@ public final class GroupService {
   /** A listing holds up to several megabytes, so few run at a time. */
   private static final int MAX_CONCURRENT_LISTING_COUNT = 2;
 
+  private static final RpcMethod<ClassicHeartbeatRequest, ClassicHeartbeatResponse> CLASSIC_HEARTBEAT =
+      new RpcMethod<>(MessageType.COORDINATOR_CLASSIC_HEARTBEAT, ClassicHeartbeatRequest.parser(), ClassicHeartbeatResponse.parser());
+
+  private final RpcNode rpc;
   private final ShardAccess shards;
   private final CoordinatorLocator locator;
   private final GroupCoordinator coordinator;
   private final ConcurrencyLimiter listingLimiter;
   private final CoordinatorMethod<GroupHeartbeatRequest, GroupHeartbeatResponse> heartbeatMethod;
-  private final CoordinatorMethod<GroupCommitRequest, GroupOffsetsResponse> commitMethod;
+  private final CoordinatorMethod<ClassicHeartbeatRequest, ClassicHeartbeatResponse> classicHeartbeatMethod;
+ private final CoordinatorMethod<GroupCommitRequest, GroupOffsetsResponse> commitMethod;
   private final CoordinatorMethod<GroupFetchRequest, GroupOffsetsResponse> fetchMethod;
   private final CoordinatorMethod<GroupName, GroupDescription> describeMethod;
   private final CoordinatorMethod<Empty, GroupListing> listMethod;
@@ -52,50 +65,40 @@ public final class GroupService {
   /** Registers the broker-only methods of the local coordinator with {@code rpc}. */
   public GroupService(
       RpcNode rpc, ShardAccess shards, CoordinatorLocator locator, Settings settings) {
-    this.shards = shards;
+    this.rpc = rpc;
+ this.shards = shards;
     this.locator = locator;
-    coordinator = new GroupCoordinator(shards, locator, settings);
+    coordinator = new GroupCoordinator(rpc, shards, locator, settings);
     listingLimiter = new ConcurrencyLimiter(getEventLoop(), MAX_CONCURRENT_LISTING_COUNT);
     heartbeatMethod =
-        new CoordinatorMethod<>(
-            rpc,
-            locator,
+        registerMethod(
             MessageType.COORDINATOR_HEARTBEAT,
             GroupMethods.HEARTBEAT,
-            (request, callback) -> callback.accept(coordinator.handleHeartbeat(request)));
+            coordinator::handleHeartbeat);
+ classicHeartbeatMethod = registerMethod(CLASSIC_HEARTBEAT.type(), CLASSIC_HEARTBEAT, coordinator::handleClassicHeartbeat);
     commitMethod =
-        new CoordinatorMethod<>(
-            rpc,
-            locator,
+        registerMethod(
             MessageType.COORDINATOR_COMMIT,
             GroupMethods.COMMIT_OFFSETS,
             coordinator::commitOffsets);
     fetchMethod =
-        new CoordinatorMethod<>(
-            rpc,
-            locator,
+        registerMethod(
             MessageType.COORDINATOR_FETCH,
             GroupMethods.FETCH_OFFSETS,
             coordinator::fetchOffsets);
     describeMethod =
-        new CoordinatorMethod<>(
-            rpc,
-            locator,
+        registerMethod(
             MessageType.COORDINATOR_DESCRIBE,
             GroupMethods.DESCRIBE_GROUP,
             (request, callback) ->
-                callback.accept(coordinator.describeMembers(request.getGroup())));
+                coordinator.describeMembers(request.getGroup(), callback));
     listMethod =
-        new CoordinatorMethod<>(
-            rpc,
-            locator,
+        registerMethod(
             MessageType.COORDINATOR_LIST,
             GroupMethods.LIST_GROUPS,
             (_, callback) -> callback.accept(Result.ofValue(coordinator.listGroups())));
     deleteMethod =
-        new CoordinatorMethod<>(
-            rpc,
-            locator,
+        registerMethod(
             MessageType.COORDINATOR_DELETE,
             GroupMethods.DELETE_GROUP,
             (request, callback) -> coordinator.deleteGroup(request.getGroup(), callback));
@@ -110,6 +113,10 @@ public final class GroupService {
     return locator;
   }
 
+  public GroupHandover getHandover() {
+    return coordinator.getHandover();
+  }
+
   /** Returns this broker's coordinator, for Kafka clients, which connect to it directly. */
   public GroupCoordinator getLocalCoordinator() {
     return coordinator;
@@ -118,6 +125,10 @@ public final class GroupService {
   public void sendHeartbeat(
       GroupHeartbeatRequest request, Consumer<Result<GroupHeartbeatResponse>> callback) {
     heartbeatMethod.callCoordinator(request.getGroup(), request, callback);
+  }
+
+  public void sendClassicHeartbeat(ClassicHeartbeatRequest request, Consumer<Result<ClassicHeartbeatResponse>> callback) {
+    classicHeartbeatMethod.callCoordinator(request.getGroup(), request, callback);
   }
 
   public void commitOffsets(
@@ -180,6 +191,11 @@ public final class GroupService {
     listingLimiter.<Result<GroupListing>>submitTask(
         done -> new GroupLister(shards).addStoredGroups(List.of(coordinator.listGroups()), done),
         result -> callback.accept(result.map(this::selectLocalGroups)));
+  }
+
+  private <Q extends MessageLite, R extends MessageLite> CoordinatorMethod<Q, R> registerMethod(
+      MessageType type, RpcMethod<Q, R> clientMethod, BiConsumer<Q, Consumer<Result<R>>> handler) {
+    return new CoordinatorMethod<>(rpc, locator, coordinator::holdsGroup, type, clientMethod, handler);
   }
 
   private List<GroupSummary> selectLocalGroups(GroupListing listing) {

@@ -1,5 +1,10 @@
 package io.seglog.groups.coordinator;
 
+import io.seglog.protocol.message.MemberSnapshot;
+import io.seglog.protocol.message.TopicAssignment;
+import io.seglog.groups.statemachine.TopicUuids;
+import java.util.TreeMap;
+
 import io.seglog.groups.statemachine.AssignableTopic;
 import io.seglog.groups.statemachine.GroupStateMachine;
 import io.seglog.protocol.message.CommittedOffset;
@@ -19,7 +24,7 @@ import org.apache.kafka.common.protocol.Errors;
  */
 final class AssignmentHistory {
   private final GroupStateMachine stateMachine;
-  private final Map<Uuid, BitSet> rangesByTopicId = new HashMap<>();
+  private final Map<Uuid, BitSet> rangesByTopicId = new TreeMap<>();
 
   AssignmentHistory(GroupStateMachine stateMachine) {
     this.stateMachine = stateMachine;
@@ -28,10 +33,25 @@ final class AssignmentHistory {
   void addAssignment(ConsumerGroupHeartbeatResponseData.Assignment assignment) {
     rangesByTopicId.keySet().removeIf(topicId -> stateMachine.findTopicName(topicId).isEmpty());
     for (var topic : assignment.topicPartitions()) {
-      topic
-          .partitions()
-          .forEach(rangesByTopicId.computeIfAbsent(topic.topicId(), _ -> new BitSet())::set);
+      addRanges(topic.topicId(), topic.partitions());
     }
+  }
+
+  MemberSnapshot.History takeSnapshot() {
+    var history = MemberSnapshot.History.newBuilder();
+    rangesByTopicId.forEach((topicId, ranges) ->
+        history.addTopics(GroupDescriptions.createAssignment("", topicId, ranges.stream().boxed().toList())));
+    return history.build();
+  }
+
+  void restoreSnapshot(MemberSnapshot.History history) {
+    for (TopicAssignment topic : history.getTopicsList()) {
+      addRanges(TopicUuids.toUuid(topic.getTopicId()), topic.getRangeIndexesList());
+    }
+  }
+
+  private void addRanges(Uuid topicId, List<Integer> rangeIndexes) {
+    rangeIndexes.forEach(rangesByTopicId.computeIfAbsent(topicId, _ -> new BitSet())::set);
   }
 
   void checkAssigned(AssignableTopic topic, List<CommittedOffset> offsets) {

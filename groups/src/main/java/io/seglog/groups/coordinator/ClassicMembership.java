@@ -1,5 +1,10 @@
 package io.seglog.groups.coordinator;
 
+import org.apache.kafka.common.errors.ApiException;
+import io.seglog.protocol.message.ClassicHeartbeatRequest;
+import io.seglog.protocol.message.ClassicHeartbeatResponse;
+import io.seglog.protocol.message.CommittingMember;
+
 import static java.util.Objects.requireNonNullElse;
 
 import io.seglog.groups.coordinator.GroupMembers.Subscription;
@@ -29,6 +34,7 @@ import org.apache.kafka.common.protocol.Errors;
  */
 public final class ClassicMembership {
   private static final int RESERVED_ID_SIZE_BYTES = 512;
+ private static final MemberClient HEARTBEAT_CLIENT = new MemberClient("", "", 4);
 
   /** Two bytes of a payload can become an object when it is parsed. */
   private static final int HEAP_BYTES_PER_PAYLOAD_BYTE = 16;
@@ -118,13 +124,31 @@ public final class ClassicMembership {
   }
 
   public HeartbeatResponseData handleHeartbeat(MemberClient client, HeartbeatRequestData request) {
-    HeartbeatResponseData response = group.getStateMachine().applyClassicHeartbeat(client, request);
+ HeartbeatResponseData response = group.getStateMachine().applyClassicHeartbeat(client, request);
     if (response.errorCode() == Errors.NONE.code()
         && !selectWithheldTopics(request.memberId())
             .equals(group.getMembers().getMember(request.memberId()).withheldTopics)) {
       response.setErrorCode(Errors.REBALANCE_IN_PROGRESS.code());
     }
     return response;
+  }
+
+  /** Like the other overload, but reports a refusal in the response. */
+ ClassicHeartbeatResponse handleHeartbeat(ClassicHeartbeatRequest request) {
+    CommittingMember member = request.getMember();
+    var heartbeat =
+        new HeartbeatRequestData()
+            .setGroupId(request.getGroup())
+            .setMemberId(member.getMemberId())
+            .setGenerationId(member.getEpoch())
+            .setGroupInstanceId(member.hasInstanceId() ? member.getInstanceId() : null);
+    var response = ClassicHeartbeatResponse.newBuilder();
+    try {
+      response.setKafkaErrorCode(handleHeartbeat(HEARTBEAT_CLIENT, heartbeat).errorCode());
+    } catch (ApiException e) {
+      response.setKafkaErrorCode(Errors.forException(e).code());
+    }
+    return response.build();
   }
 
   /**
@@ -172,6 +196,10 @@ public final class ClassicMembership {
             });
   }
 
+  MemoryAccount getAssignmentMemory() {
+    return assignmentMemory;
+  }
+
   void close() {
     waitingRequests.values().forEach(request -> request.accept(Errors.NOT_COORDINATOR));
   }
@@ -214,7 +242,9 @@ public final class ClassicMembership {
         future.thenAccept(
             eventLoop.bindCallback(response -> {
               waitingRequests.remove(key, failRequest);
-              callback.accept(response);
+              // A snapshot of the group lacks what the callback would record.
+              callback.accept(
+                  group.isDiscarded() ? errorFactory.apply(Errors.NOT_COORDINATOR.code()) : response);
             }));
   }
 }

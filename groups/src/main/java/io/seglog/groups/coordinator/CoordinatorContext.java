@@ -1,5 +1,7 @@
 package io.seglog.groups.coordinator;
 
+import io.seglog.protocol.message.OffsetSessionSnapshot;
+
 import io.seglog.groups.query.ShardAccess;
 import io.seglog.metadata.offsets.OffsetSession;
 import io.seglog.protocol.Result;
@@ -71,6 +73,11 @@ record CoordinatorContext(
             locator.membership().getLocalMember().identity().getIncarnation())
         .setNanos(nanoTime)
         .build();
+  }
+
+  OffsetSession resumeSession(OffsetSessionSnapshot snapshot) {
+    return OffsetSession.resumeSession(
+        getEventLoop(), shards.metadata(), snapshot, retentionMillis, ShardAccess.TIMEOUT_NANOS);
   }
 
   void openSession(GroupTopic key, Consumer<Result<OffsetSession>> callback) {

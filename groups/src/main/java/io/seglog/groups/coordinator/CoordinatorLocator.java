@@ -1,5 +1,8 @@
 package io.seglog.groups.coordinator;
 
+import java.util.Comparator;
+import java.util.List;
+
 import io.seglog.membership.Member;
 import io.seglog.membership.Membership;
 import io.seglog.metadata.operation.OperationValidator;
@@ -29,11 +32,12 @@ public record CoordinatorLocator(Membership membership, BooleanSupplier isJoined
     if (!isJoined.getAsBoolean()) {
       return Result.ofFailure(ErrorCode.NOT_COORDINATOR, "the broker is joining the cluster");
     }
-    long groupHash = Hashes.mixBits(TopicNames.hashName(group));
+    long groupHash = hashGroup(group);
     Member coordinator = membership.getLocalMember();
     long highestScore = Long.MIN_VALUE;
     for (Member member : membership.listMembers()) {
-      long score = computeScore(groupHash, member);
+      // A broker that is stopping or draining has a negative score, so it wins only if all are.
+      long score = computeScore(groupHash, member) * (member.state() == BrokerState.ACTIVE ? 1 : -1);
       if (!member.isDead() && score > highestScore) {
         coordinator = member;
         highestScore = score;
@@ -58,9 +62,20 @@ public record CoordinatorLocator(Membership membership, BooleanSupplier isJoined
     return member.getBrokerId() == membership.getLocalMember().getBrokerId();
   }
 
-  /** A broker that is stopping or draining has a negative score, so it wins only if all are. */
+  /** Returns the brokers that are not dead, in the order in which they win while they are active. */
+  List<Member> rankMembers(String group) {
+    long groupHash = hashGroup(group);
+    return membership.listMembers().stream()
+        .filter(member -> !member.isDead())
+        .sorted(Comparator.comparingLong(member -> -computeScore(groupHash, member)))
+        .toList();
+  }
+
+  private static long hashGroup(String group) {
+    return Hashes.mixBits(TopicNames.hashName(group));
+  }
+
   private static long computeScore(long groupHash, Member member) {
-    long score = Hashes.mixBits(groupHash + member.getBrokerId()) >>> 1;
-    return member.state() == BrokerState.ACTIVE ? score : -score;
+    return Hashes.mixBits(groupHash + member.getBrokerId()) >>> 1;
   }
 }

@@ -1,5 +1,9 @@
 package io.seglog.groups.coordinator;
 
+import io.seglog.protocol.message.ClassicHeartbeatRequest;
+import io.seglog.protocol.message.ClassicHeartbeatResponse;
+import io.seglog.runtime.rpc.RpcNode;
+
 import io.seglog.groups.query.GroupLister;
 import io.seglog.groups.query.OffsetReader;
 import io.seglog.groups.query.ShardAccess;
@@ -35,56 +39,68 @@ import org.jspecify.annotations.Nullable;
  */
 public final class GroupCoordinator {
   private final CoordinatorContext context;
-  private final Settings settings;
-  private final Map<String, HostedGroup> groupsByName = new LinkedHashMap<>();
+  private final GroupHandover handover;
+ private final GroupTable table;
   private final Set<String> deletingNames = new HashSet<>();
 
-  /** Created for the first group, so that other brokers do not load the library. */
-  private @Nullable StateMachineFactory factory;
-
-  public GroupCoordinator(ShardAccess shards, CoordinatorLocator locator, Settings settings) {
-    this.settings = settings;
+  public GroupCoordinator(RpcNode rpc, ShardAccess shards, CoordinatorLocator locator, Settings settings) {
     context = CoordinatorContext.createContext(shards, locator, settings);
-    shards
-        .environment()
-        .metrics()
-        .registerGauge(
-            "coordinated_groups", "Groups that this broker coordinates.", groupsByName::size);
+    handover = new GroupHandover(context, settings, rpc);
+    table = handover.getTable();
   }
 
-  /** Returns the group, which is created on first use. Use it only in the current task. */
-  public Result<HostedGroup> acquireGroup(String name) {
-    return findGroup(name)
-        .flatMap(hosted -> {
-          hosted.ifPresent(HostedGroup::recordUse);
-          return hosted.map(Result::ofValue).orElseGet(() -> createGroup(name));
-        });
+  public GroupHandover getHandover() {
+    return handover;
   }
 
-  /** Returns the group if it is in memory. */
-  public Result<Optional<HostedGroup>> findGroup(String name) {
-    if (deletingNames.contains(name)) {
-      return Result.ofFailure(
-          ErrorCode.NOT_COORDINATOR, "group " + Failures.quoteText(name) + " is being deleted");
-    }
-    Optional<HostedGroup> hosted = Optional.ofNullable(groupsByName.get(name));
-    Result<Empty> ownership = context.locator().checkLocalCoordinator(name);
-    if (ownership.isFailure()) {
-      hosted.ifPresent(HostedGroup::discardGroup);
-    }
-    return ownership.map(_ -> hosted);
+  /** Returns whether the group is here, which it may still be after its coordinator has changed. */
+  public boolean holdsGroup(String name) {
+    return table.findLocalGroup(name).isPresent();
   }
 
-  public Result<GroupHeartbeatResponse> handleHeartbeat(GroupHeartbeatRequest request) {
-    return acquireGroup(request.getGroup())
-        .flatMap(group -> group.getConsumerMembership().handleNativeHeartbeat(request));
+  /** Reports the group, which is created on first use. Use it only within {@code callback}. */
+  public void acquireGroup(String name, Consumer<Result<HostedGroup>> callback) {
+    findGroup(name, result -> callback.accept(result.flatMap(_ -> useGroup(name))));
+  }
+
+  /** Reports the group if it is in the memory of this or an earlier coordinator. */
+  public void findGroup(String name, Consumer<Result<Optional<HostedGroup>>> callback) {
+    table.findGroup(
+        name,
+        result ->
+            callback.accept(
+                deletingNames.contains(name)
+                    ? Result.ofFailure(ErrorCode.NOT_COORDINATOR, "group " + Failures.quoteText(name) + " is being deleted")
+                    : result));
+  }
+
+  public void handleHeartbeat(GroupHeartbeatRequest request, Consumer<Result<GroupHeartbeatResponse>> callback) {
+    acquireGroup(
+        request.getGroup(),
+        result -> callback.accept(result.flatMap(group -> group.getConsumerMembership().handleNativeHeartbeat(request))));
+  }
+
+  public void handleClassicHeartbeat(
+      ClassicHeartbeatRequest request, Consumer<Result<ClassicHeartbeatResponse>> callback) {
+    acquireGroup(
+        request.getGroup(),
+        result -> callback.accept(result.map(group -> group.getClassicMembership().handleHeartbeat(request))));
   }
 
   public void commitOffsets(
       GroupCommitRequest request, Consumer<Result<GroupOffsetsResponse>> callback) {
-    Result.<HostedGroup, GroupOffsetsResponse>forwardFailure(
-            callback, group -> new OffsetCommit(context, group, request).commitOffsets(callback))
-        .accept(acquireGroup(request.getGroup()));
+    Consumer<Result<HostedGroup>> commit =
+        Result.forwardFailure(callback, group -> new OffsetCommit(context, group, request).commitOffsets(callback));
+    acquireGroup(
+        request.getGroup(),
+        result -> {
+          if (result.isSuccess() && !request.hasMember() && result.getValue().isInherited() && !result.getValue().isActive()) {
+            // Tickets need an epoch that names this broker, and no member relies on the old one.
+            table.retireGroup(result.getValue(), _ -> commit.accept(useGroup(request.getGroup())));
+          } else {
+            commit.accept(result);
+          }
+        });
   }
 
   /**
@@ -93,7 +109,7 @@ public final class GroupCoordinator {
    */
   public void fetchOffsets(
       GroupFetchRequest request, Consumer<Result<GroupOffsetsResponse>> callback) {
-    Result.<Optional<HostedGroup>, GroupOffsetsResponse>forwardFailure(
+    findGroup(request.getGroup(), Result.forwardFailure(
             callback,
             hosted ->
                 hosted
@@ -101,7 +117,7 @@ public final class GroupCoordinator {
                         new OffsetReader(context.shards(), group.getTopics()::awaitCommits))
                     .orElse(new OffsetReader(context.shards()))
                     .fetchOffsets(request, callback))
-        .accept(findGroup(request.getGroup()));
+        );
   }
 
   /**
@@ -113,22 +129,19 @@ public final class GroupCoordinator {
   }
 
   /** Describes the members. The result has no summary if the group is not in memory. */
-  public Result<GroupDescription> describeMembers(String name) {
+  public void describeMembers(String name, Consumer<Result<GroupDescription>> callback) {
     int brokerId = context.locator().membership().getLocalMember().getBrokerId();
-    return findGroup(name)
-        .map(hosted ->
+    findGroup(name, result -> callback.accept(result.map(hosted ->
             hosted
                 .map(GroupDescriptions::describeGroup)
                 .orElse(GroupDescription.getDefaultInstance())
                 .toBuilder()
-                .setCoordinatorId(brokerId)
-                .build());
+                .setCoordinatorId(brokerId).build())));
   }
 
   public GroupListing listGroups() {
     var listing = GroupListing.newBuilder();
-    groupsByName
-        .values()
+    table.listGroups()
         .forEach(group -> GroupDescriptions.summarizeGroup(group).ifPresent(listing::addGroups));
     return listing.build();
   }
@@ -137,20 +150,29 @@ public final class GroupCoordinator {
    * Deletes the offsets of a group without members. It needs every shard, since any may hold some.
    */
   public void deleteGroup(String name, Consumer<Result<Empty>> callback) {
-    Result.<Optional<HostedGroup>, Empty>forwardFailure(
-            callback,
-            _ ->
-                checkEarlierMembers(
-                    name, Result.forwardFailure(callback, _ -> deleteEmptyGroup(name, callback))))
-        .accept(findEmptyGroup(name));
+    findEmptyGroup(
+        name,
+        callback,
+        _ ->
+            checkEarlierMembers(
+                name,
+                Result.forwardFailure(
+                    callback, _ -> findEmptyGroup(name, callback, hosted -> deleteEmptyGroup(name, hosted, callback)))));
   }
 
-  private Result<Optional<HostedGroup>> findEmptyGroup(String name) {
-    return findGroup(name)
-        .flatMap(group ->
-            group.filter(HostedGroup::hasMembers).isPresent()
-                ? Result.ofFailure(createNotEmptyFailure(name))
-                : Result.ofValue(group));
+  private void findEmptyGroup(
+      String name, Consumer<Result<Empty>> failureCallback, Consumer<Optional<HostedGroup>> callback) {
+    findGroup(
+        name,
+        Result.forwardFailure(
+            failureCallback,
+            group -> {
+              if (group.filter(HostedGroup::hasMembers).isPresent()) {
+                failureCallback.accept(Result.ofFailure(createNotEmptyFailure(name)));
+              } else {
+                callback.accept(group);
+              }
+            }));
   }
 
   /** Fails while members of an earlier coordinator may still join. */
@@ -171,22 +193,17 @@ public final class GroupCoordinator {
                     callback.accept(Result.DONE);
                     return;
                   }
-                  Result.<HostedGroup, Empty>forwardFailure(
+                  acquireGroup(name, Result.forwardFailure(
                           callback,
                           group -> group.getTopics().checkEarlierMembers(topicNames, callback))
-                      .accept(acquireGroup(name));
+                      );
                 }));
   }
 
-  private void deleteEmptyGroup(String name, Consumer<Result<Empty>> callback) {
-    Result<Optional<HostedGroup>> hosted = findEmptyGroup(name);
-    if (hosted.isFailure()) {
-      callback.accept(Result.ofFailure(hosted.getFailure()));
-      return;
-    }
-    boolean wasListed = hosted.getValue().flatMap(GroupDescriptions::summarizeGroup).isPresent();
+  private void deleteEmptyGroup(String name, Optional<HostedGroup> hosted, Consumer<Result<Empty>> callback) {
+ boolean wasListed = hosted.flatMap(GroupDescriptions::summarizeGroup).isPresent();
     deletingNames.add(name);
-    hosted.getValue().ifPresent(HostedGroup::discardGroup);
+    hosted.ifPresent(HostedGroup::discardGroup);
     deleteEntries(
         name,
         result -> {
@@ -225,19 +242,9 @@ public final class GroupCoordinator {
                     result -> callback.accept(result.map(_ -> entry.getOffsetCount())))));
   }
 
-  private Result<HostedGroup> createGroup(String name) {
-    if (!context.memory().hasCapacity(HostedGroup.BASE_SIZE_BYTES)) {
-      return Result.ofFailure(MemoryAccount.EXHAUSTED);
-    }
-    if (factory == null) {
-      factory =
-          new StateMachineFactory(
-              context.shards().environment().clock(),
-              settings.getValue(GroupSettings.SESSION_TIMEOUT),
-              settings.getValue(GroupSettings.INITIAL_REBALANCE_DELAY));
-    }
-    var group = new HostedGroup(context, factory, name, () -> groupsByName.remove(name));
-    groupsByName.put(name, group);
-    return Result.ofValue(group);
+  private Result<HostedGroup> useGroup(String name) {
+    Optional<HostedGroup> hosted = table.findLocalGroup(name);
+    hosted.ifPresent(HostedGroup::recordUse);
+    return hosted.map(Result::ofValue).orElseGet(() -> table.createGroup(name));
   }
 }

@@ -1,5 +1,8 @@
 package io.seglog.groups.coordinator;
 
+import java.util.ArrayList;
+import io.seglog.protocol.message.MemberSnapshot;
+
 import static java.util.Objects.requireNonNull;
 
 import java.util.Collection;
@@ -98,6 +101,38 @@ final class GroupMembers {
       if (!memberIds.contains(memberId)) {
         requireNonNull(membersById.remove(memberId)).memory.close();
       }
+    }
+  }
+
+  List<MemberSnapshot> takeSnapshots() {
+    var snapshots = new ArrayList<MemberSnapshot>();
+    membersById.forEach((memberId, member) -> {
+      var snapshot =
+          MemberSnapshot.newBuilder()
+              .setMemberId(memberId)
+              .addAllTopics(member.subscription.topics())
+              .setPattern(member.subscription.pattern())
+              .setSizeBytes(member.subscription.sizeBytes())
+              .addAllWithheldTopics(member.withheldTopics)
+              .setLastCommitSequence(member.lastCommitSequence);
+      if (member.assignmentHistory != null) {
+        snapshot.setHistory(member.assignmentHistory.takeSnapshot());
+      }
+      snapshots.add(snapshot.build());
+    });
+    return snapshots;
+  }
+
+  void restoreSnapshot(MemberSnapshot snapshot) {
+    setSubscription(
+        snapshot.getMemberId(),
+        new Subscription(new TreeSet<>(snapshot.getTopicsList()), snapshot.getPattern(), snapshot.getSizeBytes()));
+    MemberState member = getMember(snapshot.getMemberId());
+    member.withheldTopics = new TreeSet<>(snapshot.getWithheldTopicsList());
+    member.lastCommitSequence = snapshot.getLastCommitSequence();
+    if (snapshot.hasHistory()) {
+      member.assignmentHistory = new AssignmentHistory(group.getStateMachine());
+      member.assignmentHistory.restoreSnapshot(snapshot.getHistory());
     }
   }
 

@@ -1,5 +1,7 @@
 package io.seglog.groups.coordinator;
 
+import io.seglog.protocol.message.TopicSnapshot;
+
 import com.google.re2j.Pattern;
 import io.seglog.groups.query.ShardAccess;
 import io.seglog.protocol.Result;
@@ -113,6 +115,24 @@ final class GroupTopics {
                       topic -> topic.awaitsEarlierMembers() || topic.getOpenTopic().isFailure());
           callback.accept(uncertain ? Result.ofFailure(HostedGroup.AWAITING_MEMBERS) : Result.DONE);
         });
+  }
+
+  /** As {@link TrackedTopic#flushSession}, for every topic. */
+  void flushSessions(Runnable callback) {
+    FanOut.<TrackedTopic, TrackedTopic>collectValues(
+        List.copyOf(topicsByName.values()),
+        (topic, done) -> topic.flushSession(() -> done.accept(topic)),
+        _ -> callback.run());
+  }
+
+  List<TopicSnapshot> releaseTopics() {
+    return topicsByName.values().stream().map(TrackedTopic::releaseTopic).toList();
+  }
+
+  void restoreSnapshot(TopicSnapshot snapshot) {
+    var topic = new TrackedTopic(context, group, snapshot.getName());
+    topicsByName.put(snapshot.getName(), topic);
+    topic.restoreSnapshot(snapshot);
   }
 
   void storeMemberPresence() {

@@ -1,5 +1,8 @@
 package io.seglog.groups.coordinator;
 
+import io.seglog.protocol.message.GroupSnapshot;
+import io.seglog.protocol.message.StateMachineSnapshot;
+
 import io.seglog.groups.statemachine.GroupErrors;
 import io.seglog.groups.statemachine.GroupStateMachine;
 import io.seglog.groups.statemachine.StateMachineFactory;
@@ -14,7 +17,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * One group on its coordinator. All of it is soft state: the remedy for a moved coordinator, a
+ * One group on its coordinator. All of it is soft state: the remedy for a
  * fenced session or a defect is to discard the group, after which its members join again.
  */
 public final class HostedGroup implements GroupStateMachine.Owner {
@@ -34,7 +37,8 @@ public final class HostedGroup implements GroupStateMachine.Owner {
   /** An unused group or topic is closed after this many ticks. */
   static final int MAX_IDLE_TICKS = 12;
 
-  private static final Logger LOG = LoggerFactory.getLogger(HostedGroup.class);
+  private static final int SNAPSHOT_VERSION = 1;
+ private static final Logger LOG = LoggerFactory.getLogger(HostedGroup.class);
   private static final long TICK_NANOS = TimeUnit.SECONDS.toNanos(5);
 
   private final CoordinatorContext context;
@@ -49,19 +53,19 @@ public final class HostedGroup implements GroupStateMachine.Owner {
   private final CoalescedTask activityCheck;
   private int idleTickCount;
   private boolean wasActive;
+ private boolean isInherited;
   private boolean isDiscarded;
 
   HostedGroup(
       CoordinatorContext context,
       StateMachineFactory factory,
-      String name,
-      Runnable discardListener) {
+      String name, StateMachineSnapshot origin, Runnable discardListener) {
     this.context = context;
     this.name = name;
     this.discardListener = discardListener;
     memory = context.memory().openChild(BASE_SIZE_BYTES);
-    stateMachine = new GroupStateMachine(name, factory, context.getEventLoop(), this);
-    topics = new GroupTopics(context, this);
+    stateMachine = new GroupStateMachine(name, factory, context.getEventLoop(), this, origin);
+ topics = new GroupTopics(context, this);
     members = new GroupMembers(this);
     classicMembership = new ClassicMembership(context.getEventLoop(), this);
     activityCheck = new CoalescedTask(context.getEventLoop(), this::checkActivity);
@@ -139,6 +143,44 @@ public final class HostedGroup implements GroupStateMachine.Owner {
     return members.listSubscribedTopics();
   }
 
+  /** Returns whether the offset sessions were opened by another broker. */
+  boolean isInherited() {
+    return isInherited;
+  }
+
+  /** Discards the group, and returns the state with which exactly one broker may continue it. */
+  GroupSnapshot releaseGroup() {
+    members.retainMembers(GroupDescriptions.listMemberIds(stateMachine));
+    GroupSnapshot snapshot =
+        GroupSnapshot.newBuilder()
+            .setVersion(SNAPSHOT_VERSION)
+            .setStateMachine(stateMachine.takeSnapshot())
+            .addAllTopics(topics.releaseTopics())
+            .addAllMembers(members.takeSnapshots())
+            .setClassicAssignmentBytes(classicMembership.getAssignmentMemory().getTotalBytes())
+            .build();
+    discardGroup();
+    return snapshot;
+  }
+
+  /** Continues a released group, or discards this one if {@code snapshot} is unusable. */
+  void restoreSnapshot(GroupSnapshot snapshot) {
+    if (snapshot.getVersion() != SNAPSHOT_VERSION) {
+      discardGroup();
+      return;
+    }
+    isInherited = true;
+    wasActive = true;
+    try {
+      snapshot.getTopicsList().forEach(topics::restoreSnapshot);
+      stateMachine.restoreSnapshot(snapshot.getStateMachine());
+      snapshot.getMembersList().forEach(members::restoreSnapshot);
+      classicMembership.getAssignmentMemory().setSizeBytes(snapshot.getClassicAssignmentBytes());
+    } catch (RuntimeException e) {
+      onUnexpectedException(e);
+    }
+  }
+
   void discardGroup() {
     if (!isDiscarded) {
       isDiscarded = true;
@@ -162,7 +204,7 @@ public final class HostedGroup implements GroupStateMachine.Owner {
     checkActivity();
     idleTickCount = isActive() ? 0 : idleTickCount + 1;
     if (idleTickCount >= MAX_IDLE_TICKS
-        || context.locator().checkLocalCoordinator(name).isFailure()) {
+        ) {
       discardGroup();
     } else {
       topics.maintainTopics(listSubscribedTopics());

@@ -1,5 +1,7 @@
 package io.seglog.groups.coordinator;
 
+import io.seglog.protocol.message.TopicSnapshot;
+
 import static java.util.Objects.requireNonNull;
 
 import io.seglog.groups.query.ShardAccess;
@@ -72,7 +74,8 @@ final class TrackedTopic {
   /** The number of the last commit that the current session has received. */
   private long lastSubmittedNumber;
 
-  private int failedRefreshCount;
+  private long rejoinDeadlineNanos;
+ private int failedRefreshCount;
   private int unusedTickCount;
   private boolean isRefreshing;
   private boolean isClosed;
@@ -111,6 +114,16 @@ final class TrackedTopic {
       commitOffsets(openTopic.session(), List.of(), callback);
     } else {
       callback.accept(Result.DONE);
+    }
+  }
+
+  /** Completes the session's writes, and discards the group if the session is fenced. */
+  void flushSession(Runnable callback) {
+    if (openTopic == null) {
+      callback.run();
+    } else {
+      storeMemberPresence();
+      confirmSession(openTopic, _ -> callback.run());
     }
   }
 
@@ -200,6 +213,42 @@ final class TrackedTopic {
             Result.forwardFailure(callback, result -> handleLookup(result, callback)));
   }
 
+  /** Gives the session up. Call this only just before {@link #close}. */
+  TopicSnapshot releaseTopic() {
+    var snapshot = TopicSnapshot.newBuilder().setName(name).setFailedRefreshCount(failedRefreshCount);
+    if (openTopic != null) {
+      snapshot
+          .setSession(openTopic.session().releaseSession())
+          .setRangeCount(openTopic.topic().partitionCount())
+          .setVersion(openTopic.version());
+    }
+    if (failure != null) {
+      snapshot.setFailure(failure);
+    }
+    if (awaitsEarlierMembers()) {
+      snapshot.setRejoinTimeoutNanos(Math.max(0, rejoinDeadlineNanos - context.getNanoTime()));
+    }
+    return snapshot.build();
+  }
+
+  void restoreSnapshot(TopicSnapshot snapshot) {
+    failure = snapshot.hasFailure() ? snapshot.getFailure() : null;
+    failedRefreshCount = snapshot.getFailedRefreshCount();
+    if (snapshot.hasSession()) {
+      TopicId topicId = TopicId.fromKey(snapshot.getSession().getWriter().getKey().getTopicId());
+      var topic = new AssignableTopic(name, topicId, snapshot.getRangeCount());
+      memory.setSizeBytes(estimateSizeBytes(topic));
+      openTopic = new OpenTopic(topic, snapshot.getVersion(), context.resumeSession(snapshot.getSession()));
+    }
+    if (snapshot.hasRejoinTimeoutNanos()) {
+      startRejoinTimer(snapshot.getRejoinTimeoutNanos());
+    }
+    updateStateMachine();
+    if (openTopic == null || failure != null) {
+      refreshTopic();
+    }
+  }
+
   /** Closes a topic that no member reads, so that no later session waits for members. */
   void closeAsUnused() {
     if (openTopic != null) {
@@ -228,7 +277,7 @@ final class TrackedTopic {
     TopicInfo info = lookup.getTopic();
     var topic =
         new AssignableTopic(name, TopicId.fromKey(info.getTopicId()), info.getRoutesCount());
-    long sizeBytes = BASE_SIZE_BYTES + (long) RANGE_SIZE_BYTES * topic.partitionCount();
+    long sizeBytes = estimateSizeBytes(topic);
     if (!memory.hasCapacity(sizeBytes - memory.getTotalBytes())) {
       callback.accept(Result.ofFailure(MemoryAccount.EXHAUSTED));
       return;
@@ -242,6 +291,10 @@ final class TrackedTopic {
           GroupTopic.newBuilder().setGroup(group.getName()).setTopicId(info.getTopicId()).build(),
           result -> callback.accept(result.map(session -> new OpenTopic(topic, version, session))));
     }
+  }
+
+  private static long estimateSizeBytes(AssignableTopic topic) {
+    return BASE_SIZE_BYTES + (long) RANGE_SIZE_BYTES * topic.partitionCount();
   }
 
   private void confirmSession(OpenTopic topic, Consumer<Result<OpenTopic>> callback) {
@@ -261,13 +314,15 @@ final class TrackedTopic {
     } else {
       recordFailure(result.getFailure());
     }
-    group
-        .getStateMachine()
-        .setTopic(name, isAssignable() ? requireNonNull(openTopic).topic() : null);
+    updateStateMachine();
     runWaiters(countDueWaiters(result, earlierWaiterCount));
     if (!waiters.isEmpty()) {
       refreshTopic();
     }
+  }
+
+  private void updateStateMachine() {
+    group.getStateMachine().setTopic(name, isAssignable() ? requireNonNull(openTopic).topic() : null);
   }
 
   private int countDueWaiters(Result<OpenTopic> result, int earlierWaiterCount) {
@@ -302,16 +357,21 @@ final class TrackedTopic {
                 : null);
     lastSubmittedNumber = 0;
     if (session.hasMembers()) {
-      rejoinTimer =
-          context
-              .getEventLoop()
-              .schedule(
-                  context.rejoinTimeoutNanos(),
-                  () -> {
-                    rejoinTimer = null;
-                    storeMemberPresence();
-                  });
+      startRejoinTimer(context.rejoinTimeoutNanos());
     }
+  }
+
+  private void startRejoinTimer(long timeoutNanos) {
+    rejoinDeadlineNanos = context.getNanoTime() + timeoutNanos;
+    rejoinTimer =
+        context
+            .getEventLoop()
+            .schedule(
+                timeoutNanos,
+                () -> {
+                  rejoinTimer = null;
+                  storeMemberPresence();
+                });
   }
 
   private void recordFailure(Failure cause) {

@@ -1,5 +1,9 @@
 package io.seglog.groups.statemachine;
 
+import java.util.stream.Collectors;
+import io.seglog.protocol.message.StateMachineSnapshot;
+import org.apache.kafka.common.utils.Time;
+
 import io.seglog.protocol.GroupMethods;
 import io.seglog.protocol.message.CommittedOffset;
 import io.seglog.protocol.message.CommittingMember;
@@ -56,6 +60,9 @@ public final class GroupStateMachine {
   /** The first version of DescribeGroups that reports an unknown group as an error. */
   private static final MemberClient DESCRIBE_CLIENT = new MemberClient("", "", 6);
 
+  /** The timers of a load that concern a whole broker, and not a member. */
+  private static final List<String> BROKER_TIMER_KEYS = List.of("expire-group-metadata", "group-size-counter");
+
   /** What the state machine needs from the group that contains it. */
   public interface Owner {
     /**
@@ -72,18 +79,57 @@ public final class GroupStateMachine {
   private final GroupCoordinatorConfig config;
   private final LoopTimer timer;
   private final GroupCoordinatorShard shard;
-  private final TopicImage image = new TopicImage();
+  private final Time time;
+ private final TopicImage image;
+ private final RecordLog log = new RecordLog();
+ private int lastGeneration;
   private long recordCount;
   private boolean isClosed;
 
+  /** Continues the clock of {@code origin}, which is the default instance for a new group. */
   public GroupStateMachine(
-      String group, StateMachineFactory factory, EventLoop eventLoop, Owner owner) {
+      String group, StateMachineFactory factory, EventLoop eventLoop, Owner owner, StateMachineSnapshot origin) {
     this.group = group;
     this.owner = owner;
     config = factory.getConfig();
     timer = new LoopTimer(eventLoop, this::runDeferredOperation);
-    shard = factory.createShard(timer, new PatternExecutor(owner, this::runDeferredOperation));
+    time = factory.createTime(origin.getClockNanos());
+ image = new TopicImage(origin.getImageVersion());
+ shard = factory.createShard(time, timer, new PatternExecutor(owner, this::runDeferredOperation));
     shard.onMetadataUpdate(image.emptyDelta(), image);
+  }
+
+  /** Call this only just before {@link #close}. */
+  public StateMachineSnapshot takeSnapshot() {
+    DescribeGroupsResponseData.DescribedGroup classicGroup = describeClassicGroup();
+    boolean isRebalancing =
+        !classicGroup.members().isEmpty()
+            && !classicGroup.groupState().equals(ClassicGroupState.STABLE.toString())
+            && log.recordRebalance(
+                group,
+                lastGeneration,
+                classicGroup.members().stream().map(member -> member.memberId()).collect(Collectors.toSet()));
+    return StateMachineSnapshot.newBuilder()
+        .addAllRecords(log.encodeRecords())
+        .setClockNanos(time.nanoseconds())
+        .setImageVersion(image.version())
+        .setIsRebalancing(isRebalancing)
+        .build();
+  }
+
+  /** Loads the members after the topics have been set, and starts their session timeouts anew. */
+  public void restoreSnapshot(StateMachineSnapshot snapshot) {
+    applyResult(
+        new CoordinatorResult<Void, CoordinatorRecord>(
+            snapshot.getRecordsList().stream().map(RecordLog::decodeRecord).toList()));
+    shard.onLoaded(image);
+    BROKER_TIMER_KEYS.forEach(timer::cancel);
+    if (snapshot.getIsRebalancing()) {
+      var placeholder =
+          new LeaveGroupRequestData.MemberIdentity().setMemberId(RecordLog.PLACEHOLDER_MEMBER_ID);
+      applyClassicLeave(
+          COMMIT_CLIENT, new LeaveGroupRequestData().setGroupId(group).setMembers(List.of(placeholder)));
+    }
   }
 
   /** Makes a topic assignable, or revokes its ranges if {@code topic} is null. */
@@ -116,6 +162,12 @@ public final class GroupStateMachine {
       JoinGroupRequestData request,
       CompletableFuture<JoinGroupResponseData> response) {
     RequestChecks.checkJoin(request, config);
+    var _ =
+        response.thenAccept(joined -> {
+          if (joined.errorCode() == Errors.NONE.code()) {
+            lastGeneration = joined.generationId();
+          }
+        });
     runOperation(() -> applyResult(shard.classicGroupJoin(client, request, response, true)));
   }
 
@@ -243,7 +295,8 @@ public final class GroupStateMachine {
 
   /** Applies the records as if they had been written to Kafka's log. */
   private <T> T applyResult(CoordinatorResult<T, CoordinatorRecord> result) {
-    if (result.replayRecords()) {
+    result.records().forEach(log::appendRecord);
+ if (result.replayRecords()) {
       for (CoordinatorRecord record : result.records()) {
         shard.replay(
             recordCount++, RecordBatch.NO_PRODUCER_ID, RecordBatch.NO_PRODUCER_EPOCH, record);

@@ -62,14 +62,14 @@ public final class StateMachineFactory {
     }
   }
 
-  private final Time time;
+  private final Clock clock;
   private final GroupCoordinatorConfig config;
   private final GroupConfigManager configManager;
   private final GroupCoordinatorMetrics metrics;
 
   public StateMachineFactory(
       Clock clock, long sessionTimeoutNanos, long initialRebalanceDelayNanos) {
-    time = new MonotonicTime(clock, clock.getNanoTime());
+    this.clock = clock;
     int sessionTimeoutMillis = toBoundedMillis(sessionTimeoutNanos);
     Map<String, Object> properties =
         Map.of(
@@ -86,14 +86,19 @@ public final class StateMachineFactory {
         new GroupCoordinatorConfig(
             new AbstractConfig(GroupCoordinatorConfig.CONFIG_DEF, properties, /* doLog= */ false));
     configManager = new GroupConfigManager(config, ShareGroupConfig.fromProps(Map.of()));
-    metrics = new GroupCoordinatorMetrics(new MetricsRegistry(), new Metrics(time));
+    metrics = new GroupCoordinatorMetrics(new MetricsRegistry(), new Metrics(createTime(0)));
   }
 
   GroupCoordinatorConfig getConfig() {
     return config;
   }
 
-  GroupCoordinatorShard createShard(LoopTimer timer, PatternExecutor executor) {
+  /** Returns a clock for one group, which now reads {@code startNanos}. */
+  Time createTime(long startNanos) {
+    return new MonotonicTime(clock, clock.getNanoTime() - startNanos);
+  }
+
+  GroupCoordinatorShard createShard(Time time, LoopTimer timer, PatternExecutor executor) {
     return new GroupCoordinatorShard.Builder(config, configManager)
         .withAuthorizerPlugin(Optional.empty())
         .withLogContext(new DisabledLogContext())

@@ -27,9 +27,13 @@ final class TopicImage implements CoordinatorMetadataImage {
   private final Map<Uuid, TopicMetadata> topicsById = new TreeMap<>();
   private long version;
 
+  TopicImage(long version) {
+    this.version = version;
+  }
+
   /** Adds or replaces a topic, or removes it if {@code topic} is null, and returns the change. */
   CoordinatorMetadataDelta setTopic(String name, @Nullable TopicMetadata topic) {
-    var removedTopics = new TopicImage();
+    var removedTopics = new TopicImage(0);
     TopicMetadata previous = topicsByName.remove(name);
     if (previous != null) {
       topicsById.remove(previous.id());

@@ -34,13 +34,11 @@ record GroupAdminHandler(GroupService groups) {
         groups,
         request.data().groups(),
         (name, done) ->
-            describeClassicGroup(
-                name,
-                result ->
+            findStateMachine(name, group -> describeClassicGroup(name, group, result ->
                     done.accept(
                         result.isSuccess()
                             ? result.getValue()
-                            : describeFailure(name, result.getFailure(), request.version()))),
+                            : describeFailure(name, result.getFailure(), request.version())))),
         new DescribeGroupsResponseData()::setGroups,
         callback);
   }
@@ -51,16 +49,14 @@ record GroupAdminHandler(GroupService groups) {
     GroupBatches.<String, ConsumerGroupDescribeResponseData.DescribedGroup>collectResponses(
         groups,
         request.data().groupIds(),
-        (name, done) -> {
-          Result<GroupStateMachine> group = findStateMachine(name);
+        (name, done) -> findStateMachine(name, group ->
           done.accept(
               group.isSuccess()
                   ? group.getValue().describeConsumerGroup()
                   : new ConsumerGroupDescribeResponseData.DescribedGroup()
                       .setGroupId(name)
                       .setErrorCode(getErrorCode(group))
-                      .setErrorMessage(group.getFailure().getMessage()));
-        },
+                      .setErrorMessage(group.getFailure().getMessage()))),
         new ConsumerGroupDescribeResponseData()::setGroups,
         callback);
   }
@@ -109,8 +105,7 @@ record GroupAdminHandler(GroupService groups) {
         callback);
   }
 
-  private void describeClassicGroup(String name, Consumer<Result<DescribedGroup>> callback) {
-    Result<GroupStateMachine> group = findStateMachine(name);
+  private void describeClassicGroup(String name, Result<GroupStateMachine> group, Consumer<Result<DescribedGroup>> callback) {
     if (group.hasErrorCode(ErrorCode.UNKNOWN_GROUP)) {
       groups.findStoredGroup(
           name,
@@ -133,16 +128,13 @@ record GroupAdminHandler(GroupService groups) {
     }
   }
 
-  private Result<GroupStateMachine> findStateMachine(String name) {
-    return groups
-        .getLocalCoordinator()
-        .findGroup(name)
-        .flatMap(hosted ->
+  private void findStateMachine(String name, Consumer<Result<GroupStateMachine>> callback) {
+ groups.getLocalCoordinator().findGroup(name, result -> callback.accept(result.flatMap(hosted ->
             hosted
                 .map(HostedGroup::getStateMachine)
                 .filter(stateMachine -> stateMachine.findListing().isPresent())
                 .map(Result::ofValue)
-                .orElseGet(() -> GroupLister.createUnknownGroupResult(name)));
+                .orElseGet(() -> GroupLister.createUnknownGroupResult(name)))));
   }
 
   private static DescribedGroup describeFailure(String name, Failure failure, short version) {

@@ -116,13 +116,11 @@ public record GroupApis(ApiRegistry registry, EventLoop connectionLoop, GroupSer
         request -> request.data().groupId(),
         (group, client, request, respond) ->
             group.getClassicMembership().syncGroup(client, request.data(), respond::accept));
-    registerMembershipApi(
+    registry.registerApi(
         ApiKeys.HEARTBEAT,
         4,
         HeartbeatRequest.class,
-        request -> request.data().groupId(),
-        (group, client, request, respond) ->
-            respond.accept(group.getClassicMembership().handleHeartbeat(client, request.data())));
+        call -> dispatchCall(call, new HeartbeatHandler(groups, call.getConnection().getClientLibrary())::handleHeartbeat));
     registerMembershipApi(
         ApiKeys.LEAVE_GROUP,
         5,
@@ -161,15 +159,15 @@ public record GroupApis(ApiRegistry registry, EventLoop connectionLoop, GroupSer
           dispatchCall(
               call,
               (request, callback) ->
-                  Result.<HostedGroup, ApiMessage>forwardFailure(
-                          callback,
-                          group ->
-                              handler.handleRequest(
-                                  group,
-                                  client,
-                                  request,
-                                  response -> callback.accept(Result.ofValue(response))))
-                      .accept(groups.getLocalCoordinator().acquireGroup(groupName.apply(request))));
+                  groups.getLocalCoordinator().acquireGroup(
+                  groupName.apply(request),
+                  Result.forwardFailure(callback, group -> {
+                    try {
+                      handler.handleRequest(group, client, request, response -> callback.accept(Result.ofValue(response)));
+                    } catch (ApiException e) {
+                      callback.accept(Result.ofValue(request.getErrorResponse(e).data()));
+                    }
+                  })));
         });
   }
 
@@ -205,9 +203,7 @@ public record GroupApis(ApiRegistry registry, EventLoop connectionLoop, GroupSer
     Consumer<ApiMessage> respond = connectionLoop.bindCallback(callback);
     groups
         .getEventLoop()
-        .execute(() -> {
-          try {
-            handler.accept(
+        .execute(() -> handler.accept(
                 request,
                 result ->
                     respond.accept(
@@ -215,10 +211,6 @@ public record GroupApis(ApiRegistry registry, EventLoop connectionLoop, GroupSer
                             ? result.getValue()
                             : request
                                 .getErrorResponse(GroupErrors.toException(result.getFailure()))
-                                .data()));
-          } catch (ApiException e) {
-            respond.accept(request.getErrorResponse(e).data());
-          }
-        });
+                                .data())));
   }
 }

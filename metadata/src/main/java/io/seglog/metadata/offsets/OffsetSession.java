@@ -1,5 +1,7 @@
 package io.seglog.metadata.offsets;
 
+import io.seglog.protocol.message.OffsetSessionSnapshot;
+
 import io.seglog.metadata.MetadataService;
 import io.seglog.metadata.operation.OperationValidator;
 import io.seglog.metadata.operation.Operations;
@@ -43,6 +45,9 @@ public final class OffsetSession {
   private static final int MAX_QUEUE_BYTES = 4 << 20;
   private static final long MAX_REFRESH_INTERVAL_MILLIS = TimeUnit.HOURS.toMillis(1);
 
+  private static final Failure RELEASED =
+      Failures.create(ErrorCode.NOT_COORDINATOR, "the offset session has moved to another broker");
+
   private record Commit(
       List<CommittedOffset> offsets, long sizeBytes, Consumer<Result<Empty>> callback) {}
 
@@ -63,6 +68,7 @@ public final class OffsetSession {
   private long lastSequence;
   private boolean isRequestInFlight;
   private boolean isRefreshDue;
+ private boolean isReleased;
   private boolean hasMembers;
 
   /** Whether the shard may still apply a write that has not succeeded. The next write fences it. */
@@ -127,6 +133,44 @@ public final class OffsetSession {
               session.startRefreshing(retentionMillis);
               callback.accept(Result.ofValue(session));
             }));
+  }
+
+  /**
+   * Continues a session that another broker has {@linkplain #releaseSession released}. This needs
+   * no request, so it works while the shard is down, and cannot revive a fenced session.
+   */
+  public static OffsetSession resumeSession(
+      EventLoop eventLoop,
+      MetadataService metadata,
+      OffsetSessionSnapshot snapshot,
+      long retentionMillis,
+      long timeoutNanos) {
+    GroupEpoch writer = snapshot.getWriter();
+    var stored =
+        GroupOffsets.newBuilder().setEpoch(writer.getEpoch()).setHasMembers(snapshot.getHasMembers());
+    var session = new OffsetSession(eventLoop, metadata, writer.getKey(), stored.build(), timeoutNanos);
+    session.lastSequence = snapshot.getLastSequence();
+    session.isWriteUnresolved = snapshot.getIsWriteUnresolved();
+    // The sender's refresh may have been almost due, and the session may move again before ours is.
+    session.isRefreshDue = true;
+    session.startRefreshing(retentionMillis);
+    return session;
+  }
+
+  /**
+   * Ends this object's use of the session. Commits that have not been sent fail. One in flight has
+   * a lower sequence than any of the successor.
+   */
+  public OffsetSessionSnapshot releaseSession() {
+    close();
+    isReleased = true;
+    sendTask.requestRun();
+    return OffsetSessionSnapshot.newBuilder()
+        .setWriter(writer)
+        .setLastSequence(lastSequence)
+        .setHasMembers(hasMembers)
+        .setIsWriteUnresolved(isWriteUnresolved)
+        .build();
   }
 
   /** Returns whether another broker opened the previous session. */
@@ -215,6 +259,12 @@ public final class OffsetSession {
       return;
     }
     List<Commit> commits = takeCommits();
+    if (isReleased) {
+      isRefreshDue = false;
+      sendTask.requestRun();
+      completeCommits(commits, Result.ofFailure(RELEASED));
+      return;
+    }
     var changes = new TreeMap<Integer, CommittedOffset>();
     commits.forEach(
         commit -> commit.offsets().forEach(offset -> changes.put(offset.getRangeIndex(), offset)));
@@ -241,7 +291,12 @@ public final class OffsetSession {
             confirmedHasMembers = sentHasMembers;
             isWriteUnresolved = false;
           }
-          completeCommits(commits, result.flatMap(_ -> Result.DONE));
+          completeCommits(
+              commits,
+              isReleased && result.hasErrorCode(ErrorCode.OUT_OF_ORDER_SEQUENCE)
+                  // An earlier attempt may have preceded the successor's first write.
+                  ? Result.ofFailure(ErrorCode.OUTCOME_UNKNOWN, RELEASED.getMessage())
+                  : result.flatMap(_ -> Result.DONE));
         });
   }
 

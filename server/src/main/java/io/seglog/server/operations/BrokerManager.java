@@ -237,15 +237,15 @@ record BrokerManager(
   }
 
   private static boolean isDrained(BrokerStatus status) {
-    return status.getActiveReplicaCount() == 0 && status.getLedShardCount() == 0;
+    return status.getActiveReplicaCount() == 0 && status.getLedShardCount() == 0 && status.getPendingGroupCount() == 0;
   }
 
   private static Result<ManageBrokerResponse> describeDrainProgress(BrokerStatus status) {
     return isDrained(status)
         ? COMPLETE
         : describeRemainingWork(
-            "%d active segments and %d led shards to hand over"
-                .formatted(status.getActiveReplicaCount(), status.getLedShardCount()));
+            "%d active segments, %d led shards and %d groups to hand over"
+                .formatted(status.getActiveReplicaCount(), status.getLedShardCount(), status.getPendingGroupCount()));
   }
 
   private static Result<ManageBrokerResponse> describeRemainingWork(String description) {

@@ -67,7 +67,8 @@ record BrokerStatusService(Broker broker, BrokerCaller caller) {
         .setStorageHealth(LoopStatus.findWorstHealth(statuses).name())
         .setActiveReplicaCount(LoopStatus.sumActiveReplicas(statuses))
         .setPendingReplicaCount(statuses.stream().mapToInt(LoopStatus::pendingReplicaCount).sum())
-        .setHostedShardCount(shardReplicas.size())
+        .setPendingGroupCount(broker.controlLoop().groups().getHandover().countPendingGroups())
+.setHostedShardCount(shardReplicas.size())
         .setLedShardCount(
             (int)
                 shardReplicas.stream()

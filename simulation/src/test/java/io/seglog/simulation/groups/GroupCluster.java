@@ -1,5 +1,9 @@
 package io.seglog.simulation.groups;
 
+import io.seglog.server.Broker;
+import io.seglog.protocol.message.BrokerState;
+import io.seglog.server.operations.GracefulShutdown;
+
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.MessageLite;
@@ -80,11 +84,11 @@ final class GroupCluster {
     boolean isPolling = true;
     boolean isBlocked;
 
-    TestMember(String... topics) {
+    TestMember(String group, List<String> topics) {
       session =
           new GroupSession(
               brokers.addClient(TIMEOUT),
-              GroupConsumerConfig.of(GROUP, List.of(topics)),
+              GroupConsumerConfig.of(group, topics),
               () -> isPolling,
               this::handleUpdate);
       machine = brokers.getMachines().getLast();
@@ -142,7 +146,29 @@ final class GroupCluster {
   }
 
   TestMember addMember(String... topics) {
-    return new TestMember(topics);
+    return addMember(GROUP, List.of(topics));
+  }
+
+  TestMember addMember(String group, List<String> topics) {
+    return new TestMember(group, topics);
+  }
+
+  /** Returns the drained broker. */
+  SimulatedBroker drainCoordinator() {
+    SimulatedBroker coordinator = getCoordinator();
+    setState(coordinator, BrokerState.DRAINING);
+    return coordinator;
+  }
+
+  void setState(SimulatedBroker broker, BrokerState state) {
+    broker.findMembership().orElseThrow().setLocalState(state);
+    simulator.runFor(Duration.ofSeconds(2));
+  }
+
+  /** Starts a shutdown that ends the process. */
+  void stopGracefully(SimulatedBroker broker) {
+    Broker instance = broker.findInstance().orElseThrow();
+    instance.getEventLoop().execute(() -> GracefulShutdown.stopBroker(instance, broker.getMachine()::killProcess));
   }
 
   void runUntil(BooleanSupplier condition) {
@@ -224,7 +250,7 @@ final class GroupCluster {
   }
 
   HostedGroup acquireGroup() {
-    return getGroupService().getLocalCoordinator().acquireGroup(GROUP).getValue();
+    return awaitValue(callback -> getGroupService().getLocalCoordinator().acquireGroup(GROUP, callback));
   }
 
   ConsumerGroupDescribeResponseData.DescribedGroup describeConsumerGroup() {

@@ -1,5 +1,10 @@
 package io.seglog.simulation.groups;
 
+import java.util.function.BiConsumer;
+import io.seglog.protocol.message.BrokerState;
+import io.seglog.client.group.GroupSession;
+import org.junit.jupiter.params.provider.ValueSource;
+
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.seglog.client.common.TopicRange;
@@ -37,8 +42,9 @@ class GroupFaultTest {
    * The old coordinator still knows the member and believes in its role, so only the shard can
    * refuse.
    */
-  @Test
-  void fencesCoordinatorAfterAnotherAdvancedEpoch() {
+  @ParameterizedTest
+@ValueSource(booleans = {false, true})
+ void fencesCoordinatorAfterAnotherAdvancedEpoch(boolean movesCoordinator) {
     var cluster = new GroupCluster(3);
     var key =
         GroupTopic.newBuilder()
@@ -63,6 +69,9 @@ class GroupFaultTest {
         session.commitOffsets(
             List.of(CommittedOffset.newBuilder().setOffset(20).build()), callback));
 
+    if (movesCoordinator) {
+      cluster.drainCoordinator();
+    }
     // A coordinator that is fenced during a commit cannot tell whether it was stored.
     assertThat(GroupCluster.findError(member.commitOffset(10))).contains(ErrorCode.TIMEOUT);
     assertThat(GroupCluster.findError(member.commitOffset(10))).contains(ErrorCode.UNKNOWN_MEMBER);
@@ -74,8 +83,9 @@ class GroupFaultTest {
   }
 
   /** G4. */
-  @Test
-  void withholdsOnlyTopicOfUnavailableShard() {
+  @ParameterizedTest
+@ValueSource(booleans = {false, true})
+ void withholdsOnlyTopicOfUnavailableShard(boolean movesCoordinator) {
     var cluster = new GroupCluster(9);
     List<ShardInfo> shards = cluster.getControlLoop().membership().getShardMap().listShards();
     int coordinatorId = cluster.getCoordinator().getId();
@@ -99,6 +109,12 @@ class GroupFaultTest {
     failedIds.forEach(
         id -> cluster.brokers.findBroker(id).orElseThrow().getMachine().killProcess());
     first.awaitRangeCount(2);
+    if (movesCoordinator) {
+      GroupSession.Assignment assignment = first.assignment;
+      cluster.drainCoordinator();
+      assertThat(first.commitOffset(2).isSuccess()).isTrue();
+      assertThat(first.assignment).isEqualTo(assignment);
+    }
     TestMember second = cluster.addMember("affected", healthy);
     second.awaitRangeCount(1);
     assertThat(List.of(first.commitOffset(2), second.commitOffset(2))).allMatch(Result::isSuccess);
@@ -137,6 +153,30 @@ class GroupFaultTest {
   @ParameterizedTest(name = "seed={0}")
   @MethodSource("generateSeeds")
   void keepsAcknowledgedCommitsUnderRandomFaults(long seed) {
+    checkCommitsUnderFaults(seed, GroupFaultTest::injectFault);
+  }
+
+  @ParameterizedTest(name = "seed={0}")
+  @MethodSource("generateSeeds")
+  void keepsAcknowledgedCommitsWhenFaultsInterruptHandovers(long seed) {
+    checkCommitsUnderFaults(
+        seed,
+        (cluster, members) -> {
+          endFaults(cluster);
+          cluster.runUntil(() -> cluster.brokers.getBrokers().stream().allMatch(SimulatedBroker::isReady));
+          SimulatedBroker coordinator = cluster.getCoordinator();
+          for (SimulatedBroker broker : cluster.brokers.getBrokers()) {
+            broker
+                .findMembership()
+                .orElseThrow()
+                .setLocalState(broker.equals(coordinator) ? BrokerState.DRAINING : BrokerState.ACTIVE);
+          }
+          cluster.simulator.runFor(cluster.brokers.getSampler().drawDuration(0, 400));
+          injectFault(cluster, members);
+        });
+  }
+
+  private static void checkCommitsUnderFaults(long seed, BiConsumer<GroupCluster, List<TestMember>> faultInjector) {
     var cluster = new GroupCluster(seed, 4, "64MiB");
     cluster.createTopic("clicks", 6);
     var members =
@@ -144,7 +184,7 @@ class GroupFaultTest {
     var acknowledgedOffsets = new TreeMap<Integer, Long>();
     for (long step = 1; step <= 120; step++) {
       if (step % 15 == 0) {
-        injectFault(cluster, members);
+ faultInjector.accept(cluster, members);
       }
       cluster.simulator.runFor(cluster.brokers.getSampler().drawDuration(100, 2000));
       TestMember member = cluster.brokers.getSampler().drawElement(members);

@@ -1,5 +1,9 @@
 package io.seglog.simulation.groups;
 
+import org.apache.kafka.common.message.HeartbeatResponseData;
+import org.apache.kafka.common.message.LeaveGroupRequestData;
+import io.seglog.simulation.SimulatedKafkaClient;
+
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowable;
@@ -42,9 +46,9 @@ class KafkaMembershipTest {
   private final GroupCluster cluster = new GroupCluster(3);
   private final ControlLoop coordinator =
       cluster.getCoordinator().findInstance().orElseThrow().controlLoop();
-  private final HostedGroup group =
-      coordinator.groups().getLocalCoordinator().acquireGroup(GROUP).getValue();
-  private final ClassicMembership classic = group.getClassicMembership();
+  private HostedGroup group =
+      cluster.acquireGroup();
+  private ClassicMembership classic = group.getClassicMembership();
 
   @Test
   void removesUnassignableTopicFromClassicAssignmentUntilItIsAvailable() {
@@ -52,11 +56,7 @@ class KafkaMembershipTest {
     JoinGroupResponseData member = joinGroup(reserveMemberId());
     var clicks = new TopicPartition("clicks", 0);
     SyncGroupRequestData sync = createSync(member, clicks, new TopicPartition("views", 0));
-    var heartbeat =
-        new HeartbeatRequestData()
-            .setGroupId(GROUP)
-            .setMemberId(member.memberId())
-            .setGenerationId(member.generationId());
+    HeartbeatRequestData heartbeat = createHeartbeat(member);
 
     SyncGroupResponseData response =
         cluster.simulator.awaitResult(callback -> classic.syncGroup(CLIENT, sync, callback));
@@ -148,10 +148,76 @@ class KafkaMembershipTest {
   }
 
   @Test
-  void assignsExistingAndLaterTopicsThatMatchPattern() {
+  void keepsStaticClassicMemberAndItsGenerationAcrossMove() {
+    cluster.createTopic("clicks", 1);
+    JoinGroupRequestData join = createJoin("").setGroupInstanceId("instance");
+    JoinGroupResponseData member = sendJoin(join);
+    byte[] assignment = syncGroup(member).assignment();
+    SimulatedKafkaClient oldConnection = cluster.connectKafkaClient("sarama");
+    SimulatedKafkaClient oldJavaConnection = cluster.connectKafkaClient();
+    moveCoordinator();
+
+    assertThat(sendHeartbeat(member)).isEqualTo(Errors.NONE);
+    assertThat(List.of(oldConnection, oldJavaConnection))
+        .map(client -> ((HeartbeatResponseData) client.callApi(createHeartbeat(member), 4)).errorCode())
+        .containsExactly(Errors.NONE.code(), Errors.NOT_COORDINATOR.code());
+    JoinGroupResponseData restarted = sendJoin(join);
+    assertThat(restarted.generationId()).isEqualTo(member.generationId());
+    assertThat(syncGroup(restarted).assignment()).isEqualTo(assignment);
+    assertThat(sendHeartbeat(member)).isEqualTo(Errors.UNKNOWN_MEMBER_ID);
+  }
+
+  /** The last record of the group still lists the member that has left. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void resumesClassicRebalanceAfterMove(boolean hasJoinCompleted) {
+    cluster.createTopic("clicks", 1);
+    String leaverId = reserveMemberId();
+    String stayerId = reserveMemberId();
+    classic.joinGroup(CLIENT, createJoin(leaverId), _ -> {});
+    JoinGroupResponseData stayer = joinGroup(stayerId);
+    syncGroup(stayer.duplicate().setMemberId(leaverId));
+    group
+        .getStateMachine()
+        .applyClassicLeave(
+            CLIENT,
+            new LeaveGroupRequestData()
+                .setGroupId(GROUP)
+                .setMembers(List.of(new LeaveGroupRequestData.MemberIdentity().setMemberId(leaverId))));
+    if (hasJoinCompleted) {
+      stayer = joinGroup(stayerId);
+    }
+    moveCoordinator();
+
+    assertThat(sendHeartbeat(stayer)).isEqualTo(Errors.REBALANCE_IN_PROGRESS);
+    JoinGroupResponseData rejoined = joinGroup(stayerId);
+    assertThat(rejoined.generationId()).isEqualTo(stayer.generationId() + 1);
+    assertThat(rejoined.members()).extracting(member -> member.memberId()).containsExactly(stayerId);
+  }
+
+  @Test
+  void keepsAssignmentHistoryAcrossMove() {
+    cluster.createTopic("clicks", 1);
+    joinConsumerGroup("owner");
+    cluster.simulator.runFor(Duration.ofSeconds(1));
+    CommittingMember owner = joinConsumerGroup("owner");
+    CommittingMember other = joinConsumerGroup("other");
+    moveCoordinator();
+
+    assertThat(cluster.sendCommit(owner, "clicks", 20)).isEmpty();
+    assertThat(cluster.sendCommit(other, "clicks", 10)).contains(ErrorCode.STALE_MEMBER_EPOCH);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void assignsExistingAndLaterTopicsThatMatchPattern(boolean movesCoordinator) {
     cluster.createTopic("clicks-eu", 1);
     cluster.createTopic("views", 1);
     assertThat(listTopicsAfterHeartbeats(3)).containsExactly("clicks-eu");
+    if (movesCoordinator) {
+      moveCoordinator();
+      assertThat(listTopicsAfterHeartbeats(70)).containsExactly("clicks-eu");
+    }
     cluster.createTopic("clicks-us", 1);
     assertThat(listTopicsAfterHeartbeats(35)).containsExactlyInAnyOrder("clicks-eu", "clicks-us");
   }
@@ -230,9 +296,32 @@ class KafkaMembershipTest {
     return joinGroup("").memberId();
   }
 
+  private void moveCoordinator() {
+    cluster.drainCoordinator();
+    group = cluster.acquireGroup();
+    classic = group.getClassicMembership();
+  }
+
   private JoinGroupResponseData joinGroup(String memberId) {
-    return cluster.simulator.awaitResult(
-        callback -> classic.joinGroup(CLIENT, createJoin(memberId), callback));
+    return sendJoin(createJoin(memberId));
+  }
+
+  private JoinGroupResponseData sendJoin(JoinGroupRequestData request) {
+    return cluster.simulator.awaitResult(callback -> classic.joinGroup(CLIENT, request, callback));
+  }
+
+  private SyncGroupResponseData syncGroup(JoinGroupResponseData member) {
+    return cluster.simulator.awaitResult(callback ->
+        classic.syncGroup(CLIENT, createSync(member, new TopicPartition("clicks", 0)), callback));
+  }
+
+  private Errors sendHeartbeat(JoinGroupResponseData member) {
+    var response = (HeartbeatResponseData) cluster.connectKafkaClient().callApi(createHeartbeat(member), 4);
+    return Errors.forCode(response.errorCode());
+  }
+
+  private static HeartbeatRequestData createHeartbeat(JoinGroupResponseData member) {
+    return new HeartbeatRequestData().setGroupId(GROUP).setMemberId(member.memberId()).setGenerationId(member.generationId());
   }
 
   private static JoinGroupRequestData createJoin(String memberId) {

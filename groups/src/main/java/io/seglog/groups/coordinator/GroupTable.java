@@ -1,0 +1,196 @@
+package io.seglog.groups.coordinator;
+
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.function.Consumer;
+import io.seglog.protocol.message.Empty;
+import io.seglog.protocol.message.ErrorCode;
+import io.seglog.protocol.Frames;
+import io.seglog.protocol.message.GroupRelease;
+import io.seglog.protocol.message.GroupSnapshot;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.concurrent.atomic.LongAdder;
+import java.util.Map;
+import io.seglog.membership.Member;
+import io.seglog.runtime.metrics.Metrics;
+import org.jspecify.annotations.Nullable;
+import java.util.Optional;
+import io.seglog.protocol.Result;
+import io.seglog.runtime.rpc.RpcNode;
+import io.seglog.runtime.config.Settings;
+import io.seglog.groups.statemachine.StateMachineFactory;
+import io.seglog.protocol.message.StateMachineSnapshot;
+import static java.util.Objects.requireNonNull;
+
+/**
+ * The groups that this broker holds. It serves a group until the next coordinator takes it, and
+ * asks the possible holders before it treats one of its own groups as new. Requests wait meanwhile,
+ * in their order of arrival.
+ */
+final class GroupTable {
+  private static final int MAX_SNAPSHOT_BYTES = Frames.MAX_SIZE_BYTES - 1024;
+
+  private final CoordinatorContext context;
+  private final Settings settings;
+  private final HolderSearch search;
+  private final Runnable arrivalListener;
+  private final LongAdder inheritedGroupCount;
+  private final Map<String, HostedGroup> groupsByName = new LinkedHashMap<>();
+  private final Map<String, List<Consumer<Result<Empty>>>> waitersByName = new HashMap<>();
+
+  /** Created for the first group, so that other brokers do not load the library. */
+  private @Nullable StateMachineFactory factory;
+
+  /** {@code arrivalListener} runs when a group arrives that already belongs to another broker. */
+  GroupTable(CoordinatorContext context, Settings settings, RpcNode rpc, Runnable arrivalListener) {
+    this.context = context;
+    this.settings = settings;
+    this.arrivalListener = arrivalListener;
+    search = new HolderSearch(context, rpc);
+    Metrics metrics = context.shards().environment().metrics();
+    metrics.registerGauge("coordinated_groups", "Groups that this broker coordinates.", groupsByName::size);
+    inheritedGroupCount =
+        metrics.registerCounter("group_handovers", "Groups received from another broker with their members.");
+  }
+
+  Collection<HostedGroup> listGroups() {
+    return groupsByName.values();
+  }
+
+  Optional<HostedGroup> findLocalGroup(String name) {
+    return Optional.ofNullable(groupsByName.get(name));
+  }
+
+  /** Reports the group, or nothing if this broker is its coordinator and no broker holds it. */
+  void findGroup(String name, Consumer<Result<Optional<HostedGroup>>> callback) {
+    Consumer<Result<Empty>> waiter = result -> callback.accept(result.map(_ -> findLocalGroup(name)));
+    if (groupsByName.containsKey(name) || waitersByName.containsKey(name)) {
+      awaitGroup(name, waiter);
+    } else {
+      Result.<Empty, Empty>forwardFailure(waiter, _ -> loadGroup(name, search.listCandidates(name), waiter))
+          .accept(context.locator().checkLocalCoordinator(name));
+    }
+  }
+
+  /** Call this only for a name for which {@link #findGroup} has just reported nothing. */
+  Result<HostedGroup> createGroup(String name) {
+    return checkCapacity().map(_ -> addGroup(name, StateMachineSnapshot.getDefaultInstance()));
+  }
+
+  /** Discards a group without members once its shards have stored that. */
+  void retireGroup(HostedGroup group, Consumer<Result<Empty>> callback) {
+    suspendRequests(group.getName(), callback);
+    group
+        .getTopics()
+        .flushSessions(() -> {
+          group.discardGroup();
+          resumeRequests(group.getName(), Result.DONE);
+        });
+  }
+
+  /**
+   * Gives a group up for the broker that asks. After an answer without the group, this broker does
+   * not take it from a third one, because it knows of a better coordinator.
+   */
+  Result<GroupRelease> releaseGroup(String name) {
+    if (waitersByName.containsKey(name) || context.locator().checkLocalCoordinator(name).isSuccess()) {
+      return Result.ofFailure(ErrorCode.NOT_COORDINATOR, "another broker still claims the group");
+    }
+    var release = GroupRelease.newBuilder().setIsEstablished(search.isEstablished());
+    Optional<HostedGroup> hosted = findLocalGroup(name);
+    hosted
+        .filter(HostedGroup::isActive)
+        .map(HostedGroup::releaseGroup)
+        .filter(snapshot -> snapshot.getSerializedSize() <= MAX_SNAPSHOT_BYTES)
+        .ifPresent(release::setSnapshot);
+    hosted.ifPresent(HostedGroup::discardGroup);
+    return Result.ofValue(release.build());
+  }
+
+  /** Succeeds once this broker holds the group. A copy that {@code holder} then has is outdated. */
+  void acceptOffer(String name, Member holder, Consumer<Result<Empty>> callback) {
+    Result<Empty> ownership = context.locator().checkLocalCoordinator(name);
+    HostedGroup local = groupsByName.get(name);
+    if (ownership.isFailure()) {
+      callback.accept(ownership);
+    } else if (waitersByName.containsKey(name)) {
+      awaitGroup(name, _ -> acceptOffer(name, holder, callback));
+    } else if (local != null && local.isActive()) {
+      // After a pause or a partition, the shards know which of the two copies is fenced.
+      local.getTopics().flushSessions(() -> callback.accept(checkHeld(name)));
+    } else {
+      findLocalGroup(name).ifPresent(HostedGroup::discardGroup);
+      loadGroup(name, List.of(holder), result -> callback.accept(result.flatMap(_ -> checkHeld(name))));
+    }
+  }
+
+  private Result<Empty> checkHeld(String name) {
+    return groupsByName.containsKey(name) ? Result.DONE : Result.ofFailure(HostedGroup.DISCARDED);
+  }
+
+  private Result<Empty> checkCapacity() {
+    return context.memory().hasCapacity(HostedGroup.BASE_SIZE_BYTES)
+        ? Result.DONE
+        : Result.ofFailure(MemoryAccount.EXHAUSTED);
+  }
+
+  private void loadGroup(String name, List<Member> candidates, Consumer<Result<Empty>> callback) {
+    if (!candidates.isEmpty() && checkCapacity().isFailure()) {
+      callback.accept(checkCapacity());
+      return;
+    }
+    suspendRequests(name, callback);
+    search.takeGroup(
+        name,
+        candidates,
+        result -> {
+          if (result.isSuccess()) {
+            result.getValue().ifPresent(snapshot -> restoreGroup(name, snapshot));
+          }
+          resumeRequests(name, result.flatMap(_ -> Result.DONE));
+        });
+  }
+
+  private void restoreGroup(String name, GroupSnapshot snapshot) {
+    addGroup(name, snapshot.getStateMachine()).restoreSnapshot(snapshot);
+    inheritedGroupCount.increment();
+  }
+
+  private HostedGroup addGroup(String name, StateMachineSnapshot origin) {
+    if (factory == null) {
+      factory =
+          new StateMachineFactory(
+              context.shards().environment().clock(),
+              settings.getValue(GroupSettings.SESSION_TIMEOUT),
+              settings.getValue(GroupSettings.INITIAL_REBALANCE_DELAY));
+    }
+    var group = new HostedGroup(context, factory, name, origin, () -> groupsByName.remove(name));
+    groupsByName.put(name, group);
+    if (context.locator().checkLocalCoordinator(name).isFailure()) {
+      arrivalListener.run();
+    }
+    return group;
+  }
+
+  private void awaitGroup(String name, Consumer<Result<Empty>> waiter) {
+    List<Consumer<Result<Empty>>> waiters = waitersByName.get(name);
+    if (waiters == null) {
+      waiter.accept(Result.DONE);
+    } else {
+      waiters.add(waiter);
+    }
+  }
+
+  private void suspendRequests(String name, Consumer<Result<Empty>> firstWaiter) {
+    waitersByName.put(name, new ArrayList<>(List.of(firstWaiter)));
+  }
+
+  /** A waiter may suspend the requests again, and the later ones then keep waiting. */
+  private void resumeRequests(String name, Result<Empty> result) {
+    for (Consumer<Result<Empty>> waiter : requireNonNull(waitersByName.remove(name))) {
+      awaitGroup(name, next -> waiter.accept(result.flatMap(_ -> next)));
+    }
+  }
+}

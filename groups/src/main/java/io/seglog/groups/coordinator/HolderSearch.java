@@ -1,0 +1,112 @@
+package io.seglog.groups.coordinator;
+
+import io.seglog.protocol.message.BrokerState;
+import java.util.function.Consumer;
+import io.seglog.protocol.message.Empty;
+import io.seglog.runtime.rpc.Endpoint;
+import io.seglog.protocol.message.ErrorCode;
+import io.seglog.protocol.message.GroupName;
+import io.seglog.protocol.message.GroupRelease;
+import io.seglog.protocol.message.GroupSnapshot;
+import java.util.List;
+import io.seglog.membership.Member;
+import io.seglog.protocol.MessageType;
+import java.util.Optional;
+import io.seglog.protocol.Result;
+import io.seglog.protocol.RpcMethod;
+import io.seglog.runtime.rpc.RpcNode;
+import java.util.concurrent.TimeUnit;
+
+/** Finds the broker that still holds a group of this coordinator, and takes the group from it. */
+final class HolderSearch {
+  static final RpcMethod<GroupName, GroupRelease> RELEASE_GROUP =
+      new RpcMethod<>(MessageType.RELEASE_GROUP, GroupName.parser(), GroupRelease.parser());
+
+  /** A late answer loses the group, so this exceeds the time in which a silent broker is dead. */
+  static final long TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(4);
+
+  private static final long RETRY_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
+
+  /** Within this time, every holder has offered its groups to a broker that has become active. */
+  private static final long ESTABLISHED_AFTER_NANOS = TimeUnit.MINUTES.toNanos(1);
+
+  /** A holder behind more new brokers than this is found by its offer alone. */
+  private static final int MAX_CANDIDATE_COUNT = 16;
+
+  private static final int MAX_RETRY_COUNT = 40;
+
+  private final CoordinatorContext context;
+  private final CoordinatorLocator locator;
+  private final RpcNode rpc;
+  private long lastLocalChangeNanos;
+
+  HolderSearch(CoordinatorContext context, RpcNode rpc) {
+    this.context = context;
+    this.rpc = rpc;
+    locator = context.locator();
+    lastLocalChangeNanos = context.getNanoTime();
+    locator
+        .membership()
+        .addListener(
+            context.getEventLoop(),
+            member -> {
+              if (locator.isLocal(member) || !locator.isJoined().getAsBoolean()) {
+                lastLocalChangeNanos = context.getNanoTime();
+              }
+            });
+  }
+
+  /** Returns whether no broker with a lower score can still hold a group. */
+  boolean isEstablished() {
+    return locator.membership().getLocalMember().state() == BrokerState.ACTIVE
+        && locator.isJoined().getAsBoolean()
+        && context.getNanoTime() - lastLocalChangeNanos > ESTABLISHED_AFTER_NANOS;
+  }
+
+  /** Returns the brokers that may hold {@code group}. In a stable cluster, there are none. */
+  List<Member> listCandidates(String group) {
+    boolean isEstablished = isEstablished();
+    return locator.rankMembers(group).stream()
+        .takeWhile(member -> !(isEstablished && locator.isLocal(member)))
+        .filter(member -> !locator.isLocal(member))
+        .limit(MAX_CANDIDATE_COUNT)
+        .toList();
+  }
+
+  /**
+   * Asks {@code candidates} in order, and skips those that do not answer. Fails if one of them
+   * keeps claiming the group.
+   */
+  void takeGroup(String group, List<Member> candidates, Consumer<Result<Optional<GroupSnapshot>>> callback) {
+    askCandidates(group, candidates, MAX_RETRY_COUNT, callback);
+  }
+
+  private void askCandidates(
+      String group, List<Member> candidates, int retryCount, Consumer<Result<Optional<GroupSnapshot>>> callback) {
+    Result<Empty> ownership = locator.checkLocalCoordinator(group);
+    if (ownership.isFailure() || candidates.isEmpty()) {
+      callback.accept(ownership.map(_ -> Optional.empty()));
+      return;
+    }
+    rpc.call(
+        Endpoint.ofControlLoop(candidates.getFirst().info()),
+        RELEASE_GROUP,
+        GroupName.newBuilder().setGroup(group).build(),
+        TIMEOUT_NANOS,
+        result -> {
+          GroupRelease release = result.isSuccess() ? result.getValue() : GroupRelease.getDefaultInstance();
+          if (release.hasSnapshot() || release.getIsEstablished()) {
+            callback.accept(
+                Result.ofValue(Optional.of(release).filter(GroupRelease::hasSnapshot).map(GroupRelease::getSnapshot)));
+          } else if (!result.hasErrorCode(ErrorCode.NOT_COORDINATOR)) {
+            askCandidates(group, candidates.subList(1, candidates.size()), retryCount, callback);
+          } else if (retryCount == 0) {
+            callback.accept(Result.ofFailure(result.getFailure()));
+          } else {
+            context
+                .getEventLoop()
+                .schedule(RETRY_DELAY_NANOS, () -> askCandidates(group, candidates, retryCount - 1, callback));
+          }
+        });
+  }
+}

@@ -1,0 +1,69 @@
+package io.seglog.groups.statemachine;
+
+import org.apache.kafka.common.protocol.ApiMessage;
+import java.util.ArrayList;
+import java.nio.ByteBuffer;
+import com.google.protobuf.ByteString;
+import org.apache.kafka.coordinator.common.runtime.CoordinatorRecord;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import io.seglog.protocol.message.StateMachineSnapshot;
+
+import org.apache.kafka.coordinator.group.GroupCoordinatorRecordSerde;
+import org.apache.kafka.coordinator.group.generated.GroupMetadataKey;
+import org.apache.kafka.coordinator.group.generated.GroupMetadataValue;
+
+/** The library's records of one group, compacted as in Kafka's log. Replaying them restores it. */
+final class RecordLog {
+  /** A classic member in a snapshot that leaves at once, which restarts an unfinished rebalance. */
+  static final String PLACEHOLDER_MEMBER_ID = "rebalance-placeholder";
+
+  private static final GroupCoordinatorRecordSerde SERDE = new GroupCoordinatorRecordSerde();
+
+  private final Map<ApiMessage, CoordinatorRecord> recordsByKey = new LinkedHashMap<>();
+
+  static CoordinatorRecord decodeRecord(StateMachineSnapshot.Record record) {
+    return SERDE.deserialize(
+        ByteBuffer.wrap(record.getKey().toByteArray()), ByteBuffer.wrap(record.getValue().toByteArray()));
+  }
+
+  void appendRecord(CoordinatorRecord record) {
+    recordsByKey.remove(record.key());
+    if (record.value() != null) {
+      recordsByKey.put(record.key(), record);
+    }
+  }
+
+  /**
+   * The library writes a classic group only when a rebalance ends. This brings the record up to an
+   * unfinished one, in which the last assignment still holds. Members that have joined since own
+   * nothing, and join again. Returns false if no member remains.
+   */
+  boolean recordRebalance(String group, int generation, Set<String> memberIds) {
+    CoordinatorRecord record = recordsByKey.get(new GroupMetadataKey().setGroup(group));
+    if (record == null) {
+      return false;
+    }
+    var value = (GroupMetadataValue) record.value().message();
+    var members = new ArrayList<>(value.members());
+    members.removeIf(member -> !memberIds.contains(member.memberId()));
+    if (!members.isEmpty()) {
+      members.add(
+          members.getFirst().duplicate().setMemberId(PLACEHOLDER_MEMBER_ID).setGroupInstanceId(null));
+    }
+    value.setMembers(members).setGeneration(Math.max(generation, value.generation())).setLeader(null);
+    return !members.isEmpty();
+  }
+
+  List<StateMachineSnapshot.Record> encodeRecords() {
+    return recordsByKey.values().stream()
+        .map(record ->
+            StateMachineSnapshot.Record.newBuilder()
+                .setKey(ByteString.copyFrom(SERDE.serializeKey(record)))
+                .setValue(ByteString.copyFrom(SERDE.serializeValue(record)))
+                .build())
+        .toList();
+  }
+}

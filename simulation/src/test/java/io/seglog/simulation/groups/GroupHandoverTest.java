@@ -1,0 +1,159 @@
+package io.seglog.simulation.groups;
+
+import java.util.ArrayList;
+import org.junit.jupiter.api.BeforeEach;
+import java.util.function.BooleanSupplier;
+import java.time.Duration;
+import io.seglog.protocol.message.Empty;
+import io.seglog.protocol.message.ErrorCode;
+import io.seglog.protocol.message.GroupMember;
+import io.seglog.client.group.GroupSession;
+import java.util.List;
+import io.seglog.protocol.message.ManageBrokerRequest;
+import io.seglog.protocol.OperatorMethods;
+import io.seglog.protocol.Result;
+import io.seglog.simulation.cluster.SimulatedBroker;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.seglog.simulation.groups.GroupCluster.TestMember;
+
+/** Planned moves of a coordinator, with native members. */
+class GroupHandoverTest {
+  private static final String TOPIC = "clicks";
+
+  private final GroupCluster cluster = new GroupCluster(4);
+  private final List<TestMember> members = new ArrayList<>();
+
+  @BeforeEach
+  void createTopic() {
+    cluster.createTopic(TOPIC, 4);
+  }
+
+  @Test
+  void keepsMembersThroughRollingRestart() {
+    startGroups(8);
+    // An established broker asks only the brokers that rank above it.
+    cluster.simulator.runFor(Duration.ofMinutes(2));
+    assertUndisturbed(() -> {
+      for (SimulatedBroker broker : cluster.brokers.getBrokers()) {
+        cluster.stopGracefully(broker);
+        commitUntil(() -> !broker.getMachine().isProcessRunning());
+        broker.startIfStopped();
+        commitUntil(broker::isReady);
+        cluster.brokers.getOperator().waitUntilHealthy();
+      }
+    });
+  }
+
+  @Test
+  void keepsMembersWhenSeveralBrokersJoinAtOnce() {
+    startGroups(60);
+    assertUndisturbed(() -> {
+      List<SimulatedBroker> added = Stream.generate(cluster.brokers::addBroker).limit(8).toList();
+      commitUntil(() -> added.stream().allMatch(SimulatedBroker::isReady));
+    });
+  }
+
+  @Test
+  void completesDrainOnlyAfterHandover() {
+    startGroups(20);
+    SimulatedBroker broker = cluster.getCoordinator();
+    assertUndisturbed(() -> {
+      var request =
+          ManageBrokerRequest.newBuilder().setBrokerId(broker.getId()).setAction(ManageBrokerRequest.Action.DRAIN).build();
+      boolean isDrained = false;
+      while (!isDrained) {
+        isDrained = cluster.callMethod(OperatorMethods.MANAGE_BROKER, request).getValue().getRemainingWork().isEmpty();
+      }
+      broker.getMachine().killProcess();
+    });
+  }
+
+  @Test
+  void acceptsResetAsSoonAsInheritedGroupIsEmpty() {
+    TestMember member = cluster.addMember(TOPIC);
+    member.awaitRangeCount(4);
+    cluster.drainCoordinator();
+    assertThat(cluster.sendCommit(null, TOPIC, 5)).contains(ErrorCode.GROUP_NOT_EMPTY);
+
+    cluster.<Empty>awaitValue(callback -> member.session.leaveGroup(() -> callback.accept(Result.DONE)));
+    assertThat(cluster.sendCommit(null, TOPIC, 5)).isEmpty();
+    assertThat(cluster.fetchOffsets(TOPIC)).containsExactly(5L);
+  }
+
+  @Test
+  void expiresSilentMemberOfInheritedGroupAndFreesItsMemory() {
+    TestMember member = cluster.addMember(TOPIC);
+    member.awaitRangeCount(4);
+    member.machine.killProcess();
+    cluster.drainCoordinator();
+    assertThat(cluster.describeGroup().getMembersList()).hasSize(1);
+
+    cluster.simulator.runFor(Duration.ofMinutes(2));
+    assertThat(cluster.getCoordinatorMetric("group_memory_bytes")).isZero();
+  }
+
+  @Test
+  void assignsRangeOnlyAfterItsOwnerReleasesItAtNextCoordinator() {
+    TestMember first = cluster.addMember(TOPIC);
+    first.awaitRangeCount(4);
+    first.isBlocked = true;
+    TestMember second = cluster.addMember(TOPIC);
+    first.awaitRangeCount(2);
+    cluster.drainCoordinator();
+    cluster.simulator.runFor(Duration.ofSeconds(10));
+    assertThat(second.getRanges()).isEmpty();
+
+    first.session.confirmAssignment(first.assignment);
+    second.awaitRangeCount(2);
+    assertThat(second.getRanges()).doesNotContainAnyElementsOf(first.getRanges());
+  }
+
+  /** The paused broker returns with an outdated copy of the group. */
+  @Test
+  void prefersUnfencedCopyOfGroup() {
+    TestMember member = cluster.addMember(TOPIC);
+    member.awaitRangeCount(4);
+    String oldMemberId = member.assignment.memberId();
+    SimulatedBroker paused = cluster.getCoordinator();
+    paused.getMachine().getProcess().setPaused(true);
+    cluster.runUntil(() -> !member.assignment.memberId().equals(oldMemberId) && member.getRanges().size() == 4);
+    member.machine.getProcess().setPaused(true);
+
+    paused.getMachine().getProcess().setPaused(false);
+    cluster.simulator.runFor(Duration.ofSeconds(10));
+    assertThat(cluster.describeGroup().getCoordinatorId()).isEqualTo(paused.getId());
+    assertThat(cluster.describeGroup().getMembersList())
+        .extracting(GroupMember::getMemberId)
+        .containsExactly(member.assignment.memberId());
+  }
+
+  private void startGroups(int groupCount) {
+    for (int index = 0; index < 2 * groupCount; index++) {
+      members.add(cluster.addMember("group-" + index / 2, List.of(TOPIC)));
+    }
+    cluster.runUntil(() -> members.stream().allMatch(member -> member.getRanges().size() == 2));
+  }
+
+  private void assertUndisturbed(Runnable change) {
+    List<GroupSession.Assignment> assignments = members.stream().map(member -> member.assignment).toList();
+    change.run();
+    cluster.simulator.runFor(Duration.ofSeconds(40));
+
+    assertThat(members).map(member -> member.assignment).isEqualTo(assignments);
+    assertThat(members).allMatch(member -> member.commitOffset(1).isSuccess());
+    assertThat(cluster.brokers.sumCounters())
+        .containsEntry("group_coordinator_fences", 0L)
+        .containsEntry("group_refused_commits", 0L)
+        .doesNotContainEntry("group_handovers", 0L);
+  }
+
+  private void commitUntil(BooleanSupplier condition) {
+    for (int offset = 0; !condition.getAsBoolean(); offset++) {
+      assertThat(offset).isLessThan(100_000);
+      assertThat(members.get(offset % members.size()).commitOffset(offset)).matches(Result::isSuccess);
+    }
+  }
+}
