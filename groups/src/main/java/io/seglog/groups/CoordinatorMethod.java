@@ -1,7 +1,5 @@
 package io.seglog.groups;
 
-import java.util.function.Predicate;
-
 import com.google.protobuf.MessageLite;
 import io.seglog.groups.coordinator.CoordinatorLocator;
 import io.seglog.groups.query.ShardAccess;
@@ -13,6 +11,7 @@ import io.seglog.runtime.rpc.Endpoint;
 import io.seglog.runtime.rpc.RpcNode;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 
 /**
  * A request to a coordinator: a broker-only RPC, or a direct call if this broker is the receiver.
@@ -23,19 +22,21 @@ final class CoordinatorMethod<Q extends MessageLite, R extends MessageLite> {
 
   private final RpcNode rpc;
   private final CoordinatorLocator locator;
- private final Predicate<String> holdsGroup;
+  private final Predicate<String> holdsGroup;
   private final RpcMethod<Q, R> method;
   private final BiConsumer<Q, Consumer<Result<R>>> handler;
 
   /** Registers {@code handler} for {@code type}, with the messages of {@code clientMethod}. */
   CoordinatorMethod(
       RpcNode rpc,
-      CoordinatorLocator locator, Predicate<String> holdsGroup, MessageType type,
+      CoordinatorLocator locator,
+      Predicate<String> holdsGroup,
+      MessageType type,
       RpcMethod<Q, R> clientMethod,
       BiConsumer<Q, Consumer<Result<R>>> handler) {
     this.rpc = rpc;
     this.locator = locator;
- this.holdsGroup = holdsGroup;
+    this.holdsGroup = holdsGroup;
     this.handler = handler;
     method = new RpcMethod<>(type, clientMethod.requestParser(), clientMethod.responseParser());
     rpc.registerMethod(method, call -> handler.accept(call.getRequest(), call::sendResult));
@@ -43,10 +44,10 @@ final class CoordinatorMethod<Q extends MessageLite, R extends MessageLite> {
 
   void callCoordinator(String group, Q request, Consumer<Result<R>> callback) {
     if (holdsGroup.test(group)) {
- handler.accept(request, callback);
- return;
-}
- Result.<Member, R>forwardFailure(
+      handler.accept(request, callback);
+      return;
+    }
+    Result.<Member, R>forwardFailure(
             callback, coordinator -> callBroker(coordinator, request, callback))
         .accept(locator.findCoordinator(group));
   }

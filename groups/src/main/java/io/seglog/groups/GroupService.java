@@ -1,15 +1,9 @@
 package io.seglog.groups;
 
-import io.seglog.groups.coordinator.GroupHandover;
-
-import java.util.function.BiConsumer;
-import io.seglog.protocol.message.ClassicHeartbeatRequest;
-import io.seglog.protocol.message.ClassicHeartbeatResponse;
 import com.google.protobuf.MessageLite;
-import io.seglog.protocol.RpcMethod;
-
 import io.seglog.groups.coordinator.CoordinatorLocator;
 import io.seglog.groups.coordinator.GroupCoordinator;
+import io.seglog.groups.coordinator.GroupHandover;
 import io.seglog.groups.query.GroupLister;
 import io.seglog.groups.query.LagReader;
 import io.seglog.groups.query.OffsetReader;
@@ -18,6 +12,9 @@ import io.seglog.membership.Member;
 import io.seglog.protocol.GroupMethods;
 import io.seglog.protocol.MessageType;
 import io.seglog.protocol.Result;
+import io.seglog.protocol.RpcMethod;
+import io.seglog.protocol.message.ClassicHeartbeatRequest;
+import io.seglog.protocol.message.ClassicHeartbeatResponse;
 import io.seglog.protocol.message.Empty;
 import io.seglog.protocol.message.ErrorCode;
 import io.seglog.protocol.message.GroupCommitRequest;
@@ -35,6 +32,7 @@ import io.seglog.runtime.FanOut;
 import io.seglog.runtime.config.Settings;
 import io.seglog.runtime.rpc.RpcNode;
 import java.util.List;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 
 /**
@@ -46,8 +44,12 @@ public final class GroupService {
   /** A listing holds up to several megabytes, so few run at a time. */
   private static final int MAX_CONCURRENT_LISTING_COUNT = 2;
 
-  private static final RpcMethod<ClassicHeartbeatRequest, ClassicHeartbeatResponse> CLASSIC_HEARTBEAT =
-      new RpcMethod<>(MessageType.COORDINATOR_CLASSIC_HEARTBEAT, ClassicHeartbeatRequest.parser(), ClassicHeartbeatResponse.parser());
+  private static final RpcMethod<ClassicHeartbeatRequest, ClassicHeartbeatResponse>
+      CLASSIC_HEARTBEAT =
+          new RpcMethod<>(
+              MessageType.COORDINATOR_CLASSIC_HEARTBEAT,
+              ClassicHeartbeatRequest.parser(),
+              ClassicHeartbeatResponse.parser());
 
   private final RpcNode rpc;
   private final ShardAccess shards;
@@ -55,8 +57,9 @@ public final class GroupService {
   private final GroupCoordinator coordinator;
   private final ConcurrencyLimiter listingLimiter;
   private final CoordinatorMethod<GroupHeartbeatRequest, GroupHeartbeatResponse> heartbeatMethod;
-  private final CoordinatorMethod<ClassicHeartbeatRequest, ClassicHeartbeatResponse> classicHeartbeatMethod;
- private final CoordinatorMethod<GroupCommitRequest, GroupOffsetsResponse> commitMethod;
+  private final CoordinatorMethod<ClassicHeartbeatRequest, ClassicHeartbeatResponse>
+      classicHeartbeatMethod;
+  private final CoordinatorMethod<GroupCommitRequest, GroupOffsetsResponse> commitMethod;
   private final CoordinatorMethod<GroupFetchRequest, GroupOffsetsResponse> fetchMethod;
   private final CoordinatorMethod<GroupName, GroupDescription> describeMethod;
   private final CoordinatorMethod<Empty, GroupListing> listMethod;
@@ -66,7 +69,7 @@ public final class GroupService {
   public GroupService(
       RpcNode rpc, ShardAccess shards, CoordinatorLocator locator, Settings settings) {
     this.rpc = rpc;
- this.shards = shards;
+    this.shards = shards;
     this.locator = locator;
     coordinator = new GroupCoordinator(rpc, shards, locator, settings);
     listingLimiter = new ConcurrencyLimiter(getEventLoop(), MAX_CONCURRENT_LISTING_COUNT);
@@ -75,7 +78,9 @@ public final class GroupService {
             MessageType.COORDINATOR_HEARTBEAT,
             GroupMethods.HEARTBEAT,
             coordinator::handleHeartbeat);
- classicHeartbeatMethod = registerMethod(CLASSIC_HEARTBEAT.type(), CLASSIC_HEARTBEAT, coordinator::handleClassicHeartbeat);
+    classicHeartbeatMethod =
+        registerMethod(
+            CLASSIC_HEARTBEAT.type(), CLASSIC_HEARTBEAT, coordinator::handleClassicHeartbeat);
     commitMethod =
         registerMethod(
             MessageType.COORDINATOR_COMMIT,
@@ -83,15 +88,12 @@ public final class GroupService {
             coordinator::commitOffsets);
     fetchMethod =
         registerMethod(
-            MessageType.COORDINATOR_FETCH,
-            GroupMethods.FETCH_OFFSETS,
-            coordinator::fetchOffsets);
+            MessageType.COORDINATOR_FETCH, GroupMethods.FETCH_OFFSETS, coordinator::fetchOffsets);
     describeMethod =
         registerMethod(
             MessageType.COORDINATOR_DESCRIBE,
             GroupMethods.DESCRIBE_GROUP,
-            (request, callback) ->
-                coordinator.describeMembers(request.getGroup(), callback));
+            (request, callback) -> coordinator.describeMembers(request.getGroup(), callback));
     listMethod =
         registerMethod(
             MessageType.COORDINATOR_LIST,
@@ -127,7 +129,8 @@ public final class GroupService {
     heartbeatMethod.callCoordinator(request.getGroup(), request, callback);
   }
 
-  public void sendClassicHeartbeat(ClassicHeartbeatRequest request, Consumer<Result<ClassicHeartbeatResponse>> callback) {
+  public void sendClassicHeartbeat(
+      ClassicHeartbeatRequest request, Consumer<Result<ClassicHeartbeatResponse>> callback) {
     classicHeartbeatMethod.callCoordinator(request.getGroup(), request, callback);
   }
 
@@ -195,7 +198,8 @@ public final class GroupService {
 
   private <Q extends MessageLite, R extends MessageLite> CoordinatorMethod<Q, R> registerMethod(
       MessageType type, RpcMethod<Q, R> clientMethod, BiConsumer<Q, Consumer<Result<R>>> handler) {
-    return new CoordinatorMethod<>(rpc, locator, coordinator::holdsGroup, type, clientMethod, handler);
+    return new CoordinatorMethod<>(
+        rpc, locator, coordinator::holdsGroup, type, clientMethod, handler);
   }
 
   private List<GroupSummary> selectLocalGroups(GroupListing listing) {

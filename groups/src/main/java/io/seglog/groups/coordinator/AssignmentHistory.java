@@ -1,17 +1,15 @@
 package io.seglog.groups.coordinator;
 
-import io.seglog.protocol.message.MemberSnapshot;
-import io.seglog.protocol.message.TopicAssignment;
-import io.seglog.groups.statemachine.TopicUuids;
-import java.util.TreeMap;
-
 import io.seglog.groups.statemachine.AssignableTopic;
 import io.seglog.groups.statemachine.GroupStateMachine;
+import io.seglog.groups.statemachine.TopicUuids;
 import io.seglog.protocol.message.CommittedOffset;
+import io.seglog.protocol.message.MemberSnapshot;
+import io.seglog.protocol.message.TopicAssignment;
 import java.util.BitSet;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.TreeMap;
 import org.apache.kafka.common.Uuid;
 import org.apache.kafka.common.message.ConsumerGroupHeartbeatResponseData;
 import org.apache.kafka.common.protocol.Errors;
@@ -40,7 +38,8 @@ final class AssignmentHistory {
   MemberSnapshot.History takeSnapshot() {
     var history = MemberSnapshot.History.newBuilder();
     rangesByTopicId.forEach((topicId, ranges) ->
-        history.addTopics(GroupDescriptions.createAssignment("", topicId, ranges.stream().boxed().toList())));
+        history.addTopics(
+            GroupDescriptions.createAssignment("", topicId, ranges.stream().boxed().toList())));
     return history.build();
   }
 

@@ -1,14 +1,12 @@
 package io.seglog.groups.coordinator;
 
-import org.apache.kafka.common.errors.ApiException;
-import io.seglog.protocol.message.ClassicHeartbeatRequest;
-import io.seglog.protocol.message.ClassicHeartbeatResponse;
-import io.seglog.protocol.message.CommittingMember;
-
 import static java.util.Objects.requireNonNullElse;
 
 import io.seglog.groups.coordinator.GroupMembers.Subscription;
 import io.seglog.groups.statemachine.MemberClient;
+import io.seglog.protocol.message.ClassicHeartbeatRequest;
+import io.seglog.protocol.message.ClassicHeartbeatResponse;
+import io.seglog.protocol.message.CommittingMember;
 import io.seglog.runtime.EventLoop;
 import java.util.LinkedHashMap;
 import java.util.Map;
@@ -17,6 +15,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import org.apache.kafka.common.errors.ApiException;
 import org.apache.kafka.common.message.HeartbeatRequestData;
 import org.apache.kafka.common.message.HeartbeatResponseData;
 import org.apache.kafka.common.message.JoinGroupRequestData;
@@ -34,7 +33,7 @@ import org.apache.kafka.common.protocol.Errors;
  */
 public final class ClassicMembership {
   private static final int RESERVED_ID_SIZE_BYTES = 512;
- private static final MemberClient HEARTBEAT_CLIENT = new MemberClient("", "", 4);
+  private static final MemberClient HEARTBEAT_CLIENT = new MemberClient("", "", 4);
 
   /** Two bytes of a payload can become an object when it is parsed. */
   private static final int HEAP_BYTES_PER_PAYLOAD_BYTE = 16;
@@ -124,7 +123,7 @@ public final class ClassicMembership {
   }
 
   public HeartbeatResponseData handleHeartbeat(MemberClient client, HeartbeatRequestData request) {
- HeartbeatResponseData response = group.getStateMachine().applyClassicHeartbeat(client, request);
+    HeartbeatResponseData response = group.getStateMachine().applyClassicHeartbeat(client, request);
     if (response.errorCode() == Errors.NONE.code()
         && !selectWithheldTopics(request.memberId())
             .equals(group.getMembers().getMember(request.memberId()).withheldTopics)) {
@@ -134,7 +133,7 @@ public final class ClassicMembership {
   }
 
   /** Like the other overload, but reports a refusal in the response. */
- ClassicHeartbeatResponse handleHeartbeat(ClassicHeartbeatRequest request) {
+  ClassicHeartbeatResponse handleHeartbeat(ClassicHeartbeatRequest request) {
     CommittingMember member = request.getMember();
     var heartbeat =
         new HeartbeatRequestData()
@@ -244,7 +243,9 @@ public final class ClassicMembership {
               waitingRequests.remove(key, failRequest);
               // A snapshot of the group lacks what the callback would record.
               callback.accept(
-                  group.isDiscarded() ? errorFactory.apply(Errors.NOT_COORDINATOR.code()) : response);
+                  group.isDiscarded()
+                      ? errorFactory.apply(Errors.NOT_COORDINATOR.code())
+                      : response);
             }));
   }
 }

@@ -1,12 +1,11 @@
 package io.seglog.groups.coordinator;
 
-import io.seglog.protocol.message.OffsetSessionSnapshot;
-
 import io.seglog.groups.query.ShardAccess;
 import io.seglog.metadata.offsets.OffsetSession;
 import io.seglog.protocol.Result;
 import io.seglog.protocol.message.CommitTicket;
 import io.seglog.protocol.message.GroupTopic;
+import io.seglog.protocol.message.OffsetSessionSnapshot;
 import io.seglog.runtime.EventLoop;
 import io.seglog.runtime.config.Settings;
 import io.seglog.runtime.metrics.Metrics;

@@ -1,8 +1,5 @@
 package io.seglog.groups.coordinator;
 
-import java.util.Comparator;
-import java.util.List;
-
 import io.seglog.membership.Member;
 import io.seglog.membership.Membership;
 import io.seglog.metadata.operation.OperationValidator;
@@ -14,6 +11,8 @@ import io.seglog.protocol.message.BrokerState;
 import io.seglog.protocol.message.Empty;
 import io.seglog.protocol.message.ErrorCode;
 import io.seglog.protocol.message.Failure;
+import java.util.Comparator;
+import java.util.List;
 import java.util.function.BooleanSupplier;
 
 /**
@@ -37,7 +36,8 @@ public record CoordinatorLocator(Membership membership, BooleanSupplier isJoined
     long highestScore = Long.MIN_VALUE;
     for (Member member : membership.listMembers()) {
       // A broker that is stopping or draining has a negative score, so it wins only if all are.
-      long score = computeScore(groupHash, member) * (member.state() == BrokerState.ACTIVE ? 1 : -1);
+      long score =
+          computeScore(groupHash, member) * (member.state() == BrokerState.ACTIVE ? 1 : -1);
       if (!member.isDead() && score > highestScore) {
         coordinator = member;
         highestScore = score;
@@ -62,7 +62,9 @@ public record CoordinatorLocator(Membership membership, BooleanSupplier isJoined
     return member.getBrokerId() == membership.getLocalMember().getBrokerId();
   }
 
-  /** Returns the brokers that are not dead, in the order in which they win while they are active. */
+  /**
+   * Returns the brokers that are not dead, in the order in which they win while they are active.
+   */
   List<Member> rankMembers(String group) {
     long groupHash = hashGroup(group);
     return membership.listMembers().stream()

@@ -1,15 +1,12 @@
 package io.seglog.groups.coordinator;
 
-import io.seglog.protocol.message.ClassicHeartbeatRequest;
-import io.seglog.protocol.message.ClassicHeartbeatResponse;
-import io.seglog.runtime.rpc.RpcNode;
-
 import io.seglog.groups.query.GroupLister;
 import io.seglog.groups.query.OffsetReader;
 import io.seglog.groups.query.ShardAccess;
-import io.seglog.groups.statemachine.StateMachineFactory;
 import io.seglog.protocol.Failures;
 import io.seglog.protocol.Result;
+import io.seglog.protocol.message.ClassicHeartbeatRequest;
+import io.seglog.protocol.message.ClassicHeartbeatResponse;
 import io.seglog.protocol.message.CommitTicket;
 import io.seglog.protocol.message.Empty;
 import io.seglog.protocol.message.ErrorCode;
@@ -24,14 +21,12 @@ import io.seglog.protocol.message.GroupOffsetsResponse;
 import io.seglog.protocol.message.GroupTopicSummary;
 import io.seglog.runtime.FanOut;
 import io.seglog.runtime.config.Settings;
+import io.seglog.runtime.rpc.RpcNode;
 import java.util.HashSet;
-import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Consumer;
-import org.jspecify.annotations.Nullable;
 
 /**
  * The groups that this broker coordinates. A request for another broker's group fails with {@code
@@ -40,10 +35,11 @@ import org.jspecify.annotations.Nullable;
 public final class GroupCoordinator {
   private final CoordinatorContext context;
   private final GroupHandover handover;
- private final GroupTable table;
+  private final GroupTable table;
   private final Set<String> deletingNames = new HashSet<>();
 
-  public GroupCoordinator(RpcNode rpc, ShardAccess shards, CoordinatorLocator locator, Settings settings) {
+  public GroupCoordinator(
+      RpcNode rpc, ShardAccess shards, CoordinatorLocator locator, Settings settings) {
     context = CoordinatorContext.createContext(shards, locator, settings);
     handover = new GroupHandover(context, settings, rpc);
     table = handover.getTable();
@@ -70,31 +66,43 @@ public final class GroupCoordinator {
         result ->
             callback.accept(
                 deletingNames.contains(name)
-                    ? Result.ofFailure(ErrorCode.NOT_COORDINATOR, "group " + Failures.quoteText(name) + " is being deleted")
+                    ? Result.ofFailure(
+                        ErrorCode.NOT_COORDINATOR,
+                        "group " + Failures.quoteText(name) + " is being deleted")
                     : result));
   }
 
-  public void handleHeartbeat(GroupHeartbeatRequest request, Consumer<Result<GroupHeartbeatResponse>> callback) {
+  public void handleHeartbeat(
+      GroupHeartbeatRequest request, Consumer<Result<GroupHeartbeatResponse>> callback) {
     acquireGroup(
         request.getGroup(),
-        result -> callback.accept(result.flatMap(group -> group.getConsumerMembership().handleNativeHeartbeat(request))));
+        result ->
+            callback.accept(
+                result.flatMap(
+                    group -> group.getConsumerMembership().handleNativeHeartbeat(request))));
   }
 
   public void handleClassicHeartbeat(
       ClassicHeartbeatRequest request, Consumer<Result<ClassicHeartbeatResponse>> callback) {
     acquireGroup(
         request.getGroup(),
-        result -> callback.accept(result.map(group -> group.getClassicMembership().handleHeartbeat(request))));
+        result ->
+            callback.accept(
+                result.map(group -> group.getClassicMembership().handleHeartbeat(request))));
   }
 
   public void commitOffsets(
       GroupCommitRequest request, Consumer<Result<GroupOffsetsResponse>> callback) {
     Consumer<Result<HostedGroup>> commit =
-        Result.forwardFailure(callback, group -> new OffsetCommit(context, group, request).commitOffsets(callback));
+        Result.forwardFailure(
+            callback, group -> new OffsetCommit(context, group, request).commitOffsets(callback));
     acquireGroup(
         request.getGroup(),
         result -> {
-          if (result.isSuccess() && !request.hasMember() && result.getValue().isInherited() && !result.getValue().isActive()) {
+          if (result.isSuccess()
+              && !request.hasMember()
+              && result.getValue().isInherited()
+              && !result.getValue().isActive()) {
             // Tickets need an epoch that names this broker, and no member relies on the old one.
             table.retireGroup(result.getValue(), _ -> commit.accept(useGroup(request.getGroup())));
           } else {
@@ -109,15 +117,16 @@ public final class GroupCoordinator {
    */
   public void fetchOffsets(
       GroupFetchRequest request, Consumer<Result<GroupOffsetsResponse>> callback) {
-    findGroup(request.getGroup(), Result.forwardFailure(
+    findGroup(
+        request.getGroup(),
+        Result.forwardFailure(
             callback,
             hosted ->
                 hosted
                     .map(group ->
                         new OffsetReader(context.shards(), group.getTopics()::awaitCommits))
                     .orElse(new OffsetReader(context.shards()))
-                    .fetchOffsets(request, callback))
-        );
+                    .fetchOffsets(request, callback)));
   }
 
   /**
@@ -131,17 +140,23 @@ public final class GroupCoordinator {
   /** Describes the members. The result has no summary if the group is not in memory. */
   public void describeMembers(String name, Consumer<Result<GroupDescription>> callback) {
     int brokerId = context.locator().membership().getLocalMember().getBrokerId();
-    findGroup(name, result -> callback.accept(result.map(hosted ->
-            hosted
-                .map(GroupDescriptions::describeGroup)
-                .orElse(GroupDescription.getDefaultInstance())
-                .toBuilder()
-                .setCoordinatorId(brokerId).build())));
+    findGroup(
+        name,
+        result ->
+            callback.accept(
+                result.map(hosted ->
+                    hosted
+                        .map(GroupDescriptions::describeGroup)
+                        .orElse(GroupDescription.getDefaultInstance())
+                        .toBuilder()
+                        .setCoordinatorId(brokerId)
+                        .build())));
   }
 
   public GroupListing listGroups() {
     var listing = GroupListing.newBuilder();
-    table.listGroups()
+    table
+        .listGroups()
         .forEach(group -> GroupDescriptions.summarizeGroup(group).ifPresent(listing::addGroups));
     return listing.build();
   }
@@ -157,11 +172,16 @@ public final class GroupCoordinator {
             checkEarlierMembers(
                 name,
                 Result.forwardFailure(
-                    callback, _ -> findEmptyGroup(name, callback, hosted -> deleteEmptyGroup(name, hosted, callback)))));
+                    callback,
+                    _ ->
+                        findEmptyGroup(
+                            name, callback, hosted -> deleteEmptyGroup(name, hosted, callback)))));
   }
 
   private void findEmptyGroup(
-      String name, Consumer<Result<Empty>> failureCallback, Consumer<Optional<HostedGroup>> callback) {
+      String name,
+      Consumer<Result<Empty>> failureCallback,
+      Consumer<Optional<HostedGroup>> callback) {
     findGroup(
         name,
         Result.forwardFailure(
@@ -193,15 +213,17 @@ public final class GroupCoordinator {
                     callback.accept(Result.DONE);
                     return;
                   }
-                  acquireGroup(name, Result.forwardFailure(
+                  acquireGroup(
+                      name,
+                      Result.forwardFailure(
                           callback,
-                          group -> group.getTopics().checkEarlierMembers(topicNames, callback))
-                      );
+                          group -> group.getTopics().checkEarlierMembers(topicNames, callback)));
                 }));
   }
 
-  private void deleteEmptyGroup(String name, Optional<HostedGroup> hosted, Consumer<Result<Empty>> callback) {
- boolean wasListed = hosted.flatMap(GroupDescriptions::summarizeGroup).isPresent();
+  private void deleteEmptyGroup(
+      String name, Optional<HostedGroup> hosted, Consumer<Result<Empty>> callback) {
+    boolean wasListed = hosted.flatMap(GroupDescriptions::summarizeGroup).isPresent();
     deletingNames.add(name);
     hosted.ifPresent(HostedGroup::discardGroup);
     deleteEntries(

@@ -1,23 +1,23 @@
 package io.seglog.groups.coordinator;
 
-import io.seglog.runtime.Backoff;
-import io.seglog.runtime.CoalescedTask;
-import io.seglog.runtime.ConcurrencyLimiter;
-import java.util.function.Consumer;
-import io.seglog.protocol.message.Empty;
-import io.seglog.runtime.rpc.Endpoint;
-import io.seglog.protocol.message.ErrorCode;
-import io.seglog.protocol.message.GroupOffer;
-import io.seglog.protocol.message.GroupRelease;
-import java.util.HashSet;
 import io.seglog.membership.Member;
 import io.seglog.protocol.MessageType;
 import io.seglog.protocol.Result;
 import io.seglog.protocol.RpcMethod;
-import io.seglog.runtime.rpc.RpcNode;
-import java.util.Set;
+import io.seglog.protocol.message.Empty;
+import io.seglog.protocol.message.ErrorCode;
+import io.seglog.protocol.message.GroupOffer;
+import io.seglog.protocol.message.GroupRelease;
+import io.seglog.runtime.Backoff;
+import io.seglog.runtime.CoalescedTask;
+import io.seglog.runtime.ConcurrencyLimiter;
 import io.seglog.runtime.config.Settings;
+import io.seglog.runtime.rpc.Endpoint;
+import io.seglog.runtime.rpc.RpcNode;
+import java.util.HashSet;
+import java.util.Set;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
 
 /** Offers each group to its new coordinator when the member table changes, and serves offers. */
 public final class GroupHandover {
@@ -52,13 +52,15 @@ public final class GroupHandover {
     context.locator().membership().addListener(context.getEventLoop(), _ -> scanTask.requestRun());
     rpc.registerMethod(OFFER_GROUP, call -> acceptOffer(call.getRequest(), call::sendResult));
     rpc.registerMethod(
-        HolderSearch.RELEASE_GROUP, call -> call.sendResult(releaseGroup(call.getRequest().getGroup())));
+        HolderSearch.RELEASE_GROUP,
+        call -> call.sendResult(releaseGroup(call.getRequest().getGroup())));
   }
 
   /** Returns the number of groups that still depend on this broker, but belong to another. */
   public int countPendingGroups() {
- scanGroups(); // The listener of a change that has just happened may not have run yet.
-    return Math.max(offeredGroups.size(), redirectDeadlineNanos - context.getNanoTime() > 0 ? 1 : 0);
+    scanGroups(); // The listener of a change that has just happened may not have run yet.
+    return Math.max(
+        offeredGroups.size(), redirectDeadlineNanos - context.getNanoTime() > 0 ? 1 : 0);
   }
 
   /** Runs {@code callback} once a stopping broker has handed over all the groups that it can. */
@@ -80,12 +82,19 @@ public final class GroupHandover {
         .getEventLoop()
         .schedule(
             STOP_POLL_INTERVAL_NANOS,
-            () -> pollProgress(Math.min(count, lowestCount), count < lowestCount ? 0 : pollsWithoutProgress + 1, callback));
+            () ->
+                pollProgress(
+                    Math.min(count, lowestCount),
+                    count < lowestCount ? 0 : pollsWithoutProgress + 1,
+                    callback));
   }
 
   private Result<GroupRelease> releaseGroup(String name) {
     boolean hasClassicMembers =
-        table.findLocalGroup(name).filter(group -> !group.getStateMachine().describeClassicGroup().members().isEmpty()).isPresent();
+        table
+            .findLocalGroup(name)
+            .filter(group -> !group.getStateMachine().describeClassicGroup().members().isEmpty())
+            .isPresent();
     Result<GroupRelease> result = table.releaseGroup(name);
     if (hasClassicMembers && result.isSuccess()) {
       redirectDeadlineNanos = context.getNanoTime() + CLASSIC_REDIRECT_NANOS;
@@ -97,7 +106,9 @@ public final class GroupHandover {
     Member holder = context.locator().membership().findMember(offer.getHolderId());
     if (holder == null) {
       callback.accept(
-          Result.ofFailure(ErrorCode.NOT_COORDINATOR, "holder_id=" + offer.getHolderId() + " is not a known member"));
+          Result.ofFailure(
+              ErrorCode.NOT_COORDINATOR,
+              "holder_id=" + offer.getHolderId() + " is not a known member"));
     } else {
       table.acceptOffer(offer.getGroup(), holder, callback);
     }
@@ -105,7 +116,8 @@ public final class GroupHandover {
 
   private void scanGroups() {
     for (HostedGroup group : table.listGroups()) {
-      if (context.locator().checkLocalCoordinator(group.getName()).isFailure() && offeredGroups.add(group)) {
+      if (context.locator().checkLocalCoordinator(group.getName()).isFailure()
+          && offeredGroups.add(group)) {
         offerGroup(group, 0);
       }
     }
@@ -119,7 +131,8 @@ public final class GroupHandover {
             offeredGroups.remove(group);
           } else {
             long delayNanos =
-                BACKOFF.computeDelayNanos(retryCount, result.getFailure(), context.shards().environment().random());
+                BACKOFF.computeDelayNanos(
+                    retryCount, result.getFailure(), context.shards().environment().random());
             context.getEventLoop().schedule(delayNanos, () -> offerGroup(group, retryCount + 1));
           }
         });
@@ -128,7 +141,9 @@ public final class GroupHandover {
   /** Succeeds if no further offer is needed. */
   private void sendOffer(HostedGroup group, Consumer<Result<Empty>> callback) {
     Result<Member> coordinator = context.locator().findCoordinator(group.getName());
-    if (group.isDiscarded() || coordinator.isFailure() || context.locator().isLocal(coordinator.getValue())) {
+    if (group.isDiscarded()
+        || coordinator.isFailure()
+        || context.locator().isLocal(coordinator.getValue())) {
       callback.accept(Result.DONE);
       return;
     }

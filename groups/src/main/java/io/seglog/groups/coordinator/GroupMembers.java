@@ -1,10 +1,9 @@
 package io.seglog.groups.coordinator;
 
-import java.util.ArrayList;
-import io.seglog.protocol.message.MemberSnapshot;
-
 import static java.util.Objects.requireNonNull;
 
+import io.seglog.protocol.message.MemberSnapshot;
+import java.util.ArrayList;
 import java.util.Collection;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -126,7 +125,10 @@ final class GroupMembers {
   void restoreSnapshot(MemberSnapshot snapshot) {
     setSubscription(
         snapshot.getMemberId(),
-        new Subscription(new TreeSet<>(snapshot.getTopicsList()), snapshot.getPattern(), snapshot.getSizeBytes()));
+        new Subscription(
+            new TreeSet<>(snapshot.getTopicsList()),
+            snapshot.getPattern(),
+            snapshot.getSizeBytes()));
     MemberState member = getMember(snapshot.getMemberId());
     member.withheldTopics = new TreeSet<>(snapshot.getWithheldTopicsList());
     member.lastCommitSequence = snapshot.getLastCommitSequence();

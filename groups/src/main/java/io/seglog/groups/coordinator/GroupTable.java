@@ -1,28 +1,29 @@
 package io.seglog.groups.coordinator;
 
-import java.util.ArrayList;
-import java.util.Collection;
-import java.util.function.Consumer;
+import static java.util.Objects.requireNonNull;
+
+import io.seglog.groups.statemachine.StateMachineFactory;
+import io.seglog.membership.Member;
+import io.seglog.protocol.Frames;
+import io.seglog.protocol.Result;
 import io.seglog.protocol.message.Empty;
 import io.seglog.protocol.message.ErrorCode;
-import io.seglog.protocol.Frames;
 import io.seglog.protocol.message.GroupRelease;
 import io.seglog.protocol.message.GroupSnapshot;
+import io.seglog.protocol.message.StateMachineSnapshot;
+import io.seglog.runtime.config.Settings;
+import io.seglog.runtime.metrics.Metrics;
+import io.seglog.runtime.rpc.RpcNode;
+import java.util.ArrayList;
+import java.util.Collection;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.concurrent.atomic.LongAdder;
 import java.util.Map;
-import io.seglog.membership.Member;
-import io.seglog.runtime.metrics.Metrics;
-import org.jspecify.annotations.Nullable;
 import java.util.Optional;
-import io.seglog.protocol.Result;
-import io.seglog.runtime.rpc.RpcNode;
-import io.seglog.runtime.config.Settings;
-import io.seglog.groups.statemachine.StateMachineFactory;
-import io.seglog.protocol.message.StateMachineSnapshot;
-import static java.util.Objects.requireNonNull;
+import java.util.concurrent.atomic.LongAdder;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The groups that this broker holds. It serves a group until the next coordinator takes it, and
@@ -50,9 +51,11 @@ final class GroupTable {
     this.arrivalListener = arrivalListener;
     search = new HolderSearch(context, rpc);
     Metrics metrics = context.shards().environment().metrics();
-    metrics.registerGauge("coordinated_groups", "Groups that this broker coordinates.", groupsByName::size);
+    metrics.registerGauge(
+        "coordinated_groups", "Groups that this broker coordinates.", groupsByName::size);
     inheritedGroupCount =
-        metrics.registerCounter("group_handovers", "Groups received from another broker with their members.");
+        metrics.registerCounter(
+            "group_handovers", "Groups received from another broker with their members.");
   }
 
   Collection<HostedGroup> listGroups() {
@@ -65,11 +68,13 @@ final class GroupTable {
 
   /** Reports the group, or nothing if this broker is its coordinator and no broker holds it. */
   void findGroup(String name, Consumer<Result<Optional<HostedGroup>>> callback) {
-    Consumer<Result<Empty>> waiter = result -> callback.accept(result.map(_ -> findLocalGroup(name)));
+    Consumer<Result<Empty>> waiter =
+        result -> callback.accept(result.map(_ -> findLocalGroup(name)));
     if (groupsByName.containsKey(name) || waitersByName.containsKey(name)) {
       awaitGroup(name, waiter);
     } else {
-      Result.<Empty, Empty>forwardFailure(waiter, _ -> loadGroup(name, search.listCandidates(name), waiter))
+      Result.<Empty, Empty>forwardFailure(
+              waiter, _ -> loadGroup(name, search.listCandidates(name), waiter))
           .accept(context.locator().checkLocalCoordinator(name));
     }
   }
@@ -95,7 +100,8 @@ final class GroupTable {
    * not take it from a third one, because it knows of a better coordinator.
    */
   Result<GroupRelease> releaseGroup(String name) {
-    if (waitersByName.containsKey(name) || context.locator().checkLocalCoordinator(name).isSuccess()) {
+    if (waitersByName.containsKey(name)
+        || context.locator().checkLocalCoordinator(name).isSuccess()) {
       return Result.ofFailure(ErrorCode.NOT_COORDINATOR, "another broker still claims the group");
     }
     var release = GroupRelease.newBuilder().setIsEstablished(search.isEstablished());
@@ -122,7 +128,8 @@ final class GroupTable {
       local.getTopics().flushSessions(() -> callback.accept(checkHeld(name)));
     } else {
       findLocalGroup(name).ifPresent(HostedGroup::discardGroup);
-      loadGroup(name, List.of(holder), result -> callback.accept(result.flatMap(_ -> checkHeld(name))));
+      loadGroup(
+          name, List.of(holder), result -> callback.accept(result.flatMap(_ -> checkHeld(name))));
     }
   }
 

@@ -1,11 +1,10 @@
 package io.seglog.groups.coordinator;
 
-import io.seglog.protocol.message.TopicSnapshot;
-
 import com.google.re2j.Pattern;
 import io.seglog.groups.query.ShardAccess;
 import io.seglog.protocol.Result;
 import io.seglog.protocol.message.Empty;
+import io.seglog.protocol.message.TopicSnapshot;
 import io.seglog.protocol.message.TopicSummary;
 import io.seglog.runtime.FanOut;
 import java.util.Collection;

@@ -1,21 +1,21 @@
 package io.seglog.groups.coordinator;
 
+import io.seglog.membership.Member;
+import io.seglog.protocol.MessageType;
+import io.seglog.protocol.Result;
+import io.seglog.protocol.RpcMethod;
 import io.seglog.protocol.message.BrokerState;
-import java.util.function.Consumer;
 import io.seglog.protocol.message.Empty;
-import io.seglog.runtime.rpc.Endpoint;
 import io.seglog.protocol.message.ErrorCode;
 import io.seglog.protocol.message.GroupName;
 import io.seglog.protocol.message.GroupRelease;
 import io.seglog.protocol.message.GroupSnapshot;
-import java.util.List;
-import io.seglog.membership.Member;
-import io.seglog.protocol.MessageType;
-import java.util.Optional;
-import io.seglog.protocol.Result;
-import io.seglog.protocol.RpcMethod;
+import io.seglog.runtime.rpc.Endpoint;
 import io.seglog.runtime.rpc.RpcNode;
+import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
 
 /** Finds the broker that still holds a group of this coordinator, and takes the group from it. */
 final class HolderSearch {
@@ -77,12 +77,16 @@ final class HolderSearch {
    * Asks {@code candidates} in order, and skips those that do not answer. Fails if one of them
    * keeps claiming the group.
    */
-  void takeGroup(String group, List<Member> candidates, Consumer<Result<Optional<GroupSnapshot>>> callback) {
+  void takeGroup(
+      String group, List<Member> candidates, Consumer<Result<Optional<GroupSnapshot>>> callback) {
     askCandidates(group, candidates, MAX_RETRY_COUNT, callback);
   }
 
   private void askCandidates(
-      String group, List<Member> candidates, int retryCount, Consumer<Result<Optional<GroupSnapshot>>> callback) {
+      String group,
+      List<Member> candidates,
+      int retryCount,
+      Consumer<Result<Optional<GroupSnapshot>>> callback) {
     Result<Empty> ownership = locator.checkLocalCoordinator(group);
     if (ownership.isFailure() || candidates.isEmpty()) {
       callback.accept(ownership.map(_ -> Optional.empty()));
@@ -94,10 +98,14 @@ final class HolderSearch {
         GroupName.newBuilder().setGroup(group).build(),
         TIMEOUT_NANOS,
         result -> {
-          GroupRelease release = result.isSuccess() ? result.getValue() : GroupRelease.getDefaultInstance();
+          GroupRelease release =
+              result.isSuccess() ? result.getValue() : GroupRelease.getDefaultInstance();
           if (release.hasSnapshot() || release.getIsEstablished()) {
             callback.accept(
-                Result.ofValue(Optional.of(release).filter(GroupRelease::hasSnapshot).map(GroupRelease::getSnapshot)));
+                Result.ofValue(
+                    Optional.of(release)
+                        .filter(GroupRelease::hasSnapshot)
+                        .map(GroupRelease::getSnapshot)));
           } else if (!result.hasErrorCode(ErrorCode.NOT_COORDINATOR)) {
             askCandidates(group, candidates.subList(1, candidates.size()), retryCount, callback);
           } else if (retryCount == 0) {
@@ -105,7 +113,9 @@ final class HolderSearch {
           } else {
             context
                 .getEventLoop()
-                .schedule(RETRY_DELAY_NANOS, () -> askCandidates(group, candidates, retryCount - 1, callback));
+                .schedule(
+                    RETRY_DELAY_NANOS,
+                    () -> askCandidates(group, candidates, retryCount - 1, callback));
           }
         });
   }

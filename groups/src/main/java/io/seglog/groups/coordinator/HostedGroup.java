@@ -1,14 +1,13 @@
 package io.seglog.groups.coordinator;
 
-import io.seglog.protocol.message.GroupSnapshot;
-import io.seglog.protocol.message.StateMachineSnapshot;
-
 import io.seglog.groups.statemachine.GroupErrors;
 import io.seglog.groups.statemachine.GroupStateMachine;
 import io.seglog.groups.statemachine.StateMachineFactory;
 import io.seglog.protocol.Failures;
 import io.seglog.protocol.message.ErrorCode;
 import io.seglog.protocol.message.Failure;
+import io.seglog.protocol.message.GroupSnapshot;
+import io.seglog.protocol.message.StateMachineSnapshot;
 import io.seglog.runtime.Cancellable;
 import io.seglog.runtime.CoalescedTask;
 import java.util.Set;
@@ -17,8 +16,8 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * One group on its coordinator. All of it is soft state: the remedy for a
- * fenced session or a defect is to discard the group, after which its members join again.
+ * One group on its coordinator. All of it is soft state: the remedy for a fenced session or a
+ * defect is to discard the group, after which its members join again.
  */
 public final class HostedGroup implements GroupStateMachine.Owner {
   static final Failure DISCARDED =
@@ -38,7 +37,7 @@ public final class HostedGroup implements GroupStateMachine.Owner {
   static final int MAX_IDLE_TICKS = 12;
 
   private static final int SNAPSHOT_VERSION = 1;
- private static final Logger LOG = LoggerFactory.getLogger(HostedGroup.class);
+  private static final Logger LOG = LoggerFactory.getLogger(HostedGroup.class);
   private static final long TICK_NANOS = TimeUnit.SECONDS.toNanos(5);
 
   private final CoordinatorContext context;
@@ -53,19 +52,21 @@ public final class HostedGroup implements GroupStateMachine.Owner {
   private final CoalescedTask activityCheck;
   private int idleTickCount;
   private boolean wasActive;
- private boolean isInherited;
+  private boolean isInherited;
   private boolean isDiscarded;
 
   HostedGroup(
       CoordinatorContext context,
       StateMachineFactory factory,
-      String name, StateMachineSnapshot origin, Runnable discardListener) {
+      String name,
+      StateMachineSnapshot origin,
+      Runnable discardListener) {
     this.context = context;
     this.name = name;
     this.discardListener = discardListener;
     memory = context.memory().openChild(BASE_SIZE_BYTES);
     stateMachine = new GroupStateMachine(name, factory, context.getEventLoop(), this, origin);
- topics = new GroupTopics(context, this);
+    topics = new GroupTopics(context, this);
     members = new GroupMembers(this);
     classicMembership = new ClassicMembership(context.getEventLoop(), this);
     activityCheck = new CoalescedTask(context.getEventLoop(), this::checkActivity);
@@ -203,8 +204,7 @@ public final class HostedGroup implements GroupStateMachine.Owner {
   private void maintainGroup() {
     checkActivity();
     idleTickCount = isActive() ? 0 : idleTickCount + 1;
-    if (idleTickCount >= MAX_IDLE_TICKS
-        ) {
+    if (idleTickCount >= MAX_IDLE_TICKS) {
       discardGroup();
     } else {
       topics.maintainTopics(listSubscribedTopics());

@@ -1,7 +1,5 @@
 package io.seglog.groups.coordinator;
 
-import io.seglog.protocol.message.TopicSnapshot;
-
 import static java.util.Objects.requireNonNull;
 
 import io.seglog.groups.query.ShardAccess;
@@ -19,6 +17,7 @@ import io.seglog.protocol.message.LookupTopic;
 import io.seglog.protocol.message.Operation;
 import io.seglog.protocol.message.OperationResult;
 import io.seglog.protocol.message.TopicInfo;
+import io.seglog.protocol.message.TopicSnapshot;
 import io.seglog.runtime.Cancellable;
 import java.util.ArrayList;
 import java.util.List;
@@ -75,7 +74,7 @@ final class TrackedTopic {
   private long lastSubmittedNumber;
 
   private long rejoinDeadlineNanos;
- private int failedRefreshCount;
+  private int failedRefreshCount;
   private int unusedTickCount;
   private boolean isRefreshing;
   private boolean isClosed;
@@ -215,7 +214,8 @@ final class TrackedTopic {
 
   /** Gives the session up. Call this only just before {@link #close}. */
   TopicSnapshot releaseTopic() {
-    var snapshot = TopicSnapshot.newBuilder().setName(name).setFailedRefreshCount(failedRefreshCount);
+    var snapshot =
+        TopicSnapshot.newBuilder().setName(name).setFailedRefreshCount(failedRefreshCount);
     if (openTopic != null) {
       snapshot
           .setSession(openTopic.session().releaseSession())
@@ -238,7 +238,8 @@ final class TrackedTopic {
       TopicId topicId = TopicId.fromKey(snapshot.getSession().getWriter().getKey().getTopicId());
       var topic = new AssignableTopic(name, topicId, snapshot.getRangeCount());
       memory.setSizeBytes(estimateSizeBytes(topic));
-      openTopic = new OpenTopic(topic, snapshot.getVersion(), context.resumeSession(snapshot.getSession()));
+      openTopic =
+          new OpenTopic(topic, snapshot.getVersion(), context.resumeSession(snapshot.getSession()));
     }
     if (snapshot.hasRejoinTimeoutNanos()) {
       startRejoinTimer(snapshot.getRejoinTimeoutNanos());
@@ -322,7 +323,9 @@ final class TrackedTopic {
   }
 
   private void updateStateMachine() {
-    group.getStateMachine().setTopic(name, isAssignable() ? requireNonNull(openTopic).topic() : null);
+    group
+        .getStateMachine()
+        .setTopic(name, isAssignable() ? requireNonNull(openTopic).topic() : null);
   }
 
   private int countDueWaiters(Result<OpenTopic> result, int earlierWaiterCount) {

@@ -1,18 +1,16 @@
 package io.seglog.groups.statemachine;
 
-import java.util.stream.Collectors;
-import io.seglog.protocol.message.StateMachineSnapshot;
-import org.apache.kafka.common.utils.Time;
-
 import io.seglog.protocol.GroupMethods;
 import io.seglog.protocol.message.CommittedOffset;
 import io.seglog.protocol.message.CommittingMember;
+import io.seglog.protocol.message.StateMachineSnapshot;
 import io.seglog.runtime.EventLoop;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
+import java.util.stream.Collectors;
 import org.apache.kafka.common.Uuid;
 import org.apache.kafka.common.errors.ApiException;
 import org.apache.kafka.common.errors.GroupIdNotFoundException;
@@ -36,6 +34,7 @@ import org.apache.kafka.common.message.SyncGroupRequestData;
 import org.apache.kafka.common.message.SyncGroupResponseData;
 import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.common.record.internal.RecordBatch;
+import org.apache.kafka.common.utils.Time;
 import org.apache.kafka.coordinator.common.runtime.CoordinatorMetadataImage;
 import org.apache.kafka.coordinator.common.runtime.CoordinatorRecord;
 import org.apache.kafka.coordinator.common.runtime.CoordinatorResult;
@@ -61,7 +60,8 @@ public final class GroupStateMachine {
   private static final MemberClient DESCRIBE_CLIENT = new MemberClient("", "", 6);
 
   /** The timers of a load that concern a whole broker, and not a member. */
-  private static final List<String> BROKER_TIMER_KEYS = List.of("expire-group-metadata", "group-size-counter");
+  private static final List<String> BROKER_TIMER_KEYS =
+      List.of("expire-group-metadata", "group-size-counter");
 
   /** What the state machine needs from the group that contains it. */
   public interface Owner {
@@ -80,22 +80,27 @@ public final class GroupStateMachine {
   private final LoopTimer timer;
   private final GroupCoordinatorShard shard;
   private final Time time;
- private final TopicImage image;
- private final RecordLog log = new RecordLog();
- private int lastGeneration;
+  private final TopicImage image;
+  private final RecordLog log = new RecordLog();
+  private int lastGeneration;
   private long recordCount;
   private boolean isClosed;
 
   /** Continues the clock of {@code origin}, which is the default instance for a new group. */
   public GroupStateMachine(
-      String group, StateMachineFactory factory, EventLoop eventLoop, Owner owner, StateMachineSnapshot origin) {
+      String group,
+      StateMachineFactory factory,
+      EventLoop eventLoop,
+      Owner owner,
+      StateMachineSnapshot origin) {
     this.group = group;
     this.owner = owner;
     config = factory.getConfig();
     timer = new LoopTimer(eventLoop, this::runDeferredOperation);
     time = factory.createTime(origin.getClockNanos());
- image = new TopicImage(origin.getImageVersion());
- shard = factory.createShard(time, timer, new PatternExecutor(owner, this::runDeferredOperation));
+    image = new TopicImage(origin.getImageVersion());
+    shard =
+        factory.createShard(time, timer, new PatternExecutor(owner, this::runDeferredOperation));
     shard.onMetadataUpdate(image.emptyDelta(), image);
   }
 
@@ -108,7 +113,9 @@ public final class GroupStateMachine {
             && log.recordRebalance(
                 group,
                 lastGeneration,
-                classicGroup.members().stream().map(member -> member.memberId()).collect(Collectors.toSet()));
+                classicGroup.members().stream()
+                    .map(member -> member.memberId())
+                    .collect(Collectors.toSet()));
     return StateMachineSnapshot.newBuilder()
         .addAllRecords(log.encodeRecords())
         .setClockNanos(time.nanoseconds())
@@ -128,7 +135,8 @@ public final class GroupStateMachine {
       var placeholder =
           new LeaveGroupRequestData.MemberIdentity().setMemberId(RecordLog.PLACEHOLDER_MEMBER_ID);
       applyClassicLeave(
-          COMMIT_CLIENT, new LeaveGroupRequestData().setGroupId(group).setMembers(List.of(placeholder)));
+          COMMIT_CLIENT,
+          new LeaveGroupRequestData().setGroupId(group).setMembers(List.of(placeholder)));
     }
   }
 
@@ -296,7 +304,7 @@ public final class GroupStateMachine {
   /** Applies the records as if they had been written to Kafka's log. */
   private <T> T applyResult(CoordinatorResult<T, CoordinatorRecord> result) {
     result.records().forEach(log::appendRecord);
- if (result.replayRecords()) {
+    if (result.replayRecords()) {
       for (CoordinatorRecord record : result.records()) {
         shard.replay(
             recordCount++, RecordBatch.NO_PRODUCER_ID, RecordBatch.NO_PRODUCER_EPOCH, record);

@@ -1,16 +1,15 @@
 package io.seglog.groups.statemachine;
 
-import org.apache.kafka.common.protocol.ApiMessage;
-import java.util.ArrayList;
-import java.nio.ByteBuffer;
 import com.google.protobuf.ByteString;
-import org.apache.kafka.coordinator.common.runtime.CoordinatorRecord;
+import io.seglog.protocol.message.StateMachineSnapshot;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import io.seglog.protocol.message.StateMachineSnapshot;
-
+import org.apache.kafka.common.protocol.ApiMessage;
+import org.apache.kafka.coordinator.common.runtime.CoordinatorRecord;
 import org.apache.kafka.coordinator.group.GroupCoordinatorRecordSerde;
 import org.apache.kafka.coordinator.group.generated.GroupMetadataKey;
 import org.apache.kafka.coordinator.group.generated.GroupMetadataValue;
@@ -26,7 +25,8 @@ final class RecordLog {
 
   static CoordinatorRecord decodeRecord(StateMachineSnapshot.Record record) {
     return SERDE.deserialize(
-        ByteBuffer.wrap(record.getKey().toByteArray()), ByteBuffer.wrap(record.getValue().toByteArray()));
+        ByteBuffer.wrap(record.getKey().toByteArray()),
+        ByteBuffer.wrap(record.getValue().toByteArray()));
   }
 
   void appendRecord(CoordinatorRecord record) {
@@ -51,9 +51,16 @@ final class RecordLog {
     members.removeIf(member -> !memberIds.contains(member.memberId()));
     if (!members.isEmpty()) {
       members.add(
-          members.getFirst().duplicate().setMemberId(PLACEHOLDER_MEMBER_ID).setGroupInstanceId(null));
+          members
+              .getFirst()
+              .duplicate()
+              .setMemberId(PLACEHOLDER_MEMBER_ID)
+              .setGroupInstanceId(null));
     }
-    value.setMembers(members).setGeneration(Math.max(generation, value.generation())).setLeader(null);
+    value
+        .setMembers(members)
+        .setGeneration(Math.max(generation, value.generation()))
+        .setLeader(null);
     return !members.isEmpty();
   }
 

@@ -34,11 +34,18 @@ record GroupAdminHandler(GroupService groups) {
         groups,
         request.data().groups(),
         (name, done) ->
-            findStateMachine(name, group -> describeClassicGroup(name, group, result ->
-                    done.accept(
-                        result.isSuccess()
-                            ? result.getValue()
-                            : describeFailure(name, result.getFailure(), request.version())))),
+            findStateMachine(
+                name,
+                group ->
+                    describeClassicGroup(
+                        name,
+                        group,
+                        result ->
+                            done.accept(
+                                result.isSuccess()
+                                    ? result.getValue()
+                                    : describeFailure(
+                                        name, result.getFailure(), request.version())))),
         new DescribeGroupsResponseData()::setGroups,
         callback);
   }
@@ -49,14 +56,17 @@ record GroupAdminHandler(GroupService groups) {
     GroupBatches.<String, ConsumerGroupDescribeResponseData.DescribedGroup>collectResponses(
         groups,
         request.data().groupIds(),
-        (name, done) -> findStateMachine(name, group ->
-          done.accept(
-              group.isSuccess()
-                  ? group.getValue().describeConsumerGroup()
-                  : new ConsumerGroupDescribeResponseData.DescribedGroup()
-                      .setGroupId(name)
-                      .setErrorCode(getErrorCode(group))
-                      .setErrorMessage(group.getFailure().getMessage()))),
+        (name, done) ->
+            findStateMachine(
+                name,
+                group ->
+                    done.accept(
+                        group.isSuccess()
+                            ? group.getValue().describeConsumerGroup()
+                            : new ConsumerGroupDescribeResponseData.DescribedGroup()
+                                .setGroupId(name)
+                                .setErrorCode(getErrorCode(group))
+                                .setErrorMessage(group.getFailure().getMessage()))),
         new ConsumerGroupDescribeResponseData()::setGroups,
         callback);
   }
@@ -105,7 +115,8 @@ record GroupAdminHandler(GroupService groups) {
         callback);
   }
 
-  private void describeClassicGroup(String name, Result<GroupStateMachine> group, Consumer<Result<DescribedGroup>> callback) {
+  private void describeClassicGroup(
+      String name, Result<GroupStateMachine> group, Consumer<Result<DescribedGroup>> callback) {
     if (group.hasErrorCode(ErrorCode.UNKNOWN_GROUP)) {
       groups.findStoredGroup(
           name,
@@ -129,12 +140,18 @@ record GroupAdminHandler(GroupService groups) {
   }
 
   private void findStateMachine(String name, Consumer<Result<GroupStateMachine>> callback) {
- groups.getLocalCoordinator().findGroup(name, result -> callback.accept(result.flatMap(hosted ->
-            hosted
-                .map(HostedGroup::getStateMachine)
-                .filter(stateMachine -> stateMachine.findListing().isPresent())
-                .map(Result::ofValue)
-                .orElseGet(() -> GroupLister.createUnknownGroupResult(name)))));
+    groups
+        .getLocalCoordinator()
+        .findGroup(
+            name,
+            result ->
+                callback.accept(
+                    result.flatMap(hosted ->
+                        hosted
+                            .map(HostedGroup::getStateMachine)
+                            .filter(stateMachine -> stateMachine.findListing().isPresent())
+                            .map(Result::ofValue)
+                            .orElseGet(() -> GroupLister.createUnknownGroupResult(name)))));
   }
 
   private static DescribedGroup describeFailure(String name, Failure failure, short version) {

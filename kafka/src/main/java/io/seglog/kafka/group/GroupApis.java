@@ -120,7 +120,11 @@ public record GroupApis(ApiRegistry registry, EventLoop connectionLoop, GroupSer
         ApiKeys.HEARTBEAT,
         4,
         HeartbeatRequest.class,
-        call -> dispatchCall(call, new HeartbeatHandler(groups, call.getConnection().getClientLibrary())::handleHeartbeat));
+        call ->
+            dispatchCall(
+                call,
+                new HeartbeatHandler(groups, call.getConnection().getClientLibrary())
+                    ::handleHeartbeat));
     registerMembershipApi(
         ApiKeys.LEAVE_GROUP,
         5,
@@ -159,15 +163,24 @@ public record GroupApis(ApiRegistry registry, EventLoop connectionLoop, GroupSer
           dispatchCall(
               call,
               (request, callback) ->
-                  groups.getLocalCoordinator().acquireGroup(
-                  groupName.apply(request),
-                  Result.forwardFailure(callback, group -> {
-                    try {
-                      handler.handleRequest(group, client, request, response -> callback.accept(Result.ofValue(response)));
-                    } catch (ApiException e) {
-                      callback.accept(Result.ofValue(request.getErrorResponse(e).data()));
-                    }
-                  })));
+                  groups
+                      .getLocalCoordinator()
+                      .acquireGroup(
+                          groupName.apply(request),
+                          Result.forwardFailure(
+                              callback,
+                              group -> {
+                                try {
+                                  handler.handleRequest(
+                                      group,
+                                      client,
+                                      request,
+                                      response -> callback.accept(Result.ofValue(response)));
+                                } catch (ApiException e) {
+                                  callback.accept(
+                                      Result.ofValue(request.getErrorResponse(e).data()));
+                                }
+                              })));
         });
   }
 
@@ -203,7 +216,8 @@ public record GroupApis(ApiRegistry registry, EventLoop connectionLoop, GroupSer
     Consumer<ApiMessage> respond = connectionLoop.bindCallback(callback);
     groups
         .getEventLoop()
-        .execute(() -> handler.accept(
+        .execute(() ->
+            handler.accept(
                 request,
                 result ->
                     respond.accept(

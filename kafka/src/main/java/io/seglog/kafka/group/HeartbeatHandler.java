@@ -1,19 +1,19 @@
 package io.seglog.kafka.group;
 
-import org.apache.kafka.common.protocol.ApiMessage;
+import io.seglog.groups.GroupService;
+import io.seglog.kafka.connection.ClientLibrary;
+import io.seglog.protocol.Result;
 import io.seglog.protocol.message.ClassicHeartbeatRequest;
 import io.seglog.protocol.message.ClassicHeartbeatResponse;
-import io.seglog.kafka.connection.ClientLibrary;
 import io.seglog.protocol.message.CommittingMember;
-import java.util.function.Consumer;
 import io.seglog.protocol.message.ErrorCode;
-import org.apache.kafka.common.protocol.Errors;
-import io.seglog.groups.GroupService;
-import org.apache.kafka.common.requests.HeartbeatRequest;
+import java.util.Optional;
+import java.util.function.Consumer;
 import org.apache.kafka.common.message.HeartbeatRequestData;
 import org.apache.kafka.common.message.HeartbeatResponseData;
-import java.util.Optional;
-import io.seglog.protocol.Result;
+import org.apache.kafka.common.protocol.ApiMessage;
+import org.apache.kafka.common.protocol.Errors;
+import org.apache.kafka.common.requests.HeartbeatRequest;
 
 /**
  * The classic Heartbeat. sarama leaves its generation after {@code NOT_COORDINATOR}, so a former
@@ -27,7 +27,9 @@ record HeartbeatHandler(GroupService groups, ClientLibrary library) {
         heartbeat.getMemberBuilder().setMemberId(data.memberId()).setEpoch(data.generationId());
     Optional.ofNullable(data.groupInstanceId()).ifPresent(member::setInstanceId);
     Consumer<Result<ClassicHeartbeatResponse>> respond =
-        result -> callback.accept(Result.ofValue(new HeartbeatResponseData().setErrorCode(getErrorCode(result))));
+        result ->
+            callback.accept(
+                Result.ofValue(new HeartbeatResponseData().setErrorCode(getErrorCode(result))));
     if (library == ClientLibrary.OTHER) {
       groups.sendClassicHeartbeat(heartbeat.build(), respond);
     } else {
@@ -40,6 +42,9 @@ record HeartbeatHandler(GroupService groups, ClientLibrary library) {
       return (short) result.getValue().getKafkaErrorCode();
     }
     // Any other failure is that of a broker that holds no group, or cannot reach its holder.
-    return (result.hasErrorCode(ErrorCode.INVALID_REQUEST) ? Errors.INVALID_REQUEST : Errors.NOT_COORDINATOR).code();
+    return (result.hasErrorCode(ErrorCode.INVALID_REQUEST)
+            ? Errors.INVALID_REQUEST
+            : Errors.NOT_COORDINATOR)
+        .code();
   }
 }

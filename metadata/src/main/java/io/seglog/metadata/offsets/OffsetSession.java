@@ -1,7 +1,5 @@
 package io.seglog.metadata.offsets;
 
-import io.seglog.protocol.message.OffsetSessionSnapshot;
-
 import io.seglog.metadata.MetadataService;
 import io.seglog.metadata.operation.OperationValidator;
 import io.seglog.metadata.operation.Operations;
@@ -16,6 +14,7 @@ import io.seglog.protocol.message.Failure;
 import io.seglog.protocol.message.GroupEpoch;
 import io.seglog.protocol.message.GroupOffsets;
 import io.seglog.protocol.message.GroupTopic;
+import io.seglog.protocol.message.OffsetSessionSnapshot;
 import io.seglog.protocol.message.Operation;
 import io.seglog.runtime.Cancellable;
 import io.seglog.runtime.CoalescedTask;
@@ -68,7 +67,7 @@ public final class OffsetSession {
   private long lastSequence;
   private boolean isRequestInFlight;
   private boolean isRefreshDue;
- private boolean isReleased;
+  private boolean isReleased;
   private boolean hasMembers;
 
   /** Whether the shard may still apply a write that has not succeeded. The next write fences it. */
@@ -147,8 +146,11 @@ public final class OffsetSession {
       long timeoutNanos) {
     GroupEpoch writer = snapshot.getWriter();
     var stored =
-        GroupOffsets.newBuilder().setEpoch(writer.getEpoch()).setHasMembers(snapshot.getHasMembers());
-    var session = new OffsetSession(eventLoop, metadata, writer.getKey(), stored.build(), timeoutNanos);
+        GroupOffsets.newBuilder()
+            .setEpoch(writer.getEpoch())
+            .setHasMembers(snapshot.getHasMembers());
+    var session =
+        new OffsetSession(eventLoop, metadata, writer.getKey(), stored.build(), timeoutNanos);
     session.lastSequence = snapshot.getLastSequence();
     session.isWriteUnresolved = snapshot.getIsWriteUnresolved();
     // The sender's refresh may have been almost due, and the session may move again before ours is.

@@ -237,7 +237,9 @@ record BrokerManager(
   }
 
   private static boolean isDrained(BrokerStatus status) {
-    return status.getActiveReplicaCount() == 0 && status.getLedShardCount() == 0 && status.getPendingGroupCount() == 0;
+    return status.getActiveReplicaCount() == 0
+        && status.getLedShardCount() == 0
+        && status.getPendingGroupCount() == 0;
   }
 
   private static Result<ManageBrokerResponse> describeDrainProgress(BrokerStatus status) {
@@ -245,7 +247,10 @@ record BrokerManager(
         ? COMPLETE
         : describeRemainingWork(
             "%d active segments, %d led shards and %d groups to hand over"
-                .formatted(status.getActiveReplicaCount(), status.getLedShardCount(), status.getPendingGroupCount()));
+                .formatted(
+                    status.getActiveReplicaCount(),
+                    status.getLedShardCount(),
+                    status.getPendingGroupCount()));
   }
 
   private static Result<ManageBrokerResponse> describeRemainingWork(String description) {

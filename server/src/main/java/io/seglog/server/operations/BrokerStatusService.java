@@ -68,7 +68,7 @@ record BrokerStatusService(Broker broker, BrokerCaller caller) {
         .setActiveReplicaCount(LoopStatus.sumActiveReplicas(statuses))
         .setPendingReplicaCount(statuses.stream().mapToInt(LoopStatus::pendingReplicaCount).sum())
         .setPendingGroupCount(broker.controlLoop().groups().getHandover().countPendingGroups())
-.setHostedShardCount(shardReplicas.size())
+        .setHostedShardCount(shardReplicas.size())
         .setLedShardCount(
             (int)
                 shardReplicas.stream()

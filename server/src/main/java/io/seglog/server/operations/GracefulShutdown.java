@@ -11,7 +11,8 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Hands the broker's shard leadership, active segments and groups to other brokers, then closes its stores.
+ * Hands the broker's shard leadership, active segments and groups to other brokers, then closes its
+ * stores.
  */
 public final class GracefulShutdown {
   private static final Logger LOG = LoggerFactory.getLogger(GracefulShutdown.class);
@@ -58,7 +59,11 @@ public final class GracefulShutdown {
       return;
     }
     LOG.info("stopping with activeReplicaCount={}", replicaCount);
-    broker.controlLoop().groups().getHandover().awaitCompletion(() -> broker.kafkaListener().drainConnections(this::closeStores));
+    broker
+        .controlLoop()
+        .groups()
+        .getHandover()
+        .awaitCompletion(() -> broker.kafkaListener().drainConnections(this::closeStores));
   }
 
   private void closeStores() {

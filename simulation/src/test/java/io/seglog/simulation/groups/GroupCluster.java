@@ -1,9 +1,5 @@
 package io.seglog.simulation.groups;
 
-import io.seglog.server.Broker;
-import io.seglog.protocol.message.BrokerState;
-import io.seglog.server.operations.GracefulShutdown;
-
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.MessageLite;
@@ -24,6 +20,7 @@ import io.seglog.protocol.GroupMethods;
 import io.seglog.protocol.RangeId;
 import io.seglog.protocol.Result;
 import io.seglog.protocol.RpcMethod;
+import io.seglog.protocol.message.BrokerState;
 import io.seglog.protocol.message.CommittedOffset;
 import io.seglog.protocol.message.CommittingMember;
 import io.seglog.protocol.message.ErrorCode;
@@ -38,7 +35,9 @@ import io.seglog.protocol.message.TopicOffsets;
 import io.seglog.runtime.config.Settings;
 import io.seglog.runtime.simulated.SimulatedMachine;
 import io.seglog.runtime.simulated.Simulator;
+import io.seglog.server.Broker;
 import io.seglog.server.ControlLoop;
+import io.seglog.server.operations.GracefulShutdown;
 import io.seglog.simulation.SimulatedKafkaClient;
 import io.seglog.simulation.cluster.ClusterProfile;
 import io.seglog.simulation.cluster.Sampler;
@@ -168,7 +167,9 @@ final class GroupCluster {
   /** Starts a shutdown that ends the process. */
   void stopGracefully(SimulatedBroker broker) {
     Broker instance = broker.findInstance().orElseThrow();
-    instance.getEventLoop().execute(() -> GracefulShutdown.stopBroker(instance, broker.getMachine()::killProcess));
+    instance
+        .getEventLoop()
+        .execute(() -> GracefulShutdown.stopBroker(instance, broker.getMachine()::killProcess));
   }
 
   void runUntil(BooleanSupplier condition) {
@@ -250,7 +251,8 @@ final class GroupCluster {
   }
 
   HostedGroup acquireGroup() {
-    return awaitValue(callback -> getGroupService().getLocalCoordinator().acquireGroup(GROUP, callback));
+    return awaitValue(
+        callback -> getGroupService().getLocalCoordinator().acquireGroup(GROUP, callback));
   }
 
   ConsumerGroupDescribeResponseData.DescribedGroup describeConsumerGroup() {

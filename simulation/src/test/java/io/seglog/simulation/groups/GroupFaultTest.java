@@ -1,18 +1,15 @@
 package io.seglog.simulation.groups;
 
-import java.util.function.BiConsumer;
-import io.seglog.protocol.message.BrokerState;
-import io.seglog.client.group.GroupSession;
-import org.junit.jupiter.params.provider.ValueSource;
-
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.seglog.client.common.TopicRange;
+import io.seglog.client.group.GroupSession;
 import io.seglog.groups.query.ShardAccess;
 import io.seglog.metadata.offsets.OffsetSession;
 import io.seglog.protocol.Failures;
 import io.seglog.protocol.GroupMethods;
 import io.seglog.protocol.Result;
+import io.seglog.protocol.message.BrokerState;
 import io.seglog.protocol.message.CommittedOffset;
 import io.seglog.protocol.message.Empty;
 import io.seglog.protocol.message.ErrorCode;
@@ -30,12 +27,13 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.BiConsumer;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
-import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class GroupFaultTest {
   /**
@@ -43,8 +41,8 @@ class GroupFaultTest {
    * refuse.
    */
   @ParameterizedTest
-@ValueSource(booleans = {false, true})
- void fencesCoordinatorAfterAnotherAdvancedEpoch(boolean movesCoordinator) {
+  @ValueSource(booleans = {false, true})
+  void fencesCoordinatorAfterAnotherAdvancedEpoch(boolean movesCoordinator) {
     var cluster = new GroupCluster(3);
     var key =
         GroupTopic.newBuilder()
@@ -84,8 +82,8 @@ class GroupFaultTest {
 
   /** G4. */
   @ParameterizedTest
-@ValueSource(booleans = {false, true})
- void withholdsOnlyTopicOfUnavailableShard(boolean movesCoordinator) {
+  @ValueSource(booleans = {false, true})
+  void withholdsOnlyTopicOfUnavailableShard(boolean movesCoordinator) {
     var cluster = new GroupCluster(9);
     List<ShardInfo> shards = cluster.getControlLoop().membership().getShardMap().listShards();
     int coordinatorId = cluster.getCoordinator().getId();
@@ -163,20 +161,23 @@ class GroupFaultTest {
         seed,
         (cluster, members) -> {
           endFaults(cluster);
-          cluster.runUntil(() -> cluster.brokers.getBrokers().stream().allMatch(SimulatedBroker::isReady));
+          cluster.runUntil(
+              () -> cluster.brokers.getBrokers().stream().allMatch(SimulatedBroker::isReady));
           SimulatedBroker coordinator = cluster.getCoordinator();
           for (SimulatedBroker broker : cluster.brokers.getBrokers()) {
             broker
                 .findMembership()
                 .orElseThrow()
-                .setLocalState(broker.equals(coordinator) ? BrokerState.DRAINING : BrokerState.ACTIVE);
+                .setLocalState(
+                    broker.equals(coordinator) ? BrokerState.DRAINING : BrokerState.ACTIVE);
           }
           cluster.simulator.runFor(cluster.brokers.getSampler().drawDuration(0, 400));
           injectFault(cluster, members);
         });
   }
 
-  private static void checkCommitsUnderFaults(long seed, BiConsumer<GroupCluster, List<TestMember>> faultInjector) {
+  private static void checkCommitsUnderFaults(
+      long seed, BiConsumer<GroupCluster, List<TestMember>> faultInjector) {
     var cluster = new GroupCluster(seed, 4, "64MiB");
     cluster.createTopic("clicks", 6);
     var members =
@@ -184,7 +185,7 @@ class GroupFaultTest {
     var acknowledgedOffsets = new TreeMap<Integer, Long>();
     for (long step = 1; step <= 120; step++) {
       if (step % 15 == 0) {
- faultInjector.accept(cluster, members);
+        faultInjector.accept(cluster, members);
       }
       cluster.simulator.runFor(cluster.brokers.getSampler().drawDuration(100, 2000));
       TestMember member = cluster.brokers.getSampler().drawElement(members);

@@ -1,23 +1,23 @@
 package io.seglog.simulation.groups;
 
-import java.util.ArrayList;
-import org.junit.jupiter.api.BeforeEach;
-import java.util.function.BooleanSupplier;
-import java.time.Duration;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.seglog.client.group.GroupSession;
+import io.seglog.protocol.OperatorMethods;
+import io.seglog.protocol.Result;
 import io.seglog.protocol.message.Empty;
 import io.seglog.protocol.message.ErrorCode;
 import io.seglog.protocol.message.GroupMember;
-import io.seglog.client.group.GroupSession;
-import java.util.List;
 import io.seglog.protocol.message.ManageBrokerRequest;
-import io.seglog.protocol.OperatorMethods;
-import io.seglog.protocol.Result;
 import io.seglog.simulation.cluster.SimulatedBroker;
-import java.util.stream.Stream;
-import org.junit.jupiter.api.Test;
-import static org.assertj.core.api.Assertions.assertThat;
-
 import io.seglog.simulation.groups.GroupCluster.TestMember;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.BooleanSupplier;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
 
 /** Planned moves of a coordinator, with native members. */
 class GroupHandoverTest {
@@ -62,10 +62,18 @@ class GroupHandoverTest {
     SimulatedBroker broker = cluster.getCoordinator();
     assertUndisturbed(() -> {
       var request =
-          ManageBrokerRequest.newBuilder().setBrokerId(broker.getId()).setAction(ManageBrokerRequest.Action.DRAIN).build();
+          ManageBrokerRequest.newBuilder()
+              .setBrokerId(broker.getId())
+              .setAction(ManageBrokerRequest.Action.DRAIN)
+              .build();
       boolean isDrained = false;
       while (!isDrained) {
-        isDrained = cluster.callMethod(OperatorMethods.MANAGE_BROKER, request).getValue().getRemainingWork().isEmpty();
+        isDrained =
+            cluster
+                .callMethod(OperatorMethods.MANAGE_BROKER, request)
+                .getValue()
+                .getRemainingWork()
+                .isEmpty();
       }
       broker.getMachine().killProcess();
     });
@@ -78,7 +86,8 @@ class GroupHandoverTest {
     cluster.drainCoordinator();
     assertThat(cluster.sendCommit(null, TOPIC, 5)).contains(ErrorCode.GROUP_NOT_EMPTY);
 
-    cluster.<Empty>awaitValue(callback -> member.session.leaveGroup(() -> callback.accept(Result.DONE)));
+    cluster.<Empty>awaitValue(
+        callback -> member.session.leaveGroup(() -> callback.accept(Result.DONE)));
     assertThat(cluster.sendCommit(null, TOPIC, 5)).isEmpty();
     assertThat(cluster.fetchOffsets(TOPIC)).containsExactly(5L);
   }
@@ -119,7 +128,8 @@ class GroupHandoverTest {
     String oldMemberId = member.assignment.memberId();
     SimulatedBroker paused = cluster.getCoordinator();
     paused.getMachine().getProcess().setPaused(true);
-    cluster.runUntil(() -> !member.assignment.memberId().equals(oldMemberId) && member.getRanges().size() == 4);
+    cluster.runUntil(
+        () -> !member.assignment.memberId().equals(oldMemberId) && member.getRanges().size() == 4);
     member.machine.getProcess().setPaused(true);
 
     paused.getMachine().getProcess().setPaused(false);
@@ -138,7 +148,8 @@ class GroupHandoverTest {
   }
 
   private void assertUndisturbed(Runnable change) {
-    List<GroupSession.Assignment> assignments = members.stream().map(member -> member.assignment).toList();
+    List<GroupSession.Assignment> assignments =
+        members.stream().map(member -> member.assignment).toList();
     change.run();
     cluster.simulator.runFor(Duration.ofSeconds(40));
 
@@ -153,7 +164,8 @@ class GroupHandoverTest {
   private void commitUntil(BooleanSupplier condition) {
     for (int offset = 0; !condition.getAsBoolean(); offset++) {
       assertThat(offset).isLessThan(100_000);
-      assertThat(members.get(offset % members.size()).commitOffset(offset)).matches(Result::isSuccess);
+      assertThat(members.get(offset % members.size()).commitOffset(offset))
+          .matches(Result::isSuccess);
     }
   }
 }

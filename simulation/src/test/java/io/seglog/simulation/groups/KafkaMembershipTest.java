@@ -1,9 +1,5 @@
 package io.seglog.simulation.groups;
 
-import org.apache.kafka.common.message.HeartbeatResponseData;
-import org.apache.kafka.common.message.LeaveGroupRequestData;
-import io.seglog.simulation.SimulatedKafkaClient;
-
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowable;
@@ -15,6 +11,7 @@ import io.seglog.protocol.message.BrokerState;
 import io.seglog.protocol.message.CommittingMember;
 import io.seglog.protocol.message.ErrorCode;
 import io.seglog.server.ControlLoop;
+import io.seglog.simulation.SimulatedKafkaClient;
 import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -26,9 +23,11 @@ import org.apache.kafka.common.errors.CoordinatorLoadInProgressException;
 import org.apache.kafka.common.errors.InvalidRegularExpression;
 import org.apache.kafka.common.message.ConsumerGroupHeartbeatRequestData;
 import org.apache.kafka.common.message.HeartbeatRequestData;
+import org.apache.kafka.common.message.HeartbeatResponseData;
 import org.apache.kafka.common.message.JoinGroupRequestData;
 import org.apache.kafka.common.message.JoinGroupRequestData.JoinGroupRequestProtocol;
 import org.apache.kafka.common.message.JoinGroupResponseData;
+import org.apache.kafka.common.message.LeaveGroupRequestData;
 import org.apache.kafka.common.message.SyncGroupRequestData;
 import org.apache.kafka.common.message.SyncGroupRequestData.SyncGroupRequestAssignment;
 import org.apache.kafka.common.message.SyncGroupResponseData;
@@ -46,8 +45,7 @@ class KafkaMembershipTest {
   private final GroupCluster cluster = new GroupCluster(3);
   private final ControlLoop coordinator =
       cluster.getCoordinator().findInstance().orElseThrow().controlLoop();
-  private HostedGroup group =
-      cluster.acquireGroup();
+  private HostedGroup group = cluster.acquireGroup();
   private ClassicMembership classic = group.getClassicMembership();
 
   @Test
@@ -159,7 +157,8 @@ class KafkaMembershipTest {
 
     assertThat(sendHeartbeat(member)).isEqualTo(Errors.NONE);
     assertThat(List.of(oldConnection, oldJavaConnection))
-        .map(client -> ((HeartbeatResponseData) client.callApi(createHeartbeat(member), 4)).errorCode())
+        .map(client ->
+            ((HeartbeatResponseData) client.callApi(createHeartbeat(member), 4)).errorCode())
         .containsExactly(Errors.NONE.code(), Errors.NOT_COORDINATOR.code());
     JoinGroupResponseData restarted = sendJoin(join);
     assertThat(restarted.generationId()).isEqualTo(member.generationId());
@@ -183,7 +182,8 @@ class KafkaMembershipTest {
             CLIENT,
             new LeaveGroupRequestData()
                 .setGroupId(GROUP)
-                .setMembers(List.of(new LeaveGroupRequestData.MemberIdentity().setMemberId(leaverId))));
+                .setMembers(
+                    List.of(new LeaveGroupRequestData.MemberIdentity().setMemberId(leaverId))));
     if (hasJoinCompleted) {
       stayer = joinGroup(stayerId);
     }
@@ -192,7 +192,9 @@ class KafkaMembershipTest {
     assertThat(sendHeartbeat(stayer)).isEqualTo(Errors.REBALANCE_IN_PROGRESS);
     JoinGroupResponseData rejoined = joinGroup(stayerId);
     assertThat(rejoined.generationId()).isEqualTo(stayer.generationId() + 1);
-    assertThat(rejoined.members()).extracting(member -> member.memberId()).containsExactly(stayerId);
+    assertThat(rejoined.members())
+        .extracting(member -> member.memberId())
+        .containsExactly(stayerId);
   }
 
   @Test
@@ -316,12 +318,16 @@ class KafkaMembershipTest {
   }
 
   private Errors sendHeartbeat(JoinGroupResponseData member) {
-    var response = (HeartbeatResponseData) cluster.connectKafkaClient().callApi(createHeartbeat(member), 4);
+    var response =
+        (HeartbeatResponseData) cluster.connectKafkaClient().callApi(createHeartbeat(member), 4);
     return Errors.forCode(response.errorCode());
   }
 
   private static HeartbeatRequestData createHeartbeat(JoinGroupResponseData member) {
-    return new HeartbeatRequestData().setGroupId(GROUP).setMemberId(member.memberId()).setGenerationId(member.generationId());
+    return new HeartbeatRequestData()
+        .setGroupId(GROUP)
+        .setMemberId(member.memberId())
+        .setGenerationId(member.generationId());
   }
 
   private static JoinGroupRequestData createJoin(String memberId) {

@@ -1,0 +1,237 @@
+package io.seglog.systemtests.moves;
+
+import io.seglog.cli.command.Converters;
+import io.seglog.cli.launcher.ClusterOptions;
+import io.seglog.cli.launcher.Polling;
+import io.seglog.cli.launcher.Ports;
+import io.seglog.client.SeglogClient;
+import io.seglog.client.group.GroupConsumerConfig;
+import io.seglog.protocol.message.GroupDescription;
+import io.seglog.systemtests.Programs;
+import io.seglog.systemtests.TestCluster;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.EnumSet;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.Callable;
+import java.util.stream.Gatherers;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+
+/** {@code bin/check-group-moves}. */
+@Command(
+    name = "check-group-moves",
+    description = "Measures consumer groups while brokers restart, join, leave and crash.",
+    mixinStandardHelpOptions = true,
+    showDefaultValues = true)
+public final class GroupMoveCommand implements Callable<Integer> {
+  private static final int BROKER_COUNT = 3;
+  private static final int ADDED_BROKER_COUNT = 2;
+  private static final long MAX_PLANNED_PAUSE_MILLIS = 1000;
+  private static final long MAX_CRASH_PAUSE_MILLIS = 10_000;
+
+  /** Longer than the session timeouts of sarama and the Python clients. */
+  private static final Duration SETTLE_TIME = Duration.ofSeconds(12);
+
+  @Option(names = "--libraries", split = ",", description = "Any of: ${COMPLETION-CANDIDATES}.")
+  List<Library> libraries = new ArrayList<>(EnumSet.allOf(Library.class));
+
+  @Option(
+      names = "--groups",
+      converter = Converters.Count.class,
+      description = "Groups per library.")
+  int groupCount = 2;
+
+  @Option(
+      names = "--idle-groups",
+      converter = Converters.Count.class,
+      description =
+          "Instead, adds one broker under this many native groups that only send heartbeats.")
+  @Nullable Integer idleGroupCount;
+
+  @Option(
+      names = "--upgrade-from",
+      paramLabel = "DIRECTORY",
+      description =
+          "Starts the brokers from this installation, so that the first restart is an upgrade.")
+  @Nullable Path oldHome;
+
+  @Option(
+      names = "--base-port",
+      converter = Converters.Index.class,
+      description = "The brokers' first port; 0 finds free ones.")
+  int basePort;
+
+  private int failureCount;
+
+  public static void main(String[] arguments) {
+    System.getProperties().putIfAbsent("org.slf4j.simpleLogger.log.org.apache.kafka", "off");
+    System.exit(
+        new CommandLine(new GroupMoveCommand())
+            .setCaseInsensitiveEnumValuesAllowed(true)
+            .execute(arguments));
+  }
+
+  /** Restarts each broker gracefully, as an operator would. */
+  static void restartBrokers(TestCluster cluster) {
+    for (int brokerId : cluster.getBrokerIds()) {
+      cluster.getLauncher().restartBrokers(List.of(brokerId), TestCluster.TIMEOUT);
+      cluster.waitUntilHealthy();
+    }
+  }
+
+  @Override
+  public Integer call() throws IOException {
+    int firstPort =
+        basePort == 0 ? Ports.findFreeBasePort(BROKER_COUNT + ADDED_BROKER_COUNT) : basePort;
+    try (var cluster = new TestCluster(BROKER_COUNT, ClusterOptions.createDefault(firstPort))) {
+      cluster.retainLogs();
+      if (oldHome != null) {
+        startOldBrokers(oldHome, cluster, firstPort);
+      } else {
+        cluster.startCluster();
+      }
+      if (idleGroupCount != null) {
+        checkIdleGroups(cluster, idleGroupCount);
+      } else {
+        checkLibraries(cluster);
+      }
+    }
+    System.out.println(failureCount + " results are outside their limits");
+    return failureCount == 0 ? 0 : 1;
+  }
+
+  private static void startOldBrokers(Path home, TestCluster cluster, int firstPort) {
+    var builder =
+        new ProcessBuilder(
+            home.resolve("bin/seglog").toString(),
+            "cluster",
+            "start",
+            "--brokers=" + BROKER_COUNT,
+            "--base-port=" + firstPort,
+            "--dir=" + cluster.getDirectory());
+    Programs.runProgram(builder, "").requireSuccess();
+  }
+
+  private void checkLibraries(TestCluster cluster) throws IOException {
+    try (var workload = new GroupWorkload(cluster)) {
+      for (Library library : libraries) {
+        workload.startGroups(library, groupCount);
+      }
+      workload.measureChange(() -> {}, SETTLE_TIME);
+      if (oldHome != null) {
+        measurePhase(workload, "upgrade", /* isPlanned= */ false, () -> restartBrokers(cluster));
+      }
+      measurePhase(workload, "no change", /* isPlanned= */ true, () -> {});
+      measurePhase(
+          workload, "rolling restart", /* isPlanned= */ true, () -> restartBrokers(cluster));
+      measurePhase(
+          workload,
+          "added brokers",
+          /* isPlanned= */ true,
+          () -> cluster.addBrokers(ADDED_BROKER_COUNT));
+      measurePhase(
+          workload,
+          "decommission",
+          /* isPlanned= */ true,
+          () -> {
+            cluster.runCommand("broker decommission 0").requireSuccess();
+            cluster.stopBrokers(List.of(0));
+          });
+      // Every group's coordinator is one of these.
+      for (int brokerId = 1; brokerId < BROKER_COUNT + ADDED_BROKER_COUNT; brokerId++) {
+        List<Integer> brokerIds = List.of(brokerId);
+        measurePhase(
+            workload,
+            "SIGKILL of " + brokerId,
+            /* isPlanned= */ false,
+            () -> cluster.killBrokers(brokerIds));
+        measurePhase(
+            workload,
+            "return of " + brokerId,
+            /* isPlanned= */ true,
+            () -> {
+              cluster.restartBrokers(brokerIds);
+              cluster.waitUntilHealthy();
+            });
+      }
+    }
+  }
+
+  private void measurePhase(
+      GroupWorkload workload, String phase, boolean isPlanned, Runnable change) {
+    workload
+        .measureChange(change, SETTLE_TIME)
+        .forEach((library, figures) -> {
+          boolean isUndisturbed = figures.rebalanceCount() == 0 && figures.redeliveredCount() == 0;
+          printResult(
+              "%-16s %-21s %s".formatted(phase, library, figures),
+              figures.skippedCount() == 0
+                  && (isPlanned
+                      ? isUndisturbed && figures.maxPauseMillis() <= MAX_PLANNED_PAUSE_MILLIS
+                      : figures.maxPauseMillis() <= MAX_CRASH_PAUSE_MILLIS));
+        });
+  }
+
+  /** A native member that has to join again takes a new id. */
+  private void checkIdleGroups(TestCluster cluster, int count) {
+    SeglogClient client = cluster.getClient();
+    client.getAdmin().createTopic("events", 2, Map.of()).join();
+    List<String> names = IntStream.range(0, count).mapToObj(index -> "idle-" + index).toList();
+    for (String name : names) {
+      client.createGroupConsumer(
+          GroupConsumerConfig.of(name, List.of("events")).withMaxPollInterval(Duration.ofHours(1)));
+    }
+    TestCluster.waitUntil(
+        "every group has an assignment",
+        () ->
+            describeGroups(client, names).stream()
+                .allMatch(group ->
+                    group.getMembersList().stream()
+                        .anyMatch(member -> member.getAssignmentCount() > 0)));
+    List<GroupDescription> before = describeGroups(client, names);
+    cluster.addBrokers(1);
+    cluster.waitUntilHealthy();
+    Polling.waitUntil(SETTLE_TIME, () -> false);
+    List<GroupDescription> after = describeGroups(client, names);
+    long movedCount =
+        IntStream.range(0, count)
+            .filter(index ->
+                before.get(index).getCoordinatorId() != after.get(index).getCoordinatorId())
+            .count();
+    long disturbedCount =
+        IntStream.range(0, count)
+            .filter(index ->
+                !before.get(index).getMembersList().equals(after.get(index).getMembersList()))
+            .count();
+    printResult(
+        "groupCount=%d, movedCount=%d, disturbedCount=%d"
+            .formatted(count, movedCount, disturbedCount),
+        movedCount > 0 && disturbedCount == 0);
+  }
+
+  private static List<GroupDescription> describeGroups(SeglogClient client, List<String> names) {
+    return names.stream()
+        .gather(
+            Gatherers.mapConcurrent(
+                32,
+                (String name) ->
+                    client
+                        .getGroupAdmin()
+                        .describeGroup(name)
+                        .exceptionally(_ -> GroupDescription.getDefaultInstance())
+                        .join()))
+        .toList();
+  }
+
+  private void printResult(String text, boolean isWithinLimits) {
+    System.out.println(text + (isWithinLimits ? "" : "  OUTSIDE LIMITS"));
+    failureCount += isWithinLimits ? 0 : 1;
+  }
+}
