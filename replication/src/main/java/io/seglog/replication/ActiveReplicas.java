@@ -18,6 +18,9 @@ public interface ActiveReplicas {
    */
   void releaseSegment(SegmentId segmentId);
 
+  /** Returns the highest recent latency of the appends that this loop leads, or 0. */
+  long getAppendLatencyNanos();
+
   /** Brings about the seal of a segment that this incarnation leads or follows. */
   void requestSeal(SegmentId segmentId);
 

@@ -152,6 +152,11 @@ public final class Replication {
     }
 
     @Override
+    public long getAppendLatencyNanos() {
+      return leaders.getAppendLatencyNanos();
+    }
+
+    @Override
     public void releaseSegment(SegmentId segmentId) {
       followers.releaseSegment(segmentId);
     }

@@ -5,8 +5,8 @@ import java.util.concurrent.TimeUnit;
 /** A token bucket that lets its user overdraw, and then wait. Thread-safe. */
 public final class RateLimiter {
   private final Clock clock;
-  private final double nanosPerToken;
   private final long burstNanos;
+  private double nanosPerToken;
   private long emptyAtNanos;
 
   /** Creates a full bucket that holds the tokens of {@code burstNanos}. */
@@ -15,6 +15,11 @@ public final class RateLimiter {
     this.burstNanos = burstNanos;
     nanosPerToken = TimeUnit.SECONDS.toNanos(1) / tokensPerSecond;
     emptyAtNanos = clock.getNanoTime() - burstNanos;
+  }
+
+  /** Changes the rate for the tokens that are taken from now on. */
+  public synchronized void setRate(double tokensPerSecond) {
+    nanosPerToken = TimeUnit.SECONDS.toNanos(1) / tokensPerSecond;
   }
 
   /** Takes {@code tokenCount} tokens, and returns the nanoseconds until any overdraft is repaid. */

@@ -4,6 +4,7 @@ import io.seglog.protocol.message.BrokerIdentity;
 import io.seglog.protocol.message.BrokerInfo;
 import io.seglog.protocol.message.Hello;
 import io.seglog.protocol.message.StorageIdentity;
+import io.seglog.replication.maintenance.RepairThrottles;
 import io.seglog.runtime.Disk;
 import io.seglog.runtime.Environment;
 import io.seglog.runtime.Host;
@@ -28,6 +29,7 @@ public record BrokerContext(
     BrokerIdentity identity,
     BrokerInfo info,
     boolean isNewStorage,
+    RepairThrottles repairThrottles,
     @Nullable BrokerSecurity security) {
 
   /** Opens or formats the data directory, which blocks, and starts a new incarnation. */
@@ -70,6 +72,7 @@ public record BrokerContext(
         identity,
         BrokerConfig.createBrokerInfo(settings, storage.getDataLoopCount()),
         storage.getStorageId() == newStorageId,
+        RepairThrottles.fromSettings(settings, environment.clock()),
         security);
   }
 

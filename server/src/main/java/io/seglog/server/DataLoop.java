@@ -64,7 +64,9 @@ public record DataLoop(
       BrokerContext broker, ControlLoop control, DataLoopContext context) {
     var replication = new Replication(context);
     var checker = new ReplicaChecker(context, replication.getActiveReplicas());
-    var segmentReader = new SegmentReader(context, replication.getActiveReplicas(), checker);
+    var segmentReader =
+        new SegmentReader(
+            context, replication.getActiveReplicas(), checker, broker.repairThrottles().outbound());
     var reader = new LeaderReader(context, replication.getRangeLeaders(), segmentReader);
     var _ = new NativeDataService(context, replication.getRangeLeaders(), reader);
     var maintenance =
@@ -74,6 +76,7 @@ public record DataLoop(
             replication.getActiveReplicas(),
             checker,
             segmentReader,
+            broker.repairThrottles().inbound(),
             broker.isNewStorage());
     return new DataLoop(context, replication, reader, maintenance);
   }

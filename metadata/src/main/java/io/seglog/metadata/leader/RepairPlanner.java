@@ -41,8 +41,11 @@ final class RepairPlanner {
    */
   private static final int ORDERS_PER_BATCH = 16;
 
-  /** Each order costs this leader about six operations, on a thread that may also serve appends. */
-  private static final long MIN_ORDER_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(5);
+  /**
+   * Applies while most orders of a scan repeat those of the last one, because their copies are long
+   * or blocked. Otherwise the destinations limit the rate, by their append latency.
+   */
+  private static final long REPEATED_ORDER_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(5);
 
   // In a large cluster, copies share few connections, requests and fsyncs, so each costs far more.
   private static final long ORDER_INTERVAL_NANOS_PER_BROKER = TimeUnit.MICROSECONDS.toNanos(100);
@@ -62,6 +65,9 @@ final class RepairPlanner {
   private final Map<Integer, List<RepairOrder>> unsentOrdersByBrokerId = new TreeMap<>();
   private Optional<SegmentCursor> cursor = Optional.empty();
   private Cancellable stepTimer = Cancellable.NONE;
+  private long orderCount;
+  private long previousOrderCount;
+  private boolean repeatsOrders;
   private boolean scanning;
   private boolean scanRequested = true;
   private int ticksUntilScan = SCAN_DELAY_TICKS;
@@ -96,6 +102,9 @@ final class RepairPlanner {
     if (!scanning && scanRequested && --ticksUntilScan == 0) {
       scanRequested = false;
       ticksUntilScan = SCAN_DELAY_TICKS;
+      repeatsOrders = previousOrderCount > 0 && orderCount > previousOrderCount * 9 / 10;
+      previousOrderCount = orderCount;
+      orderCount = 0;
       cursor = Optional.of(SegmentCursor.getDefaultInstance());
       runStep();
     }
@@ -127,7 +136,7 @@ final class RepairPlanner {
   private long computeOrderIntervalNanos() {
     return Math.clamp(
         context.membership().listMembers().size() * ORDER_INTERVAL_NANOS_PER_BROKER,
-        MIN_ORDER_INTERVAL_NANOS,
+        repeatsOrders ? REPEATED_ORDER_INTERVAL_NANOS : 0,
         MAX_ORDER_INTERVAL_NANOS);
   }
 
@@ -143,6 +152,7 @@ final class RepairPlanner {
     List<RepairOrder> batch = Objects.requireNonNull(unsentOrdersByBrokerId.remove(brokerId));
     batch.forEach(
         order -> orders.addItem(brokerId, SegmentId.fromKey(order.getSegment()).rangeId(), order));
+    orderCount += batch.size();
     return batch.size();
   }
 

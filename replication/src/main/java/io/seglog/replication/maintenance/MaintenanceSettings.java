@@ -1,22 +1,39 @@
 package io.seglog.replication.maintenance;
 
-import io.seglog.replication.DataLoopContext;
-import io.seglog.runtime.RateLimiter;
 import io.seglog.runtime.config.Setting;
 import java.util.List;
-import java.util.concurrent.TimeUnit;
 
 /** The broker settings of repair, scrubbing and reconciliation. */
 public final class MaintenanceSettings {
   public static final Setting<Long> REPAIR_RATE =
       Setting.ofBytes(
-          "repair.rate", "32MiB", "1KiB", "Bytes per second that one broker copies from others.");
+          "repair.rate",
+          "4GiB",
+          "1KiB",
+          "Limit on the bytes per second that one broker copies from others. Between 32MiB and this"
+              + " limit, the rate follows repair.latency.limit.");
+
+  public static final Setting<Long> REPAIR_LATENCY_LIMIT =
+      Setting.ofNanos(
+          "repair.latency.limit",
+          "15ms",
+          "1ms",
+          "Latency of a broker's appends and disk writes above which it slows the copies that it"
+              + " makes or serves.");
   public static final Setting<Long> SCRUB_RATE =
       Setting.ofBytes(
           "scrub.rate",
           "8MiB",
           "1KiB",
-          "Bytes per second that one broker reads to verify its sealed segments.");
+          "Bytes per second that one broker reads to verify its sealed segments, unless"
+              + " scrub.max.duration requires more.");
+
+  public static final Setting<Long> SCRUB_MAX_DURATION =
+      Setting.ofNanos(
+          "scrub.max.duration",
+          "12d",
+          "1s",
+          "Time within which one scrub reads all sealed segments.");
   public static final Setting<Long> SCRUB_INTERVAL =
       Setting.ofNanos(
           "scrub.interval",
@@ -32,15 +49,13 @@ public final class MaintenanceSettings {
               + " restart.");
 
   public static final List<Setting<?>> ALL =
-      List.of(REPAIR_RATE, SCRUB_RATE, SCRUB_INTERVAL, RECONCILE_INTERVAL);
+      List.of(
+          REPAIR_RATE,
+          REPAIR_LATENCY_LIMIT,
+          SCRUB_RATE,
+          SCRUB_MAX_DURATION,
+          SCRUB_INTERVAL,
+          RECONCILE_INTERVAL);
 
   private MaintenanceSettings() {}
-
-  /** Creates a limiter for one data loop's share of the broker's {@code rate}. */
-  static RateLimiter createRateLimiter(DataLoopContext context, Setting<Long> rate) {
-    return new RateLimiter(
-        context.environment().clock(),
-        (double) context.settings().getValue(rate) / context.loopCount(),
-        TimeUnit.MILLISECONDS.toNanos(50));
-  }
 }

@@ -6,6 +6,7 @@ import io.seglog.protocol.ReplicaMethods;
 import io.seglog.protocol.SegmentId;
 import io.seglog.replication.ActiveReplicas;
 import io.seglog.replication.DataLoopContext;
+import io.seglog.replication.RepairThrottle;
 import io.seglog.replication.read.ReplicaChecker;
 import io.seglog.replication.read.SegmentReader;
 
@@ -20,8 +21,14 @@ public final class ReplicaMaintenance {
       ActiveReplicas activeReplicas,
       ReplicaChecker checker,
       SegmentReader reader,
+      RepairThrottle throttle,
       boolean isNewStorage) {
-    var reconciler = new ReplicaReconciler(context, activeReplicas, checker, reader);
+    var reconciler =
+        new ReplicaReconciler(
+            context,
+            activeReplicas,
+            checker,
+            new SegmentCopier(context, activeReplicas, reader, throttle));
     queue = new ReconciliationQueue(context.environment(), reconciler);
     activeReplicas.setUnresolvedReplicaListener(queue::addSegment);
     context.store().addDamageListener(segment -> queue.addSegment(segment.getSegmentId()));

@@ -14,7 +14,6 @@ import io.seglog.protocol.message.UpdateReplica;
 import io.seglog.replication.ActiveReplicas;
 import io.seglog.replication.DataLoopContext;
 import io.seglog.replication.read.ReplicaChecker;
-import io.seglog.replication.read.SegmentReader;
 import io.seglog.runtime.ConcurrencyLimiter;
 import io.seglog.runtime.metrics.Metrics;
 import io.seglog.storage.SegmentStore;
@@ -53,12 +52,12 @@ final class ReplicaReconciler {
       DataLoopContext context,
       ActiveReplicas activeReplicas,
       ReplicaChecker checker,
-      SegmentReader reader) {
+      SegmentCopier copier) {
     this.context = context;
     this.activeReplicas = activeReplicas;
     this.checker = checker;
     store = context.store();
-    copier = new SegmentCopier(context, activeReplicas, reader);
+    this.copier = copier;
     classifier =
         new ReplicaClassifier(
             context.membership(), context.environment().clock(), context.settings());
@@ -166,7 +165,15 @@ final class ReplicaReconciler {
     sendUpdate(
         segmentId,
         UpdateReplica.newBuilder().setReplacedStorageId(order.getReplacedStorageId()),
-        stepCallback);
+        result -> {
+          // The reply has the new status, which saves the next step's read.
+          SegmentInfo updated = result.isSuccess() ? result.getValue().getSegment() : segment;
+          if (ReplicaSet.fromSegment(updated).findIndex(context.identity().getStorageId()) >= 0) {
+            completeListedReplica(segmentId, updated, callback);
+          } else {
+            stepCallback.accept(result.map(_ -> Empty.getDefaultInstance()));
+          }
+        });
   }
 
   /** Returns false once the replica to replace has returned, or another broker has replaced it. */
@@ -185,7 +192,7 @@ final class ReplicaReconciler {
   }
 
   private void sendUpdate(
-      SegmentId segmentId, UpdateReplica.Builder update, Consumer<Result<Empty>> callback) {
+      SegmentId segmentId, UpdateReplica.Builder update, Consumer<Result<ReplicaStatus>> callback) {
     update.getReplicaBuilder().setSegment(segmentId.toKey()).setBroker(context.identity());
     Operation operation = Operation.newBuilder().setUpdateReplica(update).build();
     store.awaitDurability(
@@ -195,10 +202,10 @@ final class ReplicaReconciler {
                 shardRequests.<Result<OperationResult>>submitTask(
                     done ->
                         context.metadata().submitOperation(operation, UPDATE_TIMEOUT_NANOS, done),
-                    Result.forwardFailure(callback, _ -> callback.accept(Result.DONE)))));
+                    result -> callback.accept(result.map(OperationResult::getReplicaStatus)))));
   }
 
-  private Consumer<Result<Empty>> createStepCallback(
+  private <T> Consumer<Result<T>> createStepCallback(
       SegmentId segmentId, Outcome successOutcome, Consumer<Outcome> callback) {
     return result -> {
       if (result.isFailure()) {

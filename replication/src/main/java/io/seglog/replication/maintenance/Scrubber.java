@@ -12,15 +12,21 @@ import io.seglog.storage.StoredSegment;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.LongAdder;
 
 /** Slowly reads every sealed replica. The store verifies what it reads, and reports damage. */
 final class Scrubber {
-  private static final int CHUNK_BYTES = 256 << 10;
+  private static final int CHUNK_BYTES = 512 << 10;
+
+  /** Lets the scrub make up for reads that waited behind others. */
+  private static final long BURST_NANOS = TimeUnit.MILLISECONDS.toNanos(200);
 
   private final SegmentStore store;
   private final Environment environment;
   private final RateLimiter rateLimiter;
+  private final double minBytesPerSecond;
+  private final long maxDurationNanos;
   private final long intervalNanos;
   private final LongAdder scrubbedBytes;
 
@@ -29,7 +35,10 @@ final class Scrubber {
   Scrubber(DataLoopContext context) {
     store = context.store();
     environment = context.environment();
-    rateLimiter = MaintenanceSettings.createRateLimiter(context, MaintenanceSettings.SCRUB_RATE);
+    minBytesPerSecond =
+        (double) context.settings().getValue(MaintenanceSettings.SCRUB_RATE) / context.loopCount();
+    maxDurationNanos = context.settings().getValue(MaintenanceSettings.SCRUB_MAX_DURATION);
+    rateLimiter = new RateLimiter(environment.clock(), minBytesPerSecond, BURST_NANOS);
     intervalNanos = context.settings().getValue(MaintenanceSettings.SCRUB_INTERVAL);
     scrubbedBytes =
         environment.metrics().registerCounter("scrub_bytes", "Bytes verified by the scrubber.");
@@ -44,6 +53,12 @@ final class Scrubber {
   private void startScrub() {
     remainingSegments.addAll(store.listSegments());
     remainingSegments.removeIf(segment -> segment.getSealedEndOffset() == StoredSegment.NOT_SEALED);
+    long totalBytes =
+        remainingSegments.stream()
+            .mapToLong(segment -> segment.getSizeBytes() + Disk.BLOCK_SIZE_BYTES)
+            .sum();
+    rateLimiter.setRate(
+        Math.max(minBytesPerSecond, (double) totalBytes * 1e9 / (double) maxDurationNanos));
     // With a fixed order, a broker that restarts often would never reach the last segments.
     Collections.shuffle(remainingSegments, environment.random());
     scrubNextSegment();

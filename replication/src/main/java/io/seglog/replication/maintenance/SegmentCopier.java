@@ -15,10 +15,11 @@ import io.seglog.protocol.message.ReadSegmentRequest;
 import io.seglog.protocol.message.SegmentInfo;
 import io.seglog.replication.ActiveReplicas;
 import io.seglog.replication.DataLoopContext;
+import io.seglog.replication.RepairThrottle;
 import io.seglog.replication.read.SegmentReader;
+import io.seglog.runtime.Clock;
 import io.seglog.runtime.ConcurrencyLimiter;
 import io.seglog.runtime.EventLoop;
-import io.seglog.runtime.RateLimiter;
 import io.seglog.storage.SegmentStore;
 import io.seglog.storage.StoredSegment;
 import java.util.List;
@@ -28,10 +29,12 @@ import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
-/** Makes the local replica of a sealed segment complete and intact, at a limited rate. */
+/**
+ * Makes the local replica of a sealed segment complete and intact, at the rate that appends allow.
+ */
 final class SegmentCopier {
-  private static final int CHUNK_BYTES = 256 << 10;
-  private static final int MAX_COPY_COUNT = 4;
+  private static final int CHUNK_BYTES = 512 << 10;
+  private static final int MAX_COPY_COUNT = 8;
   private static final int SMALL_SEGMENT_BYTES = 32 << 10;
   private static final int MAX_COMPLETION_COUNT = 8;
   private static final long BACKLOG_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(20);
@@ -41,7 +44,7 @@ final class SegmentCopier {
   private final SegmentStore store;
   private final EventLoop eventLoop;
   private final SegmentReader reader;
-  private final RateLimiter rateLimiter;
+  private final RepairThrottle throttle;
   private final ConcurrencyLimiter copies;
 
   /** Round trips limit the copying of small segments, so more of them share the same memory. */
@@ -53,13 +56,17 @@ final class SegmentCopier {
   private final BatchView batch = new BatchView();
   private final LongAdder copiedBytes;
 
-  SegmentCopier(DataLoopContext context, ActiveReplicas activeReplicas, SegmentReader reader) {
+  SegmentCopier(
+      DataLoopContext context,
+      ActiveReplicas activeReplicas,
+      SegmentReader reader,
+      RepairThrottle throttle) {
     this.activeReplicas = activeReplicas;
     this.context = context;
     this.reader = reader;
     store = context.store();
     eventLoop = context.environment().eventLoop();
-    rateLimiter = MaintenanceSettings.createRateLimiter(context, MaintenanceSettings.REPAIR_RATE);
+    this.throttle = throttle;
     copies = new ConcurrencyLimiter(eventLoop, MAX_COPY_COUNT);
     smallCopies =
         new ConcurrencyLimiter(eventLoop, MAX_COPY_COUNT * CHUNK_BYTES / SMALL_SEGMENT_BYTES);
@@ -91,6 +98,13 @@ final class SegmentCopier {
         segment.getSizeBytes() <= SMALL_SEGMENT_BYTES ? smallCopies : copies;
     (replica == null || replica.isDamaged() ? wholeCopies : completions)
         .submitTask(done -> new Copy(segmentId, segment, isNeeded, done).copyNextChunk(), callback);
+  }
+
+  /** The appends that this broker follows wait as long for the same group commit. */
+  private void measureWriteLatency() {
+    Clock clock = context.environment().clock();
+    long startNanos = clock.getNanoTime();
+    store.awaitDurability(_ -> throttle.recordLatency(clock.getNanoTime() - startNanos));
   }
 
   private final class Copy {
@@ -151,12 +165,13 @@ final class SegmentCopier {
             ReadSegmentRequest.newBuilder()
                 .setSegment(segmentId.toKey())
                 .setOffset(target.getEndOffset())
-                .setMaxBytes(CHUNK_BYTES);
+                .setMaxBytes(estimateChunkBytes())
+                .setRepair(true);
         reader.readBatches(request.build(), listSources(), this::handleChunk);
       }
     }
 
-    private long estimateChunkBytes() {
+    private int estimateChunkBytes() {
       return Math.clamp(segment.getSizeBytes() - target.getSizeBytes(), 1, CHUNK_BYTES);
     }
 
@@ -164,7 +179,8 @@ final class SegmentCopier {
     private void reserveChunk() {
       long sizeBytes = estimateChunkBytes() - reservedBytes;
       reservedBytes += sizeBytes;
-      eventLoop.schedule(rateLimiter.takeTokens(sizeBytes), this::copyNextChunk);
+      throttle.recordLatency(activeReplicas.getAppendLatencyNanos());
+      eventLoop.schedule(throttle.reserveBytes(sizeBytes), this::copyNextChunk);
     }
 
     /** A damaged replica is a source too: it may hold the only good copy of its other batches. */
@@ -183,6 +199,7 @@ final class SegmentCopier {
       reservedBytes -= result.getValue().readableBytes();
       try {
         appendBatches(result.getValue());
+        measureWriteLatency();
         eventLoop.execute(this::copyNextChunk);
       } catch (MalformedDataException e) {
         failCopy(Failures.create(ErrorCode.DATA_DAMAGED, String.valueOf(e.getMessage())));

@@ -14,6 +14,7 @@ import io.seglog.protocol.message.ErrorCode;
 import io.seglog.protocol.message.ReadSegmentRequest;
 import io.seglog.replication.ActiveReplicas;
 import io.seglog.replication.DataLoopContext;
+import io.seglog.replication.RepairThrottle;
 import io.seglog.runtime.Cancellable;
 import io.seglog.runtime.rpc.Endpoint;
 import io.seglog.runtime.rpc.RpcCall;
@@ -33,7 +34,12 @@ public final class SegmentReader {
   private static final long READ_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(5);
   private static final long TIMEOUT_PENALTY_NANOS = TimeUnit.SECONDS.toNanos(30);
 
+  /** Leaves a repair's read most of its timeout. */
+  private static final long MAX_REPAIR_DELAY_NANOS = TimeUnit.SECONDS.toNanos(2);
+
   private final DataLoopContext context;
+  private final ActiveReplicas activeReplicas;
+  private final RepairThrottle repairThrottle;
   private final LocalReplicaReader localReader;
   private final LongAdder failoverCounter;
 
@@ -41,8 +47,13 @@ public final class SegmentReader {
   private final Set<Integer> timedOutBrokerIds = new HashSet<>();
 
   public SegmentReader(
-      DataLoopContext context, ActiveReplicas activeReplicas, ReplicaChecker checker) {
+      DataLoopContext context,
+      ActiveReplicas activeReplicas,
+      ReplicaChecker checker,
+      RepairThrottle repairThrottle) {
     this.context = context;
+    this.activeReplicas = activeReplicas;
+    this.repairThrottle = repairThrottle;
     localReader = new LocalReplicaReader(context.store(), activeReplicas, checker);
     failoverCounter =
         context
@@ -73,6 +84,22 @@ public final class SegmentReader {
   }
 
   private void handleRead(RpcCall<ReadSegmentRequest, Empty> call) {
+    // A client could otherwise use up the rate of repairs.
+    if (!call.getRequest().getRepair() || call.getChannel().getPeerBroker() == null) {
+      serveRead(call);
+    } else if (repairThrottle.getBacklogNanos() > MAX_REPAIR_DELAY_NANOS) {
+      call.sendFailure(ErrorCode.REPLICA_UNAVAILABLE, "too many repairs read from this broker");
+    } else {
+      repairThrottle.recordLatency(activeReplicas.getAppendLatencyNanos());
+      context
+          .environment()
+          .eventLoop()
+          .schedule(
+              repairThrottle.reserveBytes(call.getRequest().getMaxBytes()), () -> serveRead(call));
+    }
+  }
+
+  private void serveRead(RpcCall<ReadSegmentRequest, Empty> call) {
     localReader.readBatches(
         call.getRequest(),
         result -> {

@@ -6,6 +6,7 @@ import static io.seglog.simulation.guarantees.ClusterFixture.getMetric;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.seglog.client.common.TopicRange;
+import io.seglog.protocol.message.SegmentInfo;
 import io.seglog.protocol.message.TopicInfo;
 import io.seglog.replication.maintenance.MaintenanceSettings;
 import io.seglog.runtime.simulated.SimulatedDisk;
@@ -91,6 +92,26 @@ class DamagedReplicaTest {
     assertThat(leader.isReady()).isFalse();
     assertThat(fixture.listSegments())
         .noneMatch(segment -> fixture.listReplicas(segment).getFirst().equals(leader));
+  }
+
+  /** At {@code scrub.rate} alone, the 1.2 MB of each broker would take 20 minutes. */
+  @Test
+  void scrubsAllSegmentsWithinTheMaximumDuration() {
+    var fixture =
+        new ClusterFixture(
+            3,
+            settings ->
+                settings
+                    .withValue(MaintenanceSettings.SCRUB_RATE, "1KiB")
+                    .withValue(MaintenanceSettings.SCRUB_INTERVAL, "20s")
+                    .withValue(MaintenanceSettings.SCRUB_MAX_DURATION, "100s"));
+    fixture.appendRecords(300);
+    long sealedBytes = fixture.listSegments().stream().mapToLong(SegmentInfo::getSizeBytes).sum();
+
+    fixture.runSeconds(60);
+    assertThat(fixture.sumCounter("scrub_bytes")).isLessThan(2 * sealedBytes);
+    fixture.runSeconds(65);
+    assertThat(fixture.sumCounter("scrub_bytes")).isGreaterThanOrEqualTo(3 * sealedBytes);
   }
 
   private static ClusterFixture startCluster(String scrubInterval) {

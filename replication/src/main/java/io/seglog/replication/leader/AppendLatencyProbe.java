@@ -1,0 +1,50 @@
+package io.seglog.replication.leader;
+
+import io.seglog.runtime.Clock;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+
+/** Times one append after another until two replicas hold it, which costs nothing per batch. */
+final class AppendLatencyProbe {
+  /** A sample is reported for this long. An append that takes longer is abandoned. */
+  private static final long WINDOW_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
+
+  private final Clock clock;
+  private @Nullable PendingAppend timedAppend;
+  private long startNanos;
+  private long maxLatencyNanos;
+  private long maxLatencyEndNanos;
+
+  AppendLatencyProbe(Clock clock) {
+    this.clock = clock;
+  }
+
+  void onAppend(PendingAppend append) {
+    if (timedAppend == null) {
+      timedAppend = append;
+      startNanos = clock.getNanoTime();
+    }
+  }
+
+  /** Must run after each group of acknowledgements. */
+  void onProgress() {
+    if (timedAppend == null) {
+      return;
+    }
+    long nowNanos = clock.getNanoTime();
+    long latencyNanos = nowNanos - startNanos;
+    if (Integer.bitCount(timedAppend.durableReplicaMask) > 1 || latencyNanos > WINDOW_NANOS) {
+      timedAppend = null;
+      if (latencyNanos >= maxLatencyNanos || nowNanos - maxLatencyEndNanos > WINDOW_NANOS) {
+        maxLatencyNanos = latencyNanos;
+        maxLatencyEndNanos = nowNanos;
+      }
+    }
+  }
+
+  /** Returns the highest recent latency, or 0 if there was no append. */
+  long getRecentLatencyNanos() {
+    onProgress();
+    return clock.getNanoTime() - maxLatencyEndNanos > WINDOW_NANOS ? 0 : maxLatencyNanos;
+  }
+}
