@@ -51,6 +51,11 @@ public final class BadSectorMaskingFile implements DiskFile {
   }
 
   @Override
+  public boolean punchHoles(List<Region> regions) throws IOException {
+    return file.punchHoles(regions);
+  }
+
+  @Override
   public void write(ByteBuffer source, long position) throws IOException {
     file.write(source, position);
   }

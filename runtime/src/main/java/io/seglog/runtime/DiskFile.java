@@ -19,6 +19,12 @@ public interface DiskFile extends Closeable {
    */
   void prefetchRegions(List<Region> regions) throws IOException;
 
+  /**
+   * Frees the blocks of the block-aligned {@code regions}, which then read as zeros. The size of
+   * the file does not change. Returns false if the file system cannot free all of them.
+   */
+  boolean punchHoles(List<Region> regions) throws IOException;
+
   /** Writes all remaining bytes of {@code source}, and extends the file if necessary. */
   void write(ByteBuffer source, long position) throws IOException;
 

@@ -17,9 +17,11 @@ import io.seglog.storage.log.SharedLog;
 import io.seglog.storage.log.TailCache;
 import io.seglog.storage.read.ReadScheduler;
 import io.seglog.storage.recovery.Checkpointer;
+import io.seglog.storage.recovery.StoreRecovery;
 import io.seglog.storage.space.Cleaner;
 import io.seglog.storage.space.CleaningPolicy;
 import io.seglog.storage.space.DiskSpace;
+import io.seglog.storage.space.HolePuncher;
 import io.seglog.storage.space.UsageCounter;
 import java.io.IOException;
 import java.nio.file.FileSystemException;
@@ -36,9 +38,6 @@ import org.slf4j.LoggerFactory;
 final class LogStore implements SegmentStore, SharedLog.Listener {
   private static final Logger LOGGER = LoggerFactory.getLogger(LogStore.class);
 
-  /** Maintenance scans the list of files, so a longer list is scanned less often. */
-  private static final int SCANNED_FILES_PER_TICK = 4096;
-
   final StoreContext context;
   final TailCache cache;
   final SharedLog log;
@@ -48,6 +47,7 @@ final class LogStore implements SegmentStore, SharedLog.Listener {
   private final Checkpointer checkpointer;
   private final DiskSpace space;
   private final UsageCounter usageCounter;
+  private final HolePuncher holePuncher;
   private final CleaningPolicy cleaningPolicy;
   private final Cleaner cleaner;
   private final Cancellable timer;
@@ -59,11 +59,11 @@ final class LogStore implements SegmentStore, SharedLog.Listener {
 
   LogStore(
       StoreContext context,
-      Inventory inventory,
+      StoreRecovery.RecoveredStore recoveredStore,
       DiskWorker maintenanceWorker,
       DiskSpace.Reading reading) {
     this.context = context;
-    this.inventory = inventory;
+    inventory = recoveredStore.inventory();
     this.maintenanceWorker = maintenanceWorker;
     cache = new TailCache(context.environment().allocator(), context.limits());
     log = new SharedLog(context, inventory, cache, maintenanceWorker, this);
@@ -74,12 +74,13 @@ final class LogStore implements SegmentStore, SharedLog.Listener {
             new DiskPacer(context, log),
             this::markDamaged,
             this::handleReadError);
-    checkpointer = new Checkpointer(context, inventory, maintenanceWorker, log::failLog);
+    checkpointer = new Checkpointer(context, recoveredStore, maintenanceWorker, log::failLog);
     space =
         new DiskSpace(
             context, inventory.files, log, maintenanceWorker, reading, this::handleProgress);
-    usageCounter =
-        new UsageCounter(context, inventory, space, maintenanceWorker, this::handleReadError);
+    usageCounter = new UsageCounter(inventory, space, maintenanceWorker, this::handleReadError);
+    holePuncher =
+        new HolePuncher(context, inventory, space, log, maintenanceWorker, this::handleReadError);
     cleaningPolicy = new CleaningPolicy(context.limits(), inventory.files, space);
     cleaner = new Cleaner(context, inventory, space, log, cleaningPolicy, this::markDamaged);
     for (Replica replica : inventory.listReplicas()) {
@@ -92,6 +93,10 @@ final class LogStore implements SegmentStore, SharedLog.Listener {
             .scheduleRepeating(StoreLimits.TICK_NANOS, this::handleTick);
     Metrics metrics = context.environment().metrics();
     metrics.registerGauge("storage_segments", "Stored segment replicas.", publishedSegments::size);
+    metrics.registerGauge(
+        "storage_state_bytes",
+        "Estimated heap of the stored replicas, their spans and the data files.",
+        inventory::estimateHeapBytes);
     metrics.registerGauge(
         "storage_cache_bytes", "Memory of the tail caches.", cache::getAllocatedBytes);
   }
@@ -193,6 +198,7 @@ final class LogStore implements SegmentStore, SharedLog.Listener {
   public void close(Runnable callback) {
     timer.cancel();
     usageCounter.close();
+    holePuncher.close();
     Runnable releaseMemory =
         () -> {
           cache.releasePages();
@@ -237,15 +243,13 @@ final class LogStore implements SegmentStore, SharedLog.Listener {
     if (log.isStopped()) {
       return;
     }
-    long tickCount = ++inventory.files.tickCount;
+    inventory.files.tickCount++;
     log.handleTick();
     space.handleTick();
     cleaningPolicy.handleTick(log.takeAppendedBytes(), reads.isBusy());
-    int scanPeriodTicks = 1 + inventory.files.getFiles().size() / SCANNED_FILES_PER_TICK;
-    if (tickCount % scanPeriodTicks == 0 || space.isLow()) {
-      usageCounter.startRound(scanPeriodTicks);
-      cleaner.startPass();
-    }
+    usageCounter.startRound();
+    holePuncher.startNextFile();
+    cleaner.startPass();
   }
 
   private void markDamaged(Replica replica) {

@@ -11,7 +11,6 @@ import io.seglog.storage.context.DiskWorker;
 import io.seglog.storage.context.StoreContext;
 import io.seglog.storage.context.StoreMetrics;
 import io.seglog.storage.format.StoreDirectory;
-import io.seglog.storage.inventory.Inventory;
 import io.seglog.storage.recovery.StoreRecovery;
 import io.seglog.storage.space.DiskSpace;
 import java.io.IOException;
@@ -19,7 +18,7 @@ import java.util.function.Consumer;
 
 /** Opens segment stores. */
 public final class SegmentStores {
-  private record RecoveredState(Inventory inventory, DiskSpace.Reading reading) {}
+  private record RecoveredState(StoreRecovery.RecoveredStore store, DiskSpace.Reading reading) {}
 
   private SegmentStores() {}
 
@@ -51,7 +50,7 @@ public final class SegmentStores {
         () -> recoverState(context, newSalt),
         result ->
             callback.accept(
-                result.map(state -> new LogStore(context, state.inventory, worker, state.reading))),
+                result.map(state -> new LogStore(context, state.store, worker, state.reading))),
         error ->
             callback.accept(
                 Result.ofFailure(
@@ -62,9 +61,10 @@ public final class SegmentStores {
   private static Result<RecoveredState> recoverState(StoreContext context, long newSalt)
       throws IOException {
     try {
-      Inventory inventory = StoreRecovery.recoverInventory(context, newSalt);
       return Result.ofValue(
-          new RecoveredState(inventory, DiskSpace.Reading.measureDisk(context.directory())));
+          new RecoveredState(
+              StoreRecovery.recoverStore(context, newSalt),
+              DiskSpace.Reading.measureDisk(context.directory())));
     } catch (MalformedDataException e) {
       return Result.ofFailure(
           ErrorCode.DATA_DAMAGED,

@@ -176,10 +176,9 @@ final class DataDamageTest {
     fixture.closeStore();
     fixture.disk.flipBit(fixture.listFiles(".index").getFirst(), 40);
 
-    fixture.openStore();
+    fixture.openStore().assertContents(0, 100);
 
     assertThat(fixture.getMetric("rebuilt_indexes")).isOne();
-    fixture.assertContents(0, 100);
   }
 
   @Test

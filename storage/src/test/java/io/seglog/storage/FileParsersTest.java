@@ -4,12 +4,15 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.code_intelligence.jazzer.junit.FuzzTest;
 import io.seglog.protocol.MalformedDataException;
+import io.seglog.runtime.AtomicFile;
 import io.seglog.runtime.Disk;
 import io.seglog.runtime.DiskFile;
 import io.seglog.storage.context.DiskWorker;
 import io.seglog.storage.format.Catalog;
+import io.seglog.storage.format.CatalogFiles;
 import io.seglog.storage.format.Checksums;
 import io.seglog.storage.format.Frame;
+import io.seglog.storage.format.StoreDirectory;
 import io.seglog.storage.index.Extent;
 import io.seglog.storage.index.IndexFile;
 import java.io.IOException;
@@ -52,9 +55,8 @@ final class FileParsersTest {
         ByteBuffer.wrap(Arrays.copyOf(input, Math.max(input.length, MIN_INPUT_BYTES)));
     List<DiskWorker.Task> parsers =
         List.of(
-            () ->
-                assertThat(Catalog.parsePayload(input).segments())
-                    .hasSize(input.length / Catalog.ENTRY_BYTES),
+            () -> parseCatalog(2, input),
+            () -> parseCatalog(3, input),
             () -> parseDataFile(contents),
             () -> parseIndexFile(contents));
     for (DiskWorker.Task parser : parsers) {
@@ -64,6 +66,15 @@ final class FileParsersTest {
         assertThat(e.getMessage()).isNotBlank();
       }
     }
+  }
+
+  private static void parseCatalog(int version, byte[] payload) throws IOException {
+    var directory = new StoreDirectory(new StoreFixture(1).disk, "");
+    Catalog catalog =
+        new CatalogFiles(directory, directory.listFiles(), 0)
+            .parseRoot(new AtomicFile.Contents(version, payload))
+            .catalog();
+    assertThat(catalog.segments().size() + catalog.files().size()).isLessThan(payload.length);
   }
 
   private static void parseDataFile(ByteBuffer contents) {

@@ -54,7 +54,7 @@ final class FormatUpgradeTest {
     fixture.simulator.runUntil(
         () -> fixture.getMetric("reclaimed_files") == 2, StoreFixture.TIMEOUT);
     fixture.simulator.runFor(Duration.ofSeconds(1));
-    killAndRenamePackFiles();
+    killAndDowngradeStore();
 
     fixture.openStore().appendRounds(1, 1, 10);
     fixture.appendRecord(1, 20_000);
@@ -71,17 +71,17 @@ final class FormatUpgradeTest {
       fixture.appendRounds(1, 10, 10);
       fixture.simulator.runFor(Duration.ofMillis(750));
     }
-    killAndRenamePackFiles();
+    killAndDowngradeStore();
 
     fixture.openStore();
 
     assertEveryBatchIsFound(roundCount);
   }
 
-  private void killAndRenamePackFiles() throws IOException {
+  private void killAndDowngradeStore() throws IOException {
     fixture.machine.killProcess();
     assertThat(fixture.listFiles(".pack")).isNotEmpty();
-    fixture.renamePackFilesToVersion1();
+    fixture.downgradeStore();
   }
 
   private void assertEveryBatchIsFound(long recordCount) {

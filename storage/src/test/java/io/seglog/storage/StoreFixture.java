@@ -11,11 +11,15 @@ import io.seglog.protocol.Result;
 import io.seglog.protocol.SegmentId;
 import io.seglog.protocol.message.Empty;
 import io.seglog.protocol.record.BatchBuilder;
+import io.seglog.runtime.MirroredFile;
 import io.seglog.runtime.config.Settings;
 import io.seglog.runtime.simulated.SimulatedDisk;
 import io.seglog.runtime.simulated.SimulatedMachine;
 import io.seglog.runtime.simulated.SimulatedProcess;
 import io.seglog.runtime.simulated.Simulator;
+import io.seglog.storage.format.Catalog;
+import io.seglog.storage.format.CatalogFiles;
+import io.seglog.storage.format.StoreDirectory;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.time.Duration;
@@ -177,8 +181,21 @@ final class StoreFixture {
     return disk.listFiles().stream().filter(path -> path.endsWith(extension)).toList();
   }
 
-  /** Gives each pack file a name of format version 1, which takes it out of log order. */
-  void renamePackFilesToVersion1() throws IOException {
+  /**
+   * Gives each pack file a name of format version 1, which takes it out of log order, and rewrites
+   * the catalog in version 2, which has no locations.
+   */
+  void downgradeStore() throws IOException {
+    var directory = new StoreDirectory(disk, "segments-0");
+    Catalog catalog =
+        new CatalogFiles(directory, directory.listFiles(), 0).readCatalog().orElseThrow().catalog();
+    ByteBuf payload = Unpooled.buffer();
+    catalog.header().writeTo(payload);
+    for (Catalog.SegmentState state : catalog.segments()) {
+      state.writeTo(payload);
+      payload.writerIndex(payload.writerIndex() - state.encodedSpans().length);
+    }
+    new MirroredFile(disk, "segments-0/catalog", 2).writePayload(ByteBufUtil.getBytes(payload));
     for (String path : listFiles(".pack")) {
       disk.renameFile(path, path.replaceFirst("(-[0-9]{12}){2}", ""));
     }

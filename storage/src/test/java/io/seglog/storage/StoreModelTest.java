@@ -91,7 +91,7 @@ final class StoreModelTest {
         () -> {
           restartStore();
           fixture.machine.cutPower();
-          fixture.renamePackFilesToVersion1();
+          fixture.downgradeStore();
         });
   }
 

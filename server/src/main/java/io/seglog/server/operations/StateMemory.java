@@ -15,7 +15,7 @@ final class StateMemory {
   /** A gauge, and the measured heap of each of its units. */
   private record Cost(String gaugeName, int unitBytes) {}
 
-  private static final Cost STORED_SEGMENTS = new Cost("storage_segments", 512);
+  private static final Cost STORED_SEGMENTS = new Cost("storage_state_bytes", 1);
   private static final List<Cost> COSTS =
       List.of(
           STORED_SEGMENTS,

@@ -14,22 +14,31 @@ final class FileContents {
   /** Marks a bad sector. It is compared by identity. */
   static final byte[] UNREADABLE_BLOCK = new byte[BLOCK_SIZE_BYTES];
 
+  /** Marks a block that takes no space. It is compared by identity. */
+  static final byte[] HOLE_BLOCK = new byte[BLOCK_SIZE_BYTES];
+
   private static final byte[] ZERO_BLOCK = new byte[BLOCK_SIZE_BYTES];
 
   /** Covers the size. Bytes of the last block beyond the size are zero. */
   private final List<byte[]> blocks = new ArrayList<>();
 
   private long sizeBytes;
+  private long holeCount;
 
   FileContents createCopy() {
     var copy = new FileContents();
     copy.blocks.addAll(blocks);
     copy.sizeBytes = sizeBytes;
+    copy.holeCount = holeCount;
     return copy;
   }
 
   long getSizeBytes() {
     return sizeBytes;
+  }
+
+  long getAllocatedBytes() {
+    return sizeBytes - holeCount * BLOCK_SIZE_BYTES;
   }
 
   /** Returns the block that contains {@code position}. The caller must not modify it. */
@@ -57,6 +66,7 @@ final class FileContents {
     while (blocks.size() <= blockIndex) {
       blocks.add(ZERO_BLOCK);
     }
+    holeCount += (block == HOLE_BLOCK ? 1 : 0) - (blocks.get(blockIndex) == HOLE_BLOCK ? 1 : 0);
     blocks.set(blockIndex, block);
     sizeBytes = Math.max(sizeBytes, position + 1);
   }
@@ -97,6 +107,7 @@ final class FileContents {
       Arrays.fill(lastBlock, (int) (newSizeBytes % BLOCK_SIZE_BYTES), BLOCK_SIZE_BYTES, (byte) 0);
       setBlock(newSizeBytes, lastBlock);
       blocks.subList((int) Math.ceilDiv(newSizeBytes, BLOCK_SIZE_BYTES), blocks.size()).clear();
+      holeCount = blocks.stream().filter(block -> block == HOLE_BLOCK).count();
       sizeBytes = newSizeBytes;
     }
   }

@@ -61,6 +61,14 @@ final class Inode {
     }
   }
 
+  void punchHole(long startPosition, long endPosition) {
+    for (long blockEnd = startPosition + BLOCK_SIZE_BYTES;
+        blockEnd <= Math.min(endPosition, cached.getSizeBytes());
+        blockEnd += BLOCK_SIZE_BYTES) {
+      addChange(new Change(blockEnd, FileContents.HOLE_BLOCK));
+    }
+  }
+
   void truncate(long sizeBytes) {
     if (sizeBytes < cached.getSizeBytes()) {
       addChange(new Change(sizeBytes, null));

@@ -40,6 +40,7 @@ public final class SimulatedDisk implements Disk {
   private double writeErrorProbability;
   private boolean full;
   private boolean hung;
+  private boolean holesSupported = true;
   private long modificationCount;
   private long syncCount;
   private long triggerModificationCount;
@@ -119,11 +120,11 @@ public final class SimulatedDisk implements Disk {
     return totalBytes;
   }
 
-  /** Returns the sum of the file sizes. */
+  /** Returns the sum of the file sizes, without holes. */
   public long getUsedBytes() {
     long usedBytes = 0;
     for (Inode inode : tree.getInodesByPath().values()) {
-      usedBytes += inode.getContents().getSizeBytes();
+      usedBytes += inode.getContents().getAllocatedBytes();
     }
     return usedBytes;
   }
@@ -153,6 +154,11 @@ public final class SimulatedDisk implements Disk {
   /** Makes every write that extends a file fail, as if another program had used all space. */
   public void setFull(boolean full) {
     this.full = full;
+  }
+
+  /** Sets whether {@link DiskFile#punchHoles} works, as it does by default. */
+  public void setHolesSupported(boolean holesSupported) {
+    this.holesSupported = holesSupported;
   }
 
   /** Sets the range of the duration of a worker task, which is 0.1 to 1 ms by default. */
@@ -235,6 +241,10 @@ public final class SimulatedDisk implements Disk {
   @Override
   public String toString() {
     return "simulated-disk";
+  }
+
+  boolean supportsHoles() {
+    return holesSupported;
   }
 
   boolean isHung() {

@@ -38,6 +38,22 @@ final class SimulatedFile implements DiskFile {
   }
 
   @Override
+  public boolean punchHoles(List<Region> regions) throws IOException {
+    checkOpen();
+    if (!disk.supportsHoles()) {
+      return false;
+    }
+    for (Region region : regions) {
+      if ((region.position() | region.sizeBytes()) % BLOCK_SIZE_BYTES != 0) {
+        throw new AssertionError("hole=%s of path=%s is unaligned".formatted(region, path));
+      }
+      disk.beginModification(path);
+      inode.punchHole(region.position(), region.position() + region.sizeBytes());
+    }
+    return true;
+  }
+
+  @Override
   public void write(ByteBuffer source, long position) throws IOException {
     checkTransfer(source, position);
     disk.beginModification(path);

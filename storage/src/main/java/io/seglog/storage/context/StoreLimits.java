@@ -1,7 +1,6 @@
 package io.seglog.storage.context;
 
 import io.seglog.runtime.Disk;
-import io.seglog.storage.index.Extent;
 
 /** The sizes and timeouts of one store, derived from the broker settings. */
 public record StoreLimits(
@@ -20,7 +19,12 @@ public record StoreLimits(
 
   /** Returns the size of a span, which bounds the scan of a timestamp search. */
   public int getMaxSpanBytes() {
-    return Math.min(fileBytes, Extent.MAX_SIZE_BYTES);
+    return Math.min(fileBytes, 8 << 20);
+  }
+
+  /** Returns how many bytes of unchanged entries a checkpoint may write again. */
+  public int getMaxIdleCatalogBytes() {
+    return fileBytes / 256;
   }
 
   /**

@@ -16,6 +16,7 @@ public final class StoreMetrics {
   public final LongAdder throttledReads;
   public final LongAdder checkpoints;
   public final LongAdder cleanerPasses;
+  public final LongAdder punchedBytes;
   public final LongAdder reclaimedFiles;
   public final LongAdder recycledFiles;
   public final LongAdder tornFrames;
@@ -31,7 +32,8 @@ public final class StoreMetrics {
     appendedBytes =
         metrics.registerCounter("storage_appended_bytes", "Bytes of batches made durable.");
     writtenBytes =
-        metrics.registerCounter("storage_written_bytes", "Bytes written to data and index files.");
+        metrics.registerCounter(
+            "storage_written_bytes", "Bytes written to data, index and catalog files.");
     readBytes = metrics.registerCounter("storage_read_bytes", "Bytes read from data files.");
     diskReads = metrics.registerCounter("storage_disk_reads", "Reads that missed the tail cache.");
     rejectedReads =
@@ -44,6 +46,8 @@ public final class StoreMetrics {
             "storage_throttled_reads", "Disk reads delayed because group commits were slow.");
     checkpoints = metrics.registerCounter("storage_checkpoints", "Catalogs written.");
     cleanerPasses = metrics.registerCounter("storage_cleaner_passes", "Pack files written.");
+    punchedBytes =
+        metrics.registerCounter("storage_punched_bytes", "Bytes freed by holes in pack files.");
     reclaimedFiles = metrics.registerCounter("storage_reclaimed_files", "Data files removed.");
     recycledFiles =
         metrics.registerCounter("storage_recycled_files", "Log files that reused a spare file.");

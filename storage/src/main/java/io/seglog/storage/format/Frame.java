@@ -100,7 +100,7 @@ public record Frame(Header header, List<Chunk> chunks, int endPosition) {
     return chunks.stream().allMatch(Chunk::intact);
   }
 
-  static long computeHeaderBytes(long eventCount, long chunkCount) {
+  public static long computeHeaderBytes(long eventCount, long chunkCount) {
     return HEADER_BYTES + eventCount * SegmentEvent.SIZE_BYTES + chunkCount * CHUNK_ENTRY_BYTES;
   }
 

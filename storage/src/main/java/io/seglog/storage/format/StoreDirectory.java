@@ -5,16 +5,30 @@ import io.seglog.runtime.Disk;
 import io.seglog.runtime.DiskFile;
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
+import java.util.Map;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
 /** The directory of one store, whose files are named by a number and a type. Disk calls block. */
 public record StoreDirectory(Disk disk, String path) {
   private static final int NUMBER_LENGTH = 12;
-  private static final Pattern PACK_NAME =
-      Pattern.compile("([0-9]{12})-([0-9]{12})-([0-9]{12})\\.pack");
+  private static final Pattern FILE_NAME =
+      Pattern.compile("([0-9]{12})(?:-([0-9]{12})-([0-9]{12}))?\\.([a-z_]+)(?:-copy)?");
+
+  /**
+   * The numbered files of the directory.
+   *
+   * @param dataFiles the log and pack files in log order; a pack file precedes those it replaced
+   */
+  public record Listing(List<DataFileName> dataFiles, Map<String, List<Long>> numbersByExtension) {
+    /** Returns the ascending numbers of the files of {@code type}. */
+    public List<Long> getNumbers(FileType type) {
+      return numbersByExtension.getOrDefault(type.extension, List.of());
+    }
+  }
 
   /** The role of a file. Its name in lower case is the file name extension. */
   public enum FileType {
@@ -24,6 +38,8 @@ public record StoreDirectory(Disk disk, String path) {
     PACK,
     /** The index of the data file with the same number. */
     INDEX,
+    /** A page of the catalog. */
+    CATALOG,
     /** A former log file, kept because overwriting is faster than allocating blocks. */
     SPARE,
     /** An incomplete pack file. */
@@ -31,13 +47,11 @@ public record StoreDirectory(Disk disk, String path) {
     /** An incomplete index file. */
     PARTIAL_INDEX;
 
-    private String getExtension() {
-      return name().toLowerCase(Locale.ROOT);
-    }
+    private final String extension = name().toLowerCase(Locale.ROOT);
   }
 
   public String getFilePath(long number, FileType type) {
-    return path + "/" + formatNumber(number) + "." + type.getExtension();
+    return path + "/" + formatNumber(number) + "." + type.extension;
   }
 
   public String getDataFilePath(DataFileName name) {
@@ -54,39 +68,34 @@ public record StoreDirectory(Disk disk, String path) {
         + ".pack";
   }
 
-  /** Returns the log and pack files in log order. A pack file precedes those that it replaced. */
-  public List<DataFileName> listDataFiles() throws IOException {
-    List<DataFileName> names = new ArrayList<>();
-    // A pack file of format version 1 is named like a log file, and covers its own number too.
-    for (FileType type : List.of(FileType.LOG, FileType.PACK)) {
-      listFiles(type).forEach(number -> names.add(new DataFileName(number, type, number, number)));
-    }
+  public Listing listFiles() throws IOException {
+    var listing = new Listing(new ArrayList<>(), new HashMap<>());
     for (String entry : disk.listDirectory(path)) {
-      Matcher matcher = PACK_NAME.matcher(entry);
-      if (matcher.matches()) {
-        names.add(
+      Matcher matcher = FILE_NAME.matcher(entry);
+      if (!matcher.matches()) {
+        continue;
+      }
+      long number = Long.parseLong(matcher.group(1));
+      String extension = matcher.group(4);
+      listing.numbersByExtension.computeIfAbsent(extension, _ -> new ArrayList<>()).add(number);
+      boolean isLog = extension.equals(FileType.LOG.extension);
+      if (isLog || extension.equals(FileType.PACK.extension)) {
+        // A pack file of format version 1 is named like a log file, and covers its own number too.
+        boolean hasInterval = matcher.group(2) != null;
+        listing.dataFiles.add(
             new DataFileName(
-                Long.parseLong(matcher.group(1)),
-                FileType.PACK,
-                Long.parseLong(matcher.group(2)),
-                Long.parseLong(matcher.group(3))));
+                number,
+                isLog ? FileType.LOG : FileType.PACK,
+                hasInterval ? Long.parseLong(matcher.group(2)) : number,
+                hasInterval ? Long.parseLong(matcher.group(3)) : number));
       }
     }
-    names.sort(DataFileName.ORDER);
-    return names;
+    listing.dataFiles.sort(DataFileName.ORDER);
+    return listing;
   }
 
   public DiskFile openDataFile(DataFileName name, Disk.OpenOption... options) throws IOException {
     return openPath(getDataFilePath(name), options);
-  }
-
-  /** Returns the ascending numbers of the files of {@code type}. */
-  public List<Long> listFiles(FileType type) throws IOException {
-    Pattern pattern = Pattern.compile("[0-9]{" + NUMBER_LENGTH + "}\\." + type.getExtension());
-    return disk.listDirectory(path).stream()
-        .filter(pattern.asMatchPredicate())
-        .map(name -> Long.parseLong(name.substring(0, NUMBER_LENGTH)))
-        .toList();
   }
 
   public DiskFile openFile(long number, FileType type, Disk.OpenOption... options)
@@ -108,7 +117,7 @@ public record StoreDirectory(Disk disk, String path) {
 
   private DiskFile openPath(String filePath, Disk.OpenOption... options) throws IOException {
     return new BadSectorMaskingFile(
-        disk.openFile(filePath, options), disk, Catalog.getFile(this).listPaths());
+        disk.openFile(filePath, options), disk, CatalogFiles.getRootFile(this).listPaths());
   }
 
   private static String formatNumber(long number) {

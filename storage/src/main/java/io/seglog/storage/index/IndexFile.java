@@ -11,6 +11,7 @@ import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.LongPredicate;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The index of a complete data file. Finding one segment reads the header and one block of extents,
@@ -31,6 +32,7 @@ public final class IndexFile implements FileIndex {
   private final int dataBytes;
   private final int extentCount;
   private final ByteBuffer header;
+  private @Nullable ByteBuffer loadedContents;
 
   /** Reads the header of {@code file}, which the caller closes after the last use. */
   public IndexFile(DiskFile file, long fileNumber) throws IOException {
@@ -86,6 +88,11 @@ public final class IndexFile implements FileIndex {
       contents.putLong(getKeyIndex(blockNumber), block.getLast().segmentNumber());
     }
     contents.putInt(CHECKSUM_INDEX, computeHeaderChecksum(checksums, extents.size())).rewind();
+  }
+
+  /** Reads the whole file, so that later calls need no request for each table. */
+  public void loadContents() throws IOException {
+    loadedContents = readRegion(0, Math.toIntExact(file.getSizeBytes()));
   }
 
   /** Returns the size of the data file's frames. */
@@ -181,6 +188,10 @@ public final class IndexFile implements FileIndex {
   }
 
   private ByteBuffer readRegion(int position, int sizeBytes) throws IOException {
+    if (loadedContents != null) {
+      checkIntegrity(sizeBytes <= loadedContents.limit() - position);
+      return loadedContents.slice(position, sizeBytes);
+    }
     ByteBuffer region = ByteBuffer.allocate(sizeBytes);
     checkIntegrity(file.read(region, position) == sizeBytes);
     return region.clear();

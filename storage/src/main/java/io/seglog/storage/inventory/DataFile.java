@@ -1,5 +1,6 @@
 package io.seglog.storage.inventory;
 
+import io.seglog.storage.format.Catalog;
 import io.seglog.storage.format.DataFileName;
 import io.seglog.storage.format.Frame;
 import io.seglog.storage.index.Extent;
@@ -43,6 +44,21 @@ public final class DataFile {
   /** An estimate of the bytes deleted since that count. It is positive if any were. */
   public long uncountedDeletedBytes;
 
+  /** The tick of the last delete that may have affected the file. */
+  public long lastDeleteTick;
+
+  /** The size of the punched holes. */
+  public int holeBytes;
+
+  /** Whether a count has found garbage in this pack file since holes were last punched. */
+  public boolean hasUnpunchedGarbage;
+
+  /** Whether the next checkpoint must store the file's state. */
+  boolean changed;
+
+  /** Whether the file has left the list of {@link DataFiles}. */
+  boolean removed;
+
   // The state of FilePrefetcher.
   public boolean prefetchStarted;
   public boolean prefetched;
@@ -52,6 +68,30 @@ public final class DataFile {
   DataFile(DataFileName name, long tag) {
     this.name = name;
     this.tag = tag;
+  }
+
+  public void restoreState(Catalog.FileState state) {
+    sizeBytes = state.sizeBytes();
+    holeBytes = state.holeBytes();
+    usage = new Usage(state.liveExtentCount(), state.liveBytes());
+    uncountedDeletedBytes = state.uncountedDeletedBytes();
+    hasUnpunchedGarbage = state.hasUnpunchedGarbage();
+  }
+
+  Catalog.FileState toState() {
+    return new Catalog.FileState(
+        name.number(),
+        name.firstLogNumber(),
+        sizeBytes,
+        holeBytes,
+        usage.extentCount,
+        usage.sizeBytes,
+        uncountedDeletedBytes,
+        hasUnpunchedGarbage);
+  }
+
+  public int getAllocatedBytes() {
+    return sizeBytes - holeBytes;
   }
 
   public IndexBuilder getIndexBuilder() {
@@ -70,10 +110,11 @@ public final class DataFile {
   /** Returns an estimate of the space that rewriting the live extents would free. */
   public int getGarbageBytes() {
     int maxChunkCount = usage.extentCount + usage.sizeBytes / (Frame.MAX_CHUNK_BYTES / 2);
-    return Math.max(0, sizeBytes - Frame.computeSizeBytes(0, maxChunkCount, usage.sizeBytes));
+    return Math.max(
+        0, getAllocatedBytes() - Frame.computeSizeBytes(0, maxChunkCount, usage.sizeBytes));
   }
 
   public double getGarbageRatio() {
-    return (double) getGarbageBytes() / Math.max(1, sizeBytes);
+    return (double) getGarbageBytes() / Math.max(1, getAllocatedBytes());
   }
 }

@@ -3,6 +3,7 @@ package io.seglog.storage.inventory;
 import io.netty.buffer.ByteBufAllocator;
 import io.seglog.protocol.Searches;
 import io.seglog.storage.context.StoreContext;
+import io.seglog.storage.format.CatalogFiles;
 import io.seglog.storage.format.DataFileName;
 import io.seglog.storage.format.StoreDirectory.FileType;
 import io.seglog.storage.index.IndexBuilder;
@@ -19,13 +20,14 @@ import java.util.List;
 public final class DataFiles {
   public final Deque<Long> spareNumbers = new ArrayDeque<>();
 
-  /** Files that no new read uses, and that {@link DiskSpace} has not yet reclaimed. */
+  /** Files that no new read uses, and that are not yet reclaimed. */
   public final List<DataFile> unusedFiles = new ArrayList<>();
 
   public final IndexFiles indexes;
   public long tickCount;
 
   private final List<DataFile> files = new ArrayList<>();
+  private final List<DataFile> changedFiles = new ArrayList<>();
   private final long salt;
   private final ByteBufAllocator allocator;
   private long nextNumber;
@@ -46,7 +48,7 @@ public final class DataFiles {
     return nextNumber;
   }
 
-  /** Adds the next result of {@link StoreDirectory#listDataFiles}. */
+  /** Adds the next result of a directory listing. */
   public void addRecoveredFile(DataFileName name) {
     nextNumber = Math.max(nextNumber, name.number() + 1);
     boolean replaced =
@@ -70,6 +72,7 @@ public final class DataFiles {
   /** Substitutes {@code packFile} for the files that it covers. */
   public void addPackFile(DataFile packFile) {
     removeFiles(packFile.name).add(packFile);
+    markChanged(packFile);
   }
 
   /** Removes a file that has no live extent, unless a pack file has replaced it. */
@@ -93,7 +96,30 @@ public final class DataFiles {
     List<DataFile> candidates = findFiles(span.firstLogNumber, span.lastLogNumber);
     for (DataFile file : candidates) {
       file.uncountedDeletedBytes += Math.ceilDiv(span.sizeBytes, candidates.size());
+      file.lastDeleteTick = tickCount;
+      markChanged(file);
     }
+  }
+
+  /** Includes the state of {@code file} in the next checkpoint, if it is checkpointed by then. */
+  public void markChanged(DataFile file) {
+    if (!file.changed) {
+      file.changed = true;
+      changedFiles.add(file);
+    }
+  }
+
+  /** Moves the changes since the previous call to {@code changes}. */
+  void collectChanges(CatalogFiles.Changes changes) {
+    for (DataFile file : changedFiles) {
+      file.changed = false;
+      if (file.removed) {
+        changes.deletedFileNumbers().add(file.name.number());
+      } else if (file.checkpointed) {
+        changes.updates().files().add(file.toState());
+      }
+    }
+    changedFiles.clear();
   }
 
   private DataFile allocateFile(FileType type, long firstLogNumber, long lastLogNumber) {
@@ -106,6 +132,10 @@ public final class DataFiles {
   private List<DataFile> removeFiles(DataFileName cover) {
     List<DataFile> coveredFiles = findFiles(cover.firstLogNumber(), cover.lastLogNumber());
     unusedFiles.addAll(coveredFiles);
+    for (DataFile file : coveredFiles) {
+      file.removed = true;
+      markChanged(file);
+    }
     coveredFiles.clear();
     return coveredFiles;
   }

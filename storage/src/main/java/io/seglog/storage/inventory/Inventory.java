@@ -3,20 +3,17 @@ package io.seglog.storage.inventory;
 import io.seglog.protocol.SegmentId;
 import io.seglog.storage.context.StoreContext;
 import io.seglog.storage.format.Catalog;
-import io.seglog.storage.format.CatalogWriter;
+import io.seglog.storage.format.CatalogFiles;
 import io.seglog.storage.format.SegmentEvent;
-import io.seglog.storage.format.StoreDirectory;
 import io.seglog.storage.index.Extent;
 import io.seglog.storage.index.IndexFile;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import org.jspecify.annotations.Nullable;
 
@@ -25,14 +22,9 @@ import org.jspecify.annotations.Nullable;
  * change the replicas through {@link #applyEvent}, so a replay reproduces the state.
  */
 public final class Inventory {
-  /** The replicas that changed between two checkpoints, with the header of the second. */
-  public record Checkpoint(CatalogWriter writer, Catalog changes, Set<Long> deletedSegmentNumbers) {
-    /** Blocks. Checkpoints must be written in order, and none after a failure. */
-    public void writeTo(StoreDirectory directory) throws IOException {
-      directory.syncEntries();
-      writer.writeCatalog(directory, changes, deletedSegmentNumbers);
-    }
-  }
+  // The measured heap of a replica without its spans, and of a data file.
+  private static final int REPLICA_HEAP_BYTES = 512;
+  private static final int FILE_HEAP_BYTES = 160;
 
   public final DataFiles files;
   public long nextFrameSequence;
@@ -45,33 +37,50 @@ public final class Inventory {
 
   private final Map<SegmentId, Replica> publishedReplicas = new HashMap<>();
   private final List<Replica> changedReplicas = new ArrayList<>();
-  private final CatalogWriter catalogWriter = new CatalogWriter();
   private long nextSegmentNumber;
+  private long checkpointedSpanBytes;
 
   public Inventory(Catalog catalog, StoreContext context) {
-    salt = catalog.salt();
+    Catalog.Header header = catalog.header();
+    salt = header.salt();
     maxSpanBytes = context.limits().getMaxSpanBytes();
-    files = new DataFiles(salt, catalog.replayFileNumber(), context);
-    nextFrameSequence = catalog.nextFrameSequence();
-    nextSegmentNumber = catalog.nextSegmentNumber();
-    catalog.segments().forEach(state -> addReplica(Replica.fromState(state)));
+    files = new DataFiles(salt, header.replayFileNumber(), context);
+    nextFrameSequence = header.nextFrameSequence();
+    nextSegmentNumber = header.nextSegmentNumber();
+    for (Catalog.SegmentState state : catalog.segments()) {
+      addReplica(Replica.fromState(state));
+      checkpointedSpanBytes += state.encodedSpans().length;
+    }
   }
 
   /** Every write so far must be in a log file before {@code replayFileNumber}. */
-  public Checkpoint takeCheckpoint(long replayFileNumber) {
-    List<Catalog.SegmentState> states = new ArrayList<>(changedReplicas.size());
-    Set<Long> deletedNumbers = new HashSet<>();
+  public CatalogFiles.Changes takeCheckpoint(long replayFileNumber) {
+    var header = new Catalog.Header(salt, replayFileNumber, nextFrameSequence, nextSegmentNumber);
+    var changes =
+        new CatalogFiles.Changes(
+            new Catalog(header, new ArrayList<>(), new ArrayList<>()),
+            new ArrayList<>(),
+            new ArrayList<>());
     for (Replica replica : changedReplicas) {
+      Catalog.SegmentState state = replica.toState();
       replica.changed = false;
+      checkpointedSpanBytes += state.encodedSpans().length - replica.checkpointedSpanBytes;
+      replica.checkpointedSpanBytes = state.encodedSpans().length;
       if (replica.deleted) {
-        deletedNumbers.add(replica.number);
+        changes.deletedSegmentNumbers().add(replica.number);
       } else {
-        states.add(replica.toState());
+        changes.updates().segments().add(state);
       }
     }
     changedReplicas.clear();
-    var changes = new Catalog(salt, replayFileNumber, nextFrameSequence, nextSegmentNumber, states);
-    return new Checkpoint(catalogWriter, changes, deletedNumbers);
+    files.collectChanges(changes);
+    return changes;
+  }
+
+  public long estimateHeapBytes() {
+    return (long) replicasByNumber.size() * REPLICA_HEAP_BYTES
+        + (long) files.getFiles().size() * FILE_HEAP_BYTES
+        + checkpointedSpanBytes;
   }
 
   /** Accounts for batches with offsets [baseOffset, endOffset) that were added to a log file. */
@@ -98,13 +107,21 @@ public final class Inventory {
             maxSpanBytes);
   }
 
+  /** Completes the spans of all replicas after the last call of {@link #recordExtent}. */
+  public void validateSpans() {
+    for (Replica replica : listReplicas()) {
+      replica.validateSpans();
+      markChanged(replica);
+    }
+  }
+
   /** Returns the extents of the replicas that are not deleted. Thread-safe, and blocks. */
   public List<Extent> listLiveExtents(IndexFile index) throws IOException {
     return index.listExtents(replicasByNumber::containsKey);
   }
 
-  public int getReplicaCount() {
-    return replicasByNumber.size();
+  public int getChangedReplicaCount() {
+    return changedReplicas.size();
   }
 
   public long getNextSegmentNumber() {
@@ -135,7 +152,10 @@ public final class Inventory {
         addReplica(replica);
       }
       case PUBLISH -> publishReplica(replica);
-      case SEAL -> replica.sealedEndOffset = event.offset();
+      case SEAL -> {
+        replica.sealedEndOffset = event.offset();
+        replica.replaceSpans(replica.listSpans());
+      }
       case MARK_DAMAGED -> replica.damaged = true;
       case DELETE -> removeReplica(replica);
     }
@@ -147,8 +167,14 @@ public final class Inventory {
     replicasByNumber.remove(replica.number);
     publishedReplicas.remove(replica.segmentId, replica);
     replica.deleted = true;
-    replica.getSpansFrom(replica.baseOffset).forEach(files::recordDeletedSpan);
-    replica.clearSpans();
+    replica.listSpans().forEach(files::recordDeletedSpan);
+    replica.replaceSpans(List.of());
+    markChanged(replica);
+  }
+
+  /** Marks damage that recovery has found. Its checkpoint stores that without an event. */
+  public void markDamaged(Replica replica) {
+    replica.damaged = true;
     markChanged(replica);
   }
 
@@ -161,7 +187,6 @@ public final class Inventory {
 
   private void addReplica(Replica replica) {
     replicasByNumber.put(replica.number, replica);
-    markChanged(replica);
     if (replica.published) {
       publishReplica(replica);
     }

@@ -8,6 +8,8 @@ import io.seglog.storage.format.DataFileName;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 
 /** The recoverable state of one segment replica: its attributes and its spans in offset order. */
 public final class Replica {
@@ -31,10 +33,18 @@ public final class Replica {
   /** Whether the next checkpoint must store the replica. */
   boolean changed;
 
-  /** Gaps exist only in a damaged replica. */
-  private final List<Span> spans = new ArrayList<>(0);
+  /** The size of its spans in the last checkpoint. */
+  int checkpointedSpanBytes;
 
-  // Appends to this log file extend the last span lazily, which saves a cache miss for each batch.
+  /** All spans but {@link #openSpan}; never modified. Gaps exist only in a damaged replica. */
+  private byte[] encodedSpans = SpanCodec.EMPTY;
+
+  private @Nullable Span openSpan;
+
+  /** The number of spans that this process has started. */
+  private int startedSpanCount;
+
+  // Appends to this log file extend the open span lazily, which saves a cache miss for each batch.
   private long openLogNumber = -1;
   private int remainingSpanBytes;
   private int deferredSpanBytes;
@@ -57,6 +67,8 @@ public final class Replica {
     replica.maxTimestamp = state.maxTimestamp();
     replica.published = state.published();
     replica.damaged = state.damaged();
+    replica.encodedSpans = state.encodedSpans();
+    replica.checkpointedSpanBytes = state.encodedSpans().length;
     return replica;
   }
 
@@ -70,7 +82,8 @@ public final class Replica {
         sizeBytes,
         maxTimestamp,
         published,
-        damaged);
+        damaged,
+        encodeSpans());
   }
 
   /** Accounts for batches that were appended to {@code file}, like {@link #recordLocation}. */
@@ -87,13 +100,11 @@ public final class Replica {
       remainingSpanBytes -= addedBytes;
       deferredSpanBytes += addedBytes;
     } else {
-      if (openLogNumber < 0) {
-        // A recovered span can end in a pack file of format version 1, numbered after this file.
-        spans.add(new Span(firstOffset, file.number()));
-      }
-      recordLocation(file, firstOffset, limitOffset, addedBytes, addedMaxTimestamp, maxSpanBytes);
+      Span span =
+          recordLocation(
+              file, firstOffset, limitOffset, addedBytes, addedMaxTimestamp, maxSpanBytes);
       openLogNumber = file.number();
-      remainingSpanBytes = maxSpanBytes - spans.getLast().sizeBytes;
+      remainingSpanBytes = maxSpanBytes - span.sizeBytes;
     }
     endOffset = limitOffset;
     sizeBytes += addedBytes;
@@ -109,37 +120,40 @@ public final class Replica {
     return Math.getExponent((float) sizeBytes / frameCount);
   }
 
-  /** Records that {@code file} holds the batches with offsets [firstOffset, limitOffset). */
-  void recordLocation(
+  /** Adds the batches [firstOffset, limitOffset) of {@code file} to a span, and returns it. */
+  Span recordLocation(
       DataFileName file,
       long firstOffset,
       long limitOffset,
       int addedBytes,
       long addedMaxTimestamp,
       int maxSpanBytes) {
-    updateLastSpan();
-    Span span = spans.isEmpty() ? null : spans.getLast();
+    updateOpenSpan();
+    Span span = openSpan;
     if (span == null
         || span.endOffset != firstOffset
-        || (span.sizeBytes > 0 && addedBytes > maxSpanBytes - span.sizeBytes)
+        || addedBytes > maxSpanBytes - span.sizeBytes
         || (span.lastLogNumber != file.lastLogNumber() && isTooWide(span, file))) {
+      encodedSpans = encodeSpans();
       span = new Span(firstOffset, file.firstLogNumber());
-      spans.add(span);
+      openSpan = span;
+      startedSpanCount++;
     }
     span.endOffset = limitOffset;
     span.lastLogNumber = file.lastLogNumber();
     span.sizeBytes += addedBytes;
     span.maxTimestamp = Math.max(span.maxTimestamp, addedMaxTimestamp);
+    return span;
   }
 
   /**
    * Marks the replica as damaged unless its spans cover all its offsets. Also sorts them and drops
    * redundant ones, because the pack files of format version 1 are not in log order.
    */
-  public void validateSpans() {
-    List<Span> candidates = new ArrayList<>(spans);
+  void validateSpans() {
+    List<Span> candidates = listSpans();
     candidates.sort(Comparator.comparingLong(span -> span.baseOffset));
-    clearSpans();
+    List<Span> spans = new ArrayList<>();
     long nextOffset = baseOffset;
     for (Span span : candidates) {
       if (span.endOffset > nextOffset) {
@@ -149,11 +163,12 @@ public final class Replica {
       }
     }
     damaged |= nextOffset != endOffset;
+    replaceSpans(spans);
   }
 
-  /** Returns a view of the spans that end after {@code offset}. */
+  /** Returns the spans that end after {@code offset}. */
   public List<Span> getSpansFrom(long offset) {
-    updateLastSpan();
+    List<Span> spans = listSpans();
     int firstIndex =
         Searches.findFirstIndex(spans.size(), index -> spans.get(index).endOffset > offset);
     return spans.subList(firstIndex, spans.size());
@@ -164,9 +179,8 @@ public final class Replica {
     if (maxTimestamp < timestamp && !damaged) {
       return endOffset;
     }
-    updateLastSpan();
     long offset = baseOffset;
-    for (Span span : spans) {
+    for (Span span : listSpans()) {
       if (span.baseOffset > offset || span.maxTimestamp >= timestamp) {
         break;
       }
@@ -175,15 +189,32 @@ public final class Replica {
     return offset;
   }
 
-  void clearSpans() {
-    spans.clear();
+  List<Span> listSpans() {
+    updateOpenSpan();
+    List<Span> spans = SpanCodec.decodeSpans(encodedSpans);
+    if (openSpan != null) {
+      spans.add(openSpan);
+    }
+    return spans;
+  }
+
+  /** Stores {@code spans} in their smallest form. A later append starts a new span. */
+  void replaceSpans(List<Span> spans) {
+    encodedSpans =
+        spans.isEmpty() ? SpanCodec.EMPTY : SpanCodec.appendSpans(SpanCodec.EMPTY, spans);
+    openSpan = null;
     openLogNumber = -1;
     deferredSpanBytes = 0;
   }
 
-  private void updateLastSpan() {
+  private byte[] encodeSpans() {
+    updateOpenSpan();
+    return openSpan == null ? encodedSpans : SpanCodec.appendSpans(encodedSpans, List.of(openSpan));
+  }
+
+  private void updateOpenSpan() {
     if (deferredSpanBytes > 0) {
-      Span span = spans.getLast();
+      Span span = Objects.requireNonNull(openSpan);
       span.endOffset = endOffset;
       span.sizeBytes += deferredSpanBytes;
       span.maxTimestamp = maxTimestamp;
@@ -193,7 +224,7 @@ public final class Replica {
 
   /** The limit grows with the span count, so a slow segment has a logarithmic number of spans. */
   private boolean isTooWide(Span span, DataFileName file) {
-    int doublingCount = Math.min(spans.size() / SPANS_PER_WIDTH_DOUBLING, Integer.SIZE);
+    int doublingCount = Math.min(startedSpanCount / SPANS_PER_WIDTH_DOUBLING, Integer.SIZE);
     return file.lastLogNumber() - span.firstLogNumber >= FIRST_SPAN_WIDTH_FILES << doublingCount;
   }
 }

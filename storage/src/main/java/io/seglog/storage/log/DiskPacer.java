@@ -36,7 +36,12 @@ public final class DiskPacer {
   public void awaitNextStep(long startNanos, int minIdleFactor, Runnable callback) {
     double addedFactor =
         (double) (log.getRecentCommitNanos() - SLOW_COMMIT_NANOS) / COMMIT_NANOS_PER_IDLE_FACTOR;
-    double idleFactor = minIdleFactor + Math.clamp(addedFactor, 0, MAX_ADDED_IDLE_FACTOR);
+    idleAfterStep(
+        startNanos, minIdleFactor + Math.clamp(addedFactor, 0, MAX_ADDED_IDLE_FACTOR), callback);
+  }
+
+  /** Like {@link #awaitNextStep}, but ignores the duration of commits. */
+  public void idleAfterStep(long startNanos, double idleFactor, Runnable callback) {
     if (idleFactor == 0) {
       callback.run();
     } else {

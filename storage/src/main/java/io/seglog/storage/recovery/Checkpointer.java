@@ -2,7 +2,7 @@ package io.seglog.storage.recovery;
 
 import io.seglog.storage.context.DiskWorker;
 import io.seglog.storage.context.StoreContext;
-import io.seglog.storage.format.Catalog;
+import io.seglog.storage.format.CatalogFiles;
 import io.seglog.storage.inventory.DataFile;
 import io.seglog.storage.inventory.Inventory;
 import java.io.IOException;
@@ -18,12 +18,13 @@ public final class Checkpointer {
   private static final int USUAL_REPLAY_FILE_COUNT = 4;
   private static final int MAX_REPLAY_FILE_COUNT = 16;
 
-  // The log bytes that justify writing one catalog byte, below and from the usual file count.
-  private static final int LOG_BYTES_PER_CATALOG_BYTE = 512;
-  private static final int MIN_LOG_BYTES_PER_CATALOG_BYTE = 32;
+  // The log bytes that justify storing one changed replica, below and from the usual file count.
+  private static final int LOG_BYTES_PER_REPLICA = 32 << 10;
+  private static final int MIN_LOG_BYTES_PER_REPLICA = 2 << 10;
 
   private final StoreContext context;
   private final Inventory inventory;
+  private final CatalogFiles catalogFiles;
   private final DiskWorker worker;
   private final Consumer<IOException> errorHandler;
   private final List<DataFile> replayFiles = new ArrayList<>();
@@ -33,11 +34,12 @@ public final class Checkpointer {
 
   public Checkpointer(
       StoreContext context,
-      Inventory inventory,
+      StoreRecovery.RecoveredStore store,
       DiskWorker worker,
       Consumer<IOException> errorHandler) {
     this.context = context;
-    this.inventory = inventory;
+    inventory = store.inventory();
+    catalogFiles = store.catalogFiles();
     this.worker = worker;
     this.errorHandler = errorHandler;
   }
@@ -49,7 +51,7 @@ public final class Checkpointer {
     if (!isCheckpointDue()) {
       return () -> writeIndex(file);
     }
-    Inventory.Checkpoint checkpoint = inventory.takeCheckpoint(file.name.number() + 1);
+    CatalogFiles.Changes checkpoint = inventory.takeCheckpoint(file.name.number() + 1);
     List<DataFile> coveredFiles = List.copyOf(replayFiles);
     replayFiles.clear();
     return () -> {
@@ -59,28 +61,32 @@ public final class Checkpointer {
   }
 
   private boolean isCheckpointDue() {
-    long catalogBytes = (long) inventory.getReplicaCount() * Catalog.ENTRY_BYTES;
     long replayBytes = (long) replayFiles.size() * context.limits().fileBytes();
-    int requiredRatio =
+    long bytesPerReplica =
         replayFiles.size() < USUAL_REPLAY_FILE_COUNT
-            ? LOG_BYTES_PER_CATALOG_BYTE
-            : MIN_LOG_BYTES_PER_CATALOG_BYTE;
+            ? LOG_BYTES_PER_REPLICA
+            : MIN_LOG_BYTES_PER_REPLICA;
     return replayFiles.size() >= MAX_REPLAY_FILE_COUNT
-        || replayBytes >= catalogBytes * requiredRatio;
+        || replayBytes >= inventory.getChangedReplicaCount() * bytesPerReplica;
   }
 
   private void writeIndex(DataFile file) {
     submitStep(() -> inventory.files.indexes.finishIndex(file), usage -> file.usage = usage);
   }
 
-  private void writeCatalog(Inventory.Checkpoint checkpoint, List<DataFile> coveredFiles) {
+  private void writeCatalog(CatalogFiles.Changes checkpoint, List<DataFile> coveredFiles) {
     submitStep(
         () -> {
-          checkpoint.writeTo(context.directory());
+          context.metrics().writtenBytes.add(catalogFiles.writeChanges(checkpoint, false));
           context.metrics().checkpoints.increment();
           return coveredFiles;
         },
-        files -> files.forEach(file -> file.checkpointed = true));
+        files -> {
+          for (DataFile file : files) {
+            file.checkpointed = true;
+            inventory.files.markChanged(file);
+          }
+        });
   }
 
   private <T> void submitStep(DiskWorker.Query<T> step, Consumer<T> onSuccess) {

@@ -50,7 +50,7 @@ final class LogReplay {
         metrics.tornFrames.increment();
       }
     }
-    suspectReplicas.forEach(replica -> replica.damaged = true);
+    suspectReplicas.forEach(inventory::markDamaged);
   }
 
   private void recoverLostFrames(DataFile file, Frame.Header nextFrame) {

@@ -1,32 +1,42 @@
 package io.seglog.storage.recovery;
 
 import io.seglog.protocol.MalformedDataException;
+import io.seglog.runtime.DiskFile;
 import io.seglog.storage.context.AlignedBuffer;
 import io.seglog.storage.context.StoreContext;
 import io.seglog.storage.format.Catalog;
-import io.seglog.storage.format.DataFileName;
+import io.seglog.storage.format.CatalogFiles;
 import io.seglog.storage.format.StoreDirectory;
 import io.seglog.storage.format.StoreDirectory.FileType;
 import io.seglog.storage.index.Extent;
 import io.seglog.storage.index.IndexBuilder;
+import io.seglog.storage.index.IndexFile;
 import io.seglog.storage.inventory.DataFile;
 import io.seglog.storage.inventory.IndexFiles;
 import io.seglog.storage.inventory.Inventory;
 import io.seglog.storage.inventory.Replica;
 import java.io.IOException;
+import java.nio.file.NoSuchFileException;
+import java.util.HashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
-import java.util.TreeSet;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Rebuilds the inventory from the catalog, the index files and the log files after the checkpoint.
- * It ends with a new checkpoint, so no log file is appended to after a restart. Runs on a worker.
+ * Rebuilds the inventory from the catalog and the log files after the checkpoint. It reads only the
+ * indexes of files that the catalog lacks. It ends with a new checkpoint, so no log file is
+ * appended to after a restart. Runs on a worker.
  */
 public final class StoreRecovery {
   private static final Logger LOGGER = LoggerFactory.getLogger(StoreRecovery.class);
+
+  /** The result of a recovery, and the files that take its later checkpoints. */
+  public record RecoveredStore(Inventory inventory, CatalogFiles catalogFiles) {}
 
   private final StoreContext context;
   private final StoreDirectory directory;
@@ -37,7 +47,7 @@ public final class StoreRecovery {
     this.context = context;
     directory = context.directory();
     inventory = new Inventory(catalog, context);
-    replayFileNumber = catalog.replayFileNumber();
+    replayFileNumber = catalog.header().replayFileNumber();
   }
 
   /**
@@ -45,67 +55,113 @@ public final class StoreRecovery {
    *
    * @throws MalformedDataException if damage makes it unknown which replicas the store holds
    */
-  public static Inventory recoverInventory(StoreContext context, long newSalt) throws IOException {
+  public static RecoveredStore recoverStore(StoreContext context, long newSalt) throws IOException {
     StoreDirectory directory = context.directory();
     directory.disk().createDirectory(directory.path());
     directory.disk().syncDirectory("");
-    List<DataFileName> names = directory.listDataFiles();
-    Optional<Catalog> catalog = Catalog.readFrom(directory);
-    if (catalog.isEmpty() && !names.isEmpty()) {
+    StoreDirectory.Listing listing = directory.listFiles();
+    var catalogFiles =
+        new CatalogFiles(directory, listing, context.limits().getMaxIdleCatalogBytes());
+    Optional<CatalogFiles.Contents> storedContents = catalogFiles.readCatalog();
+    if (storedContents.isEmpty() && !listing.dataFiles().isEmpty()) {
       throw new MalformedDataException("data files exist, but the catalog is missing");
     }
-    return new StoreRecovery(context, catalog.orElse(new Catalog(newSalt, 0, 0, 0, List.of())))
-        .recoverFiles(names);
+    var emptyCatalog = new Catalog(new Catalog.Header(newSalt, 0, 0, 0), List.of(), List.of());
+    CatalogFiles.Contents contents =
+        storedContents.orElse(new CatalogFiles.Contents(emptyCatalog, true));
+    var recovery = new StoreRecovery(context, contents.catalog());
+    catalogFiles.writeChanges(recovery.recoverFiles(listing, contents), true);
+    recovery.deleteOrphanFiles(listing);
+    recovery.reportDamage();
+    return new RecoveredStore(recovery.inventory, catalogFiles);
   }
 
-  private Inventory recoverFiles(List<DataFileName> names) throws IOException {
-    deleteOrphanFiles(names);
-    names.forEach(inventory.files::addRecoveredFile);
-    inventory.files.spareNumbers.addAll(directory.listFiles(FileType.SPARE));
+  private CatalogFiles.Changes recoverFiles(
+      StoreDirectory.Listing listing, CatalogFiles.Contents contents) throws IOException {
+    deletePartialFiles(listing);
+    listing.dataFiles().forEach(inventory.files::addRecoveredFile);
+    inventory.files.spareNumbers.addAll(listing.getNumbers(FileType.SPARE));
+    Map<Long, Catalog.FileState> unusedStates = new HashMap<>();
+    contents.catalog().files().forEach(state -> unusedStates.put(state.number(), state));
     List<DataFile> files = inventory.files.getFiles();
-    loadSpans(files.stream().filter(file -> !needsReplay(file)).toList());
+    for (DataFile file : files) {
+      Catalog.FileState state = unusedStates.remove(file.name.number());
+      if (state != null) {
+        file.restoreState(state);
+      } else if (!needsReplay(file)) {
+        loadIndex(file, !contents.hasLocations());
+      }
+    }
+    if (!contents.hasLocations()) {
+      inventory.validateSpans();
+    }
     replayLog(files.stream().filter(this::needsReplay).toList());
+    for (Catalog.FileState state : unusedStates.values()) {
+      markLostExtents(state);
+    }
     files.forEach(file -> file.checkpointed = true);
     for (Replica replica : inventory.listReplicas()) {
       if (!replica.published) {
         inventory.removeReplica(replica);
       }
     }
-    inventory.takeCheckpoint(inventory.files.getNextNumber()).writeTo(directory);
-    reportDamage();
-    return inventory;
+    CatalogFiles.Changes changes = inventory.takeCheckpoint(inventory.files.getNextNumber());
+    changes.deletedFileNumbers().addAll(unusedStates.keySet());
+    return changes;
   }
 
   private boolean needsReplay(DataFile file) {
     return file.name.isLog() && file.name.number() >= replayFileNumber;
   }
 
-  private void deleteOrphanFiles(List<DataFileName> names) throws IOException {
+  private void deletePartialFiles(StoreDirectory.Listing listing) throws IOException {
     for (FileType type : List.of(FileType.PARTIAL_PACK, FileType.PARTIAL_INDEX)) {
-      for (long number : directory.listFiles(type)) {
+      for (long number : listing.getNumbers(type)) {
         directory.deleteFile(number, type);
       }
     }
-    Set<Long> indexNumbers = new TreeSet<>(directory.listFiles(FileType.INDEX));
-    names.forEach(name -> indexNumbers.remove(name.number()));
+  }
+
+  private void deleteOrphanFiles(StoreDirectory.Listing listing) throws IOException {
+    Set<Long> indexNumbers = new LinkedHashSet<>(listing.getNumbers(FileType.INDEX));
+    listing.dataFiles().forEach(name -> indexNumbers.remove(name.number()));
     for (long number : indexNumbers) {
       directory.deleteFile(number, FileType.INDEX);
     }
   }
 
-  private void loadSpans(List<DataFile> files) throws IOException {
-    for (DataFile file : files) {
-      List<Extent> extents =
-          inventory.files.indexes.queryIndexFile(
-              file,
-              index -> {
-                file.sizeBytes = index.getDataBytes();
-                return inventory.listLiveExtents(index);
-              });
-      file.usage = DataFile.Usage.fromExtents(extents);
+  private void loadIndex(DataFile file, boolean buildsSpans) throws IOException {
+    List<Extent> extents =
+        inventory.files.indexes.queryIndexFile(
+            file,
+            index -> {
+              file.sizeBytes = index.getDataBytes();
+              return inventory.listLiveExtents(index);
+            });
+    file.usage = DataFile.Usage.fromExtents(extents);
+    file.hasUnpunchedGarbage = !file.name.isLog();
+    inventory.files.markChanged(file);
+    if (buildsSpans) {
       extents.forEach(extent -> inventory.recordExtent(file, extent));
     }
-    inventory.listReplicas().forEach(Replica::validateSpans);
+  }
+
+  /**
+   * Marks the replicas that had batches in a missing file, unless a pack file has replaced it. If
+   * its index is missing too, a read or the scrubber finds the damage.
+   */
+  private void markLostExtents(Catalog.FileState state) throws IOException {
+    if (!inventory.files.findFiles(state.firstLogNumber(), state.firstLogNumber()).isEmpty()) {
+      return;
+    }
+    try (DiskFile file = directory.openFile(state.number(), FileType.INDEX)) {
+      for (Extent extent : inventory.listLiveExtents(new IndexFile(file, state.number()))) {
+        inventory.markDamaged(
+            Objects.requireNonNull(inventory.findReplica(extent.segmentNumber())));
+      }
+    } catch (NoSuchFileException | MalformedDataException e) {
+      LOGGER.debug("fileNumber={} was removed after the checkpoint", state.number(), e);
+    }
   }
 
   private void replayLog(List<DataFile> files) throws IOException {
@@ -120,6 +176,7 @@ public final class StoreRecovery {
       replay.finishReplay();
       for (DataFile file : files) {
         file.usage = inventory.files.indexes.finishIndex(file);
+        inventory.files.markChanged(file);
       }
     } finally {
       files.forEach(DataFile::releaseIndexBuilder);

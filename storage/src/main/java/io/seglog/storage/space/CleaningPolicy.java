@@ -3,6 +3,7 @@ package io.seglog.storage.space;
 import io.seglog.storage.context.StoreLimits;
 import io.seglog.storage.inventory.DataFile;
 import io.seglog.storage.inventory.DataFiles;
+import io.seglog.storage.inventory.FileCursor;
 import java.util.List;
 import java.util.function.Predicate;
 import java.util.function.ToDoubleFunction;
@@ -12,9 +13,10 @@ import java.util.function.ToDoubleFunction;
  * once, unless:
  *
  * <ol>
- *   <li>deleted data takes too much of the free space;
+ *   <li>deleted data that holes cannot free takes too much of the free space;
  *   <li>a quarter of the store is garbage, and an old file has little live data; or
- *   <li>appends and reads leave background bandwidth, which sorts old log files for faster reads.
+ *   <li>appends and reads leave background bandwidth, which sorts old log files for faster reads,
+ *       and merges pack files that consist mostly of holes.
  * </ol>
  */
 public final class CleaningPolicy {
@@ -26,6 +28,11 @@ public final class CleaningPolicy {
   private static final int MIN_AGE_TICKS = 15 * StoreLimits.TICKS_PER_SECOND;
 
   private static final double URGENT_GARBAGE_RATIO = 0.125;
+
+  /** A log file is copied once anyway, so little garbage justifies doing it early. */
+  private static final double URGENT_LOG_GARBAGE_RATIO = 0.005;
+
+  private static final int SPARSE_PACK_DIVISOR = 32;
   private static final double BACKGROUND_GARBAGE_RATIO = 0.5;
   static final double CHEAP_GARBAGE_RATIO = 0.75;
   private static final int SMALL_PACKS_PER_FILE = 8;
@@ -33,6 +40,7 @@ public final class CleaningPolicy {
   private final StoreLimits limits;
   private final DataFiles files;
   private final DiskSpace space;
+  private final FileCursor cursor;
   private long backgroundCreditBytes;
 
   private final class Selection {
@@ -83,6 +91,7 @@ public final class CleaningPolicy {
     this.limits = limits;
     this.files = files;
     this.space = space;
+    cursor = new FileCursor(files);
   }
 
   /** {@code appendedBytes} is the payload that the log took since the previous tick. */
@@ -97,54 +106,58 @@ public final class CleaningPolicy {
 
   /** Returns the sources of the next pack file, or none if no work is due. */
   List<DataFile> selectFiles() {
-    long garbageBytes = 0;
-    long storedBytes = 0;
-    for (DataFile file : files.getFiles()) {
-      if (file.checkpointed) {
-        garbageBytes += file.getGarbageBytes();
-        storedBytes += file.sizeBytes;
-      }
-    }
-    // With a long retention the oldest files always hold garbage, but the rest of them soon
-    // expires.
-    boolean hasMuchGarbage = garbageBytes > storedBytes / 4;
     List<DataFile> sources = List.of();
-    if (space.isLow() || garbageBytes > space.getFreeBytes() / 4) {
-      sources = selectGarbageFiles(URGENT_GARBAGE_RATIO, 0);
-    } else if (hasMuchGarbage) {
-      sources = selectGarbageFiles(CHEAP_GARBAGE_RATIO, MIN_AGE_TICKS);
+    if (space.isGarbageUrgent()) {
+      sources = selectAroundBestFile(this::hasUrgentGarbage, DataFile::getGarbageRatio);
+    } else if (space.hasMuchGarbage()) {
+      sources = selectGarbageFiles(CHEAP_GARBAGE_RATIO);
     }
-    return sources.isEmpty() && backgroundCreditBytes > 0
-        ? selectBackgroundWork(hasMuchGarbage)
-        : sources;
+    if (sources.isEmpty() && backgroundCreditBytes > 0) {
+      sources = selectBackgroundWork();
+    }
+    cursor.finishVisit(!sources.isEmpty());
+    return sources;
   }
 
-  private List<DataFile> selectBackgroundWork(boolean hasMuchGarbage) {
+  private boolean hasUrgentGarbage(DataFile file) {
+    return !file.hasUnpunchedGarbage
+        && file.getGarbageRatio()
+            >= (file.name.isLog() && space.isLow()
+                ? URGENT_LOG_GARBAGE_RATIO
+                : URGENT_GARBAGE_RATIO);
+  }
+
+  private List<DataFile> selectBackgroundWork() {
     List<DataFile> sources =
-        hasMuchGarbage ? selectGarbageFiles(BACKGROUND_GARBAGE_RATIO, MIN_AGE_TICKS) : List.of();
+        space.hasMuchGarbage() ? selectGarbageFiles(BACKGROUND_GARBAGE_RATIO) : List.of();
     if (sources.isEmpty()) {
       sources =
           selectAroundBestFile(
-              file -> file.name.isLog() && hasAge(file, MIN_AGE_TICKS),
+              file -> isOld(file) && (file.name.isLog() || isSparse(file)),
               file -> (double) -file.name.number());
     }
     backgroundCreditBytes -= sources.stream().mapToLong(file -> file.usage.sizeBytes()).sum();
     return sources;
   }
 
-  private boolean hasAge(DataFile file, int minAgeTicks) {
-    return files.tickCount - file.completionTick >= minAgeTicks;
+  private boolean isOld(DataFile file) {
+    return files.tickCount - file.completionTick >= MIN_AGE_TICKS;
   }
 
-  private List<DataFile> selectGarbageFiles(double minGarbageRatio, int minAgeTicks) {
+  private static boolean isSparse(DataFile file) {
+    return file.holeBytes > 0 && file.usage.sizeBytes() <= file.sizeBytes / SPARSE_PACK_DIVISOR;
+  }
+
+  private List<DataFile> selectGarbageFiles(double minGarbageRatio) {
     return selectAroundBestFile(
-        file -> hasAge(file, minAgeTicks) && file.getGarbageRatio() >= minGarbageRatio,
+        file ->
+            isOld(file) && !file.hasUnpunchedGarbage && file.getGarbageRatio() >= minGarbageRatio,
         DataFile::getGarbageRatio);
   }
 
   private List<DataFile> selectAroundBestFile(
       Predicate<DataFile> filter, ToDoubleFunction<DataFile> getScore) {
-    List<DataFile> allFiles = files.getFiles();
+    List<DataFile> allFiles = cursor.getSlice();
     int bestIndex = -1;
     double bestScore = Double.NEGATIVE_INFINITY;
     for (int index = 0; index < allFiles.size(); index++) {
@@ -158,7 +171,7 @@ public final class CleaningPolicy {
   }
 
   private List<DataFile> selectNeighbors(int index, Selection selection) {
-    List<DataFile> allFiles = files.getFiles();
+    List<DataFile> allFiles = cursor.getSlice();
     selection.addFile(allFiles.get(index));
     int endIndex = index + 1;
     while (endIndex < allFiles.size() && selection.tryAddFile(allFiles.get(endIndex))) {

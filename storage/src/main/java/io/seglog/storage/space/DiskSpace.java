@@ -16,6 +16,7 @@ import java.util.List;
 
 /** Tracks free space, and recycles or deletes the data files that have no live extent. */
 public final class DiskSpace {
+  private static final int TOTAL_BYTES_PER_MARGIN_BYTE = 1000;
 
   /** Spare files that were not needed for this long are deleted. */
   private static final int SPARE_PERIOD_TICKS = 30 * StoreLimits.TICKS_PER_SECOND;
@@ -37,7 +38,9 @@ public final class DiskSpace {
   private final DiskPacer pacer;
   private final FileDeleter deleter;
   private final Runnable healthListener;
+  private final GarbageMeter garbageMeter;
   private Reading reading;
+  private Health health = Health.HEALTHY;
   private boolean measuring;
   private long lastCompletionTick;
 
@@ -59,6 +62,8 @@ public final class DiskSpace {
     this.healthListener = healthListener;
     pacer = new DiskPacer(context, log);
     deleter = new FileDeleter(context, log, worker, this);
+    garbageMeter = new GarbageMeter(files);
+    health = computeHealth();
   }
 
   public long getFreeBytes() {
@@ -70,22 +75,35 @@ public final class DiskSpace {
   }
 
   public Health getHealth() {
-    long reservedBytes = context.limits().reservedBytes();
-    if (reading.freeBytes < reservedBytes) {
-      return Health.FULL;
-    }
-    return reading.freeBytes / 2 < reservedBytes ? Health.NEARLY_FULL : Health.HEALTHY;
+    return health;
   }
 
   /** Returns whether the disk is close to {@link Health#NEARLY_FULL}, or beyond it. */
   public boolean isLow() {
-    return reading.freeBytes / 3 < context.limits().reservedBytes();
+    return health != Health.HEALTHY || reading.freeBytes / 3 < context.limits().reservedBytes();
   }
 
-  /** Paces work that frees space like {@link DiskPacer#awaitNextStep}, unless space is low. */
+  /** Returns whether garbage must be freed now, at whatever cost. */
+  boolean isGarbageUrgent() {
+    return isLow() || garbageMeter.getTotals().garbageBytes() > getFreeBytes() / 4;
+  }
+
+  /**
+   * Returns whether a quarter of the store is garbage. With a long retention the oldest files
+   * always hold some, but the rest of them soon expires.
+   */
+  boolean hasMuchGarbage() {
+    GarbageMeter.Totals totals = garbageMeter.getTotals();
+    return totals.garbageBytes() > totals.allocatedBytes() / 4;
+  }
+
+  /**
+   * Paces work that frees space like {@link DiskPacer#awaitNextStep}. If space is low, it gets half
+   * of the device's time, or all of it if the log is idle.
+   */
   void awaitNextStep(long startNanos, int minIdleFactor, Runnable callback) {
     if (isLow()) {
-      callback.run();
+      pacer.idleAfterStep(startNanos, pacer.hasRecentCommits() ? 1 : 0, callback);
     } else {
       pacer.awaitNextStep(startNanos, minIdleFactor, callback);
     }
@@ -98,6 +116,7 @@ public final class DiskSpace {
   }
 
   public void handleTick() {
+    garbageMeter.handleTick();
     reclaimFiles();
     deleteSurplusSpareFiles();
     if (files.tickCount % StoreLimits.TICKS_PER_SECOND == 0) {
@@ -162,11 +181,29 @@ public final class DiskSpace {
   }
 
   private void applyReading(Reading newReading) {
-    Health oldHealth = getHealth();
+    Health oldHealth = health;
     measuring = false;
     reading = newReading;
-    if (getHealth() != oldHealth) {
+    health = computeHealth();
+    if (health != oldHealth) {
       healthListener.run();
     }
+  }
+
+  /**
+   * Health improves only at a margin above the threshold at which it degrades. The margin exceeds
+   * the temporary files of the cleaners, and on a large disk, minutes of appends.
+   */
+  private Health computeHealth() {
+    long reservedBytes = context.limits().reservedBytes();
+    long spareBytes = reading.freeBytes - reservedBytes;
+    if (spareBytes < (health == Health.FULL ? reservedBytes / 2 : 0)) {
+      return Health.FULL;
+    }
+    long marginBytes =
+        health == Health.HEALTHY
+            ? 0
+            : Math.max(reservedBytes / 2, reading.totalBytes / TOTAL_BYTES_PER_MARGIN_BYTE);
+    return spareBytes - marginBytes < reservedBytes ? Health.NEARLY_FULL : Health.HEALTHY;
   }
 }

@@ -14,7 +14,8 @@ import java.util.Deque;
  * blocks occupies the device for about 20 ms per 64 MiB, and group commits queue behind that.
  */
 final class FileDeleter {
-  private static final int STEP_BYTES = 4 << 20;
+  static final int STEP_BYTES = 4 << 20;
+
   private static final int IDLE_TIME_FACTOR = 10;
   private static final int QUEUED_FILES_PER_IDLE_FACTOR = 32;
 

@@ -3,6 +3,7 @@ package io.seglog.storage.space;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.seglog.protocol.BatchView;
+import io.seglog.protocol.TopicId;
 import io.seglog.runtime.Disk.OpenOption;
 import io.seglog.runtime.DiskFile;
 import io.seglog.storage.context.AlignedBuffer;
@@ -14,6 +15,7 @@ import io.seglog.storage.index.Extent;
 import io.seglog.storage.index.IndexFile;
 import io.seglog.storage.inventory.DataFile;
 import io.seglog.storage.inventory.Inventory;
+import io.seglog.storage.inventory.Replica;
 import io.seglog.storage.log.PendingFrame;
 import io.seglog.storage.read.ChunkReader;
 import java.io.IOException;
@@ -43,11 +45,13 @@ final class PackWriter {
 
   private static final class SourceExtent {
     final Extent extent;
+    final TopicId topicId;
     int sizeClass;
     int destinationIndex;
 
-    SourceExtent(Extent extent) {
+    SourceExtent(Extent extent, TopicId topicId) {
       this.extent = extent;
+      this.topicId = topicId;
     }
   }
 
@@ -90,10 +94,14 @@ final class PackWriter {
   void planPack() throws IOException {
     List<SourceExtent> allExtents = new ArrayList<>();
     for (DataFile file : sources) {
-      List<SourceExtent> extents =
-          inventory.files.indexes.queryIndexFile(file, inventory::listLiveExtents).stream()
-              .map(SourceExtent::new)
-              .toList();
+      List<SourceExtent> extents = new ArrayList<>();
+      for (Extent extent :
+          inventory.files.indexes.queryIndexFile(file, inventory::listLiveExtents)) {
+        Replica replica = inventory.findReplica(extent.segmentNumber());
+        if (replica != null) {
+          extents.add(new SourceExtent(extent, replica.segmentId.rangeId().getTopicId()));
+        }
+      }
       unreadFiles.add(new SourceFile(file, extents));
       allExtents.addAll(extents);
     }
@@ -137,18 +145,21 @@ final class PackWriter {
     directory.syncEntries();
   }
 
-  /** Makes the segments with few bytes adjacent, so that one device request can serve many. */
+  /**
+   * Makes the segments of a topic adjacent, because they expire together and then leave one hole.
+   * The topics with few bytes are adjacent too, so that one device request can serve many.
+   */
   private static void sortExtents(List<SourceExtent> extents) {
-    Map<Long, Integer> sizesBySegment = new HashMap<>();
+    Map<TopicId, Integer> sizesByTopic = new HashMap<>();
     for (SourceExtent source : extents) {
-      sizesBySegment.merge(source.extent.segmentNumber(), source.extent.sizeBytes(), Integer::sum);
+      sizesByTopic.merge(source.topicId, source.extent.sizeBytes(), Integer::sum);
     }
     for (SourceExtent source : extents) {
-      source.sizeClass =
-          Integer.highestOneBit(sizesBySegment.getOrDefault(source.extent.segmentNumber(), 0));
+      source.sizeClass = Integer.highestOneBit(sizesByTopic.getOrDefault(source.topicId, 0));
     }
     extents.sort(
         Comparator.comparingInt((SourceExtent source) -> source.sizeClass)
+            .thenComparing(source -> source.topicId)
             .thenComparing(source -> source.extent, Extent.ORDER));
   }
 

@@ -1,8 +1,8 @@
 package io.seglog.storage.space;
 
 import io.seglog.storage.context.DiskWorker;
-import io.seglog.storage.context.StoreContext;
 import io.seglog.storage.inventory.DataFile;
+import io.seglog.storage.inventory.FileCursor;
 import io.seglog.storage.inventory.Inventory;
 import java.io.IOException;
 import java.util.ArrayDeque;
@@ -19,35 +19,31 @@ public final class UsageCounter {
   private static final double URGENT_DELETED_RATIO = 0.5;
   private static final int MAX_FILES_PER_ROUND = 64;
 
-  private final StoreContext context;
   private final Inventory inventory;
   private final DiskSpace space;
   private final DiskWorker worker;
   private final Consumer<IOException> errorHandler;
   private final Deque<DataFile> selectedFiles = new ArrayDeque<>();
+  private final FileCursor cursor;
   private boolean closed;
 
   public UsageCounter(
-      StoreContext context,
-      Inventory inventory,
-      DiskSpace space,
-      DiskWorker worker,
-      Consumer<IOException> errorHandler) {
-    this.context = context;
+      Inventory inventory, DiskSpace space, DiskWorker worker, Consumer<IOException> errorHandler) {
     this.inventory = inventory;
     this.space = space;
     this.worker = worker;
     this.errorHandler = errorHandler;
+    cursor = new FileCursor(inventory.files);
   }
 
-  /** Counts the urgent files, and at least {@code minFileCount}, unless a round is running. */
-  public void startRound(int minFileCount) {
+  /** Counts the urgent files, and at least one, unless a round is running. */
+  public void startRound() {
     if (!selectedFiles.isEmpty()) {
       return;
     }
     var candidates =
         new PriorityQueue<>(Comparator.comparingDouble(UsageCounter::estimateDeletedRatio));
-    for (DataFile file : inventory.files.getFiles()) {
+    for (DataFile file : cursor.getSlice()) {
       if (file.checkpointed && estimateDeletedRatio(file) > 0) {
         candidates.add(file);
         if (candidates.size() > MAX_FILES_PER_ROUND) {
@@ -57,13 +53,14 @@ public final class UsageCounter {
     }
     while (!candidates.isEmpty()) {
       DataFile file = candidates.remove();
-      if (candidates.size() < minFileCount
+      if (candidates.isEmpty()
           || space.isLow()
           || estimateDeletedRatio(file) >= URGENT_DELETED_RATIO) {
         file.readerCount++;
         selectedFiles.addFirst(file);
       }
     }
+    cursor.finishVisit(selectedFiles.size() == MAX_FILES_PER_ROUND);
     countNextFile();
   }
 
@@ -82,20 +79,23 @@ public final class UsageCounter {
     if (file == null || closed) {
       return;
     }
-    file.uncountedDeletedBytes = 0;
+    long countedBytes = file.uncountedDeletedBytes;
     worker.submitQuery(
         () ->
             DataFile.Usage.fromExtents(
                 inventory.files.indexes.queryIndexFile(file, inventory::listLiveExtents)),
         usage -> {
+          file.uncountedDeletedBytes -= countedBytes;
+          file.hasUnpunchedGarbage |=
+              !file.name.isLog() && usage.sizeBytes() < file.usage.sizeBytes();
           file.usage = usage;
+          inventory.files.markChanged(file);
           if (usage.extentCount() == 0) {
             inventory.files.removeEmptyFile(file);
           }
           finishFile();
         },
         error -> {
-          file.uncountedDeletedBytes++;
           errorHandler.accept(error);
           finishFile();
         });

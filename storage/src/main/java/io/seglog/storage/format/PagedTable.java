@@ -1,0 +1,171 @@
+package io.seglog.storage.format;
+
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufUtil;
+import io.netty.buffer.Unpooled;
+import io.seglog.protocol.MalformedDataException;
+import io.seglog.runtime.MirroredFile;
+import io.seglog.storage.format.StoreDirectory.FileType;
+import java.io.IOException;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Set;
+import java.util.SortedMap;
+import java.util.SortedSet;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.function.BiConsumer;
+
+/**
+ * A durable map from numbers to bytes, whose update costs time in proportion to the changes. Page
+ * files hold consecutive keys. A root, which the caller stores, lists the pages and holds the
+ * entries that override them. Used by one thread at a time; calls block.
+ *
+ * <p>A page only ever receives entries of the durable root, so that root gives the same map with
+ * the old and the new page. Pages therefore need no generation number.
+ */
+final class PagedTable {
+  static final int KEYS_PER_PAGE = 4096;
+
+  /** The value that deletes a key. */
+  static final byte[] TOMBSTONE = new byte[0];
+
+  private static final int ENTRY_HEADER_BYTES = Long.BYTES + Integer.BYTES;
+
+  private final StoreDirectory directory;
+  private final int version;
+  private final SortedSet<Long> pageNumbers = new TreeSet<>();
+  private final SortedSet<Long> unlistedPageNumbers = new TreeSet<>();
+  private final NavigableMap<Long, byte[]> rootEntries = new TreeMap<>();
+
+  PagedTable(StoreDirectory directory, int version, List<Long> existingPageNumbers) {
+    this.directory = directory;
+    this.version = version;
+    unlistedPageNumbers.addAll(existingPageNumbers);
+  }
+
+  /** Consumes {@code root}, and passes each key and value of the map to {@code visitor}. */
+  void loadEntries(ByteBuf root, BiConsumer<Long, ByteBuf> visitor) throws IOException {
+    for (int remainingCount = root.readInt(); remainingCount > 0; remainingCount--) {
+      pageNumbers.add(root.readLong());
+    }
+    unlistedPageNumbers.removeAll(pageNumbers);
+    readEntries(root, (key, value) -> rootEntries.put(key, ByteBufUtil.getBytes(value)));
+    for (long pageNumber : pageNumbers) {
+      Map<Long, byte[]> overrides = getRootEntries(pageNumber);
+      readEntries(
+          readPage(pageNumber),
+          (key, value) -> {
+            if (!overrides.containsKey(key)) {
+              visitor.accept(key, value);
+            }
+          });
+    }
+    rootEntries.forEach((key, value) -> {
+      if (value.length > 0) {
+        visitor.accept(key, Unpooled.wrappedBuffer(value));
+      }
+    });
+  }
+
+  /** Changes the map in memory. The next root makes the change durable. */
+  void putEntry(long key, byte[] value) {
+    if (value.length == 0 && !pageNumbers.contains(key / KEYS_PER_PAGE)) {
+      rootEntries.remove(key);
+    } else {
+      rootEntries.put(key, value);
+    }
+  }
+
+  void encodeRoot(ByteBuf root) {
+    root.writeInt(pageNumbers.size());
+    pageNumbers.forEach(root::writeLong);
+    writeEntries(rootEntries, root);
+  }
+
+  /**
+   * Moves entries to their pages until at most {@code maxIdleBytes} remain that are not among
+   * {@code busyKeys}. The root of the current map must be durable. Returns the bytes written.
+   */
+  long flushPages(Set<Long> busyKeys, long maxIdleBytes, int maxPageCount) throws IOException {
+    deleteUnlistedPages();
+    Map<Long, Long> idleBytesByPage = new TreeMap<>();
+    rootEntries.forEach((key, value) -> {
+      if (!busyKeys.contains(key)) {
+        idleBytesByPage.merge(
+            key / KEYS_PER_PAGE, (long) ENTRY_HEADER_BYTES + value.length, Long::sum);
+      }
+    });
+    long idleBytes = idleBytesByPage.values().stream().mapToLong(Long::longValue).sum();
+    long writtenBytes = 0;
+    for (Map.Entry<Long, Long> page :
+        idleBytesByPage.entrySet().stream()
+            .sorted(Map.Entry.comparingByValue(Comparator.reverseOrder()))
+            .limit(maxPageCount)
+            .toList()) {
+      if (idleBytes > maxIdleBytes) {
+        idleBytes -= page.getValue();
+        writtenBytes += flushPage(page.getKey());
+      }
+    }
+    return writtenBytes;
+  }
+
+  private int flushPage(long pageNumber) throws IOException {
+    SortedMap<Long, byte[]> entries = new TreeMap<>();
+    if (pageNumbers.contains(pageNumber)) {
+      readEntries(
+          readPage(pageNumber), (key, value) -> entries.put(key, ByteBufUtil.getBytes(value)));
+    }
+    entries.putAll(getRootEntries(pageNumber));
+    entries.values().removeIf(value -> value.length == 0);
+    getRootEntries(pageNumber).clear();
+    if (entries.isEmpty()) {
+      pageNumbers.remove(pageNumber);
+      unlistedPageNumbers.add(pageNumber);
+      return 0;
+    }
+    ByteBuf page = Unpooled.buffer();
+    writeEntries(entries, page);
+    getPageFile(pageNumber).writePayload(ByteBufUtil.getBytes(page));
+    pageNumbers.add(pageNumber);
+    return page.readableBytes();
+  }
+
+  private void deleteUnlistedPages() throws IOException {
+    for (long pageNumber : unlistedPageNumbers) {
+      for (String path : getPageFile(pageNumber).listPaths()) {
+        directory.disk().deleteFile(path);
+      }
+    }
+    unlistedPageNumbers.clear();
+  }
+
+  private Map<Long, byte[]> getRootEntries(long pageNumber) {
+    return rootEntries.subMap(pageNumber * KEYS_PER_PAGE, (pageNumber + 1) * KEYS_PER_PAGE);
+  }
+
+  private ByteBuf readPage(long pageNumber) throws IOException {
+    MirroredFile file = getPageFile(pageNumber);
+    return Unpooled.wrappedBuffer(
+        file.readAndRepairPayload(version)
+            .orElseThrow(() -> new MalformedDataException("file " + file.path() + " is missing")));
+  }
+
+  private MirroredFile getPageFile(long pageNumber) {
+    return new MirroredFile(
+        directory.disk(), directory.getFilePath(pageNumber, FileType.CATALOG), version);
+  }
+
+  private static void readEntries(ByteBuf buffer, BiConsumer<Long, ByteBuf> visitor) {
+    while (buffer.isReadable()) {
+      visitor.accept(buffer.readLong(), buffer.readSlice(buffer.readInt()));
+    }
+  }
+
+  private static void writeEntries(Map<Long, byte[]> entries, ByteBuf buffer) {
+    entries.forEach((key, value) -> buffer.writeLong(key).writeInt(value.length).writeBytes(value));
+  }
+}
