@@ -5,6 +5,7 @@ import static io.seglog.runtime.Disk.BLOCK_SIZE_BYTES;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.List;
+import java.util.stream.IntStream;
 
 /**
  * A file whose bad sectors read as zeros, so that its checksums report them like any other damage.
@@ -15,6 +16,7 @@ import java.util.List;
  */
 public final class BadSectorMaskingFile implements DiskFile {
   private static final int READ_ATTEMPT_COUNT = 10;
+  private static final int PROBED_BLOCK_COUNT = 16;
 
   private final DiskFile file;
   private final Disk disk;
@@ -111,12 +113,13 @@ public final class BadSectorMaskingFile implements DiskFile {
   }
 
   private boolean isPartlyReadable(String path) {
-    return isBlockReadable(path, false) || isBlockReadable(path, true);
+    return IntStream.range(0, PROBED_BLOCK_COUNT).anyMatch(index -> isBlockReadable(path, index));
   }
 
-  private boolean isBlockReadable(String path, boolean last) {
+  /** Reads one of the blocks that are spread evenly over the file. */
+  private boolean isBlockReadable(String path, int probeIndex) {
     try (DiskFile probe = disk.openFile(path, Disk.OpenOption.DIRECT)) {
-      long position = last ? Math.max(0, probe.getSizeBytes() - 1) & -BLOCK_SIZE_BYTES : 0;
+      long position = (probe.getSizeBytes() * probeIndex / PROBED_BLOCK_COUNT) & -BLOCK_SIZE_BYTES;
       return probe.read(ByteBuffer.allocate(BLOCK_SIZE_BYTES), position) > 0;
     } catch (IOException e) {
       return false;
