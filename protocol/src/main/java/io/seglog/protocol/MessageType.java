@@ -63,6 +63,7 @@ public enum MessageType {
   WRITE_TAIL(168),
   FORWARD_APPEND(178),
   SUSPEND_HEARTBEATS(179),
+  PUBLISH_OFFSETS(185),
 
   // Replica maintenance.
   DELETE_REPLICAS(190),

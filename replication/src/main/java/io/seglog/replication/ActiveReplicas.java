@@ -4,6 +4,7 @@ import io.seglog.protocol.RangeId;
 import io.seglog.protocol.SegmentId;
 import io.seglog.protocol.message.SegmentInfo;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /** What reads and maintenance need from the leaders and followers of this data loop. */
 public interface ActiveReplicas {
@@ -20,6 +21,12 @@ public interface ActiveReplicas {
 
   /** Returns the highest recent latency of the appends that this loop leads, or 0. */
   long getAppendLatencyNanos();
+
+  /**
+   * Reports a range whose leader replicates it and publishes its offsets to this loop, or else
+   * null. {@code callback} may run inline.
+   */
+  void openFollowedRange(RangeId rangeId, Consumer<@Nullable ReadableRange> callback);
 
   /** Brings about the seal of a segment that this incarnation leads or follows. */
   void requestSeal(SegmentId segmentId);

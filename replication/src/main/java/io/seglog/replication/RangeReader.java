@@ -1,29 +1,35 @@
 package io.seglog.replication;
 
 import io.netty.buffer.ByteBuf;
+import io.seglog.protocol.RangeId;
 import io.seglog.protocol.Result;
 import io.seglog.protocol.message.FindOffsetResponse;
 import java.util.function.Consumer;
 
 /**
- * Reads any committed offset of a range that this data loop leads. A read returns whole batches,
- * starting with the one that contains {@code offset}, even if that one exceeds {@code maxBytes}.
- * Callbacks may run inline.
+ * Reads any committed offset of a range that this data loop leads or follows. A read returns whole
+ * batches, starting with the one that contains {@code offset}, even if that one exceeds {@code
+ * maxBytes}. Callbacks may run inline.
  */
 public interface RangeReader {
+  /** As {@link RangeLeaders#loadRange}, but with {@code followerAllowed} a follower serves too. */
+  void openRange(
+      RangeId rangeId, boolean followerAllowed, Consumer<Result<ReadableRange>> callback);
+
   /**
    * Appends committed batches from the tail cache to {@code destination}, and returns the offset
    * after the last one. Returns {@code offset} if nothing is cached or committed there.
    */
-  long readCachedBatches(LeaderRange range, long offset, int maxBytes, ByteBuf destination);
+  long readCachedBatches(ReadableRange range, long offset, int maxBytes, ByteBuf destination);
 
   /**
    * Reads from a local replica or, if it is absent or damaged, from another broker. The buffer is
    * empty at the commit offset, and valid only during the callback. {@code OFFSET_OUT_OF_RANGE} is
-   * reported only after a follower or the shard has confirmed it.
+   * reported only by the leader, after a follower or the shard has confirmed it. A follower
+   * redirects.
    */
   void readBatches(
-      LeaderRange range, long offset, int maxBytes, Consumer<Result<ByteBuf>> callback);
+      ReadableRange range, long offset, int maxBytes, Consumer<Result<ByteBuf>> callback);
 
   /** Answers a {@code FindOffsetRequest}. */
   void findOffset(LeaderRange range, long timestamp, Consumer<Result<FindOffsetResponse>> callback);

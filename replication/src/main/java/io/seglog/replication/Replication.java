@@ -162,6 +162,11 @@ public final class Replication {
     }
 
     @Override
+    public void openFollowedRange(RangeId rangeId, Consumer<@Nullable ReadableRange> callback) {
+      followers.openRange(rangeId, callback);
+    }
+
+    @Override
     public void requestSeal(SegmentId segmentId) {
       if (!leaders.rollSegment(segmentId) && followers.hasReplica(segmentId)) {
         // The leader rolls a segment that a follower rejects.

@@ -5,7 +5,7 @@ import io.seglog.replication.DataLoopContext;
 import io.seglog.replication.RangeReader;
 import io.seglog.replication.Replication;
 import io.seglog.replication.maintenance.ReplicaMaintenance;
-import io.seglog.replication.read.LeaderReader;
+import io.seglog.replication.read.RangeReadService;
 import io.seglog.replication.read.ReplicaChecker;
 import io.seglog.replication.read.SegmentReader;
 import io.seglog.runtime.Environment;
@@ -67,7 +67,9 @@ public record DataLoop(
     var segmentReader =
         new SegmentReader(
             context, replication.getActiveReplicas(), checker, broker.repairThrottles().outbound());
-    var reader = new LeaderReader(context, replication.getRangeLeaders(), segmentReader);
+    var reader =
+        new RangeReadService(
+            context, replication.getRangeLeaders(), replication.getActiveReplicas(), segmentReader);
     var _ = new NativeDataService(context, replication.getRangeLeaders(), reader);
     var maintenance =
         new ReplicaMaintenance(

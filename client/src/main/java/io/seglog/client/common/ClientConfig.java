@@ -13,7 +13,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param bootstrapAddresses native addresses of any brokers; the client learns the others
  * @param timeout how long an admin request is retried; 30 seconds by default
- * @param datacenter the data center whose replicas catch-up reads prefer; empty for no preference
+ * @param datacenter the data center whose replicas consumers read from; empty for no preference
  * @param security TLS and credentials; null for a cluster without security
  */
 public record ClientConfig(

@@ -57,6 +57,13 @@ public final class ClientContext implements AutoCloseable {
     return config;
   }
 
+  /** Returns whether the client names a data center, and the broker is known to be in it. */
+  public boolean isInLocalDatacenter(int brokerId) {
+    String datacenter = getConfig().datacenter();
+    BrokerInfo broker = datacenter.isEmpty() ? null : getBrokers().findBroker(brokerId);
+    return broker != null && broker.getDatacenter().equals(datacenter);
+  }
+
   public BrokerDirectory getBrokers() {
     return brokers;
   }

@@ -111,6 +111,19 @@ public final class RangeRoute {
     return link.checkAvailable() ? link : null;
   }
 
+  /**
+   * Returns the leader or else a follower in the client's data center, or null if there is none.
+   */
+  public @Nullable Integer findLocalReplicaId() {
+    for (int index = -1; index < route.getFollowerIdsCount() && !deleted; index++) {
+      int brokerId = index < 0 ? route.getLeaderId() : route.getFollowerIds(index);
+      if (context.isInLocalDatacenter(brokerId)) {
+        return brokerId;
+      }
+    }
+    return null;
+  }
+
   public Failure createUnroutableFailure() {
     return deleted
         ? Failures.create(

@@ -36,6 +36,7 @@ final class Assignment {
   private final TopicRange range;
   private final StartPosition startPosition;
   private final RecordHandler handler;
+  private final ReplicaSelector replicaSelector;
 
   private @Nullable RangeRoute route;
   private long nextOffset = UNRESOLVED_OFFSET;
@@ -63,6 +64,7 @@ final class Assignment {
     this.range = range;
     this.startPosition = startPosition;
     this.handler = handler;
+    replicaSelector = new ReplicaSelector(context, this::moveToLocalReplica);
   }
 
   long getNextOffset() {
@@ -88,6 +90,7 @@ final class Assignment {
 
   void stop() {
     stopped = true;
+    replicaSelector.close();
     endCurrentStep();
   }
 
@@ -107,7 +110,9 @@ final class Assignment {
 
   void handleRoute(Route leaderRoute) {
     subscribedEpoch = leaderRoute.getEpoch();
-    adoptRoute(leaderRoute);
+    if (adoptRoute(leaderRoute)) {
+      moveToLocalReplica();
+    }
   }
 
   /**
@@ -132,7 +137,9 @@ final class Assignment {
 
   void handlePush(ByteBuf batches) {
     Failure failure = deliverBatches(batches, Long.MAX_VALUE);
-    if (failure != null) {
+    if (failure == null) {
+      replicaSelector.recordDelivery();
+    } else {
       handleFailure(failure);
     }
   }
@@ -147,6 +154,9 @@ final class Assignment {
   void handleFailure(Failure failure) {
     if (stopped) {
       return;
+    }
+    if (subscribed) {
+      replicaSelector.recordFailure(failure, subscribedEpoch);
     }
     endCurrentStep();
     boolean startWasTrimmed =
@@ -251,13 +261,19 @@ final class Assignment {
   }
 
   private void subscribe(RangeRoute rangeRoute) {
-    SubscriptionLink link = rangeRoute.selectLink(context.links());
+    SubscriptionLink link = replicaSelector.selectLink(rangeRoute);
     if (link == null) {
       handleFailure(rangeRoute.createUnroutableFailure());
     } else {
       subscribed = true;
       subscribedEpoch = rangeRoute.getEpoch();
       currentStep = link.subscribe(this, rangeRoute.getRangeId(), nextOffset);
+    }
+  }
+
+  private void moveToLocalReplica() {
+    if (subscribed && replicaSelector.shouldMove(getRoute())) {
+      startNextStep();
     }
   }
 

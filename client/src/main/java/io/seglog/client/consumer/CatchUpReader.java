@@ -9,7 +9,6 @@ import io.seglog.protocol.ClientMethods;
 import io.seglog.protocol.Failures;
 import io.seglog.protocol.Result;
 import io.seglog.protocol.SegmentId;
-import io.seglog.protocol.message.BrokerInfo;
 import io.seglog.protocol.message.Empty;
 import io.seglog.protocol.message.ErrorCode;
 import io.seglog.protocol.message.Failure;
@@ -185,15 +184,10 @@ final class CatchUpReader implements Cancellable {
     indexes.sort(
         Comparator.<Integer, Boolean>comparing(
                 index -> (segment.getCompleteReplicaMask() & (1 << index)) == 0)
-            .thenComparing(index -> isRemote(segment.getReplicas(index).getBrokerId())));
+            .thenComparing(index ->
+                !context.client().isInLocalDatacenter(segment.getReplicas(index).getBrokerId())));
     return new ArrayList<>(
         indexes.stream().map(index -> segment.getReplicas(index).getBrokerId()).toList());
-  }
-
-  private boolean isRemote(int brokerId) {
-    BrokerInfo broker = context.client().getBrokers().findBroker(brokerId);
-    return broker == null
-        || !broker.getDatacenter().equals(context.client().getConfig().datacenter());
   }
 
   private void advanceRequestedEnd(long offset) {

@@ -18,6 +18,7 @@ public final class FetchHandler {
 
   private final AdapterContext context;
   private final TopicDirectory directory;
+  private final ReplicaRedirects redirects;
   private final long maxPartitionCount;
   private final LongAdder refusedSessionCount;
   private int partitionCount;
@@ -25,6 +26,7 @@ public final class FetchHandler {
   public FetchHandler(AdapterContext context, TopicDirectory directory) {
     this.context = context;
     this.directory = directory;
+    redirects = new ReplicaRedirects(context);
     maxPartitionCount = context.getLoopMemoryBytes() / BYTES_PER_PARTITION;
     refusedSessionCount =
         context.registerCounter(
@@ -64,6 +66,10 @@ public final class FetchHandler {
     }
     partitionCount++;
     return true;
+  }
+
+  ReplicaRedirects getRedirects() {
+    return redirects;
   }
 
   void releasePartition() {

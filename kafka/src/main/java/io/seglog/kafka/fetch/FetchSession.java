@@ -41,6 +41,7 @@ final class FetchSession {
   private final TopicDirectory directory;
   private final FetchHandler handler;
   private final KafkaConnection connection;
+  private final long sessionNumber;
   private final int maxResponseBytes;
   private final List<SessionReader> readers;
   private final CoalescedTask advanceTask;
@@ -50,6 +51,11 @@ final class FetchSession {
   private @Nullable PendingFetch fetch;
   private int sessionId = FetchMetadata.INVALID_SESSION_ID;
   private int expectedEpoch;
+
+  /** The consumer's {@code client.rack}, or empty. */
+  private String datacenter = "";
+
+  private boolean consumerLocal;
   private long lastLeadershipCheckNanos;
   private boolean usesTopicIds;
   private long requestCount;
@@ -66,6 +72,7 @@ final class FetchSession {
     this.directory = directory.restrictAccess(connection, Permission.READ);
     this.handler = handler;
     this.connection = connection;
+    sessionNumber = handler.getRedirects().allocateSessionNumber();
     maxResponseBytes = (int) Math.min(MAX_RESPONSE_BYTES, context.getLoopMemoryBytes() / 8);
     readers =
         context.broker().dataLoops().stream()
@@ -87,6 +94,18 @@ final class FetchSession {
 
   SessionReader getReader(RangeId rangeId) {
     return readers.get(rangeId.getLoopIndex(readers.size()));
+  }
+
+  /** Returns whether the consumer names this broker's data center, so that a follower serves it. */
+  boolean isConsumerLocal() {
+    return consumerLocal;
+  }
+
+  /** See {@link ReplicaRedirects#selectReplica}. */
+  int selectReplica(PartitionRead read) {
+    return datacenter.isEmpty() || consumerLocal
+        ? ReplicaRedirects.NO_REPLICA
+        : handler.getRedirects().selectReplica(sessionNumber, datacenter, read);
   }
 
   void addReadyPartition(SessionPartition partition) {
@@ -119,6 +138,11 @@ final class FetchSession {
     }
     requestCount++;
     FetchRequestData request = call.getRequest().data();
+    if (!datacenter.equals(request.rackId())) {
+      datacenter = request.rackId();
+      consumerLocal =
+          datacenter.equals(context.getMembership().getLocalMember().info().getDatacenter());
+    }
     for (FetchTopic topic : request.topics()) {
       var selector = TopicSelector.of(topic.topic(), topic.topicId());
       topic.partitions().forEach(partition -> updatePartition(selector, partition));

@@ -3,6 +3,7 @@ package io.seglog.kafka.fetch;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.seglog.protocol.message.Failure;
+import io.seglog.protocol.message.Route;
 import org.jspecify.annotations.Nullable;
 
 /** One read, which travels to the loop that owns the range and returns with its result. */
@@ -17,6 +18,7 @@ final class PartitionRead {
   /** Whether the range was loaded, without which the fields below have no meaning. */
   boolean loaded;
 
+  Route route = Route.getDefaultInstance();
   long commitOffset;
   long startOffset;
 

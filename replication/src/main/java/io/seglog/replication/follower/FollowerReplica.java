@@ -10,6 +10,7 @@ import io.seglog.replication.peer.Routes;
 import io.seglog.replication.peer.Ticker;
 import io.seglog.replication.producer.ProducerTable;
 import io.seglog.storage.StoredSegment;
+import org.jspecify.annotations.Nullable;
 
 /** The in-memory state of an active segment that this incarnation follows. */
 final class FollowerReplica {
@@ -23,7 +24,13 @@ final class FollowerReplica {
   /** Covers only this segment. It saves recovery a scan. */
   final ProducerTable producers = new ProducerTable();
 
-  long publishedCommitOffset;
+  private long publishedCommitOffset;
+
+  /** The range's start offset, as the leader last published it. */
+  long startOffset;
+
+  /** Set while readers may use this replica. */
+  @Nullable FollowedRange view;
 
   /** When the last batch was stored, or else when the segment opened. */
   long lastWriteTick;
@@ -49,6 +56,7 @@ final class FollowerReplica {
     openedAtSeconds = ticker.getSeconds();
     lastWriteTick = ticker.getTick();
     publishedCommitOffset = stored.getBaseOffset();
+    startOffset = state.getStartOffset();
     route = Routes.createRoute(state);
     encodedState = state.toByteArray();
   }
@@ -72,6 +80,17 @@ final class FollowerReplica {
     lastWriteTick = ticker.getTick();
     producers.recordBatch(batch, ticker.getSeconds());
     return stored.appendBatch(batch);
+  }
+
+  long getPublishedCommitOffset() {
+    return publishedCommitOffset;
+  }
+
+  void applyCommitNotice(long commitOffset) {
+    publishedCommitOffset = commitOffset;
+    if (view != null) {
+      view.advanceCommitOffset(commitOffset);
+    }
   }
 
   /** Returns whether the leader can still write this replica, and shows signs of life. */

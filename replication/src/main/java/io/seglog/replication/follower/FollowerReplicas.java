@@ -17,6 +17,7 @@ import io.seglog.protocol.message.ProbeLeaderResponse;
 import io.seglog.protocol.message.RangeState;
 import io.seglog.protocol.message.Route;
 import io.seglog.replication.DataLoopContext;
+import io.seglog.replication.ReadableRange;
 import io.seglog.replication.peer.PeerContext;
 import io.seglog.replication.peer.PeerRequests;
 import io.seglog.replication.producer.ProducerSnapshots;
@@ -54,6 +55,7 @@ public final class FollowerReplicas {
   private final Listener listener;
   private final AdaptiveTimeout failureTimeout;
   private final RecoverySchedule schedule;
+  private final FollowedRanges followedRanges;
   private final LongAdder rejectedOpenCount;
   private final Map<RangeId, FollowerReplica> replicasByRange = new HashMap<>();
   private final Map<RangeId, Integer> fencedEpochsByRange = new HashMap<>();
@@ -73,6 +75,7 @@ public final class FollowerReplicas {
     this.listener = listener;
     failureTimeout = new AdaptiveTimeout(context.timeouts().failureTicks());
     schedule = new RecoverySchedule(context, listener::onRecoveryDue);
+    followedRanges = new FollowedRanges(context);
     rejectedOpenCount =
         context.registerCounter(
             "replication_fenced_opens", "Segments that were fenced before they were opened.");
@@ -111,7 +114,17 @@ public final class FollowerReplicas {
 
   public long getPublishedCommitOffset(SegmentId segmentId) {
     FollowerReplica replica = findReplica(segmentId);
-    return replica == null ? -1 : replica.publishedCommitOffset;
+    return replica == null ? -1 : replica.getPublishedCommitOffset();
+  }
+
+  /** See {@link io.seglog.replication.ActiveReplicas#openFollowedRange}. */
+  public void openRange(RangeId rangeId, Consumer<@Nullable ReadableRange> callback) {
+    FollowerReplica replica = replicasByRange.get(rangeId);
+    if (replica != null && replica.isFollowing()) {
+      followedRanges.openRange(replica, callback);
+    } else {
+      callback.accept(null);
+    }
   }
 
   /**
@@ -223,6 +236,7 @@ public final class FollowerReplicas {
         reportUnresolved(segmentId);
       }
     }
+    followedRanges.applySeal(segmentId.rangeId(), seal);
     listener.onSegmentEnd(segmentId, seal.getRoute());
   }
 
@@ -258,6 +272,7 @@ public final class FollowerReplicas {
         context.loop().store().createSegment(segmentId, state.getSealedEndOffset());
     var replica = new FollowerReplica(state, stored, stream, slot, context.ticker());
     replicasByRange.put(segmentId.rangeId(), replica);
+    followedRanges.addReplica(replica);
     return replica;
   }
 
@@ -286,7 +301,7 @@ public final class FollowerReplicas {
     if (leader == null) {
       throw new MalformedDataException("REPLICATE must come from the broker that connected");
     }
-    var stream = new LeaderStream(context, this, channel, leader);
+    var stream = new LeaderStream(context, this, followedRanges, channel, leader);
     var monitor = new LeaderMonitor(context, stream, failureTimeout, schedule);
     monitorsByStream.put(stream, monitor);
     channel.addCloseListener(_ -> monitor.onConnectionClose());

@@ -31,6 +31,8 @@ final class LeaderStream {
 
   private final PeerContext context;
   private final FollowerReplicas replicas;
+  private final FollowedRanges followedRanges;
+  private final OffsetFeed offsetFeed;
   private final RpcChannel channel;
   private final BrokerIdentity leader;
   private final CoalescedTask acknowledgementTask;
@@ -54,9 +56,16 @@ final class LeaderStream {
   private long suspendedSilentTicks;
 
   private boolean paused;
+  private boolean readersReleased;
 
   LeaderStream(
-      PeerContext context, FollowerReplicas replicas, RpcChannel channel, BrokerIdentity leader) {
+      PeerContext context,
+      FollowerReplicas replicas,
+      FollowedRanges followedRanges,
+      RpcChannel channel,
+      BrokerIdentity leader) {
+    this.followedRanges = followedRanges;
+    offsetFeed = new OffsetFeed(channel);
     this.context = context;
     this.replicas = replicas;
     this.channel = channel;
@@ -85,6 +94,16 @@ final class LeaderStream {
     return channel.isOpen()
         && usedSlotCount > 0
         && silentTicks < context.timeouts().getSuspicionTicks();
+  }
+
+  boolean isPublishing() {
+    return offsetFeed.isPublishing();
+  }
+
+  /** See {@link OffsetFeed#awaitPublishing}. A silent leader ends the wait too. */
+  void awaitPublishing(Runnable callback) {
+    resumeHeartbeats();
+    offsetFeed.awaitPublishing(callback);
   }
 
   /** Returns the replicas of this connection that are not fenced. */
@@ -156,6 +175,7 @@ final class LeaderStream {
   }
 
   void onTick() {
+    checkReaders();
     if (usedSlotCount == 0) {
       return;
     }
@@ -181,6 +201,20 @@ final class LeaderStream {
       replica.fenced = true;
       replicasBySlot.set(replica.slot, null);
       rejectSegment(replica.segmentId);
+      followedRanges.releaseReaders(replica);
+    }
+  }
+
+  /** Sends the readers elsewhere once this connection no longer keeps their ranges current. */
+  private void checkReaders() {
+    boolean cutOff =
+        !channel.isOpen() || silentTicks >= context.timeouts().getReaderRedirectTicks();
+    if (cutOff && !readersReleased) {
+      streamReplicas().forEach(followedRanges::releaseReaders);
+    }
+    readersReleased = cutOff;
+    if (!isReceiving()) {
+      offsetFeed.runCallbacks();
     }
   }
 
@@ -189,7 +223,14 @@ final class LeaderStream {
     int type = payload.readByte();
     int slot = payload.readInt();
     switch (type) {
-      case ReplicationFrames.BATCH -> storeBatch(findReplica(slot), payload);
+      case ReplicationFrames.BATCH -> {
+        applyCommitNotice(findReplica(slot), payload);
+        storeBatch(findReplica(slot), payload);
+      }
+      case ReplicationFrames.BARE_BATCH -> storeBatch(findReplica(slot), payload);
+      case ReplicationFrames.COMMIT -> applyCommitNotice(findReplica(slot), payload);
+      case ReplicationFrames.START -> applyStartOffset(findReplica(slot), payload);
+      case ReplicationFrames.PUBLISHED -> offsetFeed.markPublishing();
       case ReplicationFrames.OPEN ->
           openSlot(slot, Frames.readMessage(payload, OpenReplica.parser()));
       case ReplicationFrames.SEAL -> {
@@ -206,15 +247,31 @@ final class LeaderStream {
     }
   }
 
+  private static void applyCommitNotice(@Nullable FollowerReplica replica, ByteBuf payload) {
+    long commitOffset = readOffset(payload);
+    if (replica != null) {
+      replica.applyCommitNotice(commitOffset);
+    }
+  }
+
+  private static void applyStartOffset(@Nullable FollowerReplica replica, ByteBuf payload) {
+    long startOffset = readOffset(payload);
+    if (replica != null) {
+      replica.startOffset = startOffset;
+    }
+  }
+
+  private static long readOffset(ByteBuf payload) {
+    Frames.requireReadable(payload, Long.BYTES, "offset");
+    return payload.readLong();
+  }
+
   private void storeBatch(@Nullable FollowerReplica replica, ByteBuf payload) {
-    Frames.requireReadable(payload, Long.BYTES, "commit offset");
-    long commitOffset = payload.readLong();
     Frames.readVerifiedBatch(payload, batch);
     if (replica != null && replica.stored.isDeleted()) {
       replicas.fenceSegment(replica.segmentId);
     } else if (replica != null) {
       lastWriteSequence = replica.appendBatch(batch, context.ticker());
-      replica.publishedCommitOffset = commitOffset;
     }
     receivedBatchCount++;
   }
@@ -249,6 +306,7 @@ final class LeaderStream {
     if (replica != null) {
       replica.fenced = true;
       replicasBySlot.set(slot, null);
+      followedRanges.releaseReaders(replica);
       replicas.fenceSegment(replica.segmentId);
     }
   }

@@ -37,6 +37,7 @@ final class HeartbeatSender {
 
   private long ticksSinceFrame;
   private long suspensionRequestCount;
+  private boolean suspensionAllowed = true;
 
   HeartbeatSender(PeerContext context, RpcChannel channel) {
     this.context = context;
@@ -63,6 +64,13 @@ final class HeartbeatSender {
     }
   }
 
+  /** Ends a suspension, also one that is being requested, and starts no other. */
+  void requireHeartbeats() {
+    suspensionAllowed = false;
+    state = State.ACTIVE;
+    sendHeartbeat();
+  }
+
   /** The more links the loop has, the more frames each needs to keep its heartbeats. */
   void onTick(int linkCount) {
     Timeouts timeouts = context.timeouts();
@@ -76,7 +84,7 @@ final class HeartbeatSender {
         requestSuspension();
       }
     } else if (state == State.ACTIVE && ++ticksSinceFrame >= timeouts.getLeaderHeartbeatTicks()) {
-      if (2 * frameTicks < requiredTicks) {
+      if (suspensionAllowed && 2 * frameTicks < requiredTicks) {
         requestSuspension();
       } else {
         sendHeartbeat();

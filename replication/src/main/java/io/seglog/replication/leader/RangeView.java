@@ -1,27 +1,18 @@
 package io.seglog.replication.leader;
 
 import io.seglog.protocol.RangeId;
-import io.seglog.protocol.message.Failure;
 import io.seglog.protocol.message.RangeState;
 import io.seglog.protocol.message.Route;
 import io.seglog.replication.LeaderRange;
+import io.seglog.replication.peer.ObservedRange;
 import io.seglog.replication.peer.Routes;
-import io.seglog.storage.StoredSegment;
-import java.util.ArrayList;
-import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * What readers see of a {@link LedRange}: its route, its offsets and its last sealed replicas. It
- * is a superclass because a separate object would cost each acknowledgement and push a cache miss.
+ * What readers see of a {@link LedRange}: its route and its offsets. It is a superclass because a
+ * separate object would cost each acknowledgement and push a cache miss.
  */
-abstract sealed class RangeView implements LeaderRange permits LedRange {
-  private static final int RETAINED_SEGMENT_COUNT = 4;
-
-  private final RangeId rangeId;
-  private final List<Listener> listeners = new ArrayList<>(0);
-  private final List<StoredSegment> sealedSegments = new ArrayList<>(0);
-
+abstract sealed class RangeView extends ObservedRange implements LeaderRange permits LedRange {
   /** The newest state in which this broker leads or recovers the range, without producer state. */
   private RangeState state = RangeState.getDefaultInstance();
 
@@ -32,15 +23,9 @@ abstract sealed class RangeView implements LeaderRange permits LedRange {
   private long startOffset;
 
   private long retentionStartOffset;
-  private long commitOffset;
 
   RangeView(RangeId rangeId) {
-    this.rangeId = rangeId;
-  }
-
-  @Override
-  public RangeId getRangeId() {
-    return rangeId;
+    super(rangeId);
   }
 
   @Override
@@ -64,23 +49,11 @@ abstract sealed class RangeView implements LeaderRange permits LedRange {
   }
 
   @Override
-  public long getCommitOffset() {
-    return commitOffset;
+  public boolean isAtEnd(long offset) {
+    return offset == getCommitOffset();
   }
 
-  @Override
-  public void addListener(Listener listener) {
-    listeners.add(listener);
-  }
-
-  @Override
-  public void removeListener(Listener listener) {
-    listeners.remove(listener);
-  }
-
-  boolean hasListeners() {
-    return !listeners.isEmpty();
-  }
+  abstract @Nullable ActiveSegment getSegment();
 
   RangeState getState() {
     return state;
@@ -96,40 +69,14 @@ abstract sealed class RangeView implements LeaderRange permits LedRange {
   /** Retention removes only sealed segments, so no later state has a lower start offset. */
   void applyRetention(long newStartOffset) {
     retentionStartOffset = Math.max(retentionStartOffset, newStartOffset);
+    long previousStartOffset = startOffset;
     // A deposed leader may be behind, and must not report a start above its commit offset.
     startOffset =
         Math.max(
             state.getStartOffset(), Math.min(retentionStartOffset, state.getSealedEndOffset()));
-  }
-
-  void publishCommitOffset(long newCommitOffset) {
-    commitOffset = newCommitOffset;
-    // Backwards, so that a listener may remove itself.
-    for (int i = listeners.size() - 1; i >= 0; i--) {
-      listeners.get(i).onCommit();
+    ActiveSegment segment = getSegment();
+    if (segment != null && startOffset != previousStartOffset) {
+      segment.publishStartOffset();
     }
-  }
-
-  void publishLeadershipEnd(Failure cause) {
-    while (!listeners.isEmpty()) {
-      listeners.removeLast().onLeadershipEnd(cause);
-    }
-  }
-
-  void addSealedSegment(StoredSegment stored) {
-    sealedSegments.addFirst(stored);
-    if (sealedSegments.size() > RETAINED_SEGMENT_COUNT) {
-      sealedSegments.removeLast();
-    }
-  }
-
-  @Nullable StoredSegment findSealedSegment(long offset) {
-    for (StoredSegment sealed : sealedSegments) {
-      long endOffset = Math.min(sealed.getEndOffset(), sealed.getSealedEndOffset());
-      if (offset >= sealed.getBaseOffset() && offset < endOffset && !sealed.isDeleted()) {
-        return sealed;
-      }
-    }
-    return null;
   }
 }

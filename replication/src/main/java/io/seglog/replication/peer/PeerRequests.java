@@ -52,6 +52,10 @@ public final class PeerRequests {
   public static final RpcMethod<Empty, Empty> SUSPEND_HEARTBEATS =
       new RpcMethod<>(MessageType.SUSPEND_HEARTBEATS, Empty.parser(), Empty.parser());
 
+  /** Sent by a follower on a replication connection, once it has a reader. */
+  public static final RpcMethod<Empty, Empty> PUBLISH_OFFSETS =
+      new RpcMethod<>(MessageType.PUBLISH_OFFSETS, Empty.parser(), Empty.parser());
+
   /** Reads a replica's batches, committed or not. */
   public static final RpcMethod<ReadSegmentRequest, Empty> READ_TAIL =
       new RpcMethod<>(MessageType.READ_TAIL, ReadSegmentRequest.parser(), Empty.parser());

@@ -10,6 +10,11 @@ package io.seglog.replication.peer;
  *   SEAL    u8 3 | i32 slot | AppliedSeal
  *   DETACH  u8 4 | i32 slot
  *   PING    u8 5 | i32 0
+ *  after a follower's PUBLISH_OFFSETS call, with BARE_BATCH instead of BATCH:
+ *   BARE_BATCH  u8 6 | i32 slot | batch
+ *   COMMIT      u8 7 | i32 slot | i64 commitOffset
+ *   START       u8 8 | i32 slot | i64 startOffset
+ *   PUBLISHED   u8 9 | i32 0
  * REPLICATE_ACKNOWLEDGEMENT: i64 durableBatchCount | i64 pingCount | SegmentKey of each rejection
  * </pre>
  *
@@ -23,6 +28,10 @@ public final class ReplicationFrames {
   public static final int SEAL = 3;
   public static final int DETACH = 4;
   public static final int PING = 5;
+  public static final int BARE_BATCH = 6;
+  public static final int COMMIT = 7;
+  public static final int START = 8;
+  public static final int PUBLISHED = 9;
 
   public static final int ENTRY_HEADER_BYTES = 1 + Integer.BYTES;
   public static final int ACKNOWLEDGEMENT_HEADER_BYTES = 2 * Long.BYTES;

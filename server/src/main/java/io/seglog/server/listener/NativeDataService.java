@@ -73,6 +73,6 @@ public final class NativeDataService {
 
   private SubscriptionSession createSubscriptionSession(RpcChannel channel) {
     return new SubscriptionSession(
-        context, channel, leaders, reader, counters, pushExecutor, subscriptionBudget);
+        context, channel, reader, counters, pushExecutor, subscriptionBudget);
   }
 }

@@ -8,13 +8,11 @@ import io.seglog.protocol.MessageType;
 import io.seglog.protocol.RangeId;
 import io.seglog.protocol.Result;
 import io.seglog.protocol.frame.SubscriptionFrames;
-import io.seglog.protocol.message.ErrorCode;
 import io.seglog.protocol.message.Failure;
 import io.seglog.protocol.message.Route;
 import io.seglog.replication.DataLoopContext;
-import io.seglog.replication.LeaderRange;
-import io.seglog.replication.RangeLeaders;
 import io.seglog.replication.RangeReader;
+import io.seglog.replication.ReadableRange;
 import io.seglog.runtime.CoalescedTask;
 import io.seglog.runtime.EventLoop;
 import io.seglog.runtime.rpc.MessageBatcher;
@@ -42,7 +40,6 @@ final class SubscriptionSession implements SubscriptionFrames.CommandHandler {
   private static final int MAX_UNCACHED_READ_COUNT = 4;
 
   private final RpcChannel channel;
-  private final RangeLeaders leaders;
   private final RangeReader reader;
   private final ListenerCounters counters;
 
@@ -65,14 +62,12 @@ final class SubscriptionSession implements SubscriptionFrames.CommandHandler {
   SubscriptionSession(
       DataLoopContext context,
       RpcChannel channel,
-      RangeLeaders leaders,
       RangeReader reader,
       ListenerCounters counters,
       Executor pushExecutor,
       SubscriptionBudget budget) {
     this.budget = budget;
     this.channel = channel;
-    this.leaders = leaders;
     this.reader = reader;
     this.counters = counters;
     EventLoop eventLoop = context.environment().eventLoop();
@@ -124,16 +119,17 @@ final class SubscriptionSession implements SubscriptionFrames.CommandHandler {
     subscription.endWithFailure(Failures.createOverloaded(message, OVERLOAD_RETRY_DELAY_MILLIS));
   }
 
-  private void loadAuthorizedRange(RangeId rangeId, Consumer<Result<LeaderRange>> callback) {
+  private void loadAuthorizedRange(RangeId rangeId, Consumer<Result<ReadableRange>> callback) {
     TopicAuthorizer authorizer = ClientGuard.findAuthorizer(channel);
     if (authorizer == null) {
-      leaders.loadRange(rangeId, callback);
+      reader.openRange(rangeId, /* followerAllowed= */ true, callback);
     } else {
       authorizer.authorizeTopic(
           Permission.READ,
           rangeId.getTopicId(),
           0,
-          Result.forwardFailure(callback, _ -> leaders.loadRange(rangeId, callback)));
+          Result.forwardFailure(
+              callback, _ -> reader.openRange(rangeId, /* followerAllowed= */ true, callback)));
     }
   }
 
@@ -165,13 +161,13 @@ final class SubscriptionSession implements SubscriptionFrames.CommandHandler {
     return sizeBytes;
   }
 
-  private final class Subscription implements LeaderRange.Listener {
+  private final class Subscription implements ReadableRange.Listener {
     private final int id;
     private long nextOffset;
     private int announcedEpoch = -1;
 
     /** Null until the range is loaded, and after the subscription has ended. */
-    private @Nullable LeaderRange range;
+    private @Nullable ReadableRange range;
 
     /** Whether the subscription is in one of the queues, or has a read in progress. */
     private boolean scheduled;
@@ -200,12 +196,12 @@ final class SubscriptionSession implements SubscriptionFrames.CommandHandler {
     }
 
     @Override
-    public void onLeadershipEnd(Failure cause) {
+    public void onRangeEnd(Failure cause) {
       range = null;
       endWithFailure(cause);
     }
 
-    void handleLoadedRange(Result<LeaderRange> result) {
+    void handleLoadedRange(Result<ReadableRange> result) {
       runningLoadCount--;
       if (result.isFailure()) {
         endWithFailure(result.getFailure());
@@ -218,26 +214,18 @@ final class SubscriptionSession implements SubscriptionFrames.CommandHandler {
     }
 
     void pushCachedBatches() {
-      LeaderRange source = range;
+      ReadableRange source = range;
       if (source == null) {
         return;
       }
       pushChangedRoute(source);
-      if (nextOffset < source.getStartOffset()) {
-        endWithFailure(
-            Failures.create(
-                ErrorCode.OFFSET_OUT_OF_RANGE,
-                "offset=%d is below startOffset=%d"
-                    .formatted(nextOffset, source.getStartOffset())));
-        return;
-      }
       int allocatedBytes = pushes.getAllocatedBytes();
       ByteBuf frame = pushes.beginEntry();
       int batchesIndex = SubscriptionFrames.beginBatches(frame, id);
       int maxBytes = (int) Math.min(creditBytes, MAX_CACHED_READ_BYTES);
       nextOffset = reader.readCachedBatches(source, nextOffset, maxBytes, frame);
       int sizeBytes = finishBatches(frame, batchesIndex, allocatedBytes);
-      if (sizeBytes > 0 || nextOffset == source.getCommitOffset()) {
+      if (sizeBytes > 0 || source.isAtEnd(nextOffset)) {
         scheduleUnlessAtEnd(source);
       } else {
         handleCacheMiss(source);
@@ -282,9 +270,11 @@ final class SubscriptionSession implements SubscriptionFrames.CommandHandler {
       }
     }
 
-    private void handleCacheMiss(LeaderRange source) {
-      // For an offset above the commit offset, the reader confirms that it is out of range.
-      if (nextOffset > source.getCommitOffset() || source.findLocalSegment(nextOffset) != null) {
+    private void handleCacheMiss(ReadableRange source) {
+      // The reader decides what to answer for an offset that seems to be out of range.
+      if (nextOffset > source.getCommitOffset()
+          || nextOffset < source.getStartOffset()
+          || source.findLocalSegment(nextOffset) != null) {
         uncachedSubscriptions.add(this);
         pushTask.requestRun();
       } else {
@@ -314,7 +304,7 @@ final class SubscriptionSession implements SubscriptionFrames.CommandHandler {
       nextOffset = Frames.findEndOffset(batches, nextOffset);
     }
 
-    private void pushChangedRoute(LeaderRange source) {
+    private void pushChangedRoute(ReadableRange source) {
       if (announcedEpoch != source.getEpoch()) {
         announcedEpoch = source.getEpoch();
         Route route = source.getRoute();
@@ -323,9 +313,9 @@ final class SubscriptionSession implements SubscriptionFrames.CommandHandler {
       }
     }
 
-    private void scheduleUnlessAtEnd(LeaderRange source) {
+    private void scheduleUnlessAtEnd(ReadableRange source) {
       scheduled = false;
-      if (nextOffset != source.getCommitOffset()) {
+      if (!source.isAtEnd(nextOffset)) {
         schedulePush();
       }
     }

@@ -81,9 +81,18 @@ public final class SimulatedCluster implements ClusterAccess {
   /** Starts a client process on a new machine. {@code timeout} limits its admin operations. */
   @Override
   public ClientContext addClient(Duration timeout) {
+    // Every fourth client names no data center, and so reads from leaders.
+    return addClient(
+        timeout,
+        machines.size() % 4 == 0 ? "" : "dc" + machines.size() % profile.datacenterCount());
+  }
+
+  /** As the other overload, for a client whose consumers read from {@code datacenter}. */
+  public ClientContext addClient(Duration timeout, String datacenter) {
     SimulatedProcess process = startProcess(addMachine("client-" + machines.size()));
     return new ClientContext(
-        process.createEnvironment("main"), ClientConfig.of(seeds).withTimeout(timeout));
+        process.createEnvironment("main"),
+        ClientConfig.of(seeds).withTimeout(timeout).withDatacenter(datacenter));
   }
 
   /** Powers a broker off for good. */

@@ -38,7 +38,13 @@ public enum Mutation {
       "replication",
       "recovery/FenceQuorum",
       "lost ? Reply.LOST : Reply.RESTARTED",
-      "lost ? Reply.LOST : Reply.ORIGINAL");
+      "lost ? Reply.LOST : Reply.ORIGINAL"),
+  READ_BEFORE_COMMIT_NOTICE(
+      "replication",
+      "follower/LeaderStream",
+      "lastWriteSequence = replica.appendBatch(batch, context.ticker());",
+      "lastWriteSequence = replica.appendBatch(batch, context.ticker());"
+          + " replica.applyCommitNotice(replica.stored.getEndOffset());");
 
   private static final Pattern TOKEN = Pattern.compile("\\w+|\\S");
 

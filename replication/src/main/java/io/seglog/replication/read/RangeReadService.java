@@ -11,23 +11,32 @@ import io.seglog.protocol.message.FindOffsetRequest;
 import io.seglog.protocol.message.FindOffsetResponse;
 import io.seglog.protocol.message.ReadSegmentRequest;
 import io.seglog.protocol.message.SegmentInfo;
+import io.seglog.replication.ActiveReplicas;
 import io.seglog.replication.DataLoopContext;
 import io.seglog.replication.LeaderRange;
 import io.seglog.replication.RangeLeaders;
 import io.seglog.replication.RangeReader;
+import io.seglog.replication.ReadableRange;
+import io.seglog.replication.peer.Routes;
 import io.seglog.runtime.rpc.RpcCall;
 import io.seglog.storage.StoredSegment;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** Implements {@link RangeReader}, and serves {@code FIND_OFFSET}. */
-public final class LeaderReader implements RangeReader {
+public final class RangeReadService implements RangeReader {
   private final RangeLeaders leaders;
+  private final ActiveReplicas activeReplicas;
   private final SegmentReader segmentReader;
   private final SegmentLocator locator;
   private final OffsetFinder offsetFinder;
 
-  public LeaderReader(DataLoopContext context, RangeLeaders leaders, SegmentReader segmentReader) {
+  public RangeReadService(
+      DataLoopContext context,
+      RangeLeaders leaders,
+      ActiveReplicas activeReplicas,
+      SegmentReader segmentReader) {
+    this.activeReplicas = activeReplicas;
     this.leaders = leaders;
     this.segmentReader = segmentReader;
     locator = new SegmentLocator(context.metadata());
@@ -36,7 +45,26 @@ public final class LeaderReader implements RangeReader {
   }
 
   @Override
-  public long readCachedBatches(LeaderRange range, long offset, int maxBytes, ByteBuf destination) {
+  public void openRange(
+      RangeId rangeId, boolean followerAllowed, Consumer<Result<ReadableRange>> callback) {
+    if (!followerAllowed) {
+      leaders.loadRange(rangeId, result -> callback.accept(result.map(range -> range)));
+      return;
+    }
+    activeReplicas.openFollowedRange(
+        rangeId,
+        followed -> {
+          if (followed == null) {
+            openRange(rangeId, /* followerAllowed= */ false, callback);
+          } else {
+            callback.accept(Result.ofValue(followed));
+          }
+        });
+  }
+
+  @Override
+  public long readCachedBatches(
+      ReadableRange range, long offset, int maxBytes, ByteBuf destination) {
     StoredSegment segment = findLocalSegment(range, offset);
     return segment == null
         ? offset
@@ -45,6 +73,32 @@ public final class LeaderReader implements RangeReader {
 
   @Override
   public void readBatches(
+      ReadableRange range, long offset, int maxBytes, Consumer<Result<ByteBuf>> callback) {
+    if (range instanceof LeaderRange leader) {
+      readLedRange(leader, offset, maxBytes, callback);
+    } else {
+      readFollowedRange(range, offset, maxBytes, callback);
+    }
+  }
+
+  /** Leaves it to the leader to say that an offset is out of range. */
+  private void readFollowedRange(
+      ReadableRange range, long offset, int maxBytes, Consumer<Result<ByteBuf>> callback) {
+    Result<ByteBuf> redirect = Result.ofFailure(Routes.createRedirect(range.getRoute()));
+    if (range.isAtEnd(offset)) {
+      callback.accept(Result.ofValue(Unpooled.EMPTY_BUFFER));
+    } else if (offset < range.getStartOffset() || offset > range.getCommitOffset()) {
+      callback.accept(redirect);
+    } else {
+      readCommittedBatches(
+          range,
+          offset,
+          maxBytes,
+          result -> callback.accept(result.isSuccess() ? result : redirect));
+    }
+  }
+
+  private void readLedRange(
       LeaderRange range, long offset, int maxBytes, Consumer<Result<ByteBuf>> callback) {
     if (offset < range.getStartOffset()) {
       callback.accept(
@@ -82,7 +136,7 @@ public final class LeaderReader implements RangeReader {
   }
 
   private void readCommittedBatches(
-      LeaderRange range, long offset, int maxBytes, Consumer<Result<ByteBuf>> callback) {
+      ReadableRange range, long offset, int maxBytes, Consumer<Result<ByteBuf>> callback) {
     RangeId rangeId = range.getRangeId();
     Runnable anyReplicaRead =
         () ->
@@ -142,12 +196,12 @@ public final class LeaderReader implements RangeReader {
                 .formatted(offset, confirmedCommitOffset, range.getRangeId()));
   }
 
-  private static @Nullable StoredSegment findLocalSegment(LeaderRange range, long offset) {
+  private static @Nullable StoredSegment findLocalSegment(ReadableRange range, long offset) {
     StoredSegment segment = offset < range.getStartOffset() ? null : range.findLocalSegment(offset);
     return segment != null && offset < getLimitOffset(range, segment) ? segment : null;
   }
 
-  private static long getLimitOffset(LeaderRange range, StoredSegment segment) {
+  private static long getLimitOffset(ReadableRange range, StoredSegment segment) {
     long limitOffset = Math.min(range.getCommitOffset(), segment.getEndOffset());
     long sealedEndOffset = segment.getSealedEndOffset();
     return sealedEndOffset == StoredSegment.NOT_SEALED

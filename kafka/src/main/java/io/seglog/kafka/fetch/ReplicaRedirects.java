@@ -1,0 +1,88 @@
+package io.seglog.kafka.fetch;
+
+import io.seglog.kafka.cluster.AdapterContext;
+import io.seglog.membership.Member;
+import io.seglog.protocol.RangeId;
+import io.seglog.protocol.message.Liveness;
+import io.seglog.protocol.message.Route;
+import io.seglog.runtime.LruCache;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.LongAdder;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Sends the consumers of one loop to a follower in their data center (KIP-392). A consumer that
+ * returns from there without progress is served here for a growing time, so it always advances.
+ */
+final class ReplicaRedirects {
+  static final int NO_REPLICA = -1;
+
+  private static final long MIN_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
+  private static final long MAX_DELAY_NANOS = TimeUnit.MINUTES.toNanos(1);
+  private static final int BYTES_PER_ENTRY = 192;
+
+  private record Key(long sessionNumber, RangeId rangeId) {}
+
+  /** The last redirect. {@code retryNanos} is set once the consumer has returned at that offset. */
+  private record Attempt(int brokerId, long offset, long delayNanos, @Nullable Long retryNanos) {}
+
+  private final AdapterContext context;
+  private final LruCache<Key, Attempt> attemptsByKey;
+  private final LongAdder redirectCount;
+  private long sessionCount;
+
+  ReplicaRedirects(AdapterContext context) {
+    this.context = context;
+    attemptsByKey = new LruCache<>(context.getLoopMemoryBytes() / 4, _ -> BYTES_PER_ENTRY);
+    redirectCount =
+        context.registerCounter(
+            "kafka_replica_redirects", "Partitions sent to a follower in the consumer's rack.");
+  }
+
+  long allocateSessionNumber() {
+    return sessionCount++;
+  }
+
+  /** Returns the follower in {@code datacenter} that should serve {@code read}, or NO_REPLICA. */
+  int selectReplica(long sessionNumber, String datacenter, PartitionRead read) {
+    int brokerId = findFollowerId(read.route, datacenter);
+    // Only the leader answers for an offset that is out of range.
+    if (brokerId == NO_REPLICA
+        || read.offset < read.startOffset
+        || read.offset > read.commitOffset) {
+      return NO_REPLICA;
+    }
+    var key = new Key(sessionNumber, read.cursor.getRangeId());
+    Attempt last = attemptsByKey.findValue(key);
+    long delayNanos = 0;
+    if (last != null && last.brokerId() == brokerId) {
+      Long retryNanos = last.retryNanos();
+      if (retryNanos == null && last.offset() == read.offset) {
+        delayNanos = Math.clamp(2 * last.delayNanos(), MIN_DELAY_NANOS, MAX_DELAY_NANOS);
+        attemptsByKey.putValue(
+            key,
+            new Attempt(brokerId, read.offset, delayNanos, context.getNanoTime() + delayNanos));
+        return NO_REPLICA;
+      }
+      if (retryNanos != null && context.getNanoTime() - retryNanos < 0) {
+        return NO_REPLICA;
+      }
+      delayNanos = retryNanos == null ? 0 : last.delayNanos();
+    }
+    attemptsByKey.putValue(key, new Attempt(brokerId, read.offset, delayNanos, null));
+    redirectCount.increment();
+    return brokerId;
+  }
+
+  private int findFollowerId(Route route, String datacenter) {
+    for (int index = 0; index < route.getFollowerIdsCount(); index++) {
+      Member follower = context.getMembership().findMember(route.getFollowerIds(index));
+      if (follower != null
+          && follower.liveness() == Liveness.ALIVE
+          && follower.info().getDatacenter().equals(datacenter)) {
+        return follower.getBrokerId();
+      }
+    }
+    return NO_REPLICA;
+  }
+}

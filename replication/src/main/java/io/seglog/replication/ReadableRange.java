@@ -1,0 +1,47 @@
+package io.seglog.replication;
+
+import io.seglog.protocol.RangeId;
+import io.seglog.protocol.message.Failure;
+import io.seglog.protocol.message.Route;
+import io.seglog.storage.StoredSegment;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A range whose committed records this data loop serves, as its leader or as a follower. The
+ * instance stays valid across rolls that keep that role.
+ */
+public interface ReadableRange {
+  /** Observes a range. A range with a listener stays loaded. */
+  interface Listener {
+    /** The commit offset advanced. The listener may read the range or remove itself. */
+    void onCommit();
+
+    /** Called last: the range moved ({@code NOT_LEADER}), was fenced, or was deleted. */
+    void onRangeEnd(Failure cause);
+  }
+
+  RangeId getRangeId();
+
+  int getEpoch();
+
+  Route getRoute();
+
+  /** Returns a lower bound of the first retained offset. */
+  long getStartOffset();
+
+  /** Returns an offset below which all records are committed. It may be stale. */
+  long getCommitOffset();
+
+  /** Returns whether a reader at {@code offset} only has to wait for a commit. */
+  boolean isAtEnd(long offset);
+
+  /**
+   * Returns the local replica that holds the committed {@code offset}, if it is the active segment
+   * or one that was sealed recently. The latter is {@linkplain StoredSegment#markSealed marked}.
+   */
+  @Nullable StoredSegment findLocalSegment(long offset);
+
+  void addListener(Listener listener);
+
+  void removeListener(Listener listener);
+}

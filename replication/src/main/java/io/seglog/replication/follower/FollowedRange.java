@@ -1,0 +1,85 @@
+package io.seglog.replication.follower;
+
+import io.seglog.protocol.message.AppliedSeal;
+import io.seglog.protocol.message.Route;
+import io.seglog.replication.peer.ObservedRange;
+import io.seglog.replication.peer.Routes;
+import io.seglog.storage.StoredSegment;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What readers see of a range that this broker follows. Its offsets come only from the leader or
+ * from an applied seal: two durable copies prove nothing, because the leader may seal below them.
+ */
+final class FollowedRange extends ObservedRange {
+  private FollowerReplica replica;
+
+  /** The newest known route, to which readers are redirected. */
+  private Route nextRoute;
+
+  FollowedRange(FollowerReplica replica) {
+    super(replica.segmentId.rangeId());
+    this.replica = replica;
+    nextRoute = replica.route;
+    advanceCommitOffset(replica.getPublishedCommitOffset());
+  }
+
+  @Override
+  public int getEpoch() {
+    return replica.segmentId.epoch();
+  }
+
+  @Override
+  public Route getRoute() {
+    return replica.route;
+  }
+
+  @Override
+  public long getStartOffset() {
+    return replica.startOffset;
+  }
+
+  /** A reader that comes from the leader can be ahead of the last commit notice. */
+  @Override
+  public boolean isAtEnd(long offset) {
+    return offset == getCommitOffset()
+        || (offset > getCommitOffset() && offset <= replica.stored.getEndOffset());
+  }
+
+  @Override
+  public @Nullable StoredSegment findLocalSegment(long offset) {
+    return offset >= replica.stored.getBaseOffset() ? replica.stored : findSealedSegment(offset);
+  }
+
+  void advanceCommitOffset(long offset) {
+    if (offset > getCommitOffset()) {
+      publishCommitOffset(offset);
+    }
+  }
+
+  void applySeal(AppliedSeal seal) {
+    if (seal.getSegment().getEpoch() == getEpoch()) {
+      nextRoute = seal.getRoute();
+      advanceCommitOffset(Math.min(seal.getEndOffset(), replica.stored.getEndOffset()));
+    }
+  }
+
+  /** Continues with {@code successor} if that needs no round trip to its leader. */
+  void followSuccessor(FollowerReplica successor) {
+    long baseOffset = successor.stored.getBaseOffset();
+    if (hasListeners() && successor.stream.isPublishing() && baseOffset >= getCommitOffset()) {
+      addSealedSegment(replica.stored);
+      successor.startOffset = Math.max(successor.startOffset, replica.startOffset);
+      replica.view = null;
+      successor.view = this;
+      replica = successor;
+      nextRoute = successor.route;
+      advanceCommitOffset(baseOffset);
+    }
+  }
+
+  void redirectReaders() {
+    replica.view = null;
+    publishEnd(Routes.createRedirect(nextRoute));
+  }
+}

@@ -1,0 +1,76 @@
+package io.seglog.replication.leader;
+
+import io.netty.buffer.ByteBuf;
+import io.seglog.replication.peer.PeerContext;
+import io.seglog.replication.peer.ReplicationFrames;
+import io.seglog.runtime.EventLoop;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.LongAdder;
+
+/**
+ * The commits that one follower has not been told about. They leave with the link's next frame, and
+ * get a frame of their own only if the link is quiet.
+ */
+final class CommitNotices {
+  /** A notice waits for between one and two of these intervals. */
+  private static final long CHECK_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(5);
+
+  private final EventLoop eventLoop;
+  private final FollowerLink link;
+  private final LongAdder extraFrameCount;
+  private final List<ActiveSegment> segments = new ArrayList<>();
+  private boolean checkScheduled;
+  private boolean writtenSinceCheck;
+
+  CommitNotices(PeerContext context, FollowerLink link) {
+    this.link = link;
+    eventLoop = context.getEventLoop();
+    extraFrameCount =
+        context.registerCounter(
+            "replication_commit_notice_frames",
+            "Frames sent to followers only for commit notices.");
+  }
+
+  void addSegment(ActiveSegment segment) {
+    if (segment.markUnpublished(link)) {
+      segments.add(segment);
+      scheduleCheck();
+    }
+  }
+
+  /** Ends {@code frame} with one entry per segment that has committed since the last frame. */
+  void writeEntries(ByteBuf frame) {
+    for (ActiveSegment segment : segments) {
+      if (segment.clearUnpublished(link)) {
+        frame
+            .writeByte(ReplicationFrames.COMMIT)
+            .writeInt(segment.getSlot(link))
+            .writeLong(segment.getCommitOffset());
+      }
+    }
+    segments.clear();
+    writtenSinceCheck = true;
+  }
+
+  private void scheduleCheck() {
+    if (!checkScheduled) {
+      checkScheduled = true;
+      writtenSinceCheck = false;
+      eventLoop.schedule(CHECK_INTERVAL_NANOS, this::checkDelay);
+    }
+  }
+
+  private void checkDelay() {
+    checkScheduled = false;
+    if (segments.isEmpty()) {
+      return;
+    }
+    if (writtenSinceCheck) {
+      scheduleCheck();
+    } else if (link.requestFrame()) {
+      extraFrameCount.increment();
+    }
+  }
+}
