@@ -14,7 +14,10 @@ import io.seglog.replication.follower.FollowerReplicas;
 import io.seglog.replication.leader.LeaderTable;
 import io.seglog.replication.peer.PeerContext;
 import io.seglog.replication.peer.PeerRequests;
+import io.seglog.replication.recovery.ProducerCheckpoints;
 import io.seglog.replication.recovery.Recoveries;
+import io.seglog.runtime.Disk;
+import io.seglog.runtime.Host;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
@@ -34,10 +37,12 @@ public final class Replication {
   private final LeaderTable leaders;
   private final LocalReplicas localReplicas = new LocalReplicas();
 
-  public Replication(DataLoopContext loop) {
+  public Replication(DataLoopContext loop, Host host, Disk disk) {
     context = PeerContext.create(loop);
     followers = new FollowerReplicas(context, localReplicas);
-    recoveries = new Recoveries(context, followers, this::fenceSegment);
+    recoveries =
+        new Recoveries(
+            context, followers, new ProducerCheckpoints(context, host, disk), this::fenceSegment);
     leaders = new LeaderTable(context, followers, recoveries);
     loop.rpc().registerNotice(ReplicaMethods.RECOVER, this::handleRecoverRequest);
     loop.rpc().registerNotice(ReplicaMethods.RANGE_CHANGE, this::handleRangeChange);

@@ -44,6 +44,15 @@ public final class ReplicationSettings {
           "Limit, per data loop, on the deduplication state of led ranges. Each producer of each"
               + " range takes about 128 bytes. New producers are refused at the limit.");
 
+  public static final Setting<Long> PRODUCER_CHECKPOINT_BYTES =
+      Setting.ofBytes(
+          "producer.checkpoint.bytes",
+          "8MiB",
+          "1",
+          "Bytes that a data loop appends as leader before it saves its producer state again, or 32"
+              + " times that state if that is more. After all brokers restart, they reread as"
+              + " much.");
+
   public static final Setting<Long> RANGE_STATE_BYTES =
       Setting.ofBytes(
           "replication.range.state.bytes",
@@ -59,6 +68,7 @@ public final class ReplicationSettings {
           LEADER_RANGE_BYTES,
           PRODUCER_EXPIRY,
           PRODUCER_STATE_BYTES,
+          PRODUCER_CHECKPOINT_BYTES,
           RANGE_STATE_BYTES);
 
   private ReplicationSettings() {}

@@ -62,7 +62,7 @@ public record DataLoop(
 
   private static DataLoop createServices(
       BrokerContext broker, ControlLoop control, DataLoopContext context) {
-    var replication = new Replication(context);
+    var replication = new Replication(context, broker.host(), broker.disk());
     var checker = new ReplicaChecker(context, replication.getActiveReplicas());
     var segmentReader =
         new SegmentReader(

@@ -22,15 +22,20 @@ import java.util.function.Consumer;
 final class ProducerScans {
   private static final int MAX_RUNNING_SCAN_COUNT = 8;
 
-  /** Adds the batches of {@code stored} below {@code endOffset} to {@code table}. */
+  /**
+   * Adds the batches of {@code stored} in [{@code startOffset}, {@code endOffset}) to {@code
+   * table}.
+   */
   record Scan(
       StoredSegment stored,
+      long startOffset,
       long endOffset,
       ProducerTable table,
       Consumer<Result<Empty>> callback) {}
 
   private final PeerContext context;
   private final LongAdder scanCount;
+  private final LongAdder scannedBytes;
   private final Queue<Scan> waitingScans = new ArrayDeque<>();
   private final BatchView batch = new BatchView();
   private int runningScanCount;
@@ -40,11 +45,18 @@ final class ProducerScans {
     scanCount =
         context.registerCounter(
             "replication_producer_scans", "Replicas that were read to rebuild producer state.");
+    scannedBytes =
+        context.registerCounter(
+            "replication_scanned_bytes", "Bytes that were read to rebuild producer state.");
   }
 
   void submitScan(Scan scan) {
-    waitingScans.add(scan);
-    startNextScan();
+    if (scan.startOffset() == scan.endOffset()) {
+      scan.callback().accept(Result.DONE);
+    } else {
+      waitingScans.add(scan);
+      startNextScan();
+    }
   }
 
   private void startNextScan() {
@@ -52,7 +64,7 @@ final class ProducerScans {
       runningScanCount++;
       scanCount.increment();
       Scan scan = waitingScans.remove();
-      scheduleRead(scan, scan.stored().getBaseOffset());
+      scheduleRead(scan, scan.startOffset());
     }
   }
 
@@ -86,6 +98,7 @@ final class ProducerScans {
       finishScan(scan, Result.ofFailure(result.getFailure()));
     } else {
       ByteBuf batches = result.getValue().duplicate();
+      scannedBytes.add(batches.readableBytes());
       while (batches.isReadable()) {
         Frames.readVerifiedBatch(batches, batch);
         scan.table().recordBatch(batch, context.ticker().getSeconds());

@@ -10,6 +10,7 @@ import io.seglog.protocol.message.BrokerState;
 import io.seglog.protocol.message.Empty;
 import io.seglog.protocol.message.ErrorCode;
 import io.seglog.protocol.message.Liveness;
+import io.seglog.protocol.message.ProducerCheckpoint;
 import io.seglog.protocol.message.RangeState;
 import io.seglog.protocol.message.Seal;
 import io.seglog.protocol.message.SegmentInfo;
@@ -182,12 +183,30 @@ final class RecoveryAttempt {
     ProducerTable followedState = recoveries.followers.computeProducerState(segmentId);
     if (followedState != null) {
       syncLocalReplica(seal, followedState);
-      return;
+    } else if (quorum.listHolderIndexes().contains(0)) {
+      recoveries
+          .getCheckpoints()
+          .fetchCheckpoint(
+              segmentId,
+              replicas.getFirst().getBrokerId(),
+              checkpoint -> scanReplica(stored, seal, checkpoint));
+    } else {
+      scanReplica(stored, seal, ProducerCheckpoint.getDefaultInstance());
     }
-    ProducerTable table = ProducerSnapshots.restoreTable(state, context.ticker().getSeconds());
+  }
+
+  private void scanReplica(StoredSegment stored, Seal.Builder seal, ProducerCheckpoint checkpoint) {
+    int nowSeconds = context.ticker().getSeconds();
+    long offset = checkpoint.getEndOffset();
+    boolean usable = offset > stored.getBaseOffset() && offset <= seal.getEndOffset();
+    ProducerTable table =
+        usable
+            ? ProducerSnapshots.decodeSnapshot(checkpoint.getProducerState(), nowSeconds)
+            : ProducerSnapshots.restoreTable(state, nowSeconds);
     recoveries.scans.submitScan(
         new ProducerScans.Scan(
             stored,
+            usable ? offset : stored.getBaseOffset(),
             seal.getEndOffset(),
             table,
             Result.forwardFailure(callback, _ -> syncLocalReplica(seal, table))));

@@ -142,7 +142,7 @@ public final class TestBroker {
             cluster.getShard().connectBroker(getId(), environment.eventLoop()),
             membership,
             new RingPlacement(membership, () -> membership.listMembers().size()));
-    replication = new Replication(context);
+    replication = new Replication(context, process, getDisk());
     var acceptor = new RpcAcceptor(environment.eventLoop(), CLUSTER_ID, List.of(rpc, rpc));
     try {
       environment.network().listen(new Address(info.getHost(), PORT), acceptor::acceptConnection);

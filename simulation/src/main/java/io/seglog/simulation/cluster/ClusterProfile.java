@@ -49,6 +49,10 @@ public record ClusterProfile(
     if (settings.getValue(MetadataSettings.CACHE_BYTES) % 2 == 0) {
       settings = settings.withValue(MetadataSettings.RELAY_MIN_BROKERS, 1);
     }
+    settings =
+        settings.withValue(
+            ReplicationSettings.PRODUCER_CHECKPOINT_BYTES,
+            settings.getValue(MetadataSettings.CACHE_BYTES) / 64);
     return new ClusterProfile(
         (int) sampler.drawLogUniform(minBrokerCount, maxBrokerCount),
         sampler.drawElement(List.of(1, 2, 3, 3)),

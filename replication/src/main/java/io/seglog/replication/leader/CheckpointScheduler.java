@@ -1,0 +1,69 @@
+package io.seglog.replication.leader;
+
+import io.seglog.protocol.message.ProducerCheckpoint;
+import io.seglog.replication.ReplicationSettings;
+import io.seglog.replication.peer.Ticker;
+import io.seglog.replication.recovery.ProducerCheckpoints;
+import io.seglog.runtime.SlicedIteration;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.List;
+
+/**
+ * Saves the producer state of all led segments, at most once per second and after a number of
+ * appended bytes. That number, and not the size of the segments, bounds what recoveries must read.
+ */
+final class CheckpointScheduler {
+  /** Limits checkpoints to 1% of the bytes that a broker writes as leader and follower. */
+  private static final int APPENDED_BYTES_PER_SAVED_BYTE = 32;
+
+  /** Encoding this many bytes takes a few microseconds. */
+  private static final int BYTES_PER_WORK_UNIT = 1024;
+
+  private final LeaderContext context;
+  private final ProducerCheckpoints checkpoints;
+  private final long minIntervalBytes;
+  private long nextCommittedBytes;
+  private boolean running;
+
+  CheckpointScheduler(LeaderContext context) {
+    this.context = context;
+    checkpoints = context.recoveries().getCheckpoints();
+    minIntervalBytes =
+        context.getLoop().settings().getValue(ReplicationSettings.PRODUCER_CHECKPOINT_BYTES);
+    nextCommittedBytes = minIntervalBytes;
+  }
+
+  void onTick(Collection<LedRange> ranges) {
+    if (context.getTick() % Ticker.TICKS_PER_SECOND != Ticker.TICKS_PER_SECOND / 2) {
+      return;
+    }
+    checkpoints.removeObsoleteCheckpoints();
+    long committedBytes = context.counters().getCommittedBytes();
+    if (!running && committedBytes >= nextCommittedBytes) {
+      running = true;
+      var captured = new ArrayList<ProducerCheckpoint>();
+      SlicedIteration.visitItems(
+          context.peers().getEventLoop(),
+          List.copyOf(ranges).iterator(),
+          range -> captureRange(range, captured),
+          () -> saveCheckpoints(captured, committedBytes));
+    }
+  }
+
+  private int captureRange(LedRange range, List<ProducerCheckpoint> captured) {
+    ActiveSegment segment = range.getSegment();
+    if (segment == null || segment.getStored().getSizeBytes() == 0) {
+      return 1;
+    }
+    captured.add(segment.captureCheckpoint());
+    return 1 + captured.getLast().getProducerState().size() / BYTES_PER_WORK_UNIT;
+  }
+
+  private void saveCheckpoints(List<ProducerCheckpoint> captured, long committedBytes) {
+    long sizeBytes = captured.stream().mapToLong(ProducerCheckpoint::getSerializedSize).sum();
+    nextCommittedBytes =
+        committedBytes + Math.max(minIntervalBytes, sizeBytes * APPENDED_BYTES_PER_SAVED_BYTE);
+    checkpoints.saveCheckpoints(captured, () -> running = false);
+  }
+}
