@@ -33,6 +33,8 @@ public final class BatchView {
   static final int BASE_SEQUENCE_INDEX = 53;
   static final int RECORD_COUNT_INDEX = 57;
 
+  private static final int APPEND_TIME_FLAG = 0x08;
+
   private final CRC32C checksum = new CRC32C();
   private ByteBuf buffer = Unpooled.EMPTY_BUFFER;
   private int startIndex;
@@ -59,9 +61,25 @@ public final class BatchView {
     return buffer.getLong(startIndex);
   }
 
-  /** Returns the offset after the last record. */
+  /** Returns the base offset of the next batch. */
   public long getEndOffset() {
-    return getBaseOffset() + getRecordCount();
+    return getBaseOffset() + getOffsetCount();
+  }
+
+  /** Returns how many offsets the batch spans. Only after compaction can it have fewer records. */
+  public int getOffsetCount() {
+    return getLastOffsetDelta() + 1;
+  }
+
+  /** Returns whether the maximum timestamp replaces those of the records. */
+  public boolean hasAppendTime() {
+    return (getAttributes() & APPEND_TIME_FLAG) != 0;
+  }
+
+  /** Gives every record the timestamp {@code timeMillis}, and updates the checksum. */
+  public void setAppendTime(long timeMillis) {
+    buffer.setShort(startIndex + ATTRIBUTES_INDEX, getAttributes() | APPEND_TIME_FLAG);
+    setMaxTimestamp(timeMillis);
   }
 
   /** Sets the two fields that the leader assigns. The checksum does not cover them. */

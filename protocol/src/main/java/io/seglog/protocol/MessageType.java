@@ -74,6 +74,10 @@ public enum MessageType {
   MOVE_LOAD(194),
   ASSESS_STORAGE_LOSS(203),
 
+  // Compaction.
+  COMPACT(210),
+  WRITE_COMPACTED(211),
+
   // Requests to group coordinators.
   COORDINATOR_HEARTBEAT(220),
   COORDINATOR_COMMIT(221),

@@ -2,7 +2,10 @@ package io.seglog.protocol;
 
 import io.seglog.protocol.message.SegmentKey;
 
-/** Identifies a segment by its range and the range epoch that its opening produced. */
+/**
+ * Identifies a segment by its range and the range epoch that its opening produced. The outputs of
+ * compaction have negative epochs.
+ */
 public record SegmentId(RangeId rangeId, int epoch) implements Comparable<SegmentId> {
   public static SegmentId fromKey(SegmentKey key) {
     return new SegmentId(RangeId.fromKey(key.getRange()), key.getEpoch());

@@ -37,4 +37,7 @@ public interface AppendListener {
   default void onResendRequired(int tag, LeaderRange range) {
     throw new AssertionError("tag=" + tag + " has an unchecked order, which requires no resend");
   }
+
+  /** Precedes the result of a batch that is stored with {@code LogAppendTime}. */
+  default void onAppendTime(int tag, long timeMillis) {}
 }

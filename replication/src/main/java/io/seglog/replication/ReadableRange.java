@@ -22,6 +22,12 @@ public interface ReadableRange {
 
   RangeId getRangeId();
 
+  /**
+   * Returns whether sealed segments may be replaced. Only the shard then knows which one to read: a
+   * replica that missed its deletion could return a key whose tombstone is gone.
+   */
+  boolean isCompacted();
+
   int getEpoch();
 
   Route getRoute();

@@ -8,6 +8,7 @@ import io.seglog.metadata.MetadataSettings;
 import io.seglog.metadata.hosting.HostingSettings;
 import io.seglog.protocol.message.BrokerInfo;
 import io.seglog.replication.ReplicationSettings;
+import io.seglog.replication.compaction.CompactionSettings;
 import io.seglog.replication.maintenance.MaintenanceSettings;
 import io.seglog.runtime.Address;
 import io.seglog.runtime.config.Setting;
@@ -32,6 +33,7 @@ public final class BrokerConfig {
               StorageSettings.ALL,
               ReplicationSettings.ALL,
               MaintenanceSettings.ALL,
+              CompactionSettings.ALL,
               MetadataSettings.ALL,
               GroupSettings.ALL,
               KafkaSettings.ALL,

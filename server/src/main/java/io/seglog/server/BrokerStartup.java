@@ -5,6 +5,7 @@ import io.seglog.kafka.cluster.BrokerServices;
 import io.seglog.kafka.cluster.RangeServices;
 import io.seglog.protocol.Result;
 import io.seglog.protocol.message.ErrorCode;
+import io.seglog.replication.compaction.CompactionResources;
 import io.seglog.runtime.Address;
 import io.seglog.runtime.Connection;
 import io.seglog.runtime.ConnectionLimiter;
@@ -80,6 +81,7 @@ final class BrokerStartup {
   }
 
   private void startDataLoops(BrokerContext context, ControlLoop control) {
+    var compaction = new CompactionResources(host, controlEnvironment, settings);
     FanOut.<Integer, DataLoop>collectResults(
         IntStream.range(0, context.info().getDataLoopCount()).boxed().toList(),
         (loopIndex, loopCallback) -> {
@@ -90,6 +92,7 @@ final class BrokerStartup {
                   DataLoop.startServices(
                       context,
                       control,
+                      compaction,
                       environment,
                       loopIndex,
                       controlEnvironment.eventLoop().bindCallback(loopCallback)));

@@ -4,6 +4,8 @@ import io.seglog.protocol.Result;
 import io.seglog.replication.DataLoopContext;
 import io.seglog.replication.RangeReader;
 import io.seglog.replication.Replication;
+import io.seglog.replication.compaction.CompactionResources;
+import io.seglog.replication.compaction.Compactor;
 import io.seglog.replication.maintenance.ReplicaMaintenance;
 import io.seglog.replication.read.RangeReadService;
 import io.seglog.replication.read.ReplicaChecker;
@@ -27,6 +29,7 @@ public record DataLoop(
   static void startServices(
       BrokerContext broker,
       ControlLoop control,
+      CompactionResources compaction,
       Environment environment,
       int loopIndex,
       Consumer<Result<DataLoop>> callback) {
@@ -53,7 +56,7 @@ public record DataLoop(
                             control.router().createLoopService(environment.eventLoop()),
                             control.membership(),
                             control.membership().getPlacement()))
-                    .map(context -> createServices(broker, control, context))));
+                    .map(context -> createServices(broker, control, compaction, context))));
   }
 
   public EventLoop getEventLoop() {
@@ -61,7 +64,10 @@ public record DataLoop(
   }
 
   private static DataLoop createServices(
-      BrokerContext broker, ControlLoop control, DataLoopContext context) {
+      BrokerContext broker,
+      ControlLoop control,
+      CompactionResources compaction,
+      DataLoopContext context) {
     var replication = new Replication(context, broker.host(), broker.disk());
     var checker = new ReplicaChecker(context, replication.getActiveReplicas());
     var segmentReader =
@@ -80,6 +86,7 @@ public record DataLoop(
             segmentReader,
             broker.repairThrottles().inbound(),
             broker.isNewStorage());
+    var _ = new Compactor(context, segmentReader, maintenance, compaction);
     return new DataLoop(context, replication, reader, maintenance);
   }
 }

@@ -4,6 +4,7 @@ import io.seglog.groups.coordinator.GroupSettings;
 import io.seglog.kafka.connection.KafkaSettings;
 import io.seglog.metadata.MetadataSettings;
 import io.seglog.replication.ReplicationSettings;
+import io.seglog.replication.compaction.CompactionSettings;
 import io.seglog.runtime.config.Setting;
 import io.seglog.runtime.config.Settings;
 import io.seglog.security.SecuritySettings;
@@ -34,6 +35,7 @@ final class MemoryBudgets {
           new Budget(MetadataSettings.STATE_BYTES, 3, Kind.STATE),
           new Budget(GroupSettings.MEMORY_BYTES, 8, Kind.STATE),
           new Budget(KafkaSettings.MEMORY_BYTES, 8, Kind.BUFFERS),
+          new Budget(CompactionSettings.INDEX_BYTES, 6, Kind.STATE),
           new Budget(MetadataSettings.QUEUE_BYTES, 32, Kind.BUFFERS),
           new Budget(MetadataSettings.CACHE_BYTES, 64, Kind.BUFFERS));
 

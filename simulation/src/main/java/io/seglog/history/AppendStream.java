@@ -8,6 +8,8 @@ import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /**
  * The appends of one producer to one range, in the order in which it sends them. A record id has
@@ -164,5 +166,12 @@ public final class AppendStream {
     long offset = positions[sequence] & RangeLog.MAX_OFFSET;
     range.addViolation(
         kind, "recordId=%x at offset=%d %s".formatted(getRecordId(sequence), offset, message));
+  }
+
+  /** Returns the records that may be stored, although no client has seen their offsets. */
+  Stream<Long> streamUnseenRecordIds() {
+    return IntStream.range(0, recordCount)
+        .filter(sequence -> !hasFlag(sequence, STORED) && !hasFlag(sequence, FAILED))
+        .mapToObj(this::getRecordId);
   }
 }

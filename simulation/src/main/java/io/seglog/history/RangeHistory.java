@@ -3,7 +3,9 @@ package io.seglog.history;
 import static java.util.Objects.requireNonNull;
 
 import io.seglog.protocol.TopicId;
+import java.util.ArrayList;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
@@ -19,12 +21,21 @@ public final class RangeHistory {
   private final int index;
   private final Map<TopicId, RangeLog> logsByTopicId = new LinkedHashMap<>();
   private final Map<Integer, AppendStream> streamsById = new LinkedHashMap<>();
+  private final List<CompactedRead> compactedReads = new ArrayList<>();
+  private @Nullable CompactionModel compactionModel;
   private @Nullable RangeLog newestLog;
   private long maxStartOffset;
 
   RangeHistory(TopicHistory topic, int index) {
     this.topic = topic;
     this.index = index;
+  }
+
+  /** Lets later reads miss the records that compaction may remove. */
+  public void permitCompaction(CompactionModel model) {
+    synchronized (topic) {
+      compactionModel = model;
+    }
   }
 
   /** Opens the sequence of one producer's appends to this range. */
@@ -40,7 +51,12 @@ public final class RangeHistory {
   /** Opens the sequence of one consumer's records, which must start at {@code offset}. */
   public ReadStream openReadStream(TopicId topicId, long offset) {
     synchronized (topic) {
-      return new ReadStream(this, getLog(topicId), offset);
+      RangeLog log = getLog(topicId);
+      if (compactionModel == null) {
+        return new ReadStream(this, log, offset, null);
+      }
+      compactedReads.add(new CompactedRead(this, log, compactionModel));
+      return new ReadStream(this, log, offset, compactedReads.getLast());
     }
   }
 
@@ -173,6 +189,11 @@ public final class RangeHistory {
 
   void checkHistory() {
     streamsById.values().forEach(AppendStream::checkOrder);
+    if (!compactedReads.isEmpty()) {
+      List<Long> unseenRecordIds =
+          streamsById.values().stream().flatMap(AppendStream::streamUnseenRecordIds).toList();
+      compactedReads.forEach(read -> read.checkGaps(unseenRecordIds));
+    }
     for (RangeLog log : logsByTopicId.values()) {
       long unreadOffset = Math.max(maxStartOffset, log.getFinalReadEndOffset());
       if (!topic.isDeleted(log.getTopicId()) && unreadOffset < log.getRequiredEndOffset()) {

@@ -1,10 +1,13 @@
 package io.seglog.history;
 
+import org.jspecify.annotations.Nullable;
+
 /** The records that one consumer receives from one range, from one seek to the next. */
 public final class ReadStream {
   private final RangeHistory range;
   private final RangeLog log;
   private final boolean finalRead;
+  private final @Nullable CompactedRead compactedRead;
   private long nextOffset;
 
   /** The truncations that preceded the last record, or else the start. */
@@ -12,7 +15,8 @@ public final class ReadStream {
 
   private boolean hasRecords;
 
-  ReadStream(RangeHistory range, RangeLog log, long offset) {
+  ReadStream(RangeHistory range, RangeLog log, long offset, @Nullable CompactedRead compactedRead) {
+    this.compactedRead = compactedRead;
     this.range = range;
     this.log = log;
     nextOffset = offset;
@@ -38,8 +42,28 @@ public final class ReadStream {
   /** Records a received record. Pass a {@code recordId} of 0 if its contents are wrong. */
   public void recordRead(long offset, long recordId) {
     synchronized (range.topic) {
+      skipCompactedOffsets(offset);
       recordOffset(offset);
       range.recordPosition(recordId, log, offset);
+      if (compactedRead != null) {
+        compactedRead.recordRead(recordId);
+      }
+    }
+  }
+
+  /** Records that the consumer found no record below {@code offset}, if the range is compacted. */
+  public void skipCompactedOffsets(long offset) {
+    synchronized (range.topic) {
+      long expectedOffset = log.applyTruncations(truncationCount, nextOffset);
+      if (compactedRead != null
+          && offset > expectedOffset
+          && (hasRecords || offset != nextOffset)) {
+        // A consumer may have resolved its start only after a truncation.
+        compactedRead.recordGap(
+            hasRecords || offset < nextOffset ? expectedOffset : nextOffset, offset);
+        nextOffset = offset;
+        truncationCount = log.getTruncationCount();
+      }
     }
   }
 

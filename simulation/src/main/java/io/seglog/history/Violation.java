@@ -14,6 +14,10 @@ public record Violation(Kind kind, String message) {
     REORDERED_RECORD,
     /** G2: a reader received an offset other than the next. */
     READ_GAP,
+    /**
+     * G2: a read of a compacted range returned a value, and missed the tombstone that deleted it.
+     */
+    RESURRECTED_KEY,
     /** G2: a stored record was never sent to that range, is altered, or definitely failed. */
     UNEXPECTED_RECORD,
     /** G2, G6: a latest offset is below an offset that was known to be committed. */

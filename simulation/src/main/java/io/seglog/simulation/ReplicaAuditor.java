@@ -194,6 +194,7 @@ final class ReplicaAuditor {
         while (cursor.nextRecord()) {
           stream.recordRead(cursor.getOffset(), topic.getPayloads().verifyRecord(cursor));
         }
+        stream.skipCompactedOffsets(batch.getEndOffset());
         batches.skipBytes(batch.getSizeBytes());
       }
     }

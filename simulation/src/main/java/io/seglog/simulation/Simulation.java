@@ -48,6 +48,9 @@ public final class Simulation {
     scenario = Scenario.drawScenario(sampler);
     cluster = new SimulatedCluster(simulator, scenario.drawProfile(sampler));
     workload = new Workload(cluster);
+    if (sampler.drawBoolean(0.5)) {
+      workload.addCompactedTopic();
+    }
     history = cluster.getHistory();
     cluster.setClockJumpListener(workload::recordClockJump);
     simulator.getNetwork().setLatency(Duration.ofNanos(20_000), sampler.drawDuration(0.1, 10));

@@ -65,13 +65,13 @@ final class SegmentHandle implements StoredSegment {
       // The batch is not stored, so its write sequence must never become durable.
       return Long.MAX_VALUE;
     }
-    if (batch.getBaseOffset() != replica.endOffset || batch.getRecordCount() <= 0) {
+    if (batch.getBaseOffset() != replica.endOffset || batch.getOffsetCount() <= 0) {
       throw new AssertionError(
-          "segmentId=%s: a batch with baseOffset=%d and recordCount=%d cannot follow endOffset=%d"
+          "segmentId=%s: a batch with baseOffset=%d and offsetCount=%d cannot follow endOffset=%d"
               .formatted(
                   replica.segmentId,
                   batch.getBaseOffset(),
-                  batch.getRecordCount(),
+                  batch.getOffsetCount(),
                   replica.endOffset));
     }
     boolean hasSkipLink = batchCount++ % SKIP_INTERVAL == 0;

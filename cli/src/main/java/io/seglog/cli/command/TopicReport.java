@@ -18,7 +18,7 @@ import org.jspecify.annotations.Nullable;
 
 /** The result of {@code seglog topic describe}. */
 record TopicReport(
-    String name, String topicId, int shard, Map<String, Long> config, List<Range> ranges) {
+    String name, String topicId, int shard, Map<String, Object> config, List<Range> ranges) {
   record Range(int index, int leader, int epoch, long startOffset, List<Segment> segments) {}
 
   /** The end offset and size of an active segment are null. */
@@ -42,12 +42,14 @@ record TopicReport(
   static TopicReport fromDescription(TopicDescription description) {
     TopicInfo info = description.info();
     TopicConfig config = info.getConfig();
-    var valuesByKey = new LinkedHashMap<String, Long>();
+    var valuesByKey = new LinkedHashMap<String, Object>();
     valuesByKey.put("segment.bytes", config.getSegmentBytes());
     valuesByKey.put("segment.ms", config.getSegmentMillis());
     valuesByKey.put("retention.ms", config.getRetentionMillis());
     valuesByKey.put("retention.bytes", config.getRetentionBytes());
     valuesByKey.put("max.message.bytes", (long) config.getMaxBatchBytes());
+    info.getConfigOverridesList()
+        .forEach(entry -> valuesByKey.putIfAbsent(entry.getKey(), entry.getValue()));
     return new TopicReport(
         info.getName(),
         TopicId.fromKey(info.getTopicId()).toString(),
@@ -102,7 +104,8 @@ record TopicReport(
 
   private static Segment convertSegment(SegmentInfo segment) {
     boolean sealed = segment.hasEndOffset();
-    String sealedState = segment.getUnclean() ? "SEALED_UNCLEAN" : "SEALED";
+    String cleanState = segment.hasFirstEpoch() ? "COMPACTED" : "SEALED";
+    String sealedState = segment.getUnclean() ? "SEALED_UNCLEAN" : cleanState;
     return new Segment(
         segment.getBaseOffset(),
         sealed ? segment.getEndOffset() : null,

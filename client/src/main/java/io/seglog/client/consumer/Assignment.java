@@ -136,7 +136,7 @@ final class Assignment {
   }
 
   void handlePush(ByteBuf batches) {
-    Failure failure = deliverBatches(batches, Long.MAX_VALUE);
+    Failure failure = deliverBatches(batches, Long.MAX_VALUE, /* isCompacted= */ false);
     if (failure == null) {
       replicaSelector.recordDelivery();
     } else {
@@ -180,13 +180,13 @@ final class Assignment {
    * Verifies batches, and delivers their records from the next offset up to {@code endOffset}.
    * Returns null, or why delivery stopped early.
    */
-  @Nullable Failure deliverBatches(ByteBuf batches, long endOffset) {
+  @Nullable Failure deliverBatches(ByteBuf batches, long endOffset, boolean isCompacted) {
     BatchView batch = context.batchView();
     try (RecordCursor cursor = context.cursor()) {
       while (!stopped && nextOffset < endOffset && batches.isReadable()) {
         Frames.readBatch(batches, batch);
         if (batch.getEndOffset() > nextOffset) {
-          deliverBatch(batch, cursor);
+          deliverBatch(batch, cursor, isCompacted);
         }
       }
       return null;
@@ -207,10 +207,12 @@ final class Assignment {
     }
   }
 
-  private void deliverBatch(BatchView batch, RecordCursor cursor) {
-    // The checksum does not cover the base offset. Only the first batch may start earlier.
+  private void deliverBatch(BatchView batch, RecordCursor cursor, boolean isCompacted) {
+    // The checksum does not cover the base offset. Only the first batch may start earlier, unless
+    // compaction has merged the batches that were delivered with later ones.
     long baseOffset = batch.getBaseOffset();
-    if (baseOffset > nextOffset || (baseOffset < nextOffset && nextOffset != startOffset)) {
+    if (baseOffset > nextOffset
+        || (baseOffset < nextOffset && nextOffset != startOffset && !isCompacted)) {
       throw new MalformedDataException(
           "batch has baseOffset=%d; expected %d".formatted(baseOffset, nextOffset));
     }
@@ -219,10 +221,14 @@ final class Assignment {
     }
     cursor.openBatch(batch);
     while (!stopped && cursor.nextRecord()) {
-      if (cursor.getOffset() == nextOffset) {
+      if (cursor.getOffset() >= nextOffset) {
+        nextOffset = cursor.getOffset();
         handler.onRecord(range, cursor);
         nextOffset++;
       }
+    }
+    if (!stopped) {
+      nextOffset = batch.getEndOffset();
     }
     getRoute().recordSuccess();
   }

@@ -261,7 +261,9 @@ final class CatchUpReader implements Cancellable {
   private boolean deliverFirstInterval(ByteBuf batches) {
     Interval interval = intervals.getFirst();
     interval.bufferedBatches = null;
-    Failure failure = assignment.deliverBatches(batches, interval.segment.getEndOffset());
+    Failure failure =
+        assignment.deliverBatches(
+            batches, interval.segment.getEndOffset(), interval.segment.hasFirstEpoch());
     if (cancelled) {
       return false;
     }

@@ -154,7 +154,7 @@ public record ConfigHandler(AdminOperations operations) {
             alterResource(
                 resource.resourceType(),
                 resource.resourceName(),
-                _ -> resource.configs().stream().map(ConfigHandler::planUpdate).toList(),
+                _ -> planUpdates(resource),
                 request.validateOnly(),
                 error ->
                     done.accept(
@@ -165,6 +165,15 @@ public record ConfigHandler(AdminOperations operations) {
                             .setErrorMessage(error.message()))),
         (List<IncrementalAlterConfigsResponseData.AlterConfigsResourceResponse> results) ->
             call.sendResponse(new IncrementalAlterConfigsResponseData().setResponses(results)));
+  }
+
+  /** MirrorMaker deletes every key that its source leaves unset, including unknown ones. */
+  private static List<ConfigEntry> planUpdates(
+      IncrementalAlterConfigsRequestData.AlterConfigsResource resource) {
+    return resource.configs().stream()
+        .map(ConfigHandler::planUpdate)
+        .filter(entry -> entry.hasValue() || TopicConfigs.isKnownKey(entry.getKey()))
+        .toList();
   }
 
   private static ConfigEntry planUpdate(IncrementalAlterConfigsRequestData.AlterableConfig update) {

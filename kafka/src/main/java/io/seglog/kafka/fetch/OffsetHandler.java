@@ -11,6 +11,7 @@ import io.seglog.kafka.connection.KafkaCall;
 import io.seglog.protocol.ClientMethods;
 import io.seglog.protocol.RangeId;
 import io.seglog.protocol.Result;
+import io.seglog.protocol.Segments;
 import io.seglog.protocol.Truncations;
 import io.seglog.protocol.message.ErrorCode;
 import io.seglog.protocol.message.FindOffsetResponse;
@@ -148,7 +149,8 @@ public record OffsetHandler(AdapterContext context, TopicDirectory directory) {
                         callback.accept(
                             result.map(page ->
                                 page.getSegmentsCount() > 0
-                                        && page.getSegments(0).getEpoch() > request.leaderEpoch()
+                                        && Segments.getFirstEpoch(page.getSegments(0))
+                                            > request.leaderEpoch()
                                     ? page.getSegments(0).getBaseOffset()
                                     : Truncations.limitOffset(
                                         page.getRoute(),

@@ -1,6 +1,7 @@
 package io.seglog.kafka.group;
 
 import io.seglog.groups.coordinator.CoordinatorLocator;
+import io.seglog.kafka.connection.ClientLibrary;
 import io.seglog.membership.Member;
 import io.seglog.protocol.Failures;
 import io.seglog.protocol.Result;
@@ -12,7 +13,7 @@ import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.common.requests.FindCoordinatorRequest;
 
 /** FindCoordinator. */
-record FindCoordinatorHandler(CoordinatorLocator locator) {
+record FindCoordinatorHandler(CoordinatorLocator locator, ClientLibrary library) {
   void findCoordinators(FindCoordinatorRequest request, Consumer<Result<ApiMessage>> callback) {
     var response = new FindCoordinatorResponseData();
     byte keyType = request.data().keyType();
@@ -37,9 +38,14 @@ record FindCoordinatorHandler(CoordinatorLocator locator) {
     var coordinator =
         new FindCoordinatorResponseData.Coordinator().setKey(key).setNodeId(-1).setPort(-1);
     if (keyType != FindCoordinatorRequest.CoordinatorType.GROUP.id()) {
-      // Transactional producers treat this error as fatal, and retry most others until a timeout.
+      // librdkafka retries every other error until a timeout, and the Java client drops this one's
+      // message.
+      Errors error =
+          library == ClientLibrary.LIBRDKAFKA
+              ? Errors.TRANSACTIONAL_ID_AUTHORIZATION_FAILED
+              : Errors.INVALID_REQUEST;
       return coordinator
-          .setErrorCode(Errors.TRANSACTIONAL_ID_AUTHORIZATION_FAILED.code())
+          .setErrorCode(error.code())
           .setErrorMessage("Seglog supports neither transactions nor share groups");
     }
     Result<Member> result = locator.findCoordinator(key);

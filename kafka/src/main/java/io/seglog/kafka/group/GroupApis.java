@@ -45,11 +45,16 @@ public record GroupApis(ApiRegistry registry, EventLoop connectionLoop, GroupSer
   }
 
   public void registerApis() {
-    registerApi(
+    registry.registerApi(
         ApiKeys.FIND_COORDINATOR,
         6,
         FindCoordinatorRequest.class,
-        new FindCoordinatorHandler(groups.getLocator())::findCoordinators);
+        call ->
+            dispatchCall(
+                call,
+                new FindCoordinatorHandler(
+                        groups.getLocator(), call.getConnection().getClientLibrary())
+                    ::findCoordinators));
     registerMembershipApis();
     // Version 10 of OffsetCommit and OffsetFetch replaces topic names with ids.
     registry.registerApi(

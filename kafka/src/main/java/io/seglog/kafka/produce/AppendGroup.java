@@ -107,4 +107,10 @@ final class AppendGroup implements AppendListener {
       leaders.awaitCapacity(() -> context.returnFromLoop(owner, connection::resumeReading));
     }
   }
+
+  @Override
+  public void onAppendTime(int tag, long timeMillis) {
+    PartitionAppend append = appends.get(tag);
+    context.returnFromLoop(owner, () -> append.getResponse().setLogAppendTimeMs(timeMillis));
+  }
 }

@@ -137,6 +137,11 @@ public final class EpochGuard {
     }
 
     @Override
+    public void onAppendTime(int tag, long timeMillis) {
+      listener.onAppendTime(tag, timeMillis);
+    }
+
+    @Override
     public void onAppendFailed(int tag, Failure failure) {
       if (failure.getCode() == ErrorCode.OUT_OF_ORDER_SEQUENCE
           && runningComparisons.contains(key)) {

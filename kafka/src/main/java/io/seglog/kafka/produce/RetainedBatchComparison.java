@@ -47,7 +47,7 @@ final class RetainedBatchComparison {
     try (var cursor = new RecordCursor()) {
       cursor.openBatch(batch);
       cursor.nextRecord();
-      timestamp = cursor.getTimestamp();
+      timestamp = cursor.getCreateTimestamp();
       keySizeBytes = cursor.getKeySizeBytes();
       content = Unpooled.copiedBuffer(sliceContent(cursor));
     }
@@ -72,7 +72,7 @@ final class RetainedBatchComparison {
             compareBatch(index + 1);
           } else if (result.isFailure()) {
             callback.accept(Result.ofFailure(result.getFailure()));
-          } else if (containsCopy(result.getValue(), baseOffsets[index])) {
+          } else if (containsCopy(result.getValue())) {
             callback.accept(Result.ofValue(Outcome.COPY));
           } else {
             compareBatch(index + 1);
@@ -80,18 +80,19 @@ final class RetainedBatchComparison {
         });
   }
 
-  private boolean containsCopy(ByteBuf batches, long baseOffset) {
+  private boolean containsCopy(ByteBuf batches) {
     var batch = new BatchView();
     batch.wrapBuffer(batches, batches.readerIndex());
-    if (!batches.isReadable() || batch.getBaseOffset() != baseOffset) {
+    if (!batches.isReadable()) {
       recordsRemoved = true;
       return false;
     }
-    recordsRemoved |= batch.getRecordCount() <= batch.getLastOffsetDelta();
+    // Compaction regroups records into batches without a producer.
+    recordsRemoved |= batch.getProducerId() == BatchView.NO_PRODUCER_ID;
     try (var cursor = new RecordCursor()) {
       cursor.openBatch(batch);
       while (cursor.nextRecord()) {
-        if (cursor.getTimestamp() == timestamp
+        if (cursor.getCreateTimestamp() == timestamp
             && cursor.getKeySizeBytes() == keySizeBytes
             && sliceContent(cursor).equals(content)) {
           return true;

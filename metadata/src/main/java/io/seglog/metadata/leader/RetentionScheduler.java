@@ -1,16 +1,10 @@
 package io.seglog.metadata.leader;
 
 import io.seglog.metadata.operation.OperationClass;
-import io.seglog.metadata.state.Expiry;
 import io.seglog.protocol.Failures;
 import io.seglog.protocol.TopicId;
 import io.seglog.protocol.message.shard.Command;
 import io.seglog.runtime.Cancellable;
-import java.util.Comparator;
-import java.util.HashMap;
-import java.util.Map;
-import java.util.NavigableSet;
-import java.util.TreeSet;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.LongAdder;
 
@@ -24,14 +18,10 @@ final class RetentionScheduler {
   /** Bounds the delay of a deletion, and with it the disk use of topics with a short retention. */
   private static final long RERUN_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
 
-  private record DueTopic(long dueMillis, TopicId topicId) {}
-
   private final ShardContext context;
   private final CommandProposer proposer;
   private final LongAdder runCount;
-  private final Map<TopicId, DueTopic> entriesByTopic = new HashMap<>();
-  private final NavigableSet<DueTopic> entriesByTime =
-      new TreeSet<>(Comparator.comparingLong(DueTopic::dueMillis).thenComparing(DueTopic::topicId));
+  private final DueQueue<TopicId> dueTopics = new DueQueue<>();
   private int pendingCommandCount;
   private Cancellable rerunTimer = () -> {};
 
@@ -45,20 +35,11 @@ final class RetentionScheduler {
 
   /** Lowers the topic's due time to {@code dueMillis}. */
   void scheduleTopic(TopicId topicId, long dueMillis) {
-    DueTopic current = entriesByTopic.get(topicId);
-    if (dueMillis < (current == null ? Expiry.NEVER : current.dueMillis())) {
-      cancelTopic(topicId);
-      var entry = new DueTopic(dueMillis, topicId);
-      entriesByTopic.put(topicId, entry);
-      entriesByTime.add(entry);
-    }
+    dueTopics.scheduleKey(topicId, dueMillis);
   }
 
   void cancelTopic(TopicId topicId) {
-    DueTopic entry = entriesByTopic.remove(topicId);
-    if (entry != null) {
-      entriesByTime.remove(entry);
-    }
+    dueTopics.cancelKey(topicId);
   }
 
   /** Proposes the due topics, and runs again if more are due before the caller's next tick. */
@@ -67,10 +48,9 @@ final class RetentionScheduler {
     proposeDueTopics();
     long remainingNanos = tickNanos - RERUN_DELAY_NANOS;
     if (remainingNanos > 0
-        && !entriesByTime.isEmpty()
-        && entriesByTime.first().dueMillis()
-            <= proposer.getClock().getEarliestMillis()
-                + TimeUnit.NANOSECONDS.toMillis(remainingNanos)) {
+        && dueTopics.hasDueKey(
+            proposer.getClock().getEarliestMillis()
+                + TimeUnit.NANOSECONDS.toMillis(remainingNanos))) {
       rerunTimer =
           context.getEventLoop().schedule(RERUN_DELAY_NANOS, () -> runTick(remainingNanos));
     }
@@ -81,26 +61,24 @@ final class RetentionScheduler {
   }
 
   private void proposeDueTopics() {
-    if (entriesByTime.isEmpty()) {
+    if (dueTopics.isEmpty()) {
       return;
     }
     proposer.getClock().sampleIfDue();
     long nowMillis = proposer.getClock().getEarliestMillis();
     while (proposer.getClock().hasBounds()
         && pendingCommandCount < MAX_PENDING_COMMAND_COUNT
-        && !entriesByTime.isEmpty()
-        && entriesByTime.first().dueMillis() <= nowMillis) {
-      DueTopic entry = entriesByTime.first();
-      cancelTopic(entry.topicId());
+        && dueTopics.hasDueKey(nowMillis)) {
+      TopicId topicId = dueTopics.removeFirstKey();
       pendingCommandCount++;
       runCount.increment();
       proposer.proposeCommand(
           OperationClass.TOPIC_CHANGE,
-          Command.newBuilder().setApplyRetention(entry.topicId().toKey()).build(),
+          Command.newBuilder().setApplyRetention(topicId.toKey()).build(),
           result -> {
             pendingCommandCount--;
             if (result.isFailure() && Failures.isRetryable(result.getFailure())) {
-              scheduleTopic(entry.topicId(), nowMillis + 1);
+              scheduleTopic(topicId, nowMillis + 1);
             }
           });
     }

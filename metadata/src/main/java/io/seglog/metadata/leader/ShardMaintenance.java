@@ -34,6 +34,7 @@ final class ShardMaintenance implements ShardListener {
   private final RecoveryBackstop backstop;
   private final RepairPlanner repairPlanner;
   private final ProducerStateEvictor evictor;
+  private final CompactionPlanner compactionPlanner;
   private final Cancellable timer;
 
   ShardMaintenance(
@@ -51,6 +52,7 @@ final class ShardMaintenance implements ShardListener {
     backstop = new RecoveryBackstop(context, state.getTopics());
     repairPlanner = new RepairPlanner(context, state.getTopics());
     evictor = new ProducerStateEvictor(context, state.getTopics(), budget, proposer);
+    compactionPlanner = new CompactionPlanner(context, state.getTopics(), proposer.getClock());
     for (Topic topic : state.getTopics().listTopics()) {
       retention.scheduleTopic(topic.getId(), state.computeExpiryMillis(topic));
       if (topic.isDeleting()) {
@@ -104,6 +106,11 @@ final class ShardMaintenance implements ShardListener {
     retention.scheduleTopic(topicId, expiryMillis);
   }
 
+  @Override
+  public void onCompactedRangeChanged(RangeId rangeId) {
+    compactionPlanner.scheduleCheck(rangeId);
+  }
+
   void onMemberChange() {
     backstop.scheduleScan();
     repairPlanner.scheduleScan();
@@ -131,5 +138,6 @@ final class ShardMaintenance implements ShardListener {
     backstop.runTick();
     repairPlanner.runTick();
     evictor.runTick();
+    compactionPlanner.runTick();
   }
 }

@@ -6,6 +6,7 @@ import io.seglog.protocol.TopicNames;
 import io.seglog.protocol.message.AdvanceGroupEpoch;
 import io.seglog.protocol.message.AlterTopic;
 import io.seglog.protocol.message.BrokerIdentity;
+import io.seglog.protocol.message.CommitCompaction;
 import io.seglog.protocol.message.CommittedOffset;
 import io.seglog.protocol.message.CreateTopic;
 import io.seglog.protocol.message.ErrorCode;
@@ -45,6 +46,7 @@ public final class OperationValidator {
       case TRIM_RANGE ->
           checkNonNegative("start_offset", operation.getTrimRange().getStartOffset());
       case SEAL_AND_OPEN -> validateSealAndOpen(operation.getSealAndOpen());
+      case COMMIT_COMPACTION -> validateOutput(operation.getCommitCompaction());
       case ADVANCE_GROUP_EPOCH -> validateAdvance(operation.getAdvanceGroupEpoch());
       case COMMIT_OFFSETS -> validateOffsets(operation.getCommitOffsets().getOffsetsList());
       case KIND_NOT_SET ->
@@ -127,6 +129,15 @@ public final class OperationValidator {
         checkNonNegative("size_bytes", request.getSeal().getSizeBytes()),
         checkNonNegative(
             "producer_state_lifetime_millis", request.getSeal().getProducerStateLifetimeMillis()));
+  }
+
+  private static @Nullable Failure validateOutput(CommitCompaction output) {
+    long brokerCount =
+        output.getReplicasList().stream().map(BrokerIdentity::getBrokerId).distinct().count();
+    return findFirstFailure(
+        checkBounds("replicas count", output.getReplicasCount(), 3, 3),
+        checkBounds("distinct broker count", brokerCount, 3, 3),
+        checkBounds("output_epoch", output.getOutputEpoch(), Integer.MIN_VALUE, -1));
   }
 
   private static @Nullable Failure validateAdvance(AdvanceGroupEpoch advance) {

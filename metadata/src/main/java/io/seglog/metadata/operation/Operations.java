@@ -72,6 +72,8 @@ public final class Operations {
       case GET_RANGE -> getNameHash(operation.getGetRange().getRange());
       case SEAL_AND_OPEN -> getNameHash(operation.getSealAndOpen().getRange());
       case CHECK_REPLICA -> getNameHash(operation.getCheckReplica().getSegment().getRange());
+      case START_COMPACTION -> getNameHash(operation.getStartCompaction().getRange());
+      case COMMIT_COMPACTION -> getNameHash(operation.getCommitCompaction().getRange());
       case ADVANCE_GROUP_EPOCH -> getNameHash(operation.getAdvanceGroupEpoch().getKey());
       case CHECK_GROUP_EPOCH -> getNameHash(operation.getCheckGroupEpoch().getKey());
       case COMMIT_OFFSETS -> getNameHash(operation.getCommitOffsets().getWriter().getKey());

@@ -10,9 +10,12 @@ import io.seglog.runtime.config.Setting;
 import io.seglog.runtime.config.Settings;
 import io.seglog.runtime.config.Units;
 import java.util.List;
+import java.util.Locale;
+import java.util.Optional;
 import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -23,6 +26,8 @@ public final class TopicConfigs {
   /** The retention that keeps everything. */
   public static final long UNLIMITED = -1;
 
+  private static final String NO_RECOMPRESSION = "Batches keep the codec of their producer.";
+  private static final String NO_TIERED_STORAGE = "Tiered storage is not supported.";
   private static final long MIN_RETENTION_MARGIN_MILLIS = 5000;
   private static final int RETENTION_MARGIN_DIVISOR = 10;
 
@@ -58,7 +63,69 @@ public final class TopicConfigs {
           Frames.MAX_SIZE_BYTES / 2,
           "Largest record batch.");
 
-  /** Every accepted key. Those after the first five exist for Kafka tools and have no effect. */
+  private static final Setting<String> CLEANUP_POLICY =
+      new Setting<>(
+          "cleanup.policy",
+          "delete",
+          "delete applies the retention, and compact keeps the last record of each key.",
+          TopicConfigs::parseCleanupPolicy);
+  private static final Setting<Long> TOMBSTONE_RETENTION_MILLIS =
+      declareInteger(
+          "delete.retention.ms",
+          TimeUnit.DAYS.toMillis(1),
+          0,
+          Long.MAX_VALUE,
+          "Time for which a tombstone is kept after compaction has removed its key's earlier"
+              + " records.");
+  private static final Setting<Long> MIN_LAG_MILLIS =
+      declareInteger(
+          "min.compaction.lag.ms",
+          0,
+          0,
+          Long.MAX_VALUE,
+          "Time after its seal for which a segment is not compacted.");
+  private static final Setting<Long> MAX_LAG_MILLIS =
+      declareInteger(
+          "max.compaction.lag.ms",
+          Long.MAX_VALUE,
+          1,
+          Long.MAX_VALUE,
+          "Age at which a segment is sealed and compacted, whatever the dirty ratio.");
+  private static final Setting<Double> MIN_DIRTY_RATIO =
+      new Setting<>(
+          "min.cleanable.dirty.ratio",
+          "0.5",
+          "Share of uncompacted bytes at which a range is compacted.",
+          TopicConfigs::parseRatio);
+  private static final Setting<String> TIMESTAMP_TYPE =
+      declareChoice(
+          "message.timestamp.type",
+          "LogAppendTime replaces the producer's timestamps by the leader's time.",
+          "CreateTime",
+          "LogAppendTime");
+  private static final Setting<Long> MAX_BEFORE_MILLIS =
+      declareInteger(
+          "message.timestamp.before.max.ms",
+          Long.MAX_VALUE,
+          0,
+          Long.MAX_VALUE,
+          "Limit on how far a timestamp precedes the leader's time.");
+  private static final Setting<Long> MAX_AFTER_MILLIS =
+      declareInteger(
+          "message.timestamp.after.max.ms",
+          Long.MAX_VALUE,
+          0,
+          Long.MAX_VALUE,
+          "Limit on how far a timestamp follows the leader's time.");
+  private static final Setting<Long> MAX_DIFFERENCE_MILLIS =
+      declareInteger(
+          "message.timestamp.difference.max.ms",
+          Long.MAX_VALUE,
+          0,
+          Long.MAX_VALUE,
+          "Both limits on timestamps, as Kafka 3 names them.");
+
+  /** Every accepted key. Those declared in this list exist for Kafka tools and have no effect. */
   public static final List<Setting<?>> ALL =
       List.of(
           SEGMENT_BYTES,
@@ -66,21 +133,41 @@ public final class TopicConfigs {
           RETENTION_MILLIS,
           RETENTION_BYTES,
           MAX_BATCH_BYTES,
+          CLEANUP_POLICY,
+          TOMBSTONE_RETENTION_MILLIS,
+          MIN_LAG_MILLIS,
+          MAX_LAG_MILLIS,
+          MIN_DIRTY_RATIO,
+          TIMESTAMP_TYPE,
+          MAX_BEFORE_MILLIS,
+          MAX_AFTER_MILLIS,
+          MAX_DIFFERENCE_MILLIS,
           declareInteger("min.insync.replicas", 2, 1, 2, "An append always needs two replicas."),
           declareInteger("flush.messages", 1, 1, Long.MAX_VALUE, "Every append is fsynced."),
           declareIgnored("flush.ms", "Every append is fsynced."),
-          declareIgnored("delete.retention.ms", "Applies only to log compaction."),
           declareIgnored("file.delete.delay.ms", "Space is reclaimed in the background."),
           declareIgnored("index.interval.bytes", "The index is sized automatically."),
           declareIgnored("segment.index.bytes", "The index is sized automatically."),
           declareIgnored("segment.jitter.ms", "Rolls are batched."),
-          declareFixed("cleanup.policy", "delete", "Log compaction is not supported."),
-          declareFixed("compression.type", "producer", "Brokers do not recompress batches."),
-          declareFixed(
-              "message.timestamp.type", "CreateTime", "Brokers do not rewrite timestamps."),
-          declareFixed("remote.storage.enable", "false", "Tiered storage is not supported."),
-          declareFixed(
-              "unclean.leader.election.enable", "false", "Only an operator can accept data loss."));
+          declareChoice(
+              "compression.type",
+              NO_RECOMPRESSION,
+              "producer",
+              "uncompressed",
+              "gzip",
+              "snappy",
+              "lz4",
+              "zstd"),
+          declareInteger("compression.gzip.level", -1, -1, 9, NO_RECOMPRESSION),
+          declareInteger("compression.lz4.level", 9, 1, 17, NO_RECOMPRESSION),
+          declareInteger("compression.zstd.level", 3, -131_072, 22, NO_RECOMPRESSION),
+          Setting.ofBoolean("preallocate", false, "Files are allocated automatically."),
+          Setting.ofBoolean("message.downconversion.enable", false, "Batches are never converted."),
+          declareInteger("local.retention.ms", -2, -2, Long.MAX_VALUE, NO_TIERED_STORAGE),
+          declareInteger("local.retention.bytes", -2, -2, Long.MAX_VALUE, NO_TIERED_STORAGE),
+          declareChoice("remote.storage.enable", NO_TIERED_STORAGE, "false"),
+          declareChoice(
+              "unclean.leader.election.enable", "Only an operator can accept data loss.", "false"));
 
   public static final TopicConfig DEFAULT_CONFIG = createConfig(Settings.DEFAULTS);
 
@@ -133,38 +220,77 @@ public final class TopicConfigs {
   }
 
   /**
-   * Returns the age at which an active segment is sealed. Retention counts from the seal, so this
-   * is also the time by which a record can outlive {@code retention.ms}.
+   * Returns the age at which an active segment is sealed. Retention and compaction affect only
+   * sealed segments, so their limits bound it too.
    */
   public static long computeMaxSegmentAgeMillis(TopicConfig config) {
+    long maxAgeMillis = Math.min(config.getSegmentMillis(), computeRetentionMarginMillis(config));
+    return config.hasCompaction()
+        ? Math.min(maxAgeMillis, config.getCompaction().getMaxLagMillis())
+        : maxAgeMillis;
+  }
+
+  /** Returns by how much a seal, or a merge of segments, may postpone the expiry of a record. */
+  public static long computeRetentionMarginMillis(TopicConfig config) {
     return config.getRetentionMillis() == UNLIMITED
-        ? config.getSegmentMillis()
-        : Math.min(
-            config.getSegmentMillis(),
-            Math.max(
-                MIN_RETENTION_MARGIN_MILLIS,
-                config.getRetentionMillis() / RETENTION_MARGIN_DIVISOR));
+        ? Long.MAX_VALUE
+        : Math.max(
+            MIN_RETENTION_MARGIN_MILLIS, config.getRetentionMillis() / RETENTION_MARGIN_DIVISOR);
+  }
+
+  /** Returns whether a leader must check keys or timestamps, which release 0.1 does not do. */
+  public static boolean hasRecordRules(TopicConfig config) {
+    return config.hasCompaction()
+        || config.getLogAppendTime()
+        || config.hasMaxTimestampBeforeMillis()
+        || config.hasMaxTimestampAfterMillis();
+  }
+
+  public static boolean isKnownKey(String key) {
+    return findSetting(key).isPresent();
   }
 
   private static TopicConfig createConfig(Settings settings) {
-    return TopicConfig.newBuilder()
-        .setSegmentBytes(settings.getValue(SEGMENT_BYTES))
-        .setSegmentMillis(settings.getValue(SEGMENT_MILLIS))
-        .setRetentionMillis(settings.getValue(RETENTION_MILLIS))
-        .setRetentionBytes(settings.getValue(RETENTION_BYTES))
-        .setMaxBatchBytes(settings.getValue(MAX_BATCH_BYTES).intValue())
-        .build();
+    String policy = settings.getValue(CLEANUP_POLICY);
+    boolean deletes = policy.contains("delete");
+    var config =
+        TopicConfig.newBuilder()
+            .setSegmentBytes(settings.getValue(SEGMENT_BYTES))
+            .setSegmentMillis(settings.getValue(SEGMENT_MILLIS))
+            .setRetentionMillis(deletes ? settings.getValue(RETENTION_MILLIS) : UNLIMITED)
+            .setRetentionBytes(deletes ? settings.getValue(RETENTION_BYTES) : UNLIMITED)
+            .setMaxBatchBytes(settings.getValue(MAX_BATCH_BYTES).intValue())
+            .setLogAppendTime(settings.getValue(TIMESTAMP_TYPE).equals("LogAppendTime"));
+    if (policy.contains("compact")) {
+      config
+          .getCompactionBuilder()
+          .setTombstoneRetentionMillis(settings.getValue(TOMBSTONE_RETENTION_MILLIS))
+          .setMinLagMillis(settings.getValue(MIN_LAG_MILLIS))
+          .setMaxLagMillis(settings.getValue(MAX_LAG_MILLIS))
+          .setMinDirtyRatio(settings.getValue(MIN_DIRTY_RATIO));
+    }
+    findTimestampLimit(settings, MAX_BEFORE_MILLIS).ifPresent(config::setMaxTimestampBeforeMillis);
+    findTimestampLimit(settings, MAX_AFTER_MILLIS).ifPresent(config::setMaxTimestampAfterMillis);
+    return config.build();
+  }
+
+  private static Optional<Long> findTimestampLimit(Settings settings, Setting<Long> limit) {
+    return Stream.of(limit, MAX_DIFFERENCE_MILLIS)
+        .map(settings::getValue)
+        .filter(value -> value < Long.MAX_VALUE)
+        .findFirst();
+  }
+
+  private static Optional<Setting<?>> findSetting(String key) {
+    return ALL.stream().filter(setting -> setting.key().equalsIgnoreCase(key.strip())).findFirst();
   }
 
   private static Setting<?> getSetting(String key) {
-    for (Setting<?> setting : ALL) {
-      if (setting.key().equalsIgnoreCase(key.strip())) {
-        return setting;
-      }
-    }
-    throw new IllegalArgumentException(
-        "key %s is unknown; expected one of %s"
-            .formatted(Failures.quoteText(key), ALL.stream().map(Setting::key).toList()));
+    return findSetting(key)
+        .orElseThrow(() ->
+            new IllegalArgumentException(
+                "key %s is unknown; expected one of %s"
+                    .formatted(Failures.quoteText(key), ALL.stream().map(Setting::key).toList())));
   }
 
   private static Setting<Long> declareInteger(
@@ -180,16 +306,39 @@ public final class TopicConfigs {
     return declareInteger(key, 0, 0, Long.MAX_VALUE, description);
   }
 
-  private static Setting<String> declareFixed(String key, String value, String description) {
+  /** Declares one of {@code values}, of which the first is the default. */
+  private static Setting<String> declareChoice(String key, String description, String... values) {
     return new Setting<>(
         key,
-        value,
+        values[0],
         description,
-        text -> {
-          if (!text.equalsIgnoreCase(value)) {
-            throw new IllegalArgumentException("expected " + value + ". " + description);
-          }
-          return value;
-        });
+        text ->
+            Stream.of(values)
+                .filter(text::equalsIgnoreCase)
+                .findFirst()
+                .orElseThrow(() ->
+                    new IllegalArgumentException(
+                        "expected " + String.join(" or ", values) + ". " + description)));
+  }
+
+  private static String parseCleanupPolicy(String text) {
+    List<String> policies =
+        Stream.of(text.toLowerCase(Locale.ROOT).split(",", -1))
+            .map(String::strip)
+            .distinct()
+            .sorted()
+            .toList();
+    if (!List.of("compact", "delete").containsAll(policies)) {
+      throw new IllegalArgumentException("expected delete, compact or compact,delete");
+    }
+    return String.join(",", policies);
+  }
+
+  private static double parseRatio(String text) {
+    double ratio = text.matches("[0-9.]{1,32}([eE]-?[0-9]{1,3})?") ? Double.parseDouble(text) : -1;
+    if (ratio < 0 || ratio > 1) {
+      throw new IllegalArgumentException("expected a number in [0, 1]");
+    }
+    return ratio;
   }
 }

@@ -25,5 +25,8 @@ record CommandContext(
   void reportRangeExpiry(Topic topic, int rangeIndex) {
     listener.onExpirySet(
         topic.getId(), topic.getRange(rangeIndex).computeExpiryMillis(topic.getConfig()));
+    if (topic.isCompacted()) {
+      listener.onCompactedRangeChanged(topic.getId().getRangeId(rangeIndex));
+    }
   }
 }

@@ -2,6 +2,7 @@ package io.seglog.metadata.state;
 
 import com.google.protobuf.ByteString;
 import io.seglog.protocol.message.BrokerIdentity;
+import io.seglog.protocol.message.CompactionState;
 import io.seglog.protocol.message.ListSegments;
 import io.seglog.protocol.message.RangeState;
 import io.seglog.protocol.message.Route;
@@ -34,6 +35,7 @@ public final class Range {
   private @Nullable SegmentChain chain;
   private ByteString producerState = ByteString.EMPTY;
   private long producerStateExpiryMillis;
+  private CompactionState compaction = CompactionState.getDefaultInstance();
 
   Range(int epoch, int leaderId) {
     this.epoch = epoch;
@@ -53,6 +55,7 @@ public final class Range {
     }
     producerState = record.getProducerState();
     producerStateExpiryMillis = record.getProducerStateExpiryMillis();
+    compaction = record.getCompaction();
   }
 
   /** Creates a copy that later changes of {@code source} do not affect. */
@@ -63,6 +66,7 @@ public final class Range {
     chain = source.chain == null ? null : new SegmentChain(source.chain);
     producerState = source.producerState;
     producerStateExpiryMillis = source.producerStateExpiryMillis;
+    compaction = source.compaction;
   }
 
   public int getEpoch() {
@@ -84,6 +88,19 @@ public final class Range {
 
   public int getProducerStateBytes() {
     return producerState.size();
+  }
+
+  public CompactionState getCompaction() {
+    return compaction;
+  }
+
+  void setCompaction(CompactionState compaction) {
+    this.compaction = compaction;
+  }
+
+  /** Returns whether a pass of compaction has ever started. */
+  boolean hasCompactionState() {
+    return compaction.getOutputEpoch() != 0;
   }
 
   Optional<SegmentInfo> findActiveSegment() {
@@ -231,6 +248,9 @@ public final class Range {
     findActiveSegment().ifPresent(record::setActiveSegment);
     if (chain != null) {
       record.setChain(chain.toRecord());
+    }
+    if (hasCompactionState()) {
+      record.setCompaction(compaction);
     }
     return record.build();
   }

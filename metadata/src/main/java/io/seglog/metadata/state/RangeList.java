@@ -69,4 +69,13 @@ final class RangeList {
       firstLeaderIds[index] = leaderIds.get((index - oldCount) % leaderIds.size());
     }
   }
+
+  boolean hasCompactionState() {
+    for (Range range : changedRanges) {
+      if (range != null && range.hasCompactionState()) {
+        return true;
+      }
+    }
+    return false;
+  }
 }

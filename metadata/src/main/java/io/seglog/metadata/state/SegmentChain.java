@@ -2,6 +2,8 @@ package io.seglog.metadata.state;
 
 import io.seglog.metadata.operation.TopicConfigs;
 import io.seglog.protocol.Searches;
+import io.seglog.protocol.Segments;
+import io.seglog.protocol.message.CommitCompaction;
 import io.seglog.protocol.message.Seal;
 import io.seglog.protocol.message.SegmentInfo;
 import io.seglog.protocol.message.TopicConfig;
@@ -10,7 +12,10 @@ import io.seglog.protocol.message.shard.ChainRecord;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
 import java.util.OptionalLong;
+import java.util.TreeMap;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -41,6 +46,9 @@ final class SegmentChain {
   private long baseOffset;
   private int lastRemovedEpoch;
 
+  /** The epochs of the outputs of compaction, by the epoch in their words. Never modified. */
+  private Map<Integer, Integer> outputEpochs = Map.of();
+
   /** The unclean seals among the segments. Immutable, so that copies share it. */
   private List<Truncation> truncations = List.of();
 
@@ -49,6 +57,12 @@ final class SegmentChain {
     pages = new ArrayList<>(1);
     baseOffset = record.getBaseOffset();
     lastRemovedEpoch = record.getLastRemovedEpoch();
+    if (record.getOutputEpochsCount() > 0) {
+      outputEpochs = new TreeMap<>();
+      for (int index = 0; index < record.getOutputEpochsCount(); index += 2) {
+        outputEpochs.put(record.getOutputEpochs(index), record.getOutputEpochs(index + 1));
+      }
+    }
     long[] words = new long[WORDS_PER_SEGMENT];
     while (segmentCount * WORDS_PER_SEGMENT < record.getWordsCount()) {
       Arrays.setAll(words, field -> record.getWords(segmentCount * WORDS_PER_SEGMENT + field));
@@ -64,6 +78,7 @@ final class SegmentChain {
     sizeBytes = source.sizeBytes;
     baseOffset = source.baseOffset;
     lastRemovedEpoch = source.lastRemovedEpoch;
+    outputEpochs = source.outputEpochs;
     truncations = source.truncations;
   }
 
@@ -71,6 +86,8 @@ final class SegmentChain {
     var record =
         ChainRecord.newBuilder().setBaseOffset(baseOffset).setLastRemovedEpoch(lastRemovedEpoch);
     pages.forEach(page -> Arrays.stream(page).forEach(record::addWords));
+    outputEpochs.forEach(
+        (firstEpoch, epoch) -> record.addOutputEpochs(firstEpoch).addOutputEpochs(epoch));
     return record.build();
   }
 
@@ -91,17 +108,29 @@ final class SegmentChain {
     return getWord(index, SEALED_AT_MILLIS);
   }
 
+  long getOpenedAtMillis(int index) {
+    return getSealedAtMillis(index) - (int) getWord(index, EPOCH_AND_DURATION);
+  }
+
+  long getSizeBytes(int index) {
+    return getWord(index, SIZE_BYTES);
+  }
+
   SegmentInfo getSegment(int index) {
     long flagsAndReplicas = getWord(index, FLAGS_AND_REPLICAS);
     ReplicaSet replicaSet = storages.unpackReplicaSet(flagsAndReplicas);
-    int durationMillis = (int) getWord(index, EPOCH_AND_DURATION);
-    return SegmentInfo.newBuilder()
+    var segment = SegmentInfo.newBuilder();
+    if (getEpoch(index) < 0) {
+      segment.setFirstEpoch(getFirstEpoch(index));
+    }
+    return segment
         .setEpoch(getEpoch(index))
         .setBaseOffset(getBaseOffset(index))
         .setEndOffset(getWord(index, END_OFFSET))
         .setSizeBytes(getWord(index, SIZE_BYTES))
         .setMaxTimestamp(getMaxTimestamp(index))
-        .setOpenedAtMillis(getWord(index, SEALED_AT_MILLIS) - durationMillis)
+        .setOpenedAtMillis(getOpenedAtMillis(index))
+        .setSealedAtMillis(getSealedAtMillis(index))
         .addAllReplicas(replicaSet.replicas())
         .setCompleteReplicaMask(replicaSet.completeMask())
         .setUnclean((flagsAndReplicas & UNCLEAN_FLAG) != 0)
@@ -115,7 +144,7 @@ final class SegmentChain {
 
   /** Changes the replicas of the segment with {@code epoch}, which must exist. */
   void setReplicaSet(int epoch, ReplicaSet replicaSet) {
-    int wordIndex = (countSegmentsThrough(epoch) - 1) * WORDS_PER_SEGMENT + FLAGS_AND_REPLICAS;
+    int wordIndex = findIndexByEpoch(epoch) * WORDS_PER_SEGMENT + FLAGS_AND_REPLICAS;
     long[] page = pages.get(getPageIndex(wordIndex)).clone();
     pages.set(getPageIndex(wordIndex), page);
     int indexInPage = getIndexInPage(wordIndex);
@@ -127,8 +156,22 @@ final class SegmentChain {
   }
 
   @Nullable SegmentInfo findSegment(int epoch) {
-    int index = countSegmentsThrough(epoch) - 1;
-    return index >= 0 && getEpoch(index) == epoch ? getSegment(index) : null;
+    int index = findIndexByEpoch(epoch);
+    return index >= 0 ? getSegment(index) : null;
+  }
+
+  /** Returns the index of the segment with {@code epoch}, or -1. */
+  int findIndexByEpoch(int epoch) {
+    int firstEpoch =
+        epoch >= 0
+            ? epoch
+            : outputEpochs.entrySet().stream()
+                .filter(entry -> entry.getValue() == epoch)
+                .mapToInt(Map.Entry::getKey)
+                .findFirst()
+                .orElse(epoch);
+    int index = countSegmentsThrough(firstEpoch) - 1;
+    return index >= 0 && getEpoch(index) == epoch ? index : -1;
   }
 
   /** Returns the index of the first segment that ends after {@code offset}, or the count. */
@@ -138,7 +181,7 @@ final class SegmentChain {
 
   /**
    * Returns the end of the sealed segment with {@code epoch}, also if it was empty or is the last
-   * one removed. Returns nothing once a later segment has been removed.
+   * one removed. Returns nothing once a later segment has been removed or compacted.
    */
   OptionalLong findEndOffset(int epoch) {
     return epoch < lastRemovedEpoch
@@ -166,10 +209,11 @@ final class SegmentChain {
     } else if (seal.hasAddedReplica()) {
       replicas.set(seal.getReplacedReplicaIndex(), seal.getAddedReplica());
     }
-    long durationMillis =
-        Math.clamp(sealedAtMillis - activeSegment.getOpenedAtMillis(), 0, Integer.MAX_VALUE);
+
     long[] words = new long[WORDS_PER_SEGMENT];
-    words[EPOCH_AND_DURATION] = ((long) activeSegment.getEpoch() << Integer.SIZE) | durationMillis;
+    words[EPOCH_AND_DURATION] =
+        packEpochAndDuration(
+            activeSegment.getEpoch(), sealedAtMillis - activeSegment.getOpenedAtMillis());
     words[END_OFFSET] = seal.getEndOffset();
     words[SIZE_BYTES] = seal.getSizeBytes();
     words[MAX_TIMESTAMP] = seal.getMaxTimestamp();
@@ -191,11 +235,57 @@ final class SegmentChain {
     segmentCount--;
     sizeBytes -= segment.getSizeBytes();
     baseOffset = segment.getEndOffset();
-    lastRemovedEpoch = segment.getEpoch();
+    lastRemovedEpoch = Math.max(lastRemovedEpoch, Segments.getFirstEpoch(segment));
+    if (segment.hasFirstEpoch()) {
+      outputEpochs = new TreeMap<>(outputEpochs);
+      outputEpochs.remove(segment.getFirstEpoch());
+    }
     if (segment.getUnclean()) {
       truncations = truncations.stream().skip(1).toList();
     }
     return segment;
+  }
+
+  /**
+   * Replaces the segments from {@code firstIndex} through {@code lastIndex} by {@code output}. It
+   * has the seal time of the last one, so that retention removes no record early.
+   */
+  void replaceSegments(int firstIndex, int lastIndex, CommitCompaction output) {
+    long[] words = getWords(lastIndex);
+    words[EPOCH_AND_DURATION] =
+        packEpochAndDuration(
+            getFirstEpoch(firstIndex), words[SEALED_AT_MILLIS] - getOpenedAtMillis(firstIndex));
+    words[SIZE_BYTES] = output.getSizeBytes();
+    words[MAX_TIMESTAMP] = output.getMaxTimestamp();
+    words[FLAGS_AND_REPLICAS] =
+        (words[FLAGS_AND_REPLICAS] & UNCLEAN_FLAG)
+            | storages.packReplicaSet(
+                new ReplicaSet(output.getReplicasList(), ReplicaSet.FULL_MASK));
+    lastRemovedEpoch = Math.max(lastRemovedEpoch, getFirstEpoch(lastIndex));
+    var newOutputEpochs = new TreeMap<>(outputEpochs);
+    newOutputEpochs.subMap(getFirstEpoch(firstIndex), true, getFirstEpoch(lastIndex), true).clear();
+    newOutputEpochs.put(getFirstEpoch(firstIndex), output.getOutputEpoch());
+    outputEpochs = newOutputEpochs;
+
+    var segments =
+        new ArrayList<>(IntStream.range(0, segmentCount).mapToObj(this::getWords).toList());
+    segments.subList(firstIndex, lastIndex + 1).clear();
+    segments.add(firstIndex, words);
+    pages.clear();
+    segmentCount = 0;
+    sizeBytes = 0;
+    truncations = List.of();
+    segments.forEach(this::appendWords);
+  }
+
+  private static long packEpochAndDuration(int epoch, long durationMillis) {
+    return ((long) epoch << Integer.SIZE) | Math.clamp(durationMillis, 0, Integer.MAX_VALUE);
+  }
+
+  private long[] getWords(int index) {
+    return IntStream.range(0, WORDS_PER_SEGMENT)
+        .mapToLong(field -> getWord(index, field))
+        .toArray();
   }
 
   private void appendWords(long[] words) {
@@ -209,13 +299,19 @@ final class SegmentChain {
     if ((words[FLAGS_AND_REPLICAS] & UNCLEAN_FLAG) != 0) {
       var truncation =
           Truncation.newBuilder()
-              .setEpoch(getEpoch(segmentCount - 1))
+              .setEpoch(getFirstEpoch(segmentCount - 1))
               .setEndOffset(words[END_OFFSET]);
       truncations = Stream.concat(truncations.stream(), Stream.of(truncation.build())).toList();
     }
   }
 
+  /** Returns the epoch that identifies a segment. */
   int getEpoch(int index) {
+    int firstEpoch = getFirstEpoch(index);
+    return outputEpochs.isEmpty() ? firstEpoch : outputEpochs.getOrDefault(firstEpoch, firstEpoch);
+  }
+
+  private int getFirstEpoch(int index) {
     return (int) (getWord(index, EPOCH_AND_DURATION) >>> Integer.SIZE);
   }
 
@@ -235,6 +331,6 @@ final class SegmentChain {
   }
 
   private int countSegmentsThrough(int epoch) {
-    return Searches.findFirstIndex(segmentCount, index -> getEpoch(index) > epoch);
+    return Searches.findFirstIndex(segmentCount, index -> getFirstEpoch(index) > epoch);
   }
 }

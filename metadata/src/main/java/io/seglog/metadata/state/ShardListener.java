@@ -30,4 +30,7 @@ public interface ShardListener {
 
   /** Something in the topic expires at {@code expiryMillis}, which may be {@link Expiry#NEVER}. */
   default void onExpirySet(TopicId topicId, long expiryMillis) {}
+
+  /** The time at which a range of a compacted topic needs a pass may have changed. */
+  default void onCompactedRangeChanged(RangeId rangeId) {}
 }

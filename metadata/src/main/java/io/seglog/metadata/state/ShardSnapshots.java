@@ -19,7 +19,11 @@ import java.util.function.Supplier;
  * regard to record boundaries. Only one topic is in its decoded form at a time.
  */
 public final class ShardSnapshots {
-  private static final int VERSION = 1;
+  /**
+   * Version 2 adds compaction and timestamp rules. A state without them is written as version 1.
+   */
+  private static final int MAX_VERSION = 2;
+
   private static final int CHUNK_SIZE_BYTES = 1 << 20;
 
   private ShardSnapshots() {}
@@ -31,7 +35,9 @@ public final class ShardSnapshots {
   public static Supplier<List<ByteString>> captureState(ShardState state) {
     var records = new ArrayList<Supplier<? extends MessageLite>>();
     Supplier<ShardRecord.Builder> header = state.captureHeader();
-    records.add(() -> header.get().setVersion(VERSION).build());
+    int version =
+        state.getTopics().listTopics().stream().anyMatch(Topic::needsSnapshotVersion2) ? 2 : 1;
+    records.add(() -> header.get().setVersion(version).build());
     for (Topic topic : state.getTopics().listTopics()) {
       records.add(new Topic(topic)::toRecord);
     }
@@ -72,10 +78,10 @@ public final class ShardSnapshots {
 
   private static ShardState readRecords(int shardId, CodedInputStream input) throws IOException {
     ShardRecord header = ShardRecord.parseFrom(input.readByteArray());
-    if (header.getVersion() != VERSION) {
+    if (header.getVersion() < 1 || header.getVersion() > MAX_VERSION) {
       throw new MalformedDataException(
-          "shard snapshot version=%d is not supported; expected %d"
-              .formatted(header.getVersion(), VERSION));
+          "shard snapshot version=%d is not supported; expected 1 to %d"
+              .formatted(header.getVersion(), MAX_VERSION));
     }
     var state = new ShardState(shardId, header);
     for (int index = 0; index < header.getTopicCount(); index++) {

@@ -40,6 +40,9 @@ public final class ShardState {
   /** The first version with {@code EvictProducerState}. */
   public static final int EVICTION_COMMAND_VERSION = 2;
 
+  /** The first version with compaction and timestamp rules. */
+  public static final int COMPACTION_COMMAND_VERSION = 3;
+
   /** The answer to a delete until its topic is removed. The requester retries. */
   public static final Failure DELETE_PENDING =
       Failures.create(
@@ -216,6 +219,20 @@ public final class ShardState {
                 .setReplicaStatus(checkReplica(update.getReplica()))
                 .build());
       }
+      case START_COMPACTION ->
+          topics
+              .resolveTopic(operation.getStartCompaction().getRange())
+              .flatMap(topic ->
+                  CompactionCommands.startPass(topic, operation.getStartCompaction(), context));
+      case COMMIT_COMPACTION ->
+          topics
+              .resolveTopic(operation.getCommitCompaction().getRange())
+              .flatMap(topic ->
+                  CompactionCommands.commitOutput(
+                      topic,
+                      operation.getCommitCompaction(),
+                      command.getSuccessorIsLost(),
+                      context));
       case ADVANCE_GROUP_EPOCH -> {
         AdvanceGroupEpoch advance = operation.getAdvanceGroupEpoch();
         yield topics
@@ -266,8 +283,12 @@ public final class ShardState {
     Range range = topic.getValue().getRange(key.getRange().getIndex());
     Optional<SegmentInfo> segment = range.findSegment(key.getEpoch());
     if (segment.isEmpty()) {
-      // A segment with a later epoch may still open.
-      return status.setDeletable(key.getEpoch() <= range.getEpoch()).build();
+      // A segment with a later epoch may still open, and a pending output may be committed.
+      return status
+          .setDeletable(
+              key.getEpoch() <= range.getEpoch()
+                  && !CompactionCommands.isPendingOutput(range, key.getEpoch()))
+          .build();
     }
     long storageId = request.getBroker().getStorageId();
     ReplicaSet replicaSet = ReplicaSet.fromSegment(segment.get());

@@ -74,6 +74,15 @@ public final class Topic {
     return ranges.getRange(index);
   }
 
+  public boolean isCompacted() {
+    return config.hasCompaction();
+  }
+
+  /** Returns whether release 0.1 would misread the topic's snapshot record. */
+  boolean needsSnapshotVersion2() {
+    return TopicConfigs.hasRecordRules(config) || ranges.hasCompactionState();
+  }
+
   public boolean isDeleting() {
     return deleteRequestId != null;
   }

@@ -159,6 +159,7 @@ final class TopicCommands {
     changeTopic(topic, newRangeCount, command);
     if (!topic.getConfig().equals(oldConfig)) {
       for (int index = 0; index < oldRangeCount; index++) {
+        CompactionCommands.endPass(topic.getRange(index));
         context.reportRangeChange(topic, index);
         context.reportRangeExpiry(topic, index);
       }

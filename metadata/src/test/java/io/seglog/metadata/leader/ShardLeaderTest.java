@@ -19,6 +19,7 @@ import io.seglog.protocol.message.BrokerState;
 import io.seglog.protocol.message.ErrorCode;
 import io.seglog.protocol.message.LookupTopic;
 import io.seglog.protocol.message.Operation;
+import io.seglog.protocol.message.OperationResult;
 import io.seglog.protocol.message.RangeState;
 import io.seglog.protocol.message.Route;
 import io.seglog.protocol.message.TopicInfo;
@@ -97,6 +98,14 @@ class ShardLeaderTest {
     assertThat(leader.machine.isProcessRunning()).isTrue();
     assertThat(cluster.executeOperation(leader, Operations.createLookup("t")))
         .matches(Result::isSuccess);
+  }
+
+  @Test
+  void refusesCompactionWhileSomeBrokerHasRelease01() {
+    Result<OperationResult> result =
+        cluster.executeOperation(buildAlter(topicId, 1, 0, "cleanup.policy=compact"));
+    assertFailure(result, ErrorCode.INVALID_CONFIG);
+    assertThat(result.getFailure().getMessage()).contains("upgrade brokerId=");
   }
 
   @Test

@@ -46,9 +46,12 @@ class TopicConfigsTest {
         "retention.bytes=99999999999999999999|retention.bytes",
         "max.message.bytes=16777216|max.message.bytes",
         "min.insync.replicas=3|[1, 2]",
-        "cleanup.policy=compact,delete|compaction is not supported",
-        "compression.type=zstd|expected producer",
-        "message.timestamp.type=LogAppendTime|expected CreateTime"
+        "cleanup.policy=compact,|expected delete, compact or compact,delete",
+        "min.cleanable.dirty.ratio=NaN|[0, 1]",
+        "min.cleanable.dirty.ratio=1.1|[0, 1]",
+        "compression.type=brotli|expected producer",
+        "remote.storage.enable=true|Tiered storage",
+        "message.timestamp.type=now|expected CreateTime or LogAppendTime"
       })
   void rejectsEntryAndNamesTheCause(String entry, String expectedText) {
     Failure failure = Objects.requireNonNull(TopicConfigs.validateEntries(parseConfig(entry)));

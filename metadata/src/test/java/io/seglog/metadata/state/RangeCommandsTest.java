@@ -120,6 +120,7 @@ class RangeCommandsTest {
             .setMaxTimestamp(-1)
             .setCompleteReplicaMask(0b101)
             .setUnclean(true)
+            .setSealedAtMillis(shard.timeMillis)
             .clearReplicas();
     createReplicas(7, 0, 9)
         .forEach(replica -> expected.addReplicas(replica.toBuilder().clearIncarnation()));

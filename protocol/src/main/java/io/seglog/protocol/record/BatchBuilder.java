@@ -41,7 +41,18 @@ public final class BatchBuilder {
 
   /** Like the other overload, for a result of {@link RecordContent#encodeContent}. */
   public void appendRecord(long timestamp, byte[] content) {
-    if (recordCount == 0) {
+    writeRecordPrefix(timestamp, recordCount, content.length);
+    buffer.writeBytes(content);
+  }
+
+  /** Copies the current record of {@code cursor}. Offset deltas must increase. */
+  void copyRecord(RecordCursor cursor, int offsetDelta) {
+    writeRecordPrefix(cursor.getCreateTimestamp(), offsetDelta, cursor.getEncodedContentBytes());
+    cursor.copyEncodedContent(buffer);
+  }
+
+  private void writeRecordPrefix(long timestamp, int offsetDelta, int contentBytes) {
+    if (recordCount++ == 0) {
       baseTimestamp = timestamp;
     }
     maxTimestamp = Math.max(maxTimestamp, timestamp);
@@ -49,12 +60,11 @@ public final class BatchBuilder {
     writeVarint(
         Byte.BYTES
             + CodedOutputStream.computeSInt64SizeNoTag(timestampDelta)
-            + CodedOutputStream.computeSInt32SizeNoTag(recordCount)
-            + (long) content.length);
+            + CodedOutputStream.computeSInt32SizeNoTag(offsetDelta)
+            + (long) contentBytes);
     buffer.writeByte(0); // Record attributes are unused.
     writeVarint(timestampDelta);
-    writeVarint(recordCount++);
-    buffer.writeBytes(content);
+    writeVarint(offsetDelta);
   }
 
   public int getRecordCount() {
@@ -83,6 +93,11 @@ public final class BatchBuilder {
 
   /** Writes the header and the checksum, and returns the buffer. Another call rewrites them. */
   public ByteBuf buildBatch(long producerId, short producerEpoch, int baseSequence) {
+    return buildBatch(producerId, producerEpoch, baseSequence, recordCount);
+  }
+
+  /** Like the other overload, for a batch that spans {@code offsetCount} offsets. */
+  ByteBuf buildBatch(long producerId, short producerEpoch, int baseSequence, int offsetCount) {
     int sizeBytes = getSizeBytes();
     buffer
         .writerIndex(startIndex)
@@ -92,9 +107,9 @@ public final class BatchBuilder {
         .writeByte(BatchView.MAGIC)
         .writeInt(0)
         .writeShort(compression.getCode())
-        .writeInt(recordCount - 1)
+        .writeInt(offsetCount - 1)
         .writeLong(baseTimestamp)
-        .writeLong(maxTimestamp)
+        .writeLong(recordCount == 0 ? -1 : maxTimestamp)
         .writeLong(producerId)
         .writeShort(producerEpoch)
         .writeInt(baseSequence)

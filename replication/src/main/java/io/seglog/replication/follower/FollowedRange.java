@@ -25,6 +25,11 @@ final class FollowedRange extends ObservedRange {
   }
 
   @Override
+  public boolean isCompacted() {
+    return replica.isCompacted;
+  }
+
+  @Override
   public int getEpoch() {
     return replica.segmentId.epoch();
   }

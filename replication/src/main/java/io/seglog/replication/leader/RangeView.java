@@ -34,6 +34,11 @@ abstract sealed class RangeView extends ObservedRange implements LeaderRange per
   }
 
   @Override
+  public boolean isCompacted() {
+    return state.getConfig().hasCompaction();
+  }
+
+  @Override
   public int getEpoch() {
     return routeEpoch;
   }

@@ -58,6 +58,11 @@ public final class ReplicaMaintenance {
     new Scrubber(context).scheduleFirstScrub();
   }
 
+  /** Checks a replica against its shard until it is listed or deleted. */
+  public void reconcileReplica(SegmentId segmentId) {
+    queue.addSegment(segmentId);
+  }
+
   /** Returns how many replicas are being checked against their shard, or copied. */
   public int getPendingReplicaCount() {
     return queue.getSize();

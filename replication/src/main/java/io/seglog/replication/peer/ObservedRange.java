@@ -67,6 +67,9 @@ public abstract class ObservedRange implements ReadableRange {
   }
 
   protected @Nullable StoredSegment findSealedSegment(long offset) {
+    if (isCompacted()) {
+      return null;
+    }
     for (StoredSegment sealed : sealedSegments) {
       long endOffset = Math.min(sealed.getEndOffset(), sealed.getSealedEndOffset());
       if (offset >= sealed.getBaseOffset() && offset < endOffset && !sealed.isDeleted()) {

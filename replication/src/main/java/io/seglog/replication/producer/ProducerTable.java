@@ -4,6 +4,7 @@ import io.seglog.protocol.BatchView;
 import io.seglog.protocol.Hashes;
 import java.util.Arrays;
 import java.util.Comparator;
+import java.util.OptionalLong;
 import java.util.stream.IntStream;
 
 /**
@@ -398,5 +399,13 @@ public final class ProducerTable {
   private void setLong(int index, long value) {
     entries[index] = (int) (value >>> Integer.SIZE);
     entries[index + 1] = (int) value;
+  }
+
+  /** Returns the lowest retained offset of the producers that appended since {@code minSeconds}. */
+  public OptionalLong findOldestRetainedOffset(int minSeconds) {
+    return Arrays.stream(listEntries())
+        .filter(entry -> getAppendSeconds(entry) >= minSeconds && getBatchCount(entry) > 0)
+        .mapToLong(entry -> getBaseOffset(entry, getBatchCount(entry) - 1))
+        .min();
   }
 }

@@ -138,6 +138,9 @@ public final class RangeReadService implements RangeReader {
   private void readCommittedBatches(
       ReadableRange range, long offset, int maxBytes, Consumer<Result<ByteBuf>> callback) {
     RangeId rangeId = range.getRangeId();
+    if (range.isCompacted()) {
+      locator.invalidateRange(rangeId);
+    }
     Runnable anyReplicaRead =
         () ->
             locator.findSegment(

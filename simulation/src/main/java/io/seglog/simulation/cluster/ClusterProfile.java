@@ -4,6 +4,7 @@ import io.seglog.membership.MembershipSettings;
 import io.seglog.metadata.MetadataSettings;
 import io.seglog.metadata.hosting.HostingSettings;
 import io.seglog.replication.ReplicationSettings;
+import io.seglog.replication.compaction.CompactionSettings;
 import io.seglog.replication.maintenance.MaintenanceSettings;
 import io.seglog.runtime.config.Setting;
 import io.seglog.runtime.config.Settings;
@@ -45,6 +46,13 @@ public record ClusterProfile(
             MembershipSettings.DISK_REPLACEMENT_DELAY,
             Duration.ofNanos(settings.getValue(MetadataSettings.REPAIR_GRACE_PERIOD) / 2).toMillis()
                 + "ms");
+    settings =
+        settings
+            .withValue(CompactionSettings.INDEX_BYTES, sampler.drawLogUniform(1 << 10, 1 << 20))
+            .withValue(CompactionSettings.RATE, sampler.drawLogUniform(256 << 10, 256 << 20))
+            .withValue(
+                CompactionSettings.PRODUCER_DELAY,
+                sampler.drawElement(List.of("0s", "0s", "0s", "3s")));
     // Half of the seeds use relays. Deriving this from a drawn value leaves later draws unchanged.
     if (settings.getValue(MetadataSettings.CACHE_BYTES) % 2 == 0) {
       settings = settings.withValue(MetadataSettings.RELAY_MIN_BROKERS, 1);

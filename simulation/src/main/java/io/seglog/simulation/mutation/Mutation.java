@@ -34,6 +34,21 @@ public enum Mutation {
       "Quorum",
       "hasMajority(replies, RecoveryState.RECOVERED)",
       "hasMajority(replies, RecoveryState.RECOVERING)"),
+  COMPACT_TO_OLDEST_VALUE(
+      "replication",
+      "compaction/KeyTable",
+      "INTS.set(getPage(slot), getEntryIndex(slot), value);",
+      ""),
+  COMPACT_ONLY_DIRTY_OFFSETS(
+      "replication",
+      "compaction/RecordSelector",
+      ": latestOffsets.containsKey(",
+      ": false && latestOffsets.containsKey("),
+  REMOVE_TOMBSTONES_AT_ONCE(
+      "replication",
+      "compaction/RecordSelector",
+      "isTombstone && offset < pass.getTombstoneOffset()",
+      "isTombstone"),
   COUNT_RESTARTED_REPLICA(
       "replication",
       "recovery/FenceQuorum",

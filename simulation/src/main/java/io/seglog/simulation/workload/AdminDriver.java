@@ -132,7 +132,9 @@ final class AdminDriver {
           long firstOffset = Math.min(history.getMaxStartOffset(), response.getOffset());
           for (long offset = firstOffset; offset <= lastOffset; offset++) {
             long recordId = history.findRecordId(topicId, offset);
+            // Compaction may have removed an earlier match.
             if (recordId != 0
+                && (!topic.isCompacted() || offset == response.getOffset())
                 && (Payloads.getTimestamp(recordId) >= timestamp)
                     != (offset == response.getOffset())) {
               workload

@@ -4,7 +4,6 @@ import io.seglog.client.common.ClientContext;
 import io.seglog.client.common.TopicRange;
 import io.seglog.client.producer.ProducerConfig;
 import io.seglog.client.producer.ProducerCore;
-import io.seglog.client.producer.ProducerRecord;
 import io.seglog.client.producer.SendCallback;
 import io.seglog.history.AppendStream;
 import io.seglog.protocol.RangeId;
@@ -72,9 +71,7 @@ final class ProducerDriver {
     OperationMonitor.Completion completion =
         workload.getMonitor().beginOperation(OperationMonitor.APPEND, topic);
     producer.send(
-        ProducerRecord.of(range.topic(), topic.getPayloads().createValue(recordId))
-            .withRangeIndex(range.index())
-            .withTimestamp(Payloads.getTimestamp(recordId)),
+        topic.getPayloads().createRecord(range.topic(), recordId).withRangeIndex(range.index()),
         new SendCallback() {
           @Override
           public void onAcknowledged(RangeId rangeId, long offset) {

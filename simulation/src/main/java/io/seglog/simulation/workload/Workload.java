@@ -55,6 +55,21 @@ public final class Workload {
     verifierAdmin = new AdminDriver(this, verifierClient);
   }
 
+  /**
+   * Adds a busy compacted topic. Only the workload's own clients can write and verify its records.
+   */
+  public void addCompactedTopic() {
+    var lifecycle =
+        sampler.drawBoolean(0.5)
+            ? WorkloadTopic.Lifecycle.PERMANENT
+            : sampler.drawElement(List.of(WorkloadTopic.Lifecycle.values()));
+    var topic =
+        new WorkloadTopic(
+            cluster, "compacted-", topics.size(), lifecycle, (int) sampler.drawLogUniform(2, 500));
+    topic.permitCompaction(this::areWallClocksReliable);
+    topics.add(sampler.drawInteger(0, 1), topic);
+  }
+
   public List<WorkloadTopic> getTopics() {
     return topics;
   }

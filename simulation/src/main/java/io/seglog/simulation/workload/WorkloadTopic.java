@@ -3,14 +3,18 @@ package io.seglog.simulation.workload;
 import static java.util.Objects.requireNonNull;
 
 import io.seglog.client.common.TopicRange;
+import io.seglog.history.CompactionModel;
 import io.seglog.history.RangeHistory;
 import io.seglog.history.TopicHistory;
 import io.seglog.protocol.TopicId;
 import io.seglog.simulation.cluster.ClusterAccess;
 import io.seglog.simulation.cluster.Sampler;
 import java.time.Duration;
+import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.TreeMap;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /** A topic name, how the workload uses it, and how much of its data may disappear. */
@@ -37,6 +41,12 @@ public final class WorkloadTopic {
   private @Nullable TopicId lastKnownId;
 
   WorkloadTopic(ClusterAccess cluster, String namePrefix, int index, Lifecycle lifecycle) {
+    this(cluster, namePrefix, index, lifecycle, /* keyCount= */ 0);
+  }
+
+  /** The topic is compacted if {@code keyCount} is positive. */
+  WorkloadTopic(
+      ClusterAccess cluster, String namePrefix, int index, Lifecycle lifecycle, int keyCount) {
     this.cluster = cluster;
     this.lifecycle = lifecycle;
     Sampler sampler = cluster.getSampler();
@@ -45,7 +55,7 @@ public final class WorkloadTopic {
             + "%s-%d-%d"
                 .formatted(
                     lifecycle.name().toLowerCase(Locale.ROOT), index, sampler.drawInteger(0, 99));
-    payloads = new Payloads((int) sampler.drawLogUniform(16, 16 << 10));
+    payloads = new Payloads((int) sampler.drawLogUniform(16, 16 << 10), keyCount);
     sentRecordCounts = new long[(int) sampler.drawLogUniform(1, 4)];
     retainedRecordCount = sampler.drawInteger(1, 20);
     retention = Duration.ofMillis(sampler.drawLogUniform(500, 15_000));
@@ -103,14 +113,63 @@ public final class WorkloadTopic {
   Map<String, String> drawConfig() {
     Sampler sampler = cluster.getSampler();
     long maxRecordBytes = (long) payloads.maxSizeBytes() + MAX_BATCH_OVERHEAD_BYTES;
-    return Map.of(
-        "segment.bytes", String.valueOf(maxRecordBytes * sampler.drawLogUniform(1, 300)),
-        "segment.ms", String.valueOf(sampler.drawLogUniform(300, 600_000)),
-        "retention.bytes",
-            String.valueOf(
-                lifecycle == Lifecycle.SIZE_RETENTION ? maxRecordBytes * retainedRecordCount : -1),
-        "retention.ms",
-            String.valueOf(lifecycle == Lifecycle.TIME_RETENTION ? retention.toMillis() : -1));
+    var config =
+        new TreeMap<>(
+            Map.of(
+                "segment.bytes",
+                String.valueOf(maxRecordBytes * sampler.drawLogUniform(1, 300)),
+                "segment.ms",
+                String.valueOf(sampler.drawLogUniform(300, 600_000)),
+                "retention.bytes",
+                String.valueOf(
+                    lifecycle == Lifecycle.SIZE_RETENTION
+                        ? maxRecordBytes * retainedRecordCount
+                        : -1),
+                "retention.ms",
+                String.valueOf(lifecycle == Lifecycle.TIME_RETENTION ? retention.toMillis() : -1)));
+    if (isCompacted()) {
+      config.put("cleanup.policy", "compact,delete");
+      config.put("segment.ms", String.valueOf(sampler.drawLogUniform(300, 10_000)));
+      config.put("delete.retention.ms", String.valueOf(getTombstoneRetention().toMillis()));
+      config.put("min.compaction.lag.ms", String.valueOf(sampler.drawElement(List.of(0, 0, 2000))));
+      config.put(
+          "min.cleanable.dirty.ratio", String.valueOf(sampler.drawElement(List.of(0.0, 0.1, 0.5))));
+    }
+    return config;
+  }
+
+  boolean isCompacted() {
+    return payloads.keyCount() > 0;
+  }
+
+  /** Tells the history what compaction may remove. Wrong clocks may expire a tombstone early. */
+  void permitCompaction(BooleanSupplier areWallClocksReliable) {
+    var model =
+        new CompactionModel() {
+          @Override
+          public int getKey(long recordId) {
+            return payloads.getKey(recordId);
+          }
+
+          @Override
+          public boolean isTombstone(long recordId) {
+            return payloads.isTombstone(recordId);
+          }
+
+          @Override
+          public BooleanSupplier startTombstoneTimer() {
+            long endNanos =
+                cluster.getNanoTime() + getTombstoneRetention().minusMillis(1).toNanos();
+            return () -> cluster.getNanoTime() >= endNanos || !areWallClocksReliable.getAsBoolean();
+          }
+        };
+    for (int index = 0; index < getRangeCount(); index++) {
+      getHistory().getRange(index).permitCompaction(model);
+    }
+  }
+
+  private Duration getTombstoneRetention() {
+    return retention.dividedBy(2);
   }
 
   /** Tells the history what retention may delete because one more record is being sent. */

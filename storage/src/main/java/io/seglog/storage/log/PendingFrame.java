@@ -52,7 +52,7 @@ public final class PendingFrame {
     boolean canAppend(BatchView batch) {
       return batch.getBaseOffset() == baseOffset + recordCount
           && Frame.fitsInChunk(
-              payloadBytes + batch.getSizeBytes(), (long) recordCount + batch.getRecordCount());
+              payloadBytes + batch.getSizeBytes(), (long) recordCount + batch.getOffsetCount());
     }
 
     Frame.Chunk toChunk(int framePosition) {
@@ -109,7 +109,7 @@ public final class PendingFrame {
     }
     int batchBytes = batch.getSizeBytes();
     chunk.payloadBytes += batchBytes;
-    chunk.recordCount += batch.getRecordCount();
+    chunk.recordCount += batch.getOffsetCount();
     chunk.maxTimestamp = Math.max(chunk.maxTimestamp, batch.getMaxTimestamp());
     payloadBytes += batchBytes;
     lastAddress = address;

@@ -99,7 +99,7 @@ class JavaClientsTest {
             Errors.INVALID_REPLICATION_FACTOR,
             new NewTopic("assigned", Map.of(0, List.of(0))),
             Errors.INVALID_REPLICA_ASSIGNMENT,
-            new NewTopic("compacted", 1, (short) 1).configs(Map.of("cleanup.policy", "compact")),
+            new NewTopic("tiered", 1, (short) 1).configs(Map.of("remote.storage.enable", "true")),
             Errors.INVALID_CONFIG);
     var creation =
         admin.createTopics(
@@ -129,6 +129,7 @@ class JavaClientsTest {
     alterConfig(resource, AlterConfigOp.OpType.SET, "retention.ms", "60000");
     alterConfig(resource, AlterConfigOp.OpType.SET, "min.insync.replicas", "2");
     alterConfig(resource, AlterConfigOp.OpType.DELETE, "min.insync.replicas", "");
+    alterConfig(resource, AlterConfigOp.OpType.DELETE, "remote.log.copy.disable", "");
     assertThatThrownBy(
             () -> alterConfig(resource, AlterConfigOp.OpType.APPEND, "cleanup.policy", "compact"))
         .isInstanceOf(InvalidConfigurationException.class);
@@ -228,7 +229,8 @@ class JavaClientsTest {
     try (var producer = clients.createProducer(Map.of("transactional.id", "transfer"))) {
       assertThatThrownBy(producer::initTransactions)
           .isInstanceOf(KafkaException.class)
-          .isNotInstanceOf(RetriableException.class);
+          .isNotInstanceOf(RetriableException.class)
+          .hasMessageContaining("supports neither transactions");
     }
   }
 

@@ -1,0 +1,118 @@
+package io.seglog.metadata.leader;
+
+import static java.util.Objects.requireNonNullElse;
+
+import io.seglog.membership.Member;
+import io.seglog.metadata.state.CompactionSchedule;
+import io.seglog.metadata.state.Topic;
+import io.seglog.metadata.state.TopicTable;
+import io.seglog.protocol.Hashes;
+import io.seglog.protocol.RangeId;
+import io.seglog.protocol.ReplicaMethods;
+import io.seglog.protocol.Result;
+import io.seglog.protocol.message.CompactionOrder;
+import io.seglog.protocol.message.CompactionRequest;
+import io.seglog.protocol.message.CompactionState;
+import io.seglog.runtime.Backoff;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.TimeUnit;
+import java.util.random.RandomGenerator;
+import java.util.stream.Stream;
+
+/**
+ * Orders a broker to compact each range that is due. An order is a hint that is repeated with a
+ * backoff, and a broker ignores one for a range that it is already compacting.
+ */
+final class CompactionPlanner {
+  private static final int MAX_CHECKS_PER_TICK = 512;
+  private static final Backoff ORDER_BACKOFF = Backoff.ofMillis(1000, 30_000);
+
+  private final ShardContext context;
+  private final TopicTable topics;
+  private final ShardClock clock;
+  private final ReplicaBatcher<CompactionOrder> orders;
+  private final DueQueue<RangeId> dueRanges = new DueQueue<>();
+  private final Map<RangeId, Integer> orderCountsByRange = new HashMap<>();
+
+  CompactionPlanner(ShardContext context, TopicTable topics, ShardClock clock) {
+    this.context = context;
+    this.topics = topics;
+    this.clock = clock;
+    orders =
+        ReplicaBatcher.ofNotices(
+            context,
+            ReplicaMethods.COMPACT,
+            items -> CompactionRequest.newBuilder().addAllOrders(items).build());
+    for (Topic topic : topics.listTopics()) {
+      for (int index = 0; topic.isCompacted() && index < topic.getRangeCount(); index++) {
+        scheduleCheck(topic.getId().getRangeId(index));
+      }
+    }
+  }
+
+  void scheduleCheck(RangeId rangeId) {
+    orderCountsByRange.remove(rangeId);
+    dueRanges.scheduleKey(rangeId, Long.MIN_VALUE);
+  }
+
+  void runTick() {
+    if (dueRanges.isEmpty() || !clock.hasBounds()) {
+      return;
+    }
+    clock.sampleIfDue();
+    long nowMillis = clock.getEarliestMillis();
+    for (int count = 0; count < MAX_CHECKS_PER_TICK && dueRanges.hasDueKey(nowMillis); count++) {
+      checkRange(dueRanges.removeFirstKey(), nowMillis);
+    }
+  }
+
+  private void checkRange(RangeId rangeId, long nowMillis) {
+    int orderCount = requireNonNullElse(orderCountsByRange.remove(rangeId), 0);
+    Result<Topic> topic = topics.resolveTopic(rangeId.toKey());
+    CompactionSchedule schedule =
+        topic.isSuccess()
+            ? CompactionSchedule.findSchedule(topic.getValue(), rangeId.index()).orElse(null)
+            : null;
+    if (schedule == null) {
+      return;
+    }
+    long dueMillis = schedule.computeOrderMillis();
+    if (dueMillis <= nowMillis) {
+      selectCompactor(topic.getValue().getRange(rangeId.index()).getCompaction(), schedule)
+          .ifPresent(member ->
+              orders.addItem(
+                  member.getBrokerId(), rangeId, schedule.createOrder(rangeId, nowMillis)));
+      orderCountsByRange.put(rangeId, orderCount + 1);
+      dueMillis =
+          nowMillis
+              + 1
+              + TimeUnit.NANOSECONDS.toMillis(
+                  ORDER_BACKOFF.computeDelayNanos(orderCount, getRandom()));
+    }
+    dueRanges.scheduleKey(rangeId, dueMillis);
+  }
+
+  /** Prefers the broker of a running pass, which an order to another broker would end. */
+  private Optional<Member> selectCompactor(CompactionState state, CompactionSchedule schedule) {
+    return Stream.concat(
+            state.hasCompactor() ? Stream.of(state.getCompactor()) : Stream.empty(),
+            schedule.listDirtyReplicas().stream())
+        .flatMap(
+            replica -> Stream.ofNullable(context.membership().findMember(replica.getBrokerId())))
+        .filter(Member::mayAcceptSegments)
+        .findFirst()
+        .or(() ->
+            context.membership().listMembers().stream()
+                .filter(Member::acceptsSegments)
+                .min(
+                    Comparator.comparingLong(
+                        member -> Hashes.mixBits(state.getCleanOffset() + member.getBrokerId()))));
+  }
+
+  private RandomGenerator getRandom() {
+    return context.rpc().getEnvironment().random();
+  }
+}

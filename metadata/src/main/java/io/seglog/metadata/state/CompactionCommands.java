@@ -1,0 +1,116 @@
+package io.seglog.metadata.state;
+
+import static java.util.Objects.requireNonNull;
+
+import io.seglog.protocol.RangeId;
+import io.seglog.protocol.Result;
+import io.seglog.protocol.message.CommitCompaction;
+import io.seglog.protocol.message.CompactionPass;
+import io.seglog.protocol.message.CompactionState;
+import io.seglog.protocol.message.ErrorCode;
+import io.seglog.protocol.message.OperationResult;
+import io.seglog.protocol.message.StartCompaction;
+import java.util.stream.IntStream;
+
+/**
+ * The commands of compaction. Each output epoch is given out once, so an output has one writer, and
+ * only the lowest epoch can be committed, so a range has one pass at a time.
+ */
+final class CompactionCommands {
+  private CompactionCommands() {}
+
+  static Result<Reply> startPass(Topic topic, StartCompaction request, CommandContext context) {
+    int rangeIndex = request.getRange().getIndex();
+    Range range = topic.getRange(rangeIndex);
+    endPass(range);
+    long nowMillis = context.timeMillis();
+    CompactionSchedule schedule = CompactionSchedule.findSchedule(topic, rangeIndex).orElse(null);
+    if (schedule == null || schedule.computeDueMillis(request.getMaxEndOffset()) > nowMillis) {
+      return Reply.EMPTY;
+    }
+    CompactionState state =
+        allocateOutput(range.getCompaction())
+            .setCompactor(request.getCompactor())
+            .setRemovesTombstones(schedule.computeTombstoneExpiryMillis() <= nowMillis)
+            .build();
+    range.setCompaction(state);
+    var pass =
+        CompactionPass.newBuilder()
+            .setOutputEpoch(state.getOutputEpoch())
+            .setCleanOffset(state.getCleanOffset())
+            .setEndOffset(schedule.findEndOffset(request.getMaxEndOffset(), nowMillis))
+            .setTombstoneOffset(state.getRemovesTombstones() ? state.getTombstoneOffset() : 0)
+            .setLastOffset(range.getSealedEndOffset() - 1);
+    return Result.ofValue(OperationResult.newBuilder().setCompactionPass(pass)::build);
+  }
+
+  static Result<Reply> commitOutput(
+      Topic topic, CommitCompaction output, boolean hasLostReplica, CommandContext context) {
+    RangeId rangeId = RangeId.fromKey(output.getRange());
+    Range range = topic.getRange(rangeId.index());
+    SegmentChain chain = range.getChain();
+    if (chain != null && chain.findIndexByEpoch(output.getOutputEpoch()) >= 0) {
+      return Reply.EMPTY;
+    }
+    if (chain == null || !isPendingOutput(range, output.getOutputEpoch())) {
+      return createRefusal(output, "its pass has ended");
+    }
+    int firstIndex = chain.findIndexByEpoch(output.getFirstInputEpoch());
+    int lastIndex = chain.findIndexByEpoch(output.getLastInputEpoch());
+    if (firstIndex < 0 || lastIndex < firstIndex || hasLostReplica) {
+      endPass(range);
+      return createRefusal(
+          output, hasLostReplica ? "a replica may be lost" : "an input is deleted");
+    }
+    IntStream.rangeClosed(firstIndex, lastIndex)
+        .mapToObj(chain::getSegment)
+        .forEach(context.createDeletionReporter(rangeId));
+    context
+        .rangeMemory()
+        .updateRange(range, () -> chain.replaceSegments(firstIndex, lastIndex, output));
+    if (output.hasCleanOffset()) {
+      completePass(range, output, context.timeMillis());
+      context.reportRangeExpiry(topic, rangeId.index());
+    } else {
+      range.setCompaction(allocateOutput(range.getCompaction()).build());
+    }
+    return Reply.EMPTY;
+  }
+
+  /** Makes the output that is being written, if any, deletable and impossible to commit. */
+  static void endPass(Range range) {
+    if (range.getCompaction().hasCompactor()) {
+      range.setCompaction(
+          range.getCompaction().toBuilder().clearCompactor().clearRemovesTombstones().build());
+    }
+  }
+
+  static boolean isPendingOutput(Range range, int epoch) {
+    return range.getCompaction().hasCompactor() && range.getCompaction().getOutputEpoch() == epoch;
+  }
+
+  /** A waiting tombstone keeps its time, or frequent passes would postpone its removal for ever. */
+  private static void completePass(Range range, CommitCompaction output, long nowMillis) {
+    CompactionState.Builder state =
+        range.getCompaction().toBuilder().setCleanOffset(output.getCleanOffset());
+    if (state.getRemovesTombstones()
+        || state.getTombstoneOffset() <= requireNonNull(range.getChain()).getBaseOffset(0)) {
+      state
+          .setTombstoneOffset(output.getHasTombstones() ? output.getCleanOffset() : 0)
+          .setTombstoneMillis(nowMillis);
+    }
+    range.setCompaction(state.build());
+    endPass(range);
+  }
+
+  private static CompactionState.Builder allocateOutput(CompactionState state) {
+    return state.toBuilder().setOutputEpoch(Math.decrementExact(state.getOutputEpoch()));
+  }
+
+  private static Result<Reply> createRefusal(CommitCompaction output, String reason) {
+    return Result.ofFailure(
+        ErrorCode.STALE_EPOCH,
+        "output_epoch=%d cannot be committed, because %s"
+            .formatted(output.getOutputEpoch(), reason));
+  }
+}

@@ -1,0 +1,104 @@
+package io.seglog.metadata.state;
+
+import io.seglog.protocol.RangeId;
+import io.seglog.protocol.message.BrokerIdentity;
+import io.seglog.protocol.message.CompactionConfig;
+import io.seglog.protocol.message.CompactionOrder;
+import io.seglog.protocol.message.CompactionState;
+import java.util.List;
+import java.util.Optional;
+import java.util.stream.IntStream;
+
+/** Decides when a range of a compacted topic needs a pass, and how far that pass may go. */
+public final class CompactionSchedule {
+  private final CompactionConfig config;
+  private final CompactionState state;
+  private final SegmentChain chain;
+
+  CompactionSchedule(CompactionConfig config, CompactionState state, SegmentChain chain) {
+    this.config = config;
+    this.state = state;
+    this.chain = chain;
+  }
+
+  /** Returns nothing unless the topic is compacted and the range has ever sealed a segment. */
+  public static Optional<CompactionSchedule> findSchedule(Topic topic, int rangeIndex) {
+    Range range = topic.getRange(rangeIndex);
+    return Optional.ofNullable(range.getChain())
+        .filter(_ -> topic.isCompacted() && !topic.isDeleting())
+        .map(chain ->
+            new CompactionSchedule(
+                topic.getConfig().getCompaction(), range.getCompaction(), chain));
+  }
+
+  /** Returns when a broker must be told to start a pass, or to replace one that may have failed. */
+  public long computeOrderMillis() {
+    return state.hasCompactor() ? Expiry.IMMEDIATELY : computeDueMillis(Long.MAX_VALUE);
+  }
+
+  /** Returns the replicas of the oldest dirty segment, whose brokers can read it locally. */
+  public List<BrokerIdentity> listDirtyReplicas() {
+    int index = chain.findIndexByOffset(state.getCleanOffset());
+    return index < chain.getSegmentCount() ? chain.getSegment(index).getReplicasList() : List.of();
+  }
+
+  public CompactionOrder createOrder(RangeId rangeId, long nowMillis) {
+    int count = chain.getSegmentCount();
+    return CompactionOrder.newBuilder()
+        .setRange(rangeId.toKey())
+        .setSealedEndOffset(chain.getBaseOffset(count))
+        .setSealAgeMillis(
+            count == 0 ? 0 : Math.max(0, nowMillis - chain.getSealedAtMillis(count - 1)))
+        .build();
+  }
+
+  /** Returns when the segments that end at or below {@code maxEndOffset} justify a pass. */
+  long computeDueMillis(long maxEndOffset) {
+    long dueMillis = computeTombstoneExpiryMillis();
+    int firstDirtyIndex = chain.findIndexByOffset(state.getCleanOffset());
+    long cleanBytes = IntStream.range(0, firstDirtyIndex).mapToLong(chain::getSizeBytes).sum();
+    long dirtyBytes = 0;
+    long cleanableMillis = Expiry.IMMEDIATELY;
+    for (int index = firstDirtyIndex;
+        isWithin(index, maxEndOffset) && cleanableMillis < dueMillis;
+        index++) {
+      dirtyBytes += chain.getSizeBytes(index);
+      cleanableMillis = Math.max(cleanableMillis, computeCleanableMillis(index));
+      boolean isDirtyEnough =
+          (double) dirtyBytes >= config.getMinDirtyRatio() * (double) (cleanBytes + dirtyBytes);
+      long lagLimitMillis =
+          Expiry.computeExpiryMillis(chain.getOpenedAtMillis(index), config.getMaxLagMillis());
+      dueMillis =
+          Math.min(
+              dueMillis,
+              isDirtyEnough ? cleanableMillis : Math.max(cleanableMillis, lagLimitMillis));
+    }
+    return dueMillis;
+  }
+
+  /** Returns the end of the segments that are clean, or old enough to be compacted. */
+  long findEndOffset(long maxEndOffset, long nowMillis) {
+    int index = chain.findIndexByOffset(state.getCleanOffset());
+    while (isWithin(index, maxEndOffset) && computeCleanableMillis(index) <= nowMillis) {
+      index++;
+    }
+    return Math.max(state.getCleanOffset(), chain.getBaseOffset(index));
+  }
+
+  long computeTombstoneExpiryMillis() {
+    return state.getTombstoneOffset() > chain.getBaseOffset(0)
+        ? Expiry.computeExpiryMillis(
+            state.getTombstoneMillis(), config.getTombstoneRetentionMillis())
+        : Expiry.NEVER;
+  }
+
+  private boolean isWithin(int index, long maxEndOffset) {
+    return index < chain.getSegmentCount() && chain.getBaseOffset(index + 1) <= maxEndOffset;
+  }
+
+  private long computeCleanableMillis(int index) {
+    return config.getMinLagMillis() == 0
+        ? Expiry.IMMEDIATELY
+        : Expiry.computeExpiryMillis(chain.getSealedAtMillis(index), config.getMinLagMillis());
+  }
+}

@@ -1,0 +1,93 @@
+package io.seglog.protocol.record;
+
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
+import io.seglog.protocol.BatchView;
+
+/**
+ * Packs the records that survive a compaction into batches that leave no offset uncovered, so that
+ * stores and readers need not know about gaps. Each record keeps its offset, codec and timestamp.
+ */
+public final class SparseBatchWriter {
+  static final int MAX_OFFSET_COUNT = 1 << 24;
+
+  private static final long NO_APPEND_TIME = Long.MIN_VALUE;
+
+  private final int leaderEpoch;
+  private final int maxBatchBytes;
+  private final ByteBuf openBatch = Unpooled.buffer();
+  private final BatchView view = new BatchView();
+  private ByteBuf closedBatches = Unpooled.buffer();
+  private BatchBuilder builder = new BatchBuilder(openBatch, 0);
+  private Compression compression = Compression.NONE;
+  private long appendTime = NO_APPEND_TIME;
+  private long baseOffset;
+  private long closedBytes;
+  private long maxTimestamp = -1;
+
+  /** Only a batch with one record exceeds {@code maxBatchBytes} before compression. */
+  public SparseBatchWriter(long baseOffset, int leaderEpoch, int maxBatchBytes) {
+    this.baseOffset = baseOffset;
+    this.leaderEpoch = leaderEpoch;
+    this.maxBatchBytes = maxBatchBytes;
+  }
+
+  /** Copies the current record of {@code cursor}, which iterates over {@code source}. */
+  public void copyRecord(BatchView source, RecordCursor cursor) {
+    Compression sourceCompression = Compression.fromAttributes(source.getAttributes());
+    long sourceAppendTime = source.hasAppendTime() ? source.getMaxTimestamp() : NO_APPEND_TIME;
+    int recordBytes = BatchBuilder.MAX_RECORD_PREFIX_BYTES + cursor.getEncodedContentBytes();
+    boolean fits =
+        sourceCompression == compression
+            && sourceAppendTime == appendTime
+            && builder.getSizeBytes() + recordBytes <= maxBatchBytes;
+    if ((builder.getRecordCount() > 0 && !fits)
+        || cursor.getOffset() - baseOffset >= MAX_OFFSET_COUNT) {
+      closeBatches(cursor.getOffset());
+    }
+    compression = sourceCompression;
+    appendTime = sourceAppendTime;
+    builder.copyRecord(cursor, (int) (cursor.getOffset() - baseOffset));
+  }
+
+  /** Covers the offsets below {@code endOffset}, which must exceed that of every copied record. */
+  public void closeBatches(long endOffset) {
+    while (baseOffset < endOffset) {
+      int offsetCount = (int) Math.min(endOffset - baseOffset, MAX_OFFSET_COUNT);
+      boolean isEmpty = builder.getRecordCount() == 0;
+      builder.compressRecords(isEmpty ? Compression.NONE : compression);
+      view.wrapBuffer(builder.buildBatch(BatchView.NO_PRODUCER_ID, (short) -1, -1, offsetCount), 0);
+      view.assignOffset(baseOffset, leaderEpoch);
+      if (appendTime != NO_APPEND_TIME && !isEmpty) {
+        view.setAppendTime(appendTime);
+      }
+      view.copyBytesTo(closedBatches);
+      closedBytes += view.getSizeBytes();
+      maxTimestamp = Math.max(maxTimestamp, view.getMaxTimestamp());
+      baseOffset += offsetCount;
+      builder = new BatchBuilder(openBatch.clear(), 0);
+    }
+  }
+
+  /** Returns the size of the batches that {@link #takeBatches} would return. */
+  public int getPendingBytes() {
+    return closedBatches.readableBytes();
+  }
+
+  /** Returns the batches that were closed since the previous call, in a heap buffer. */
+  public ByteBuf takeBatches() {
+    ByteBuf batches = closedBatches;
+    closedBatches = Unpooled.buffer();
+    return batches;
+  }
+
+  /** Returns the size of all batches, with the records of an open one uncompressed. */
+  public long getSizeBytes() {
+    return closedBytes + builder.getSizeBytes() - BatchView.HEADER_SIZE_BYTES;
+  }
+
+  /** Returns the greatest timestamp of the closed batches, or -1. */
+  public long getMaxTimestamp() {
+    return maxTimestamp;
+  }
+}

@@ -1,0 +1,52 @@
+package io.seglog.replication.compaction;
+
+import io.seglog.protocol.Result;
+import io.seglog.protocol.message.Empty;
+import io.seglog.protocol.message.Operation;
+import io.seglog.protocol.message.OperationResult;
+import io.seglog.replication.DataLoopContext;
+import io.seglog.replication.read.SegmentReader;
+import io.seglog.runtime.EventLoop;
+import io.seglog.runtime.metrics.Metrics;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.LongAdder;
+import java.util.function.Consumer;
+
+/** The collaborators of the passes of one data loop. */
+record CompactionContext(
+    DataLoopContext loop,
+    SegmentReader reader,
+    CompactionResources resources,
+    LongAdder indexedRecords,
+    LongAdder readBytes,
+    LongAdder writtenBytes) {
+  static final long TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(10);
+
+  CompactionContext(
+      DataLoopContext loop, SegmentReader reader, CompactionResources resources, Metrics metrics) {
+    this(
+        loop,
+        reader,
+        resources,
+        metrics.registerCounter(
+            "compaction_records",
+            "Dirty records of the passes of compaction that this broker completed."),
+        metrics.registerCounter(
+            "compaction_read_bytes", "Bytes that this broker read for compaction."),
+        metrics.registerCounter(
+            "compaction_written_bytes",
+            "Bytes of the outputs of compaction that this broker committed."));
+  }
+
+  EventLoop getEventLoop() {
+    return loop.environment().eventLoop();
+  }
+
+  void runTask(Runnable task, Consumer<Result<Empty>> callback) {
+    resources.runTask(getEventLoop(), task, callback);
+  }
+
+  void callShard(Operation.Builder operation, Consumer<Result<OperationResult>> callback) {
+    loop.metadata().submitOperation(operation.build(), TIMEOUT_NANOS, callback);
+  }
+}

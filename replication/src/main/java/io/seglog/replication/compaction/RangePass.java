@@ -1,0 +1,177 @@
+package io.seglog.replication.compaction;
+
+import io.seglog.membership.Member;
+import io.seglog.metadata.operation.TopicConfigs;
+import io.seglog.metadata.state.ReplicaSet;
+import io.seglog.protocol.BatchView;
+import io.seglog.protocol.RangeId;
+import io.seglog.protocol.Result;
+import io.seglog.protocol.Searches;
+import io.seglog.protocol.SegmentId;
+import io.seglog.protocol.message.CommitCompaction;
+import io.seglog.protocol.message.CompactionPass;
+import io.seglog.protocol.message.Empty;
+import io.seglog.protocol.message.ErrorCode;
+import io.seglog.protocol.message.Operation;
+import io.seglog.protocol.message.SegmentInfo;
+import io.seglog.protocol.message.TopicConfig;
+import io.seglog.replication.DataLoopContext;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Consumer;
+
+/**
+ * One pass over a range: it indexes the dirty keys, and then replaces the segments in offset order,
+ * from the range's start. Each replacement is valid by itself, so a pass may fail at any step.
+ */
+final class RangePass {
+  private final CompactionContext context;
+  private final RangeId rangeId;
+  private final TopicConfig config;
+  private final List<SegmentInfo> segments;
+  private final RecordSelector selector;
+  private final Consumer<Result<Empty>> callback;
+  private final long startOffset;
+  private int outputEpoch;
+
+  /** {@code segments} are those that start below the end of the pass. There is at least one. */
+  RangePass(
+      CompactionContext context,
+      RangeId rangeId,
+      TopicConfig config,
+      CompactionPass pass,
+      List<SegmentInfo> segments,
+      Consumer<Result<Empty>> callback) {
+    this.context = context;
+    this.rangeId = rangeId;
+    this.config = config;
+    this.segments = segments;
+    this.callback = callback;
+    outputEpoch = pass.getOutputEpoch();
+    startOffset = Math.max(pass.getCleanOffset(), segments.getFirst().getBaseOffset());
+    selector =
+        new RecordSelector(
+            pass,
+            startOffset,
+            context.resources().getIndexBytes(),
+            context.loop().environment().random().nextLong());
+  }
+
+  void startPass() {
+    indexSegment(
+        Searches.findFirstIndex(
+            segments.size(), index -> segments.get(index).getEndOffset() > startOffset));
+  }
+
+  private void indexSegment(int index) {
+    if (isWithinPass(index)) {
+      scanSegment(index, new Indexer(), () -> indexSegment(index + 1));
+    } else {
+      context.runTask(selector::finishIndex, Result.forwardFailure(callback, _ -> startOutput(0)));
+    }
+  }
+
+  private void startOutput(int index) {
+    SegmentInfo input = segments.get(index);
+    if (input.getBaseOffset() == input.getEndOffset()) {
+      // An unclean seal can leave an empty segment, which only records the truncation.
+      startOutput(index + 1);
+      return;
+    }
+    DataLoopContext loop = context.loop();
+    Member local = loop.membership().getLocalMember();
+    var replicas =
+        new ArrayList<>(
+            loop.placement().selectFollowers(local, _ -> false, loop.environment().random()));
+    replicas.addFirst(local);
+    if (replicas.size() < ReplicaSet.FULL_SIZE) {
+      callback.accept(
+          Result.ofFailure(
+              ErrorCode.REPLICA_UNAVAILABLE, "an output needs three brokers that accept segments"));
+    } else {
+      copySegment(
+          index,
+          new OutputSegment(
+              context, new SegmentId(rangeId, outputEpoch--), input, replicas, selector));
+    }
+  }
+
+  private void copySegment(int index, OutputSegment output) {
+    scanSegment(
+        index,
+        output,
+        () -> {
+          if (isWithinPass(index + 1) && canMerge(output, segments.get(index + 1))) {
+            copySegment(index + 1, output);
+          } else {
+            output.finishOutput(
+                segments.get(index),
+                Result.forwardFailure(callback, commit -> commitOutput(commit, index + 1)));
+          }
+        });
+  }
+
+  /**
+   * An output expires with its last input. Fixed intervals of seal times keep repeated merges from
+   * postponing the expiry of a record by more than the retention margin.
+   */
+  private boolean canMerge(OutputSegment output, SegmentInfo next) {
+    SegmentInfo first = output.getFirstInput();
+    long marginMillis = TopicConfigs.computeRetentionMarginMillis(config);
+    return output.getSizeBytes() < config.getSegmentBytes() / 2
+        && !first.getUnclean()
+        && !next.getUnclean()
+        && first.getSealedAtMillis() / marginMillis == next.getSealedAtMillis() / marginMillis;
+  }
+
+  private void commitOutput(CommitCompaction.Builder commit, int nextIndex) {
+    boolean isLast = !isWithinPass(nextIndex);
+    if (isLast) {
+      commit.setCleanOffset(selector.getEndOffset()).setHasTombstones(selector.hasTombstones());
+    }
+    context.callShard(
+        Operation.newBuilder().setCommitCompaction(commit),
+        Result.forwardFailure(
+            callback,
+            _ -> {
+              context.writtenBytes().add(commit.getSizeBytes());
+              if (isLast) {
+                context.indexedRecords().add(selector.getIndexedRecordCount());
+                callback.accept(Result.DONE);
+              } else {
+                startOutput(nextIndex);
+              }
+            }));
+  }
+
+  private boolean isWithinPass(int index) {
+    return index < segments.size() && segments.get(index).getBaseOffset() < selector.getEndOffset();
+  }
+
+  private void scanSegment(int index, SegmentScan.Handler handler, Runnable onSuccess) {
+    var scan =
+        new SegmentScan(
+            context,
+            rangeId,
+            segments.get(index),
+            handler,
+            Result.forwardFailure(callback, _ -> onSuccess.run()));
+    // A segment without survivors completes inline, so a direct call could recurse once per
+    // segment.
+    context.getEventLoop().execute(scan::runStep);
+  }
+
+  private final class Indexer implements SegmentScan.Handler {
+    @Override
+    public long skipOffsets(long offset) {
+      return Math.max(offset, startOffset) < selector.getEndOffset()
+          ? Math.max(offset, startOffset)
+          : Long.MAX_VALUE;
+    }
+
+    @Override
+    public void processBatch(BatchView batch) {
+      selector.indexBatch(batch);
+    }
+  }
+}

@@ -1,0 +1,278 @@
+package io.seglog.simulation.guarantees;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.seglog.client.admin.RangeDescription;
+import io.seglog.client.admin.TopicDescription;
+import io.seglog.client.common.TopicRange;
+import io.seglog.client.consumer.ConsumerConfig;
+import io.seglog.client.consumer.ConsumerCore;
+import io.seglog.client.consumer.RecordHandler;
+import io.seglog.client.consumer.StartPosition;
+import io.seglog.client.producer.ProducerConfig;
+import io.seglog.client.producer.ProducerCore;
+import io.seglog.client.producer.ProducerRecord;
+import io.seglog.client.producer.SendCallback;
+import io.seglog.protocol.RangeId;
+import io.seglog.protocol.Result;
+import io.seglog.protocol.message.Empty;
+import io.seglog.protocol.message.Failure;
+import io.seglog.protocol.message.TopicInfo;
+import io.seglog.protocol.record.RecordCursor;
+import io.seglog.replication.compaction.CompactionSettings;
+import io.seglog.simulation.cluster.SimulatedBroker;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.Test;
+
+/** Compaction on whole simulated brokers, as a native client sees it. */
+class CompactionTest {
+  private static final String TOPIC = "changes";
+
+  private ClusterFixture fixture;
+  private ProducerCore producer;
+  private long nextOffset;
+
+  @Test
+  void keepsLatestValuesAtTheirOffsetsAndRemovesTombstonesAfterTheirRetention() {
+    startCluster("0s", "delete.retention.ms=60000");
+    appendRecords("a=1", "b=1", "a=2", "c=1", "b", "c=2");
+    awaitRecords("2:a=2", "4:b", "5:c=2");
+    fixture.runSeconds(50);
+    assertThat(readRecords()).containsExactly("2:a=2", "4:b", "5:c=2");
+    fixture.runSeconds(15);
+    assertThat(readRecords()).containsExactly("2:a=2", "5:c=2");
+
+    long commandCount = fixture.sumCounter("shard_commands");
+    fixture.runSeconds(300);
+    assertThat(fixture.sumCounter("shard_commands")).isEqualTo(commandCount);
+    assertThat(
+            fixture.cluster.getBrokers().stream()
+                .flatMap(broker -> broker.findInstance().orElseThrow().dataLoops().stream())
+                .mapToInt(loop -> loop.context().store().getSegmentCount())
+                .sum())
+        .isEqualTo(3);
+  }
+
+  @Test
+  void removesTombstoneAlthoughPassesFollowEachOther() {
+    startCluster("0s", "delete.retention.ms=10000");
+    appendRecords("a=1", "a");
+    for (int round = 0; round < 15; round++) {
+      appendRecords("b=" + round);
+      fixture.runSeconds(2);
+    }
+    assertThat(readRecords()).noneMatch(record -> record.contains("a"));
+  }
+
+  @Test
+  void keepsLastRecordOfRangeEvenIfItIsAnExpiredTombstone() {
+    startCluster("0s", "delete.retention.ms=0");
+    appendRecords("a=1", "a");
+    fixture.runSeconds(30);
+    assertThat(readRecords()).containsExactly("1:a");
+    appendRecords("b=1");
+    awaitRecords("2:b=1");
+  }
+
+  @Test
+  void waitsForMinimumLag() {
+    startCluster("0s", "min.compaction.lag.ms=60000");
+    appendRecords("a=1", "a=2");
+    fixture.runSeconds(58);
+    assertThat(readRecords()).hasSize(2);
+    fixture.runSeconds(8);
+    assertThat(readRecords()).containsExactly("1:a=2");
+  }
+
+  @Test
+  void sealsAndCompactsAtMaximumLagWhateverTheDirtyRatio() {
+    startCluster(
+        "0s", "segment.ms=3600000", "min.cleanable.dirty.ratio=1", "max.compaction.lag.ms=20000");
+    for (int round = 1; round <= 2; round++) {
+      appendRecords("a=0", "a=" + round);
+      fixture.runSeconds(25);
+      assertThat(readRecords()).containsExactly((2 * round - 1) + ":a=" + round);
+      fixture.runSeconds(25);
+    }
+  }
+
+  @Test
+  void sparesBatchesOfRecentProducer() {
+    startCluster("10m");
+    appendRecords("a=1", "a=2");
+    fixture.runSeconds(590);
+    assertThat(readRecords()).hasSize(2);
+    fixture.runSeconds(50);
+    assertThat(readRecords()).containsExactly("1:a=2");
+  }
+
+  @Test
+  void compactsMoreKeysThanItsIndexHolds() {
+    startCluster("0s");
+    for (int round = 0; round < 2; round++) {
+      int value = round;
+      appendRecords(
+          IntStream.range(0, 300).mapToObj(key -> key + "=" + value).toArray(String[]::new));
+    }
+    awaitRecords(
+        IntStream.range(0, 300)
+            .mapToObj(key -> (300 + key) + ":" + key + "=1")
+            .toArray(String[]::new));
+    assertThat(fixture.sumCounter("compaction_passes")).isGreaterThan(3);
+  }
+
+  @Test
+  void ignoresRetentionUnlessPolicyIncludesDelete() {
+    startCluster("0s", "retention.ms=1000");
+    appendRecords("a=1", "a=2");
+    fixture.runSeconds(60);
+    assertThat(readRecords()).containsExactly("1:a=2");
+    alterTopic("cleanup.policy", "delete, compact");
+    fixture.runSeconds(3);
+    assertThat(describeRange().segments()).isEmpty();
+  }
+
+  @Test
+  void refusesNewRecordWithoutKeyAndKeepsEarlierOne() {
+    startCluster("0s", "cleanup.policy=delete");
+    assertThat(sendRecord(ProducerRecord.of(TOPIC, "old".getBytes(UTF_8))))
+        .matches(Result::isSuccess);
+    appendRecords("a=1", "a=2");
+    alterTopic("cleanup.policy", "compact");
+    awaitRecords("0:null=old", "2:a=2");
+    assertThat(sendRecord(ProducerRecord.of(TOPIC, new byte[1])).getFailure().getMessage())
+        .contains("has no key");
+    appendRecords("a=3");
+    awaitRecords("0:null=old", "3:a=3");
+  }
+
+  @Test
+  void copiesOutputOffDecommissionedBrokerAfterPowerLoss() {
+    startCluster("0s");
+    appendRecords("a=1", "a=2");
+    awaitRecords("1:a=2");
+    fixture.cluster.getBrokers().forEach(broker -> broker.getMachine().cutPower());
+    fixture.cluster.getBrokers().forEach(SimulatedBroker::startIfStopped);
+    fixture.awaitHealth();
+    List<SimulatedBroker> oldReplicas = fixture.listReplicas(describeRange().segments().getFirst());
+    fixture.decommissionBroker(oldReplicas.getFirst());
+    ClusterFixture.setPaused(oldReplicas.subList(1, 2), true);
+    assertThat(fixture.listReplicas(describeRange().segments().getFirst())).hasSize(3);
+    assertThat(readRecords()).containsExactly("1:a=2");
+  }
+
+  private void startCluster(String producerDelay, String... configEntries) {
+    fixture =
+        new ClusterFixture(
+            4,
+            1,
+            settings ->
+                settings
+                    .withValue(CompactionSettings.PRODUCER_DELAY, producerDelay)
+                    .withValue(CompactionSettings.INDEX_BYTES, "2KiB"));
+    producer = new ProducerCore(fixture.client, ProducerConfig.DEFAULT);
+    var config =
+        new TreeMap<>(
+            Map.of(
+                "cleanup.policy",
+                "compact",
+                "segment.ms",
+                "1000",
+                "min.cleanable.dirty.ratio",
+                "0"));
+    Stream.of(configEntries)
+        .map(entry -> entry.split("=", 2))
+        .forEach(entry -> config.put(entry[0], entry[1]));
+    fixture.<TopicInfo>requireSuccess(
+        callback -> fixture.admin.createTopic(TOPIC, 1, config, callback));
+  }
+
+  private void alterTopic(String key, String value) {
+    fixture.<TopicInfo>requireSuccess(
+        callback -> fixture.admin.alterTopic(TOPIC, 0, Map.of(key, value), Set.of(), callback));
+  }
+
+  private RangeDescription describeRange() {
+    return fixture
+        .<TopicDescription>requireSuccess(callback -> fixture.admin.describeTopic(TOPIC, callback))
+        .ranges()
+        .getFirst();
+  }
+
+  /** Each record is KEY=VALUE, or only KEY for a tombstone. */
+  private void appendRecords(String... records) {
+    for (String record : records) {
+      String[] fields = record.split("=", 2);
+      assertThat(
+              sendRecord(
+                  ProducerRecord.of(
+                      TOPIC,
+                      fields[0].getBytes(UTF_8),
+                      fields.length == 1 ? null : fields[1].getBytes(UTF_8))))
+          .matches(Result::isSuccess);
+    }
+  }
+
+  private Result<Empty> sendRecord(ProducerRecord record) {
+    return fixture.simulator.awaitResult(callback ->
+        producer.send(
+            record,
+            new SendCallback() {
+              @Override
+              public void onAcknowledged(RangeId rangeId, long offset) {
+                nextOffset = offset + 1;
+                callback.accept(Result.DONE);
+              }
+
+              @Override
+              public void onFailed(Failure failure) {
+                callback.accept(Result.ofFailure(failure));
+              }
+            }));
+  }
+
+  private void awaitRecords(String... expectedRecords) {
+    fixture.waitUntil(() -> readRecords().size() <= expectedRecords.length);
+    assertThat(readRecords()).containsExactly(expectedRecords);
+  }
+
+  /** Returns each record as OFFSET:KEY=VALUE. */
+  private List<String> readRecords() {
+    var records = new TreeMap<Long, String>();
+    var consumer =
+        new ConsumerCore(
+            fixture.client,
+            ConsumerConfig.DEFAULT,
+            new RecordHandler() {
+              @Override
+              public void onRecord(TopicRange range, RecordCursor record) {
+                String value =
+                    record.getValueSizeBytes() < 0 ? "" : "=" + decodeText(record.copyValue());
+                records.put(
+                    record.getOffset(),
+                    record.getOffset() + ":" + decodeText(record.copyKey()) + value);
+              }
+
+              @Override
+              public void onFailure(TopicRange range, Failure failure) {
+                throw new AssertionError("reading " + range + " failed with " + failure);
+              }
+            });
+    consumer.assign(new TopicRange(TOPIC, 0), StartPosition.EARLIEST);
+    fixture.simulator.runUntil(() -> records.containsKey(nextOffset - 1), Duration.ofMinutes(1));
+    consumer.close();
+    return List.copyOf(records.values());
+  }
+
+  private static String decodeText(byte @Nullable [] bytes) {
+    return bytes == null ? "null" : new String(bytes, UTF_8);
+  }
+}
