@@ -106,6 +106,21 @@ final class ClusterFixture {
     createTopic(TOPIC);
   }
 
+  /** Appends to a segment whose replicas can all fail without costing the shard its quorum. */
+  static ClusterFixture createWithFewVotingReplicas(int recordCount) {
+    for (int brokerCount = 9; ; brokerCount++) {
+      var fixture = new ClusterFixture(brokerCount, settings -> settings);
+      fixture.appendRecords(recordCount);
+      List<Integer> voterIds = fixture.getShard(0).getVoterIdsList();
+      if (fixture.listActiveReplicas().stream()
+              .filter(broker -> voterIds.contains(broker.getId()))
+              .count()
+          <= 1) {
+        return fixture;
+      }
+    }
+  }
+
   TopicInfo createTopic(String name) {
     return requireSuccess(
         callback -> admin.createTopic(name, 1, Map.of("segment.bytes", "65536"), callback));

@@ -15,12 +15,11 @@ import org.junit.jupiter.api.Test;
 
 /** What else waits, or is overlooked, when the seal of one segment comes late. */
 class DelayedRecoveryTest {
-  private final ClusterFixture fixture = new ClusterFixture(9, settings -> settings);
+  private final ClusterFixture fixture = ClusterFixture.createWithFewVotingReplicas(2);
 
   /** The seal lists three complete replicas, and commits after the scan that followed the loss. */
   @Test
   void repairsSegmentThatIsSealedAfterItsFollowerIsLost() {
-    fixture.appendRecords(2);
     fixture.runSeconds(5);
     List<SimulatedBroker> replicas = fixture.listActiveReplicas();
     SimulatedBroker shardLeader =
@@ -46,7 +45,6 @@ class DelayedRecoveryTest {
   /** Responses keep their order, so a waiting validation would stall every fetch behind it. */
   @Test
   void refusesEpochValidationOfRangeInRecoveryPromptly() {
-    fixture.appendRecords(2);
     List<SimulatedBroker> replicas = fixture.listActiveReplicas();
     ClusterFixture.setPaused(replicas.subList(1, 3), true);
     replicas.getFirst().getMachine().killProcess();
