@@ -2,7 +2,7 @@
 
 import sys
 
-from confluent_kafka import Consumer, Producer
+from confluent_kafka import Consumer, Producer, TopicPartition
 from confluent_kafka.admin import AdminClient, NewTopic
 from librdkafka_client import check_delivery
 
@@ -39,8 +39,25 @@ def consume_during_outage(config: dict, healthy_topic: str, affected_topic: str)
     print(consumer.list_topics(affected_topic).topics[affected_topic].error.name())
 
 
+def revoke_during_offset_fetch(config: dict, healthy_topic: str, affected_topic: str) -> None:
+    """Changes the assignment as a cooperative rebalance does, and prints the topic that starts."""
+    consumer = Consumer(config | {"group.id": affected_topic, "auto.offset.reset": "earliest"})
+    affected_partition = TopicPartition(affected_topic, 0)
+    consumer.incremental_assign([TopicPartition(healthy_topic, 0), affected_partition])
+    assert consumer.poll(1) is None
+    consumer.incremental_unassign([affected_partition])
+    message = consumer.poll()
+    check_delivery(message.error(), message)
+    print(message.topic())
+
+
 if __name__ == "__main__":
     scenario, bootstrap, *topics = sys.argv[1:]
-    scenarios = [produce_across_failure, produce_across_recreation, consume_during_outage]
+    scenarios = [
+        produce_across_failure,
+        produce_across_recreation,
+        consume_during_outage,
+        revoke_during_offset_fetch,
+    ]
     run_scenario = {function.__name__: function for function in scenarios}[scenario]
     run_scenario({"bootstrap.servers": bootstrap}, *topics)

@@ -107,9 +107,14 @@ final class TrackedTopic {
     addWaiter(new Waiter(callback, /* needsNewLookup= */ true));
   }
 
-  /** Succeeds once no commit that was submitted before can take effect any more. */
+  /**
+   * Succeeds once no commit that was submitted before can take effect any more. It fails at once for
+   * a shard that is known to be unavailable: a Kafka member's heartbeats queue behind its fetch.
+   */
   void awaitCommits(Consumer<Result<Empty>> callback) {
-    if (openTopic != null && openTopic.session().hasPendingCommits()) {
+    if (failure != null && Failures.isRetryable(failure) && !failure.equals(MemoryAccount.EXHAUSTED)) {
+      callback.accept(Result.ofFailure(failure));
+    } else if (openTopic != null && openTopic.session().hasPendingCommits()) {
       commitOffsets(openTopic.session(), List.of(), callback);
     } else {
       callback.accept(Result.DONE);

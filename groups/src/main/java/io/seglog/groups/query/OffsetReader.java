@@ -78,25 +78,21 @@ public record OffsetReader(
   }
 
   private void fetchTopic(String group, String name, Consumer<Result<TopicOffsets>> callback) {
-    shards
-        .metadata()
-        .submitOperation(
-            Operations.createLookup(name),
-            ShardAccess.TIMEOUT_NANOS,
-            Result.forwardFailure(
-                callback,
-                lookup ->
-                    commitBarrier.accept(
-                        name,
-                        barrier -> {
-                          // The pending commits may be of a deleted topic of the same name.
-                          if (barrier.isSuccess()
-                              || barrier.hasErrorCode(ErrorCode.UNKNOWN_TOPIC)) {
-                            readOffsets(group, lookup.getTopic(), callback);
-                          } else {
-                            callback.accept(Result.ofFailure(barrier.getFailure()));
-                          }
-                        })));
+    commitBarrier.accept(
+        name,
+        barrier -> {
+          // The pending commits may be of a deleted topic of the same name.
+          if (barrier.isFailure() && !barrier.hasErrorCode(ErrorCode.UNKNOWN_TOPIC)) {
+            callback.accept(Result.ofFailure(barrier.getFailure()));
+            return;
+          }
+          shards
+              .metadata()
+              .submitOperation(
+                  Operations.createLookup(name),
+                  ShardAccess.TIMEOUT_NANOS,
+                  Result.forwardFailure(callback, lookup -> readOffsets(group, lookup.getTopic(), callback)));
+        });
   }
 
   private void readOffsets(String group, TopicInfo topic, Consumer<Result<TopicOffsets>> callback) {

@@ -67,11 +67,11 @@ public record GroupApis(ApiRegistry registry, EventLoop connectionLoop, GroupSer
         0,
         OffsetDeleteRequest.class,
         call -> dispatchCall(call, getCommitHandler(call)::deleteOffsets));
-    registerApi(
+    registry.registerApi(
         ApiKeys.OFFSET_FETCH,
         9,
         OffsetFetchRequest.class,
-        new OffsetFetchHandler(groups)::fetchOffsets);
+        call -> dispatchCall(call, new OffsetFetchHandler(groups, call.getConnection().getClientLibrary())::fetchOffsets));
     var admin = new GroupAdminHandler(groups);
     registerApi(
         ApiKeys.DESCRIBE_GROUPS, 6, DescribeGroupsRequest.class, admin::describeClassicGroups);

@@ -1,5 +1,7 @@
 package io.seglog.kafka.group;
 
+import io.seglog.kafka.connection.ClientLibrary;
+
 import io.seglog.groups.GroupService;
 import io.seglog.groups.statemachine.GroupErrors;
 import io.seglog.protocol.Failures;
@@ -26,7 +28,12 @@ import org.apache.kafka.common.requests.OffsetFetchResponse;
 import org.jspecify.annotations.Nullable;
 
 /** OffsetFetch. */
-record OffsetFetchHandler(GroupService groups) {
+record OffsetFetchHandler(GroupService groups, ClientLibrary library) {
+  /** The first version whose clients know {@code UNSTABLE_OFFSET_COMMIT}. */
+  private static final int FIRST_VERSION_WITH_UNSTABLE_OFFSETS = 7;
+
+  /** Makes librdkafka query the offset again. With -1, it would apply {@code auto.offset.reset}. */
+  private static final long LIBRDKAFKA_STORED_OFFSET = -1000;
   void fetchOffsets(OffsetFetchRequest request, Consumer<Result<ApiMessage>> callback) {
     GroupBatches.<OffsetFetchRequestGroup, OffsetFetchResponseGroup>collectResponses(
         groups,
@@ -58,8 +65,11 @@ record OffsetFetchHandler(GroupService groups) {
             .addAllTopics(partitionsByTopic.keySet())
             .build(),
         result -> {
+          boolean failsByPartition =
+              library == ClientLibrary.LIBRDKAFKA && version >= FIRST_VERSION_WITH_UNSTABLE_OFFSETS && !partitionsByTopic.isEmpty();
           Result<OffsetFetchResponseGroup> response =
-              result.flatMap(offsets -> createGroupResponse(offsets, partitionsByTopic));
+              (failsByPartition ? spreadFailure(result, partitionsByTopic.keySet()) : result)
+                  .flatMap(offsets -> createGroupResponse(offsets, partitionsByTopic, failsByPartition));
           callback.accept(
               response.isSuccess()
                   ? response.getValue().setGroupId(group.groupId())
@@ -75,16 +85,29 @@ record OffsetFetchHandler(GroupService groups) {
         : GroupErrors.toKafkaError(failure);
   }
 
+  /** Turns the failure of a request into one of each topic. */
+  private static Result<GroupOffsetsResponse> spreadFailure(Result<GroupOffsetsResponse> result, Set<String> topicNames) {
+    if (result.isSuccess()) {
+      return result;
+    }
+    var response = GroupOffsetsResponse.newBuilder();
+    topicNames.forEach(name -> response.addTopicsBuilder().setTopic(name).setFailure(result.getFailure()));
+    return Result.ofValue(response.build());
+  }
+
   /**
    * An unavailable shard fails the whole group: clients retry that, whereas some read a failed
-   * partition as "no committed offset" and reset it. An unknown topic has no offsets, as in Kafka.
+   * partition as "no committed offset" and reset it. librdkafka needs {@code failsByPartition}: if
+   * its assignment has changed meanwhile, it never asks again after a group's error. An unknown
+   * topic has no offsets, as in Kafka.
    */
   private static Result<OffsetFetchResponseGroup> createGroupResponse(
-      GroupOffsetsResponse offsets, Map<String, Set<Integer>> partitionsByTopic) {
+      GroupOffsetsResponse offsets, Map<String, Set<Integer>> partitionsByTopic, boolean failsByPartition) {
     var response = new OffsetFetchResponseGroup();
     for (TopicOffsets topic : offsets.getTopicsList()) {
-      if (topic.hasFailure()
-          && GroupErrors.toKafkaError(topic.getFailure()) != Errors.UNKNOWN_TOPIC_OR_PARTITION) {
+      boolean isFailed =
+          topic.hasFailure() && GroupErrors.toKafkaError(topic.getFailure()) != Errors.UNKNOWN_TOPIC_OR_PARTITION;
+      if (isFailed && !(failsByPartition && Failures.isRetryable(topic.getFailure()))) {
         return Result.ofFailure(topic.getFailure());
       }
       var offsetsByIndex = new TreeMap<Integer, CommittedOffset>();
@@ -98,10 +121,17 @@ record OffsetFetchHandler(GroupService groups) {
                       partitionsByTopic
                           .getOrDefault(topic.getTopic(), offsetsByIndex.keySet())
                           .stream()
-                          .map(index -> createPartition(index, offsetsByIndex.get(index)))
+                          .map(index -> isFailed ? createUnstablePartition(index) : createPartition(index, offsetsByIndex.get(index)))
                           .toList()));
     }
     return Result.ofValue(response);
+  }
+
+  private static OffsetFetchResponsePartitions createUnstablePartition(int index) {
+    return new OffsetFetchResponsePartitions()
+        .setPartitionIndex(index)
+        .setCommittedOffset(LIBRDKAFKA_STORED_OFFSET)
+        .setErrorCode(Errors.UNSTABLE_OFFSET_COMMIT.code());
   }
 
   private static OffsetFetchResponsePartitions createPartition(
