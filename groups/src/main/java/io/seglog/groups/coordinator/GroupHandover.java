@@ -8,6 +8,7 @@ import io.seglog.protocol.message.Empty;
 import io.seglog.protocol.message.ErrorCode;
 import io.seglog.protocol.message.GroupOffer;
 import io.seglog.protocol.message.GroupRelease;
+import io.seglog.protocol.message.GroupReleaseRequest;
 import io.seglog.runtime.Backoff;
 import io.seglog.runtime.CoalescedTask;
 import io.seglog.runtime.ConcurrencyLimiter;
@@ -52,8 +53,7 @@ public final class GroupHandover {
     context.locator().membership().addListener(context.getEventLoop(), _ -> scanTask.requestRun());
     rpc.registerMethod(OFFER_GROUP, call -> acceptOffer(call.getRequest(), call::sendResult));
     rpc.registerMethod(
-        HolderSearch.RELEASE_GROUP,
-        call -> call.sendResult(releaseGroup(call.getRequest().getGroup())));
+        HolderSearch.RELEASE_GROUP, call -> call.sendResult(releaseGroup(call.getRequest())));
   }
 
   /** Returns the number of groups that still depend on this broker, but belong to another. */
@@ -89,13 +89,13 @@ public final class GroupHandover {
                     callback));
   }
 
-  private Result<GroupRelease> releaseGroup(String name) {
+  private Result<GroupRelease> releaseGroup(GroupReleaseRequest request) {
     boolean hasClassicMembers =
         table
-            .findLocalGroup(name)
+            .findLocalGroup(request.getGroup())
             .filter(group -> !group.getStateMachine().describeClassicGroup().members().isEmpty())
             .isPresent();
-    Result<GroupRelease> result = table.releaseGroup(name);
+    Result<GroupRelease> result = table.releaseGroup(request.getGroup(), request.getCoordinator());
     if (hasClassicMembers && result.isSuccess()) {
       redirectDeadlineNanos = context.getNanoTime() + CLASSIC_REDIRECT_NANOS;
     }

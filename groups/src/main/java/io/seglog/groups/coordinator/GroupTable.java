@@ -6,6 +6,7 @@ import io.seglog.groups.statemachine.StateMachineFactory;
 import io.seglog.membership.Member;
 import io.seglog.protocol.Frames;
 import io.seglog.protocol.Result;
+import io.seglog.protocol.message.BrokerInfo;
 import io.seglog.protocol.message.Empty;
 import io.seglog.protocol.message.ErrorCode;
 import io.seglog.protocol.message.GroupRelease;
@@ -21,6 +22,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -33,6 +35,9 @@ import org.jspecify.annotations.Nullable;
 final class GroupTable {
   private static final int MAX_SNAPSHOT_BYTES = Frames.MAX_SIZE_BYTES - 1024;
 
+  /** Far longer than gossip needs to announce a broker. */
+  private static final long NEXT_HOLDER_EXPIRY_NANOS = TimeUnit.SECONDS.toNanos(30);
+
   private final CoordinatorContext context;
   private final Settings settings;
   private final HolderSearch search;
@@ -40,6 +45,8 @@ final class GroupTable {
   private final LongAdder inheritedGroupCount;
   private final Map<String, HostedGroup> groupsByName = new LinkedHashMap<>();
   private final Map<String, List<Consumer<Result<Empty>>>> waitersByName = new HashMap<>();
+
+  private final Map<String, BrokerInfo> nextHoldersByName = new HashMap<>();
 
   /** Created for the first group, so that other brokers do not load the library. */
   private @Nullable StateMachineFactory factory;
@@ -99,7 +106,7 @@ final class GroupTable {
    * Gives a group up for the broker that asks. After an answer without the group, this broker does
    * not take it from a third one, because it knows of a better coordinator.
    */
-  Result<GroupRelease> releaseGroup(String name) {
+  Result<GroupRelease> releaseGroup(String name, BrokerInfo coordinator) {
     if (waitersByName.containsKey(name)
         || context.locator().checkLocalCoordinator(name).isSuccess()) {
       return Result.ofFailure(ErrorCode.NOT_COORDINATOR, "another broker still claims the group");
@@ -112,6 +119,14 @@ final class GroupTable {
         .filter(snapshot -> snapshot.getSerializedSize() <= MAX_SNAPSHOT_BYTES)
         .ifPresent(release::setSnapshot);
     hosted.ifPresent(HostedGroup::discardGroup);
+    if (release.hasSnapshot()) {
+      nextHoldersByName.put(name, coordinator);
+      context
+          .getEventLoop()
+          .schedule(NEXT_HOLDER_EXPIRY_NANOS, () -> nextHoldersByName.remove(name, coordinator));
+    } else {
+      Optional.ofNullable(nextHoldersByName.get(name)).ifPresent(release::setNextHolder);
+    }
     return Result.ofValue(release.build());
   }
 
@@ -129,7 +144,9 @@ final class GroupTable {
     } else {
       findLocalGroup(name).ifPresent(HostedGroup::discardGroup);
       loadGroup(
-          name, List.of(holder), result -> callback.accept(result.flatMap(_ -> checkHeld(name))));
+          name,
+          List.of(holder.info()),
+          result -> callback.accept(result.flatMap(_ -> checkHeld(name))));
     }
   }
 
@@ -143,7 +160,8 @@ final class GroupTable {
         : Result.ofFailure(MemoryAccount.EXHAUSTED);
   }
 
-  private void loadGroup(String name, List<Member> candidates, Consumer<Result<Empty>> callback) {
+  private void loadGroup(
+      String name, List<BrokerInfo> candidates, Consumer<Result<Empty>> callback) {
     if (!candidates.isEmpty() && checkCapacity().isFailure()) {
       callback.accept(checkCapacity());
       return;
@@ -175,6 +193,7 @@ final class GroupTable {
     }
     var group = new HostedGroup(context, factory, name, origin, () -> groupsByName.remove(name));
     groupsByName.put(name, group);
+    nextHoldersByName.remove(name);
     if (context.locator().checkLocalCoordinator(name).isFailure()) {
       arrivalListener.run();
     }

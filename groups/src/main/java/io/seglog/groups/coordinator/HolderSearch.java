@@ -4,11 +4,12 @@ import io.seglog.membership.Member;
 import io.seglog.protocol.MessageType;
 import io.seglog.protocol.Result;
 import io.seglog.protocol.RpcMethod;
+import io.seglog.protocol.message.BrokerInfo;
 import io.seglog.protocol.message.BrokerState;
 import io.seglog.protocol.message.Empty;
 import io.seglog.protocol.message.ErrorCode;
-import io.seglog.protocol.message.GroupName;
 import io.seglog.protocol.message.GroupRelease;
+import io.seglog.protocol.message.GroupReleaseRequest;
 import io.seglog.protocol.message.GroupSnapshot;
 import io.seglog.runtime.rpc.Endpoint;
 import io.seglog.runtime.rpc.RpcNode;
@@ -16,11 +17,13 @@ import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 
 /** Finds the broker that still holds a group of this coordinator, and takes the group from it. */
 final class HolderSearch {
-  static final RpcMethod<GroupName, GroupRelease> RELEASE_GROUP =
-      new RpcMethod<>(MessageType.RELEASE_GROUP, GroupName.parser(), GroupRelease.parser());
+  static final RpcMethod<GroupReleaseRequest, GroupRelease> RELEASE_GROUP =
+      new RpcMethod<>(
+          MessageType.RELEASE_GROUP, GroupReleaseRequest.parser(), GroupRelease.parser());
 
   /** A late answer loses the group, so this exceeds the time in which a silent broker is dead. */
   static final long TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(4);
@@ -64,12 +67,13 @@ final class HolderSearch {
   }
 
   /** Returns the brokers that may hold {@code group}. In a stable cluster, there are none. */
-  List<Member> listCandidates(String group) {
+  List<BrokerInfo> listCandidates(String group) {
     boolean isEstablished = isEstablished();
     return locator.rankMembers(group).stream()
         .takeWhile(member -> !(isEstablished && locator.isLocal(member)))
         .filter(member -> !locator.isLocal(member))
         .limit(MAX_CANDIDATE_COUNT)
+        .map(Member::info)
         .toList();
   }
 
@@ -78,13 +82,15 @@ final class HolderSearch {
    * keeps claiming the group.
    */
   void takeGroup(
-      String group, List<Member> candidates, Consumer<Result<Optional<GroupSnapshot>>> callback) {
+      String group,
+      List<BrokerInfo> candidates,
+      Consumer<Result<Optional<GroupSnapshot>>> callback) {
     askCandidates(group, candidates, MAX_RETRY_COUNT, callback);
   }
 
   private void askCandidates(
       String group,
-      List<Member> candidates,
+      List<BrokerInfo> candidates,
       int retryCount,
       Consumer<Result<Optional<GroupSnapshot>>> callback) {
     Result<Empty> ownership = locator.checkLocalCoordinator(group);
@@ -92,22 +98,32 @@ final class HolderSearch {
       callback.accept(ownership.map(_ -> Optional.empty()));
       return;
     }
+    BrokerInfo localInfo = locator.membership().getLocalMember().info();
+    List<BrokerInfo> others = candidates.subList(1, candidates.size());
     rpc.call(
-        Endpoint.ofControlLoop(candidates.getFirst().info()),
+        Endpoint.ofControlLoop(candidates.getFirst()),
         RELEASE_GROUP,
-        GroupName.newBuilder().setGroup(group).build(),
+        GroupReleaseRequest.newBuilder().setGroup(group).setCoordinator(localInfo).build(),
         TIMEOUT_NANOS,
         result -> {
           GroupRelease release =
               result.isSuccess() ? result.getValue() : GroupRelease.getDefaultInstance();
-          if (release.hasSnapshot() || release.getIsEstablished()) {
+          if (release.hasNextHolder()
+              && release.getNextHolder().getBrokerId() != localInfo.getBrokerId()
+              && retryCount > 0) {
+            askCandidates(
+                group,
+                Stream.concat(Stream.of(release.getNextHolder()), others.stream()).toList(),
+                retryCount - 1,
+                callback);
+          } else if (release.hasSnapshot() || release.getIsEstablished()) {
             callback.accept(
                 Result.ofValue(
                     Optional.of(release)
                         .filter(GroupRelease::hasSnapshot)
                         .map(GroupRelease::getSnapshot)));
           } else if (!result.hasErrorCode(ErrorCode.NOT_COORDINATOR)) {
-            askCandidates(group, candidates.subList(1, candidates.size()), retryCount, callback);
+            askCandidates(group, others, retryCount, callback);
           } else if (retryCount == 0) {
             callback.accept(Result.ofFailure(result.getFailure()));
           } else {

@@ -108,11 +108,14 @@ final class TrackedTopic {
   }
 
   /**
-   * Succeeds once no commit that was submitted before can take effect any more. It fails at once for
-   * a shard that is known to be unavailable: a Kafka member's heartbeats queue behind its fetch.
+   * Succeeds once no commit that was submitted before can take effect any more. It fails at once
+   * for a shard that is known to be unavailable: a Kafka member's heartbeats queue behind its
+   * fetch.
    */
   void awaitCommits(Consumer<Result<Empty>> callback) {
-    if (failure != null && Failures.isRetryable(failure) && !failure.equals(MemoryAccount.EXHAUSTED)) {
+    if (failure != null
+        && Failures.isRetryable(failure)
+        && !failure.equals(MemoryAccount.EXHAUSTED)) {
       callback.accept(Result.ofFailure(failure));
     } else if (openTopic != null && openTopic.session().hasPendingCommits()) {
       commitOffsets(openTopic.session(), List.of(), callback);

@@ -91,7 +91,8 @@ public record OffsetReader(
               .submitOperation(
                   Operations.createLookup(name),
                   ShardAccess.TIMEOUT_NANOS,
-                  Result.forwardFailure(callback, lookup -> readOffsets(group, lookup.getTopic(), callback)));
+                  Result.forwardFailure(
+                      callback, lookup -> readOffsets(group, lookup.getTopic(), callback)));
         });
   }
 

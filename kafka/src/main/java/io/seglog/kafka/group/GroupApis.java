@@ -71,7 +71,11 @@ public record GroupApis(ApiRegistry registry, EventLoop connectionLoop, GroupSer
         ApiKeys.OFFSET_FETCH,
         9,
         OffsetFetchRequest.class,
-        call -> dispatchCall(call, new OffsetFetchHandler(groups, call.getConnection().getClientLibrary())::fetchOffsets));
+        call ->
+            dispatchCall(
+                call,
+                new OffsetFetchHandler(groups, call.getConnection().getClientLibrary())
+                    ::fetchOffsets));
     var admin = new GroupAdminHandler(groups);
     registerApi(
         ApiKeys.DESCRIBE_GROUPS, 6, DescribeGroupsRequest.class, admin::describeClassicGroups);

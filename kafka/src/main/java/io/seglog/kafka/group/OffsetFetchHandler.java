@@ -1,9 +1,8 @@
 package io.seglog.kafka.group;
 
-import io.seglog.kafka.connection.ClientLibrary;
-
 import io.seglog.groups.GroupService;
 import io.seglog.groups.statemachine.GroupErrors;
+import io.seglog.kafka.connection.ClientLibrary;
 import io.seglog.protocol.Failures;
 import io.seglog.protocol.Result;
 import io.seglog.protocol.message.CommittedOffset;
@@ -34,6 +33,7 @@ record OffsetFetchHandler(GroupService groups, ClientLibrary library) {
 
   /** Makes librdkafka query the offset again. With -1, it would apply {@code auto.offset.reset}. */
   private static final long LIBRDKAFKA_STORED_OFFSET = -1000;
+
   void fetchOffsets(OffsetFetchRequest request, Consumer<Result<ApiMessage>> callback) {
     GroupBatches.<OffsetFetchRequestGroup, OffsetFetchResponseGroup>collectResponses(
         groups,
@@ -66,10 +66,13 @@ record OffsetFetchHandler(GroupService groups, ClientLibrary library) {
             .build(),
         result -> {
           boolean failsByPartition =
-              library == ClientLibrary.LIBRDKAFKA && version >= FIRST_VERSION_WITH_UNSTABLE_OFFSETS && !partitionsByTopic.isEmpty();
+              library == ClientLibrary.LIBRDKAFKA
+                  && version >= FIRST_VERSION_WITH_UNSTABLE_OFFSETS
+                  && !partitionsByTopic.isEmpty();
           Result<OffsetFetchResponseGroup> response =
               (failsByPartition ? spreadFailure(result, partitionsByTopic.keySet()) : result)
-                  .flatMap(offsets -> createGroupResponse(offsets, partitionsByTopic, failsByPartition));
+                  .flatMap(
+                      offsets -> createGroupResponse(offsets, partitionsByTopic, failsByPartition));
           callback.accept(
               response.isSuccess()
                   ? response.getValue().setGroupId(group.groupId())
@@ -86,12 +89,14 @@ record OffsetFetchHandler(GroupService groups, ClientLibrary library) {
   }
 
   /** Turns the failure of a request into one of each topic. */
-  private static Result<GroupOffsetsResponse> spreadFailure(Result<GroupOffsetsResponse> result, Set<String> topicNames) {
+  private static Result<GroupOffsetsResponse> spreadFailure(
+      Result<GroupOffsetsResponse> result, Set<String> topicNames) {
     if (result.isSuccess()) {
       return result;
     }
     var response = GroupOffsetsResponse.newBuilder();
-    topicNames.forEach(name -> response.addTopicsBuilder().setTopic(name).setFailure(result.getFailure()));
+    topicNames.forEach(
+        name -> response.addTopicsBuilder().setTopic(name).setFailure(result.getFailure()));
     return Result.ofValue(response.build());
   }
 
@@ -102,11 +107,14 @@ record OffsetFetchHandler(GroupService groups, ClientLibrary library) {
    * topic has no offsets, as in Kafka.
    */
   private static Result<OffsetFetchResponseGroup> createGroupResponse(
-      GroupOffsetsResponse offsets, Map<String, Set<Integer>> partitionsByTopic, boolean failsByPartition) {
+      GroupOffsetsResponse offsets,
+      Map<String, Set<Integer>> partitionsByTopic,
+      boolean failsByPartition) {
     var response = new OffsetFetchResponseGroup();
     for (TopicOffsets topic : offsets.getTopicsList()) {
       boolean isFailed =
-          topic.hasFailure() && GroupErrors.toKafkaError(topic.getFailure()) != Errors.UNKNOWN_TOPIC_OR_PARTITION;
+          topic.hasFailure()
+              && GroupErrors.toKafkaError(topic.getFailure()) != Errors.UNKNOWN_TOPIC_OR_PARTITION;
       if (isFailed && !(failsByPartition && Failures.isRetryable(topic.getFailure()))) {
         return Result.ofFailure(topic.getFailure());
       }
@@ -121,7 +129,10 @@ record OffsetFetchHandler(GroupService groups, ClientLibrary library) {
                       partitionsByTopic
                           .getOrDefault(topic.getTopic(), offsetsByIndex.keySet())
                           .stream()
-                          .map(index -> isFailed ? createUnstablePartition(index) : createPartition(index, offsetsByIndex.get(index)))
+                          .map(index ->
+                              isFailed
+                                  ? createUnstablePartition(index)
+                                  : createPartition(index, offsetsByIndex.get(index)))
                           .toList()));
     }
     return Result.ofValue(response);

@@ -15,19 +15,23 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.BooleanSupplier;
+import java.util.stream.LongStream;
 import java.util.stream.Stream;
-import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedClass;
+import org.junit.jupiter.params.provider.MethodSource;
 
 /** Planned moves of a coordinator, with native members. */
+@ParameterizedClass(name = "seed={0}")
+@MethodSource("generateSeeds")
 class GroupHandoverTest {
   private static final String TOPIC = "clicks";
 
-  private final GroupCluster cluster = new GroupCluster(4);
+  private final GroupCluster cluster;
   private final List<TestMember> members = new ArrayList<>();
 
-  @BeforeEach
-  void createTopic() {
+  GroupHandoverTest(long seed) {
+    cluster = new GroupCluster(seed, 4, "64MiB");
     cluster.createTopic(TOPIC, 4);
   }
 
@@ -138,6 +142,10 @@ class GroupHandoverTest {
     assertThat(cluster.describeGroup().getMembersList())
         .extracting(GroupMember::getMemberId)
         .containsExactly(member.assignment.memberId());
+  }
+
+  private static LongStream generateSeeds() {
+    return LongStream.rangeClosed(1, Long.getLong("groups.seeds", 2));
   }
 
   private void startGroups(int groupCount) {

@@ -170,11 +170,14 @@ public final class GroupMoveCommand implements Callable<Integer> {
         .measureChange(change, SETTLE_TIME)
         .forEach((library, figures) -> {
           boolean isUndisturbed = figures.rebalanceCount() == 0 && figures.redeliveredCount() == 0;
+          // Whatever the broker does, sarama by default sleeps for 2 s after each leader change.
+          boolean isPrompt =
+              library == Library.SARAMA || figures.maxPauseMillis() <= MAX_PLANNED_PAUSE_MILLIS;
           printResult(
               "%-16s %-21s %s".formatted(phase, library, figures),
               figures.skippedCount() == 0
                   && (isPlanned
-                      ? isUndisturbed && figures.maxPauseMillis() <= MAX_PLANNED_PAUSE_MILLIS
+                      ? isUndisturbed && isPrompt
                       : figures.maxPauseMillis() <= MAX_CRASH_PAUSE_MILLIS));
         });
   }

@@ -282,7 +282,12 @@ class KafkaFailoverTest {
                 healthy.name(),
                 affected.name()))
         .containsExactly(healthy.name(), "LEADER_NOT_AVAILABLE");
-    assertThat(ClientScripts.runLibrdkafkaScenario("revoke_during_offset_fetch", CLUSTER.readState().kafkaBootstrap(), healthy.name(), affected.name()))
+    assertThat(
+            ClientScripts.runLibrdkafkaScenario(
+                "revoke_during_offset_fetch",
+                CLUSTER.readState().kafkaBootstrap(),
+                healthy.name(),
+                affected.name()))
         .containsExactly(healthy.name());
   }
 
