@@ -15,6 +15,12 @@ public record SegmentId(RangeId rangeId, int epoch) implements Comparable<Segmen
     return SegmentKey.newBuilder().setRange(rangeId.toKey()).setEpoch(epoch).build();
   }
 
+  /** Returns a hash whose XOR over a set of segments identifies the set. Shards compute it too. */
+  public long computeDigest() {
+    long topicHash = Hashes.mixBits(Hashes.mixBits(rangeId.topicHigh()) + rangeId.topicLow());
+    return Hashes.mixBits(topicHash + ((long) rangeId.index() << Integer.SIZE) + epoch);
+  }
+
   @Override
   public int compareTo(SegmentId other) {
     int order = rangeId.compareTo(other.rangeId);

@@ -6,6 +6,7 @@ import io.seglog.kafka.cluster.RangeServices;
 import io.seglog.protocol.Result;
 import io.seglog.protocol.message.ErrorCode;
 import io.seglog.replication.compaction.CompactionResources;
+import io.seglog.replication.maintenance.InventoryAudit;
 import io.seglog.runtime.Address;
 import io.seglog.runtime.Connection;
 import io.seglog.runtime.ConnectionLimiter;
@@ -115,6 +116,10 @@ final class BrokerStartup {
     var broker =
         new Broker(
             context, control, dataLoops, createKafkaListener(context, control, dataLoops, limiter));
+    InventoryAudit.startAudits(
+        dataLoops.stream().map(DataLoop::maintenance).toList(),
+        control.membership().getShardMap(),
+        context.isNewStorage());
     OperatorServices.startServices(broker);
     LoadBalancer.startBalancing(broker);
     var nodesByService = new ArrayList<RpcNode>(List.of(broker.controlLoop().rpc()));

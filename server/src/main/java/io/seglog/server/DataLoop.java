@@ -80,12 +80,10 @@ public record DataLoop(
     var maintenance =
         new ReplicaMaintenance(
             context,
-            control.membership().getShardMap(),
             replication.getActiveReplicas(),
             checker,
             segmentReader,
-            broker.repairThrottles().inbound(),
-            broker.isNewStorage());
+            broker.repairThrottles().inbound());
     var _ = new Compactor(context, segmentReader, maintenance, compaction);
     return new DataLoop(context, replication, reader, maintenance);
   }

@@ -12,9 +12,13 @@ record CommandContext(
     long maxOffsetBytes,
     long maxHistoryEntryCount,
     RangeMemory rangeMemory,
+    StorageTable storages,
     ShardListener listener) {
   Consumer<SegmentInfo> createDeletionReporter(RangeId rangeId) {
-    return segment -> listener.onSegmentDeleted(rangeId, segment);
+    return segment -> {
+      storages.toggleDigests(rangeId, segment);
+      listener.onSegmentDeleted(rangeId, segment);
+    };
   }
 
   void reportRangeChange(Topic topic, int rangeIndex) {

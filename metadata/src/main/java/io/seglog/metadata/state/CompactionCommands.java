@@ -68,6 +68,7 @@ final class CompactionCommands {
     context
         .rangeMemory()
         .updateRange(range, () -> chain.replaceSegments(firstIndex, lastIndex, output));
+    context.storages().toggleDigests(rangeId, chain.getSegment(firstIndex));
     if (output.hasCleanOffset()) {
       completePass(range, output, context.timeMillis());
       context.reportRangeExpiry(topic, rangeId.index());

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import io.seglog.protocol.RangeId;
 import io.seglog.protocol.Result;
+import io.seglog.protocol.SegmentId;
 import io.seglog.protocol.message.BrokerIdentity;
 import io.seglog.protocol.message.ErrorCode;
 import io.seglog.protocol.message.OperationResult;
@@ -59,6 +60,7 @@ final class RangeCommands {
           context.createDeletionReporter(rangeId));
       SegmentInfo sealed = requireNonNull(range.getChain()).findSegment(request.getExpectedEpoch());
       if (sealed != null) {
+        storages.toggleDigests(rangeId, sealed);
         context.listener().onReplicasListed(ReplicaSet.fromSegment(sealed));
       }
     }
@@ -131,6 +133,9 @@ final class RangeCommands {
     if (chain != null && segment != null) {
       ReplicaSet replicaSet = ReplicaSet.fromSegment(segment).applyUpdate(update);
       chain.setReplicaSet(key.getEpoch(), replicaSet);
+      SegmentId segmentId = SegmentId.fromKey(key);
+      context.storages().toggleDigests(segmentId.rangeId(), segment);
+      context.storages().toggleDigests(segmentId, context.storages().packReplicaSet(replicaSet));
       context.listener().onReplicasListed(replicaSet);
     }
   }

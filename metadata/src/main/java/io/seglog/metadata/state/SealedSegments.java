@@ -81,6 +81,10 @@ public record SealedSegments(TopicTable topics) {
   }
 
   ReplicaPage listReplicas(ListReplicas request, int limit) {
+    if (request.hasKnownDigest()
+        && request.getKnownDigest() == topics.getStorages().getDigest(request.getStorageId())) {
+      return ReplicaPage.newBuilder().setDigestMatches(true).build();
+    }
     Page<ReplicaSet> page =
         findSegments(
             request.getStart(),

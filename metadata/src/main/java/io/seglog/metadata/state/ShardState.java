@@ -87,6 +87,7 @@ public final class ShardState {
             batch.getMaxOffsetBytes(),
             batch.getMaxHistoryEntryCount(),
             topics.getRangeMemory(),
+            topics.getStorages(),
             listener);
     var results = new ArrayList<Result<Reply>>(batch.getCommandsCount());
     batch.getCommandsList().forEach(command -> results.add(applyCommand(command, context)));

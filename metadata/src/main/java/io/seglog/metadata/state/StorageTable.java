@@ -1,7 +1,11 @@
 package io.seglog.metadata.state;
 
+import io.seglog.protocol.RangeId;
+import io.seglog.protocol.SegmentId;
 import io.seglog.protocol.message.BrokerIdentity;
+import io.seglog.protocol.message.SegmentInfo;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
@@ -25,6 +29,12 @@ final class StorageTable {
   private final List<BrokerIdentity> storages = new CopyOnWriteArrayList<>();
 
   private final Map<Key, Integer> numbersByKey = new HashMap<>();
+
+  /**
+   * By number, the XOR of the digests of the sealed segments that list a data directory as
+   * complete. It is derived from the ranges, so it is in no snapshot.
+   */
+  private long[] digests = {};
 
   StorageTable(List<BrokerIdentity> initialStorages) {
     initialStorages.forEach(this::assignNumber);
@@ -80,6 +90,34 @@ final class StorageTable {
       }
       return passes;
     };
+  }
+
+  /** Adds a sealed segment to the digests of its complete replicas, or removes it again. */
+  void toggleDigests(SegmentId segmentId, long packedReplicaSet) {
+    if (digests.length <= storages.size()) {
+      digests = Arrays.copyOf(digests, 2 * storages.size() + 1);
+    }
+    for (int index = 0; index < ReplicaSet.FULL_SIZE; index++) {
+      if ((packedReplicaSet >>> (PACKED_BIT_COUNT + index) & 1) != 0) {
+        digests[(int) (packedReplicaSet >>> (index * BITS_PER_REPLICA)) & MAX_NUMBER] ^=
+            segmentId.computeDigest();
+      }
+    }
+  }
+
+  /** As the other overload. An active segment has no complete replica, so it changes nothing. */
+  void toggleDigests(RangeId rangeId, SegmentInfo segment) {
+    toggleDigests(
+        new SegmentId(rangeId, segment.getEpoch()),
+        packReplicaSet(ReplicaSet.fromSegment(segment)));
+  }
+
+  long getDigest(long storageId) {
+    long digest = 0;
+    for (int number = 1; number <= Math.min(storages.size(), digests.length - 1); number++) {
+      digest ^= storages.get(number - 1).getStorageId() == storageId ? digests[number] : 0;
+    }
+    return digest;
   }
 
   private int assignNumber(BrokerIdentity replica) {

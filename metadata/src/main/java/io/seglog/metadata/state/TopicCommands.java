@@ -127,7 +127,8 @@ final class TopicCommands {
       context.reportRangeChange(topic, index);
       topic
           .getRange(index)
-          .streamSegments(ListSegments.getDefaultInstance())
+          // An unclean seal can leave an empty segment that ends at offset 0.
+          .streamSegments(ListSegments.newBuilder().setFromOffset(-1).build())
           .forEach(context.createDeletionReporter(topicId.getRangeId(index)));
     }
     context.listener().onTopicRemoved(topicId);

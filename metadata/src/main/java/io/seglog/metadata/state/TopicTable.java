@@ -3,6 +3,7 @@ package io.seglog.metadata.state;
 import io.seglog.protocol.Failures;
 import io.seglog.protocol.RangeId;
 import io.seglog.protocol.Result;
+import io.seglog.protocol.SegmentId;
 import io.seglog.protocol.TopicId;
 import io.seglog.protocol.message.CreateTopic;
 import io.seglog.protocol.message.ErrorCode;
@@ -153,6 +154,7 @@ public final class TopicTable {
     rangeCount += topic.getRangeCount();
     for (int index = 0; index < topic.getRangeCount(); index++) {
       rangeMemory.addRange(topic.getRange(index));
+      addDigests(topic, index);
     }
     return topic;
   }
@@ -177,6 +179,15 @@ public final class TopicTable {
   void writeTo(ShardRecord.Builder record) {
     Arrays.stream(epochFloors).forEach(record::addEpochFloors);
     record.addAllStorages(storages.listStorages()).setTopicCount(topicsById.size());
+  }
+
+  private void addDigests(Topic topic, int rangeIndex) {
+    SegmentChain chain = topic.getRange(rangeIndex).getChain();
+    for (int index = 0; chain != null && index < chain.getSegmentCount(); index++) {
+      storages.toggleDigests(
+          new SegmentId(topic.getId().getRangeId(rangeIndex), chain.getEpoch(index)),
+          chain.getPackedReplicaSet(index));
+    }
   }
 
   private static int getFloorIndex(TopicId topicId) {

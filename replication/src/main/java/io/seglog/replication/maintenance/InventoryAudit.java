@@ -8,115 +8,164 @@ import io.seglog.protocol.message.ReplicaPage;
 import io.seglog.protocol.message.SegmentKey;
 import io.seglog.protocol.message.ShardInfo;
 import io.seglog.replication.DataLoopContext;
+import io.seglog.replication.maintenance.LoopInventory.Summary;
 import io.seglog.runtime.EventLoop;
-import io.seglog.storage.StoredSegment;
+import io.seglog.runtime.FanOut;
 import java.util.ArrayDeque;
-import java.util.Iterator;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
 import java.util.Queue;
+import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.LongAdder;
 
 /**
- * Compares the store with the shards in both directions, after a restart and then periodically. The
- * store may hold replicas whose deletion it missed, and an old disk lacks replicas that it is
- * listed for.
+ * Compares a broker's stores with the shards in both directions, after a restart and then
+ * periodically. A store may hold replicas whose deletion it missed, and an old disk lacks replicas
+ * that it is listed for. Each shard gets one digest, and lists its segments only if its own
+ * differs. Runs on the first data loop.
  */
-final class InventoryAudit {
-  private static final long STEP_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
-  private static final long PAGE_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(3);
-  private static final int MAX_RUNNING_CHECK_COUNT = 2048;
+public final class InventoryAudit {
+  /** Short, because each seal or delete since the digests were computed causes a listing. */
+  private static final long DIGEST_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(2);
 
+  private static final long PAGE_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
+  private static final long PAGE_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(3);
+
+  private final List<LoopInventory> inventories;
   private final DataLoopContext context;
   private final EventLoop eventLoop;
   private final ShardMap shardMap;
-  private final ReconciliationQueue queue;
   private final long intervalNanos;
-  private final LongAdder missingCount;
-  private final Queue<ListReplicas> pageRequests = new ArrayDeque<>();
+  private final LongAdder mismatchCount;
+  private final Queue<Comparison> comparisons = new ArrayDeque<>();
 
-  InventoryAudit(DataLoopContext context, ShardMap shardMap, ReconciliationQueue queue) {
-    this.context = context;
+  private InventoryAudit(List<ReplicaMaintenance> loops, ShardMap shardMap) {
     this.shardMap = shardMap;
-    this.queue = queue;
+    inventories = loops.stream().map(ReplicaMaintenance::getInventory).toList();
+    context = inventories.getFirst().getContext();
     eventLoop = context.environment().eventLoop();
     intervalNanos = context.settings().getValue(MaintenanceSettings.RECONCILE_INTERVAL);
-    missingCount =
+    mismatchCount =
         context
             .environment()
             .metrics()
             .registerCounter(
-                "replicas_missing", "Sealed replicas that a shard listed and the store lacked.");
+                "audit_listed_shards", "Shards whose digest differed from this broker's replicas.");
   }
 
-  void scheduleAudit() {
+  /** {@code isNewStorage} says that this process formatted the disk, so no shard lists it yet. */
+  public static void startAudits(
+      List<ReplicaMaintenance> loops, ShardMap shardMap, boolean isNewStorage) {
+    var audit = new InventoryAudit(loops, shardMap);
+    audit.eventLoop.execute(isNewStorage ? audit::scheduleAudit : audit::startAudit);
+  }
+
+  private void scheduleAudit() {
     eventLoop.schedule(
         context.environment().random().nextLong(intervalNanos / 2, intervalNanos),
         this::startAudit);
   }
 
-  void startAudit() {
+  private void startAudit() {
     if (shardMap.listShards().isEmpty()) {
-      eventLoop.schedule(STEP_DELAY_NANOS, this::startAudit);
-    } else {
-      // Segment ids sort by name hash, so the checks go to one shard at a time.
-      checkStoredReplicas(
-          context.store().listSegments().stream()
-              .map(StoredSegment::getSegmentId)
-              .sorted()
-              .iterator());
-    }
-  }
-
-  private void checkStoredReplicas(Iterator<SegmentId> segmentIds) {
-    while (segmentIds.hasNext() && queue.getRunningCount() < MAX_RUNNING_CHECK_COUNT) {
-      queue.addSegment(segmentIds.next());
-    }
-    if (segmentIds.hasNext()) {
-      eventLoop.schedule(STEP_DELAY_NANOS, () -> checkStoredReplicas(segmentIds));
+      eventLoop.schedule(PAGE_DELAY_NANOS, this::startAudit);
       return;
     }
-    for (ShardInfo shard : shardMap.listShards()) {
-      pageRequests.add(
-          ListReplicas.newBuilder()
-              .setShardId(shard.getShardId())
-              .setStorageId(context.identity().getStorageId())
-              .build());
+    FanOut.<LoopInventory, Map<Integer, Summary>>collectValues(
+        inventories,
+        (inventory, done) -> inventory.summarizeReplicas(shardMap, eventLoop.bindCallback(done)),
+        this::compareShards);
+  }
+
+  private void compareShards(List<Map<Integer, Summary>> loopSummaries) {
+    var shards = new ArrayList<>(shardMap.listShards());
+    // Brokers that start together would otherwise all ask the same shard.
+    Collections.rotate(shards, context.identity().getBrokerId());
+    for (ShardInfo shard : shards) {
+      comparisons.add(
+          new Comparison(
+              shard.getShardId(),
+              loopSummaries.stream()
+                  .map(summaries -> summaries.get(shard.getShardId()))
+                  .filter(Objects::nonNull)
+                  .toList()));
     }
     requestNextPage();
   }
 
   private void requestNextPage() {
-    ListReplicas request = pageRequests.poll();
-    if (request == null) {
+    Comparison comparison = comparisons.poll();
+    if (comparison == null) {
       scheduleAudit();
       return;
     }
     context
         .metadata()
         .submitOperation(
-            Operation.newBuilder().setListReplicas(request).build(),
+            Operation.newBuilder().setListReplicas(comparison.request).build(),
             PAGE_TIMEOUT_NANOS,
             result -> {
-              if (result.isSuccess()) {
-                checkListedReplicas(request, result.getValue().getReplicaPage());
-              } else {
-                pageRequests.add(request);
+              boolean matches =
+                  result.isSuccess() && result.getValue().getReplicaPage().getDigestMatches();
+              if (result.isFailure()) {
+                comparisons.add(comparison);
+              } else if (!matches) {
+                comparison.comparePage(result.getValue().getReplicaPage());
               }
-              eventLoop.schedule(STEP_DELAY_NANOS, this::requestNextPage);
+              eventLoop.schedule(
+                  matches ? DIGEST_DELAY_NANOS : PAGE_DELAY_NANOS, this::requestNextPage);
             });
   }
 
-  private void checkListedReplicas(ListReplicas request, ReplicaPage page) {
-    for (SegmentKey key : page.getSegmentsList()) {
-      SegmentId segmentId = SegmentId.fromKey(key);
-      if (context.ownsRange(segmentId.rangeId())
-          && context.store().findSegment(segmentId) == null) {
-        missingCount.increment();
-        queue.addSegment(segmentId);
+  /** The progress of the audit of one shard. */
+  private final class Comparison {
+    private final List<Summary> summaries;
+    private final ListReplicas.Builder request;
+
+    /** The summarized replicas that no page has named yet. */
+    private final Set<SegmentId> unlistedIds = new LinkedHashSet<>();
+
+    Comparison(int shardId, List<Summary> summaries) {
+      this.summaries = summaries;
+      request =
+          ListReplicas.newBuilder()
+              .setShardId(shardId)
+              .setStorageId(context.identity().getStorageId())
+              .setKnownDigest(
+                  summaries.stream()
+                      .mapToLong(summary -> summary.digest)
+                      .reduce(0, (first, second) -> first ^ second));
+    }
+
+    void comparePage(ReplicaPage page) {
+      if (request.hasKnownDigest()) {
+        mismatchCount.increment();
+        request.clearKnownDigest();
+        summaries.forEach(summary -> unlistedIds.addAll(summary.segmentIds));
+      }
+      var unknownIds = new ArrayList<SegmentId>();
+      for (SegmentKey key : page.getSegmentsList()) {
+        SegmentId segmentId = SegmentId.fromKey(key);
+        if (!unlistedIds.remove(segmentId)) {
+          unknownIds.add(segmentId);
+        }
+      }
+      checkDifferences(unknownIds, /* listedByShard= */ true);
+      if (page.hasNext()) {
+        request.setStart(page.getNext());
+        comparisons.add(this);
+      } else {
+        checkDifferences(List.copyOf(unlistedIds), /* listedByShard= */ false);
       }
     }
-    if (page.hasNext()) {
-      pageRequests.add(request.toBuilder().setStart(page.getNext()).build());
+
+    private void checkDifferences(List<SegmentId> segmentIds, boolean listedByShard) {
+      inventories.forEach(inventory -> inventory.checkDifferences(segmentIds, listedByShard));
     }
   }
 }

@@ -1,6 +1,5 @@
 package io.seglog.replication.maintenance;
 
-import io.seglog.membership.ShardMap;
 import io.seglog.protocol.RangeId;
 import io.seglog.protocol.ReplicaMethods;
 import io.seglog.protocol.SegmentId;
@@ -13,16 +12,14 @@ import io.seglog.replication.read.SegmentReader;
 /** Starts the maintenance of one data loop, and feeds it every event that may concern a replica. */
 public final class ReplicaMaintenance {
   private final ReconciliationQueue queue;
+  private final LoopInventory inventory;
 
-  /** {@code isNewStorage} says that this process formatted the disk, so no shard lists it yet. */
   public ReplicaMaintenance(
       DataLoopContext context,
-      ShardMap shardMap,
       ActiveReplicas activeReplicas,
       ReplicaChecker checker,
       SegmentReader reader,
-      RepairThrottle throttle,
-      boolean isNewStorage) {
+      RepairThrottle throttle) {
     var reconciler =
         new ReplicaReconciler(
             context,
@@ -49,12 +46,7 @@ public final class ReplicaMaintenance {
                 request
                     .getSegmentsList()
                     .forEach(key -> reconciler.deleteReplica(SegmentId.fromKey(key))));
-    var audit = new InventoryAudit(context, shardMap, queue);
-    if (isNewStorage) {
-      audit.scheduleAudit();
-    } else {
-      audit.startAudit();
-    }
+    inventory = new LoopInventory(context, queue);
     new Scrubber(context).scheduleFirstScrub();
   }
 
@@ -66,5 +58,9 @@ public final class ReplicaMaintenance {
   /** Returns how many replicas are being checked against their shard, or copied. */
   public int getPendingReplicaCount() {
     return queue.getSize();
+  }
+
+  LoopInventory getInventory() {
+    return inventory;
   }
 }

@@ -1,0 +1,130 @@
+package io.seglog.replication.maintenance;
+
+import io.seglog.membership.ShardMap;
+import io.seglog.protocol.SegmentId;
+import io.seglog.protocol.message.ShardInfo;
+import io.seglog.replication.DataLoopContext;
+import io.seglog.runtime.EventLoop;
+import io.seglog.runtime.SlicedIteration;
+import io.seglog.storage.StoredSegment;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.SequencedSet;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.LongAdder;
+import java.util.function.Consumer;
+
+/** One data loop's part of an {@link InventoryAudit}. Its methods are thread-safe. */
+final class LoopInventory {
+  private static final long STEP_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
+  private static final int MAX_RUNNING_CHECK_COUNT = 2048;
+
+  /** The complete, sealed replicas of one shard's segments. */
+  static final class Summary {
+    final List<SegmentId> segmentIds = new ArrayList<>();
+    long digest;
+  }
+
+  private final DataLoopContext context;
+  private final EventLoop eventLoop;
+  private final ReconciliationQueue queue;
+  private final LongAdder missingCount;
+
+  /** A set, so that audits cannot accumulate while long copies fill the queue. */
+  private final SequencedSet<SegmentId> uncheckedIds = new LinkedHashSet<>();
+
+  LoopInventory(DataLoopContext context, ReconciliationQueue queue) {
+    this.context = context;
+    this.queue = queue;
+    eventLoop = context.environment().eventLoop();
+    missingCount =
+        context
+            .environment()
+            .metrics()
+            .registerCounter(
+                "replicas_missing", "Sealed replicas that a shard listed and the store lacked.");
+  }
+
+  DataLoopContext getContext() {
+    return context;
+  }
+
+  /**
+   * Reports a summary by shard id, on this loop. It first checks each replica that no summary
+   * covers, because appends may be waiting for the recovery of an unsealed one.
+   */
+  void summarizeReplicas(ShardMap shardMap, Consumer<Map<Integer, Summary>> callback) {
+    eventLoop.execute(() -> {
+      List<StoredSegment> replicas = context.store().listSegments();
+      // Segment ids sort by name hash, so the checks go to one shard at a time.
+      addChecks(
+          replicas.stream()
+              .filter(replica -> !isComplete(replica))
+              .map(StoredSegment::getSegmentId)
+              .sorted()
+              .toList());
+      var summariesByShard = new HashMap<Integer, Summary>();
+      SlicedIteration.visitItems(
+          eventLoop,
+          replicas.iterator(),
+          replica -> {
+            addReplica(replica, shardMap, summariesByShard);
+            return 1;
+          },
+          () -> callback.accept(summariesByShard));
+    });
+  }
+
+  /**
+   * Checks those of {@code segmentIds} that this loop owns. The caller must not change the list.
+   */
+  void checkDifferences(List<SegmentId> segmentIds, boolean listedByShard) {
+    eventLoop.execute(() -> {
+      List<SegmentId> ownedIds =
+          segmentIds.stream().filter(id -> context.ownsRange(id.rangeId())).toList();
+      if (listedByShard) {
+        missingCount.add(
+            ownedIds.stream().filter(id -> context.store().findSegment(id) == null).count());
+      }
+      addChecks(ownedIds);
+    });
+  }
+
+  private static boolean isComplete(StoredSegment replica) {
+    return replica.getSealedEndOffset() != StoredSegment.NOT_SEALED
+        && replica.getEndOffset() >= replica.getSealedEndOffset()
+        && !replica.isDamaged();
+  }
+
+  private static void addReplica(
+      StoredSegment replica, ShardMap shardMap, Map<Integer, Summary> summariesByShard) {
+    SegmentId segmentId = replica.getSegmentId();
+    ShardInfo shard = shardMap.findShardByHash(segmentId.rangeId().getTopicId().getNameHash());
+    if (shard != null && isComplete(replica) && !replica.isDeleted()) {
+      Summary summary = summariesByShard.computeIfAbsent(shard.getShardId(), _ -> new Summary());
+      summary.segmentIds.add(segmentId);
+      summary.digest ^= segmentId.computeDigest();
+    }
+  }
+
+  private void addChecks(Collection<SegmentId> segmentIds) {
+    boolean wasIdle = uncheckedIds.isEmpty();
+    uncheckedIds.addAll(segmentIds);
+    if (wasIdle) {
+      startChecks();
+    }
+  }
+
+  private void startChecks() {
+    while (!uncheckedIds.isEmpty() && queue.getRunningCount() < MAX_RUNNING_CHECK_COUNT) {
+      queue.addSegment(uncheckedIds.removeFirst());
+    }
+    if (!uncheckedIds.isEmpty()) {
+      eventLoop.schedule(STEP_DELAY_NANOS, this::startChecks);
+    }
+  }
+}
