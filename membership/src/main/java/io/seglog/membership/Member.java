@@ -28,6 +28,10 @@ public record Member(
         && first.getStorageFailed() == second.getStorageFailed();
   }
 
+  boolean differsOnlyInSuspicion(Member other) {
+    return identity.equals(other.identity) && isDead() == other.isDead() && state == other.state && hasSameDiskState(load, other.load);
+  }
+
   public int getBrokerId() {
     return identity.getBrokerId();
   }

@@ -1,4 +1,5 @@
 package io.seglog.membership;
+import java.util.HashMap;
 
 import io.seglog.protocol.message.BrokerIdentity;
 import io.seglog.protocol.message.BrokerLoad;
@@ -10,6 +11,7 @@ import org.jspecify.annotations.Nullable;
 
 /** The member table. Thread-safe; an update takes effect later, on the control loop. */
 public interface Membership {
+ int MAX_FAILOVER_SLOWDOWN = 3;
   Member getLocalMember();
 
   /** Returns whether this broker has reached its limit on the state that clients create. */
@@ -48,6 +50,30 @@ public interface Membership {
    * its identity, liveness, state or disk state. Other load changes are not reported.
    */
   void addListener(EventLoop eventLoop, Consumer<Member> listener);
+
+  /**
+   * As {@link #addListener}, but ignores suspicions and their refutations, which are frequent just
+   * when brokers have no CPU time to spare.
+   */
+  default void addConfirmedChangeListener(EventLoop eventLoop, Runnable listener) {
+    var membersById = new HashMap<Integer, Member>();
+    addListener(eventLoop, member -> {
+      Member previous = membersById.put(member.getBrokerId(), member);
+      if (previous == null || member.isDead() || !member.differsOnlyInSuspicion(previous)) {
+        listener.run();
+      }
+    });
+  }
+
+  /** Returns 0 normally, and up to 7 while live brokers keep being suspected. */
+  default int getCongestionLevel() {
+    return 0;
+  }
+
+  /** Returns the factor by which congestion extends the timeouts that start a failover. */
+  default int getFailoverSlowdown() {
+    return Math.min(1 + getCongestionLevel(), MAX_FAILOVER_SLOWDOWN);
+  }
 
   /** Reports that a connection to a broker was refused or is silent, so that it is probed now. */
   void reportUnreachable(int brokerId);

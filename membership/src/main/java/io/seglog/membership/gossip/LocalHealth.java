@@ -18,13 +18,16 @@ final class LocalHealth {
   private static final int REFUTATIONS_PER_STEP = 10;
 
   private final DecayingCounter refutations;
-  private int multiplier = 1;
+  private final CongestionMeter congestion;
+ private int multiplier = 1;
 
-  LocalHealth(Clock clock) {
+  LocalHealth(Clock clock, CongestionMeter congestion) {
+ this.congestion = congestion;
     refutations = new DecayingCounter(clock, REFUTATION_HALF_LIFE);
   }
 
-  void recordRefutedSuspicion() {
+  void recordRefutedSuspicion(int brokerId, int memberCount) {
+ congestion.recordRefutation(brokerId, memberCount);
     refutations.addEvent();
   }
 
@@ -38,6 +41,6 @@ final class LocalHealth {
 
   int getMultiplier() {
     return Math.clamp(
-        1 + (long) refutations.getCount() / REFUTATIONS_PER_STEP, multiplier, MAX_MULTIPLIER);
+        1 + Math.max(congestion.getLevel(), (long) refutations.getCount() / REFUTATIONS_PER_STEP), multiplier, MAX_MULTIPLIER);
   }
 }

@@ -1,4 +1,5 @@
 package io.seglog.membership.gossip;
+import io.seglog.protocol.message.BrokerIdentity;
 
 import io.seglog.membership.Member;
 import io.seglog.protocol.message.Liveness;
@@ -18,10 +19,11 @@ final class SuspicionTimer {
   private static final int MAX_PINGS_PER_TICK = 16;
 
   private static final class Countdown {
-    double remainingTicks;
-    int pingCount;
+    final BrokerIdentity suspect;
+ double remainingTicks; int pingCount;
 
-    Countdown(double remainingTicks) {
+    Countdown(BrokerIdentity suspect, double remainingTicks) {
+ this.suspect = suspect;
       this.remainingTicks = remainingTicks;
     }
   }
@@ -71,9 +73,13 @@ final class SuspicionTimer {
     if (member.liveness() == Liveness.SUSPECT) {
       // A refutation needs a number of rounds that is logarithmic in the cluster size.
       double timeoutTicks = BASE_TIMEOUT_TICKS * Math.max(1, Math.log10(table.getSize()));
-      countdownsById.put(member.getBrokerId(), new Countdown(timeoutTicks));
-    } else if (countdownsById.remove(member.getBrokerId()) != null && !member.isDead()) {
-      health.recordRefutedSuspicion();
+      countdownsById.put(member.getBrokerId(), new Countdown(member.identity(), timeoutTicks));
+    return;
+    }
+    Countdown countdown = countdownsById.remove(member.getBrokerId());
+    // A broker that has restarted was suspected correctly.
+    if (countdown != null && !member.isDead() && countdown.suspect.equals(member.identity())) {
+      health.recordRefutedSuspicion(member.getBrokerId(), table.getSize());
     }
   }
 }

@@ -141,10 +141,14 @@ final class ReplicaTable implements RaftStore.Owner {
   void onTick(long tick, boolean lowPriority) {
     context.store().onTick();
     context.transport().onTick();
+    // An election would add to the congestion that made the leader late.
+    boolean isFollowerTick = tick % context.membership().getFailoverSlowdown() == 0;
     for (ShardReplica<?> replica : getReplicas()) {
       replica.updateNode(node -> {
         node.setLowPriority(lowPriority);
-        node.onTick(tick);
+        if (isFollowerTick || node.isLeader()) {
+          node.onTick(tick);
+        }
       });
       if (tick % MEMBERSHIP_QUERY_TICKS == 0
           && !replica.hasLeader()

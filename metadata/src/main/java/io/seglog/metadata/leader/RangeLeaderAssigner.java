@@ -1,4 +1,6 @@
 package io.seglog.metadata.leader;
+import io.seglog.protocol.message.Liveness;
+import java.util.concurrent.TimeUnit;
 
 import io.seglog.membership.Member;
 import io.seglog.metadata.operation.OperationClass;
@@ -17,9 +19,12 @@ import java.util.stream.IntStream;
 
 /**
  * Chooses the leaders of idle ranges. Such a leader cannot append before it has opened a segment by
- * compare-and-set, so a move is always safe and a suspicion is reason enough.
+ * compare-and-set, so a move is always safe. But it sends every client of the range to a lookup, so it needs more than a passing suspicion.
  */
 final class RangeLeaderAssigner {
+  /** A broker that is only slow mostly refutes a suspicion within this time. */
+  private static final long REFUTATION_NANOS = TimeUnit.MILLISECONDS.toNanos(300);
+
   private final ShardContext context;
   private final CommandProposer proposer;
   private final LongAdder moveCount;
@@ -52,9 +57,13 @@ final class RangeLeaderAssigner {
       return false;
     }
     Member leader = context.membership().findMember(range.getLeaderId());
-    return leader == null
-        || !leader.acceptsSegments()
-        || unreachableIds.contains(range.getLeaderId());
+    if (leader == null || !leader.mayAcceptSegments()) {
+      return true;
+    }
+    // Without congestion, a client that cannot reach the leader is reason enough.
+    int requiredSteps = 2 * context.membership().getCongestionLevel() + (unreachableIds.contains(range.getLeaderId()) ? 0 : 1);
+    long suspectNanos = context.rpc().getEnvironment().clock().getNanoTime() - leader.livenessSinceNanos();
+    return requiredSteps == 0 || (leader.liveness() == Liveness.SUSPECT && suspectNanos >= requiredSteps * REFUTATION_NANOS);
   }
 
   /** Tries to move each range that {@link #needsLeader}, then runs {@code onDone}, maybe inline. */

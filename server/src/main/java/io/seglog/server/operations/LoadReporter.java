@@ -1,4 +1,5 @@
 package io.seglog.server.operations;
+import io.seglog.membership.Member;
 
 import io.seglog.metadata.MetadataSettings;
 import io.seglog.protocol.message.BrokerLoad;
@@ -18,7 +19,9 @@ final class LoadReporter {
   /** The weight of all earlier samples in a smoothed rate, as a duration. */
   private static final long SMOOTHING_NANOS = TimeUnit.MILLISECONDS.toNanos(1500);
 
-  private final Broker broker;
+  private static final int WIDESPREAD_SHARE_DIVISOR = 3;
+
+ private final Broker broker;
   private final Clock clock;
   private final long gracePeriodNanos;
   private final SmoothedRate leaderRate = new SmoothedRate();
@@ -82,9 +85,16 @@ final class LoadReporter {
                 .setMemoryExhausted(stateMemory.sampleExhaustion())
                 .setRefusesProducers(stateMemory.sampleProducerRefusals())
                 .setStorageFailed(storageDownNanos > gracePeriodNanos)
-                .setStarved(starvation.isStarved())
+                .setLacksResources(starvation.isStarved())
+.setStarved(starvation.isStarved() && !isShortageWidespread())
                 .build());
     scheduleSample();
+  }
+
+  /** Brokers that share a shortage would only pass their load to each other. */
+  private boolean isShortageWidespread() {
+    List<Member> peers = broker.controlLoop().membership().getPlacement().listPeers();
+    return WIDESPREAD_SHARE_DIVISOR * peers.stream().filter(peer -> !peer.isDead() && peer.load().getLacksResources()).count() >= peers.size();
   }
 
   /**

@@ -1,0 +1,57 @@
+package io.seglog.simulation.guarantees;
+import java.util.SplittableRandom;
+import io.seglog.simulation.cluster.SimulatedBroker;
+import java.util.Map;
+import java.util.random.RandomGenerator;
+import java.util.stream.Stream;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import java.time.Duration;
+import io.seglog.protocol.message.TopicInfo;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+/** Brokers that all lack CPU time must not answer that with failovers and moves, which need more. */
+class CpuShortageTest {
+  private static final int TOPIC_COUNT = 100;
+  private static final int RANGES_PER_TOPIC = 12;
+  private static final int BUSY_TOPIC_COUNT = 24;
+  private static final int MAX_PAUSE_MILLIS = 1000;
+
+  private final ClusterFixture fixture = new ClusterFixture(12, 4, settings -> settings);
+  private final RandomGenerator random = new SplittableRandom(1);
+
+  @Test
+  void recurringPausesOfAllBrokersMoveLittle() {
+    for (int index = 0; index < TOPIC_COUNT; index++) {
+      String name = "idle-" + index;
+      fixture.<TopicInfo>requireSuccess(callback -> fixture.admin.createTopic(name, RANGES_PER_TOPIC, Map.of(), callback));
+    }
+    IntStream.range(0, BUSY_TOPIC_COUNT).forEach(index -> fixture.<TopicInfo>requireSuccess(callback -> fixture.admin.createTopic("busy-" + index, 1, Map.of(), callback)));
+    fixture.cluster.getBrokers().forEach(this::schedulePause);
+
+    for (int step = 0; step < 120; step++) {
+      IntStream.range(0, BUSY_TOPIC_COUNT).forEach(index -> fixture.sendRecord("busy-" + index));
+      for (int index = step % 4; index < TOPIC_COUNT; index += 4) {
+        fixture.admin.lookupTopic("idle-" + index, _ -> {});
+      }
+      fixture.simulator.runFor(Duration.ofMillis(500));
+    }
+    fixture.awaitAppends();
+
+    assertThat(fixture.sumCounter("idle_range_moves")).isLessThan(TOPIC_COUNT);
+    assertThat(fixture.sumCounter("raft_elections_won")).isLessThan(20);
+    assertThat(fixture.sumCounter("replication_recoveries")).isLessThan(BUSY_TOPIC_COUNT);
+    assertThat(fixture.appendFailures).isEmpty();
+  }
+
+  private void schedulePause(SimulatedBroker broker) {
+    fixture.simulator.schedule(Duration.ofMillis(random.nextInt(4 * MAX_PAUSE_MILLIS)), () -> {
+      broker.getMachine().getProcess().setPaused(true);
+      fixture.simulator.schedule(Duration.ofMillis(random.nextInt(MAX_PAUSE_MILLIS)), () -> {
+        broker.getMachine().getProcess().setPaused(false);
+        schedulePause(broker);
+      });
+    });
+  }
+}
