@@ -130,9 +130,10 @@ public final class Replication {
 
   private void handleRecoverRequest(RecoverRequest request) {
     for (SegmentDescription description : request.getSegmentsList()) {
-      recoverUnlessFollowing(
-          new SegmentId(
-              RangeId.fromKey(description.getRange()), description.getSegment().getEpoch()));
+      var segmentId = new SegmentId(RangeId.fromKey(description.getRange()), description.getSegment().getEpoch());
+      if (!request.getBackground() || !followers.hasReplica(segmentId) || !followers.isRecoveryScheduled(segmentId.rangeId())) {
+        recoverUnlessFollowing(segmentId);
+      }
     }
   }
 

@@ -1,4 +1,6 @@
 package io.seglog.metadata.leader;
+import io.seglog.runtime.EventLoop;
+import io.seglog.runtime.SlicedIteration;
 
 import io.seglog.metadata.health.ReplicaClassifier;
 import io.seglog.metadata.state.TopicTable;
@@ -20,6 +22,7 @@ final class RecoveryBackstop {
 
   private final ReplicaClassifier classifier;
   private final TopicTable topics;
+ private final EventLoop eventLoop;
   private final ReplicaBatcher<SegmentDescription> recoverRequests;
   private final LongAdder requestCount;
 
@@ -27,15 +30,17 @@ final class RecoveryBackstop {
   private int ticksUntilScan;
 
   private int scanCount;
+ private boolean scanning;
 
   RecoveryBackstop(ShardContext context, TopicTable topics) {
     this.topics = topics;
+ eventLoop = context.getEventLoop();
     classifier = context.replicaClassifier();
     recoverRequests =
         ReplicaBatcher.ofNotices(
             context,
             ReplicaMethods.RECOVER,
-            segments -> RecoverRequest.newBuilder().addAllSegments(segments).build());
+            segments -> RecoverRequest.newBuilder().addAllSegments(segments).setBackground(true).build());
     requestCount =
         context.registerCounter(
             "shard_recovery_requests", "Segment recoveries requested by shard leaders.");
@@ -56,9 +61,17 @@ final class RecoveryBackstop {
   }
 
   void runTick() {
-    if (ticksUntilScan > 0 && --ticksUntilScan == 0) {
-      topics.listTopics().forEach(topic -> topic.listActiveSegments().forEach(this::checkSegment));
-      scanCount++;
+    if (!scanning && ticksUntilScan > 0 && --ticksUntilScan == 0) {
+      scanning = true;
+      SlicedIteration.visitItems(eventLoop, List.copyOf(topics.listTopics()).iterator(),
+          topic -> {
+            topic.listActiveSegments().forEach(this::checkSegment);
+            return topic.getRangeCount();
+          },
+          () -> {
+            scanning = false;
+            scanCount++;
+          });
     }
   }
 
