@@ -19,8 +19,7 @@ record FaultPlan(
     long endEpochMillis) {
   enum Action {
     NONE,
-    PAUSE,
-    ISOLATE,
+    PAUSE, KILL, ISOLATE,
     STARVE,
     START
   }
@@ -40,7 +39,7 @@ record FaultPlan(
 
   /** Returns whether {@code broker} cannot answer the coordinator during the fault. */
   boolean silencesBroker(BrokerInfo broker) {
-    return (action == Action.PAUSE || action == Action.ISOLATE) && affectsBroker(broker);
+    return (action == Action.PAUSE || action == Action.KILL || action == Action.ISOLATE) && affectsBroker(broker);
   }
 
   int getDurationSeconds() {

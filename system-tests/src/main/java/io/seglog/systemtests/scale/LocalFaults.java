@@ -1,4 +1,5 @@
 package io.seglog.systemtests.scale;
+import java.time.Duration;
 
 import io.seglog.cli.launcher.BrokerProcesses;
 import io.seglog.cli.launcher.ClusterState;
@@ -27,6 +28,11 @@ record LocalFaults(LocalCluster cluster, int starvedCpuPercent) {
       case NONE -> {}
       case START -> cluster.addBrokers(localIds.size());
       case PAUSE -> pauseUntil(brokers, plan, plan.getDurationMillis());
+      case KILL -> {
+        BrokerProcesses.sendSignal(brokers, "KILL");
+        plan.sleepUntil(plan.getDurationMillis());
+        cluster.restartBrokers(localIds, Duration.ZERO);
+      }
       case ISOLATE -> {
         // Loopback cannot be partitioned. Between hosts, the operator partitions the network.
         if (share == null) {
