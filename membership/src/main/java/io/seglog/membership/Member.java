@@ -29,7 +29,10 @@ public record Member(
   }
 
   boolean differsOnlyInSuspicion(Member other) {
-    return identity.equals(other.identity) && isDead() == other.isDead() && state == other.state && hasSameDiskState(load, other.load);
+    return identity.equals(other.identity)
+        && isDead() == other.isDead()
+        && state == other.state
+        && hasSameDiskState(load, other.load);
   }
 
   public int getBrokerId() {

@@ -1,17 +1,18 @@
 package io.seglog.membership;
-import java.util.HashMap;
 
 import io.seglog.protocol.message.BrokerIdentity;
 import io.seglog.protocol.message.BrokerLoad;
 import io.seglog.protocol.message.BrokerState;
 import io.seglog.runtime.EventLoop;
+import java.util.HashMap;
 import java.util.List;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** The member table. Thread-safe; an update takes effect later, on the control loop. */
 public interface Membership {
- int MAX_FAILOVER_SLOWDOWN = 3;
+  int MAX_FAILOVER_SLOWDOWN = 3;
+
   Member getLocalMember();
 
   /** Returns whether this broker has reached its limit on the state that clients create. */
@@ -57,12 +58,14 @@ public interface Membership {
    */
   default void addConfirmedChangeListener(EventLoop eventLoop, Runnable listener) {
     var membersById = new HashMap<Integer, Member>();
-    addListener(eventLoop, member -> {
-      Member previous = membersById.put(member.getBrokerId(), member);
-      if (previous == null || member.isDead() || !member.differsOnlyInSuspicion(previous)) {
-        listener.run();
-      }
-    });
+    addListener(
+        eventLoop,
+        member -> {
+          Member previous = membersById.put(member.getBrokerId(), member);
+          if (previous == null || member.isDead() || !member.differsOnlyInSuspicion(previous)) {
+            listener.run();
+          }
+        });
   }
 
   /** Returns 0 normally, and up to 7 while live brokers keep being suspected. */

@@ -95,9 +95,13 @@ public final class RaftNode {
   }
 
   /** A member with low priority campaigns last, and is reported as unhealthy to its leader. */
-  public void setLowPriority(boolean lowPriority) { local.setLowPriority(lowPriority); }
+  public void setLowPriority(boolean lowPriority) {
+    local.setLowPriority(lowPriority);
+  }
 
- public boolean isLeader() { return leader != null; }
+  public boolean isLeader() {
+    return leader != null;
+  }
 
   /**
    * Advances the {@link RaftTimeouts}. Nodes that get the same {@code tickNumber}, which increases

@@ -130,8 +130,12 @@ public final class Replication {
 
   private void handleRecoverRequest(RecoverRequest request) {
     for (SegmentDescription description : request.getSegmentsList()) {
-      var segmentId = new SegmentId(RangeId.fromKey(description.getRange()), description.getSegment().getEpoch());
-      if (!request.getBackground() || !followers.hasReplica(segmentId) || !followers.isRecoveryScheduled(segmentId.rangeId())) {
+      var segmentId =
+          new SegmentId(
+              RangeId.fromKey(description.getRange()), description.getSegment().getEpoch());
+      if (!request.getBackground()
+          || !followers.hasReplica(segmentId)
+          || !followers.isRecoveryScheduled(segmentId.rangeId())) {
         recoverUnlessFollowing(segmentId);
       }
     }

@@ -1,10 +1,11 @@
 package io.seglog.membership.gossip;
-import java.util.Map;
-import java.time.Duration;
-import java.util.concurrent.TimeUnit;
-import java.util.HashMap;
-import io.seglog.runtime.DecayingCounter;
+
 import io.seglog.runtime.Clock;
+import io.seglog.runtime.DecayingCounter;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.concurrent.TimeUnit;
 
 /**
  * Rates how often live brokers are suspected, as they are when hosts lack CPU time. Only a lasting
@@ -37,10 +38,14 @@ final class CongestionMeter {
     if (nowNanos - windowStartNanos >= WINDOW_NANOS) {
       windowStartNanos = nowNanos;
       windowWeight = 0;
-      countedNanosById.values().removeIf(countedNanos -> nowNanos - countedNanos > HALF_LIFE.toNanos());
+      countedNanosById
+          .values()
+          .removeIf(countedNanos -> nowNanos - countedNanos > HALF_LIFE.toNanos());
     }
     if (countedNanosById.putIfAbsent(brokerId, nowNanos) == null) {
-      double addedWeight = Math.min(MAX_WEIGHT_PER_WINDOW - windowWeight, MEMBERS_PER_LEVEL_REFUTATION / memberCount);
+      double addedWeight =
+          Math.min(
+              MAX_WEIGHT_PER_WINDOW - windowWeight, MEMBERS_PER_LEVEL_REFUTATION / memberCount);
       windowWeight += addedWeight;
       weight.addWeight(addedWeight);
     }

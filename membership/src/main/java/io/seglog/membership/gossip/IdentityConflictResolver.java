@@ -154,7 +154,7 @@ final class IdentityConflictResolver {
    * Another data directory at another address may belong to a healthy broker that is restarting.
    */
   private void handleAbsentProcess(MemberRecord other) {
-    if (!local.hasJoined() && !hasLocalStorage(other) && !table.isLost(other.getIdentity())) {
+    if (!local.wasAnnounced() && !hasLocalStorage(other) && !table.isLost(other.getIdentity())) {
       local.failProcess(
           ("broker.id=%d belongs to another data directory, last seen at address=%s. Use an unused"
                   + " broker.id or, if that directory is permanently lost, first run:"

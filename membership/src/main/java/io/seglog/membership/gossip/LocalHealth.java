@@ -19,15 +19,15 @@ final class LocalHealth {
 
   private final DecayingCounter refutations;
   private final CongestionMeter congestion;
- private int multiplier = 1;
+  private int multiplier = 1;
 
   LocalHealth(Clock clock, CongestionMeter congestion) {
- this.congestion = congestion;
+    this.congestion = congestion;
     refutations = new DecayingCounter(clock, REFUTATION_HALF_LIFE);
   }
 
   void recordRefutedSuspicion(int brokerId, int memberCount) {
- congestion.recordRefutation(brokerId, memberCount);
+    congestion.recordRefutation(brokerId, memberCount);
     refutations.addEvent();
   }
 
@@ -41,6 +41,8 @@ final class LocalHealth {
 
   int getMultiplier() {
     return Math.clamp(
-        1 + Math.max(congestion.getLevel(), (long) refutations.getCount() / REFUTATIONS_PER_STEP), multiplier, MAX_MULTIPLIER);
+        1 + Math.max(congestion.getLevel(), (long) refutations.getCount() / REFUTATIONS_PER_STEP),
+        multiplier,
+        MAX_MULTIPLIER);
   }
 }

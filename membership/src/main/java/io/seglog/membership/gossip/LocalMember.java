@@ -23,6 +23,7 @@ final class LocalMember {
   private BrokerState persistentState = BrokerState.ACTIVE;
   private volatile boolean joined;
   private volatile boolean admitted;
+  private boolean announced;
   private boolean failed;
 
   LocalMember(
@@ -70,12 +71,18 @@ final class LocalMember {
     return joined;
   }
 
+  /** Returns whether this process has ever joined, even if it has withdrawn since. */
+  boolean wasAnnounced() {
+    return announced;
+  }
+
   boolean hasFailed() {
     return failed;
   }
 
   void joinCluster() {
     joined = true;
+    announced = true;
     announceRecord(getEntry().toRecordBuilder(), /* urgent= */ true);
   }
 

@@ -1,7 +1,7 @@
 package io.seglog.membership.gossip;
-import io.seglog.protocol.message.BrokerIdentity;
 
 import io.seglog.membership.Member;
+import io.seglog.protocol.message.BrokerIdentity;
 import io.seglog.protocol.message.Liveness;
 import io.seglog.runtime.Environment;
 import java.util.LinkedHashMap;
@@ -20,10 +20,11 @@ final class SuspicionTimer {
 
   private static final class Countdown {
     final BrokerIdentity suspect;
- double remainingTicks; int pingCount;
+    double remainingTicks;
+    int pingCount;
 
     Countdown(BrokerIdentity suspect, double remainingTicks) {
- this.suspect = suspect;
+      this.suspect = suspect;
       this.remainingTicks = remainingTicks;
     }
   }
@@ -74,7 +75,7 @@ final class SuspicionTimer {
       // A refutation needs a number of rounds that is logarithmic in the cluster size.
       double timeoutTicks = BASE_TIMEOUT_TICKS * Math.max(1, Math.log10(table.getSize()));
       countdownsById.put(member.getBrokerId(), new Countdown(member.identity(), timeoutTicks));
-    return;
+      return;
     }
     Countdown countdown = countdownsById.remove(member.getBrokerId());
     // A broker that has restarted was suspected correctly.

@@ -1,25 +1,26 @@
 package io.seglog.metadata.leader;
-import io.seglog.protocol.message.Liveness;
-import java.util.concurrent.TimeUnit;
 
 import io.seglog.membership.Member;
 import io.seglog.metadata.operation.OperationClass;
 import io.seglog.metadata.state.Range;
 import io.seglog.metadata.state.Topic;
 import io.seglog.protocol.TopicId;
+import io.seglog.protocol.message.Liveness;
 import io.seglog.protocol.message.shard.Command;
 import io.seglog.protocol.message.shard.MoveLeaders;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
 
 /**
  * Chooses the leaders of idle ranges. Such a leader cannot append before it has opened a segment by
- * compare-and-set, so a move is always safe. But it sends every client of the range to a lookup, so it needs more than a passing suspicion.
+ * compare-and-set, so a move is always safe. But it sends every client of the range to a lookup, so
+ * it needs more than a passing suspicion.
  */
 final class RangeLeaderAssigner {
   /** A broker that is only slow mostly refutes a suspicion within this time. */
@@ -61,9 +62,14 @@ final class RangeLeaderAssigner {
       return true;
     }
     // Without congestion, a client that cannot reach the leader is reason enough.
-    int requiredSteps = 2 * context.membership().getCongestionLevel() + (unreachableIds.contains(range.getLeaderId()) ? 0 : 1);
-    long suspectNanos = context.rpc().getEnvironment().clock().getNanoTime() - leader.livenessSinceNanos();
-    return requiredSteps == 0 || (leader.liveness() == Liveness.SUSPECT && suspectNanos >= requiredSteps * REFUTATION_NANOS);
+    int requiredSteps =
+        2 * context.membership().getCongestionLevel()
+            + (unreachableIds.contains(range.getLeaderId()) ? 0 : 1);
+    long suspectNanos =
+        context.rpc().getEnvironment().clock().getNanoTime() - leader.livenessSinceNanos();
+    return requiredSteps == 0
+        || (leader.liveness() == Liveness.SUSPECT
+            && suspectNanos >= requiredSteps * REFUTATION_NANOS);
   }
 
   /** Tries to move each range that {@link #needsLeader}, then runs {@code onDone}, maybe inline. */

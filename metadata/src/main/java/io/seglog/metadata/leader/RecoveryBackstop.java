@@ -1,6 +1,4 @@
 package io.seglog.metadata.leader;
-import io.seglog.runtime.EventLoop;
-import io.seglog.runtime.SlicedIteration;
 
 import io.seglog.metadata.health.ReplicaClassifier;
 import io.seglog.metadata.state.TopicTable;
@@ -9,6 +7,8 @@ import io.seglog.protocol.ReplicaMethods;
 import io.seglog.protocol.message.BrokerIdentity;
 import io.seglog.protocol.message.RecoverRequest;
 import io.seglog.protocol.message.SegmentDescription;
+import io.seglog.runtime.EventLoop;
+import io.seglog.runtime.SlicedIteration;
 import java.util.List;
 import java.util.concurrent.atomic.LongAdder;
 
@@ -22,7 +22,7 @@ final class RecoveryBackstop {
 
   private final ReplicaClassifier classifier;
   private final TopicTable topics;
- private final EventLoop eventLoop;
+  private final EventLoop eventLoop;
   private final ReplicaBatcher<SegmentDescription> recoverRequests;
   private final LongAdder requestCount;
 
@@ -30,17 +30,18 @@ final class RecoveryBackstop {
   private int ticksUntilScan;
 
   private int scanCount;
- private boolean scanning;
+  private boolean scanning;
 
   RecoveryBackstop(ShardContext context, TopicTable topics) {
     this.topics = topics;
- eventLoop = context.getEventLoop();
+    eventLoop = context.getEventLoop();
     classifier = context.replicaClassifier();
     recoverRequests =
         ReplicaBatcher.ofNotices(
             context,
             ReplicaMethods.RECOVER,
-            segments -> RecoverRequest.newBuilder().addAllSegments(segments).setBackground(true).build());
+            segments ->
+                RecoverRequest.newBuilder().addAllSegments(segments).setBackground(true).build());
     requestCount =
         context.registerCounter(
             "shard_recovery_requests", "Segment recoveries requested by shard leaders.");
@@ -63,7 +64,9 @@ final class RecoveryBackstop {
   void runTick() {
     if (!scanning && ticksUntilScan > 0 && --ticksUntilScan == 0) {
       scanning = true;
-      SlicedIteration.visitItems(eventLoop, List.copyOf(topics.listTopics()).iterator(),
+      SlicedIteration.visitItems(
+          eventLoop,
+          List.copyOf(topics.listTopics()).iterator(),
           topic -> {
             topic.listActiveSegments().forEach(this::checkSegment);
             return topic.getRangeCount();

@@ -39,7 +39,9 @@ public final class ShardServer implements ShardApplication.Factory<List<Result<R
             "shard_state_bytes",
             "Estimated heap of the hosted shards.",
             () -> shardsById.values().stream().mapToLong(HostedShard::estimateStateBytes).sum());
-    membership.addConfirmedChangeListener( context.getEventLoop(), () -> List.copyOf(shardsById.values()).forEach(HostedShard::onMemberChange));
+    membership.addConfirmedChangeListener(
+        context.getEventLoop(),
+        () -> List.copyOf(shardsById.values()).forEach(HostedShard::onMemberChange));
   }
 
   @Override

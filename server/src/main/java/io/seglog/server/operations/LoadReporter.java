@@ -1,6 +1,6 @@
 package io.seglog.server.operations;
-import io.seglog.membership.Member;
 
+import io.seglog.membership.Member;
 import io.seglog.metadata.MetadataSettings;
 import io.seglog.protocol.message.BrokerLoad;
 import io.seglog.runtime.Clock;
@@ -21,7 +21,7 @@ final class LoadReporter {
 
   private static final int WIDESPREAD_SHARE_DIVISOR = 3;
 
- private final Broker broker;
+  private final Broker broker;
   private final Clock clock;
   private final long gracePeriodNanos;
   private final SmoothedRate leaderRate = new SmoothedRate();
@@ -86,7 +86,7 @@ final class LoadReporter {
                 .setRefusesProducers(stateMemory.sampleProducerRefusals())
                 .setStorageFailed(storageDownNanos > gracePeriodNanos)
                 .setLacksResources(starvation.isStarved())
-.setStarved(starvation.isStarved() && !isShortageWidespread())
+                .setStarved(starvation.isStarved() && !isShortageWidespread())
                 .build());
     scheduleSample();
   }
@@ -94,7 +94,11 @@ final class LoadReporter {
   /** Brokers that share a shortage would only pass their load to each other. */
   private boolean isShortageWidespread() {
     List<Member> peers = broker.controlLoop().membership().getPlacement().listPeers();
-    return WIDESPREAD_SHARE_DIVISOR * peers.stream().filter(peer -> !peer.isDead() && peer.load().getLacksResources()).count() >= peers.size();
+    return WIDESPREAD_SHARE_DIVISOR
+            * peers.stream()
+                .filter(peer -> !peer.isDead() && peer.load().getLacksResources())
+                .count()
+        >= peers.size();
   }
 
   /**

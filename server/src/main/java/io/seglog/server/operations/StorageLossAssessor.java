@@ -106,13 +106,19 @@ record StorageLossAssessor(
         });
   }
 
-  private static boolean isSecondLoss(BrokerIdentity storage, ShardReplicaStatus replica) {
+  /** A voter that was removed from the cluster holds no segments, so only its vote is missing. */
+  private boolean isSecondLoss(BrokerIdentity storage, ShardReplicaStatus replica) {
     List<ShardMemberStatus> voters =
         replica.getMembersList().stream().filter(ShardMemberStatus::getVoter).toList();
+    List<Integer> lostIds =
+        voters.stream()
+            .filter(voter ->
+                voter.getLost() && voter.getMember().getBrokerId() != storage.getBrokerId())
+            .map(voter -> voter.getMember().getBrokerId())
+            .toList();
     return voters.stream()
             .anyMatch(voter -> voter.getMember().getStorageId() == storage.getStorageId())
-        && voters.stream()
-            .anyMatch(voter ->
-                voter.getLost() && voter.getMember().getBrokerId() != storage.getBrokerId());
+        && (2 * (lostIds.size() + 1) >= voters.size()
+            || lostIds.stream().anyMatch(id -> membership.findMember(id) != null));
   }
 }

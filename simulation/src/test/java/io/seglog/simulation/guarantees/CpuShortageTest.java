@@ -1,17 +1,19 @@
 package io.seglog.simulation.guarantees;
-import java.util.SplittableRandom;
-import io.seglog.simulation.cluster.SimulatedBroker;
-import java.util.Map;
-import java.util.random.RandomGenerator;
-import java.util.stream.Stream;
-import java.util.stream.IntStream;
-import org.junit.jupiter.api.Test;
-import java.time.Duration;
-import io.seglog.protocol.message.TopicInfo;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-/** Brokers that all lack CPU time must not answer that with failovers and moves, which need more. */
+import io.seglog.protocol.message.TopicInfo;
+import io.seglog.simulation.cluster.SimulatedBroker;
+import java.time.Duration;
+import java.util.Map;
+import java.util.SplittableRandom;
+import java.util.random.RandomGenerator;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+/**
+ * Brokers that all lack CPU time must not answer that with failovers and moves, which need more.
+ */
 class CpuShortageTest {
   private static final int TOPIC_COUNT = 100;
   private static final int RANGES_PER_TOPIC = 12;
@@ -25,9 +27,13 @@ class CpuShortageTest {
   void recurringPausesOfAllBrokersMoveLittle() {
     for (int index = 0; index < TOPIC_COUNT; index++) {
       String name = "idle-" + index;
-      fixture.<TopicInfo>requireSuccess(callback -> fixture.admin.createTopic(name, RANGES_PER_TOPIC, Map.of(), callback));
+      fixture.<TopicInfo>requireSuccess(
+          callback -> fixture.admin.createTopic(name, RANGES_PER_TOPIC, Map.of(), callback));
     }
-    IntStream.range(0, BUSY_TOPIC_COUNT).forEach(index -> fixture.<TopicInfo>requireSuccess(callback -> fixture.admin.createTopic("busy-" + index, 1, Map.of(), callback)));
+    IntStream.range(0, BUSY_TOPIC_COUNT)
+        .forEach(index ->
+            fixture.<TopicInfo>requireSuccess(
+                callback -> fixture.admin.createTopic("busy-" + index, 1, Map.of(), callback)));
     fixture.cluster.getBrokers().forEach(this::schedulePause);
 
     for (int step = 0; step < 120; step++) {
@@ -46,12 +52,16 @@ class CpuShortageTest {
   }
 
   private void schedulePause(SimulatedBroker broker) {
-    fixture.simulator.schedule(Duration.ofMillis(random.nextInt(4 * MAX_PAUSE_MILLIS)), () -> {
-      broker.getMachine().getProcess().setPaused(true);
-      fixture.simulator.schedule(Duration.ofMillis(random.nextInt(MAX_PAUSE_MILLIS)), () -> {
-        broker.getMachine().getProcess().setPaused(false);
-        schedulePause(broker);
-      });
-    });
+    fixture.simulator.schedule(
+        Duration.ofMillis(random.nextInt(4 * MAX_PAUSE_MILLIS)),
+        () -> {
+          broker.getMachine().getProcess().setPaused(true);
+          fixture.simulator.schedule(
+              Duration.ofMillis(random.nextInt(MAX_PAUSE_MILLIS)),
+              () -> {
+                broker.getMachine().getProcess().setPaused(false);
+                schedulePause(broker);
+              });
+        });
   }
 }

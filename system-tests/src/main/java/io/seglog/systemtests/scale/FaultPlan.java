@@ -19,7 +19,9 @@ record FaultPlan(
     long endEpochMillis) {
   enum Action {
     NONE,
-    PAUSE, KILL, ISOLATE,
+    PAUSE,
+    KILL,
+    ISOLATE,
     STARVE,
     START
   }
@@ -39,7 +41,8 @@ record FaultPlan(
 
   /** Returns whether {@code broker} cannot answer the coordinator during the fault. */
   boolean silencesBroker(BrokerInfo broker) {
-    return (action == Action.PAUSE || action == Action.KILL || action == Action.ISOLATE) && affectsBroker(broker);
+    return (action == Action.PAUSE || action == Action.KILL || action == Action.ISOLATE)
+        && affectsBroker(broker);
   }
 
   int getDurationSeconds() {

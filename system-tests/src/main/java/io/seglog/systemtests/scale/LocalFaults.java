@@ -1,11 +1,11 @@
 package io.seglog.systemtests.scale;
-import java.time.Duration;
 
 import io.seglog.cli.launcher.BrokerProcesses;
 import io.seglog.cli.launcher.ClusterState;
 import io.seglog.cli.launcher.HostShare;
 import io.seglog.cli.launcher.LocalBroker;
 import io.seglog.cli.launcher.LocalCluster;
+import java.time.Duration;
 import java.util.List;
 
 /** Applies the part of a fault plan that concerns the broker processes of one host. */

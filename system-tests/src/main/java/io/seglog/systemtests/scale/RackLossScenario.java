@@ -15,7 +15,9 @@ import java.util.stream.IntStream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** A rack goes silent or is killed while many topics are created. Then repair restores three copies. */
+/**
+ * A rack goes silent or is killed while many topics are created. Then repair restores three copies.
+ */
 final class RackLossScenario implements Scenario {
   private static final Logger LOG = LoggerFactory.getLogger(RackLossScenario.class);
   private static final int REPLACEMENT_LIMIT_SECONDS = 10;
@@ -27,12 +29,12 @@ final class RackLossScenario implements Scenario {
   private static final long REPAIR_POLL_MILLIS = 3000;
 
   private final ScenarioContext context;
- private final Action action;
+  private final Action action;
   private List<TopicInfo> createdTopics = List.of();
   private double repairedSeconds = Double.NaN;
 
   RackLossScenario(ScenarioContext context, Action action) {
- this.action = action;
+    this.action = action;
     this.context = context;
   }
 

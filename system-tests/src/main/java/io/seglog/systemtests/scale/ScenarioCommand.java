@@ -51,26 +51,28 @@ public final class ScenarioCommand implements Callable<Integer> {
   private static final long BROKER_MEMORY_BYTES = 256L << 20;
   private static final Map<String, Function<ScenarioContext, Scenario>> SCENARIOS_BY_NAME =
       new TreeMap<>(
-Map.ofEntries(
- defineScenario("rack-loss", context -> new RackLossScenario(context, FaultPlan.Action.PAUSE)),
- defineScenario("rack-kill", context -> new RackLossScenario(context, FaultPlan.Action.KILL)),
- defineScenario("growth", GrowthScenario::new),
- defineScenario("decommission", DecommissionScenario::new),
- defineScenario("stampede", context -> new StampedeScenario(context, false)),
- defineScenario("kafka-stampede", context -> new StampedeScenario(context, true)),
- defineScenario("shard-loss", ShardLossScenario::new),
- defineScenario("datacenter-loss", DatacenterLossScenario::new),
- defineScenario("overload", OverloadScenario::new),
- defineScenario("steady", context -> new SteadyScenario(context, false)),
- defineScenario("starvation", context -> new SteadyScenario(context, true))));
+          Map.ofEntries(
+              defineScenario(
+                  "rack-loss", context -> new RackLossScenario(context, FaultPlan.Action.PAUSE)),
+              defineScenario(
+                  "rack-kill", context -> new RackLossScenario(context, FaultPlan.Action.KILL)),
+              defineScenario("growth", GrowthScenario::new),
+              defineScenario("decommission", DecommissionScenario::new),
+              defineScenario("stampede", context -> new StampedeScenario(context, false)),
+              defineScenario("kafka-stampede", context -> new StampedeScenario(context, true)),
+              defineScenario("shard-loss", ShardLossScenario::new),
+              defineScenario("datacenter-loss", DatacenterLossScenario::new),
+              defineScenario("overload", OverloadScenario::new),
+              defineScenario("steady", context -> new SteadyScenario(context, false)),
+              defineScenario("starvation", context -> new SteadyScenario(context, true))));
 
   @Parameters(
       arity = "1..*",
       paramLabel = "SCENARIO",
       description =
-          "rack-loss, rack-kill, growth, decommission, stampede, kafka-stampede, shard-loss, datacenter-loss,"
-              + " steady, starvation or overload. Several run in order. A suffix such as :20s"
-              + " overrides --fault-duration, and :20s:5000 also --rate.")
+          "rack-loss, rack-kill, growth, decommission, stampede, kafka-stampede, shard-loss,"
+              + " datacenter-loss, steady, starvation or overload. Several run in order. A suffix"
+              + " such as :20s overrides --fault-duration, and :20s:5000 also --rate.")
   List<String> scenarioNames = new ArrayList<>();
 
   @Mixin ScenarioOptions options = new ScenarioOptions();
@@ -120,7 +122,8 @@ Map.ofEntries(
     this.terminal = terminal;
   }
 
-  private static Map.Entry<String, Function<ScenarioContext, Scenario>> defineScenario(String name, Function<ScenarioContext, Scenario> factory) {
+  private static Map.Entry<String, Function<ScenarioContext, Scenario>> defineScenario(
+      String name, Function<ScenarioContext, Scenario> factory) {
     return Map.entry(name, factory);
   }
 
