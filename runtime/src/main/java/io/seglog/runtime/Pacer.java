@@ -3,12 +3,12 @@ package io.seglog.runtime;
 /**
  * Spaces the rounds in which a loop sends its frames, so that frames grow with the load and with
  * the round trip instead of multiplying. The interval after a round is proportional to its frame
- * count, which bounds the frames per second, or is half a round trip if that is longer, which slows
- * senders when the network or the receiver queues. A round after a longer pause is not delayed.
- * journal/link-pacing.md has the measurements. Confined to one loop.
+ * count, which bounds the frames per second, or is an eighth of a round trip if that is longer,
+ * which slows senders when the network or the receiver queues. A round after a longer pause is not
+ * delayed. journal/link-pacing.md has the measurements. Confined to one loop.
  */
 public final class Pacer {
-  private static final int ROUNDS_PER_ROUND_TRIP = 2;
+  private static final int ROUNDS_PER_ROUND_TRIP = 8;
   private static final int AVERAGED_ROUND_TRIP_COUNT = 16;
 
   private final Clock clock;
