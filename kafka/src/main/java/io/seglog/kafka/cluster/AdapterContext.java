@@ -7,7 +7,10 @@ import io.seglog.metadata.admin.TopicAdmin;
 import io.seglog.protocol.RangeId;
 import io.seglog.runtime.Environment;
 import io.seglog.runtime.EventLoop;
+import io.seglog.runtime.PacedExecutor;
+import io.seglog.runtime.Pacer;
 import io.seglog.runtime.config.Settings;
+import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.LongAdder;
 
 /** The broker as seen from {@code localLoop}, the data loop on which a handler runs. */
@@ -35,6 +38,12 @@ public record AdapterContext(BrokerServices broker, RangeServices localLoop) {
 
   public LongAdder registerCounter(String name, String help) {
     return getEnvironment().metrics().registerCounter(name, help);
+  }
+
+  /** See {@link Pacer}. */
+  public Executor createPacedExecutor(long nanosPerFrame, long maxIntervalNanos) {
+    return new PacedExecutor(
+        getEventLoop(), new Pacer(getEnvironment().clock(), nanosPerFrame, maxIntervalNanos));
   }
 
   public Membership getMembership() {

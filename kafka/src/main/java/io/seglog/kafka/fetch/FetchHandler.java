@@ -5,6 +5,8 @@ import io.seglog.kafka.cluster.TopicDirectory;
 import io.seglog.kafka.connection.ApiRegistry;
 import io.seglog.kafka.connection.KafkaConnection;
 import io.seglog.kafka.connection.KafkaSettings;
+import java.util.concurrent.Executor;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.LongAdder;
 import org.apache.kafka.common.protocol.ApiKeys;
 import org.apache.kafka.common.requests.FetchRequest;
@@ -14,6 +16,11 @@ import org.slf4j.LoggerFactory;
 /** Serves Fetch on one loop, and bounds the partitions in the sessions of its connections. */
 public final class FetchHandler {
   private static final Logger LOG = LoggerFactory.getLogger(FetchHandler.class);
+
+  /** More than for a native push: the client visits all its partitions and sends a new request. */
+  private static final long NANOS_PER_RESPONSE = TimeUnit.MILLISECONDS.toNanos(1);
+
+  private static final long MAX_RESPONSE_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(30);
   private static final int BYTES_PER_PARTITION = 320;
 
   private final AdapterContext context;
@@ -21,6 +28,7 @@ public final class FetchHandler {
   private final ReplicaRedirects redirects;
   private final long maxPartitionCount;
   private final LongAdder refusedSessionCount;
+  private final Executor responseExecutor;
   private int partitionCount;
 
   public FetchHandler(AdapterContext context, TopicDirectory directory) {
@@ -28,6 +36,7 @@ public final class FetchHandler {
     this.directory = directory;
     redirects = new ReplicaRedirects(context);
     maxPartitionCount = context.getLoopMemoryBytes() / BYTES_PER_PARTITION;
+    responseExecutor = context.createPacedExecutor(NANOS_PER_RESPONSE, MAX_RESPONSE_INTERVAL_NANOS);
     refusedSessionCount =
         context.registerCounter(
             "kafka_refused_fetch_sessions",
@@ -74,6 +83,11 @@ public final class FetchHandler {
 
   void releasePartition() {
     partitionCount--;
+  }
+
+  /** Returns the executor on which sessions at the tail read and respond. */
+  Executor getResponseExecutor() {
+    return responseExecutor;
   }
 
   private FetchSession createSession(KafkaConnection connection) {

@@ -32,10 +32,7 @@ final class FetchSession {
   private static final int FIRST_TOPIC_ID_VERSION = 13;
   private static final long LEADERSHIP_CHECK_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(2);
   private static final int MAX_RESPONSE_BYTES = 4 << 20;
-  private static final int MAX_PACED_RESPONSE_BYTES = 64 << 10;
-  private static final int MIN_PACED_PARTITION_COUNT = 25;
-  private static final long PACING_NANOS_PER_PARTITION = TimeUnit.MICROSECONDS.toNanos(40);
-  private static final long MAX_PACING_NANOS = TimeUnit.MILLISECONDS.toNanos(5);
+  private static final int MAX_PACED_RESPONSE_BYTES = 256 << 10;
 
   private final AdapterContext context;
   private final TopicDirectory directory;
@@ -45,8 +42,13 @@ final class FetchSession {
   private final int maxResponseBytes;
   private final List<SessionReader> readers;
   private final CoalescedTask advanceTask;
+  private final CoalescedTask pacedReadTask;
   private final Map<SessionPartition.Key, SessionPartition> partitionsByKey = new LinkedHashMap<>();
   private final ArrayDeque<KafkaCall<FetchRequest>> waitingCalls = new ArrayDeque<>(1);
+
+  /** The partitions that had records in the last response. */
+  private final List<SessionPartition> sentPartitions = new ArrayList<>();
+
   private List<SessionPartition> readyPartitions = new ArrayList<>();
   private @Nullable PendingFetch fetch;
   private int sessionId = FetchMetadata.INVALID_SESSION_ID;
@@ -60,7 +62,10 @@ final class FetchSession {
   private boolean usesTopicIds;
   private long requestCount;
   private int runningReaderCount;
+
+  /** Whether the last response was small and left nothing to read, so that the next may wait. */
   private boolean pacing;
+
   private boolean closed;
 
   FetchSession(
@@ -79,6 +84,7 @@ final class FetchSession {
             .map(loop -> new SessionReader(context, loop))
             .toList();
     advanceTask = new CoalescedTask(context.getEventLoop(), this::advanceFetch);
+    pacedReadTask = new CoalescedTask(handler.getResponseExecutor(), this::readIfPending);
     lastLeadershipCheckNanos = context.getNanoTime();
   }
 
@@ -101,18 +107,26 @@ final class FetchSession {
     return consumerLocal;
   }
 
+  boolean mayRedirect() {
+    return !datacenter.isEmpty() && !consumerLocal;
+  }
+
   /** See {@link ReplicaRedirects#selectReplica}. */
   int selectReplica(PartitionRead read) {
-    return datacenter.isEmpty() || consumerLocal
+    return !mayRedirect()
         ? ReplicaRedirects.NO_REPLICA
         : handler.getRedirects().selectReplica(sessionNumber, datacenter, read);
   }
 
   void addReadyPartition(SessionPartition partition) {
     readyPartitions.add(partition);
-    if (fetch != null && !pacing) {
-      advanceTask.requestRun();
+    if (fetch != null) {
+      (pacing ? pacedReadTask : advanceTask).requestRun();
     }
+  }
+
+  void addSentPartition(SessionPartition partition) {
+    sentPartitions.add(partition);
   }
 
   private void advanceFetch() {
@@ -124,7 +138,15 @@ final class FetchSession {
     }
     if (closed) {
       releaseResources();
-    } else if (fetch != null && !pacing) {
+    } else if (fetch != null && (!pacing || fetch.isComplete() || partitionsByKey.isEmpty())) {
+      readReadyPartitions(fetch);
+    } else if (fetch != null && !readyPartitions.isEmpty()) {
+      pacedReadTask.requestRun();
+    }
+  }
+
+  private void readIfPending() {
+    if (fetch != null && runningReaderCount == 0 && !closed) {
       readReadyPartitions(fetch);
     }
   }
@@ -160,6 +182,8 @@ final class FetchSession {
             .forEach(index -> removePartition(new SessionPartition.Key(selector, index)));
       }
     }
+    sentPartitions.forEach(SessionPartition::resendUnlessConsumed);
+    sentPartitions.clear();
     fetch = new PendingFetch(context, call, maxResponseBytes, advanceTask::requestRun);
     checkLeadership();
   }
@@ -248,31 +272,11 @@ final class FetchSession {
     }
     if (pendingFetch.isComplete() || partitionsByKey.isEmpty()) {
       fetch = null;
-      if (readyPartitions.isEmpty() && pendingFetch.getSizeBytes() < MAX_PACED_RESPONSE_BYTES) {
-        delayNextResponse();
-      }
+      pacing = !pendingFetch.hasMore() && pendingFetch.getSizeBytes() < MAX_PACED_RESPONSE_BYTES;
       pendingFetch.sendResponse(sessionId, partitionsByKey.values());
     }
     if (closed || !(fetch == null ? waitingCalls.isEmpty() : readyPartitions.isEmpty())) {
       advanceTask.requestRun();
-    }
-  }
-
-  /**
-   * A client visits all its partitions for each response, so a large session at the tail gets
-   * fewer.
-   */
-  private void delayNextResponse() {
-    if (partitionsByKey.size() >= MIN_PACED_PARTITION_COUNT) {
-      pacing = true;
-      context
-          .getEventLoop()
-          .schedule(
-              Math.min(MAX_PACING_NANOS, partitionsByKey.size() * PACING_NANOS_PER_PARTITION),
-              () -> {
-                pacing = false;
-                advanceTask.requestRun();
-              });
     }
   }
 

@@ -22,7 +22,7 @@ final class PartitionRead {
   long commitOffset;
   long startOffset;
 
-  /** Growable and owned by the receiver, unless it is empty. */
+  /** Owned by the receiver, unless it is empty. */
   ByteBuf batches = Unpooled.EMPTY_BUFFER;
 
   long nextOffset;

@@ -28,6 +28,7 @@ final class PendingFetch {
   private final Set<SessionPartition> changedPartitions = new LinkedHashSet<>();
   private int sizeBytes;
   private boolean due;
+  private boolean hasMore;
 
   PendingFetch(
       AdapterContext context,
@@ -57,6 +58,15 @@ final class PendingFetch {
 
   int getRemainingBytes() {
     return maxBytes - sizeBytes;
+  }
+
+  /** Returns whether a size limit has left committed records out of the response. */
+  boolean hasMore() {
+    return hasMore;
+  }
+
+  void markIncomplete() {
+    hasMore = true;
   }
 
   boolean isComplete() {

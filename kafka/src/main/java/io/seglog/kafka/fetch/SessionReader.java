@@ -1,5 +1,7 @@
 package io.seglog.kafka.fetch;
 
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
 import io.seglog.kafka.cluster.AdapterContext;
 import io.seglog.kafka.cluster.RangeServices;
 import java.util.Collections;
@@ -9,10 +11,12 @@ import java.util.List;
 /** Reads for one fetch session on one data loop, and bounds the session's uncached reads there. */
 final class SessionReader {
   private static final int MAX_UNCACHED_READ_COUNT = 4;
+  private static final int EXPECTED_READ_BYTES = 2 << 10;
 
   private final AdapterContext context;
   private final RangeServices loop;
   private final LinkedHashSet<RangeCursor> waitingCursors = new LinkedHashSet<>();
+  private ByteBuf cachedReadBuffer = Unpooled.EMPTY_BUFFER;
   private int uncachedReadCount;
 
   SessionReader(AdapterContext context, RangeServices loop) {
@@ -50,6 +54,11 @@ final class SessionReader {
     return loop;
   }
 
+  /** Returns the buffer to which all cached reads of the running task append. */
+  ByteBuf getCachedReadBuffer() {
+    return cachedReadBuffer;
+  }
+
   void notifySession(Runnable listener) {
     context.returnFromLoop(loop, listener);
   }
@@ -80,11 +89,18 @@ final class SessionReader {
   private void performReads(List<PartitionRead> reads, int maxBytes) {
     int remainingBytes = maxBytes;
     int servedCount = 0;
+    cachedReadBuffer =
+        loop.context()
+            .environment()
+            .allocator()
+            .buffer(Math.min(maxBytes / EXPECTED_READ_BYTES, reads.size()) * EXPECTED_READ_BYTES);
     for (PartitionRead read : reads) {
       servedCount += remainingBytes > 0 ? 1 : 0;
       read.cursor.performRead(read, Math.min(read.maxBytes, remainingBytes));
       remainingBytes -= read.batches.readableBytes();
     }
+    cachedReadBuffer.release();
+    cachedReadBuffer = Unpooled.EMPTY_BUFFER;
     // Partitions become ready again in this order, so those beyond maxBytes are served first.
     Collections.rotate(reads, -servedCount);
     wakeWaitingCursors();

@@ -41,7 +41,7 @@ final class PendingProduce {
   /** The appends without a result, plus one until the whole request is read. */
   private int pendingStepCount = 1;
 
-  private int sizeBytes;
+  private int maxBatchBytes;
 
   PendingProduce(
       AdapterContext context,
@@ -67,8 +67,8 @@ final class PendingProduce {
     return appends;
   }
 
-  int getSizeBytes() {
-    return sizeBytes;
+  int getMaxBatchBytes() {
+    return maxBatchBytes;
   }
 
   boolean isComplete() {
@@ -85,7 +85,7 @@ final class PendingProduce {
     var append = new PartitionAppend(this, topic, partitionIndex, batch);
     appends.add(append);
     pendingStepCount++;
-    sizeBytes += batch.readableBytes();
+    maxBatchBytes = Math.max(maxBatchBytes, batch.readableBytes());
     return append;
   }
 
@@ -102,15 +102,6 @@ final class PendingProduce {
     group.addAppend(append);
   }
 
-  /** Allows {@link #submitGroups} to be called after the request's frame is released. */
-  void copyUnsubmittedBatches() {
-    for (PartitionAppend append : appends) {
-      if (append.getRangeId() != null) {
-        append.copyBatch(context.getEnvironment().allocator());
-      }
-    }
-  }
-
   void submitGroups() {
     for (int loopIndex = 0; loopIndex < groups.length; loopIndex++) {
       AppendGroup group = groups[loopIndex];
@@ -124,7 +115,7 @@ final class PendingProduce {
 
   void completeStep() {
     if (--pendingStepCount == 0) {
-      responder.sendCompleteResponses();
+      responder.handleCompleteProduce();
     }
   }
 

@@ -6,6 +6,8 @@ import io.seglog.kafka.connection.ApiRegistry;
 import io.seglog.kafka.connection.KafkaCall;
 import io.seglog.kafka.connection.KafkaConnection;
 import io.seglog.runtime.LruCache;
+import java.util.concurrent.Executor;
+import java.util.concurrent.TimeUnit;
 import java.util.function.IntFunction;
 import org.apache.kafka.common.message.InitProducerIdResponseData;
 import org.apache.kafka.common.protocol.ApiKeys;
@@ -15,6 +17,9 @@ import org.apache.kafka.common.requests.ProduceRequest;
 
 /** Serves the APIs of producers on one loop. */
 public final class ProduceHandler {
+  // A record can wait two intervals. journal/kafka-speed.md compares other values.
+  private static final long NANOS_PER_RESPONSE = TimeUnit.MILLISECONDS.toNanos(1);
+  private static final long MAX_RESPONSE_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(12);
   private static final int BYTES_PER_TRACKER = 256;
 
   private final AdapterContext context;
@@ -24,6 +29,7 @@ public final class ProduceHandler {
   /** An eviction costs its producer at most a retry, a new epoch or a failed batch. */
   private final LruCache<ProduceResponder.TrackerKey, SequenceTracker> trackersByKey;
 
+  private final Executor responseExecutor;
   private long sessionCount;
 
   /** {@code guardsByLoop} is called on the loop whose index it gets. */
@@ -32,6 +38,7 @@ public final class ProduceHandler {
     this.guardsByLoop = guardsByLoop;
     this.context = context;
     this.directory = directory;
+    responseExecutor = context.createPacedExecutor(NANOS_PER_RESPONSE, MAX_RESPONSE_INTERVAL_NANOS);
     trackersByKey = new LruCache<>(context.getLoopMemoryBytes() / 4, _ -> BYTES_PER_TRACKER);
   }
 
@@ -54,7 +61,13 @@ public final class ProduceHandler {
         directory,
         connection,
         new ProduceResponder(
-            context, directory, connection, trackersByKey, sessionCount++, guardsByLoop));
+            context,
+            directory,
+            connection,
+            trackersByKey,
+            sessionCount++,
+            responseExecutor,
+            guardsByLoop));
   }
 
   /** Ids are random, so a new producer depends on no shard. */

@@ -16,9 +16,11 @@ import io.seglog.protocol.message.BrokerInfo;
 import io.seglog.protocol.message.ErrorCode;
 import io.seglog.protocol.message.Failure;
 import io.seglog.protocol.message.Route;
+import io.seglog.runtime.CoalescedTask;
 import io.seglog.runtime.LruCache;
 import java.util.ArrayDeque;
 import java.util.List;
+import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.IntFunction;
 import org.apache.kafka.common.message.ProduceResponseData;
@@ -31,6 +33,9 @@ import org.jspecify.annotations.Nullable;
 /** Answers the Produce requests of one connection, in request order. */
 final class ProduceResponder {
   private static final int FIRST_LEADER_HINT_VERSION = 10;
+
+  /** Half of the Java producer's default {@code batch.size}. */
+  private static final int MAX_DELAYED_BATCH_BYTES = 8 << 10;
 
   private static final Failure PREDECESSOR_FAILED =
       Failures.create(ErrorCode.OUTCOME_UNKNOWN, "the preceding batch must be sent again first");
@@ -47,8 +52,12 @@ final class ProduceResponder {
   private final ArrayDeque<PendingProduce> produces = new ArrayDeque<>();
   private final LruCache<TrackerKey, SequenceTracker> trackersByKey;
   private final long connectionNumber;
-  private long partitionCount;
+  private final CoalescedTask pacedResponseTask;
   private boolean progressCheckScheduled;
+  private boolean combinesPartitions;
+
+  /** Whether the newest request arrived before the response to the previous one was sent. */
+  private boolean pipelining;
 
   ProduceResponder(
       AdapterContext context,
@@ -56,6 +65,7 @@ final class ProduceResponder {
       KafkaConnection connection,
       LruCache<TrackerKey, SequenceTracker> trackersByKey,
       long connectionNumber,
+      Executor responseExecutor,
       IntFunction<EpochGuard> guardsByLoop) {
     this.guardsByLoop = guardsByLoop;
     this.trackersByKey = trackersByKey;
@@ -63,6 +73,7 @@ final class ProduceResponder {
     this.context = context;
     this.directory = directory;
     this.connection = connection;
+    pacedResponseTask = new CoalescedTask(responseExecutor, this::sendCompleteResponses);
     resendRequestCount =
         context.registerCounter(
             "kafka_resend_requests",
@@ -75,6 +86,7 @@ final class ProduceResponder {
 
   PendingProduce startProduce(KafkaCall<ProduceRequest> call) {
     var produce = new PendingProduce(context, call, this, guardsByLoop);
+    pipelining = !produces.isEmpty();
     produces.add(produce);
     scheduleProgressCheck();
     return produce;
@@ -84,19 +96,40 @@ final class ProduceResponder {
     var key = new TrackerKey(connectionNumber, rangeId);
     SequenceTracker tracker = trackersByKey.findValue(key);
     if (tracker == null) {
-      partitionCount++;
       tracker = new SequenceTracker(connection.getClientLibrary());
       trackersByKey.putValue(key, tracker);
     }
     return tracker;
   }
 
-  /** Estimates the number of partitions to which the connection has sent idempotent batches. */
-  long getPartitionCount() {
-    return partitionCount;
+  /** A client has five requests in flight at most, so paced responses pace its requests too. */
+  void handleCompleteProduce() {
+    for (PendingProduce produce : produces) {
+      if (!produce.isComplete()) {
+        return;
+      }
+      if (!gainsFromDelay(produce)) {
+        sendCompleteResponses();
+        return;
+      }
+      pacedResponseTask.requestRun();
+    }
   }
 
-  void sendCompleteResponses() {
+  /**
+   * Returns whether a later response makes the client's next requests larger and fewer. It would
+   * only slow down a sender that awaits each response, one whose batches are full, and librdkafka,
+   * which has one partition per request.
+   */
+  private boolean gainsFromDelay(PendingProduce produce) {
+    combinesPartitions |= produce.getAppends().size() > 1;
+    return combinesPartitions
+        && pipelining
+        && produce.getMaxBatchBytes() < MAX_DELAYED_BATCH_BYTES
+        && produce.getCall().getRequest().acks() != 0;
+  }
+
+  private void sendCompleteResponses() {
     while (!produces.isEmpty() && produces.getFirst().isComplete()) {
       sendResponse(produces.removeFirst());
     }

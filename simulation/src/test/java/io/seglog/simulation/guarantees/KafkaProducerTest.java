@@ -169,9 +169,7 @@ class KafkaProducerTest {
     assertThat(produceValues(connection, 0, 1, "second")).isEqualTo(Errors.UNKNOWN_SERVER_ERROR);
   }
 
-  /**
-   * Small requests of a connection with many partitions wait for a round, and large ones do not.
-   */
+  /** Responses to small batches wait for a round, and those to large ones do not. */
   @Test
   void keepsOrderOfDelayedAndImmediateRequests() {
     TopicInfo topic =
@@ -187,7 +185,7 @@ class KafkaProducerTest {
               .add(
                   new PartitionProduceData()
                       .setIndex(index)
-                      .setRecords(createBatch(0, sequence, "x".repeat(sequence == 2 ? 2000 : 1))));
+                      .setRecords(createBatch(0, sequence, "x".repeat(sequence == 2 ? 9000 : 1))));
         }
       }
       connection.sendRequest(createProduce(data), 13);
