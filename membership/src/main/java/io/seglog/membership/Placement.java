@@ -16,21 +16,29 @@ public interface Placement {
   List<Member> listPeers();
 
   /**
-   * Returns the followers of a new segment: the less loaded of two of the leader's replica sets.
-   * Returns fewer than two only if too few brokers are usable.
+   * Returns the leader's follower pair with {@code pairIndex}, which is cyclic. For one index, each
+   * broker follows about two leaders. Returns no member unless both are usable, and neither is
+   * starved or has a much fuller disk than the brokers that would replace it.
    */
-  List<Member> selectFollowers(Member leader, IntPredicate isExcluded, RandomGenerator random);
+  List<Member> findFollowerPair(Member leader, long pairIndex, IntPredicate isExcluded);
+
+  /**
+   * Returns the followers of a new segment: the pair with {@code pairIndex}, or else one of a few
+   * substitutes. Returns fewer than two only if too few brokers are usable.
+   */
+  List<Member> selectFollowers(
+      Member leader, long pairIndex, IntPredicate isExcluded, RandomGenerator random);
 
   /**
    * Like {@link #selectFollowers}, but prefers a suspected or excluded peer in another failure
    * domain to a healthy one in the leader's own. Only confirmed failures thus colocate the two.
    */
   List<Member> selectRemoteFollowers(
-      Member leader, IntPredicate isExcluded, RandomGenerator random);
+      Member leader, long pairIndex, IntPredicate isExcluded, RandomGenerator random);
 
   FailureDomains getFailureDomains();
 
-  /** Returns a lightly loaded peer to which the local broker can hand a range, or null. */
+  /** Returns one of the few peers to which the local broker hands its ranges, or null. */
   @Nullable Member selectNextLeader(IntPredicate isExcluded, RandomGenerator random);
 
   /**

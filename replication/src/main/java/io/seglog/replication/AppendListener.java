@@ -21,6 +21,16 @@ public interface AppendListener {
     return true;
   }
 
+  /** Identifies the writer of a batch to placement, equally for all ranges and brokers. */
+  default long getWriterKey(long producerId) {
+    return producerId;
+  }
+
+  /** Returns whether the client is known to be in this broker's data center. */
+  default boolean isClientNearby() {
+    return false;
+  }
+
   /** Returns whether the append waits if its range has no writable segment. Otherwise it fails. */
   default boolean mayAwaitSegment(int tag) {
     return true;

@@ -2,6 +2,21 @@ package io.seglog.replication;
 
 import io.seglog.protocol.RangeId;
 import io.seglog.protocol.message.Route;
+import java.util.concurrent.TimeUnit;
 
-/** The smoothed write rate of a range whose active segment this broker leads. */
-public record RangeLoad(RangeId rangeId, Route route, long bytesPerSecond) {}
+/**
+ * The traffic of a range whose active segment this broker leads.
+ *
+ * @param bytesPerSecond the expected rate of this range alone; 0 until it has had several writes
+ * @param recentBytesPerSecond smoothed like a broker's load. It is noisy, but its sums are
+ *     unbiased.
+ */
+public record RangeLoad(
+    RangeId rangeId,
+    Route route,
+    long bytesPerSecond,
+    long recentBytesPerSecond,
+    WriterSummary writers) {
+  /** The weight of all earlier samples in a smoothed rate, as a duration. */
+  public static final long SMOOTHING_NANOS = TimeUnit.MILLISECONDS.toNanos(1500);
+}

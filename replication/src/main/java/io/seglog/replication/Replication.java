@@ -87,6 +87,11 @@ public final class Replication {
     return leaders.listRangeLoads();
   }
 
+  /** Returns how many ranges this loop is loading, recovering or rolling. */
+  public long countRangesInTransition() {
+    return leaders.countRangesInTransition();
+  }
+
   /**
    * Starts a planned roll, which is abandoned if the shard or a new leader does not answer. Returns
    * false if this loop is not writing the range, or is already rolling it.

@@ -28,6 +28,13 @@ public final class ReplicationSettings {
           "1KiB",
           "Bytes of one range after which its leader hands it to another broker at the next roll.");
 
+  public static final Setting<Long> FOLLOWER_ROTATION =
+      Setting.ofNanos(
+          "replication.follower.rotation",
+          "1h",
+          "1s",
+          "Time after which a data loop replicates to its next follower pair. Sealed data has about"
+              + " 24 repair sources after 12 rotations.");
   public static final Setting<Long> PRODUCER_EXPIRY =
       Setting.ofNanos(
           "producer.state.expiry",
@@ -66,6 +73,7 @@ public final class ReplicationSettings {
           FAILURE_TIMEOUT,
           BUFFER_BYTES,
           LEADER_RANGE_BYTES,
+          FOLLOWER_ROTATION,
           PRODUCER_EXPIRY,
           PRODUCER_STATE_BYTES,
           PRODUCER_CHECKPOINT_BYTES,

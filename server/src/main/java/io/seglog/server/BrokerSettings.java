@@ -62,6 +62,13 @@ public final class BrokerSettings {
           "Event loops for appends and reads; 0 derives it from cores. Fixed when the data"
               + " directory is formatted.");
 
+  public static final Setting<Long> MIN_GROUP_RATE =
+      Setting.ofBytes(
+          "affinity.min.rate",
+          "16KiB",
+          "0",
+          "Bytes per second above which ranges with the same writers are gathered on few leaders.");
+
   public static final Setting<Long> STATE_BYTES =
       Setting.ofBytes(
           "state.bytes",
@@ -110,6 +117,7 @@ public final class BrokerSettings {
           SEEDS,
           CORE_COUNT,
           DATA_LOOP_COUNT,
+          MIN_GROUP_RATE,
           STATE_BYTES,
           MAX_CONNECTIONS,
           MAX_SUBSCRIPTIONS,

@@ -1,6 +1,7 @@
 package io.seglog.simulation;
 
 import io.seglog.runtime.simulated.Simulator;
+import io.seglog.simulation.locality.LocalityCommand;
 import io.seglog.simulation.mutation.MutantClassLoader;
 import io.seglog.simulation.mutation.Mutation;
 import java.io.IOException;
@@ -27,6 +28,7 @@ import picocli.CommandLine.Parameters;
 /** The command line of {@code bin/simulate}. */
 @Command(
     name = "simulate",
+    subcommands = LocalityCommand.class,
     description = "Runs seeded simulations of whole clusters under faults.",
     showDefaultValues = true)
 public final class SimulateCommand implements Callable<Integer> {

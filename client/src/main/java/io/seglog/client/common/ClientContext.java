@@ -35,7 +35,10 @@ public final class ClientContext implements AutoCloseable {
     rpc =
         new RpcNode(
             environment,
-            Hello.getDefaultInstance(),
+            Hello.newBuilder()
+                .setDatacenter(config.datacenter())
+                .setClientKey(environment.random().nextLong())
+                .build(),
             security == null ? network::connect : security.createConnector(network));
     timeouts = new DecayingCounter(environment.clock(), TIMEOUT_HALF_LIFE);
     falseTimeouts = new DecayingCounter(environment.clock(), TIMEOUT_HALF_LIFE);

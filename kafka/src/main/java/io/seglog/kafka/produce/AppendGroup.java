@@ -2,6 +2,7 @@ package io.seglog.kafka.produce;
 
 import io.seglog.kafka.cluster.AdapterContext;
 import io.seglog.kafka.cluster.RangeServices;
+import io.seglog.kafka.connection.KafkaCall;
 import io.seglog.kafka.connection.KafkaConnection;
 import io.seglog.protocol.message.Failure;
 import io.seglog.protocol.message.Route;
@@ -22,6 +23,7 @@ final class AppendGroup implements AppendListener {
   private final IntFunction<EpochGuard> guardsByLoop;
   private final RangeServices owner;
   private final KafkaConnection connection;
+  private final String clientId;
   private final List<PartitionAppend> appends = new ArrayList<>();
 
   // Confined to the loop of the owner.
@@ -31,12 +33,13 @@ final class AppendGroup implements AppendListener {
   AppendGroup(
       AdapterContext context,
       RangeServices owner,
-      KafkaConnection connection,
+      KafkaCall<?> call,
       IntFunction<EpochGuard> guardsByLoop) {
     this.guardsByLoop = guardsByLoop;
     this.context = context;
     this.owner = owner;
-    this.connection = connection;
+    connection = call.getConnection();
+    clientId = call.getHeader().clientId();
   }
 
   void addAppend(PartitionAppend append) {
@@ -66,6 +69,14 @@ final class AppendGroup implements AppendListener {
   public void onResendRequired(int tag, LeaderRange range) {
     Route route = range.getRoute();
     addReport(() -> appends.get(tag).reportResendRequest(route));
+  }
+
+  @Override
+  public long getWriterKey(long producerId) {
+    return producerId >= 0
+        ? producerId
+        : ((long) connection.getRemoteAddress().host().hashCode() << Integer.SIZE)
+            + clientId.hashCode();
   }
 
   @Override

@@ -96,7 +96,7 @@ final class PendingProduce {
     int loopIndex = owner.context().loopIndex();
     AppendGroup group = groups[loopIndex];
     if (group == null) {
-      group = new AppendGroup(context, owner, call.getConnection(), guardsByLoop);
+      group = new AppendGroup(context, owner, call, guardsByLoop);
       groups[loopIndex] = group;
     }
     group.addAppend(append);

@@ -4,6 +4,7 @@ import io.seglog.membership.Member;
 import io.seglog.protocol.message.BrokerInfo;
 import io.seglog.protocol.message.BrokerLoad;
 import java.util.List;
+import java.util.function.ToDoubleFunction;
 import java.util.random.RandomGenerator;
 
 /** Compares candidates by shared failure domains and by load. */
@@ -40,20 +41,36 @@ public final class PlacementCosts {
     BrokerLoad load = member.load();
     double bytesPerSecond =
         load.getWriteBytesPerSecond() + REPLICA_BYTES_PER_SECOND * load.getActiveReplicaCount();
+    return computePenalty(member) * (BASE_BYTES_PER_SECOND + Math.max(0, bytesPerSecond));
+  }
+
+  /** Returns the factor of at least 1 by which a full disk or starvation raises a broker's cost. */
+  static double computePenalty(Member member) {
+    BrokerLoad load = member.load();
     double freeFraction =
         load.getTotalDiskBytes() > 0
             ? (double) load.getFreeDiskBytes() / load.getTotalDiskBytes()
             : 1;
     return (load.getStarved() ? STARVATION_FACTOR : 1)
-        * (BASE_BYTES_PER_SECOND + Math.max(0, bytesPerSecond))
         / Math.clamp(freeFraction, MIN_FREE_DISK_FRACTION, 1);
+  }
+
+  /** Chooses by cost between two distinct random candidates. */
+  static <T> T sampleByCost(List<T> candidates, ToDoubleFunction<T> cost, RandomGenerator random) {
+    int count = candidates.size();
+    int firstIndex = random.nextInt(count);
+    T first = candidates.get(firstIndex);
+    T second = candidates.get((firstIndex + 1 + random.nextInt(Math.max(1, count - 1))) % count);
+    return prefersFirst(cost.applyAsDouble(first), cost.applyAsDouble(second), random)
+        ? first
+        : second;
   }
 
   /**
    * Chooses between two candidates with odds inverse to the cubes of their costs. Load is seconds
    * old, so always taking the cheaper one would skew a whole burst over a negligible difference.
    */
-  static boolean prefersFirst(double firstCost, double secondCost, RandomGenerator random) {
+  private static boolean prefersFirst(double firstCost, double secondCost, RandomGenerator random) {
     double ratio = firstCost / secondCost;
     return random.nextDouble() * (1 + ratio * ratio * ratio) < 1;
   }

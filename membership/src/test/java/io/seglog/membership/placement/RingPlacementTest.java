@@ -56,37 +56,53 @@ class RingPlacementTest {
     assertThat(placement.listPeers()).hasSizeBetween(Math.min(16, brokerCount - 1), 32);
   }
 
+  @ParameterizedTest
+  @CsvSource({"6,3,3", "48,3,12", "999,3,24", "90,1,3"})
+  void givesEachBrokerTwoLeadersInEveryRotation(
+      int brokerCount, int datacenterCount, int rackCount) {
+    membership.addMembers(brokerCount, datacenterCount, rackCount);
+
+    for (int pairIndex = 0; pairIndex < 24; pairIndex++) {
+      assertThat(computeFollowerShares(placeSegments(pairIndex, 1)).values())
+          .hasSize(brokerCount)
+          .containsOnly(1.0);
+    }
+  }
+
   @Test
-  void spreadsOneLeadersSegmentsOverSeveralReplicaSets() {
-    membership.addMembers(9, 3, 3);
+  void keepsOnePairPerRotationAndReaches24FollowersIn12() {
+    membership.addMembers(120, 3, 12);
+    Member leader = membership.getLocalMember();
 
     assertThat(Stream.generate(() -> selectFollowerIds(_ -> false)).limit(50).distinct())
-        .hasSizeGreaterThan(3);
+        .hasSize(1);
+    assertThat(
+            IntStream.range(0, 12)
+                .mapToObj(index -> placement.findFollowerPair(leader, index, _ -> false))
+                .flatMap(List::stream)
+                .distinct())
+        .hasSize(24);
   }
 
   @Test
-  void favorsNewBrokersWithoutHerding() {
-    membership.addMembers(300, 3, 3);
-    placeSegments(1);
-    membership.addMembers(15, 3, 3);
-    IntStream.range(300, 315).forEach(id -> membership.setLoad(id, TestBrokers.createLoad(0, 100)));
+  void replacesPairWithFailedFollowerByFourOthers() {
+    membership.addMembers(120, 3, 12);
+    int failedId = selectFollowerIds(_ -> false).getFirst();
 
-    assertThat(computeFollowerShares(placeSegments(500)).tailMap(300).values())
-        .hasSize(15)
-        .allSatisfy(share -> assertThat(share).isBetween(1.2, 2.0));
+    assertThat(Stream.generate(() -> selectFollowerIds(id -> id == failedId)).limit(200).distinct())
+        .hasSize(4)
+        .noneMatch(followerIds -> followerIds.contains(failedId));
   }
 
   @Test
-  void avoidsBusyAndFullBrokersButIgnoresSmallDifferences() {
+  void avoidsFullBrokersButIgnoresSmallDifferences() {
     membership.addMembers(60, 3, 3);
-    membership.setLoad(1, TestBrokers.createLoad(200 << 20, 80));
     membership.setLoad(2, TestBrokers.createLoad(50 << 20, 10));
-    membership.setLoad(3, TestBrokers.createLoad(51 << 20, 80));
+    membership.setLoad(3, TestBrokers.createLoad(51 << 20, 70));
 
     Map<Integer, Double> shares = computeFollowerShares(placeSegments(1000));
 
-    assertThat(shares.get(1)).isLessThan(0.5);
-    assertThat(shares.get(2)).isLessThan(0.5);
+    assertThat(shares.getOrDefault(2, 0.0)).isLessThan(0.5);
     assertThat(shares.get(3)).isGreaterThan(0.8);
   }
 
@@ -153,15 +169,21 @@ class RingPlacementTest {
   }
 
   private List<Integer> selectFollowerIds(IntPredicate isExcluded) {
-    return listIds(placement.selectFollowers(membership.getLocalMember(), isExcluded, random));
+    return listIds(placement.selectFollowers(membership.getLocalMember(), 0, isExcluded, random));
   }
 
   /** Returns replica sets, each with its leader first. */
   private List<List<Member>> placeSegments(int segmentsPerLeader) {
+    return placeSegments(0, segmentsPerLeader);
+  }
+
+  /** Places each leader's segments in consecutive rotations. */
+  private List<List<Member>> placeSegments(int firstPairIndex, int segmentsPerLeader) {
     List<List<Member>> replicaSets = new ArrayList<>();
     for (Member leader : membership.listMembers()) {
       for (int i = 0; i < segmentsPerLeader && leader.acceptsSegments(); i++) {
-        List<Member> followers = placement.selectFollowers(leader, _ -> false, random);
+        List<Member> followers =
+            placement.selectFollowers(leader, firstPairIndex + i, _ -> false, random);
         replicaSets.add(List.of(leader, followers.get(0), followers.get(1)));
       }
     }

@@ -82,7 +82,12 @@ final class RangePass {
     Member local = loop.membership().getLocalMember();
     var replicas =
         new ArrayList<>(
-            loop.placement().selectFollowers(local, _ -> false, loop.environment().random()));
+            loop.placement()
+                .selectFollowers(
+                    local,
+                    /* pairIndex= */ loop.environment().random().nextInt(),
+                    _ -> false,
+                    loop.environment().random()));
     replicas.addFirst(local);
     if (replicas.size() < ReplicaSet.FULL_SIZE) {
       callback.accept(

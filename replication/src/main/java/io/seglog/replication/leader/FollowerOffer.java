@@ -6,9 +6,13 @@ import io.seglog.membership.placement.FailureDomains;
 import io.seglog.membership.placement.FailureDomains.Colocation;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.TimeUnit;
 
 /** The followers that a new segment would get now, for comparison with those of active segments. */
 final class FollowerOffer {
+  /** A segment that was opened around a failure stays until the cluster has settled. */
+  private static final long MIN_REGROUP_AGE_NANOS = TimeUnit.SECONDS.toNanos(30);
+
   private final SuccessorPlanner planner;
   private final Membership membership;
   private final DecommissionPace decommissionPace;
@@ -17,6 +21,7 @@ final class FollowerOffer {
   private final int followerCount;
   private final boolean healthy;
   private final Colocation colocation;
+  private final List<Integer> currentPairIds;
 
   FollowerOffer(LeaderContext context, DecommissionPace decommissionPace) {
     this.decommissionPace = decommissionPace;
@@ -26,6 +31,7 @@ final class FollowerOffer {
     localBrokerId = context.getLoop().identity().getBrokerId();
     List<Integer> followerIds =
         planner.selectPreferredFollowers().stream().map(Member::getBrokerId).toList();
+    currentPairIds = planner.findCurrentPair().stream().map(Member::getBrokerId).toList();
     followerCount = followerIds.size();
     healthy = followerIds.stream().allMatch(id -> planner.findUsablePeer(id) != null);
     colocation = domains.classifyReplicas(localBrokerId, followerIds);
@@ -50,6 +56,14 @@ final class FollowerOffer {
     }
     // A roll to a suspected follower would repeat in every sweep if the suspicion is right.
     return healthy && (hasFailedLink || hasBetterPlacement(followerIds));
+  }
+
+  /** Returns whether a roll would move {@code segment} from other links to the current pair's. */
+  boolean regroups(ActiveSegment segment, long nowNanos) {
+    return !currentPairIds.isEmpty()
+        && nowNanos - segment.getOpenedAtNanos() >= MIN_REGROUP_AGE_NANOS
+        && segment.listLinks().stream()
+            .anyMatch(link -> !currentPairIds.contains(link.getFollower().getBrokerId()));
   }
 
   private boolean hasBetterPlacement(List<Integer> followerIds) {

@@ -1,5 +1,7 @@
 package io.seglog.replication.leader;
 
+import io.seglog.replication.RangeLoad;
+
 /** The write rate and idle time of one range, sampled about once per second. */
 final class RangeActivity {
   /** The weight that older samples keep at each new one, while every sample has a write. */
@@ -12,6 +14,7 @@ final class RangeActivity {
   private static final float MIN_WRITTEN_SAMPLE_COUNT = 1.2f;
 
   private long sampledBytes;
+  private float recentBytesPerSecond;
   private long idleNanos;
 
   // Sums over the samples, with decaying weights.
@@ -22,6 +25,9 @@ final class RangeActivity {
   void addSample(long totalBytes, long elapsedNanos) {
     long newBytes = totalBytes - sampledBytes;
     sampledBytes = totalBytes;
+    recentBytesPerSecond =
+        (recentBytesPerSecond * RangeLoad.SMOOTHING_NANOS + (float) newBytes * 1e9f)
+            / (float) (RangeLoad.SMOOTHING_NANOS + elapsedNanos);
     float decay = newBytes > 0 && idleNanos == 0 ? FAST_DECAY : SLOW_DECAY;
     recentBytes = decay * recentBytes + (float) newBytes;
     recentSeconds = decay * recentSeconds + (float) elapsedNanos / 1e9f;
@@ -31,6 +37,10 @@ final class RangeActivity {
 
   long getBytesPerSecond() {
     return writtenSampleCount < MIN_WRITTEN_SAMPLE_COUNT ? 0 : (long) (recentBytes / recentSeconds);
+  }
+
+  long getRecentBytesPerSecond() {
+    return (long) recentBytesPerSecond;
   }
 
   /** Returns the time since the last commit, or since the range was loaded. */

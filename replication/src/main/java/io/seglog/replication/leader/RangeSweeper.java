@@ -26,6 +26,9 @@ final class RangeSweeper {
   /** Other rolls mostly follow a failure, when the remaining brokers have the least spare CPU. */
   private static final int MAX_ROLLS_PER_GROUP = 64;
 
+  /** Nobody waits for these rolls, and a rotation makes every broker start them at once. */
+  private static final int MAX_REGROUP_ROLLS_PER_SECOND = 4;
+
   private static final int MAX_SLOWDOWN_FACTOR = 16;
   private static final int MAX_POSTPONEMENT_FACTOR = 3;
   // Placement is checked every second for a while after a change, and otherwise less often.
@@ -57,6 +60,7 @@ final class RangeSweeper {
 
   private final DecommissionPace decommissionPace = new DecommissionPace();
   private long lastSampleNanos;
+  private int lastRegroupSeconds;
   private boolean sweepRequested;
   private int unsettledSecondsLeft;
   private long nextGroupTick;
@@ -230,6 +234,25 @@ final class RangeSweeper {
           dueRolls.add(new DueRoll(range, range.getEpoch()));
         }
       }
+      int elapsedSeconds =
+          Math.min(SETTLED_SWEEP_SECONDS, context.getSeconds() - lastRegroupSeconds);
+      if (dueRolls.isEmpty() && elapsedSeconds > 0) {
+        lastRegroupSeconds = context.getSeconds();
+        ranges.stream()
+            .filter(this::needsRegrouping)
+            .sorted(Comparator.comparingLong(LedRange::getBytesPerSecond).reversed())
+            .limit((long) elapsedSeconds * MAX_REGROUP_ROLLS_PER_SECOND)
+            .forEach(range -> dueRolls.add(new DueRoll(range, range.getEpoch())));
+      }
+    }
+
+    private boolean needsRegrouping(LedRange range) {
+      ActiveSegment segment = range.getSegment();
+      return segment != null
+          && range.getBytesPerSecond() > 0
+          && !range.hasRequestedFollowers()
+          && offer.regroups(segment, nowNanos)
+          && !range.isAtSegmentLimit();
     }
 
     private boolean needsRoll(LedRange range) {

@@ -8,58 +8,57 @@ import io.seglog.protocol.message.MoveLoadRequest.Role;
 import io.seglog.protocol.message.MoveLoadResponse;
 import io.seglog.replication.RangeLoad;
 import io.seglog.server.Broker;
-import io.seglog.server.DataLoop;
 import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.TreeSet;
-import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Consumer;
 
 /** Answers a {@link MoveLoadRequest} by rolling segments that this broker leads. */
 final class LoadMover {
   private final Broker broker;
   private final MembershipService membership;
-  private final LongAdder rollCount;
+  private final FragmentTable fragments;
+  private final RangeMover mover;
   private final Map<Role, RecentMoves> recentMovesByRole = new EnumMap<>(Role.class);
 
-  LoadMover(Broker broker) {
+  LoadMover(Broker broker, FragmentTable fragments, RangeMover mover) {
     this.broker = broker;
+    this.fragments = fragments;
+    this.mover = mover;
     membership = broker.controlLoop().membership();
-    rollCount =
-        broker
-            .controlLoop()
-            .environment()
-            .metrics()
-            .registerCounter("balancing_rolls", "Segments rolled early to even out load.");
+  }
+
+  static void listRangeLoads(Broker broker, Consumer<List<RangeLoad>> callback) {
+    broker.<List<RangeLoad>>queryDataLoops(
+        (loop, done) -> done.accept(loop.replication().listRangeLoads()),
+        rangesByLoop -> callback.accept(rangesByLoop.stream().flatMap(List::stream).toList()));
   }
 
   void moveLoad(MoveLoadRequest request, Consumer<Result<MoveLoadResponse>> callback) {
-    broker.<List<RangeLoad>>queryDataLoops(
-        (loop, done) -> done.accept(loop.replication().listRangeLoads()),
-        rangesByLoop -> {
-          List<RangeLoad> ranges =
-              rangesByLoop.stream()
-                  .flatMap(List::stream)
-                  .filter(range -> range.bytesPerSecond() > 0)
-                  .toList();
+    if (fragments.isMerging() && !request.getRequesterStarved()) {
+      callback.accept(Result.ofValue(MoveLoadResponse.getDefaultInstance()));
+      return;
+    }
+    listRangeLoads(
+        broker,
+        ranges -> {
+          fragments.setRanges(ranges);
           RecentMoves recentMoves =
               recentMovesByRole.computeIfAbsent(
                   request.getRole(),
                   _ -> new RecentMoves(broker.controlLoop().environment().clock()));
-          List<MovePlanner.Move> moves =
-              new MovePlanner(request, listMembers(request, ranges), recentMoves).planMoves(ranges);
-          broker.<Long>queryDataLoops(
-              (loop, done) -> done.accept(startRolls(loop, moves)),
-              rates -> {
-                long change =
-                    Long.signum(request.getChangeBytesPerSecond())
-                        * rates.stream().mapToLong(Long::longValue).sum();
-                callback.accept(
-                    Result.ofValue(
-                        MoveLoadResponse.newBuilder().setChangeBytesPerSecond(change).build()));
-              });
+          List<RangeMover.Move> moves =
+              new MovePlanner(request, listMembers(request, ranges), recentMoves)
+                  .planMoves(fragments.getFragments(), fragments.getUnlabeledRanges());
+          moves.forEach(mover::addMove);
+          long change =
+              Long.signum(request.getChangeBytesPerSecond())
+                  * moves.stream().mapToLong(RangeMover.Move::bytesPerSecond).sum();
+          callback.accept(
+              Result.ofValue(
+                  MoveLoadResponse.newBuilder().setChangeBytesPerSecond(change).build()));
         });
   }
 
@@ -72,17 +71,5 @@ final class LoadMover {
     membership.getPlacement().listPeers().forEach(peer -> brokerIds.add(peer.getBrokerId()));
     ranges.forEach(range -> brokerIds.addAll(range.route().getFollowerIdsList()));
     return brokerIds.stream().map(membership::findMember).filter(Objects::nonNull).toList();
-  }
-
-  private long startRolls(DataLoop loop, List<MovePlanner.Move> moves) {
-    long movedRate = 0;
-    for (MovePlanner.Move move : moves) {
-      if (loop.context().ownsRange(move.rangeId())
-          && loop.replication().rollRange(move.rangeId(), move.target())) {
-        rollCount.increment();
-        movedRate += move.bytesPerSecond();
-      }
-    }
-    return movedRate;
   }
 }

@@ -2,7 +2,6 @@ package io.seglog.server.balancing;
 
 import io.seglog.membership.Member;
 import io.seglog.membership.placement.PlacementCosts;
-import io.seglog.protocol.RangeId;
 import io.seglog.protocol.message.BrokerInfo;
 import io.seglog.protocol.message.MoveLoadRequest;
 import io.seglog.protocol.message.MoveLoadRequest.Role;
@@ -10,16 +9,25 @@ import io.seglog.protocol.message.Route;
 import io.seglog.replication.RangeLoad;
 import io.seglog.replication.RollTarget;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
+import java.util.function.IntPredicate;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
-/** Chooses the rolls that answer one {@link MoveLoadRequest}, hottest range first. */
+/**
+ * Chooses the rolls that answer one {@link MoveLoadRequest}: whole fragments, and then the hottest
+ * ranges. Only a large imbalance gives a group another leader, or this broker another follower.
+ */
 final class MovePlanner {
   private static final int MAX_MOVE_COUNT = 128;
 
@@ -36,7 +44,15 @@ final class MovePlanner {
   /** A range that nearly equals the difference of two loads would only swap them. */
   private static final double MAX_SHARE_OF_DIFFERENCE = 0.65;
 
-  record Move(RangeId rangeId, RollTarget target, long bytesPerSecond) {}
+  /** A whole fragment takes many rolls, which only this relative difference justifies. */
+  private static final double MIN_FRAGMENT_MOVE_DIFFERENCE = 0.1;
+
+  // A move that adds a link needs this relative difference, and must carry this part of the mean.
+  private static final double MIN_NEW_LINK_DIFFERENCE = 0.2;
+  private static final double MIN_NEW_LINK_SHARE = 0.08;
+
+  /** A range with its fragment, which is null unless it has a label. */
+  private record Candidate(RangeLoad range, @Nullable Fragment fragment) {}
 
   private record Substitution(int sourceId, int destinationId) {}
 
@@ -44,6 +60,11 @@ final class MovePlanner {
   private final RecentMoves recentMoves;
   private final Map<Integer, Member> membersById = new LinkedHashMap<>();
   private final Map<Integer, Long> loadsByBroker = new HashMap<>();
+  private final double meanLoad;
+  private final Set<Integer> followerIds = new HashSet<>();
+  private final Set<Integer> newlyLinkedIds = new HashSet<>();
+  private final List<RangeMover.Move> moves = new ArrayList<>();
+  private long movedRate;
 
   /** {@code members} are the local broker, its peers and the requester. */
   MovePlanner(MoveLoadRequest request, List<Member> members, RecentMoves recentMoves) {
@@ -54,6 +75,12 @@ final class MovePlanner {
       loadsByBroker.put(member.getBrokerId(), getLoad(member, request.getRole()));
     }
     loadsByBroker.put(request.getRequesterId(), request.getRequesterBytesPerSecond());
+    meanLoad =
+        members.stream()
+            .filter(MovePlanner::acceptsLoad)
+            .mapToLong(member -> getEstimatedLoad(member.getBrokerId()))
+            .average()
+            .orElse(0);
   }
 
   static long getLoad(Member member, Role role) {
@@ -66,45 +93,133 @@ final class MovePlanner {
     return member.acceptsSegments() && !member.load().getStarved();
   }
 
-  List<Move> planMoves(List<RangeLoad> ranges) {
-    var moves = new ArrayList<Move>();
-    long requestedRate = Math.abs(request.getChangeBytesPerSecond());
-    long movedRate = 0;
+  List<RangeMover.Move> planMoves(Collection<Fragment> fragments, List<RangeLoad> unlabeledRanges) {
+    List<Candidate> candidates = new ArrayList<>();
+    unlabeledRanges.forEach(range -> candidates.add(new Candidate(range, null)));
+    for (Fragment fragment :
+        fragments.stream()
+            .sorted(Comparator.comparingDouble(Fragment::getShare).reversed())
+            .toList()) {
+      if (!tryMoveFragment(fragment)) {
+        fragment.getRanges().forEach(range -> candidates.add(new Candidate(range, fragment)));
+      }
+    }
+    candidates.forEach(
+        candidate -> followerIds.addAll(candidate.range().route().getFollowerIdsList()));
+    candidates.removeIf(candidate -> candidate.range().bytesPerSecond() == 0);
+    candidates.sort(Comparator.comparingLong(candidate -> -candidate.range().bytesPerSecond()));
+    moveRanges(candidates);
+    return moves;
+  }
+
+  /** Moves all ranges of {@code fragment} to another leader, if they fit the request. */
+  private boolean tryMoveFragment(Fragment fragment) {
+    long rate = fragment.getRanges().stream().mapToLong(RangeLoad::bytesPerSecond).sum();
+    if (request.getRole() != Role.LEADER
+        || request.getRequesterStarved()
+        || moves.size() >= MAX_MOVE_COUNT
+        || rate <= getRemainingRate() / COLD_RANGES_PER_REQUEST
+        || rate > getRemainingRate() * 3 / 2
+        || fragment.getRanges().stream()
+            .anyMatch(range -> recentMoves.containsRange(range.rangeId()))) {
+      return false;
+    }
+    Optional<Substitution> substitution =
+        selectSubstitution(
+            fragment.getRanges().getFirst().route(),
+            rate,
+            fragment::hasLeader,
+            candidate -> computeRelativeDifference(candidate) >= MIN_FRAGMENT_MOVE_DIFFERENCE);
+    substitution.ifPresent(
+        selected -> fragment.getRanges().forEach(range -> addMove(range, selected)));
+    return substitution.isPresent();
+  }
+
+  private void moveRanges(List<Candidate> candidates) {
     int maxMoveCount = request.getRequesterStarved() ? MAX_STARVED_MOVE_COUNT : MAX_MOVE_COUNT;
     long minRate =
         request.getRequesterStarved()
             ? 0
-            : Math.min(COLD_BYTES_PER_SECOND, requestedRate / COLD_RANGES_PER_REQUEST);
-    for (RangeLoad range :
-        ranges.stream()
-            .sorted(Comparator.comparingLong(RangeLoad::bytesPerSecond).reversed())
-            .toList()) {
+            : Math.min(COLD_BYTES_PER_SECOND, getRemainingRate() / COLD_RANGES_PER_REQUEST);
+    for (Candidate candidate : candidates) {
+      RangeLoad range = candidate.range();
       long rate = range.bytesPerSecond();
-      if (rate < minRate || moves.size() == maxMoveCount) {
+      if (rate < minRate || moves.size() >= maxMoveCount) {
         break;
       }
       // A range of twice the remaining rate would leave the requester no closer to its goal.
+      if (rate >= 2 * getRemainingRate()
+          || (!request.getRequesterStarved() && recentMoves.containsRange(range.rangeId()))) {
+        continue;
+      }
+      IntPredicate isLinked = brokerId -> isLinked(candidate, brokerId);
       Optional<Substitution> substitution =
-          rate < 2 * (requestedRate - movedRate)
-                  && (request.getRequesterStarved() || !recentMoves.containsRange(range.rangeId()))
-              ? selectSubstitution(range)
-              : Optional.empty();
+          selectSubstitution(
+              range.route(),
+              rate,
+              isLinked,
+              option -> isLinked.test(option.destinationId()) || justifiesNewLink(option));
       if (substitution.isPresent()) {
-        recentMoves.addMove(
-            range.rangeId(),
-            substitution.get().sourceId(),
-            substitution.get().destinationId(),
-            rate);
-        movedRate += rate;
+        addLink(candidate, substitution.get().destinationId());
+        addMove(range, substitution.get());
         minRate = Math.max(minRate, rate / MAX_RATE_RATIO);
-        moves.add(new Move(range.rangeId(), createTarget(range.route(), substitution.get()), rate));
       }
     }
-    return moves;
   }
 
-  private Optional<Substitution> selectSubstitution(RangeLoad range) {
-    Route route = range.route();
+  /** Returns whether the range's traffic can go to {@code brokerId} on connections that exist. */
+  private boolean isLinked(Candidate candidate, int brokerId) {
+    return request.getRole() == Role.FOLLOWER
+        ? followerIds.contains(brokerId)
+        : candidate.fragment() == null || candidate.fragment().hasLeader(brokerId);
+  }
+
+  private void addLink(Candidate candidate, int brokerId) {
+    if (!isLinked(candidate, brokerId)) {
+      newlyLinkedIds.add(brokerId);
+      followerIds.add(brokerId);
+      if (request.getRole() == Role.LEADER && candidate.fragment() != null) {
+        candidate.fragment().addLeader(brokerId);
+      }
+    }
+  }
+
+  private boolean justifiesNewLink(Substitution substitution) {
+    if (request.getRequesterStarved()) {
+      return true;
+    }
+    boolean isOutsideBand =
+        (double) getEstimatedLoad(substitution.sourceId()) > Shares.MIN_SPLITTING_LOAD * meanLoad
+            || (double) getEstimatedLoad(substitution.destinationId())
+                < Shares.MAX_UNDERLOAD * meanLoad;
+    return isOutsideBand
+        && !newlyLinkedIds.contains(substitution.destinationId())
+        && computeRelativeDifference(substitution) >= MIN_NEW_LINK_DIFFERENCE
+        && (double) getRemainingRate() >= MIN_NEW_LINK_SHARE * meanLoad;
+  }
+
+  private double computeRelativeDifference(Substitution substitution) {
+    return 1
+        - (double) getEstimatedLoad(substitution.destinationId())
+            / (double) Math.max(1, getEstimatedLoad(substitution.sourceId()));
+  }
+
+  private long getRemainingRate() {
+    return Math.abs(request.getChangeBytesPerSecond()) - movedRate;
+  }
+
+  private void addMove(RangeLoad range, Substitution substitution) {
+    long rate = range.bytesPerSecond();
+    recentMoves.addMove(
+        range.rangeId(), substitution.sourceId(), substitution.destinationId(), rate);
+    movedRate += rate;
+    moves.add(
+        new RangeMover.Move(range.rangeId(), createTarget(range.route(), substitution), rate));
+  }
+
+  /** Prefers a linked destination, and then the greatest difference of loads. */
+  private Optional<Substitution> selectSubstitution(
+      Route route, long rate, IntPredicate isLinked, Predicate<Substitution> isWorthwhile) {
     List<Integer> roleHolderIds =
         request.getRole() == Role.LEADER
             ? List.of(route.getLeaderId())
@@ -121,11 +236,15 @@ final class MovePlanner {
                 .map(destinationId -> new Substitution(requesterId, destinationId));
     return candidates
         .filter(candidate ->
-            improvesBalance(candidate, range.bytesPerSecond()) && isAllowed(route, candidate))
+            improvesBalance(candidate, rate)
+                && isWorthwhile.test(candidate)
+                && isAllowed(route, candidate))
         .max(
-            Comparator.comparingLong(candidate ->
-                getEstimatedLoad(candidate.sourceId())
-                    - getEstimatedLoad(candidate.destinationId())));
+            Comparator.<Substitution, Boolean>comparing(
+                    candidate -> isLinked.test(candidate.destinationId()))
+                .thenComparingLong(candidate ->
+                    getEstimatedLoad(candidate.sourceId())
+                        - getEstimatedLoad(candidate.destinationId())));
   }
 
   private boolean improvesBalance(Substitution substitution, long rate) {

@@ -3,6 +3,7 @@ package io.seglog.server.operations;
 import io.seglog.membership.Member;
 import io.seglog.metadata.MetadataSettings;
 import io.seglog.protocol.message.BrokerLoad;
+import io.seglog.replication.RangeLoad;
 import io.seglog.runtime.Clock;
 import io.seglog.server.Broker;
 import io.seglog.server.BrokerSettings;
@@ -128,7 +129,7 @@ final class LoadReporter {
       lastTotal = total;
       perSecond +=
           (double) elapsedNanos
-              / (double) (elapsedNanos + SMOOTHING_NANOS)
+              / (double) (elapsedNanos + RangeLoad.SMOOTHING_NANOS)
               * (samplePerSecond - perSecond);
       return Math.round(perSecond);
     }

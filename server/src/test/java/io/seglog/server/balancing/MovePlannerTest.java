@@ -14,6 +14,7 @@ import io.seglog.protocol.message.MoveLoadRequest.Role;
 import io.seglog.protocol.message.Route;
 import io.seglog.replication.RangeLoad;
 import io.seglog.replication.RollTarget;
+import io.seglog.replication.WriterSummary;
 import io.seglog.runtime.simulated.Simulator;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -44,7 +45,7 @@ class MovePlannerTest {
   @Test
   void replacesFollowerOfSameDatacenterEvenIfAnotherIsBusier() {
     assertThat(planMoves(Role.FOLLOWER, 4, 100, List.of(500, 500, 900, 0, 0), 100))
-        .extracting(MovePlanner.Move::target)
+        .extracting(RangeMover.Move::target)
         .containsExactly(new RollTarget(0, List.of(4, 2)));
   }
 
@@ -75,12 +76,12 @@ class MovePlannerTest {
     assertThat(
             planMoves(
                 Role.FOLLOWER, 2, -900, List.of(500, 500, 900, 0, 0, 500), 100, 100, 100, 100))
-        .extracting(MovePlanner.Move::target)
+        .extracting(RangeMover.Move::target)
         .hasSize(2)
         .containsOnly(new RollTarget(0, List.of(1, 5)));
   }
 
-  private List<MovePlanner.Move> planMoves(
+  private List<RangeMover.Move> planMoves(
       Role role, int requesterId, long change, List<Integer> loads, long... rangeRates) {
     var request =
         MoveLoadRequest.newBuilder()
@@ -97,9 +98,15 @@ class MovePlannerTest {
                 .toList(),
             recentMoves)
         .planMoves(
+            List.of(),
             IntStream.range(0, rangeRates.length)
                 .mapToObj(index ->
-                    new RangeLoad(new RangeId(1, 1, index), route, RATE_UNIT * rangeRates[index]))
+                    new RangeLoad(
+                        new RangeId(1, 1, index),
+                        route,
+                        RATE_UNIT * rangeRates[index],
+                        RATE_UNIT * rangeRates[index],
+                        new WriterSummary(1, 1, 1, 1, false, false)))
                 .toList());
   }
 

@@ -8,6 +8,7 @@ import io.seglog.replication.compaction.CompactionSettings;
 import io.seglog.replication.maintenance.MaintenanceSettings;
 import io.seglog.runtime.config.Setting;
 import io.seglog.runtime.config.Settings;
+import io.seglog.server.BrokerSettings;
 import io.seglog.storage.StorageSettings;
 import java.time.Duration;
 import java.util.List;
@@ -29,6 +30,8 @@ public record ClusterProfile(
             .withValue(StorageSettings.FILE_BYTES, sampler.drawLogUniform(32 << 10, 512 << 10))
             .withValue(StorageSettings.READ_THREADS, sampler.drawInteger(1, 2))
             .withValue(StorageSettings.RESERVED_BYTES, "8MiB")
+            .withValue(BrokerSettings.MIN_GROUP_RATE, 0)
+            .withValue(ReplicationSettings.FOLLOWER_ROTATION, "20s")
             .withValue(
                 HostingSettings.MIN_COMPACTION_BYTES, sampler.drawLogUniform(1 << 10, 64 << 10))
             .withValue(HostingSettings.REPLACEMENT_DELAY, sampler.drawLogUniform(1, 20) + "s")

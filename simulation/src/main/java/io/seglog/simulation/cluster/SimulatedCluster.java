@@ -71,7 +71,7 @@ public final class SimulatedCluster implements ClusterAccess {
                 BrokerSettings.RACK,
                 "r" + brokerId / profile.datacenterCount() % profile.racksPerDatacenter())
             .withValue(BrokerSettings.CORE_COUNT, sampler.drawInteger(1, 2))
-            .withValue(BrokerSettings.DATA_LOOP_COUNT, sampler.drawElement(List.of(1, 1, 2, 3)));
+            .withValue(BrokerSettings.DATA_LOOP_COUNT, drawDataLoopCount());
     var broker = new SimulatedBroker(this, addMachine(getHostName(brokerId)), settings);
     brokers.add(broker);
     broker.startIfStopped();
@@ -190,6 +190,11 @@ public final class SimulatedCluster implements ClusterAccess {
     SimulatedProcess process = machine.startProcess();
     processMetrics.add(process.getMetrics());
     return process;
+  }
+
+  private int drawDataLoopCount() {
+    int fixedCount = profile.settings().getValue(BrokerSettings.DATA_LOOP_COUNT);
+    return fixedCount > 0 ? fixedCount : sampler.drawElement(List.of(1, 1, 2, 3));
   }
 
   private SimulatedMachine addMachine(String hostName) {

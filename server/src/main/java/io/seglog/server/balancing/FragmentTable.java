@@ -1,0 +1,152 @@
+package io.seglog.server.balancing;
+
+import io.seglog.membership.Member;
+import io.seglog.membership.gossip.MembershipService;
+import io.seglog.protocol.message.LeaderCapacity;
+import io.seglog.protocol.message.MoveFragmentRequest;
+import io.seglog.protocol.message.ReserveCapacityRequest;
+import io.seglog.protocol.message.ReserveCapacityResponse;
+import io.seglog.replication.RangeLoad;
+import io.seglog.replication.RollTarget;
+import io.seglog.runtime.Clock;
+import java.util.Collection;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.concurrent.TimeUnit;
+import java.util.function.ToDoubleFunction;
+import java.util.stream.Stream;
+
+/** The fragments of this broker. It admits and gives up fragments at a coordinator's request. */
+final class FragmentTable {
+  /** After a merge, the smoothed and gossiped loads are misleading for this long. */
+  private static final long SETTLING_NANOS = TimeUnit.SECONDS.toNanos(4);
+
+  /** A broker may gather this many ranges, or twice the mean if that is more. */
+  private static final int MIN_RANGE_LIMIT = 4096;
+
+  private static final int REPLICA_COUNT = 3;
+
+  private final MembershipService membership;
+  private final Clock clock;
+  private final RangeMover mover;
+  private final LabelResolver resolver = new LabelResolver();
+  private final Map<Long, Fragment> fragmentsByLabel = new TreeMap<>();
+  private final Fragment unlabeled;
+  private long settledNanos;
+
+  FragmentTable(MembershipService membership, Clock clock, RangeMover mover) {
+    this.membership = membership;
+    this.clock = clock;
+    this.mover = mover;
+    unlabeled = new Fragment(LabelResolver.NO_LABEL, clock);
+    settledNanos = clock.getNanoTime();
+  }
+
+  /** Returns the mean leader load of this broker and its usable peers, which is at least 1. */
+  double computeMeanLoad() {
+    return Math.max(1, computeMean(member -> (double) member.load().getLeaderBytesPerSecond()));
+  }
+
+  /** Replaces the ranges of every fragment. Those that are being moved belong to none. */
+  void setRanges(List<RangeLoad> ranges) {
+    double meanLoad = computeMeanLoad();
+    Map<Long, List<RangeLoad>> rangesByLabel =
+        resolver.groupRanges(
+            ranges.stream().filter(range -> !mover.isMoving(range.rangeId())).toList());
+    unlabeled.setRanges(rangesByLabel.getOrDefault(LabelResolver.NO_LABEL, List.of()), meanLoad);
+    rangesByLabel.remove(LabelResolver.NO_LABEL);
+    rangesByLabel
+        .keySet()
+        .forEach(label -> fragmentsByLabel.computeIfAbsent(label, _ -> new Fragment(label, clock)));
+    fragmentsByLabel.forEach((label, fragment) ->
+        fragment.setRanges(rangesByLabel.getOrDefault(label, List.of()), meanLoad));
+  }
+
+  Collection<Fragment> getFragments() {
+    return fragmentsByLabel.values();
+  }
+
+  List<RangeLoad> getUnlabeledRanges() {
+    return unlabeled.getRanges();
+  }
+
+  /** Returns whether this broker has recently gained or lost ranges in a merge. */
+  boolean isMerging() {
+    return settledNanos - clock.getNanoTime() > 0;
+  }
+
+  /** The fragment with {@code retainedLabel} counts as settled. */
+  LeaderCapacity computeCapacity(long retainedLabel) {
+    double settledShare = 0;
+    double transientShare = 0;
+    int settledRangeCount = 0;
+    for (Fragment fragment : getFragments()) {
+      if (fragment.isTransient() && fragment.getLabel() != retainedLabel) {
+        transientShare += fragment.getShare();
+      } else {
+        settledShare += fragment.getShare();
+        settledRangeCount += fragment.getRangeCount();
+      }
+    }
+    double totalShare = settledShare + transientShare + unlabeled.getShare();
+    Member local = membership.getLocalMember();
+    double meanRangeCount =
+        computeMean(member -> member.load().getActiveReplicaCount()) / REPLICA_COUNT;
+    int rangeLimit =
+        MovePlanner.acceptsLoad(local) && !membership.isMemoryExhausted()
+            ? Math.max(MIN_RANGE_LIMIT, (int) (2 * meanRangeCount))
+            : 0;
+    return LeaderCapacity.newBuilder()
+        .setTotalShare((float) totalShare)
+        // Ranges without a label yet are probably as scattered as most of the others.
+        .setSettledShare((float) (settledShare + (transientShare > 0 ? 0 : unlabeled.getShare())))
+        .setSpareRangeCount(Math.max(0, rangeLimit - settledRangeCount))
+        .build();
+  }
+
+  ReserveCapacityResponse reserveCapacity(ReserveCapacityRequest request) {
+    Fragment fragment = fragmentsByLabel.get(request.getLabel());
+    LeaderCapacity capacity = computeCapacity(request.getLabel());
+    if (fragment == null
+        || request.getAddedRangeCount() > capacity.getSpareRangeCount()
+        || request.getAddedShare()
+            > Shares.computeSpareShare(capacity, fragment.getShare(), request.getScattered())) {
+      return ReserveCapacityResponse.newBuilder().setCapacity(capacity).build();
+    }
+    fragment.addReservation(request.getAddedShare(), request.getAddedRangeCount());
+    recordMerge(request.getAddedShare());
+    return ReserveCapacityResponse.newBuilder()
+        .setGranted(true)
+        .setCapacity(computeCapacity(request.getLabel()))
+        .build();
+  }
+
+  void moveFragment(MoveFragmentRequest request) {
+    Fragment fragment = fragmentsByLabel.remove(request.getLabel());
+    if (fragment != null) {
+      var target = new RollTarget(request.getDestinationId(), List.of());
+      fragment
+          .getRanges()
+          .forEach(range ->
+              mover.addMove(new RangeMover.Move(range.rangeId(), target, range.bytesPerSecond())));
+      recordMerge(fragment.getShare());
+    }
+  }
+
+  /** Small merges do not count, or a steady arrival of them would suspend balancing. */
+  private void recordMerge(double share) {
+    if (share > Shares.computeNegligibleShare(/* fragmentShare= */ 1)) {
+      settledNanos = clock.getNanoTime() + SETTLING_NANOS;
+    }
+  }
+
+  private double computeMean(ToDoubleFunction<Member> value) {
+    return Stream.concat(
+            Stream.of(membership.getLocalMember()),
+            membership.getPlacement().listPeers().stream().filter(MovePlanner::acceptsLoad))
+        .mapToDouble(value)
+        .average()
+        .orElseThrow();
+  }
+}

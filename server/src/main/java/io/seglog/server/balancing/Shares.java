@@ -1,0 +1,44 @@
+package io.seglog.server.balancing;
+
+import io.seglog.protocol.message.LeaderCapacity;
+
+/**
+ * The limits on leader load, in units of the mean. Merging fragments stays within a narrower band
+ * than the one outside which balancing splits a group, so that the two do not undo each other.
+ */
+final class Shares {
+  /** The load up to which a broker takes the fragments of a scattered group. */
+  static final double MAX_GATHERING_LOAD = 1.15;
+
+  // The band in which the other merges leave both brokers.
+  static final double MAX_MERGING_LOAD = 1.1;
+  static final double MIN_DONOR_LOAD = 0.85;
+
+  // Outside this band, balancing gives a group another leader.
+  static final double MIN_SPLITTING_LOAD = 1.2;
+  static final double MAX_UNDERLOAD = 0.75;
+
+  /** A fragment may always grow by this fraction, which lets it collect late and quiet ranges. */
+  private static final double NEGLIGIBLE_GROWTH = 0.04;
+
+  private Shares() {}
+
+  /** Returns the share that a broker can add to its fragment of {@code fragmentShare}. */
+  static double computeSpareShare(
+      LeaderCapacity capacity, double fragmentShare, boolean scattered) {
+    return Math.max(
+        computeNegligibleShare(fragmentShare),
+        scattered
+            ? MAX_GATHERING_LOAD - capacity.getSettledShare()
+            : MAX_MERGING_LOAD - capacity.getTotalShare());
+  }
+
+  static double computeNegligibleShare(double fragmentShare) {
+    return NEGLIGIBLE_GROWTH * fragmentShare;
+  }
+
+  /** Returns whether a fragment of a scattered group is expected to leave its broker. */
+  static boolean isStray(double fragmentShare, double groupShare) {
+    return fragmentShare <= Math.min(groupShare, 1) / 2;
+  }
+}
