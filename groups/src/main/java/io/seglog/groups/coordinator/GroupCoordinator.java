@@ -1,6 +1,5 @@
 package io.seglog.groups.coordinator;
 
-import io.seglog.groups.query.GroupLister;
 import io.seglog.groups.query.OffsetReader;
 import io.seglog.groups.query.ShardAccess;
 import io.seglog.protocol.Failures;
@@ -10,7 +9,6 @@ import io.seglog.protocol.message.ClassicHeartbeatResponse;
 import io.seglog.protocol.message.CommitTicket;
 import io.seglog.protocol.message.Empty;
 import io.seglog.protocol.message.ErrorCode;
-import io.seglog.protocol.message.Failure;
 import io.seglog.protocol.message.GroupCommitRequest;
 import io.seglog.protocol.message.GroupDescription;
 import io.seglog.protocol.message.GroupFetchRequest;
@@ -18,31 +16,27 @@ import io.seglog.protocol.message.GroupHeartbeatRequest;
 import io.seglog.protocol.message.GroupHeartbeatResponse;
 import io.seglog.protocol.message.GroupListing;
 import io.seglog.protocol.message.GroupOffsetsResponse;
-import io.seglog.protocol.message.GroupTopicSummary;
-import io.seglog.runtime.FanOut;
 import io.seglog.runtime.config.Settings;
 import io.seglog.runtime.rpc.RpcNode;
-import java.util.HashSet;
-import java.util.List;
 import java.util.Optional;
-import java.util.Set;
 import java.util.function.Consumer;
 
 /**
- * The groups that this broker coordinates. A request for another broker's group fails with {@code
- * NOT_COORDINATOR}. Callbacks may run inline.
+ * The groups that this broker coordinates. A request for a group that belongs to another broker,
+ * and is no longer here, fails with {@code NOT_COORDINATOR}. Callbacks may run inline.
  */
 public final class GroupCoordinator {
   private final CoordinatorContext context;
   private final GroupHandover handover;
   private final GroupTable table;
-  private final Set<String> deletingNames = new HashSet<>();
+  private final GroupDeleter deleter;
 
   public GroupCoordinator(
       RpcNode rpc, ShardAccess shards, CoordinatorLocator locator, Settings settings) {
     context = CoordinatorContext.createContext(shards, locator, settings);
     handover = new GroupHandover(context, settings, rpc);
     table = handover.getTable();
+    deleter = new GroupDeleter(context, this);
   }
 
   public GroupHandover getHandover() {
@@ -65,7 +59,7 @@ public final class GroupCoordinator {
         name,
         result ->
             callback.accept(
-                deletingNames.contains(name)
+                deleter.isDeleting(name)
                     ? Result.ofFailure(
                         ErrorCode.NOT_COORDINATOR,
                         "group " + Failures.quoteText(name) + " is being deleted")
@@ -161,107 +155,9 @@ public final class GroupCoordinator {
     return listing.build();
   }
 
-  /**
-   * Deletes the offsets of a group without members. It needs every shard, since any may hold some.
-   */
+  /** As {@link GroupDeleter#deleteGroup}. */
   public void deleteGroup(String name, Consumer<Result<Empty>> callback) {
-    findEmptyGroup(
-        name,
-        callback,
-        _ ->
-            checkEarlierMembers(
-                name,
-                Result.forwardFailure(
-                    callback,
-                    _ ->
-                        findEmptyGroup(
-                            name, callback, hosted -> deleteEmptyGroup(name, hosted, callback)))));
-  }
-
-  private void findEmptyGroup(
-      String name,
-      Consumer<Result<Empty>> failureCallback,
-      Consumer<Optional<HostedGroup>> callback) {
-    findGroup(
-        name,
-        Result.forwardFailure(
-            failureCallback,
-            group -> {
-              if (group.filter(HostedGroup::hasMembers).isPresent()) {
-                failureCallback.accept(Result.ofFailure(createNotEmptyFailure(name)));
-              } else {
-                callback.accept(group);
-              }
-            }));
-  }
-
-  /** Fails while members of an earlier coordinator may still join. */
-  private void checkEarlierMembers(String name, Consumer<Result<Empty>> callback) {
-    context
-        .shards()
-        .listAllEntries(
-            name,
-            Result.forwardFailure(
-                callback,
-                entries -> {
-                  List<String> topicNames =
-                      entries.stream()
-                          .filter(GroupTopicSummary::getHasMembers)
-                          .map(GroupTopicSummary::getTopicName)
-                          .toList();
-                  if (topicNames.isEmpty()) {
-                    callback.accept(Result.DONE);
-                    return;
-                  }
-                  acquireGroup(
-                      name,
-                      Result.forwardFailure(
-                          callback,
-                          group -> group.getTopics().checkEarlierMembers(topicNames, callback)));
-                }));
-  }
-
-  private void deleteEmptyGroup(
-      String name, Optional<HostedGroup> hosted, Consumer<Result<Empty>> callback) {
-    boolean wasListed = hosted.flatMap(GroupDescriptions::summarizeGroup).isPresent();
-    deletingNames.add(name);
-    hosted.ifPresent(HostedGroup::discardGroup);
-    deleteEntries(
-        name,
-        result -> {
-          deletingNames.remove(name);
-          callback.accept(
-              result.flatMap(offsetCounts ->
-                  wasListed || offsetCounts.stream().anyMatch(count -> count > 0)
-                      ? Result.DONE
-                      : GroupLister.createUnknownGroupResult(name)));
-        });
-  }
-
-  static Failure createNotEmptyFailure(String name) {
-    return Failures.create(
-        ErrorCode.GROUP_NOT_EMPTY,
-        "group " + Failures.quoteText(name) + " has members; stop them first");
-  }
-
-  /** Reports the number of offsets in each deleted entry. */
-  private void deleteEntries(String name, Consumer<Result<List<Integer>>> callback) {
-    context
-        .shards()
-        .listAllEntries(
-            name,
-            Result.forwardFailure(
-                callback, entries -> FanOut.collectResults(entries, this::deleteEntry, callback)));
-  }
-
-  private void deleteEntry(GroupTopicSummary entry, Consumer<Result<Integer>> callback) {
-    context.openSession(
-        entry.getKey(),
-        Result.forwardFailure(
-            callback,
-            session ->
-                session.deleteOffsets(
-                    result -> callback.accept(result.map(_ -> entry.getOffsetCount())))));
+    deleter.deleteGroup(name, callback);
   }
 
   private Result<HostedGroup> useGroup(String name) {

@@ -181,7 +181,7 @@ record OffsetCommit(CoordinatorContext context, HostedGroup group, GroupCommitRe
       checkAssignmentHistory(request.getMember().getMemberId(), topic, offsets.getOffsetsList());
     } else if (group.hasMembers()) {
       if (offsets.getOffsetsList().stream().anyMatch(CommittedOffset::hasOffset)) {
-        throw GroupErrors.toException(GroupCoordinator.createNotEmptyFailure(group.getName()));
+        throw GroupErrors.toException(GroupDeleter.createNotEmptyFailure(group.getName()));
       }
       if (group.listSubscribedTopics().contains(topic.name())) {
         throw Errors.GROUP_SUBSCRIBED_TO_TOPIC.exception();

@@ -19,7 +19,6 @@ import io.seglog.protocol.message.OperationResult;
 import io.seglog.protocol.message.TopicInfo;
 import io.seglog.protocol.message.TopicSnapshot;
 import io.seglog.runtime.Cancellable;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
@@ -49,14 +48,12 @@ final class TrackedTopic {
   /** One creation of the topic. */
   record OpenTopic(AssignableTopic topic, long version, OffsetSession session) {}
 
-  /** {@code needsNewLookup} rules out the result of a lookup that began before the waiter came. */
-  private record Waiter(Runnable callback, boolean needsNewLookup) {}
-
   private final CoordinatorContext context;
   private final HostedGroup group;
   private final String name;
   private final MemoryAccount memory;
-  private final List<Waiter> waiters = new ArrayList<>();
+  private final LookupWaiters waiters = new LookupWaiters();
+  private final RejoinTimer rejoinTimer;
   private @Nullable OpenTopic openTopic;
 
   /** Why the last refresh failed, or null if it succeeded. */
@@ -65,15 +62,11 @@ final class TrackedTopic {
   private Cancellable retryTimer = Cancellable.NONE;
   private CommitOrder commitOrder = new CommitOrder(null);
 
-  /** Present while members of an earlier coordinator may still join. */
-  private @Nullable Cancellable rejoinTimer;
-
   private long lastCommitNumber;
 
   /** The number of the last commit that the current session has received. */
   private long lastSubmittedNumber;
 
-  private long rejoinDeadlineNanos;
   private int failedRefreshCount;
   private int unusedTickCount;
   private boolean isRefreshing;
@@ -83,6 +76,7 @@ final class TrackedTopic {
     this.context = context;
     this.group = group;
     this.name = name;
+    rejoinTimer = new RejoinTimer(context, this::storeMemberPresence);
     memory = group.getMemory().openChild(BASE_SIZE_BYTES);
   }
 
@@ -99,12 +93,12 @@ final class TrackedTopic {
    * for a shard that is known to be unavailable.
    */
   void awaitResolution(Runnable callback) {
-    addWaiter(new Waiter(callback, /* needsNewLookup= */ false));
+    addWaiter(callback, /* needsNewLookup= */ false);
   }
 
   /** As {@link #awaitResolution}, but the result reflects every earlier change of the topic. */
   void awaitLookup(Runnable callback) {
-    addWaiter(new Waiter(callback, /* needsNewLookup= */ true));
+    addWaiter(callback, /* needsNewLookup= */ true);
   }
 
   /**
@@ -155,7 +149,7 @@ final class TrackedTopic {
   }
 
   boolean awaitsEarlierMembers() {
-    return rejoinTimer != null;
+    return rejoinTimer.isRunning();
   }
 
   CommitOrder getCommitOrder() {
@@ -205,8 +199,8 @@ final class TrackedTopic {
     }
     isRefreshing = true;
     retryTimer.cancel();
-    int earlierWaiterCount = waiters.size();
-    Consumer<Result<OpenTopic>> callback = result -> completeRefresh(result, earlierWaiterCount);
+    waiters.beginLookup();
+    Consumer<Result<OpenTopic>> callback = this::completeRefresh;
     var lookup = LookupTopic.newBuilder().setName(name);
     if (openTopic != null) {
       lookup.setTopicId(openTopic.topic().topicId().toKey()).setKnownVersion(openTopic.version());
@@ -234,7 +228,7 @@ final class TrackedTopic {
       snapshot.setFailure(failure);
     }
     if (awaitsEarlierMembers()) {
-      snapshot.setRejoinTimeoutNanos(Math.max(0, rejoinDeadlineNanos - context.getNanoTime()));
+      snapshot.setRejoinTimeoutNanos(rejoinTimer.getRemainingNanos());
     }
     return snapshot.build();
   }
@@ -250,7 +244,7 @@ final class TrackedTopic {
           new OpenTopic(topic, snapshot.getVersion(), context.resumeSession(snapshot.getSession()));
     }
     if (snapshot.hasRejoinTimeoutNanos()) {
-      startRejoinTimer(snapshot.getRejoinTimeoutNanos());
+      rejoinTimer.start(snapshot.getRejoinTimeoutNanos());
     }
     updateStateMachine();
     if (openTopic == null || failure != null) {
@@ -272,7 +266,7 @@ final class TrackedTopic {
     retryTimer.cancel();
     closeSession();
     memory.close();
-    runWaiters(waiters.size());
+    waiters.completeLookup(Result.ofFailure(failure));
   }
 
   private void handleLookup(OperationResult lookup, Consumer<Result<OpenTopic>> callback) {
@@ -310,7 +304,7 @@ final class TrackedTopic {
     commitOffsets(topic.session(), List.of(), result -> callback.accept(result.map(_ -> topic)));
   }
 
-  private void completeRefresh(Result<OpenTopic> result, int earlierWaiterCount) {
+  private void completeRefresh(Result<OpenTopic> result) {
     isRefreshing = false;
     if (isClosed) {
       if (result.isSuccess()) {
@@ -324,7 +318,7 @@ final class TrackedTopic {
       recordFailure(result.getFailure());
     }
     updateStateMachine();
-    runWaiters(countDueWaiters(result, earlierWaiterCount));
+    waiters.completeLookup(result);
     if (!waiters.isEmpty()) {
       refreshTopic();
     }
@@ -334,19 +328,6 @@ final class TrackedTopic {
     group
         .getStateMachine()
         .setTopic(name, isAssignable() ? requireNonNull(openTopic).topic() : null);
-  }
-
-  private int countDueWaiters(Result<OpenTopic> result, int earlierWaiterCount) {
-    if (result.isFailure()) {
-      // The topic may have been created after the lookup and before a later waiter arrived.
-      return result.hasErrorCode(ErrorCode.UNKNOWN_TOPIC) ? earlierWaiterCount : waiters.size();
-    }
-    return earlierWaiterCount
-        + (int)
-            waiters.stream()
-                .skip(earlierWaiterCount)
-                .takeWhile(waiter -> !waiter.needsNewLookup())
-                .count();
   }
 
   private void recordSuccess(OpenTopic current) {
@@ -368,21 +349,8 @@ final class TrackedTopic {
                 : null);
     lastSubmittedNumber = 0;
     if (session.hasMembers()) {
-      startRejoinTimer(context.rejoinTimeoutNanos());
+      rejoinTimer.start(context.rejoinTimeoutNanos());
     }
-  }
-
-  private void startRejoinTimer(long timeoutNanos) {
-    rejoinDeadlineNanos = context.getNanoTime() + timeoutNanos;
-    rejoinTimer =
-        context
-            .getEventLoop()
-            .schedule(
-                timeoutNanos,
-                () -> {
-                  rejoinTimer = null;
-                  storeMemberPresence();
-                });
   }
 
   private void recordFailure(Failure cause) {
@@ -405,33 +373,24 @@ final class TrackedTopic {
   }
 
   private void closeSession() {
-    if (rejoinTimer != null) {
-      rejoinTimer.cancel();
-      rejoinTimer = null;
-    }
+    rejoinTimer.cancel();
     if (openTopic != null) {
       openTopic.session().close();
       openTopic = null;
     }
   }
 
-  private void addWaiter(Waiter waiter) {
+  private void addWaiter(Runnable callback, boolean needsNewLookup) {
     unusedTickCount = 0;
     boolean isResolved =
         failure == null
-            ? openTopic != null && waiters.isEmpty() && !waiter.needsNewLookup()
+            ? openTopic != null && waiters.isEmpty() && !needsNewLookup
             : Failures.isRetryable(failure);
     if (isClosed || isResolved) {
-      waiter.callback().run();
+      callback.run();
     } else {
-      waiters.add(waiter);
+      waiters.addWaiter(callback, needsNewLookup);
       refreshTopic();
     }
-  }
-
-  private void runWaiters(int count) {
-    List<Waiter> dueWaiters = List.copyOf(waiters.subList(0, count));
-    waiters.subList(0, count).clear();
-    dueWaiters.forEach(waiter -> waiter.callback().run());
   }
 }

@@ -9,6 +9,7 @@ import io.seglog.systemtests.TestCluster;
 import io.seglog.systemtests.groups.MemberDriver.Protocol;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.UUID;
 import java.util.stream.Stream;
@@ -122,6 +123,23 @@ class KafkaGroupsTest {
       assertThatThrownBy(() ->
               consumer.commitSync(Map.of(partition, new OffsetAndMetadata(51, "x".repeat(4097)))))
           .isInstanceOf(OffsetMetadataTooLarge.class);
+    }
+  }
+
+  /** Go clients send leader epoch 0 where they know none. */
+  @Test
+  void resumesAtOffsetThatWasCommittedWithLeaderEpochZero() throws Exception {
+    cluster.runCommand("produce " + name + " --range 0", "x\n".repeat(100)).requireSuccess();
+    admin
+        .alterConsumerGroupOffsets(
+            name, Map.of(partition, new OffsetAndMetadata(60, Optional.of(0), "")))
+        .all()
+        .get();
+    try (var consumer =
+        MemberDriver.createKafkaConsumer(
+            cluster, Protocol.CLASSIC, name, /* autoCommit= */ false)) {
+      consumer.assign(List.of(partition));
+      assertThat(consumer.poll(TestCluster.TIMEOUT).iterator().next().offset()).isEqualTo(60);
     }
   }
 
