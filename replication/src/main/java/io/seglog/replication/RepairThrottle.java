@@ -12,8 +12,11 @@ public final class RepairThrottle {
   /** Repair continues at this rate however slow appends are, because it may not be the cause. */
   private static final long MIN_BYTES_PER_SECOND = 32 << 20;
 
-  /** The requests for a small segment cost about as much CPU time as copying so many bytes. */
-  private static final int MIN_CHARGED_BYTES = 16 << 10;
+  /**
+   * A small segment costs CPU time rather than bandwidth, so each reservation counts as at least
+   * the bytes with which the minimum rate allows this many.
+   */
+  private static final int MIN_RESERVATIONS_PER_SECOND = 256;
 
   private static final long INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
   private static final long BURST_NANOS = TimeUnit.MILLISECONDS.toNanos(10);
@@ -59,7 +62,7 @@ public final class RepairThrottle {
     if (elapsedNanos >= INTERVAL_NANOS) {
       adjustRate(elapsedNanos);
     }
-    long chargedBytes = Math.max(sizeBytes, MIN_CHARGED_BYTES);
+    long chargedBytes = Math.max(sizeBytes, minBytesPerSecond / MIN_RESERVATIONS_PER_SECOND);
     intervalBytes += chargedBytes;
     return limiter.takeTokens(chargedBytes);
   }

@@ -39,6 +39,16 @@ final class RepairThrottleTest {
   }
 
   @Test
+  void limitsTheCountOfSmallCopiesWhileAppendsAreSlow() {
+    for (int i = 0; i < 2560; i++) {
+      throttle.recordLatency(LATENCY_LIMIT_NANOS + 1);
+      simulator.runFor(Duration.ofNanos(throttle.reserveBytes(100)));
+    }
+
+    assertThat(Duration.ofNanos(simulator.getNanoTime()).toMillis()).isBetween(9900L, 10_100L);
+  }
+
+  @Test
   void restartsFromTheMinimumRateAfterIdleTime() {
     copyForSeconds(5, _ -> false);
     simulator.runFor(Duration.ofMinutes(1));

@@ -5,6 +5,7 @@ import static io.seglog.metadata.TestOperations.buildDelete;
 import static io.seglog.metadata.TestOperations.buildGetRange;
 import static io.seglog.metadata.TestOperations.buildSeal;
 import static io.seglog.metadata.TestOperations.buildSealAndOpen;
+import static org.assertj.core.api.Assertions.assertThat;
 
 import io.seglog.metadata.operation.OperationClass;
 import io.seglog.metadata.operation.Operations;
@@ -152,7 +153,17 @@ final class TestShard implements ShardListener {
     applyCommand(Command.newBuilder().setRemoveTopic(topicId.toKey()));
   }
 
+  /** Also checks the digests, which each command updates and a restore computes anew. */
   void restoreFromSnapshot() {
+    List<Long> expectedDigests = listDigests();
     state = ShardSnapshots.decodeState(0, ShardSnapshots.captureState(state).get());
+    assertThat(listDigests()).isEqualTo(expectedDigests);
+  }
+
+  private List<Long> listDigests() {
+    StorageTable storages = state.getTopics().getStorages();
+    return storages.listStorages().stream()
+        .map(storage -> storages.getDigest(storage.getStorageId()))
+        .toList();
   }
 }
