@@ -22,6 +22,11 @@ public final class RateLimiter {
     nanosPerToken = TimeUnit.SECONDS.toNanos(1) / tokensPerSecond;
   }
 
+  /** Returns how many tokens accrue in {@code durationNanos}. */
+  public synchronized long countTokens(long durationNanos) {
+    return (long) ((double) durationNanos / nanosPerToken);
+  }
+
   /** Takes {@code tokenCount} tokens, and returns the nanoseconds until any overdraft is repaid. */
   public synchronized long takeTokens(long tokenCount) {
     long nowNanos = clock.getNanoTime();

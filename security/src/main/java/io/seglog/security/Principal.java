@@ -7,6 +7,7 @@ import io.seglog.protocol.message.GroupListing;
 import io.seglog.protocol.message.RangeLag;
 import io.seglog.protocol.message.TopicAssignment;
 import io.seglog.runtime.Clock;
+import io.seglog.runtime.Environment;
 import io.seglog.runtime.RateLimiter;
 import io.seglog.security.policy.AccessRules;
 import io.seglog.security.policy.Grant;
@@ -22,12 +23,6 @@ import org.jspecify.annotations.Nullable;
 
 /** The current grants and quota usage of one name, shared by its connections to this broker. */
 public final class Principal {
-  /** Makes a byte quota also limit the rate of small requests. */
-  private static final int FRAME_COST_BYTES = 256;
-
-  /** Short, because other principals wait behind a burst. */
-  private static final long BYTE_BURST_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
-
   private static final long CREATION_BURST_NANOS = TimeUnit.SECONDS.toNanos(1);
   private static final int CONNECTION_RETRY_DELAY_MILLIS = 1000;
 
@@ -39,8 +34,8 @@ public final class Principal {
     static Limiters fromQuota(Quota quota, Clock clock) {
       return new Limiters(
           quota,
-          createLimiter(clock, quota.writeByteRate(), BYTE_BURST_NANOS),
-          createLimiter(clock, quota.readByteRate(), BYTE_BURST_NANOS),
+          createLimiter(clock, quota.writeByteRate(), ByteQuota.BURST_NANOS),
+          createLimiter(clock, quota.readByteRate(), ByteQuota.BURST_NANOS),
           createLimiter(clock, quota.creationRate(), CREATION_BURST_NANOS));
     }
 
@@ -89,22 +84,21 @@ public final class Principal {
         : denyAccess(permission, "the cluster");
   }
 
-  /**
-   * Counts a frame from the client, and returns the nanoseconds for which to suspend its
-   * connection.
-   */
-  public long chargeReceivedFrame(int sizeBytes) {
-    return chargeBytes(limiters.writes, sizeBytes + FRAME_COST_BYTES);
+  /** Starts a connection's use of {@code read.rate}. {@code resumeListener} never runs inline. */
+  public ByteQuota openReadQuota(Environment environment, Runnable resumeListener) {
+    return new ByteQuota(environment, this, () -> limiters.reads, resumeListener);
   }
 
-  /** As {@link #chargeReceivedFrame}, for a frame to the client. */
-  public long chargeSentFrame(int sizeBytes) {
-    return chargeBytes(limiters.reads, sizeBytes);
+  ByteQuota openWriteQuota(Environment environment, Runnable resumeListener) {
+    return new ByteQuota(environment, this, () -> limiters.writes, resumeListener);
   }
 
-  /** Returns how long to suspend a new connection, so that reconnecting evades no delay. */
-  public long getOverdraftNanos() {
-    return Math.max(chargeBytes(limiters.writes, 0), chargeBytes(limiters.reads, 0));
+  int getConnectionCount() {
+    return connectionCount.get();
+  }
+
+  void recordQuotaDelay() {
+    events.quotaDelays.increment();
   }
 
   /** Removes the groups that this principal may not describe. */
@@ -179,14 +173,6 @@ public final class Principal {
       limiters = Limiters.fromQuota(quota, clock);
     }
     return !new HashSet<>(grants).containsAll(previousGrants);
-  }
-
-  private long chargeBytes(@Nullable RateLimiter limiter, int sizeBytes) {
-    long delayNanos = limiter == null ? 0 : limiter.takeTokens(sizeBytes);
-    if (delayNanos > 0) {
-      events.quotaDelays.increment();
-    }
-    return delayNanos;
   }
 
   private Failure refuseOverQuota(String quota, int retryDelayMillis) {

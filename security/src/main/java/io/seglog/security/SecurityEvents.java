@@ -34,7 +34,8 @@ final class SecurityEvents {
             "Failed TLS handshakes, refused credentials and unsigned datagrams.");
     denials = metrics.registerCounter("security_denials", "Requests that no access rule allows.");
     quotaDelays =
-        metrics.registerCounter("security_quota_delays", "Frames that exceeded a byte quota.");
+        metrics.registerCounter(
+            "security_quota_delays", "Appends and reads that exceeded a byte quota.");
     quotaRefusals =
         metrics.registerCounter(
             "security_quota_refusals", "Connections and topic creations refused by a quota.");

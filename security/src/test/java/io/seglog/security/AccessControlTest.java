@@ -16,7 +16,9 @@ import io.seglog.protocol.message.TopicInfo;
 import io.seglog.protocol.message.TopicPage;
 import io.seglog.protocol.message.TopicSummary;
 import io.seglog.runtime.Clock;
+import io.seglog.runtime.Environment;
 import io.seglog.runtime.metrics.Metrics;
+import io.seglog.runtime.simulated.Simulator;
 import io.seglog.security.policy.AccessRules;
 import io.seglog.security.policy.GossipKeys;
 import io.seglog.security.policy.Permission;
@@ -154,9 +156,13 @@ class AccessControlTest {
         createPrincipal(
             "quota * connections=1 write.rate=1MiB read.rate=1MiB\n"
                 + "quota alice write.rate=unlimited");
-    assertThat(alice.chargeReceivedFrame(16 << 20)).isZero();
-    assertThat(alice.chargeSentFrame(1 << 20)).isEqualTo(900_000_000);
-    assertThat(alice.getOverdraftNanos()).isEqualTo(900_000_000);
+    Environment environment =
+        new Simulator(1).addMachine("broker").startProcess().createEnvironment("main");
+    assertThat(alice.openWriteQuota(environment, () -> {}).isLimited()).isFalse();
+    ByteQuota reads = alice.openReadQuota(environment, () -> {});
+    reads.chargeBytes((1 << 20) - 256);
+    assertThat(reads.getDelayMillis()).isEqualTo(900);
+    assertThat(alice.openReadQuota(environment, () -> {}).getDelayMillis()).isEqualTo(900);
     assertThat(alice.addConnection()).isNull();
     assertThat(String.valueOf(alice.addConnection())).contains("OVERLOADED", "connections=1");
     alice.removeConnection();

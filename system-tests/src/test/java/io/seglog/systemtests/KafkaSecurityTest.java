@@ -8,6 +8,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -23,6 +24,8 @@ import org.apache.kafka.clients.consumer.CloseOptions;
 import org.apache.kafka.clients.consumer.KafkaConsumer;
 import org.apache.kafka.clients.producer.KafkaProducer;
 import org.apache.kafka.clients.producer.ProducerRecord;
+import org.apache.kafka.common.Metric;
+import org.apache.kafka.common.MetricName;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.config.ConfigResource;
 import org.apache.kafka.common.errors.GroupAuthorizationException;
@@ -210,8 +213,49 @@ class KafkaSecurityTest extends SecuredClusterTest {
       // The last record waits for the quota of two others. A slow host cannot fail a lower bound.
       assertThat(Duration.ofNanos(System.nanoTime() - startNanos))
           .isGreaterThan(Duration.ofMillis(1800));
+      assertThat(getClientMetric(producer.metrics(), "produce-throttle-time-max")).isPositive();
     }
     assertThat(sumMetric("security_quota_delays_total")).isPositive();
+  }
+
+  @Test
+  void slowsGroupMemberOverReadQuotaInShortSteps() {
+    int recordCount = 200;
+    cluster.getAdmin().createTopic("limited.backlog", 1, Map.of()).join();
+    try (var producer = cluster.getClient().createProducer()) {
+      for (int i = 0; i < recordCount; i++) {
+        producer
+            .send(io.seglog.client.producer.ProducerRecord.of("limited.backlog", new byte[1000]))
+            .join();
+      }
+    }
+    var config = new HashMap<>(createSaslConfig("limited", PASSWORD));
+    config.put("group.id", "limited-readers");
+    try (var consumer = createConsumer(config)) {
+      consumer.subscribe(List.of("limited.backlog"));
+      var offsets = new ArrayList<Long>();
+      TestCluster.waitUntil(
+          "the backlog is read",
+          () -> {
+            consumer.poll(Duration.ofMillis(100)).forEach(record -> offsets.add(record.offset()));
+            consumer.commitSync();
+            return offsets.size() >= recordCount;
+          });
+
+      assertThat(offsets).hasSize(recordCount).doesNotHaveDuplicates();
+      assertThat(getClientMetric(consumer.metrics(), "fetch-throttle-time-max"))
+          .isBetween(1.0, 500.0);
+      assertThat(getClientMetric(consumer.metrics(), "rebalance-total")).isOne();
+    }
+    cluster.runCommand("group delete limited-readers").requireSuccess();
+  }
+
+  private static double getClientMetric(Map<MetricName, ? extends Metric> metrics, String name) {
+    return metrics.values().stream()
+        .filter(metric -> metric.metricName().name().equals(name))
+        .mapToDouble(metric -> (Double) metric.metricValue())
+        .findFirst()
+        .orElseThrow();
   }
 
   private Map<String, Object> createTlsConfig(Map<String, Object> additions) {

@@ -34,6 +34,7 @@ abstract class SecuredClusterTest {
     files.addUser(
         "limited",
         "allow limited all topic limited.*",
+        "allow limited read group limited-*",
         "quota limited write.rate=64KiB read.rate=64KiB create.rate=5");
     files.addUser("observer", "allow observer describe group alice-*");
     files.addUser("revoked", "allow revoked all topic revoked");

@@ -12,7 +12,7 @@ import io.seglog.runtime.Address;
 import io.seglog.runtime.Connection;
 import io.seglog.runtime.ConnectionHandler;
 import io.seglog.runtime.Environment;
-import io.seglog.runtime.Throttle;
+import io.seglog.security.AppendGate;
 import io.seglog.security.TopicAuthorizer;
 import java.nio.ByteBuffer;
 import java.security.cert.X509Certificate;
@@ -25,6 +25,7 @@ import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import org.apache.kafka.common.errors.ApiException;
+import org.apache.kafka.common.message.ProduceResponseData;
 import org.apache.kafka.common.message.RequestHeaderData;
 import org.apache.kafka.common.protocol.ApiKeys;
 import org.apache.kafka.common.protocol.ApiMessage;
@@ -39,7 +40,7 @@ import org.slf4j.LoggerFactory;
  * One client's connection. Its requests run concurrently, and it stops reading while too many are
  * in flight or the client does not read its responses. A request that cannot be decoded closes it.
  */
-public final class KafkaConnection implements ConnectionHandler {
+public final class KafkaConnection implements ConnectionHandler, AppendGate.Source {
   private static final Logger LOG = LoggerFactory.getLogger(KafkaConnection.class);
 
   /** The API key, the version and the correlation id, which start every header version. */
@@ -54,10 +55,11 @@ public final class KafkaConnection implements ConnectionHandler {
   private ClientLibrary clientLibrary = ClientLibrary.OTHER;
   private final Set<ApiKeys> usedApis = EnumSet.noneOf(ApiKeys.class);
   private final Set<ApiKeys> refusedApis = EnumSet.noneOf(ApiKeys.class);
-  private final Throttle throttle;
+  private final Environment environment;
   private final long startNanos;
   private CallGuard guard = (_, handler) -> handler.run();
   private @Nullable TopicAuthorizer authorizer;
+  private @Nullable AppendGate appendGate;
   private @Nullable Consumer<byte[]> tokenHandler;
   private Runnable finishListener = () -> {};
   private int pauseCount;
@@ -73,7 +75,7 @@ public final class KafkaConnection implements ConnectionHandler {
     this.maxRequestHeapBytes = maxRequestHeapBytes;
     startNanos = environment.clock().getNanoTime();
     responses = new ResponseQueue(connection);
-    throttle = new Throttle(environment, this::updateReading);
+    this.environment = environment;
     // A producer with acks=0 closes as soon as its socket has taken the last request.
     connection.enableDrainOnPeerClose();
   }
@@ -100,7 +102,7 @@ public final class KafkaConnection implements ConnectionHandler {
   public void setAuthenticated(TopicAuthorizer authorizer) {
     this.authorizer = authorizer;
     connection.setMaxFrameBytes(Frames.MAX_SIZE_BYTES);
-    throttle.suspendFor(authorizer.getPrincipal().getOverdraftNanos());
+    appendGate = new AppendGate(environment, authorizer.getPrincipal(), this);
   }
 
   /** Returns null if security is off. */
@@ -151,11 +153,13 @@ public final class KafkaConnection implements ConnectionHandler {
   }
 
   /** Delivers no further request until each pause has had its {@link #resumeReading}. */
+  @Override
   public void pauseReading() {
     pauseCount++;
     updateReading();
   }
 
+  @Override
   public void resumeReading() {
     pauseCount--;
     updateReading();
@@ -165,6 +169,7 @@ public final class KafkaConnection implements ConnectionHandler {
     return connection.allocateFrame(sizeBytes);
   }
 
+  @Override
   public void close() {
     connection.close();
   }
@@ -191,9 +196,14 @@ public final class KafkaConnection implements ConnectionHandler {
       return;
     }
     Frames.requireReadable(frame, HEADER_PREFIX_BYTES, "Kafka request header");
-    if (authorizer != null) {
-      throttle.suspendFor(authorizer.getPrincipal().chargeReceivedFrame(frame.readableBytes()));
+    if (appendGate != null && frame.getShort(frame.readerIndex()) == ApiKeys.PRODUCE.id) {
+      appendGate.admitFrame(frame, this::handleFrame);
+    } else {
+      handleFrame(frame);
     }
+  }
+
+  private void handleFrame(ByteBuf frame) {
     ByteBuffer buffer = frame.nioBuffer().slice();
     short keyId = buffer.getShort(0);
     short version = buffer.getShort(Short.BYTES);
@@ -218,6 +228,10 @@ public final class KafkaConnection implements ConnectionHandler {
 
   @Override
   public void onClose(Failure cause) {
+    if (appendGate != null) {
+      // A producer with acks=0 does not send it again.
+      appendGate.releaseHeldFrame();
+    }
     closed = true;
     closeListeners.forEach(Runnable::run);
     reportIfFinished();
@@ -226,6 +240,9 @@ public final class KafkaConnection implements ConnectionHandler {
   /** Returns the frame, or closes the connection if the version cannot express the response. */
   @Nullable ByteBuf encodeResponse(int correlationId, ApiMessage response, short version) {
     guard.filterResponse(response);
+    if (appendGate != null && response instanceof ProduceResponseData produceResponse) {
+      produceResponse.setThrottleTimeMs(appendGate.getDelayMillis());
+    }
     try {
       return ResponseWriter.encodeResponse(connection, correlationId, response, version);
     } catch (RuntimeException e) {
@@ -238,9 +255,6 @@ public final class KafkaConnection implements ConnectionHandler {
   }
 
   void completeCall(ResponseQueue.Slot slot, @Nullable ByteBuf frame) {
-    if (authorizer != null && frame != null) {
-      throttle.suspendFor(authorizer.getPrincipal().chargeSentFrame(frame.readableBytes()));
-    }
     responses.completeSlot(slot, frame);
     updateReading();
     reportIfFinished();
@@ -287,7 +301,6 @@ public final class KafkaConnection implements ConnectionHandler {
   }
 
   private void updateReading() {
-    connection.setReadingPaused(
-        pauseCount > 0 || throttle.isSuspended() || responses.isFull() || !connection.isWritable());
+    connection.setReadingPaused(pauseCount > 0 || responses.isFull() || !connection.isWritable());
   }
 }

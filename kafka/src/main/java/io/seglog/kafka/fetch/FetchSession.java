@@ -7,6 +7,8 @@ import io.seglog.kafka.connection.KafkaCall;
 import io.seglog.kafka.connection.KafkaConnection;
 import io.seglog.protocol.RangeId;
 import io.seglog.runtime.CoalescedTask;
+import io.seglog.security.ByteQuota;
+import io.seglog.security.TopicAuthorizer;
 import io.seglog.security.policy.Permission;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -38,6 +40,7 @@ final class FetchSession {
   private final TopicDirectory directory;
   private final FetchHandler handler;
   private final KafkaConnection connection;
+  private final @Nullable ByteQuota quota;
   private final long sessionNumber;
   private final int maxResponseBytes;
   private final List<SessionReader> readers;
@@ -86,6 +89,13 @@ final class FetchSession {
     advanceTask = new CoalescedTask(context.getEventLoop(), this::advanceFetch);
     pacedReadTask = new CoalescedTask(handler.getResponseExecutor(), this::readIfPending);
     lastLeadershipCheckNanos = context.getNanoTime();
+    TopicAuthorizer authorizer = connection.getAuthorizer();
+    quota =
+        authorizer == null
+            ? null
+            : authorizer
+                .getPrincipal()
+                .openReadQuota(context.getEnvironment(), advanceTask::requestRun);
   }
 
   void handleFetch(KafkaCall<FetchRequest> call) {
@@ -184,7 +194,7 @@ final class FetchSession {
     }
     sentPartitions.forEach(SessionPartition::resendUnlessConsumed);
     sentPartitions.clear();
-    fetch = new PendingFetch(context, call, maxResponseBytes, advanceTask::requestRun);
+    fetch = new PendingFetch(context, call, maxResponseBytes, quota, advanceTask::requestRun);
     checkLeadership();
   }
 
@@ -243,6 +253,14 @@ final class FetchSession {
 
   /** Sends each loop its reads in one task. A reader answers at once with what it has in memory. */
   private void readReadyPartitions(PendingFetch pendingFetch) {
+    if (quota != null && quota.isSuspended()) {
+      // A client that ignores its throttle time gets empty responses instead of timeouts.
+      if (pendingFetch.isComplete()) {
+        runningReaderCount = 1;
+        completeReader(pendingFetch);
+      }
+      return;
+    }
     List<SessionPartition> partitions = readyPartitions;
     readyPartitions = new ArrayList<>();
     var readsByReader = new LinkedHashMap<SessionReader, List<PartitionRead>>();

@@ -6,6 +6,7 @@ import io.seglog.kafka.cluster.TopicSelector;
 import io.seglog.kafka.connection.KafkaCall;
 import io.seglog.protocol.message.BrokerInfo;
 import io.seglog.runtime.Cancellable;
+import io.seglog.security.ByteQuota;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
@@ -15,12 +16,17 @@ import org.apache.kafka.common.message.FetchRequestData;
 import org.apache.kafka.common.message.FetchResponseData;
 import org.apache.kafka.common.message.FetchResponseData.FetchableTopicResponse;
 import org.apache.kafka.common.requests.FetchRequest;
+import org.jspecify.annotations.Nullable;
 
 /** A Fetch request that waits for enough bytes, an error or its timeout. */
 final class PendingFetch {
   private static final int FIRST_LEADER_HINT_VERSION = 16;
 
+  /** A throttled client also delays its other requests. The session enforces a longer delay. */
+  private static final int MAX_THROTTLE_MILLIS = 500;
+
   private final KafkaCall<FetchRequest> call;
+  private final @Nullable ByteQuota quota;
   private final int minBytes;
   private final int maxBytes;
   private final Cancellable timer;
@@ -34,10 +40,16 @@ final class PendingFetch {
       AdapterContext context,
       KafkaCall<FetchRequest> call,
       int maxResponseBytes,
+      @Nullable ByteQuota quota,
       Runnable timeoutListener) {
     this.call = call;
+    this.quota = quota;
     FetchRequestData request = call.getRequest().data();
-    maxBytes = Math.clamp(request.maxBytes(), 1, maxResponseBytes);
+    maxBytes =
+        Math.clamp(
+            request.maxBytes(),
+            1,
+            quota == null ? maxResponseBytes : quota.limitBytes(maxResponseBytes));
     minBytes = Math.min(request.minBytes(), maxBytes);
     hints =
         new LeaderHints(context.getMembership(), call.getVersion() >= FIRST_LEADER_HINT_VERSION);
@@ -85,6 +97,10 @@ final class PendingFetch {
   void sendResponse(int sessionId, Collection<SessionPartition> allPartitions) {
     timer.cancel();
     var response = new FetchResponseData().setSessionId(sessionId);
+    if (quota != null) {
+      quota.chargeBytes(sizeBytes);
+      response.setThrottleTimeMs(Math.min(MAX_THROTTLE_MILLIS, quota.getDelayMillis()));
+    }
     var responsesByTopic = new HashMap<TopicSelector, FetchableTopicResponse>();
     for (SessionPartition partition :
         call.getRequest().metadata().isFull() ? allPartitions : changedPartitions) {

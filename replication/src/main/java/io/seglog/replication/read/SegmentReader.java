@@ -16,6 +16,7 @@ import io.seglog.replication.ActiveReplicas;
 import io.seglog.replication.DataLoopContext;
 import io.seglog.replication.RepairThrottle;
 import io.seglog.runtime.Cancellable;
+import io.seglog.runtime.rpc.ChannelGuard;
 import io.seglog.runtime.rpc.Endpoint;
 import io.seglog.runtime.rpc.RpcCall;
 import java.util.ArrayList;
@@ -28,6 +29,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Consumer;
+import java.util.function.IntConsumer;
 
 /** Serves {@code READ_SEGMENT}, and reads a segment from the nearest replica that can serve it. */
 public final class SegmentReader {
@@ -100,14 +102,30 @@ public final class SegmentReader {
   }
 
   private void serveRead(RpcCall<ReadSegmentRequest, Empty> call) {
+    ReadSegmentRequest request = call.getRequest();
+    ChannelGuard guard = call.getChannel().getGuard();
+    if (guard == null) {
+      answerRead(call, request, _ -> {});
+    } else {
+      guard.admitRead(
+          call,
+          request.getMaxBytes(),
+          (maxBytes, onSent) ->
+              answerRead(call, request.toBuilder().setMaxBytes(maxBytes).build(), onSent));
+    }
+  }
+
+  private void answerRead(
+      RpcCall<ReadSegmentRequest, Empty> call, ReadSegmentRequest request, IntConsumer onSent) {
     localReader.readBatches(
-        call.getRequest(),
+        request,
         result -> {
           if (result.isSuccess()) {
             call.sendResponse(Empty.getDefaultInstance(), result.getValue());
           } else {
             call.sendFailure(result.getFailure());
           }
+          onSent.accept(result.isSuccess() ? result.getValue().readableBytes() : 0);
         });
   }
 

@@ -1,6 +1,7 @@
 package io.seglog.server.listener;
 
 import com.google.protobuf.MessageLite;
+import io.netty.buffer.ByteBuf;
 import io.seglog.metadata.admin.TopicAdmin;
 import io.seglog.protocol.MessageType;
 import io.seglog.protocol.Result;
@@ -19,6 +20,7 @@ import io.seglog.protocol.message.TopicOffsets;
 import io.seglog.runtime.rpc.ChannelGuard;
 import io.seglog.runtime.rpc.RpcCall;
 import io.seglog.runtime.rpc.RpcChannel;
+import io.seglog.security.AppendGate;
 import io.seglog.security.TopicAuthorizer;
 import io.seglog.security.policy.Permission;
 import io.seglog.security.policy.ResourceKind;
@@ -26,8 +28,18 @@ import java.util.List;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
-/** Decides which permission each native call needs. It refuses a type that it does not list. */
-public record ClientGuard(TopicAuthorizer authorizer) implements ChannelGuard {
+/**
+ * Decides which permission each native call needs, and refuses a type that it does not list.
+ * Applies the byte quotas to appends and segment reads.
+ */
+public final class ClientGuard implements ChannelGuard, AppendGate.Source {
+  private final TopicAuthorizer authorizer;
+  private final RpcChannel channel;
+
+  ClientGuard(TopicAuthorizer authorizer, RpcChannel channel) {
+    this.authorizer = authorizer;
+    this.channel = channel;
+  }
 
   /** Returns {@code admin} as the peer of {@code channel} may use it. */
   public static TopicAdmin restrictAdmin(TopicAdmin admin, RpcChannel channel) {
@@ -112,13 +124,39 @@ public record ClientGuard(TopicAuthorizer authorizer) implements ChannelGuard {
   }
 
   @Override
-  public long chargeReceivedFrame(int sizeBytes) {
-    return authorizer.getPrincipal().chargeReceivedFrame(sizeBytes);
+  public void admitMessage(MessageType type, ByteBuf payload, Consumer<ByteBuf> handler) {
+    if (type == MessageType.APPEND) {
+      channel
+          .getState(
+              AppendGate.class,
+              _ -> new AppendGate(channel.getEnvironment(), authorizer.getPrincipal(), this))
+          .admitFrame(payload, handler);
+    } else {
+      handler.accept(payload);
+    }
   }
 
   @Override
-  public long chargeSentFrame(int sizeBytes) {
-    return authorizer.getPrincipal().chargeSentFrame(sizeBytes);
+  public void admitRead(RpcCall<?, ?> call, int maxBytes, MeteredRead read) {
+    channel
+        .getState(
+            SegmentReadQueue.class, _ -> new SegmentReadQueue(channel, authorizer.getPrincipal()))
+        .addRead(call, maxBytes, read);
+  }
+
+  @Override
+  public void pauseReading() {
+    channel.pauseReading();
+  }
+
+  @Override
+  public void resumeReading() {
+    channel.resumeReading();
+  }
+
+  @Override
+  public void close() {
+    channel.close();
   }
 
   private Result<Empty> checkCluster(Permission permission) {

@@ -68,8 +68,7 @@ public final class NativeAuthenticator implements PeerAuthenticator {
     session.runWhenRevoked(channel.getEventLoop(), channel::close);
     Principal principal = session.getPrincipal();
     if (principal != null) {
-      channel.setGuard(
-          new ClientGuard(new TopicAuthorizer(principal, names)), principal.getOverdraftNanos());
+      channel.setGuard(new ClientGuard(new TopicAuthorizer(principal, names), channel));
     }
   }
 }

@@ -17,6 +17,7 @@ import io.seglog.runtime.CoalescedTask;
 import io.seglog.runtime.EventLoop;
 import io.seglog.runtime.rpc.MessageBatcher;
 import io.seglog.runtime.rpc.RpcChannel;
+import io.seglog.security.ByteQuota;
 import io.seglog.security.TopicAuthorizer;
 import io.seglog.security.policy.Permission;
 import java.util.ArrayDeque;
@@ -48,6 +49,7 @@ final class SubscriptionSession implements SubscriptionFrames.CommandHandler {
   private final MessageBatcher pushes;
   private final BrokerAnnouncer announcer;
   private final CoalescedTask pushTask;
+  private final @Nullable ByteQuota quota;
   private final Map<Integer, Subscription> subscriptionsById = new HashMap<>();
   private final ArrayDeque<Subscription> readySubscriptions = new ArrayDeque<>();
   private final ArrayDeque<Subscription> uncachedSubscriptions = new ArrayDeque<>();
@@ -74,6 +76,11 @@ final class SubscriptionSession implements SubscriptionFrames.CommandHandler {
     pushes = new MessageBatcher(pushExecutor, channel, MessageType.PUSH);
     announcer = new BrokerAnnouncer(context.membership(), channel);
     pushTask = new CoalescedTask(eventLoop, this::pushReadySubscriptions);
+    TopicAuthorizer authorizer = ClientGuard.findAuthorizer(channel);
+    quota =
+        authorizer == null
+            ? null
+            : authorizer.getPrincipal().openReadQuota(context.environment(), pushTask::requestRun);
     channel.addWritableListener(pushTask::requestRun);
     channel.addCloseListener(
         _ -> List.copyOf(subscriptionsById.values()).forEach(Subscription::cancel));
@@ -134,7 +141,12 @@ final class SubscriptionSession implements SubscriptionFrames.CommandHandler {
   }
 
   private boolean canPush() {
-    return creditBytes > 0 && channel.isWritable();
+    return creditBytes > 0 && channel.isWritable() && (quota == null || !quota.isSuspended());
+  }
+
+  private int limitReadBytes(int maxBytes) {
+    int creditedBytes = (int) Math.min(creditBytes, maxBytes);
+    return quota == null ? creditedBytes : quota.limitBytes(creditedBytes);
   }
 
   private void pushReadySubscriptions() {
@@ -157,6 +169,9 @@ final class SubscriptionSession implements SubscriptionFrames.CommandHandler {
     int sizeBytes = SubscriptionFrames.endBatches(frame, batchesIndex);
     budget.countFrameGrowth(pushes, allocatedBytes);
     creditBytes -= sizeBytes;
+    if (quota != null) {
+      quota.chargeBytes(sizeBytes);
+    }
     unreportedBytes += sizeBytes;
     return sizeBytes;
   }
@@ -222,7 +237,7 @@ final class SubscriptionSession implements SubscriptionFrames.CommandHandler {
       int allocatedBytes = pushes.getAllocatedBytes();
       ByteBuf frame = pushes.beginEntry();
       int batchesIndex = SubscriptionFrames.beginBatches(frame, id);
-      int maxBytes = (int) Math.min(creditBytes, MAX_CACHED_READ_BYTES);
+      int maxBytes = limitReadBytes(MAX_CACHED_READ_BYTES);
       nextOffset = reader.readCachedBatches(source, nextOffset, maxBytes, frame);
       int sizeBytes = finishBatches(frame, batchesIndex, allocatedBytes);
       if (sizeBytes > 0 || source.isAtEnd(nextOffset)) {
@@ -237,10 +252,7 @@ final class SubscriptionSession implements SubscriptionFrames.CommandHandler {
         counters.uncachedReads.increment();
         runningReadCount++;
         reader.readBatches(
-            range,
-            nextOffset,
-            (int) Math.min(creditBytes, MAX_UNCACHED_READ_BYTES),
-            this::handleUncachedRead);
+            range, nextOffset, limitReadBytes(MAX_UNCACHED_READ_BYTES), this::handleUncachedRead);
       }
     }
 

@@ -1,9 +1,14 @@
 package io.seglog.systemtests.audit;
 
 import io.seglog.client.common.TopicRange;
+import io.seglog.membership.Member;
 import io.seglog.protocol.TopicId;
 import io.seglog.protocol.record.Compression;
+import io.seglog.systemtests.audit.Driver.Delivery;
+import io.seglog.systemtests.audit.Driver.FailureType;
 import io.seglog.systemtests.audit.Event.Outcome;
+import java.io.Reader;
+import java.io.Writer;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -110,7 +115,8 @@ final class KafkaDriver implements Driver {
   @Override
   public Reader createReader() {
     return new ConsumerAdapter(
-        createConfig(Map.of("auto.offset.reset", "none", "max.poll.records", 20_000)));
+        createConfig(
+            Map.of("auto.offset.reset", "none", "client.rack", "dc1", "max.poll.records", 20_000)));
   }
 
   @Override
@@ -127,7 +133,9 @@ final class KafkaDriver implements Driver {
                 "max.poll.records",
                 20_000));
     config.putAll(
-        classic ? Map.of("session.timeout.ms", 10_000) : Map.of("group.protocol", "consumer"));
+        classic
+            ? Map.of("session.timeout.ms", 10_000)
+            : Map.of("group.protocol", "consumer", "client.rack", "dc2"));
     var adapter = new ConsumerAdapter(config);
     // With a listener, the consumer rejoins only inside poll, never between a poll and its commit.
     adapter.consumer.subscribe(List.of(topic), adapter);

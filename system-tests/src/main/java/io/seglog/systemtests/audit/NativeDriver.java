@@ -14,12 +14,17 @@ import io.seglog.client.producer.Producer;
 import io.seglog.client.producer.ProducerConfig;
 import io.seglog.client.producer.ProducerRecord;
 import io.seglog.client.producer.RecordPosition;
+import io.seglog.membership.Member;
 import io.seglog.protocol.ClientMethods;
 import io.seglog.protocol.Failures;
 import io.seglog.protocol.TopicId;
 import io.seglog.protocol.message.ErrorCode;
 import io.seglog.protocol.record.Compression;
+import io.seglog.systemtests.audit.Driver.Delivery;
+import io.seglog.systemtests.audit.Driver.FailureType;
 import io.seglog.systemtests.audit.Event.Outcome;
+import java.io.Reader;
+import java.io.Writer;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -33,7 +38,7 @@ final class NativeDriver implements Driver {
 
   NativeDriver(ClientConfig config, Compression compression) {
     this.compression = compression;
-    client = SeglogClient.connect(config.withTimeout(REQUEST_TIMEOUT));
+    client = SeglogClient.connect(config.withTimeout(REQUEST_TIMEOUT).withDatacenter("dc0"));
   }
 
   @Override

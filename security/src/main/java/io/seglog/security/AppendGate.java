@@ -1,0 +1,71 @@
+package io.seglog.security;
+
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
+import io.seglog.protocol.MalformedDataException;
+import io.seglog.runtime.Environment;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Applies the write quota to the append frames of one connection. Reading pauses only when an
+ * append arrives too early, so other requests before it are served without delay.
+ */
+public final class AppendGate {
+  private static final Logger LOG = LoggerFactory.getLogger(AppendGate.class);
+
+  /** The connection whose frames pass the gate. Pauses are counted. */
+  public interface Source {
+    void pauseReading();
+
+    void resumeReading();
+
+    void close();
+  }
+
+  private record HeldFrame(ByteBuf bytes, Consumer<ByteBuf> handler) {}
+
+  private final Source source;
+  private final ByteQuota quota;
+  private @Nullable HeldFrame heldFrame;
+
+  public AppendGate(Environment environment, Principal principal, Source source) {
+    this.source = source;
+    quota = principal.openWriteQuota(environment, this::releaseHeldFrame);
+  }
+
+  /** Returns the time for which the client should send no append. */
+  public int getDelayMillis() {
+    return quota.getDelayMillis();
+  }
+
+  /** Passes {@code frame} to {@code handler} now, or a copy once the quota allows it. */
+  public void admitFrame(ByteBuf frame, Consumer<ByteBuf> handler) {
+    if (quota.isSuspended()) {
+      heldFrame = new HeldFrame(Unpooled.copiedBuffer(frame), handler);
+      source.pauseReading();
+    } else {
+      quota.chargeBytes(frame.readableBytes());
+      handler.accept(frame);
+    }
+  }
+
+  /** Handles the waiting frame, if any, whatever the quota says. */
+  public void releaseHeldFrame() {
+    HeldFrame frame = heldFrame;
+    if (frame == null) {
+      return;
+    }
+    heldFrame = null;
+    quota.chargeBytes(frame.bytes().readableBytes());
+    try {
+      frame.handler().accept(frame.bytes());
+    } catch (MalformedDataException e) {
+      LOG.warn("closing a connection that sent a malformed append: {}", e.getMessage());
+      source.close();
+    }
+    source.resumeReading();
+  }
+}
