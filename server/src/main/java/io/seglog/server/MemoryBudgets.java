@@ -11,7 +11,9 @@ import io.seglog.security.SecuritySettings;
 import io.seglog.storage.StorageSettings;
 import java.util.List;
 
-/** Lowers the default memory budgets so that they fit a small heap. */
+/**
+ * Lowers the default memory budgets for a small heap, and raises the tail cache for a large one.
+ */
 final class MemoryBudgets {
   /** Limits a default to the maximum heap size divided by {@code heapDivisor}. */
   private record Budget(Setting<Long> setting, int heapDivisor, Kind kind) {}
@@ -25,9 +27,12 @@ final class MemoryBudgets {
     STATE
   }
 
+  private static final int CACHE_HEAP_DIVISOR = 4;
+  private static final long MAX_DEFAULT_CACHE_BYTES = 4L << 30;
+
   private static final List<Budget> BUDGETS =
       List.of(
-          new Budget(StorageSettings.CACHE_BYTES, 4, Kind.BUFFERS),
+          new Budget(StorageSettings.CACHE_BYTES, CACHE_HEAP_DIVISOR, Kind.BUFFERS),
           new Budget(StorageSettings.FILE_BYTES, 8, Kind.BUFFERS_PER_LOOP),
           new Budget(ReplicationSettings.BUFFER_BYTES, 8, Kind.BUFFERS_PER_LOOP),
           new Budget(ReplicationSettings.PRODUCER_STATE_BYTES, 8, Kind.BUFFERS_PER_LOOP),
@@ -59,6 +64,13 @@ final class MemoryBudgets {
             case STATE -> shareBytes;
           };
       result = limitDefault(result, budget.setting, limitBytes);
+    }
+    if (maxHeapBytes / CACHE_HEAP_DIVISOR > settings.getValue(StorageSettings.CACHE_BYTES)
+        && !settings.valuesByKey().containsKey(StorageSettings.CACHE_BYTES.key())) {
+      result =
+          result.withValue(
+              StorageSettings.CACHE_BYTES,
+              Math.min(maxHeapBytes / CACHE_HEAP_DIVISOR, MAX_DEFAULT_CACHE_BYTES));
     }
     result = StorageSettings.resolveReservedBytes(result, BrokerConfig.getDataLoopCount(settings));
     result = limitDefault(result, BrokerSettings.STATE_BYTES, maxHeapBytes / 3 * 2);

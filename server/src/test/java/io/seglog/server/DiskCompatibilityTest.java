@@ -46,7 +46,7 @@ class DiskCompatibilityTest {
       IntStream.range(0, 25).mapToObj(index -> "record-" + index).toList();
 
   @ParameterizedTest
-  @CsvSource({"1,", "2, 7"})
+  @CsvSource({"1,", "2, 7", "1-to-2, 9", "2-release-0.1, 7"})
   void readsAndExtendsDataOfFormat(String version, Long committedOffset, @TempDir Path directory)
       throws IOException {
     try (FileSystem archive = FileSystems.newFileSystem(getFixturePath(version))) {

@@ -7,13 +7,29 @@ import io.seglog.protocol.message.StorageIdentity;
 import io.seglog.replication.ReplicationSettings;
 import io.seglog.runtime.config.Settings;
 import io.seglog.runtime.system.FileSystemDisk;
+import io.seglog.storage.StorageSettings;
 import java.io.IOException;
 import java.nio.file.Path;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class MemoryBudgetsTest {
   private static final long HEAP_BYTES = 1L << 30;
+
+  @ParameterizedTest
+  @CsvSource({"96, 16, 1024", "4000, 1000, 1024", "65536, 4096, 1280"})
+  void sizesTailCacheAndDiskReserveByHeap(long heapMib, long cacheMib, long reservedMib) {
+    Settings settings =
+        MemoryBudgets.applyDefaults(
+            Settings.DEFAULTS.withValue(BrokerSettings.DATA_LOOP_COUNT, 2),
+            heapMib << 20,
+            Long.MAX_VALUE);
+
+    assertThat(settings.getValue(StorageSettings.CACHE_BYTES)).isEqualTo(cacheMib << 20);
+    assertThat(settings.getValue(StorageSettings.RESERVED_BYTES)).isEqualTo(reservedMib << 20);
+  }
 
   @Test
   void dividesPerLoopBudgetsAmongTheDataLoops() {

@@ -13,6 +13,7 @@ import io.seglog.storage.inventory.DataFile;
 import io.seglog.storage.inventory.Inventory;
 import io.seglog.storage.inventory.Replica;
 import io.seglog.storage.log.DiskPacer;
+import io.seglog.storage.log.LogIndexer;
 import io.seglog.storage.log.SharedLog;
 import io.seglog.storage.log.TailCache;
 import io.seglog.storage.read.ReadScheduler;
@@ -44,6 +45,7 @@ final class LogStore implements SegmentStore, SharedLog.Listener {
   final ReadScheduler reads;
   private final Inventory inventory;
   private final DiskWorker maintenanceWorker;
+  private final LogIndexer indexer;
   private final Checkpointer checkpointer;
   private final DiskSpace space;
   private final UsageCounter usageCounter;
@@ -74,6 +76,9 @@ final class LogStore implements SegmentStore, SharedLog.Listener {
             new DiskPacer(context, log),
             this::markDamaged,
             this::handleReadError);
+    indexer =
+        new LogIndexer(
+            context.limits(), inventory.files.indexes, cache, maintenanceWorker, log::failLog);
     checkpointer = new Checkpointer(context, recoveredStore, maintenanceWorker, log::failLog);
     space =
         new DiskSpace(
@@ -81,8 +86,8 @@ final class LogStore implements SegmentStore, SharedLog.Listener {
     usageCounter = new UsageCounter(inventory, space, maintenanceWorker, this::handleReadError);
     holePuncher =
         new HolePuncher(context, inventory, space, log, maintenanceWorker, this::handleReadError);
-    cleaningPolicy = new CleaningPolicy(context.limits(), inventory.files, space);
-    cleaner = new Cleaner(context, inventory, space, log, cleaningPolicy, this::markDamaged);
+    cleaningPolicy = new CleaningPolicy(context.limits(), inventory.files, cache, space);
+    cleaner = new Cleaner(context, inventory, space, log, cache, cleaningPolicy, this::markDamaged);
     for (Replica replica : inventory.listReplicas()) {
       publishedSegments.put(replica.segmentId, new SegmentHandle(this, replica));
     }
@@ -175,11 +180,6 @@ final class LogStore implements SegmentStore, SharedLog.Listener {
   }
 
   @Override
-  public long getRecentCommitNanos() {
-    return log.getRecentCommitNanos();
-  }
-
-  @Override
   public void addDamageListener(Consumer<StoredSegment> listener) {
     damageListeners.add(listener);
   }
@@ -199,10 +199,14 @@ final class LogStore implements SegmentStore, SharedLog.Listener {
     timer.cancel();
     usageCounter.close();
     holePuncher.close();
+    if (!log.isStopped()) {
+      indexer.close();
+    }
     Runnable releaseMemory =
         () -> {
           cache.releasePages();
           inventory.files.getFiles().forEach(DataFile::releaseIndexBuilder);
+          inventory.files.unusedFiles.forEach(DataFile::releaseIndexBuilder);
           callback.run();
         };
     cleaner.close(
@@ -212,7 +216,11 @@ final class LogStore implements SegmentStore, SharedLog.Listener {
   @Override
   public Runnable prepareFileCompletion(DataFile file) {
     space.recordCompletedFile();
-    return checkpointer.prepareFileCompletion(file);
+    Runnable checkpoint = checkpointer.prepareFileCompletion(file);
+    return () -> {
+      indexer.addFile(file);
+      checkpoint.run();
+    };
   }
 
   @Override
@@ -245,6 +253,7 @@ final class LogStore implements SegmentStore, SharedLog.Listener {
     }
     inventory.files.tickCount++;
     log.handleTick();
+    indexer.writeDueIndexes();
     space.handleTick();
     cleaningPolicy.handleTick(log.takeAppendedBytes(), reads.isBusy());
     usageCounter.startRound();

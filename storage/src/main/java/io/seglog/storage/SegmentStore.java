@@ -71,9 +71,6 @@ public interface SegmentStore {
 
   Health getHealth();
 
-  /** Returns a moving average of the duration of a group commit, or 0 if the store is idle. */
-  long getRecentCommitNanos();
-
   /** Runs {@code listener} when a read finds that a replica is damaged. */
   void addDamageListener(Consumer<StoredSegment> listener);
 

@@ -94,6 +94,6 @@ final class CatalogScaleTest {
     fixture.appendRounds(1, 1, 10);
     long emptyBytes = fixture.getMetric("state_bytes");
     fixture.appendRounds(1600, 1, 3500);
-    assertThat(fixture.getMetric("state_bytes") - emptyBytes).isBetween(100L * 165, 100L * 200);
+    assertThat(fixture.getMetric("state_bytes") - emptyBytes).isBetween(100L * 180, 100L * 220);
   }
 }

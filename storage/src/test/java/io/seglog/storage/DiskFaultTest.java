@@ -5,6 +5,7 @@ import static io.seglog.storage.StoreFixture.TIMEOUT;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.seglog.protocol.Result;
 import io.seglog.protocol.message.ErrorCode;
 import io.seglog.runtime.config.Settings;
 import io.seglog.runtime.simulated.UnsyncedDataPolicy;
@@ -95,7 +96,14 @@ final class DiskFaultTest {
     fixture.machine.cutPower();
     fixture.disk.setErrorProbabilities(0.2, 0);
 
-    fixture.openStore().assertContents(0, 200);
+    Result<SegmentStore> result = fixture.tryOpenStore();
+    while (result.hasErrorCode(ErrorCode.STORAGE_FAILED)) {
+      fixture.machine.cutPower();
+      result = fixture.tryOpenStore();
+    }
+
+    fixture.store = result.getValue();
+    fixture.assertContents(0, 200);
   }
 
   /** D3: a pack file whose rename may have succeeded must not be followed by a different one. */

@@ -138,7 +138,7 @@ final class StoreModelTest {
     fixture.settings =
         fixture
             .settings
-            .withValue(StorageSettings.CACHE_BYTES, 4096 << random.nextInt(5))
+            .withValue(StorageSettings.CACHE_BYTES, 4096 << random.nextInt(7))
             .withValue(StorageSettings.FILE_BYTES, 16384 << random.nextInt(3));
     while (random.nextBoolean()) {
       var result = new AtomicReference<Result<SegmentStore>>();

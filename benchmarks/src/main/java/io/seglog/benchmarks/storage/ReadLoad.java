@@ -10,13 +10,12 @@ import java.util.function.Consumer;
 
 /** Reads and verifies whole segments of one store, several at a time, as catch-up and repair do. */
 final class ReadLoad {
-  private static final int CONCURRENT_READS = 16;
   private static final int READ_BYTES = 1 << 20;
 
   private final Deque<StoredSegment> segments;
   private final Consumer<Long> callback;
   private final BatchView batch = new BatchView();
-  private int runningReaderCount = CONCURRENT_READS;
+  private int runningReaderCount;
   private long readBytes;
 
   /** {@code callback} gets the total size of {@code segments}, none of which may be empty. */
@@ -25,8 +24,9 @@ final class ReadLoad {
     this.callback = callback;
   }
 
-  void startLoad() {
-    for (int i = 0; i < CONCURRENT_READS; i++) {
+  void startLoad(int readerCount) {
+    runningReaderCount = readerCount;
+    for (int i = 0; i < readerCount; i++) {
       readNextSegment();
     }
   }

@@ -19,6 +19,7 @@ import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 import org.HdrHistogram.Histogram;
 import org.slf4j.LoggerFactory;
 import picocli.CommandLine;
@@ -47,6 +48,15 @@ public final class StorageBenchmark implements Callable<Integer> {
 
   @Option(names = "--read-topics", description = "Number of topics to read after the restart.")
   private int readTopicCount;
+
+  @Option(names = "--read-ranges", description = "Number of ranges to read in each topic.")
+  private int readRangeCount = Integer.MAX_VALUE;
+
+  @Option(names = "--readers", description = "Segments that each store reads at a time.")
+  private int readerCount = 16;
+
+  @Option(names = "--read-stores", description = "Number of stores to read from.")
+  private int readStoreCount = Integer.MAX_VALUE;
 
   @Option(
       names = "--rate-during-read",
@@ -90,6 +100,7 @@ public final class StorageBenchmark implements Callable<Integer> {
     if (readTopicCount > 0) {
       measureReads(stores);
     }
+    closeStores(stores);
     return 0;
   }
 
@@ -100,10 +111,15 @@ public final class StorageBenchmark implements Callable<Integer> {
     double appendedBytes = (double) getMetric("appended_bytes");
     long cpuNanos = ProcessHandle.current().info().totalCpuDuration().orElseThrow().toNanos();
     System.out.printf(
-        "per payload byte: %.2f written, %.2f read, %.1f CPU ns%n",
+        "per payload byte: %.3f written (%.3f by the kernel's count), %.2f read, %.1f CPU ns%n",
         getMetric("written_bytes") / appendedBytes,
+        readDeviceCounter("write_bytes") / appendedBytes,
         getMetric("read_bytes") / appendedBytes,
         cpuNanos / appendedBytes);
+    closeStores(stores);
+  }
+
+  private void closeStores(List<SegmentStore> stores) {
     runOnLoops((i, callback) -> stores.get(i).close(() -> callback.accept(i)));
   }
 
@@ -117,7 +133,9 @@ public final class StorageBenchmark implements Callable<Integer> {
                 stores.get(i).listSegments().stream()
                     .mapToLong(StoredSegment::getSizeBytes)
                     .sum()));
-    System.out.printf("restart: %.2f s with %.1f GB stored%n", seconds, storedBytes / 1e9);
+    System.out.printf(
+        "restart: %.2f s with %.1f GB in %d segments%n",
+        seconds, storedBytes / 1e9, getMetric("segments"));
     return stores;
   }
 
@@ -154,12 +172,18 @@ public final class StorageBenchmark implements Callable<Integer> {
     List<AppendLoad> appendLoads =
         batchesPerSecondDuringRead > 0 ? startAppends(stores) : List.of();
     long startNanos = System.nanoTime();
+    long initialDeviceBytes = readDeviceCounter("read_bytes");
     long readBytes =
-        sumOnLoops((i, callback) -> new ReadLoad(segments.get(i), callback).startLoad());
+        sumOnLoops((i, callback) ->
+            new ReadLoad(i < readStoreCount ? segments.get(i) : List.of(), callback)
+                .startLoad(readerCount));
     double seconds = (System.nanoTime() - startNanos) / 1e9;
     System.out.printf(
-        "read: %.0f MB/s, %.0f MB in %.2f s%n",
-        readBytes / 1e6 / seconds, readBytes / 1e6, seconds);
+        "read: %.0f MB/s, %.1f MB in %.2f s, %.2f device bytes per byte%n",
+        readBytes / 1e6 / seconds,
+        readBytes / 1e6,
+        seconds,
+        (double) (readDeviceCounter("read_bytes") - initialDeviceBytes) / readBytes);
     if (!appendLoads.isEmpty()) {
       stopAppends(appendLoads, seconds);
     }
@@ -168,6 +192,7 @@ public final class StorageBenchmark implements Callable<Integer> {
   private boolean isSelectedForReading(StoredSegment segment) {
     long rank = AppendLoad.getTopicRank(segment);
     return segment.getSizeBytes() > 0
+        && segment.getSegmentId().rangeId().index() < readRangeCount
         && rank >= firstReadRank
         && rank - firstReadRank < readTopicCount;
   }
@@ -202,6 +227,18 @@ public final class StorageBenchmark implements Callable<Integer> {
 
   private long getMetric(String name) {
     return host.getMetrics().getValue("storage_" + name);
+  }
+
+  /** Returns a counter of this process's block I/O, or 0 on a system without {@code /proc}. */
+  private static long readDeviceCounter(String name) {
+    try (Stream<String> lines = Files.lines(Path.of("/proc/self/io"))) {
+      return lines
+          .filter(line -> line.startsWith(name + ": "))
+          .mapToLong(line -> Long.parseLong(line.substring(name.length() + 2)))
+          .sum();
+    } catch (IOException e) {
+      return 0;
+    }
   }
 
   private static void exitAfterError(Throwable error) {

@@ -2,10 +2,16 @@ package io.seglog.storage.context;
 
 import io.seglog.runtime.Disk;
 
-/** The sizes and timeouts of one store, derived from the broker settings. */
+/**
+ * The sizes and timeouts of one store, derived from the broker settings.
+ *
+ * @param sortedFileCount the number of log files that one pack file replaces
+ */
 public record StoreLimits(
     long cacheBytes,
     int fileBytes,
+    int sortedFileCount,
+    long commitIntervalNanos,
     long reservedBytes,
     int readThreadCount,
     long hungTickCount,

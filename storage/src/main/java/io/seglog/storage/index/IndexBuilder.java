@@ -9,6 +9,7 @@ import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.LongPredicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -25,7 +26,8 @@ public final class IndexBuilder implements FileIndex, AutoCloseable {
   private static final int SEGMENT_NUMBER_INDEX = 16;
   private static final int BASE_OFFSET_INDEX = 24;
   private static final int TIMESTAMP_INDEX = 32;
-  private static final int ENTRY_BYTES = 40;
+  private static final int CACHE_ADDRESS_INDEX = 40;
+  private static final int ENTRY_BYTES = 48;
 
   // Linking replaces the timestamp with the chunk's extent, and its index in that extent.
   private static final int EXTENT_NUMBER_INDEX = 32;
@@ -43,6 +45,7 @@ public final class IndexBuilder implements FileIndex, AutoCloseable {
     int sizeBytes;
     int chunkCount;
     int lastChunkIndex;
+    long cacheAddress;
 
     OpenExtent(int number, long segmentNumber, long baseOffset, @Nullable OpenExtent previous) {
       this.number = number;
@@ -72,6 +75,7 @@ public final class IndexBuilder implements FileIndex, AutoCloseable {
 
   private final Map<Long, OpenExtent> lastExtents = new HashMap<>();
 
+  private final List<OpenExtent> extentsByNumber = new ArrayList<>();
   private final ByteBufAllocator allocator;
 
   /** Chunks in file order. Each of the linked ones has the previous chunk of its extent. */
@@ -79,27 +83,37 @@ public final class IndexBuilder implements FileIndex, AutoCloseable {
 
   private int chunkCount;
   private int linkedChunkCount;
-  private int extentCount;
 
   public IndexBuilder(ByteBufAllocator allocator) {
     this.allocator = allocator;
   }
 
   /** Adds an intact chunk, which follows the earlier chunks of its segment. */
-  public synchronized void addChunk(Frame.Chunk chunk) {
+  public void addChunk(Frame.Chunk chunk) {
+    addChunk(chunk, -1);
+  }
+
+  /** Also remembers where the tail cache has the first batch of the chunk. */
+  public synchronized void addChunk(Frame.Chunk chunk, long cacheAddress) {
     if (chunkCount++ % CHUNKS_PER_BLOCK == 0) {
       blocks.add(allocator.buffer(CHUNKS_PER_BLOCK * ENTRY_BYTES));
     }
     ByteBuf block = blocks.getLast();
     block.writeInt(chunk.position()).writeInt(chunk.payloadBytes()).writeInt(chunk.recordCount());
     block.writeInt(0).writeLong(chunk.segmentNumber());
-    block.writeLong(chunk.baseOffset()).writeLong(chunk.maxTimestamp());
+    block.writeLong(chunk.baseOffset()).writeLong(chunk.maxTimestamp()).writeLong(cacheAddress);
   }
 
-  /** Returns all extents in {@link Extent#ORDER}. */
-  public synchronized List<Extent> listExtents() {
+  @Override
+  public synchronized List<Extent> listExtents(LongPredicate filter) {
     linkChunks();
-    return collectExtents(lastExtents.values());
+    return collectExtents(
+        lastExtents.values().stream().filter(extent -> filter.test(extent.segmentNumber)).toList());
+  }
+
+  /** Returns the address that was added with the first chunk of {@code extent}. */
+  public synchronized long getCacheAddress(Extent extent) {
+    return extentsByNumber.get(getField(extent.tablePosition(), EXTENT_NUMBER_INDEX)).cacheAddress;
   }
 
   @Override
@@ -121,12 +135,12 @@ public final class IndexBuilder implements FileIndex, AutoCloseable {
   }
 
   /**
-   * Writes the tables of the result of {@link #listExtents}. It visits the chunks in file order,
-   * because following their links would wait for a cache miss at each.
+   * Writes the tables of all extents, in the order of {@link #listExtents}. It visits the chunks in
+   * file order, because following their links would wait for a cache miss at each.
    */
   synchronized void writeTables(List<Extent> extents, int[] tableIndexes, ByteBuffer destination) {
-    int[] indexesByExtentNumber = new int[extentCount];
-    for (int i = 0; i < extentCount; i++) {
+    int[] indexesByExtentNumber = new int[extents.size()];
+    for (int i = 0; i < extents.size(); i++) {
       indexesByExtentNumber[getField(extents.get(i).tablePosition(), EXTENT_NUMBER_INDEX)] =
           tableIndexes[i];
     }
@@ -144,6 +158,7 @@ public final class IndexBuilder implements FileIndex, AutoCloseable {
     blocks.forEach(ByteBuf::release);
     blocks.clear();
     lastExtents.clear();
+    extentsByNumber.clear();
     chunkCount = 0;
     linkedChunkCount = 0;
   }
@@ -171,7 +186,9 @@ public final class IndexBuilder implements FileIndex, AutoCloseable {
       int recordCount = block.getInt(index + RECORD_COUNT_INDEX);
       OpenExtent extent = lastExtents.get(segmentNumber);
       if (extent == null || !extent.canAppend(baseOffset, payloadBytes, recordCount)) {
-        extent = new OpenExtent(extentCount++, segmentNumber, baseOffset, extent);
+        extent = new OpenExtent(extentsByNumber.size(), segmentNumber, baseOffset, extent);
+        extent.cacheAddress = block.getLong(index + CACHE_ADDRESS_INDEX);
+        extentsByNumber.add(extent);
         lastExtents.put(segmentNumber, extent);
       }
       block.setInt(index + PREVIOUS_CHUNK_INDEX, extent.lastChunkIndex);

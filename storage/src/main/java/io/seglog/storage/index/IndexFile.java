@@ -100,7 +100,7 @@ public final class IndexFile implements FileIndex {
     return dataBytes;
   }
 
-  /** Returns the extents of the segments whose numbers match {@code filter}, in index order. */
+  @Override
   public List<Extent> listExtents(LongPredicate filter) throws IOException {
     return readBlocks(0, countBlocks(extentCount), filter);
   }

@@ -26,6 +26,10 @@ public final class DataFile {
   /** The durable chunks, until the index file exists. Workers use it. */
   public volatile @Nullable IndexBuilder indexBuilder;
 
+  // The addresses of the first and last batch of a log file in the tail cache, or -1.
+  public long firstCacheAddress = -1;
+  public long lastCacheAddress = -1;
+
   /** The end of the durable frames, or the size of a file that recovery scanned. */
   public int sizeBytes;
 
@@ -88,6 +92,10 @@ public final class DataFile {
         usage.sizeBytes,
         uncountedDeletedBytes,
         hasUnpunchedGarbage);
+  }
+
+  public boolean isRemoved() {
+    return removed;
   }
 
   public int getAllocatedBytes() {

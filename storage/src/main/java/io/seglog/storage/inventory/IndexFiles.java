@@ -46,13 +46,17 @@ public final class IndexFiles {
   }
 
   /**
-   * Replaces the index builder of a complete file with an index file, without syncing the
-   * directory. Returns the usage if no replica were deleted.
+   * Replaces the index builder of a complete file with an index file, unless that was done. Does
+   * not sync the directory.
    */
-  public DataFile.Usage finishIndex(DataFile file) throws IOException {
-    List<Extent> extents = writeIndex(file, file.getIndexBuilder(), file.sizeBytes);
-    file.releaseIndexBuilder();
-    return DataFile.Usage.fromExtents(extents);
+  public void finishIndex(DataFile file) throws IOException {
+    synchronized (file) {
+      IndexBuilder builder = file.indexBuilder;
+      if (builder != null) {
+        writeIndex(file, builder, file.sizeBytes);
+        file.releaseIndexBuilder();
+      }
+    }
   }
 
   /** Queries the index of a file that may be incomplete. */
@@ -104,15 +108,16 @@ public final class IndexFiles {
       LOGGER.warn("Rebuilding {}: {}", path, e.toString());
     }
     try {
-      rebuildIndex(file);
+      metrics.rebuiltIndexes.increment();
+      buildIndex(file);
       return runQuery(file, query);
     } catch (MalformedDataException e) {
       throw new IOException("cannot use the rebuilt " + path + ": " + e.getMessage(), e);
     }
   }
 
-  private void rebuildIndex(DataFile file) throws IOException {
-    metrics.rebuiltIndexes.increment();
+  /** Writes the index from the frames of the data file. */
+  public void buildIndex(DataFile file) throws IOException {
     try (var buffer = new AlignedBuffer(allocator);
         var builder = new IndexBuilder(allocator)) {
       Contents contents = readContents(file, buffer);
@@ -128,10 +133,10 @@ public final class IndexFiles {
     }
   }
 
-  private List<Extent> writeIndex(DataFile dataFile, IndexBuilder builder, int dataBytes)
+  private void writeIndex(DataFile dataFile, IndexBuilder builder, int dataBytes)
       throws IOException {
     long number = dataFile.name.number();
-    List<Extent> extents = builder.listExtents();
+    List<Extent> extents = builder.listExtents(_ -> true);
     int sizeBytes = IndexFile.computeSizeBytes(extents);
     try (var buffer = new AlignedBuffer(allocator);
         DiskFile file =
@@ -143,6 +148,5 @@ public final class IndexFiles {
     }
     metrics.writtenBytes.add(sizeBytes);
     directory.changeFileType(number, FileType.PARTIAL_INDEX, FileType.INDEX);
-    return extents;
   }
 }

@@ -6,7 +6,7 @@ import io.seglog.storage.format.Catalog;
 import io.seglog.storage.format.CatalogFiles;
 import io.seglog.storage.format.SegmentEvent;
 import io.seglog.storage.index.Extent;
-import io.seglog.storage.index.IndexFile;
+import io.seglog.storage.index.FileIndex;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -24,7 +24,7 @@ import org.jspecify.annotations.Nullable;
 public final class Inventory {
   // The measured heap of a replica without its spans, and of a data file.
   private static final int REPLICA_HEAP_BYTES = 512;
-  private static final int FILE_HEAP_BYTES = 160;
+  private static final int FILE_HEAP_BYTES = 176;
 
   public final DataFiles files;
   public long nextFrameSequence;
@@ -116,7 +116,7 @@ public final class Inventory {
   }
 
   /** Returns the extents of the replicas that are not deleted. Thread-safe, and blocks. */
-  public List<Extent> listLiveExtents(IndexFile index) throws IOException {
+  public List<Extent> listLiveExtents(FileIndex index) throws IOException {
     return index.listExtents(replicasByNumber::containsKey);
   }
 

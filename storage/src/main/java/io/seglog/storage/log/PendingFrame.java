@@ -26,12 +26,6 @@ public final class PendingFrame {
 
   private static final int INDEX_BITS = 24;
 
-  /** Memory that holds the batches until the frame is written. */
-  public interface BatchSource {
-    /** Copies {@code sizeBytes} of one segment's batches, starting at {@code address}. */
-    void copyBatches(long address, int sizeBytes, ByteBuffer destination, int destinationIndex);
-  }
-
   private static final class PendingChunk {
     final long segmentNumber;
     final int rateClass;
@@ -124,6 +118,10 @@ public final class PendingFrame {
     return header.sequence();
   }
 
+  int getChunkCount() {
+    return chunks.size();
+  }
+
   public int getPayloadBytes() {
     return payloadBytes;
   }
@@ -172,7 +170,7 @@ public final class PendingFrame {
     IndexBuilder index = dataFile.getIndexBuilder();
     synchronized (index) {
       for (PendingChunk chunk : sortedChunks) {
-        index.addChunk(chunk.toChunk(position));
+        index.addChunk(chunk.toChunk(position), chunk.firstAddress);
       }
     }
   }

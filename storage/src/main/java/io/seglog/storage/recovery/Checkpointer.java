@@ -11,16 +11,15 @@ import java.util.List;
 import java.util.function.Consumer;
 
 /**
- * Writes the index of each complete log file, and then a catalog that excludes it from replay. One
- * worker does both in log order, so checkpoints are monotonic and never ahead of an index.
+ * Writes a catalog that excludes the complete log files from replay. One worker writes them in log
+ * order, so checkpoints are monotonic.
  */
 public final class Checkpointer {
   private static final int USUAL_REPLAY_FILE_COUNT = 4;
   private static final int MAX_REPLAY_FILE_COUNT = 16;
 
-  // The log bytes that justify storing one changed replica, below and from the usual file count.
-  private static final int LOG_BYTES_PER_REPLICA = 32 << 10;
-  private static final int MIN_LOG_BYTES_PER_REPLICA = 2 << 10;
+  /** The log bytes that justify storing one changed replica. */
+  private static final int LOG_BYTES_PER_REPLICA = 4 << 10;
 
   private final StoreContext context;
   private final Inventory inventory;
@@ -49,58 +48,40 @@ public final class Checkpointer {
     file.completionTick = inventory.files.tickCount;
     replayFiles.add(file);
     if (!isCheckpointDue()) {
-      return () -> writeIndex(file);
+      return () -> {};
     }
     CatalogFiles.Changes checkpoint = inventory.takeCheckpoint(file.name.number() + 1);
     List<DataFile> coveredFiles = List.copyOf(replayFiles);
     replayFiles.clear();
-    return () -> {
-      writeIndex(file);
-      writeCatalog(checkpoint, coveredFiles);
-    };
+    return () -> writeCatalog(checkpoint, coveredFiles);
   }
 
   private boolean isCheckpointDue() {
     long replayBytes = (long) replayFiles.size() * context.limits().fileBytes();
-    long bytesPerReplica =
-        replayFiles.size() < USUAL_REPLAY_FILE_COUNT
-            ? LOG_BYTES_PER_REPLICA
-            : MIN_LOG_BYTES_PER_REPLICA;
+    // The cleaner sorts only checkpointed files.
+    int minFileCount = Math.min(USUAL_REPLAY_FILE_COUNT, context.limits().sortedFileCount());
     return replayFiles.size() >= MAX_REPLAY_FILE_COUNT
-        || replayBytes >= inventory.getChangedReplicaCount() * bytesPerReplica;
-  }
-
-  private void writeIndex(DataFile file) {
-    submitStep(() -> inventory.files.indexes.finishIndex(file), usage -> file.usage = usage);
+        || (replayFiles.size() >= minFileCount
+            && replayBytes >= (long) inventory.getChangedReplicaCount() * LOG_BYTES_PER_REPLICA);
   }
 
   private void writeCatalog(CatalogFiles.Changes checkpoint, List<DataFile> coveredFiles) {
-    submitStep(
+    worker.submitTask(
         () -> {
+          if (hasIncompleteTask) {
+            throw new IOException("an earlier checkpoint failed");
+          }
+          hasIncompleteTask = true;
           context.metrics().writtenBytes.add(catalogFiles.writeChanges(checkpoint, false));
           context.metrics().checkpoints.increment();
-          return coveredFiles;
+          hasIncompleteTask = false;
         },
-        files -> {
-          for (DataFile file : files) {
+        () -> {
+          for (DataFile file : coveredFiles) {
             file.checkpointed = true;
             inventory.files.markChanged(file);
           }
-        });
-  }
-
-  private <T> void submitStep(DiskWorker.Query<T> step, Consumer<T> onSuccess) {
-    worker.submitQuery(
-        () -> {
-          if (hasIncompleteTask) {
-            throw new IOException("an earlier checkpoint step failed");
-          }
-          hasIncompleteTask = true;
-          T result = step.call();
-          hasIncompleteTask = false;
-          return result;
         },
-        onSuccess,
         errorHandler);
   }
 }

@@ -17,6 +17,7 @@ import io.seglog.storage.inventory.Inventory;
 import io.seglog.storage.inventory.Replica;
 import java.io.IOException;
 import java.nio.file.NoSuchFileException;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -84,7 +85,13 @@ public final class StoreRecovery {
     Map<Long, Catalog.FileState> unusedStates = new HashMap<>();
     contents.catalog().files().forEach(state -> unusedStates.put(state.number(), state));
     List<DataFile> files = inventory.files.getFiles();
+    List<Long> indexNumbers = listing.getNumbers(FileType.INDEX);
     for (DataFile file : files) {
+      if (file.name.isLog()
+          && !needsReplay(file)
+          && Collections.binarySearch(indexNumbers, file.name.number()) < 0) {
+        inventory.files.indexes.buildIndex(file);
+      }
       Catalog.FileState state = unusedStates.remove(file.name.number());
       if (state != null) {
         file.restoreState(state);
@@ -175,7 +182,8 @@ public final class StoreRecovery {
       }
       replay.finishReplay();
       for (DataFile file : files) {
-        file.usage = inventory.files.indexes.finishIndex(file);
+        file.usage = DataFile.Usage.fromExtents(file.getIndexBuilder().listExtents(_ -> true));
+        inventory.files.indexes.finishIndex(file);
         inventory.files.markChanged(file);
       }
     } finally {

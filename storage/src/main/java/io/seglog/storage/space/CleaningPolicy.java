@@ -4,19 +4,20 @@ import io.seglog.storage.context.StoreLimits;
 import io.seglog.storage.inventory.DataFile;
 import io.seglog.storage.inventory.DataFiles;
 import io.seglog.storage.inventory.FileCursor;
+import io.seglog.storage.log.TailCache;
 import java.util.List;
 import java.util.function.Predicate;
 import java.util.function.ToDoubleFunction;
 
 /**
- * Chooses the consecutive files that the next pack file replaces. Batches stay in the log, written
- * once, unless:
+ * Chooses the consecutive files that the next pack file replaces. In this order:
  *
  * <ol>
- *   <li>deleted data that holes cannot free takes too much of the free space;
- *   <li>a quarter of the store is garbage, and an old file has little live data; or
- *   <li>appends and reads leave background bandwidth, which sorts old log files for faster reads,
- *       and merges pack files that consist mostly of holes.
+ *   <li>log files whose batches fill half of the tail cache, which are sorted from there;
+ *   <li>files with garbage that holes cannot free, if it takes too much of the free space, or if a
+ *       quarter of the store is garbage;
+ *   <li>with the bandwidth that appends and reads leave, log files that are no longer cached, and
+ *       pack files that consist mostly of holes.
  * </ol>
  */
 public final class CleaningPolicy {
@@ -39,6 +40,7 @@ public final class CleaningPolicy {
 
   private final StoreLimits limits;
   private final DataFiles files;
+  private final TailCache cache;
   private final DiskSpace space;
   private final FileCursor cursor;
   private long backgroundCreditBytes;
@@ -69,11 +71,11 @@ public final class CleaningPolicy {
     }
 
     private boolean fitsWithinLimits(DataFile file) {
+      long maxBytes = (long) getSortedFileCount() * limits.fileBytes();
       return fileCount < MAX_FILES_PER_PASS
-          && sizeBytes + file.usage.sizeBytes() <= limits.fileBytes()
+          && sizeBytes + file.usage.sizeBytes() <= maxBytes
           && (fileCount == 1
-              || (extentCount + file.usage.extentCount()) * MIN_FILE_BYTES_PER_EXTENT
-                  <= limits.fileBytes());
+              || (extentCount + file.usage.extentCount()) * MIN_FILE_BYTES_PER_EXTENT <= maxBytes);
     }
 
     /**
@@ -87,7 +89,8 @@ public final class CleaningPolicy {
     }
   }
 
-  public CleaningPolicy(StoreLimits limits, DataFiles files, DiskSpace space) {
+  public CleaningPolicy(StoreLimits limits, DataFiles files, TailCache cache, DiskSpace space) {
+    this.cache = cache;
     this.limits = limits;
     this.files = files;
     this.space = space;
@@ -100,13 +103,16 @@ public final class CleaningPolicy {
     backgroundCreditBytes =
         Math.clamp(
             backgroundCreditBytes + allowanceBytes,
-            -2L * limits.fileBytes(),
+            -2L * limits.sortedFileCount() * limits.fileBytes(),
             limits.backgroundBytesPerTick());
   }
 
   /** Returns the sources of the next pack file, or none if no work is due. */
   List<DataFile> selectFiles() {
-    List<DataFile> sources = List.of();
+    List<DataFile> sources = selectCachedFiles();
+    if (!sources.isEmpty()) {
+      return sources;
+    }
     if (space.isGarbageUrgent()) {
       sources = selectAroundBestFile(this::hasUrgentGarbage, DataFile::getGarbageRatio);
     } else if (space.hasMuchGarbage()) {
@@ -117,6 +123,32 @@ public final class CleaningPolicy {
     }
     cursor.finishVisit(!sources.isEmpty());
     return sources;
+  }
+
+  /** Returns whether {@code file} is a log file whose batches are all in the tail cache. */
+  boolean isCached(DataFile file) {
+    return cache.isCached(file.firstCacheAddress);
+  }
+
+  /** With little space, a large incomplete pack file would change the store's health. */
+  private int getSortedFileCount() {
+    return space.isLow() ? 1 : limits.sortedFileCount();
+  }
+
+  private List<DataFile> selectCachedFiles() {
+    List<DataFile> allFiles = files.getFiles();
+    int endIndex = allFiles.size();
+    while (endIndex > 0 && !allFiles.get(endIndex - 1).checkpointed) {
+      endIndex--;
+    }
+    int index = endIndex;
+    while (index > 0 && isCached(allFiles.get(index - 1))) {
+      index--;
+    }
+    int fileCount = getSortedFileCount();
+    return endIndex - index >= fileCount && limits.backgroundBytesPerTick() > 0
+        ? List.copyOf(allFiles.subList(index, index + fileCount))
+        : List.of();
   }
 
   private boolean hasUrgentGarbage(DataFile file) {
@@ -133,7 +165,7 @@ public final class CleaningPolicy {
     if (sources.isEmpty()) {
       sources =
           selectAroundBestFile(
-              file -> isOld(file) && (file.name.isLog() || isSparse(file)),
+              file -> isOld(file) && (file.name.isLog() ? !isCached(file) : isSparse(file)),
               file -> (double) -file.name.number());
     }
     backgroundCreditBytes -= sources.stream().mapToLong(file -> file.usage.sizeBytes()).sum();

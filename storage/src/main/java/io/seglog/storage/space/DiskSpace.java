@@ -21,7 +21,7 @@ public final class DiskSpace {
   /** Spare files that were not needed for this long are deleted. */
   private static final int SPARE_PERIOD_TICKS = 30 * StoreLimits.TICKS_PER_SECOND;
 
-  /** A store that completes no log file for this long keeps one spare file. */
+  /** A store that completes no log file for this long keeps only the spare files of one pack. */
   private static final int IDLE_TICKS = 10 * StoreLimits.TICKS_PER_SECOND;
 
   /** One measurement of the file system. */
@@ -140,6 +140,7 @@ public final class DiskSpace {
 
   private void reclaimFile(DataFile file) {
     StoreDirectory directory = context.directory();
+    file.releaseIndexBuilder();
     context.metrics().reclaimedFiles.increment();
     if (!isLow() && file.name.isLog() && file.sizeBytes >= context.limits().fileBytes()) {
       worker.submitTask(
@@ -156,11 +157,14 @@ public final class DiskSpace {
     Deque<Long> spareNumbers = files.spareNumbers;
     long maxSpareCount = isLow() ? 0 : 1 + reading.freeBytes / 4 / context.limits().fileBytes();
     if (files.tickCount - lastCompletionTick >= IDLE_TICKS) {
-      maxSpareCount = Math.min(maxSpareCount, 1);
+      maxSpareCount = Math.min(maxSpareCount, context.limits().sortedFileCount());
     }
     unusedSpareCount = Math.min(unusedSpareCount, spareNumbers.size());
     if (files.tickCount % SPARE_PERIOD_TICKS == 0) {
-      maxSpareCount = Math.min(maxSpareCount, 1L + spareNumbers.size() - unusedSpareCount);
+      maxSpareCount =
+          Math.min(
+              maxSpareCount,
+              (long) context.limits().sortedFileCount() + spareNumbers.size() - unusedSpareCount);
       unusedSpareCount = spareNumbers.size();
     }
     while (spareNumbers.size() > maxSpareCount) {

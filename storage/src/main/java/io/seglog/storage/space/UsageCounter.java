@@ -1,6 +1,7 @@
 package io.seglog.storage.space;
 
 import io.seglog.storage.context.DiskWorker;
+import io.seglog.storage.context.StoreLimits;
 import io.seglog.storage.inventory.DataFile;
 import io.seglog.storage.inventory.FileCursor;
 import io.seglog.storage.inventory.Inventory;
@@ -8,6 +9,7 @@ import java.io.IOException;
 import java.util.ArrayDeque;
 import java.util.Comparator;
 import java.util.Deque;
+import java.util.List;
 import java.util.PriorityQueue;
 import java.util.function.Consumer;
 
@@ -18,6 +20,7 @@ import java.util.function.Consumer;
 public final class UsageCounter {
   private static final double URGENT_DELETED_RATIO = 0.5;
   private static final int MAX_FILES_PER_ROUND = 64;
+  private static final int AUDIT_PERIOD_TICKS = 60 * StoreLimits.TICKS_PER_SECOND;
 
   private final Inventory inventory;
   private final DiskSpace space;
@@ -25,6 +28,7 @@ public final class UsageCounter {
   private final Consumer<IOException> errorHandler;
   private final Deque<DataFile> selectedFiles = new ArrayDeque<>();
   private final FileCursor cursor;
+  private long nextAuditLogNumber;
   private boolean closed;
 
   public UsageCounter(
@@ -38,6 +42,9 @@ public final class UsageCounter {
 
   /** Counts the urgent files, and at least one, unless a round is running. */
   public void startRound() {
+    if (inventory.files.tickCount % AUDIT_PERIOD_TICKS == 0) {
+      auditNextFile();
+    }
     if (!selectedFiles.isEmpty()) {
       return;
     }
@@ -68,6 +75,20 @@ public final class UsageCounter {
     closed = true;
   }
 
+  /**
+   * Requests a count of each file in turn. No span leads to a duplicate that format version 1 left,
+   * so no delete does that for its file.
+   */
+  private void auditNextFile() {
+    List<DataFile> files = inventory.files.findFiles(nextAuditLogNumber, Long.MAX_VALUE);
+    if (files.isEmpty()) {
+      nextAuditLogNumber = 0;
+    } else {
+      files.getFirst().uncountedDeletedBytes++;
+      nextAuditLogNumber = files.getFirst().name.lastLogNumber() + 1;
+    }
+  }
+
   private static double estimateDeletedRatio(DataFile file) {
     return file.usage.sizeBytes() == 0
         ? 1
@@ -83,7 +104,7 @@ public final class UsageCounter {
     worker.submitQuery(
         () ->
             DataFile.Usage.fromExtents(
-                inventory.files.indexes.queryIndexFile(file, inventory::listLiveExtents)),
+                inventory.files.indexes.queryIndex(file, inventory::listLiveExtents)),
         usage -> {
           file.uncountedDeletedBytes -= countedBytes;
           file.hasUnpunchedGarbage |=

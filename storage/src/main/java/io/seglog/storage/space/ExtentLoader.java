@@ -1,0 +1,110 @@
+package io.seglog.storage.space;
+
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
+import io.seglog.protocol.BatchView;
+import io.seglog.storage.context.AlignedBuffer;
+import io.seglog.storage.context.StoreContext;
+import io.seglog.storage.index.ChunkTable;
+import io.seglog.storage.index.IndexFile;
+import io.seglog.storage.inventory.DataFile;
+import io.seglog.storage.inventory.IndexFiles;
+import io.seglog.storage.log.BatchSource;
+import io.seglog.storage.read.ChunkReader;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.SequencedMap;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/** Reads extents from their data files into one buffer, in short steps on a worker. */
+final class ExtentLoader implements BatchSource {
+  private static final int READ_STEP_BYTES = 2 << 20;
+
+  /** The segments that had unreadable chunks. Such a chunk is loaded with the base offset -1. */
+  final Set<Long> damagedSegmentNumbers = new LinkedHashSet<>();
+
+  private final StoreContext context;
+  private final IndexFiles indexes;
+  private final AlignedBuffer transferBuffer;
+  private final SequencedMap<DataFile, List<SourceExtent>> unreadExtents = new LinkedHashMap<>();
+  private final ByteBuffer batches;
+  private final ByteBuf batchesView;
+  private @Nullable ChunkReader reader;
+
+  /** Assigns consecutive addresses in {@code sortBuffer} to {@code extents}. */
+  ExtentLoader(
+      StoreContext context,
+      IndexFiles indexes,
+      List<SourceExtent> extents,
+      AlignedBuffer sortBuffer,
+      AlignedBuffer transferBuffer) {
+    this.context = context;
+    this.indexes = indexes;
+    this.transferBuffer = transferBuffer;
+    int sizeBytes = 0;
+    for (SourceExtent source : extents) {
+      source.address = sizeBytes;
+      sizeBytes += source.extent.sizeBytes();
+      unreadExtents.computeIfAbsent(source.file, _ -> new ArrayList<>()).add(source);
+    }
+    batches = sortBuffer.reserveBytes(sizeBytes);
+    batchesView = Unpooled.wrappedBuffer(batches);
+  }
+
+  boolean isComplete() {
+    return reader == null && unreadExtents.isEmpty();
+  }
+
+  void runStep() throws IOException {
+    if (reader == null) {
+      Map.Entry<DataFile, List<SourceExtent>> next = unreadExtents.pollFirstEntry();
+      reader =
+          indexes.queryIndexFile(
+              next.getKey(), index -> createReader(next.getKey(), next.getValue(), index));
+    }
+    reader.copyNextChunks(
+        new ChunkReader.Target(batches, transferBuffer, this::omitChunk), READ_STEP_BYTES);
+    if (!reader.hasRemainingChunks()) {
+      reader = null;
+    }
+  }
+
+  @Override
+  public void copyBatches(
+      long address, int sizeBytes, ByteBuffer destination, int destinationIndex) {
+    destination.put(destinationIndex, batches, (int) address, sizeBytes);
+  }
+
+  @Override
+  public long wrapBatch(long address, BatchView batch) {
+    batch.wrapBuffer(batchesView, (int) address);
+    return address + batch.getSizeBytes();
+  }
+
+  private ChunkReader createReader(DataFile file, List<SourceExtent> extents, IndexFile index)
+      throws IOException {
+    var newReader = new ChunkReader(context, file);
+    newReader.reserveChunks(extents.stream().mapToInt(entry -> entry.extent.chunkCount()).sum());
+    for (SourceExtent entry : extents) {
+      int destinationIndex = (int) entry.address;
+      for (ChunkTable table = index.readTable(entry.extent); table.advanceCursor(); ) {
+        newReader.addChunk(table, destinationIndex);
+        destinationIndex += table.getPayloadBytes();
+      }
+    }
+    return newReader;
+  }
+
+  private void omitChunk(long segmentNumber, int destinationIndex, int payloadBytes) {
+    damagedSegmentNumbers.add(segmentNumber);
+    batches
+        .putLong(destinationIndex, -1)
+        .putInt(destinationIndex + Long.BYTES, payloadBytes - BatchView.PREFIX_SIZE_BYTES);
+  }
+}

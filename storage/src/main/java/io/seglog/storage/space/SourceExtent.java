@@ -1,0 +1,45 @@
+package io.seglog.storage.space;
+
+import io.seglog.protocol.TopicId;
+import io.seglog.storage.index.Extent;
+import io.seglog.storage.inventory.DataFile;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+
+/** An extent that a pack file takes from {@code file}. */
+final class SourceExtent {
+  final DataFile file;
+  final Extent extent;
+
+  /** The location of its first batch in the {@link BatchSource} of the pass. */
+  long address;
+
+  private final TopicId topicId;
+  private int sizeClass;
+
+  SourceExtent(DataFile file, Extent extent, TopicId topicId) {
+    this.file = file;
+    this.extent = extent;
+    this.topicId = topicId;
+  }
+
+  /**
+   * Makes the segments of a topic adjacent, because they expire together and then leave one hole.
+   * The topics with few bytes are adjacent too, so that one device request can serve many.
+   */
+  static void sortExtents(List<SourceExtent> extents) {
+    Map<TopicId, Integer> sizesByTopic = new HashMap<>();
+    for (SourceExtent source : extents) {
+      sizesByTopic.merge(source.topicId, source.extent.sizeBytes(), Integer::sum);
+    }
+    for (SourceExtent source : extents) {
+      source.sizeClass = Integer.highestOneBit(sizesByTopic.getOrDefault(source.topicId, 0));
+    }
+    extents.sort(
+        Comparator.comparingInt((SourceExtent source) -> source.sizeClass)
+            .thenComparing(source -> source.topicId)
+            .thenComparing(source -> source.extent, Extent.ORDER));
+  }
+}
