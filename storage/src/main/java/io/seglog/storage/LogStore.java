@@ -14,6 +14,7 @@ import io.seglog.storage.inventory.Inventory;
 import io.seglog.storage.inventory.Replica;
 import io.seglog.storage.log.DiskPacer;
 import io.seglog.storage.log.LogIndexer;
+import io.seglog.storage.log.PageAllocator;
 import io.seglog.storage.log.SharedLog;
 import io.seglog.storage.log.TailCache;
 import io.seglog.storage.read.ReadScheduler;
@@ -67,7 +68,7 @@ final class LogStore implements SegmentStore, SharedLog.Listener {
     this.context = context;
     inventory = recoveredStore.inventory();
     this.maintenanceWorker = maintenanceWorker;
-    cache = new TailCache(context.environment().allocator(), context.limits());
+    cache = new TailCache(new PageAllocator(context, maintenanceWorker), context.limits());
     log = new SharedLog(context, inventory, cache, maintenanceWorker, this);
     reads =
         new ReadScheduler(

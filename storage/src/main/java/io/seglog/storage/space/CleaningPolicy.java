@@ -36,6 +36,7 @@ public final class CleaningPolicy {
   private static final int SPARSE_PACK_DIVISOR = 32;
   private static final double BACKGROUND_GARBAGE_RATIO = 0.5;
   static final double CHEAP_GARBAGE_RATIO = 0.75;
+  private static final long MIN_SORTED_BYTES_PER_TICK = (32 << 20) / StoreLimits.TICKS_PER_SECOND;
   private static final int SMALL_PACKS_PER_FILE = 8;
 
   private final StoreLimits limits;
@@ -44,6 +45,7 @@ public final class CleaningPolicy {
   private final DiskSpace space;
   private final FileCursor cursor;
   private long backgroundCreditBytes;
+  private long averageBytesPerTick;
 
   private final class Selection {
     final Predicate<DataFile> filter;
@@ -99,6 +101,7 @@ public final class CleaningPolicy {
 
   /** {@code appendedBytes} is the payload that the log took since the previous tick. */
   public void handleTick(long appendedBytes, boolean readsAreBusy) {
+    averageBytesPerTick = (averageBytesPerTick + appendedBytes) / 2;
     long allowanceBytes = (readsAreBusy ? -1 : 1) * limits.backgroundBytesPerTick() - appendedBytes;
     backgroundCreditBytes =
         Math.clamp(
@@ -123,6 +126,18 @@ public final class CleaningPolicy {
     }
     cursor.finishVisit(!sources.isEmpty());
     return sources;
+  }
+
+  /**
+   * Returns the minimum time between the steps of a pass that only sorts. It spreads the pass over
+   * half of the time until the next one, so that few commits meet a write of the cleaner.
+   */
+  long getSortStepIntervalNanos() {
+    return averageBytesPerTick == 0 || space.isGarbageUrgent()
+        ? 0
+        : StoreLimits.TICK_NANOS
+            * PackWriter.FRAME_BYTES
+            / Math.max(2 * averageBytesPerTick, MIN_SORTED_BYTES_PER_TICK);
   }
 
   /** Returns whether {@code file} is a log file whose batches are all in the tail cache. */

@@ -24,7 +24,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Reads extents from their data files into one buffer, in short steps on a worker. */
 final class ExtentLoader implements BatchSource {
-  private static final int READ_STEP_BYTES = 2 << 20;
+  private static final int READ_STEP_BYTES = 1 << 20;
 
   /** The segments that had unreadable chunks. Such a chunk is loaded with the base offset -1. */
   final Set<Long> damagedSegmentNumbers = new LinkedHashSet<>();

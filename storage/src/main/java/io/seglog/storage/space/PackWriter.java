@@ -32,9 +32,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class PackWriter {
   /** A group commit can queue behind one write of this size in the device. */
-  private static final int FRAME_BYTES = 512 << 10;
-
-  private static final int FRAMES_PER_STEP = 2;
+  static final int FRAME_BYTES = 512 << 10;
 
   final DataFile packFile;
   final List<DataFile> sources;
@@ -111,7 +109,7 @@ final class PackWriter {
       loader.runStep();
       return false;
     }
-    return writeFrames();
+    return writeNextFrame();
   }
 
   /** Makes the complete pack file visible to recovery, which then ignores its sources. */
@@ -149,7 +147,7 @@ final class PackWriter {
     return extents;
   }
 
-  private boolean writeFrames() throws IOException {
+  private boolean writeNextFrame() throws IOException {
     try (DiskFile file =
         context
             .directory()
@@ -158,7 +156,7 @@ final class PackWriter {
                 FileType.PARTIAL_PACK,
                 OpenOption.CREATE,
                 OpenOption.DIRECT)) {
-      for (int i = 0; i < FRAMES_PER_STEP && !unwrittenExtents.isEmpty(); i++) {
+      if (!unwrittenExtents.isEmpty()) {
         PendingFrame frame = collectFrame(Objects.requireNonNull(batchSource));
         frame.writeFrame(file, packFile, packFile.sizeBytes, transferBuffer);
         packFile.sizeBytes += frame.getSizeBytes();
