@@ -7,7 +7,7 @@ import java.util.stream.Collectors;
 
 /** A bug, as a replacement of one code fragment in one production class. */
 public enum Mutation {
-  ACKNOWLEDGE_BEFORE_FSYNC("storage", "LogFileWriter", ", OpenOption.SYNC_WRITES", ""),
+  ACKNOWLEDGE_BEFORE_FSYNC("storage", "log/LogFileWriter", ", OpenOption.SYNC_WRITES", ""),
   ACKNOWLEDGE_ON_ONE_REPLICA(
       "replication",
       "leader/ActiveSegment",
