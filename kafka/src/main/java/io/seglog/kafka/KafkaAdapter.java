@@ -21,6 +21,7 @@ import io.seglog.kafka.metadata.MetadataHandler;
 import io.seglog.kafka.metadata.TopicCatalog;
 import io.seglog.kafka.produce.EpochGuard;
 import io.seglog.kafka.produce.ProduceHandler;
+import io.seglog.kafka.produce.RedirectedBatches;
 import io.seglog.kafka.security.KafkaAuthenticator;
 import io.seglog.runtime.Connection;
 import io.seglog.runtime.ConnectionHandler;
@@ -56,6 +57,7 @@ final class KafkaAdapter {
       BrokerServices broker,
       RangeServices localLoop,
       MetadataHandler.CatalogAccess sharedCatalog,
+      RedirectedBatches redirectedBatches,
       IntFunction<EpochGuard> guardsByLoop) {
     var context = new AdapterContext(broker, localLoop);
     new GroupApis(registry, context.getEventLoop(), broker.groups()).registerApis();
@@ -66,7 +68,7 @@ final class KafkaAdapter {
         new MetadataHandler(context, directory, new TopicCreator(operations), sharedCatalog);
     catalog = metadata.getCatalog();
     epochGuard = new EpochGuard(context);
-    new ProduceHandler(context, directory, guardsByLoop).registerApis(registry);
+    new ProduceHandler(context, directory, redirectedBatches, guardsByLoop).registerApis(registry);
     new FetchHandler(context, directory).registerApis(registry);
     registerTopicApis(registry, operations, metadata);
     environment = context.getEnvironment();

@@ -5,6 +5,7 @@ import io.seglog.kafka.cluster.BrokerServices;
 import io.seglog.kafka.cluster.RangeServices;
 import io.seglog.kafka.metadata.TopicCatalog;
 import io.seglog.kafka.produce.AppendForwarder;
+import io.seglog.kafka.produce.RedirectedBatches;
 import io.seglog.protocol.Frames;
 import io.seglog.protocol.message.Failure;
 import io.seglog.runtime.Cancellable;
@@ -24,6 +25,7 @@ import org.jspecify.annotations.Nullable;
 public final class KafkaListener {
   private final BrokerServices broker;
   private final ConnectionLimiter limiter;
+  private final RedirectedBatches redirectedBatches = new RedirectedBatches();
 
   /** Element i is confined to data loop i. */
   private final @Nullable KafkaAdapter[] adapters;
@@ -36,7 +38,11 @@ public final class KafkaListener {
     this.broker = broker;
     adapters = new KafkaAdapter[broker.dataLoops().size()];
     for (RangeServices loop : broker.dataLoops()) {
-      loop.getEventLoop().execute(() -> AppendForwarder.registerReceiver(loop));
+      loop.getEventLoop()
+          .execute(() -> {
+            AppendForwarder.registerReceiver(loop);
+            redirectedBatches.registerReceiver(loop);
+          });
     }
   }
 
@@ -120,6 +126,7 @@ public final class KafkaListener {
               broker,
               broker.dataLoops().get(loopIndex),
               this::runOnCatalogLoop,
+              redirectedBatches,
               ownerIndex -> getAdapter(ownerIndex).getEpochGuard());
       adapters[loopIndex] = adapter;
     }

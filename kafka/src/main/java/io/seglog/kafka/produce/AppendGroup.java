@@ -1,7 +1,10 @@
 package io.seglog.kafka.produce;
 
+import static java.util.Objects.requireNonNull;
+
 import io.seglog.kafka.cluster.AdapterContext;
 import io.seglog.kafka.cluster.RangeServices;
+import io.seglog.kafka.connection.ClientLibrary;
 import io.seglog.kafka.connection.KafkaCall;
 import io.seglog.kafka.connection.KafkaConnection;
 import io.seglog.protocol.message.Failure;
@@ -24,6 +27,7 @@ final class AppendGroup implements AppendListener {
   private final RangeServices owner;
   private final KafkaConnection connection;
   private final String clientId;
+  private final boolean isJavaClient;
   private final List<PartitionAppend> appends = new ArrayList<>();
 
   // Confined to the loop of the owner.
@@ -39,6 +43,7 @@ final class AppendGroup implements AppendListener {
     this.context = context;
     this.owner = owner;
     connection = call.getConnection();
+    isJavaClient = connection.getClientLibrary() == ClientLibrary.JAVA;
     clientId = call.getHeader().clientId();
   }
 
@@ -92,7 +97,13 @@ final class AppendGroup implements AppendListener {
 
   @Override
   public void onAppendFailed(int tag, Failure failure) {
-    addReport(() -> appends.get(tag).reportFailure(failure));
+    PartitionAppend append = appends.get(tag);
+    BatchSequence sequence = append.getSequence();
+    if (failure.hasRoute() && sequence != null && isJavaClient) {
+      RedirectedBatches.announceRedirect(
+          owner, failure.getRoute().getLeaderId(), requireNonNull(append.getRangeId()), sequence);
+    }
+    addReport(() -> append.reportFailure(failure));
   }
 
   private void addReport(Runnable report) {

@@ -94,13 +94,21 @@ final class PartitionAppend {
   }
 
   /** Sets everything that {@link #submitBatch} needs, which may run on another loop. */
-  void prepareSubmission(RangeId range, boolean isShardUnavailable, ProduceResponder responder) {
+  void prepareSubmission(
+      RangeId range,
+      boolean isShardUnavailable,
+      ProduceResponder responder,
+      RedirectedBatches redirectedBatches) {
     rangeId = range;
     shardUnavailable = isShardUnavailable;
     sequence = BatchSequence.readSequence(createView());
     if (sequence != null) {
       tracker = responder.getTracker(range);
       order = tracker.recordSubmission(sequence);
+      if (order == BatchOrder.MAY_OVERTAKE && redirectedBatches.containsBatch(range, sequence)) {
+        // This is the batch's second submission, although the first was to another broker.
+        order = tracker.recordSubmission(sequence);
+      }
       completedEndOffset = tracker.getCompletedEndOffset(sequence.producerId());
     }
   }

@@ -25,6 +25,7 @@ public final class ProduceHandler {
   private final AdapterContext context;
   private final IntFunction<EpochGuard> guardsByLoop;
   private final TopicDirectory directory;
+  private final RedirectedBatches redirectedBatches;
 
   /** An eviction costs its producer at most a retry, a new epoch or a failed batch. */
   private final LruCache<ProduceResponder.TrackerKey, SequenceTracker> trackersByKey;
@@ -34,9 +35,13 @@ public final class ProduceHandler {
 
   /** {@code guardsByLoop} is called on the loop whose index it gets. */
   public ProduceHandler(
-      AdapterContext context, TopicDirectory directory, IntFunction<EpochGuard> guardsByLoop) {
+      AdapterContext context,
+      TopicDirectory directory,
+      RedirectedBatches redirectedBatches,
+      IntFunction<EpochGuard> guardsByLoop) {
     this.guardsByLoop = guardsByLoop;
     this.context = context;
+    this.redirectedBatches = redirectedBatches;
     this.directory = directory;
     responseExecutor = context.createPacedExecutor(NANOS_PER_RESPONSE, MAX_RESPONSE_INTERVAL_NANOS);
     trackersByKey = new LruCache<>(context.getLoopMemoryBytes() / 4, _ -> BYTES_PER_TRACKER);
@@ -60,6 +65,7 @@ public final class ProduceHandler {
         context,
         directory,
         connection,
+        redirectedBatches,
         new ProduceResponder(
             context,
             directory,

@@ -206,7 +206,7 @@ final class ProduceResponder {
       resendRequestCount.increment();
       append.getTracker().recordResendRequest(requireNonNull(sequence));
       return connection.getClientLibrary() == ClientLibrary.JAVA && hints.isEnabled()
-          ? requestImmediateResend(failure, resendRoute)
+          ? failure.toBuilder().setCode(ErrorCode.NOT_LEADER).setRoute(resendRoute).build()
           : failure;
     }
     if (failure.getCode() == ErrorCode.DUPLICATE_SEQUENCE
@@ -220,15 +220,13 @@ final class ProduceResponder {
   }
 
   /**
-   * The Java producer skips its backoff of 100 to 1,000 ms if a hint raises the leader epoch. The
-   * next leader's epoch is at least the hinted one, so its metadata is still accepted. See
-   * journal/kafka-producer-epochs.md.
+   * The Java producer skips its backoff of 100 to 1,000 ms if a hint raises the leader epoch. Its
+   * hints are therefore one ahead, so that a resend request raises an epoch that came from
+   * Metadata, and the next redirect raises it again. The next leader's real epoch is at least the
+   * hinted one, so its metadata is still accepted. See journal/kafka-producer-epochs.md.
    */
-  private static Failure requestImmediateResend(Failure failure, Route route) {
-    return failure.toBuilder()
-        .setCode(ErrorCode.NOT_LEADER)
-        .setRoute(route.toBuilder().setEpoch(route.getEpoch() + 1))
-        .build();
+  private int selectHintedEpoch(Route route) {
+    return route.getEpoch() + (connection.getClientLibrary() == ClientLibrary.JAVA ? 1 : 0);
   }
 
   private Errors selectError(PartitionAppend append, Failure failure) {
@@ -241,7 +239,7 @@ final class ProduceResponder {
     return sequence == null ? error : append.getTracker().recordFailure(sequence, error);
   }
 
-  private static void describeFailure(
+  private void describeFailure(
       PartitionProduceResponse partition, Failure failure, Errors error, LeaderHints hints) {
     partition
         .setBaseOffset(ProduceResponse.INVALID_OFFSET)
@@ -251,7 +249,7 @@ final class ProduceResponder {
       partition
           .currentLeader()
           .setLeaderId(failure.getRoute().getLeaderId())
-          .setLeaderEpoch(failure.getRoute().getEpoch());
+          .setLeaderEpoch(selectHintedEpoch(failure.getRoute()));
     }
   }
 

@@ -67,6 +67,20 @@ class KafkaProducerTest {
     assertThat(produceValues(connection, 0, 1, "second")).isEqualTo(Errors.NONE);
   }
 
+  @Test
+  void needsNoResendRequestAfterRedirect() {
+    produceValues(connectToLeader(), 0, 0, "first");
+    SimulatedKafkaClient follower =
+        openConnection(lookUpRoute().getFollowerIds(0), SimulatedKafkaClient.JAVA);
+    assertThat(produceValues(follower, 0, 1, "second")).isEqualTo(Errors.NOT_LEADER_OR_FOLLOWER);
+    fixture.runSeconds(1);
+
+    SimulatedKafkaClient connection = connectToLeader();
+    sendValues(connection, 0, 1, "second");
+    sendValues(connection, 0, 2, "third");
+    assertThat(List.of(awaitError(connection), awaitError(connection))).containsOnly(Errors.NONE);
+  }
+
   /** The last five batches span two segments, and all records have the same timestamp. */
   @ParameterizedTest
   @ValueSource(ints = {15, 17, 19})
