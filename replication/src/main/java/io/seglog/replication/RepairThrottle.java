@@ -12,11 +12,8 @@ public final class RepairThrottle {
   /** Repair continues at this rate however slow appends are, because it may not be the cause. */
   private static final long MIN_BYTES_PER_SECOND = 32 << 20;
 
-  /**
-   * A small segment costs CPU time rather than bandwidth, so each reservation counts as at least
-   * the bytes with which the minimum rate allows this many.
-   */
-  private static final int MIN_RESERVATIONS_PER_SECOND = 256;
+  /** The minimum rate for small segments, which cost CPU time rather than bandwidth. */
+  private static final int MIN_SEGMENTS_PER_SECOND = 256;
 
   private static final long INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
   private static final long BURST_NANOS = TimeUnit.MILLISECONDS.toNanos(10);
@@ -62,9 +59,18 @@ public final class RepairThrottle {
     if (elapsedNanos >= INTERVAL_NANOS) {
       adjustRate(elapsedNanos);
     }
-    long chargedBytes = Math.max(sizeBytes, minBytesPerSecond / MIN_RESERVATIONS_PER_SECOND);
-    intervalBytes += chargedBytes;
-    return limiter.takeTokens(chargedBytes);
+    intervalBytes += sizeBytes;
+    return limiter.takeTokens(sizeBytes);
+  }
+
+  /** As {@link #reserveBytes}, for the first bytes of a segment. */
+  public long reserveSegment(long sizeBytes) {
+    return reserveBytes(Math.max(sizeBytes, minBytesPerSecond / MIN_SEGMENTS_PER_SECOND));
+  }
+
+  /** Returns the part of a reservation that a short read did not use. */
+  public void releaseBytes(long sizeBytes) {
+    reserveBytes(-sizeBytes);
   }
 
   private void adjustRate(long elapsedNanos) {

@@ -42,7 +42,7 @@ final class RepairThrottleTest {
   void limitsTheCountOfSmallCopiesWhileAppendsAreSlow() {
     for (int i = 0; i < 2560; i++) {
       throttle.recordLatency(LATENCY_LIMIT_NANOS + 1);
-      simulator.runFor(Duration.ofNanos(throttle.reserveBytes(100)));
+      simulator.runFor(Duration.ofNanos(throttle.reserveSegment(100)));
     }
 
     assertThat(Duration.ofNanos(simulator.getNanoTime()).toMillis()).isBetween(9900L, 10_100L);

@@ -20,8 +20,8 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
 
 /**
- * Appends to one range through a new producer for each record, then checks that the range holds each
- * record once, at its acknowledged offset. A failed append or check ends it with an exception.
+ * Appends to one range through a new producer for each record, then checks that the range holds
+ * each record once, at its acknowledged offset. A failed append or check ends it with an exception.
  */
 public final class ProducerChurnProbe {
   private static final String TOPIC = "producer-churn";
@@ -72,7 +72,9 @@ public final class ProducerChurnProbe {
     }
   }
 
-  /** The loop ends at the first empty poll, so that it also sees a duplicate after the last record. */
+  /**
+   * The loop ends at the first empty poll, so that it also sees a duplicate after the last record.
+   */
   private static void verifyRecords(SeglogClient client, long[] offsets) {
     int readCount = 0;
     try (Consumer consumer = client.createConsumer()) {

@@ -118,6 +118,8 @@ final class SegmentCopier {
     /** Tokens taken for bytes that are not read yet. */
     private long reservedBytes;
 
+    private boolean started;
+
     Copy(
         SegmentId segmentId,
         SegmentInfo segment,
@@ -180,7 +182,10 @@ final class SegmentCopier {
       long sizeBytes = estimateChunkBytes() - reservedBytes;
       reservedBytes += sizeBytes;
       throttle.recordLatency(activeReplicas.getAppendLatencyNanos());
-      eventLoop.schedule(throttle.reserveBytes(sizeBytes), this::copyNextChunk);
+      eventLoop.schedule(
+          started ? throttle.reserveBytes(sizeBytes) : throttle.reserveSegment(sizeBytes),
+          this::copyNextChunk);
+      started = true;
     }
 
     /** A damaged replica is a source too: it may hold the only good copy of its other batches. */

@@ -93,11 +93,14 @@ public final class SegmentReader {
       call.sendFailure(ErrorCode.REPLICA_UNAVAILABLE, "too many repairs read from this broker");
     } else {
       repairThrottle.recordLatency(activeReplicas.getAppendLatencyNanos());
+      int maxBytes = call.getRequest().getMaxBytes();
+      IntConsumer onSent = sentBytes -> repairThrottle.releaseBytes((long) maxBytes - sentBytes);
       context
           .environment()
           .eventLoop()
           .schedule(
-              repairThrottle.reserveBytes(call.getRequest().getMaxBytes()), () -> serveRead(call));
+              repairThrottle.reserveBytes(maxBytes),
+              () -> answerRead(call, call.getRequest(), onSent));
     }
   }
 
