@@ -1,5 +1,7 @@
 package io.seglog.kafka.fetch;
 
+import io.seglog.kafka.connection.ClientLibrary;
+
 import io.seglog.kafka.cluster.AdapterContext;
 import io.seglog.kafka.cluster.KafkaErrors;
 import io.seglog.kafka.cluster.RangeServices;
@@ -54,27 +56,50 @@ public record OffsetHandler(AdapterContext context, TopicDirectory directory) {
   }
 
   private void listOffsets(KafkaCall<ListOffsetsRequest> call) {
-    FanOut.collectValues(
-        call.getRequest().topics(),
-        this::listTopicOffsets,
+    ClientLibrary library = call.getConnection().getClientLibrary();
+ FanOut.<ListOffsetsTopic, ListOffsetsTopicResponse>collectValues(call.getRequest().topics(), (topic, done) -> listTopicOffsets(topic, library, done),
         topics -> call.sendResponse(new ListOffsetsResponseData().setTopics(topics)));
   }
 
   private void listTopicOffsets(
-      ListOffsetsTopic request, Consumer<ListOffsetsTopicResponse> callback) {
+      ListOffsetsTopic request, ClientLibrary library, Consumer<ListOffsetsTopicResponse> callback) {
     var topic = TopicSelector.ofName(request.name());
     FanOut.<ListOffsetsPartition, ListOffsetsPartitionResponse>collectValues(
         request.partitions(),
-        (partition, done) ->
-            findOffset(
-                topic,
-                partition.partitionIndex(),
-                partition.timestamp(),
-                /* awaitsLoad= */ true,
-                result -> done.accept(describeOffset(topic, partition, result))),
+        (partition, done) -> listOffset(topic, partition, library, result -> done.accept(describeOffset(topic, partition, result))),
         partitions ->
             callback.accept(
                 new ListOffsetsTopicResponse().setName(request.name()).setPartitions(partitions)));
+  }
+
+  /**
+   * A former leader forwards the search of an unknown library. aiokafka would repeat it here until
+   * its metadata expires, and read nothing meanwhile.
+   */
+  private void listOffset(
+      TopicSelector topic, ListOffsetsPartition request, ClientLibrary library, Consumer<Result<FindOffsetResponse>> callback) {
+    findOffset(
+        topic,
+        request.partitionIndex(),
+        request.timestamp(),
+        /* awaitsLoad= */ true,
+        result -> {
+          if (library == ClientLibrary.OTHER && result.hasErrorCode(ErrorCode.NOT_LEADER)) {
+            askLeader(topic, request, answer -> callback.accept(answer.isSuccess() ? answer : result));
+          } else {
+            callback.accept(result);
+          }
+        });
+  }
+
+  private void askLeader(TopicSelector topic, ListOffsetsPartition request, Consumer<Result<FindOffsetResponse>> callback) {
+    directory.resolveId(
+        topic,
+        Result.forwardFailure(
+            callback,
+            topicId ->
+                context.createTopicAdmin().findOffset(
+                    topicId.getRangeId(request.partitionIndex()).toKey(), request.timestamp(), ShardMonitor.LOOKUP_TIMEOUT_NANOS, callback)));
   }
 
   private static ListOffsetsPartitionResponse describeOffset(

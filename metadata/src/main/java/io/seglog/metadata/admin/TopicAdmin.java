@@ -179,11 +179,12 @@ public final class TopicAdmin {
   /** Asks the leader of {@code range} for its commit offset, in one attempt. */
   public void findCommitOffset(
       RangeKey range, long timeoutNanos, Consumer<Result<FindOffsetResponse>> callback) {
-    var request =
-        FindOffsetRequest.newBuilder()
-            .setRange(range)
-            .setTimestamp(ClientMethods.LATEST_TIMESTAMP)
-            .build();
+    findOffset(range, ClientMethods.LATEST_TIMESTAMP, timeoutNanos, callback);
+  }
+
+  /** Asks the leader of {@code range} for the offset at {@code timestamp}, in one attempt. */
+  public void findOffset(RangeKey range, long timestamp, long timeoutNanos, Consumer<Result<FindOffsetResponse>> callback) {
+    var request = FindOffsetRequest.newBuilder().setRange(range).setTimestamp(timestamp).build();
     metadata.submitOperation(
         Operation.newBuilder().setGetRange(GetRange.newBuilder().setRange(range)).build(),
         timeoutNanos,

@@ -285,8 +285,11 @@ final class GroupCluster {
   }
 
   SimulatedKafkaClient connectKafkaClient(String softwareName) {
-    return new SimulatedKafkaClient(
-        brokers, client.getEnvironment(), getCoordinator(), softwareName);
+    return connectKafkaClient(getCoordinator(), softwareName);
+  }
+
+  SimulatedKafkaClient connectKafkaClient(SimulatedBroker broker, String softwareName) {
+    return new SimulatedKafkaClient(brokers, client.getEnvironment(), broker, softwareName);
   }
 
   /** Returns a commit from outside the group. */

@@ -1,5 +1,8 @@
 package io.seglog.simulation.groups;
 
+import org.apache.kafka.common.message.ListOffsetsRequestData;
+import org.apache.kafka.common.message.ListOffsetsResponseData;
+
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.seglog.groups.coordinator.GroupCoordinator;
@@ -126,6 +129,24 @@ class KafkaOffsetsTest {
     assertThat(cluster.describeGroup().getRangesList())
         .extracting(RangeLag::getLag)
         .containsExactly(1L, 7L);
+  }
+
+  /** aiokafka repeats a refused search at the same broker until its metadata is 5 minutes old. */
+  @Test
+  void findsStartOffsetThroughFormerLeader() {
+    cluster.appendRecords(TOPIC, 0, 3);
+    var request = new ListOffsetsRequestData().setReplicaId(-1);
+    request
+        .topics()
+        .add(
+            new ListOffsetsRequestData.ListOffsetsTopic()
+                .setName(TOPIC)
+                .setPartitions(List.of(new ListOffsetsRequestData.ListOffsetsPartition().setTimestamp(-1))));
+
+    assertThat(cluster.brokers.getBrokers())
+        .map(broker -> (ListOffsetsResponseData) cluster.connectKafkaClient(broker, "aiokafka").callApi(request, 3))
+        .map(response -> response.topics().getFirst().partitions().getFirst().offset())
+        .containsOnly(3L);
   }
 
   private List<Errors> commitPartitions(OffsetCommitRequestPartition... partitions) {
