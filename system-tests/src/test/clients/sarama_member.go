@@ -39,14 +39,19 @@ func main() {
 	if library == "SARAMA_SHORT_BACKOFF" {
 		config.Consumer.Retry.Backoff = 100 * time.Millisecond
 	}
-	group, err := sarama.NewConsumerGroup(strings.Split(bootstrap, ","), groupName, config)
+	client, err := sarama.NewClient(strings.Split(bootstrap, ","), config)
+	if err != nil {
+		log.Fatal(err)
+	}
+	group, err := sarama.NewConsumerGroupFromClient(groupName, client)
 	if err != nil {
 		log.Fatal(err)
 	}
 	for {
 		if err := group.Consume(context.Background(), []string{topic}, recordPrinter{}); err != nil {
-			log.Print(err)
 			time.Sleep(100 * time.Millisecond)
+			// This release keeps dialing a dead coordinator unless the application refreshes it.
+			log.Print(err, client.RefreshCoordinator(groupName))
 		}
 	}
 }

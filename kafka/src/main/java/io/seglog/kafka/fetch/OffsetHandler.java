@@ -1,7 +1,5 @@
 package io.seglog.kafka.fetch;
 
-import io.seglog.kafka.connection.ClientLibrary;
-
 import io.seglog.kafka.cluster.AdapterContext;
 import io.seglog.kafka.cluster.KafkaErrors;
 import io.seglog.kafka.cluster.RangeServices;
@@ -9,6 +7,7 @@ import io.seglog.kafka.cluster.ShardMonitor;
 import io.seglog.kafka.cluster.TopicDirectory;
 import io.seglog.kafka.cluster.TopicSelector;
 import io.seglog.kafka.connection.ApiRegistry;
+import io.seglog.kafka.connection.ClientLibrary;
 import io.seglog.kafka.connection.KafkaCall;
 import io.seglog.protocol.ClientMethods;
 import io.seglog.protocol.RangeId;
@@ -57,16 +56,25 @@ public record OffsetHandler(AdapterContext context, TopicDirectory directory) {
 
   private void listOffsets(KafkaCall<ListOffsetsRequest> call) {
     ClientLibrary library = call.getConnection().getClientLibrary();
- FanOut.<ListOffsetsTopic, ListOffsetsTopicResponse>collectValues(call.getRequest().topics(), (topic, done) -> listTopicOffsets(topic, library, done),
+    FanOut.<ListOffsetsTopic, ListOffsetsTopicResponse>collectValues(
+        call.getRequest().topics(),
+        (topic, done) -> listTopicOffsets(topic, library, done),
         topics -> call.sendResponse(new ListOffsetsResponseData().setTopics(topics)));
   }
 
   private void listTopicOffsets(
-      ListOffsetsTopic request, ClientLibrary library, Consumer<ListOffsetsTopicResponse> callback) {
+      ListOffsetsTopic request,
+      ClientLibrary library,
+      Consumer<ListOffsetsTopicResponse> callback) {
     var topic = TopicSelector.ofName(request.name());
     FanOut.<ListOffsetsPartition, ListOffsetsPartitionResponse>collectValues(
         request.partitions(),
-        (partition, done) -> listOffset(topic, partition, library, result -> done.accept(describeOffset(topic, partition, result))),
+        (partition, done) ->
+            listOffset(
+                topic,
+                partition,
+                library,
+                result -> done.accept(describeOffset(topic, partition, result))),
         partitions ->
             callback.accept(
                 new ListOffsetsTopicResponse().setName(request.name()).setPartitions(partitions)));
@@ -77,7 +85,10 @@ public record OffsetHandler(AdapterContext context, TopicDirectory directory) {
    * its metadata expires, and read nothing meanwhile.
    */
   private void listOffset(
-      TopicSelector topic, ListOffsetsPartition request, ClientLibrary library, Consumer<Result<FindOffsetResponse>> callback) {
+      TopicSelector topic,
+      ListOffsetsPartition request,
+      ClientLibrary library,
+      Consumer<Result<FindOffsetResponse>> callback) {
     findOffset(
         topic,
         request.partitionIndex(),
@@ -85,21 +96,30 @@ public record OffsetHandler(AdapterContext context, TopicDirectory directory) {
         /* awaitsLoad= */ true,
         result -> {
           if (library == ClientLibrary.OTHER && result.hasErrorCode(ErrorCode.NOT_LEADER)) {
-            askLeader(topic, request, answer -> callback.accept(answer.isSuccess() ? answer : result));
+            askLeader(
+                topic, request, answer -> callback.accept(answer.isSuccess() ? answer : result));
           } else {
             callback.accept(result);
           }
         });
   }
 
-  private void askLeader(TopicSelector topic, ListOffsetsPartition request, Consumer<Result<FindOffsetResponse>> callback) {
+  private void askLeader(
+      TopicSelector topic,
+      ListOffsetsPartition request,
+      Consumer<Result<FindOffsetResponse>> callback) {
     directory.resolveId(
         topic,
         Result.forwardFailure(
             callback,
             topicId ->
-                context.createTopicAdmin().findOffset(
-                    topicId.getRangeId(request.partitionIndex()).toKey(), request.timestamp(), ShardMonitor.LOOKUP_TIMEOUT_NANOS, callback)));
+                context
+                    .createTopicAdmin()
+                    .findOffset(
+                        topicId.getRangeId(request.partitionIndex()).toKey(),
+                        request.timestamp(),
+                        ShardMonitor.LOOKUP_TIMEOUT_NANOS,
+                        callback)));
   }
 
   private static ListOffsetsPartitionResponse describeOffset(

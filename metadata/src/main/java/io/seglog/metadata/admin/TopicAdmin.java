@@ -183,7 +183,11 @@ public final class TopicAdmin {
   }
 
   /** Asks the leader of {@code range} for the offset at {@code timestamp}, in one attempt. */
-  public void findOffset(RangeKey range, long timestamp, long timeoutNanos, Consumer<Result<FindOffsetResponse>> callback) {
+  public void findOffset(
+      RangeKey range,
+      long timestamp,
+      long timeoutNanos,
+      Consumer<Result<FindOffsetResponse>> callback) {
     var request = FindOffsetRequest.newBuilder().setRange(range).setTimestamp(timestamp).build();
     metadata.submitOperation(
         Operation.newBuilder().setGetRange(GetRange.newBuilder().setRange(range)).build(),

@@ -1,8 +1,5 @@
 package io.seglog.simulation.groups;
 
-import org.apache.kafka.common.message.ListOffsetsRequestData;
-import org.apache.kafka.common.message.ListOffsetsResponseData;
-
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.seglog.groups.coordinator.GroupCoordinator;
@@ -21,6 +18,8 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import org.apache.kafka.common.message.ListOffsetsRequestData;
+import org.apache.kafka.common.message.ListOffsetsResponseData;
 import org.apache.kafka.common.message.OffsetCommitRequestData.OffsetCommitRequestPartition;
 import org.apache.kafka.common.message.OffsetFetchRequestData;
 import org.apache.kafka.common.message.OffsetFetchResponseData;
@@ -141,10 +140,13 @@ class KafkaOffsetsTest {
         .add(
             new ListOffsetsRequestData.ListOffsetsTopic()
                 .setName(TOPIC)
-                .setPartitions(List.of(new ListOffsetsRequestData.ListOffsetsPartition().setTimestamp(-1))));
+                .setPartitions(
+                    List.of(new ListOffsetsRequestData.ListOffsetsPartition().setTimestamp(-1))));
 
     assertThat(cluster.brokers.getBrokers())
-        .map(broker -> (ListOffsetsResponseData) cluster.connectKafkaClient(broker, "aiokafka").callApi(request, 3))
+        .map(broker ->
+            (ListOffsetsResponseData)
+                cluster.connectKafkaClient(broker, "aiokafka").callApi(request, 3))
         .map(response -> response.topics().getFirst().partitions().getFirst().offset())
         .containsOnly(3L);
   }
