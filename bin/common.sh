@@ -36,6 +36,12 @@ run_maven() {
     mvn --batch-mode --no-transfer-progress --threads 1C "$@")
 }
 
+# Puts the jars that $1/pom.xml names in $1/target/dependency.
+copy_dependencies() {
+  run_maven --quiet --file "$1/pom.xml" -DincludeScope=runtime \
+    org.apache.maven.plugins:maven-dependency-plugin:3.11.0:copy-dependencies >&2
+}
+
 is_build_current() {
   local stamp_file="$SEGLOG_HOME/$1/target/build.stamp"
   [[ -e "$stamp_file" && -z $(find "$SEGLOG_HOME"/pom.xml "$SEGLOG_HOME"/*/pom.xml \

@@ -6,6 +6,7 @@ import static io.seglog.benchmarks.comparison.PeerProcesses.HOST;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Collectors;
@@ -21,22 +22,31 @@ final class KafkaCluster {
 
   /** Returns the bootstrap servers. With {@code syncsEachWrite}, every append is synced. */
   static String startCluster(PeerProcesses processes, boolean syncsEachWrite) throws IOException {
-    List<Integer> ports = Stream.generate(processes::allocatePort).limit(BROKER_COUNT).toList();
+    return startCluster(processes, syncsEachWrite, BROKER_COUNT, "6g", Map.of());
+  }
+
+  static String startCluster(
+      PeerProcesses processes,
+      boolean syncsEachWrite,
+      int brokerCount,
+      String heapSize,
+      Map<String, Object> overrides)
+      throws IOException {
+    List<Integer> ports = Stream.generate(processes::allocatePort).limit(brokerCount).toList();
     List<Integer> controllerPorts =
         Stream.generate(processes::allocatePort).limit(CONTROLLER_COUNT).toList();
     String voters =
         IntStream.range(0, CONTROLLER_COUNT)
             .mapToObj(id -> id + "@" + HOST + ":" + controllerPorts.get(id))
             .collect(Collectors.joining(","));
-    for (int id = 0; id < BROKER_COUNT; id++) {
+    for (int id = 0; id < brokerCount; id++) {
       boolean isController = id < CONTROLLER_COUNT;
       Path dataDirectory = Files.createDirectories(processes.getDataDirectory("broker-" + id));
       Files.writeString(
           dataDirectory.resolve("meta.properties"),
           "version=1\ncluster.id=%s\nnode.id=%d\n".formatted(CLUSTER_ID, id));
-      String config =
-          processes.writeConfig(
-              "server.properties",
+      var values =
+          new HashMap<String, Object>(
               Map.of(
                   "node.id",
                   id,
@@ -63,7 +73,13 @@ final class KafkaCluster {
                   syncsEachWrite ? 2 : 1,
                   "log.flush.interval.messages",
                   syncsEachWrite ? 1 : Long.MAX_VALUE));
-      processes.startJava("broker", id, "6g", "kafka.Kafka", config);
+      values.putAll(overrides);
+      processes.startJava(
+          "broker",
+          id,
+          heapSize,
+          "kafka.Kafka",
+          processes.writeConfig("server.properties", values));
     }
     ports.forEach(processes::waitForPort);
     return ports.stream().map(port -> HOST + ":" + port).collect(Collectors.joining(","));

@@ -1,0 +1,207 @@
+package io.seglog.ecosystemtests;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.seglog.cli.launcher.Ports;
+import io.seglog.systemtests.Programs;
+import io.seglog.systemtests.TestCluster;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.concurrent.ExecutionException;
+import java.util.regex.Pattern;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.apache.kafka.clients.admin.Admin;
+import org.apache.kafka.clients.admin.AlterConfigOp;
+import org.apache.kafka.clients.admin.ConfigEntry;
+import org.apache.kafka.clients.admin.NewTopic;
+import org.apache.kafka.clients.consumer.OffsetAndMetadata;
+import org.apache.kafka.clients.producer.KafkaProducer;
+import org.apache.kafka.clients.producer.ProducerRecord;
+import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.config.ConfigResource;
+import org.apache.kafka.common.serialization.StringSerializer;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Follows docs/migration.md, with a dedicated MirrorMaker 2 and a real Kafka as the source. */
+class MirrorMakerAcceptance {
+  private static final int PARTITION_COUNT = 3;
+  private static final int RECORDS_PER_ROUND = 30_000;
+  private static final Map<String, String> CLASSES_BY_SCRIPT =
+      Map.of(
+          "connect-mirror-maker.sh", "org.apache.kafka.connect.mirror.MirrorMaker",
+          "kafka-get-offsets.sh", "org.apache.kafka.tools.GetOffsetShell",
+          "kafka-consumer-groups.sh", "org.apache.kafka.tools.consumer.group.ConsumerGroupCommand");
+
+  @AutoClose private final AcceptanceCluster cluster = new AcceptanceCluster();
+  @AutoClose private final ExternalPrograms programs = new ExternalPrograms();
+
+  private final int kafkaPort = Ports.findFreeBasePort(1);
+  private final Map<String, Object> sourceConfig =
+      Map.of("bootstrap.servers", "127.0.0.1:" + kafkaPort);
+  private final Map<String, String> expectedAccounts = new TreeMap<>();
+  private int sentCount;
+
+  @TempDir Path directory;
+
+  @Test
+  void copiesRecordsConfigsAndOffsetsAcrossBrokerKill()
+      throws IOException, ExecutionException, InterruptedException {
+    startKafka();
+    try (Admin source = Admin.create(sourceConfig)) {
+      source
+          .createTopics(
+              List.of(
+                  new NewTopic("orders", PARTITION_COUNT, (short) 1)
+                      .configs(Map.of("retention.ms", "123456789", "compression.type", "zstd")),
+                  new NewTopic("accounts", 1, (short) 1)
+                      .configs(
+                          Map.of("cleanup.policy", "compact", "max.compaction.lag.ms", "1000"))))
+          .all()
+          .get();
+      sendRecords();
+      Process mirrorMaker = programs.startProgram("mirror-maker", createGuideCommand(0));
+      AcceptanceCluster.waitForValue(() -> cluster.readRecords("orders").size(), sentCount);
+      assertThat(describeTopic("orders"))
+          .contains("retention.ms=123456789", "compression.type=zstd");
+
+      sendRecords();
+      cluster.killLeader("orders", _ -> true);
+      sendRecords();
+      var orders = new ConfigResource(ConfigResource.Type.TOPIC, "orders");
+      source
+          .incrementalAlterConfigs(
+              Map.of(
+                  orders,
+                  List.of(
+                      new AlterConfigOp(
+                          new ConfigEntry("retention.ms", "987654321"), AlterConfigOp.OpType.SET),
+                      new AlterConfigOp(
+                          new ConfigEntry("compression.type", ""), AlterConfigOp.OpType.DELETE))))
+          .all()
+          .get();
+      TestCluster.waitUntil(
+          "the config change arrives",
+          () ->
+              describeTopic("orders").contains("retention.ms=987654321")
+                  && !describeTopic("orders").contains("zstd"));
+      verifyRecords();
+
+      long endOffset = sentCount / PARTITION_COUNT;
+      source
+          .alterConsumerGroupOffsets(
+              "billing",
+              IntStream.range(0, PARTITION_COUNT)
+                  .boxed()
+                  .collect(
+                      Collectors.toMap(
+                          index -> new TopicPartition("orders", index),
+                          _ -> new OffsetAndMetadata(endOffset))))
+          .all()
+          .get();
+      AcceptanceCluster.waitForValue(
+          () ->
+              Pattern.compile("orders +\\d +%d +%d +0 ".formatted(endOffset, endOffset))
+                  .matcher(runGuideCommand(2))
+                  .results()
+                  .count(),
+          (long) PARTITION_COUNT);
+      mirrorMaker.descendants().forEach(ProcessHandle::destroy);
+    }
+    cluster.runCommand("produce orders", "after the migration\n").requireSuccess();
+    assertThat(cluster.runCommand("consume orders --group billing --until-end").requireSuccess())
+        .isEqualTo("after the migration\n");
+  }
+
+  private void verifyRecords() {
+    AcceptanceCluster.waitForValue(() -> cluster.readRecords("orders").size(), sentCount);
+    assertThat(cluster.readRecords("orders"))
+        .allMatch(record ->
+            record.get("value").getAsLong()
+                == PARTITION_COUNT * record.get("offset").getAsLong()
+                    + record.get("range").getAsInt());
+    assertThat(runGuideCommand(1)).contains("orders:2:" + sentCount / PARTITION_COUNT);
+    AcceptanceCluster.waitForValue(() -> cluster.readLatestValues("accounts"), expectedAccounts);
+    cluster.waitForCompaction("accounts");
+  }
+
+  private String describeTopic(String name) {
+    return cluster.runCommand("topic describe " + name).requireSuccess();
+  }
+
+  private void sendRecords() {
+    try (var producer =
+        new KafkaProducer<>(sourceConfig, new StringSerializer(), new StringSerializer())) {
+      for (int count = 0; count < RECORDS_PER_ROUND; count++, sentCount++) {
+        String key = "account" + sentCount % 1000;
+        String value = sentCount % 7 == 0 ? null : String.valueOf(sentCount);
+        var _ =
+            producer.send(
+                new ProducerRecord<>(
+                    "orders", sentCount % PARTITION_COUNT, key, String.valueOf(sentCount)));
+        var _ = producer.send(new ProducerRecord<>("accounts", key, value));
+        expectedAccounts.compute(key, (_, _) -> value);
+      }
+    }
+  }
+
+  private String runGuideCommand(int blockIndex) {
+    return Programs.runProgram(createGuideCommand(blockIndex), "").output();
+  }
+
+  /** Kafka's jars come without its scripts, so shell functions stand in for them. */
+  private ProcessBuilder createGuideCommand(int blockIndex) {
+    var script = new StringBuilder();
+    CLASSES_BY_SCRIPT.forEach((name, mainClass) ->
+        script.append("%s() { \"${java[@]}\" %s \"$@\"; }\n".formatted(name, mainClass)));
+    try {
+      String guide = Files.readString(Programs.HOME.resolve("docs/migration.md"));
+      script.append(
+          Pattern.compile("(?s)```sh\n(.*?)```")
+              .matcher(guide)
+              .results()
+              .toList()
+              .get(blockIndex)
+              .group(1));
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+    var command = new ArrayList<>(List.of("bash", "-c", "java=(\"$@\")\n" + script, "guide"));
+    command.addAll(ExternalPrograms.createJavaCommand());
+    var builder = new ProcessBuilder(command).directory(directory.toFile());
+    builder
+        .environment()
+        .putAll(Map.of("KAFKA", "127.0.0.1:" + kafkaPort, "SEGLOG", cluster.getKafkaBootstrap()));
+    return builder;
+  }
+
+  private void startKafka() throws IOException {
+    Path dataDirectory = Files.createDirectory(directory.resolve("kafka"));
+    Files.writeString(
+        dataDirectory.resolve("meta.properties"),
+        "version=1\ncluster.id=c2VnbG9nLW1pZ3JhdGUtMQ\nnode.id=0\n");
+    Path config =
+        Files.writeString(
+            directory.resolve("server.properties"),
+            """
+            node.id=0
+            process.roles=broker,controller
+            listeners=PLAINTEXT://127.0.0.1:%1$d,CONTROLLER://127.0.0.1:%2$d
+            controller.listener.names=CONTROLLER
+            controller.quorum.voters=0@127.0.0.1:%2$d
+            log.dirs=%3$s
+            log.index.size.max.bytes=131072
+            offsets.topic.replication.factor=1
+            """
+                .formatted(kafkaPort, kafkaPort + 1, dataDirectory));
+    programs.startJava("kafka", "kafka.Kafka", config);
+  }
+}
