@@ -42,7 +42,7 @@ the cause is inferred. A classic assignment is held until its topics have loaded
 drops the classic member's ranges of topics that it does not know yet, and later assigns them to the new member. The held assignment was released
 anyway. `KafkaMembershipTest` reproduces this, and such a sync now gets `REBALANCE_IN_PROGRESS`.
 
-Reading showed a second way to the same symptom, which is not fixed. A fetch of offsets goes directly to the shard, so it can overtake a commit that was
+Reading showed a second way to the same symptom (fixed later: [group-handover.md](group-handover.md)). A fetch of offsets went directly to the shard, so it could overtake a commit that was
 admitted just before its member was removed. The next owner then repeats those records.
 
 ## One shard down
