@@ -17,10 +17,14 @@ import org.slf4j.LoggerFactory;
 public final class FetchHandler {
   private static final Logger LOG = LoggerFactory.getLogger(FetchHandler.class);
 
-  /** More than for a native push: the client visits all its partitions and sends a new request. */
   private static final long NANOS_PER_RESPONSE = TimeUnit.MILLISECONDS.toNanos(1);
 
-  private static final long MAX_RESPONSE_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(30);
+  // A client visits all its partitions for each response, so large sessions have slower rounds of
+  // their own. journal/kafka-speed.md has the measurements.
+  private static final int MIN_LARGE_SESSION_PARTITION_COUNT = 50;
+  private static final long NANOS_PER_LARGE_SESSION_RESPONSE = TimeUnit.MILLISECONDS.toNanos(4);
+
+  private static final long MAX_RESPONSE_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(40);
   private static final int BYTES_PER_PARTITION = 320;
 
   private final AdapterContext context;
@@ -28,7 +32,8 @@ public final class FetchHandler {
   private final ReplicaRedirects redirects;
   private final long maxPartitionCount;
   private final LongAdder refusedSessionCount;
-  private final Executor responseExecutor;
+  private final Executor smallSessionExecutor;
+  private final Executor largeSessionExecutor;
   private int partitionCount;
 
   public FetchHandler(AdapterContext context, TopicDirectory directory) {
@@ -36,7 +41,10 @@ public final class FetchHandler {
     this.directory = directory;
     redirects = new ReplicaRedirects(context);
     maxPartitionCount = context.getLoopMemoryBytes() / BYTES_PER_PARTITION;
-    responseExecutor = context.createPacedExecutor(NANOS_PER_RESPONSE, MAX_RESPONSE_INTERVAL_NANOS);
+    largeSessionExecutor =
+        context.createPacedExecutor(NANOS_PER_LARGE_SESSION_RESPONSE, MAX_RESPONSE_INTERVAL_NANOS);
+    smallSessionExecutor =
+        context.createPacedExecutor(NANOS_PER_RESPONSE, MAX_RESPONSE_INTERVAL_NANOS);
     refusedSessionCount =
         context.registerCounter(
             "kafka_refused_fetch_sessions",
@@ -85,9 +93,11 @@ public final class FetchHandler {
     partitionCount--;
   }
 
-  /** Returns the executor on which sessions at the tail read and respond. */
-  Executor getResponseExecutor() {
-    return responseExecutor;
+  /** Returns the executor on which a session at the tail reads and responds. */
+  Executor getResponseExecutor(int sessionPartitionCount) {
+    return sessionPartitionCount < MIN_LARGE_SESSION_PARTITION_COUNT
+        ? smallSessionExecutor
+        : largeSessionExecutor;
   }
 
   private FetchSession createSession(KafkaConnection connection) {

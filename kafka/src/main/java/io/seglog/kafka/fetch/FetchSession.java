@@ -34,7 +34,7 @@ final class FetchSession {
   private static final int FIRST_TOPIC_ID_VERSION = 13;
   private static final long LEADERSHIP_CHECK_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(2);
   private static final int MAX_RESPONSE_BYTES = 4 << 20;
-  private static final int MAX_PACED_RESPONSE_BYTES = 256 << 10;
+  private static final int MAX_PACED_RESPONSE_BYTES = 1 << 20;
 
   private final AdapterContext context;
   private final TopicDirectory directory;
@@ -87,7 +87,10 @@ final class FetchSession {
             .map(loop -> new SessionReader(context, loop))
             .toList();
     advanceTask = new CoalescedTask(context.getEventLoop(), this::advanceFetch);
-    pacedReadTask = new CoalescedTask(handler.getResponseExecutor(), this::readIfPending);
+    pacedReadTask =
+        new CoalescedTask(
+            task -> handler.getResponseExecutor(partitionsByKey.size()).execute(task),
+            this::readIfPending);
     lastLeadershipCheckNanos = context.getNanoTime();
     TopicAuthorizer authorizer = connection.getAuthorizer();
     quota =
