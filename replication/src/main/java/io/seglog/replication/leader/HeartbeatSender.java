@@ -10,17 +10,10 @@ import io.seglog.runtime.rpc.RpcChannel;
 
 /**
  * Sends heartbeats between the frames of one {@link FollowerLink}, and suspends them in both
- * directions while frames are so rare that heartbeats would be most of its cost. Gossip then
- * detects failures, at a cost that does not depend on the number of peers.
+ * directions while the link is idle, as are those to a leader's earlier followers until their quiet segments are sealed. Gossip then detects failures, at a cost that does not depend on the number of peers.
  */
 final class HeartbeatSender {
-  /** Selects one second of ticks from {@code frameTickBits}. */
-  private static final int WINDOW_MASK = (1 << Ticker.TICKS_PER_SECOND) - 1;
-
-  /** With up to this many links, one frame per second keeps a link's heartbeats. */
-  private static final int SMALL_LINK_COUNT = 8;
-
-  private static final int MAX_REQUIRED_FRAME_TICKS = Ticker.TICKS_PER_SECOND * 3 / 4;
+  private static final int IDLE_TICKS = Ticker.TICKS_PER_SECOND;
 
   private enum State {
     ACTIVE,
@@ -32,8 +25,8 @@ final class HeartbeatSender {
   private final RpcChannel channel;
   private State state = State.ACTIVE;
 
-  /** Bit i is set if a frame with entries was sent i ticks ago. */
-  private int frameTickBits = WINDOW_MASK;
+  /** Ticks since a frame with entries, or since a suspension ended. */
+  private long idleTicks;
 
   private long ticksSinceFrame;
   private long suspensionRequestCount;
@@ -51,16 +44,16 @@ final class HeartbeatSender {
 
   /** Records a frame with entries, which replaces a heartbeat. */
   void recordFrame() {
-    frameTickBits |= 1;
+    idleTicks = 0;
     ticksSinceFrame = 0;
   }
 
-  /** Ends a suspension, for about a second unless frames are frequent. */
+  /** Ends a suspension, until the link has been idle for another second. */
   void resumeHeartbeats() {
     if (isSuspended()) {
       state = State.ACTIVE;
-      frameTickBits = WINDOW_MASK;
-      sendHeartbeat();
+      idleTicks = 0;
+ sendHeartbeat();
     }
   }
 
@@ -71,20 +64,17 @@ final class HeartbeatSender {
     sendHeartbeat();
   }
 
-  /** The more links the loop has, the more frames each needs to keep its heartbeats. */
-  void onTick(int linkCount) {
+  void onTick() {
     Timeouts timeouts = context.timeouts();
-    int requiredTicks = Math.clamp(linkCount - SMALL_LINK_COUNT + 1, 1, MAX_REQUIRED_FRAME_TICKS);
-    int frameTicks = Integer.bitCount(frameTickBits & WINDOW_MASK);
-    frameTickBits <<= 1;
+    boolean idle = idleTicks++ >= IDLE_TICKS;
     if (state == State.SUSPENDED) {
-      if (frameTicks >= requiredTicks) {
+      if (!idle) {
         resumeHeartbeats();
       } else if (context.ticker().getTick() % timeouts.getSuspensionRenewalTicks() == 0) {
         requestSuspension();
       }
     } else if (state == State.ACTIVE && ++ticksSinceFrame >= timeouts.getLeaderHeartbeatTicks()) {
-      if (suspensionAllowed && 2 * frameTicks < requiredTicks) {
+      if (suspensionAllowed && idle) {
         requestSuspension();
       } else {
         sendHeartbeat();
