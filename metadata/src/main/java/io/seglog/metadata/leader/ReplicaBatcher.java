@@ -32,11 +32,13 @@ final class ReplicaBatcher<T> {
             context.callReplica(endpoint, method, requestFactory.apply(items), _ -> {}));
   }
 
-  /** Drops {@code item} if the broker is unknown or dead. */
-  void addItem(int brokerId, RangeId rangeId, T item) {
+  /** Drops {@code item} and returns false if the broker is unknown or dead. */
+ boolean addItem(int brokerId, RangeId rangeId, T item) {
     Member member = membership.findMember(brokerId);
-    if (member != null && !member.isDead()) {
-      requests.addItem(Endpoint.ofRange(member.info(), rangeId), item);
-    }
+    if (member == null || member.isDead()) {
+ return false;
+ }
+ requests.addItem(Endpoint.ofRange(member.info(), rangeId), item);
+ return true;
   }
 }

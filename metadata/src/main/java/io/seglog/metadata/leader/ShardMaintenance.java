@@ -24,10 +24,7 @@ import java.util.concurrent.TimeUnit;
 final class ShardMaintenance implements ShardListener {
   private static final long TICK_NANOS = TimeUnit.SECONDS.toNanos(1);
 
-  /** {@code retentionStartOffset} is 0 for a change other than retention. */
-  private record RangeChange(RangeId rangeId, long retentionStartOffset) {}
-
-  private final ReplicaBatcher<RangeChange> changeNotices;
+  private final RangeChangeNotifier changeNotifier;
   private final ReplicaBatcher<SegmentKey> deletionNotices;
   private final TopicDeleter deleter;
   private final RetentionScheduler retention;
@@ -39,9 +36,7 @@ final class ShardMaintenance implements ShardListener {
 
   ShardMaintenance(
       ShardContext context, ShardState state, CommandProposer proposer, RangeBudget budget) {
-    changeNotices =
-        ReplicaBatcher.ofNotices(
-            context, ReplicaMethods.RANGE_CHANGE, ShardMaintenance::createChangeNotice);
+    changeNotifier = new RangeChangeNotifier(context);
     deletionNotices =
         ReplicaBatcher.ofNotices(
             context,
@@ -82,12 +77,12 @@ final class ShardMaintenance implements ShardListener {
 
   @Override
   public void onRangeChanged(RangeId rangeId, int leaderId) {
-    changeNotices.addItem(leaderId, rangeId, new RangeChange(rangeId, 0));
+    changeNotifier.reportChange(leaderId, rangeId, 0);
   }
 
   @Override
   public void onRetentionApplied(RangeId rangeId, int leaderId, long startOffset) {
-    changeNotices.addItem(leaderId, rangeId, new RangeChange(rangeId, startOffset));
+    changeNotifier.reportChange(leaderId, rangeId, startOffset);
   }
 
   @Override
@@ -122,18 +117,9 @@ final class ShardMaintenance implements ShardListener {
     repairPlanner.close();
   }
 
-  private static RangeChangeNotice createChangeNotice(List<RangeChange> changes) {
-    var notice = RangeChangeNotice.newBuilder();
-    for (RangeChange change : changes) {
-      notice
-          .addRanges(change.rangeId().toKey())
-          .addRetentionStartOffsets(change.retentionStartOffset());
-    }
-    return notice.build();
-  }
-
   private void runTick() {
-    deleter.retryDeletions();
+    changeNotifier.retryNotices();
+ deleter.retryDeletions();
     retention.runTick(TICK_NANOS);
     backstop.runTick();
     repairPlanner.runTick();

@@ -1,4 +1,6 @@
 package io.seglog.metadata.routing;
+import io.seglog.protocol.TopicId;
+import io.seglog.membership.Member;
 
 import io.seglog.membership.Membership;
 import io.seglog.membership.ShardMap;
@@ -74,9 +76,19 @@ public final class ShardRouter implements MetadataService {
    * share connections, requests and lookups. Thread-safe.
    */
   public MetadataService createLoopService(EventLoop callerLoop) {
-    return (operation, timeoutNanos, callback) ->
-        eventLoop.execute(
-            () -> submitOperation(operation, timeoutNanos, callerLoop.bindCallback(callback)));
+    return new MetadataService() {
+      @Override
+      public void submitOperation(Operation operation, long timeoutNanos, Consumer<Result<OperationResult>> callback) {
+        eventLoop.execute(() -> ShardRouter.this.submitOperation(operation, timeoutNanos, callerLoop.bindCallback(callback)));
+      }
+
+      @Override
+      public long getNoticeTerm(TopicId topicId) {
+        ShardInfo shard = shardMap.findShardByHash(topicId.getNameHash());
+        Member leader = shard == null ? null : membership.findMember(shard.getLeaderId());
+        return shard != null && leader != null && leader.isUpgraded() ? shard.getTerm() : NO_NOTICE_TERM;
+      }
+    };
   }
 
   @Override

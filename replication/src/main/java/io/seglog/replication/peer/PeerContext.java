@@ -1,4 +1,7 @@
 package io.seglog.replication.peer;
+import io.seglog.protocol.message.Liveness;
+import io.seglog.membership.Member;
+import java.util.List;
 
 import io.seglog.replication.DataLoopContext;
 import io.seglog.replication.ReplicationSettings;
@@ -12,9 +15,13 @@ public record PeerContext(
     Timeouts timeouts,
     PeerHealth health,
     PeerRequests requests) {
-  private static final int CLUSTER_SHARD_WINDOW_SIZE = 4096;
+  private static final int CLUSTER_SHARD_WINDOW_SIZE = 16_384;
+ private static final int WORKERS_PER_FAILED_BROKER = 4;
 
-  /** Applies in a large cluster, whose shard count grows with its broker count. */
+ /** An urgent operation that starts later waits behind at most this many. */
+ private static final int MAX_SHARD_WINDOW_SIZE = 128;
+
+  /** Applies when a large cluster, whose shard count grows with its size, loses a data center. */
   private static final int MIN_SHARD_WINDOW_SIZE = 24;
 
   public static PeerContext create(DataLoopContext loop) {
@@ -36,8 +43,11 @@ public record PeerContext(
    * would queue at the shards, where they would time out and delay the urgent ones.
    */
   public int computeShardWindowSize() {
-    return Math.max(
-        MIN_SHARD_WINDOW_SIZE, CLUSTER_SHARD_WINDOW_SIZE / loop.membership().listMembers().size());
+    List<Member> members = loop.membership().listMembers();
+    long failedCount = members.stream().filter(member -> member.liveness() != Liveness.ALIVE).count();
+    // A leader has one pair of followers, so only a few brokers have work after each failure.
+    long workerCount = Math.clamp(WORKERS_PER_FAILED_BROKER * failedCount, 1, members.size());
+    return Math.clamp(CLUSTER_SHARD_WINDOW_SIZE / workerCount, MIN_SHARD_WINDOW_SIZE, MAX_SHARD_WINDOW_SIZE);
   }
 
   public boolean isLocalBroker(int brokerId) {
