@@ -64,7 +64,7 @@ public enum MessageType {
   READ_PRODUCER_CHECKPOINT(174),
   ANNOUNCE_REDIRECT(177),
   FORWARD_APPEND(178),
-  SUSPEND_HEARTBEATS(179),
+  // 179 was SUSPEND_HEARTBEATS. Its senders continue their heartbeats when it is refused.
   PUBLISH_OFFSETS(185),
 
   // Replica maintenance.

@@ -82,8 +82,8 @@ public final class FollowerReplicas {
     DataLoopContext loop = context.loop();
     loop.rpc().registerMessage(MessageType.REPLICATE, this::handleFrame);
     loop.rpc().registerMethod(PeerRequests.PROBE_LEADER, this::handleProbe);
-    loop.rpc().registerMethod(PeerRequests.SUSPEND_HEARTBEATS, this::handleSuspension);
-    loop.membership().addListener(context.getEventLoop(), this::onMemberChange);
+    
+    
     loop.store()
         .addCommitListener(() -> monitorsByStream.keySet().forEach(LeaderStream::onStoreChange));
     loop.environment()
@@ -128,16 +128,11 @@ public final class FollowerReplicas {
   }
 
   /**
-   * Returns the route of a range whose leader currently replicates it to this broker. The requester
-   * may have found that leader silent, so suspended heartbeats resume.
+   * Returns the route of a range whose leader currently replicates it to this broker. 
    */
   public @Nullable Route findFollowedRoute(RangeId rangeId) {
     FollowerReplica replica = replicasByRange.get(rangeId);
-    if (replica == null || !replica.isFollowing()) {
-      return null;
-    }
-    replica.stream.resumeHeartbeats();
-    return replica.route;
+    return replica != null && replica.isFollowing() ? replica.route : null;
   }
 
   /** Returns the state with which a segment opened, if the failure of its leader is confirmed. */
@@ -309,30 +304,9 @@ public final class FollowerReplicas {
     return stream;
   }
 
-  private void handleSuspension(RpcCall<Empty, Empty> call) {
-    call.getChannel().getState(LeaderStream.class, this::createStream).suspendHeartbeats();
-    call.sendResult(Result.DONE);
-  }
-
-  private void onMemberChange(Member member) {
-    monitorsByStream.forEach((stream, monitor) -> {
-      if (stream.getLeader().getBrokerId() == member.getBrokerId()
-          && (member.liveness() != Liveness.ALIVE
-              || !member.identity().equals(stream.getLeader()))) {
-        monitor.onLeaderSuspected();
-      }
-    });
-  }
-
   private void handleProbe(RpcCall<ProbeLeaderRequest, ProbeLeaderResponse> call) {
     BrokerIdentity leader = call.getRequest().getLeader();
-    boolean receiving = false;
-    for (LeaderStream stream : monitorsByStream.keySet()) {
-      if (stream.isReceiving() && stream.getLeader().equals(leader)) {
-        receiving = true;
-        stream.resumeHeartbeats();
-      }
-    }
+    boolean receiving = monitorsByStream.keySet().stream().anyMatch(stream -> stream.isReceiving() && stream.getLeader().equals(leader));
     call.sendResponse(
         ProbeLeaderResponse.newBuilder()
             .setBroker(context.loop().identity())

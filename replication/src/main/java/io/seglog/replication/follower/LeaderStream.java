@@ -50,11 +50,6 @@ final class LeaderStream {
   private long pingCount;
   private long silentTicks;
   private long ticksSinceAcknowledgement;
-  private long suspensionTicksLeft;
-
-  /** The silence during a suspension of heartbeats, which {@code silentTicks} excludes. */
-  private long suspendedSilentTicks;
-
   private boolean paused;
   private boolean readersReleased;
 
@@ -102,7 +97,6 @@ final class LeaderStream {
 
   /** See {@link OffsetFeed#awaitPublishing}. A silent leader ends the wait too. */
   void awaitPublishing(Runnable callback) {
-    resumeHeartbeats();
     offsetFeed.awaitPublishing(callback);
   }
 
@@ -111,36 +105,9 @@ final class LeaderStream {
     return replicasBySlot.stream().filter(Objects::nonNull);
   }
 
-  /** Stops sending and expecting heartbeats, at the leader's request. */
-  void suspendHeartbeats() {
-    silentTicks = 0;
-    suspensionTicksLeft = context.timeouts().getSuspensionExpiryTicks();
-    suspendedSilentTicks = 0;
-  }
-
-  /** Ends a suspension. The acknowledgement makes a running leader send heartbeats again. */
-  void resumeHeartbeats() {
-    if (suspensionTicksLeft > 0) {
-      suspensionTicksLeft = 0;
-      acknowledgementTask.requestRun();
-    }
-  }
-
-  /** Ends a suspension, and counts its silence up to the suspicion timeout after all. */
-  void adoptSuspicion() {
-    long suspicionTicks = context.timeouts().getSuspicionTicks();
-    silentTicks =
-        Math.max(silentTicks, Math.min(silentTicks + suspendedSilentTicks, suspicionTicks));
-    suspendedSilentTicks = 0;
-    resumeHeartbeats();
-  }
-
   void handleFrame(ByteBuf payload) {
     silentTicks = 0;
-    suspendedSilentTicks = 0;
-    if (!payload.isReadable()) {
-      suspensionTicksLeft = 0;
-    }
+    
     if (!context.isStoreWritable()) {
       channel.close();
       return;
@@ -179,12 +146,6 @@ final class LeaderStream {
     if (usedSlotCount == 0) {
       return;
     }
-    if (suspensionTicksLeft > 1 && channel.isOpen() && !paused) {
-      suspensionTicksLeft--;
-      suspendedSilentTicks++;
-      return;
-    }
-    resumeHeartbeats();
     if (!paused || !channel.isOpen()) {
       silentTicks++;
     }

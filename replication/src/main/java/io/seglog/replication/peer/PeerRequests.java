@@ -48,10 +48,6 @@ public final class PeerRequests {
       new RpcMethod<>(
           MessageType.PROBE_LEADER, ProbeLeaderRequest.parser(), ProbeLeaderResponse.parser());
 
-  /** Sent on a replication connection. The leader's next heartbeat ends the suspension. */
-  public static final RpcMethod<Empty, Empty> SUSPEND_HEARTBEATS =
-      new RpcMethod<>(MessageType.SUSPEND_HEARTBEATS, Empty.parser(), Empty.parser());
-
   /** Sent by a follower on a replication connection, once it has a reader. */
   public static final RpcMethod<Empty, Empty> PUBLISH_OFFSETS =
       new RpcMethod<>(MessageType.PUBLISH_OFFSETS, Empty.parser(), Empty.parser());

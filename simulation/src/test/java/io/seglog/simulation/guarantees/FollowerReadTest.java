@@ -105,7 +105,7 @@ class FollowerReadTest {
     assertThat(readIds).hasSize(2);
   }
 
-  /** The idle time would let the link suspend its heartbeats. */
+  
   @Test
   void redirectsReaderWithinOneSecondWhenFollowerIsCutOff() {
     startConsumer();

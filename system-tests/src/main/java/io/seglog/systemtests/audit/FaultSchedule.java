@@ -28,7 +28,7 @@ import org.slf4j.LoggerFactory;
 final class FaultSchedule {
   private static final Logger LOG = LoggerFactory.getLogger(FaultSchedule.class);
 
-  /** Longer than the time after which a replication connection suspends its heartbeats. */
+  /** Long enough for followers to treat a segment as quiet. */
   private static final Duration IDLE_DURATION = Duration.ofSeconds(3);
 
   private static final Duration RECOVERY_WINDOW = Duration.ofSeconds(2);

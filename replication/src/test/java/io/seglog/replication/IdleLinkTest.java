@@ -8,20 +8,20 @@ import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
-/** Failure detection, in simulated time, on connections whose heartbeats are suspended. */
-final class HeartbeatSuspensionTest extends ActiveSegmentFixture {
+/** Failure detection, in simulated time, on connections that carry only heartbeats. */
+final class IdleLinkTest extends ActiveSegmentFixture {
   @BeforeEach
-  void waitForSuspension() {
+  void waitUntilIdle() {
     cluster.runForMillis(2000);
   }
 
   @Test
-  void idleConnectionsCarryOnlyRenewals() {
+  void carriesOnlyHeartbeats() {
     long initialCount = cluster.getNetwork().getDeliveredMessageCount();
 
     cluster.runForMillis(60_000);
 
-    assertThat(cluster.getNetwork().getDeliveredMessageCount() - initialCount).isEqualTo(24);
+    assertThat(cluster.getNetwork().getDeliveredMessageCount() - initialCount).isEqualTo(2 * (60_000 / 150 + 60_000 / 200));
     assertThat(cluster.isSealed(segmentId)).isFalse();
   }
 
@@ -33,14 +33,6 @@ final class HeartbeatSuspensionTest extends ActiveSegmentFixture {
   }
 
   @Test
-  void recoversSoonAfterGossipSuspectsSilentLeader() {
-    leader.getMachine().cutPower();
-    cluster.reportSuspicion(leader);
-
-    assertSealedWithinMillis(250);
-  }
-
-  @Test
   void falseSuspicionCausesNoSeal() {
     cluster.listBrokers().forEach(cluster::reportSuspicion);
     cluster.runForMillis(10_000);
@@ -49,18 +41,18 @@ final class HeartbeatSuspensionTest extends ActiveSegmentFixture {
   }
 
   @Test
-  void appendAtFollowerStartsDetectionWithoutGossip() {
+  void recoversSoonerWhileAppendWaits() {
     leader.getMachine().cutPower();
     first.startAppend(rangeId, createBatch(1));
 
-    assertSealedWithinMillis(1100);
+    assertSealedWithinMillis(700);
   }
 
   @Test
-  void expiredSuspensionStartsDetectionWithoutGossipOrClient() {
+  void recoversQuietSegmentWithoutGossipOrClient() {
     leader.getMachine().cutPower();
 
-    assertSealedWithinMillis(16_000);
+    assertSealedWithinMillis(1700);
   }
 
   @Test
