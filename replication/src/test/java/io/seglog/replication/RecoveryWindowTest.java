@@ -18,6 +18,8 @@ import org.junit.jupiter.api.Test;
 class RecoveryWindowTest {
   private static final int BROKER_COUNT = 200;
   private static final int RANGE_COUNT = 1000;
+ private static final int FOLLOWER_COUNT = 2;
+ private static final int WINDOW_SIZE = 128;
 
   private final TestCluster cluster = new TestCluster(BROKER_COUNT);
 
@@ -31,19 +33,12 @@ class RecoveryWindowTest {
     TestProducer.stopAndVerify(producers);
     cluster.runForMillis(5000);
     List<SegmentId> segmentIds = rangeIds.stream().map(cluster::getActiveSegmentId).toList();
-    long followerCount =
-        rangeIds.stream()
-            .flatMap(id -> cluster.listReplicaIds(id).stream().skip(1))
-            .distinct()
-            .count();
-
     cluster.setShardAccess(TestShard.Access.UNREACHABLE);
     cluster.getBroker(0).kill();
     cluster.runForMillis(500);
 
     assertThat(cluster.sumMetric("replication_recoveries"))
-        .isBetween(20 * followerCount, 24 * followerCount)
-        .isLessThan(RANGE_COUNT);
+        .isEqualTo(FOLLOWER_COUNT * WINDOW_SIZE);
     cluster.setShardAccess(TestShard.Access.NORMAL);
     cluster.runUntil(() -> segmentIds.stream().allMatch(cluster::isSealed));
   }

@@ -38,7 +38,7 @@ final class FollowerOffer {
   }
 
   /** Returns whether {@code segment} should roll to replace, add or spread its followers. */
-  boolean improvesOn(ActiveSegment segment) {
+  boolean hasBetterFollowersFor(ActiveSegment segment) {
     if (followerCount == 0) {
       return false;
     }

@@ -2,7 +2,7 @@ package io.seglog.replication.leader;
 
 import io.seglog.replication.RangeLoad;
 
-/** The write rate and idle time of one range, sampled about once per second. */
+/** The write rate and idle time of one range, sampled about once per second while it is written. */
 final class RangeActivity {
   /** The weight that older samples keep at each new one, while every sample has a write. */
   private static final float FAST_DECAY = 0.7f;
@@ -13,7 +13,8 @@ final class RangeActivity {
   /** One write predicts no further ones, so a rate needs the weight of more than one. */
   private static final float MIN_WRITTEN_SAMPLE_COUNT = 1.2f;
 
-  private long sampledBytes;
+  private long sampleNanos;
+ private long sampledBytes;
   private float recentBytesPerSecond;
   private long idleNanos;
 
@@ -22,16 +23,24 @@ final class RangeActivity {
   private float recentSeconds;
   private float writtenSampleCount;
 
-  void addSample(long totalBytes, long elapsedNanos) {
+  RangeActivity(long nowNanos) {
+    sampleNanos = nowNanos;
+  }
+
+  void addSample(long totalBytes, long nowNanos) {
+    long elapsedNanos = nowNanos - sampleNanos;
+    sampleNanos = nowNanos;
     long newBytes = totalBytes - sampledBytes;
     sampledBytes = totalBytes;
     recentBytesPerSecond =
         (recentBytesPerSecond * RangeLoad.SMOOTHING_NANOS + (float) newBytes * 1e9f)
             / (float) (RangeLoad.SMOOTHING_NANOS + elapsedNanos);
-    float decay = newBytes > 0 && idleNanos == 0 ? FAST_DECAY : SLOW_DECAY;
+    // A sample of a quiet range replaces one for each of its seconds.
+    float slowDecay = (float) StrictMath.pow(SLOW_DECAY, (double) elapsedNanos / 1e9);
+    float decay = newBytes > 0 && idleNanos == 0 ? FAST_DECAY : slowDecay;
     recentBytes = decay * recentBytes + (float) newBytes;
     recentSeconds = decay * recentSeconds + (float) elapsedNanos / 1e9f;
-    writtenSampleCount = SLOW_DECAY * writtenSampleCount + (newBytes > 0 ? 1 : 0);
+    writtenSampleCount = slowDecay * writtenSampleCount + (newBytes > 0 ? 1 : 0);
     idleNanos = newBytes > 0 ? 0 : idleNanos + elapsedNanos;
   }
 
@@ -44,7 +53,6 @@ final class RangeActivity {
   }
 
   /** Returns the time since the last commit, or since the range was loaded. */
-  long getIdleNanos(long totalBytes) {
-    return totalBytes > sampledBytes ? 0 : idleNanos;
+  long getIdleNanos(long totalBytes, long nowNanos) { return totalBytes > sampledBytes ? 0 : idleNanos + nowNanos - sampleNanos;
   }
 }

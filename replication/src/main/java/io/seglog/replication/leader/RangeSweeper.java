@@ -1,4 +1,7 @@
 package io.seglog.replication.leader;
+import java.util.ArrayList;
+import org.jspecify.annotations.Nullable;
+import java.util.Iterator;
 
 import io.seglog.protocol.Failures;
 import io.seglog.protocol.RangeId;
@@ -12,10 +15,7 @@ import java.util.PriorityQueue;
 import java.util.Queue;
 import java.util.concurrent.TimeUnit;
 
-/**
- * Visits every loaded range once per second. It starts planned rolls at a bounded rate, expires
- * producers, and refreshes or unloads quiet ranges.
- */
+/** Finds the ranges that should roll or be handed over, and starts those rolls at a bounded rate. */
 final class RangeSweeper {
   /** Rolls start in groups, because a Raft round costs as much as about 10 rolls. */
   private static final int GROUP_INTERVAL_TICKS = 4;
@@ -35,23 +35,18 @@ final class RangeSweeper {
   private static final int UNSETTLED_SECONDS = 30;
   private static final int SETTLED_SWEEP_SECONDS = 10;
 
-  private static final int UNLOAD_SECONDS = 30;
-  private static final int EXPIRY_INTERVAL_SECONDS = 10;
+  private static final int MAX_CHECKED_RANGES_PER_TICK = 4096;
 
-  // These bound the effect of a lost RANGE_CHANGE notice.
-  private static final int IDLE_REFRESH_SECONDS = 15;
-  private static final int ACTIVE_REFRESH_SECONDS = 120;
-
-  private static final int REFRESH_STEP_SECONDS = 4;
-
-  private record DueRoll(LedRange range, int epoch) {}
+  private record DueRoll(LedRange range, int epoch, boolean quiet) {
+ DueRoll(LedRange range) { this(range, range.getEpoch(), range.isQuiet()); }
+ }
 
   private record AgeRoll(long dueNanos, DueRoll roll) {}
 
   private final LeaderContext context;
-  private final int refreshPhaseSeconds;
+  
 
-  /** Ordered by shard, so that a group needs few Raft rounds. */
+  /** Written ranges come first, and then the order is by shard, so that a group needs few Raft rounds. */
   private final Queue<DueRoll> dueRolls;
 
   /** The segments that reach their age limit before the next visit. A sweep finds overdue ones. */
@@ -59,7 +54,7 @@ final class RangeSweeper {
       new PriorityQueue<>((first, second) -> Long.signum(first.dueNanos() - second.dueNanos()));
 
   private final DecommissionPace decommissionPace = new DecommissionPace();
-  private long lastSampleNanos;
+  private @Nullable RollPass pass;
   private int lastRegroupSeconds;
   private boolean sweepRequested;
   private int unsettledSecondsLeft;
@@ -71,11 +66,9 @@ final class RangeSweeper {
     this.context = context;
     dueRolls =
         new PriorityQueue<>(
-            Comparator.comparing(
-                roll -> roll.range().getRangeId(),
+            Comparator.comparing(DueRoll::quiet).thenComparing(roll -> roll.range().getRangeId(),
                 RangeId.createShardOrder(context.getLoop().identity().getBrokerId())));
-    refreshPhaseSeconds =
-        Math.floorMod(context.getLoop().identity().getIncarnation(), ACTIVE_REFRESH_SECONDS);
+    
   }
 
   /** Looks for ranges to roll at the next tick. */
@@ -98,15 +91,19 @@ final class RangeSweeper {
     requestSweep();
   }
 
-  /** Starts a new sample interval, after a time in which no range was loaded. */
-  void resetSampleTime() {
-    lastSampleNanos = context.getNanoTime();
+  /** Rolls the active segment of {@code range} at {@code dueNanos}, which is less than a second away. */
+  void planAgeRoll(LedRange range, long dueNanos) {
+    if (dueNanos - context.getNanoTime() <= 0) {
+      sweepRequested = true;
+    } else {
+      ageRolls.add(new AgeRoll(dueNanos, new DueRoll(range)));
+    }
   }
 
   void onTick(Collection<LedRange> loadedRanges) {
     boolean newSecond = context.getTick() % Ticker.TICKS_PER_SECOND == 0;
     if (newSecond) {
-      maintainRanges(List.copyOf(loadedRanges));
+      
       decommissionPace.advanceSecond(context.getLoop().membership());
       unsettledSecondsLeft = Math.max(0, unsettledSecondsLeft - 1);
       sweepRequested |=
@@ -117,9 +114,12 @@ final class RangeSweeper {
     if (context.getTick() < postponementEndTick) {
       return;
     }
-    if (sweepRequested && dueRolls.isEmpty()) {
+    if (pass == null && sweepRequested && dueRolls.isEmpty()) {
       sweepRequested = false;
-      new RollPass().findDueRolls(loadedRanges);
+      pass = new RollPass(List.copyOf(loadedRanges).iterator());
+    }
+    if (pass != null && !pass.checkNextRanges()) {
+      pass = null;
     }
     if (dueRolls.isEmpty() && context.getTick() >= nextGroupTick) {
       while (!ageRolls.isEmpty() && ageRolls.element().dueNanos() - context.getNanoTime() <= 0) {
@@ -128,13 +128,13 @@ final class RangeSweeper {
     }
     if (!dueRolls.isEmpty() && context.getTick() >= nextGroupTick) {
       nextGroupTick = context.getTick() + GROUP_INTERVAL_TICKS;
-      startDueRolls(loadedRanges);
+      startDueRolls();
     }
   }
 
-  private void startDueRolls(Collection<LedRange> loadedRanges) {
+  private void startDueRolls() {
     // Unfinished recoveries and rolls use up the limit, so slow shards get less optional work.
-    long transitionCount = loadedRanges.stream().filter(LedRange::isInTransition).count();
+    long transitionCount = context.table().countRangesInTransition();
     int windowSize = Math.min(MAX_ROLLS_PER_GROUP, context.peers().computeShardWindowSize());
     long remainingRolls =
         context.planner().shouldHandOver()
@@ -148,78 +148,8 @@ final class RangeSweeper {
     }
   }
 
-  private void maintainRanges(List<LedRange> ranges) {
-    long elapsedNanos = Math.max(1, context.getNanoTime() - lastSampleNanos);
-    resetSampleTime();
-    ageRolls.clear();
-    long producerCount = 0;
-    for (LedRange range : ranges) {
-      range.sampleActivity(elapsedNanos);
-      ActiveSegment segment = range.getSegment();
-      if (segment != null) {
-        planAgeRoll(range, segment);
-        expireProducers(segment.getProducers());
-        producerCount += segment.getProducers().getProducerCount();
-      }
-      refreshOrUnload(range);
-    }
-    context.admission().setProducerCount(producerCount);
-  }
-
-  /** Scans a table only near a limit on producers. Otherwise its next seal expires entries. */
-  private void expireProducers(ProducerTable producers) {
-    int nowSeconds = context.getSeconds();
-    if (nowSeconds % EXPIRY_INTERVAL_SECONDS == 0
-        && (producers.isNearlyFull() || context.admission().isAtProducerLimit(producers))) {
-      context.producerExpiry().evictExpiredProducers(producers, /* atLimit= */ true, nowSeconds);
-    }
-  }
-
-  private void planAgeRoll(LedRange range, ActiveSegment segment) {
-    if (isAtAgeLimit(range, segment, lastSampleNanos)) {
-      sweepRequested = true;
-    } else if (isAtAgeLimit(range, segment, lastSampleNanos + TimeUnit.SECONDS.toNanos(1))) {
-      ageRolls.add(
-          new AgeRoll(
-              segment.getOpenedAtNanos() + range.getMaxSegmentAgeNanos(),
-              new DueRoll(range, range.getEpoch())));
-    }
-  }
-
   private static boolean isAtAgeLimit(LedRange range, ActiveSegment segment, long nowNanos) {
     return nowNanos - segment.getOpenedAtNanos() >= range.getMaxSegmentAgeNanos();
-  }
-
-  /**
-   * Active ranges are refreshed in the order of their name hashes, so the reads of one step share a
-   * request to each of a few shards. Each broker is at another point of that order.
-   */
-  private boolean isRefreshDue(LedRange range, boolean idle) {
-    int ageSeconds = range.getSecondsSinceShardRead();
-    if (idle) {
-      return ageSeconds >= IDLE_REFRESH_SECONDS;
-    }
-    long hashSeconds =
-        (long) range.getRangeId().getTopicId().getNameHash()
-            * ACTIVE_REFRESH_SECONDS
-            / Integer.MAX_VALUE;
-    return ageSeconds
-        > Math.floorMod(
-            context.getSeconds()
-                + refreshPhaseSeconds
-                - hashSeconds
-                + hashSeconds % REFRESH_STEP_SECONDS,
-            ACTIVE_REFRESH_SECONDS);
-  }
-
-  private void refreshOrUnload(LedRange range) {
-    boolean idle = range.getPhase() == LedRange.Phase.IDLE;
-    if (idle && range.getUnusedSeconds() >= UNLOAD_SECONDS) {
-      range.endLeadership(
-          Failures.create(ErrorCode.RANGE_UNAVAILABLE, "the idle range was unloaded"));
-    } else if ((idle || range.getPhase() == LedRange.Phase.WRITING) && isRefreshDue(range, idle)) {
-      range.refreshState(_ -> {});
-    }
   }
 
   /** Compares each segment with the placement that a new segment would get now. */
@@ -228,21 +158,38 @@ final class RangeSweeper {
     private final FollowerOffer offer = new FollowerOffer(context, decommissionPace);
     private final long nowNanos = context.getNanoTime();
 
-    void findDueRolls(Collection<LedRange> ranges) {
-      for (LedRange range : ranges) {
+    private final Iterator<LedRange> ranges;
+    private final List<LedRange> regroupedRanges = new ArrayList<>();
+
+    RollPass(Iterator<LedRange> ranges) {
+      this.ranges = ranges;
+    }
+
+    /** Returns whether ranges remain for the next tick. */
+    boolean checkNextRanges() {
+      for (int count = 0; count < MAX_CHECKED_RANGES_PER_TICK && ranges.hasNext(); count++) {
+        LedRange range = ranges.next();
         if (needsRoll(range)) {
-          dueRolls.add(new DueRoll(range, range.getEpoch()));
+          dueRolls.add(new DueRoll(range));
+        } else if (needsRegrouping(range)) {
+          regroupedRanges.add(range);
         }
       }
+      if (!ranges.hasNext()) {
+        planRegrouping();
+      }
+      return ranges.hasNext();
+    }
+
+    private void planRegrouping() {
       int elapsedSeconds =
           Math.min(SETTLED_SWEEP_SECONDS, context.getSeconds() - lastRegroupSeconds);
       if (dueRolls.isEmpty() && elapsedSeconds > 0) {
         lastRegroupSeconds = context.getSeconds();
-        ranges.stream()
-            .filter(this::needsRegrouping)
+        regroupedRanges.stream()
             .sorted(Comparator.comparingLong(LedRange::getBytesPerSecond).reversed())
             .limit((long) elapsedSeconds * MAX_REGROUP_ROLLS_PER_SECOND)
-            .forEach(range -> dueRolls.add(new DueRoll(range, range.getEpoch())));
+            .forEach(range -> dueRolls.add(new DueRoll(range)));
       }
     }
 
@@ -264,7 +211,7 @@ final class RangeSweeper {
       if (range.getPhase() != LedRange.Phase.WRITING || segment == null) {
         return handoverDue && range.getPhase() == LedRange.Phase.IDLE;
       }
-      return handoverDue || isAtAgeLimit(range, segment, nowNanos) || offer.improvesOn(segment);
+      return handoverDue || isAtAgeLimit(range, segment, nowNanos) || offer.hasBetterFollowersFor(segment);
     }
   }
 }

@@ -6,7 +6,8 @@ import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.Test;
 
 class RangeActivityTest {
-  private final RangeActivity activity = new RangeActivity();
+  private final RangeActivity activity = new RangeActivity(0);
+ private long nowNanos;
   private long totalBytes;
 
   @Test
@@ -30,7 +31,7 @@ class RangeActivityTest {
   private void addSamples(int seconds, int writeIntervalSeconds, long writeBytes) {
     for (int second = 0; second < seconds; second++) {
       totalBytes += second % writeIntervalSeconds == 0 ? writeBytes : 0;
-      activity.addSample(totalBytes, TimeUnit.SECONDS.toNanos(1));
+      activity.addSample(totalBytes, nowNanos += TimeUnit.SECONDS.toNanos(1));
     }
   }
 }

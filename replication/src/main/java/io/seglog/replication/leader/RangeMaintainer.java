@@ -1,0 +1,148 @@
+package io.seglog.replication.leader;
+import io.seglog.protocol.Failures;
+import java.util.Map;
+import io.seglog.replication.producer.ProducerTable;
+import java.util.ArrayDeque;
+import io.seglog.replication.peer.Ticker;
+import java.util.TreeMap;
+import java.util.Deque;
+import io.seglog.protocol.message.ErrorCode;
+import java.util.NavigableMap;
+import java.util.concurrent.TimeUnit;
+
+/**
+ * Visits each loaded range when it has work: every second while it is written, and otherwise
+ * rarely. A visit samples the write rate, plans an age roll, expires producers, and refreshes or
+ * unloads the range. Visits are spread over the ticks, so that many ranges cause no pause.
+ */
+final class RangeMaintainer {
+  private static final int QUIET_VISIT_SECONDS = 15;
+  private static final long QUIET_NANOS = TimeUnit.SECONDS.toNanos(5);
+  private static final long SECOND_NANOS = TimeUnit.SECONDS.toNanos(1);
+  private static final int MAX_VISITS_PER_TICK = 8192;
+  private static final int UNLOAD_SECONDS = 30;
+  private static final int EXPIRY_INTERVAL_SECONDS = 10;
+
+  // These bound the effect of a RANGE_CHANGE notice that a shard's earlier leader did not deliver.
+  private static final int IDLE_REFRESH_SECONDS = 15;
+  private static final int ACTIVE_REFRESH_SECONDS = 120;
+
+  /** The part of a range's state that only this class uses. */
+  static final class Visit {
+    private final LedRange range;
+    private long dueTick;
+    private boolean quiet;
+    private int producerCount;
+    private int nextExpirySeconds;
+    private int refreshDueSeconds = -1;
+
+    Visit(LedRange range) {
+      this.range = range;
+    }
+
+    boolean isQuiet() {
+      return quiet;
+    }
+  }
+
+  private final LeaderContext context;
+  private final RangeSweeper sweeper;
+
+  /** An entry is obsolete if its visit has another {@code dueTick}. */
+  private final NavigableMap<Long, Deque<Visit>> visitsByTick = new TreeMap<>();
+
+  private long producerCount;
+
+  RangeMaintainer(LeaderContext context, RangeSweeper sweeper) {
+    this.context = context;
+    this.sweeper = sweeper;
+  }
+
+  /** Visits a range within a second, after its load, a write or a change of its state. */
+  void requestVisit(Visit visit) {
+    visit.quiet = false;
+    scheduleVisit(visit, Ticker.TICKS_PER_SECOND);
+  }
+
+  void removeRange(Visit visit, boolean wasLast) {
+    visit.dueTick = -1;
+    visit.quiet = false;
+    setProducerCount(visit, 0);
+    if (wasLast) {
+      visitsByTick.clear();
+    }
+  }
+
+  void onTick() {
+    for (int count = 0; count < MAX_VISITS_PER_TICK && !visitsByTick.isEmpty() && visitsByTick.firstKey() <= context.getTick(); count++) {
+      Map.Entry<Long, Deque<Visit>> due = visitsByTick.firstEntry();
+      Visit visit = due.getValue().remove();
+      if (due.getValue().isEmpty()) {
+        visitsByTick.pollFirstEntry();
+      }
+      if (visit.dueTick == due.getKey()) {
+        visitRange(visit);
+      }
+    }
+    if (context.getTick() % Ticker.TICKS_PER_SECOND == 0) {
+      context.admission().setProducerCount(producerCount);
+    }
+  }
+
+  private void visitRange(Visit visit) {
+    LedRange range = visit.range;
+    if (range.getPhase() == LedRange.Phase.IDLE && range.getUnusedSeconds() >= UNLOAD_SECONDS) {
+      range.endLeadership(Failures.create(ErrorCode.RANGE_UNAVAILABLE, "the idle range was unloaded"));
+      return;
+    }
+    range.sampleActivity();
+    long delaySeconds = range.getIdleNanos() >= QUIET_NANOS && !range.isInTransition() ? QUIET_VISIT_SECONDS : 1;
+    ActiveSegment segment = range.getSegment();
+    if (segment != null) {
+      long dueNanos = segment.getOpenedAtNanos() + range.getMaxSegmentAgeNanos();
+      long remainingNanos = dueNanos - context.getNanoTime();
+      if (remainingNanos <= SECOND_NANOS) {
+        sweeper.planAgeRoll(range, dueNanos);
+      }
+      delaySeconds = Math.clamp(remainingNanos / SECOND_NANOS, 1, delaySeconds);
+      expireProducers(visit, segment.getProducers());
+    }
+    setProducerCount(visit, segment == null ? 0 : segment.getProducers().getProducerCount());
+    visit.quiet = delaySeconds > 1;
+    scheduleVisit(visit, delaySeconds * Ticker.TICKS_PER_SECOND);
+    refreshIfDue(visit);
+  }
+
+  private void scheduleVisit(Visit visit, long delayTicks) {
+    visit.dueTick = context.getTick() + delayTicks;
+    visitsByTick.computeIfAbsent(visit.dueTick, _ -> new ArrayDeque<>()).add(visit);
+  }
+
+  private void setProducerCount(Visit visit, int count) {
+    producerCount += count - visit.producerCount;
+    visit.producerCount = count;
+  }
+
+  /** Scans a table only near a limit on producers. Otherwise its next seal expires entries. */
+  private void expireProducers(Visit visit, ProducerTable producers) {
+    int nowSeconds = context.getSeconds();
+    if (nowSeconds >= visit.nextExpirySeconds && (producers.isNearlyFull() || context.admission().isAtProducerLimit(producers))) {
+      visit.nextExpirySeconds = nowSeconds + EXPIRY_INTERVAL_SECONDS;
+      context.producerExpiry().evictExpiredProducers(producers, /* atLimit= */ true, nowSeconds);
+    }
+  }
+
+  /** An election affects all ranges of its shard at once, so the active ones spread their reads. */
+  private void refreshIfDue(Visit visit) {
+    LedRange range = visit.range;
+    boolean idle = range.getPhase() == LedRange.Phase.IDLE;
+    if ((!idle && range.getPhase() != LedRange.Phase.WRITING) || !range.mayHaveMissedNotice()) {
+      visit.refreshDueSeconds = -1;
+    } else if (visit.refreshDueSeconds < 0 && !idle) {
+      visit.refreshDueSeconds = context.getSeconds() + context.getLoop().environment().random().nextInt(ACTIVE_REFRESH_SECONDS - 2 * QUIET_VISIT_SECONDS);
+    } else if (idle ? range.getSecondsSinceShardRead() >= IDLE_REFRESH_SECONDS : context.getSeconds() >= visit.refreshDueSeconds) {
+      visit.refreshDueSeconds = context.getSeconds() + ACTIVE_REFRESH_SECONDS - QUIET_VISIT_SECONDS;
+      range.refreshState(_ -> {});
+    }
+  }
+}
