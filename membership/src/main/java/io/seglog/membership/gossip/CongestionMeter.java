@@ -33,7 +33,17 @@ final class CongestionMeter {
     windowStartNanos = clock.getNanoTime();
   }
 
+  /** Every member hears of each refutation, so their number grows with the cluster. */
   void recordRefutation(int brokerId, int memberCount) {
+    recordEvidence(brokerId, MEMBERS_PER_LEVEL_REFUTATION / memberCount);
+  }
+
+  /** Records a probe that only an extended timeout kept from becoming a false suspicion. */
+  void recordLateAnswer(int brokerId) {
+    recordEvidence(brokerId, MAX_WEIGHT_PER_WINDOW);
+  }
+
+  private void recordEvidence(int brokerId, double maxWeight) {
     long nowNanos = clock.getNanoTime();
     if (nowNanos - windowStartNanos >= WINDOW_NANOS) {
       windowStartNanos = nowNanos;
@@ -45,7 +55,7 @@ final class CongestionMeter {
     if (countedNanosById.putIfAbsent(brokerId, nowNanos) == null) {
       double addedWeight =
           Math.min(
-              MAX_WEIGHT_PER_WINDOW - windowWeight, MEMBERS_PER_LEVEL_REFUTATION / memberCount);
+              MAX_WEIGHT_PER_WINDOW - windowWeight, maxWeight);
       windowWeight += addedWeight;
       weight.addWeight(addedWeight);
     }

@@ -31,7 +31,11 @@ final class LocalHealth {
     refutations.addEvent();
   }
 
-  void recordDelay() {
+  void recordLateAnswer(int brokerId) {
+ congestion.recordLateAnswer(brokerId);
+ }
+
+ void recordDelay() {
     multiplier = Math.min(MAX_MULTIPLIER, multiplier + 1);
   }
 
