@@ -104,7 +104,7 @@ public final class DiskReplacement {
           && nowNanos - lastObstacleNanos >= delayNanos;
     }
     String obstacle = result.getValue().getObstacle();
-    if (result.getValue().getOtherBrokersDown() || !obstacle.isEmpty()) {
+    if (result.getValue().getOtherBrokersDown()) {
       lastOutageNanos = nowNanos;
     }
     if (obstacle.isEmpty()) {
