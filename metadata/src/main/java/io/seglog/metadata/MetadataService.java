@@ -1,15 +1,16 @@
 package io.seglog.metadata;
-import io.seglog.protocol.TopicId;
 
 import io.seglog.protocol.Result;
+import io.seglog.protocol.TopicId;
 import io.seglog.protocol.message.Operation;
 import io.seglog.protocol.message.OperationResult;
 import java.util.function.Consumer;
 
 /** Executes linearizable operations on the shard that owns them. Each loop has its own instance. */
 public interface MetadataService {
- /** The shard is unknown, or its leader is of a release that sends each notice only once. */
- long NO_NOTICE_TERM = -1;
+  /** The shard is unknown, or its leader is of a release that sends each notice only once. */
+  long NO_NOTICE_TERM = -1;
+
   /**
    * Sends {@code operation} to its shard's leader, in one request with the other operations for
    * that shard, and retries until {@code timeoutNanos} has passed. Operations may complete in any
@@ -23,8 +24,8 @@ public interface MetadataService {
       Operation operation, long timeoutNanos, Consumer<Result<OperationResult>> callback);
 
   /**
-   * Returns the last known term of a topic's shard, or {@link #NO_NOTICE_TERM}. Within one term, the
-   * shard reports every change of a range to its leader.
+   * Returns the last known term of a topic's shard, or {@link #NO_NOTICE_TERM}. Within one term,
+   * the shard reports every change of a range to its leader.
    */
   default long getNoticeTerm(TopicId topicId) {
     return NO_NOTICE_TERM;

@@ -21,7 +21,8 @@ final class IdleLinkTest extends ActiveSegmentFixture {
 
     cluster.runForMillis(60_000);
 
-    assertThat(cluster.getNetwork().getDeliveredMessageCount() - initialCount).isBetween(1390L, 2L * (60_000 / 150 + 60_000 / 200));
+    assertThat(cluster.getNetwork().getDeliveredMessageCount() - initialCount)
+        .isBetween(1390L, 2L * (60_000 / 150 + 60_000 / 200));
     assertThat(cluster.isSealed(segmentId)).isFalse();
   }
 

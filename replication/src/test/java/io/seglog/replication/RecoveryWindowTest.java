@@ -18,8 +18,8 @@ import org.junit.jupiter.api.Test;
 class RecoveryWindowTest {
   private static final int BROKER_COUNT = 200;
   private static final int RANGE_COUNT = 1000;
- private static final int FOLLOWER_COUNT = 2;
- private static final int WINDOW_SIZE = 128;
+  private static final int FOLLOWER_COUNT = 2;
+  private static final int WINDOW_SIZE = 128;
 
   private final TestCluster cluster = new TestCluster(BROKER_COUNT);
 
@@ -37,8 +37,7 @@ class RecoveryWindowTest {
     cluster.getBroker(0).kill();
     cluster.runForMillis(500);
 
-    assertThat(cluster.sumMetric("replication_recoveries"))
-        .isEqualTo(FOLLOWER_COUNT * WINDOW_SIZE);
+    assertThat(cluster.sumMetric("replication_recoveries")).isEqualTo(FOLLOWER_COUNT * WINDOW_SIZE);
     cluster.setShardAccess(TestShard.Access.NORMAL);
     cluster.runUntil(() -> segmentIds.stream().allMatch(cluster::isSealed));
   }

@@ -58,6 +58,10 @@ public final class RangeRoute {
     return rangeId;
   }
 
+  public int getLeaderId() {
+    return route.getLeaderId();
+  }
+
   public int getEpoch() {
     return epoch;
   }

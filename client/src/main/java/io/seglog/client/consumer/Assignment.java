@@ -52,6 +52,7 @@ final class Assignment {
 
   private boolean subscribed;
   private int subscribedEpoch;
+  private int subscribedLeaderId;
 
   Assignment(
       ConsumerContext context,
@@ -101,15 +102,30 @@ final class Assignment {
     return advanced;
   }
 
-  /** Leaves a leader that a lookup has shown to be replaced, which that leader may not know. */
-  void checkSubscribedRoute() {
-    if (subscribed && (getRoute().isDeleted() || getRoute().getEpoch() > subscribedEpoch)) {
-      startNextStep();
+  /**
+   * Leaves a leader that a lookup has shown to be replaced, which that leader may not know. Returns
+   * whether the range has another leader.
+   */
+  boolean checkSubscribedRoute() {
+    if (!subscribed || (!getRoute().isDeleted() && getRoute().getEpoch() <= subscribedEpoch)) {
+      return false;
     }
+    boolean moved = getRoute().getLeaderId() != subscribedLeaderId;
+    startNextStep();
+    return moved;
+  }
+
+  boolean isSubscribed() {
+    return subscribed;
+  }
+
+  int getSubscribedLeaderId() {
+    return subscribedLeaderId;
   }
 
   void handleRoute(Route leaderRoute) {
     subscribedEpoch = leaderRoute.getEpoch();
+    subscribedLeaderId = leaderRoute.getLeaderId();
     if (adoptRoute(leaderRoute)) {
       moveToLocalReplica();
     }
@@ -272,6 +288,7 @@ final class Assignment {
       handleFailure(rangeRoute.createUnroutableFailure());
     } else {
       subscribed = true;
+      subscribedLeaderId = getRoute().getLeaderId();
       subscribedEpoch = rangeRoute.getEpoch();
       currentStep = link.subscribe(this, rangeRoute.getRangeId(), nextOffset);
     }

@@ -5,12 +5,9 @@ import io.seglog.client.common.LinkPool;
 import io.seglog.client.common.TopicRange;
 import io.seglog.protocol.BatchView;
 import io.seglog.protocol.record.RecordCursor;
-import io.seglog.runtime.Cancellable;
 import io.seglog.runtime.Environment;
-import java.util.ArrayDeque;
 import java.util.HashMap;
 import java.util.Map;
-import java.util.concurrent.TimeUnit;
 
 /**
  * The single-threaded consumer, for code that runs on the client's event loop. It passes records to
@@ -18,18 +15,10 @@ import java.util.concurrent.TimeUnit;
  * guarantees. No method calls a handler inline, and handlers may call every method.
  */
 public final class ConsumerCore implements AutoCloseable {
-  private static final long ROUTE_CHECK_TICK_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
-  private static final int ROUTE_CHECK_INTERVAL_TICKS = 50;
-  private static final int MAX_ROUTE_CHECKS_PER_TICK = 20;
-
-  private record RouteCheck(TopicReader topic, long dueTick) {}
-
   private final ConsumerContext context;
   private final RecordHandler defaultHandler;
   private final Map<String, TopicReader> topicsByName = new HashMap<>();
-  private final ArrayDeque<RouteCheck> routeChecks = new ArrayDeque<>();
-  private final Cancellable routeCheckTimer;
-  private long tickCount;
+  private final RouteChecker routeChecker;
   private boolean closed;
 
   public ConsumerCore(ClientContext client, ConsumerConfig config, RecordHandler defaultHandler) {
@@ -51,8 +40,9 @@ public final class ConsumerCore implements AutoCloseable {
                 .metrics()
                 .registerCounter(
                     "client_replica_failovers", "Catch-up reads that moved to another replica."));
-    routeCheckTimer =
-        environment.eventLoop().scheduleRepeating(ROUTE_CHECK_TICK_NANOS, this::checkRoutes);
+    routeChecker =
+        new RouteChecker(
+            environment.eventLoop(), topic -> topicsByName.remove(topic.getTopicName()));
   }
 
   /** Starts reading {@code range} at {@code position}. For an assigned range, this is a seek. */
@@ -69,7 +59,7 @@ public final class ConsumerCore implements AutoCloseable {
     if (topic == null) {
       topic = new TopicReader(context.client(), range.topic());
       topicsByName.put(range.topic(), topic);
-      scheduleRouteCheck(topic);
+      routeChecker.addTopic(topic);
     }
     topic.startAssignment(range.index(), new Assignment(context, topic, range, position, handler));
   }
@@ -95,33 +85,8 @@ public final class ConsumerCore implements AutoCloseable {
   @Override
   public void close() {
     closed = true;
-    routeCheckTimer.cancel();
+    routeChecker.close();
     topicsByName.values().forEach(TopicReader::removeAllAssignments);
     context.links().getLinks().forEach(SubscriptionLink::disconnect);
-  }
-
-  private void scheduleRouteCheck(TopicReader topic) {
-    routeChecks.add(new RouteCheck(topic, tickCount + ROUTE_CHECK_INTERVAL_TICKS));
-  }
-
-  /**
-   * A leader that is cut off from its cluster, but not from this client, answers pings and pushes
-   * nothing, exactly like the leader of an idle range. Only the shard can tell the two apart.
-   */
-  private void checkRoutes() {
-    tickCount++;
-    int checkCount = 0;
-    while (checkCount < MAX_ROUTE_CHECKS_PER_TICK
-        && !routeChecks.isEmpty()
-        && routeChecks.getFirst().dueTick() <= tickCount) {
-      TopicReader topic = routeChecks.remove().topic();
-      if (topic.isEmpty()) {
-        topicsByName.remove(topic.getTopicName());
-      } else {
-        checkCount++;
-        topic.checkRoutes();
-        scheduleRouteCheck(topic);
-      }
-    }
   }
 }

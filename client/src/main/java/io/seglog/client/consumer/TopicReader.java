@@ -2,9 +2,13 @@ package io.seglog.client.consumer;
 
 import io.seglog.client.common.ClientContext;
 import io.seglog.client.common.TopicRoutes;
+import io.seglog.protocol.Result;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.function.Consumer;
 
 /** The assignments that one consumer has in one topic, and the routes that they share. */
 final class TopicReader {
@@ -48,19 +52,37 @@ final class TopicReader {
     assignmentsByIndex.clear();
   }
 
-  /** Asks the shard whether the subscribed leaders are still current. */
-  void checkRoutes() {
-    boolean allAdvanced = true;
+  /**
+   * Returns the leaders of the subscribed ranges that have not advanced since the last call, or
+   * none during a check. A replaced leader commits nothing, so a range that advances needs no
+   * lookup.
+   */
+  Set<Integer> findQuietLeaders() {
+    var leaderIds = new HashSet<Integer>();
     for (Assignment assignment : assignmentsByIndex.values()) {
-      allAdvanced &= assignment.checkProgress();
+      if (!assignment.checkProgress() && assignment.isSubscribed() && !checkRunning) {
+        leaderIds.add(assignment.getSubscribedLeaderId());
+      }
     }
-    // A replaced leader commits nothing, so a range that advances needs no lookup.
-    if (!checkRunning && !allAdvanced) {
-      checkRunning = true;
-      routes.lookUpTopic(_ -> {
-        checkRunning = false;
-        List.copyOf(assignmentsByIndex.values()).forEach(Assignment::checkSubscribedRoute);
-      });
-    }
+    return leaderIds;
+  }
+
+  /**
+   * Asks the shard whether the subscribed leaders are still current, and reports those that are
+   * not.
+   */
+  void checkRoutes(Consumer<Result<Set<Integer>>> callback) {
+    checkRunning = true;
+    routes.lookUpTopic(result -> {
+      checkRunning = false;
+      var replacedIds = new HashSet<Integer>();
+      for (Assignment assignment : List.copyOf(assignmentsByIndex.values())) {
+        int leaderId = assignment.getSubscribedLeaderId();
+        if (assignment.checkSubscribedRoute()) {
+          replacedIds.add(leaderId);
+        }
+      }
+      callback.accept(result.map(_ -> replacedIds));
+    });
   }
 }

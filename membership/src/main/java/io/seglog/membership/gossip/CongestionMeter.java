@@ -53,9 +53,7 @@ final class CongestionMeter {
           .removeIf(countedNanos -> nowNanos - countedNanos > HALF_LIFE.toNanos());
     }
     if (countedNanosById.putIfAbsent(brokerId, nowNanos) == null) {
-      double addedWeight =
-          Math.min(
-              MAX_WEIGHT_PER_WINDOW - windowWeight, maxWeight);
+      double addedWeight = Math.min(MAX_WEIGHT_PER_WINDOW - windowWeight, maxWeight);
       windowWeight += addedWeight;
       weight.addWeight(addedWeight);
     }

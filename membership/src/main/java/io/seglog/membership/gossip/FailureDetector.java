@@ -244,9 +244,9 @@ final class FailureDetector {
     Probe probe = probesById.remove(brokerId);
     if (probe != null && probe.ageTicks < DIRECT_TIMEOUT_TICKS) {
       health.recordTimelyAnswer();
- } else if (probe != null && probe.ageTicks >= PROBE_TIMEOUT_TICKS) {
- health.recordLateAnswer(brokerId);
- }
+    } else if (probe != null && probe.ageTicks >= PROBE_TIMEOUT_TICKS) {
+      health.recordLateAnswer(brokerId);
+    }
   }
 
   private void failProbe(Probe probe) {

@@ -32,10 +32,10 @@ final class LocalHealth {
   }
 
   void recordLateAnswer(int brokerId) {
- congestion.recordLateAnswer(brokerId);
- }
+    congestion.recordLateAnswer(brokerId);
+  }
 
- void recordDelay() {
+  void recordDelay() {
     multiplier = Math.min(MAX_MULTIPLIER, multiplier + 1);
   }
 

@@ -1,15 +1,16 @@
 package io.seglog.metadata.leader;
-import io.seglog.protocol.message.Liveness;
+
 import io.seglog.membership.Member;
-import java.util.Map;
-import io.seglog.protocol.ReplicaMethods;
-import java.util.TreeMap;
 import io.seglog.protocol.RangeId;
-import java.util.List;
-import io.seglog.runtime.rpc.Endpoint;
+import io.seglog.protocol.ReplicaMethods;
+import io.seglog.protocol.message.Liveness;
 import io.seglog.protocol.message.RangeChangeNotice;
+import io.seglog.runtime.rpc.Endpoint;
 import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
 import java.util.Set;
+import java.util.TreeMap;
 
 /**
  * Tells the leader of a range that the shard has changed it, and repeats that until it answers. A
@@ -41,7 +42,9 @@ final class RangeChangeNotifier {
       if (leader != null && context.membership().isLost(leader.identity())) {
         unsentRangesByLeader.remove(leaderId);
       } else if (leader != null && leader.liveness() == Liveness.ALIVE) {
-        unsentRangesByLeader.remove(leaderId).forEach(rangeId -> reportChange(leaderId, rangeId, 0));
+        unsentRangesByLeader
+            .remove(leaderId)
+            .forEach(rangeId -> reportChange(leaderId, rangeId, 0));
       }
     }
   }
@@ -49,16 +52,24 @@ final class RangeChangeNotifier {
   private void sendNotice(Endpoint endpoint, List<RangeChange> changes) {
     var notice = RangeChangeNotice.newBuilder();
     for (RangeChange change : changes) {
-      notice.addRanges(change.rangeId().toKey()).addRetentionStartOffsets(change.retentionStartOffset());
+      notice
+          .addRanges(change.rangeId().toKey())
+          .addRetentionStartOffsets(change.retentionStartOffset());
     }
-    context.callReplica(endpoint, ReplicaMethods.RANGE_CHANGE, notice.build(), result -> {
-      if (result.isFailure()) {
-        changes.forEach(this::keepForRetry);
-      }
-    });
+    context.callReplica(
+        endpoint,
+        ReplicaMethods.RANGE_CHANGE,
+        notice.build(),
+        result -> {
+          if (result.isFailure()) {
+            changes.forEach(this::keepForRetry);
+          }
+        });
   }
 
   private void keepForRetry(RangeChange change) {
-    unsentRangesByLeader.computeIfAbsent(change.leaderId(), _ -> new LinkedHashSet<>()).add(change.rangeId());
+    unsentRangesByLeader
+        .computeIfAbsent(change.leaderId(), _ -> new LinkedHashSet<>())
+        .add(change.rangeId());
   }
 }

@@ -33,12 +33,12 @@ final class ReplicaBatcher<T> {
   }
 
   /** Drops {@code item} and returns false if the broker is unknown or dead. */
- boolean addItem(int brokerId, RangeId rangeId, T item) {
+  boolean addItem(int brokerId, RangeId rangeId, T item) {
     Member member = membership.findMember(brokerId);
     if (member == null || member.isDead()) {
- return false;
- }
- requests.addItem(Endpoint.ofRange(member.info(), rangeId), item);
- return true;
+      return false;
+    }
+    requests.addItem(Endpoint.ofRange(member.info(), rangeId), item);
+    return true;
   }
 }

@@ -10,11 +10,9 @@ import io.seglog.protocol.SegmentId;
 import io.seglog.protocol.TopicId;
 import io.seglog.protocol.message.BrokerIdentity;
 import io.seglog.protocol.message.DeleteReplicasRequest;
-import io.seglog.protocol.message.RangeChangeNotice;
 import io.seglog.protocol.message.SegmentInfo;
 import io.seglog.protocol.message.SegmentKey;
 import io.seglog.runtime.Cancellable;
-import java.util.List;
 import java.util.concurrent.TimeUnit;
 
 /**
@@ -119,7 +117,7 @@ final class ShardMaintenance implements ShardListener {
 
   private void runTick() {
     changeNotifier.retryNotices();
- deleter.retryDeletions();
+    deleter.retryDeletions();
     retention.runTick(TICK_NANOS);
     backstop.runTick();
     repairPlanner.runTick();

@@ -1,7 +1,6 @@
 package io.seglog.metadata.routing;
-import io.seglog.protocol.TopicId;
-import io.seglog.membership.Member;
 
+import io.seglog.membership.Member;
 import io.seglog.membership.Membership;
 import io.seglog.membership.ShardMap;
 import io.seglog.metadata.MetadataService;
@@ -11,6 +10,7 @@ import io.seglog.metadata.operation.Operations;
 import io.seglog.metadata.operation.PendingResponse;
 import io.seglog.protocol.Failures;
 import io.seglog.protocol.Result;
+import io.seglog.protocol.TopicId;
 import io.seglog.protocol.message.ErrorCode;
 import io.seglog.protocol.message.Failure;
 import io.seglog.protocol.message.Operation;
@@ -78,15 +78,20 @@ public final class ShardRouter implements MetadataService {
   public MetadataService createLoopService(EventLoop callerLoop) {
     return new MetadataService() {
       @Override
-      public void submitOperation(Operation operation, long timeoutNanos, Consumer<Result<OperationResult>> callback) {
-        eventLoop.execute(() -> ShardRouter.this.submitOperation(operation, timeoutNanos, callerLoop.bindCallback(callback)));
+      public void submitOperation(
+          Operation operation, long timeoutNanos, Consumer<Result<OperationResult>> callback) {
+        eventLoop.execute(() ->
+            ShardRouter.this.submitOperation(
+                operation, timeoutNanos, callerLoop.bindCallback(callback)));
       }
 
       @Override
       public long getNoticeTerm(TopicId topicId) {
         ShardInfo shard = shardMap.findShardByHash(topicId.getNameHash());
         Member leader = shard == null ? null : membership.findMember(shard.getLeaderId());
-        return shard != null && leader != null && leader.isUpgraded() ? shard.getTerm() : NO_NOTICE_TERM;
+        return shard != null && leader != null && leader.isUpgraded()
+            ? shard.getTerm()
+            : NO_NOTICE_TERM;
       }
     };
   }

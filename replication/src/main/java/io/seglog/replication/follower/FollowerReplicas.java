@@ -1,17 +1,13 @@
 package io.seglog.replication.follower;
 
 import io.netty.buffer.ByteBuf;
-import io.seglog.membership.Member;
 import io.seglog.protocol.BatchView;
 import io.seglog.protocol.MalformedDataException;
 import io.seglog.protocol.MessageType;
 import io.seglog.protocol.RangeId;
-import io.seglog.protocol.Result;
 import io.seglog.protocol.SegmentId;
 import io.seglog.protocol.message.AppliedSeal;
 import io.seglog.protocol.message.BrokerIdentity;
-import io.seglog.protocol.message.Empty;
-import io.seglog.protocol.message.Liveness;
 import io.seglog.protocol.message.ProbeLeaderRequest;
 import io.seglog.protocol.message.ProbeLeaderResponse;
 import io.seglog.protocol.message.RangeState;
@@ -82,8 +78,7 @@ public final class FollowerReplicas {
     DataLoopContext loop = context.loop();
     loop.rpc().registerMessage(MessageType.REPLICATE, this::handleFrame);
     loop.rpc().registerMethod(PeerRequests.PROBE_LEADER, this::handleProbe);
-    
-    
+
     loop.store()
         .addCommitListener(() -> monitorsByStream.keySet().forEach(LeaderStream::onStoreChange));
     loop.environment()
@@ -127,9 +122,7 @@ public final class FollowerReplicas {
     }
   }
 
-  /**
-   * Returns the route of a range whose leader currently replicates it to this broker. 
-   */
+  /** Returns the route of a range whose leader currently replicates it to this broker. */
   public @Nullable Route findFollowedRoute(RangeId rangeId) {
     FollowerReplica replica = replicasByRange.get(rangeId);
     return replica != null && replica.isFollowing() ? replica.route : null;
@@ -306,7 +299,9 @@ public final class FollowerReplicas {
 
   private void handleProbe(RpcCall<ProbeLeaderRequest, ProbeLeaderResponse> call) {
     BrokerIdentity leader = call.getRequest().getLeader();
-    boolean receiving = monitorsByStream.keySet().stream().anyMatch(stream -> stream.isReceiving() && stream.getLeader().equals(leader));
+    boolean receiving =
+        monitorsByStream.keySet().stream()
+            .anyMatch(stream -> stream.isReceiving() && stream.getLeader().equals(leader));
     call.sendResponse(
         ProbeLeaderResponse.newBuilder()
             .setBroker(context.loop().identity())

@@ -107,7 +107,7 @@ final class LeaderStream {
 
   void handleFrame(ByteBuf payload) {
     silentTicks = 0;
-    
+
     if (!context.isStoreWritable()) {
       channel.close();
       return;

@@ -14,7 +14,7 @@ final class RangeActivity {
   private static final float MIN_WRITTEN_SAMPLE_COUNT = 1.2f;
 
   private long sampleNanos;
- private long sampledBytes;
+  private long sampledBytes;
   private float recentBytesPerSecond;
   private long idleNanos;
 
@@ -53,6 +53,7 @@ final class RangeActivity {
   }
 
   /** Returns the time since the last commit, or since the range was loaded. */
-  long getIdleNanos(long totalBytes, long nowNanos) { return totalBytes > sampledBytes ? 0 : idleNanos + nowNanos - sampleNanos;
+  long getIdleNanos(long totalBytes, long nowNanos) {
+    return totalBytes > sampledBytes ? 0 : idleNanos + nowNanos - sampleNanos;
   }
 }

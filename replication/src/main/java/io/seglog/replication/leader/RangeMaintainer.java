@@ -1,13 +1,14 @@
 package io.seglog.replication.leader;
+
 import io.seglog.protocol.Failures;
-import java.util.Map;
+import io.seglog.protocol.message.ErrorCode;
+import io.seglog.replication.peer.Ticker;
 import io.seglog.replication.producer.ProducerTable;
 import java.util.ArrayDeque;
-import io.seglog.replication.peer.Ticker;
-import java.util.TreeMap;
 import java.util.Deque;
-import io.seglog.protocol.message.ErrorCode;
+import java.util.Map;
 import java.util.NavigableMap;
+import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
 
 /**
@@ -74,7 +75,11 @@ final class RangeMaintainer {
   }
 
   void onTick() {
-    for (int count = 0; count < MAX_VISITS_PER_TICK && !visitsByTick.isEmpty() && visitsByTick.firstKey() <= context.getTick(); count++) {
+    for (int count = 0;
+        count < MAX_VISITS_PER_TICK
+            && !visitsByTick.isEmpty()
+            && visitsByTick.firstKey() <= context.getTick();
+        count++) {
       Map.Entry<Long, Deque<Visit>> due = visitsByTick.firstEntry();
       Visit visit = due.getValue().remove();
       if (due.getValue().isEmpty()) {
@@ -92,11 +97,13 @@ final class RangeMaintainer {
   private void visitRange(Visit visit) {
     LedRange range = visit.range;
     if (range.getPhase() == LedRange.Phase.IDLE && range.getUnusedSeconds() >= UNLOAD_SECONDS) {
-      range.endLeadership(Failures.create(ErrorCode.RANGE_UNAVAILABLE, "the idle range was unloaded"));
+      range.endLeadership(
+          Failures.create(ErrorCode.RANGE_UNAVAILABLE, "the idle range was unloaded"));
       return;
     }
     range.sampleActivity();
-    long delaySeconds = range.getIdleNanos() >= QUIET_NANOS && !range.isInTransition() ? QUIET_VISIT_SECONDS : 1;
+    long delaySeconds =
+        range.getIdleNanos() >= QUIET_NANOS && !range.isInTransition() ? QUIET_VISIT_SECONDS : 1;
     ActiveSegment segment = range.getSegment();
     if (segment != null) {
       long dueNanos = segment.getOpenedAtNanos() + range.getMaxSegmentAgeNanos();
@@ -126,7 +133,8 @@ final class RangeMaintainer {
   /** Scans a table only near a limit on producers. Otherwise its next seal expires entries. */
   private void expireProducers(Visit visit, ProducerTable producers) {
     int nowSeconds = context.getSeconds();
-    if (nowSeconds >= visit.nextExpirySeconds && (producers.isNearlyFull() || context.admission().isAtProducerLimit(producers))) {
+    if (nowSeconds >= visit.nextExpirySeconds
+        && (producers.isNearlyFull() || context.admission().isAtProducerLimit(producers))) {
       visit.nextExpirySeconds = nowSeconds + EXPIRY_INTERVAL_SECONDS;
       context.producerExpiry().evictExpiredProducers(producers, /* atLimit= */ true, nowSeconds);
     }
@@ -139,8 +147,16 @@ final class RangeMaintainer {
     if ((!idle && range.getPhase() != LedRange.Phase.WRITING) || !range.mayHaveMissedNotice()) {
       visit.refreshDueSeconds = -1;
     } else if (visit.refreshDueSeconds < 0 && !idle) {
-      visit.refreshDueSeconds = context.getSeconds() + context.getLoop().environment().random().nextInt(ACTIVE_REFRESH_SECONDS - 2 * QUIET_VISIT_SECONDS);
-    } else if (idle ? range.getSecondsSinceShardRead() >= IDLE_REFRESH_SECONDS : context.getSeconds() >= visit.refreshDueSeconds) {
+      visit.refreshDueSeconds =
+          context.getSeconds()
+              + context
+                  .getLoop()
+                  .environment()
+                  .random()
+                  .nextInt(ACTIVE_REFRESH_SECONDS - 2 * QUIET_VISIT_SECONDS);
+    } else if (idle
+        ? range.getSecondsSinceShardRead() >= IDLE_REFRESH_SECONDS
+        : context.getSeconds() >= visit.refreshDueSeconds) {
       visit.refreshDueSeconds = context.getSeconds() + ACTIVE_REFRESH_SECONDS - QUIET_VISIT_SECONDS;
       range.refreshState(_ -> {});
     }

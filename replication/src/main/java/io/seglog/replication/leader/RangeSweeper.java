@@ -1,21 +1,19 @@
 package io.seglog.replication.leader;
-import java.util.ArrayList;
-import org.jspecify.annotations.Nullable;
-import java.util.Iterator;
 
-import io.seglog.protocol.Failures;
 import io.seglog.protocol.RangeId;
-import io.seglog.protocol.message.ErrorCode;
 import io.seglog.replication.peer.Ticker;
-import io.seglog.replication.producer.ProducerTable;
+import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Comparator;
+import java.util.Iterator;
 import java.util.List;
 import java.util.PriorityQueue;
 import java.util.Queue;
-import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
 
-/** Finds the ranges that should roll or be handed over, and starts those rolls at a bounded rate. */
+/**
+ * Finds the ranges that should roll or be handed over, and starts those rolls at a bounded rate.
+ */
 final class RangeSweeper {
   /** Rolls start in groups, because a Raft round costs as much as about 10 rolls. */
   private static final int GROUP_INTERVAL_TICKS = 4;
@@ -38,15 +36,19 @@ final class RangeSweeper {
   private static final int MAX_CHECKED_RANGES_PER_TICK = 4096;
 
   private record DueRoll(LedRange range, int epoch, boolean quiet) {
- DueRoll(LedRange range) { this(range, range.getEpoch(), range.isQuiet()); }
- }
+    DueRoll(LedRange range) {
+      this(range, range.getEpoch(), range.isQuiet());
+    }
+  }
 
   private record AgeRoll(long dueNanos, DueRoll roll) {}
 
   private final LeaderContext context;
-  
 
-  /** Written ranges come first, and then the order is by shard, so that a group needs few Raft rounds. */
+  /**
+   * Written ranges come first, and then the order is by shard, so that a group needs few Raft
+   * rounds.
+   */
   private final Queue<DueRoll> dueRolls;
 
   /** The segments that reach their age limit before the next visit. A sweep finds overdue ones. */
@@ -66,9 +68,10 @@ final class RangeSweeper {
     this.context = context;
     dueRolls =
         new PriorityQueue<>(
-            Comparator.comparing(DueRoll::quiet).thenComparing(roll -> roll.range().getRangeId(),
-                RangeId.createShardOrder(context.getLoop().identity().getBrokerId())));
-    
+            Comparator.comparing(DueRoll::quiet)
+                .thenComparing(
+                    roll -> roll.range().getRangeId(),
+                    RangeId.createShardOrder(context.getLoop().identity().getBrokerId())));
   }
 
   /** Looks for ranges to roll at the next tick. */
@@ -91,7 +94,10 @@ final class RangeSweeper {
     requestSweep();
   }
 
-  /** Rolls the active segment of {@code range} at {@code dueNanos}, which is less than a second away. */
+  /**
+   * Rolls the active segment of {@code range} at {@code dueNanos}, which is less than a second
+   * away.
+   */
   void planAgeRoll(LedRange range, long dueNanos) {
     if (dueNanos - context.getNanoTime() <= 0) {
       sweepRequested = true;
@@ -103,7 +109,7 @@ final class RangeSweeper {
   void onTick(Collection<LedRange> loadedRanges) {
     boolean newSecond = context.getTick() % Ticker.TICKS_PER_SECOND == 0;
     if (newSecond) {
-      
+
       decommissionPace.advanceSecond(context.getLoop().membership());
       unsettledSecondsLeft = Math.max(0, unsettledSecondsLeft - 1);
       sweepRequested |=
@@ -211,7 +217,9 @@ final class RangeSweeper {
       if (range.getPhase() != LedRange.Phase.WRITING || segment == null) {
         return handoverDue && range.getPhase() == LedRange.Phase.IDLE;
       }
-      return handoverDue || isAtAgeLimit(range, segment, nowNanos) || offer.hasBetterFollowersFor(segment);
+      return handoverDue
+          || isAtAgeLimit(range, segment, nowNanos)
+          || offer.hasBetterFollowersFor(segment);
     }
   }
 }

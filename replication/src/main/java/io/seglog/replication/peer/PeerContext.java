@@ -1,11 +1,11 @@
 package io.seglog.replication.peer;
-import io.seglog.protocol.message.Liveness;
-import io.seglog.membership.Member;
-import java.util.List;
 
+import io.seglog.membership.Member;
+import io.seglog.protocol.message.Liveness;
 import io.seglog.replication.DataLoopContext;
 import io.seglog.replication.ReplicationSettings;
 import io.seglog.runtime.EventLoop;
+import java.util.List;
 import java.util.concurrent.atomic.LongAdder;
 
 /** The collaborators that the leaders, followers and recoveries of one data loop share. */
@@ -16,10 +16,10 @@ public record PeerContext(
     PeerHealth health,
     PeerRequests requests) {
   private static final int CLUSTER_SHARD_WINDOW_SIZE = 16_384;
- private static final int WORKERS_PER_FAILED_BROKER = 4;
+  private static final int WORKERS_PER_FAILED_BROKER = 4;
 
- /** An urgent operation that starts later waits behind at most this many. */
- private static final int MAX_SHARD_WINDOW_SIZE = 128;
+  /** An urgent operation that starts later waits behind at most this many. */
+  private static final int MAX_SHARD_WINDOW_SIZE = 128;
 
   /** Applies when a large cluster, whose shard count grows with its size, loses a data center. */
   private static final int MIN_SHARD_WINDOW_SIZE = 24;
@@ -44,10 +44,12 @@ public record PeerContext(
    */
   public int computeShardWindowSize() {
     List<Member> members = loop.membership().listMembers();
-    long failedCount = members.stream().filter(member -> member.liveness() != Liveness.ALIVE).count();
+    long failedCount =
+        members.stream().filter(member -> member.liveness() != Liveness.ALIVE).count();
     // A leader has one pair of followers, so only a few brokers have work after each failure.
     long workerCount = Math.clamp(WORKERS_PER_FAILED_BROKER * failedCount, 1, members.size());
-    return Math.clamp(CLUSTER_SHARD_WINDOW_SIZE / workerCount, MIN_SHARD_WINDOW_SIZE, MAX_SHARD_WINDOW_SIZE);
+    return Math.clamp(
+        CLUSTER_SHARD_WINDOW_SIZE / workerCount, MIN_SHARD_WINDOW_SIZE, MAX_SHARD_WINDOW_SIZE);
   }
 
   public boolean isLocalBroker(int brokerId) {

@@ -7,7 +7,7 @@ import org.junit.jupiter.api.Test;
 
 class RangeActivityTest {
   private final RangeActivity activity = new RangeActivity(0);
- private long nowNanos;
+  private long nowNanos;
   private long totalBytes;
 
   @Test

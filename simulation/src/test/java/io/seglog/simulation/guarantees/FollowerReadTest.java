@@ -105,7 +105,6 @@ class FollowerReadTest {
     assertThat(readIds).hasSize(2);
   }
 
-  
   @Test
   void redirectsReaderWithinOneSecondWhenFollowerIsCutOff() {
     startConsumer();
