@@ -171,9 +171,8 @@ final class Assignment {
     if (stopped) {
       return;
     }
-    if (subscribed) {
-      replicaSelector.recordFailure(failure, subscribedEpoch);
-    }
+    boolean leavesLocalReplica =
+        subscribed && replicaSelector.recordFailure(failure, subscribedEpoch);
     endCurrentStep();
     boolean startWasTrimmed =
         failure.getCode() == ErrorCode.OFFSET_OUT_OF_RANGE
@@ -187,6 +186,8 @@ final class Assignment {
       notifyHandler(() -> handler.onFailure(range, failure));
     } else if (route == null) {
       startNextStep(); // The lookup has already backed off.
+    } else if (leavesLocalReplica && failure.hasRoute()) {
+      startNextStep(); // A follower's redirect says nothing against the leader.
     } else {
       currentStep = route.scheduleRetry(failure, this::startNextStep);
     }

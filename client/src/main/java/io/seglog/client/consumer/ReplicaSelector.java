@@ -45,11 +45,16 @@ final class ReplicaSelector {
     }
   }
 
-  /** Records the failure of the last selected link. A newer route is no reason for a backoff. */
-  void recordFailure(Failure failure, int subscribedEpoch) {
-    if (selectedLocal && failure.getRoute().getEpoch() <= subscribedEpoch) {
+  /**
+   * Records the failure of the last selected link, and returns whether that starts a backoff. A
+   * newer route is no reason for one.
+   */
+  boolean recordFailure(Failure failure, int subscribedEpoch) {
+    boolean backsOff = selectedLocal && failure.getRoute().getEpoch() <= subscribedEpoch;
+    if (backsOff) {
       startBackoff();
     }
+    return backsOff;
   }
 
   void close() {
