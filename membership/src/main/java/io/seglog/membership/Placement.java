@@ -17,14 +17,14 @@ public interface Placement {
 
   /**
    * Returns the leader's follower pair with {@code pairIndex}, which is cyclic. For one index, each
-   * broker follows about two leaders. Returns no member unless both are usable, and neither is
-   * starved or has a much fuller disk than the brokers that would replace it.
+   * broker follows about two leaders. Omits a member that is unusable, starved, or has a much
+   * fuller disk than most peers.
    */
   List<Member> findFollowerPair(Member leader, long pairIndex, IntPredicate isExcluded);
 
   /**
-   * Returns the followers of a new segment: the pair with {@code pairIndex}, or else one of a few
-   * substitutes. Returns fewer than two only if too few brokers are usable.
+   * Returns the followers of a new segment: the pair with {@code pairIndex}, with one of a few
+   * substitutes for an omitted member. Returns fewer than two only if too few brokers are usable.
    */
   List<Member> selectFollowers(
       Member leader, long pairIndex, IntPredicate isExcluded, RandomGenerator random);

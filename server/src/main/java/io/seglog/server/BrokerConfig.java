@@ -43,6 +43,10 @@ public final class BrokerConfig {
           .toList();
 
   private static final Set<String> WILDCARD_HOSTS = Set.of("0.0.0.0", "::", "");
+
+  /** Each loop has its own links and group commit, so more loops make every record dearer. */
+  private static final int CORES_PER_DATA_LOOP = 4;
+
   private static final int MAX_DEFAULT_DATA_LOOP_COUNT = 16;
   private static final long MIN_WARM_UP_HEAP_BYTES = 512L << 20;
 
@@ -105,7 +109,7 @@ public final class BrokerConfig {
     int loopCount = settings.getValue(BrokerSettings.DATA_LOOP_COUNT);
     return loopCount > 0
         ? loopCount
-        : Math.clamp(getCoreCount(settings) / 2, 1, MAX_DEFAULT_DATA_LOOP_COUNT);
+        : Math.clamp(getCoreCount(settings) / CORES_PER_DATA_LOOP, 1, MAX_DEFAULT_DATA_LOOP_COUNT);
   }
 
   static BrokerInfo createBrokerInfo(Settings settings, int dataLoopCount) {

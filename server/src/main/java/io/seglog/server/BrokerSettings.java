@@ -59,8 +59,8 @@ public final class BrokerSettings {
           0,
           0,
           64,
-          "Event loops for appends and reads; 0 derives it from cores. Fixed when the data"
-              + " directory is formatted.");
+          "Event loops for appends and reads; 0 means one per 4 cores, from 1 to 16. Fixed when the"
+              + " data directory is formatted.");
 
   public static final Setting<Long> MIN_GROUP_RATE =
       Setting.ofBytes(

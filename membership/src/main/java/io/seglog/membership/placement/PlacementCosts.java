@@ -4,7 +4,6 @@ import io.seglog.membership.Member;
 import io.seglog.protocol.message.BrokerInfo;
 import io.seglog.protocol.message.BrokerLoad;
 import java.util.List;
-import java.util.function.ToDoubleFunction;
 import java.util.random.RandomGenerator;
 
 /** Compares candidates by shared failure domains and by load. */
@@ -53,17 +52,6 @@ public final class PlacementCosts {
             : 1;
     return (load.getStarved() ? STARVATION_FACTOR : 1)
         / Math.clamp(freeFraction, MIN_FREE_DISK_FRACTION, 1);
-  }
-
-  /** Chooses by cost between two distinct random candidates. */
-  static <T> T sampleByCost(List<T> candidates, ToDoubleFunction<T> cost, RandomGenerator random) {
-    int count = candidates.size();
-    int firstIndex = random.nextInt(count);
-    T first = candidates.get(firstIndex);
-    T second = candidates.get((firstIndex + 1 + random.nextInt(Math.max(1, count - 1))) % count);
-    return prefersFirst(cost.applyAsDouble(first), cost.applyAsDouble(second), random)
-        ? first
-        : second;
   }
 
   /**

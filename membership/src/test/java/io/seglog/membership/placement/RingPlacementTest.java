@@ -85,13 +85,14 @@ class RingPlacementTest {
   }
 
   @Test
-  void replacesPairWithFailedFollowerByFourOthers() {
+  void replacesOnlyTheFailedFollowerByFourOthers() {
     membership.addMembers(120, 3, 12);
-    int failedId = selectFollowerIds(_ -> false).getFirst();
+    List<Integer> pairIds = selectFollowerIds(_ -> false);
+    int failedId = pairIds.getFirst();
 
     assertThat(Stream.generate(() -> selectFollowerIds(id -> id == failedId)).limit(200).distinct())
         .hasSize(4)
-        .noneMatch(followerIds -> followerIds.contains(failedId));
+        .allMatch(ids -> ids.contains(pairIds.getLast()) && !ids.contains(failedId));
   }
 
   @Test

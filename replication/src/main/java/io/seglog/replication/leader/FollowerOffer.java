@@ -60,7 +60,7 @@ final class FollowerOffer {
 
   /** Returns whether a roll would move {@code segment} from other links to the current pair's. */
   boolean regroups(ActiveSegment segment, long nowNanos) {
-    return !currentPairIds.isEmpty()
+    return currentPairIds.size() == 2
         && nowNanos - segment.getOpenedAtNanos() >= MIN_REGROUP_AGE_NANOS
         && segment.listLinks().stream()
             .anyMatch(link -> !currentPairIds.contains(link.getFollower().getBrokerId()));

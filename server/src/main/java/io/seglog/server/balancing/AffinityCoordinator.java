@@ -4,6 +4,7 @@ import io.seglog.membership.Member;
 import io.seglog.membership.Membership;
 import io.seglog.protocol.message.AffinityGroupStatus;
 import io.seglog.protocol.message.FragmentReport;
+import io.seglog.protocol.message.LeaderCapacity;
 import io.seglog.protocol.message.MoveFragmentRequest;
 import io.seglog.protocol.message.ReportFragmentsRequest;
 import io.seglog.protocol.message.ReportFragmentsResponse;
@@ -36,7 +37,7 @@ final class AffinityCoordinator {
 
   private static final long REPORT_LIFETIME_NANOS = 3 * Fragment.MAX_REPORT_INTERVAL_NANOS;
   private static final long STATUS_LIFETIME_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
-  private static final int MAX_MERGES_PER_PLAN = 64;
+  private static final int MAX_REQUESTS_PER_PLAN = 128;
 
   private final RpcNode rpc;
   private final Membership membership;
@@ -66,9 +67,13 @@ final class AffinityCoordinator {
   ReportFragmentsResponse handleReport(ReportFragmentsRequest request) {
     var response = ReportFragmentsResponse.newBuilder();
     for (FragmentReport fragment : request.getFragmentsList()) {
+      LeaderCapacity.Builder capacity = request.getCapacity().toBuilder();
+      if (fragment.getStray()) {
+        capacity.setSettledShare(capacity.getSettledShare() + fragment.getShare());
+      }
       var leader =
           new AffinityGroup.Leader(
-              request.getBrokerId(), fragment, request.getCapacity(), getNanoTime());
+              request.getBrokerId(), fragment, capacity.build(), getNanoTime());
       response.addGroups(
           coordinationsByLabel
               .computeIfAbsent(fragment.getLabel(), Coordination::new)
@@ -132,13 +137,14 @@ final class AffinityCoordinator {
         // A plan for part of the group would choose receivers that cannot take the rest.
         environment.eventLoop().schedule(PLAN_DELAY_NANOS, this::startPlan);
       } else {
-        requestNextMerge(group.isScattered(), new HashSet<>());
+        requestNextMerge(group.isScattered(), new HashSet<>(), new HashSet<>());
       }
     }
 
-    private void requestNextMerge(boolean scattered, Set<Integer> triedIds) {
+    private void requestNextMerge(
+        boolean scattered, Set<Integer> triedIds, Set<Integer> refusingIds) {
       Optional<AffinityGroup.Merge> plan =
-          expireReports() || triedIds.size() == MAX_MERGES_PER_PLAN
+          expireReports() || triedIds.size() + refusingIds.size() >= MAX_REQUESTS_PER_PLAN
               ? Optional.empty()
               : group.planMerge(scattered, triedIds);
       planning = plan.isPresent();
@@ -160,8 +166,12 @@ final class AffinityCoordinator {
               if (result.isSuccess() && result.getValue().getGranted()) {
                 group.applyMerge(merge, result.getValue().getCapacity());
                 donors.forEach(donor -> requestMove(donor, merge.receiver().brokerId()));
+              } else if (result.isSuccess() && refusingIds.add(merge.receiver().brokerId())) {
+                // Another group was faster. The broker may still take a smaller part.
+                group.updateCapacity(merge.receiver(), result.getValue().getCapacity());
+                triedIds.remove(merge.receiver().brokerId());
               }
-              requestNextMerge(scattered, triedIds);
+              requestNextMerge(scattered, triedIds, refusingIds);
             });
       });
     }

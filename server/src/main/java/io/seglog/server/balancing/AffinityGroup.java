@@ -71,7 +71,7 @@ final class AffinityGroup {
   boolean hasMainLeader() {
     double totalShare = sumShares(leadersById.values());
     return leadersById.values().stream()
-        .anyMatch(leader -> !Shares.isStray(leader.getShare(), totalShare));
+        .anyMatch(leader -> 2 * leader.getShare() > Math.min(totalShare, 1));
   }
 
   boolean isScattered() {
@@ -135,6 +135,10 @@ final class AffinityGroup {
       }
     }
     return Optional.empty();
+  }
+
+  void updateCapacity(Leader leader, LeaderCapacity capacity) {
+    putLeader(new Leader(leader.brokerId(), leader.fragment(), capacity, leader.reportNanos()));
   }
 
   void applyMerge(Merge merge, LeaderCapacity receiverCapacity) {

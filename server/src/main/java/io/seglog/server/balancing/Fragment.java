@@ -91,13 +91,14 @@ final class Fragment {
   }
 
   /** Returns the report to send now. Reports become rarer while the group keeps its leaders. */
-  FragmentReport createReport() {
+  FragmentReport createReport(boolean gathering) {
     lastReportNanos = clock.getNanoTime();
     reportedShare = getShare();
     reportIntervalNanos =
         Math.clamp(2 * reportIntervalNanos, MIN_REPORT_INTERVAL_NANOS, MAX_REPORT_INTERVAL_NANOS);
     return FragmentReport.newBuilder()
         .setLabel(label)
+        .setStray(gathering && isTransient())
         .setShare((float) reportedShare)
         .setRangeCount(getRangeCount())
         .setNearby(
@@ -119,6 +120,10 @@ final class Fragment {
   /** Returns whether {@code brokerId} leads a part of the group, as far as this broker knows. */
   boolean hasLeader(int brokerId) {
     return otherLeaderIds.contains(brokerId);
+  }
+
+  boolean hasOtherLeaders() {
+    return status.getLeaderCount() > 1;
   }
 
   void addLeader(int brokerId) {

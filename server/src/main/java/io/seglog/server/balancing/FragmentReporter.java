@@ -4,6 +4,7 @@ import io.seglog.membership.Member;
 import io.seglog.membership.gossip.MembershipService;
 import io.seglog.protocol.Hashes;
 import io.seglog.protocol.message.LeaderCapacity;
+import io.seglog.protocol.message.MoveLoadRequest.Role;
 import io.seglog.protocol.message.ReportFragmentsRequest;
 import io.seglog.runtime.Clock;
 import io.seglog.runtime.rpc.Endpoint;
@@ -55,7 +56,7 @@ final class FragmentReporter {
   }
 
   private void runRound() {
-    double load = (double) membership.getLocalMember().load().getLeaderBytesPerSecond();
+    double load = (double) MovePlanner.getLoad(membership.getLocalMember(), Role.LEADER);
     if (!areSimilar(load, refreshedLoad)) {
       refreshedLoad = load;
       membership.refreshPeerLoads();
@@ -131,7 +132,10 @@ final class FragmentReporter {
             ReportFragmentsRequest.newBuilder()
                 .setBrokerId(membership.getLocalMember().getBrokerId())
                 .setCapacity(capacity)
-                .addAllFragments(fragments.stream().map(Fragment::createReport).toList())
+                .addAllFragments(
+                    fragments.stream()
+                        .map(fragment -> fragment.createReport(table.isGathering()))
+                        .toList())
                 .build(),
             BalancingMethods.TIMEOUT_NANOS,
             result -> {

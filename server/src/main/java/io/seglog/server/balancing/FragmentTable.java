@@ -4,6 +4,7 @@ import io.seglog.membership.Member;
 import io.seglog.membership.gossip.MembershipService;
 import io.seglog.protocol.message.LeaderCapacity;
 import io.seglog.protocol.message.MoveFragmentRequest;
+import io.seglog.protocol.message.MoveLoadRequest.Role;
 import io.seglog.protocol.message.ReserveCapacityRequest;
 import io.seglog.protocol.message.ReserveCapacityResponse;
 import io.seglog.replication.RangeLoad;
@@ -25,7 +26,13 @@ final class FragmentTable {
   /** A broker may gather this many ranges, or twice the mean if that is more. */
   private static final int MIN_RANGE_LIMIT = 4096;
 
-  private static final int REPLICA_COUNT = 3;
+  private static final long GATHERING_NANOS = TimeUnit.SECONDS.toNanos(5);
+  private static final int MIN_GATHERING_FRAGMENT_COUNT = 3;
+
+  /**
+   * A request may exceed the spare share by this much, because it was planned on an older report.
+   */
+  private static final double ADMISSION_SLACK = 0.02;
 
   private final MembershipService membership;
   private final Clock clock;
@@ -34,6 +41,7 @@ final class FragmentTable {
   private final Map<Long, Fragment> fragmentsByLabel = new TreeMap<>();
   private final Fragment unlabeled;
   private long settledNanos;
+  private long gatheringEndNanos;
 
   FragmentTable(MembershipService membership, Clock clock, RangeMover mover) {
     this.membership = membership;
@@ -41,11 +49,12 @@ final class FragmentTable {
     this.mover = mover;
     unlabeled = new Fragment(LabelResolver.NO_LABEL, clock);
     settledNanos = clock.getNanoTime();
+    gatheringEndNanos = settledNanos;
   }
 
   /** Returns the mean leader load of this broker and its usable peers, which is at least 1. */
   double computeMeanLoad() {
-    return Math.max(1, computeMean(member -> (double) member.load().getLeaderBytesPerSecond()));
+    return Math.max(1, computeMean(member -> (double) MovePlanner.getLoad(member, Role.LEADER)));
   }
 
   /** Replaces the ranges of every fragment. Those that are being moved belong to none. */
@@ -61,6 +70,19 @@ final class FragmentTable {
         .forEach(label -> fragmentsByLabel.computeIfAbsent(label, _ -> new Fragment(label, clock)));
     fragmentsByLabel.forEach((label, fragment) ->
         fragment.setRanges(rangesByLabel.getOrDefault(label, List.of()), meanLoad));
+    List<Fragment> strays = getFragments().stream().filter(Fragment::isTransient).toList();
+    if (strays.size() >= MIN_GATHERING_FRAGMENT_COUNT
+        && 2 * sumShares(strays) > sumShares(getFragments())) {
+      gatheringEndNanos = clock.getNanoTime() + GATHERING_NANOS;
+    }
+  }
+
+  /**
+   * Returns whether most of this broker's load was recently in scattered groups. Only then does it
+   * take load in the place of fragments that have not left yet, because otherwise none could move.
+   */
+  boolean isGathering() {
+    return gatheringEndNanos - clock.getNanoTime() > 0;
   }
 
   Collection<Fragment> getFragments() {
@@ -78,11 +100,12 @@ final class FragmentTable {
 
   /** The fragment with {@code retainedLabel} counts as settled. */
   LeaderCapacity computeCapacity(long retainedLabel) {
-    double settledShare = 0;
+    Member local = membership.getLocalMember();
+    double settledShare = (double) local.load().getHandicapBytesPerSecond() / computeMeanLoad();
     double transientShare = 0;
     int settledRangeCount = 0;
     for (Fragment fragment : getFragments()) {
-      if (fragment.isTransient() && fragment.getLabel() != retainedLabel) {
+      if (isGathering() && fragment.isTransient() && fragment.getLabel() != retainedLabel) {
         transientShare += fragment.getShare();
       } else {
         settledShare += fragment.getShare();
@@ -90,9 +113,8 @@ final class FragmentTable {
       }
     }
     double totalShare = settledShare + transientShare + unlabeled.getShare();
-    Member local = membership.getLocalMember();
     double meanRangeCount =
-        computeMean(member -> member.load().getActiveReplicaCount()) / REPLICA_COUNT;
+        computeMean(member -> member.load().getActiveReplicaCount()) / MovePlanner.REPLICA_COUNT;
     int rangeLimit =
         MovePlanner.acceptsLoad(local) && !membership.isMemoryExhausted()
             ? Math.max(MIN_RANGE_LIMIT, (int) (2 * meanRangeCount))
@@ -110,7 +132,7 @@ final class FragmentTable {
     LeaderCapacity capacity = computeCapacity(request.getLabel());
     if (fragment == null
         || request.getAddedRangeCount() > capacity.getSpareRangeCount()
-        || request.getAddedShare()
+        || request.getAddedShare() - ADMISSION_SLACK
             > Shares.computeSpareShare(capacity, fragment.getShare(), request.getScattered())) {
       return ReserveCapacityResponse.newBuilder().setCapacity(capacity).build();
     }
@@ -139,6 +161,10 @@ final class FragmentTable {
     if (share > Shares.computeNegligibleShare(/* fragmentShare= */ 1)) {
       settledNanos = clock.getNanoTime() + SETTLING_NANOS;
     }
+  }
+
+  private static double sumShares(Collection<Fragment> fragments) {
+    return fragments.stream().mapToDouble(Fragment::getShare).sum();
   }
 
   private double computeMean(ToDoubleFunction<Member> value) {

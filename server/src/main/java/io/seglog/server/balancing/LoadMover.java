@@ -8,6 +8,8 @@ import io.seglog.protocol.message.MoveLoadRequest.Role;
 import io.seglog.protocol.message.MoveLoadResponse;
 import io.seglog.replication.RangeLoad;
 import io.seglog.server.Broker;
+import java.util.ArrayList;
+import java.util.Collections;
 import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
@@ -70,6 +72,10 @@ final class LoadMover {
         new TreeSet<>(List.of(request.getRequesterId(), membership.getLocalMember().getBrokerId()));
     membership.getPlacement().listPeers().forEach(peer -> brokerIds.add(peer.getBrokerId()));
     ranges.forEach(range -> brokerIds.addAll(range.route().getFollowerIdsList()));
-    return brokerIds.stream().map(membership::findMember).filter(Objects::nonNull).toList();
+    List<Member> members =
+        new ArrayList<>(
+            brokerIds.stream().map(membership::findMember).filter(Objects::nonNull).toList());
+    Collections.shuffle(members, broker.controlLoop().environment().random());
+    return members;
   }
 }

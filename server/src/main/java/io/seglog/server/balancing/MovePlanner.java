@@ -2,7 +2,9 @@ package io.seglog.server.balancing;
 
 import io.seglog.membership.Member;
 import io.seglog.membership.placement.PlacementCosts;
+import io.seglog.protocol.RangeId;
 import io.seglog.protocol.message.BrokerInfo;
+import io.seglog.protocol.message.BrokerLoad;
 import io.seglog.protocol.message.MoveLoadRequest;
 import io.seglog.protocol.message.MoveLoadRequest.Role;
 import io.seglog.protocol.message.Route;
@@ -29,6 +31,7 @@ import org.jspecify.annotations.Nullable;
  * ranges. Only a large imbalance gives a group another leader, or this broker another follower.
  */
 final class MovePlanner {
+  static final int REPLICA_COUNT = 3;
   private static final int MAX_MOVE_COUNT = 128;
 
   /** Each roll costs a starved broker CPU time. */
@@ -51,6 +54,8 @@ final class MovePlanner {
   private static final double MIN_NEW_LINK_DIFFERENCE = 0.2;
   private static final double MIN_NEW_LINK_SHARE = 0.08;
 
+  private static final double RANK_SHARE = 0.4;
+
   /** A range with its fragment, which is null unless it has a label. */
   private record Candidate(RangeLoad range, @Nullable Fragment fragment) {}
 
@@ -62,11 +67,11 @@ final class MovePlanner {
   private final Map<Integer, Long> loadsByBroker = new HashMap<>();
   private final double meanLoad;
   private final Set<Integer> followerIds = new HashSet<>();
-  private final Set<Integer> newlyLinkedIds = new HashSet<>();
+  private final Set<RangeId> movedRangeIds = new HashSet<>();
   private final List<RangeMover.Move> moves = new ArrayList<>();
   private long movedRate;
 
-  /** {@code members} are the local broker, its peers and the requester. */
+  /** {@code members} are the local broker, its peers and the requester, in random order. */
   MovePlanner(MoveLoadRequest request, List<Member> members, RecentMoves recentMoves) {
     this.request = request;
     this.recentMoves = recentMoves;
@@ -83,10 +88,12 @@ final class MovePlanner {
             .orElse(0);
   }
 
+  /** Includes the broker's handicap, so that equal loads leave a slow broker less traffic. */
   static long getLoad(Member member, Role role) {
+    BrokerLoad load = member.load();
     return role == Role.LEADER
-        ? member.load().getLeaderBytesPerSecond()
-        : member.load().getWriteBytesPerSecond();
+        ? load.getLeaderBytesPerSecond() + load.getHandicapBytesPerSecond()
+        : load.getWriteBytesPerSecond() + REPLICA_COUNT * load.getHandicapBytesPerSecond();
   }
 
   static boolean acceptsLoad(Member member) {
@@ -108,7 +115,17 @@ final class MovePlanner {
         candidate -> followerIds.addAll(candidate.range().route().getFollowerIdsList()));
     candidates.removeIf(candidate -> candidate.range().bytesPerSecond() == 0);
     candidates.sort(Comparator.comparingLong(candidate -> -candidate.range().bytesPerSecond()));
-    moveRanges(candidates);
+    moveRanges(candidates, /* mayAddLinks= */ false);
+    if (request.getRole() == Role.LEADER && !request.getRequesterStarved()) {
+      // Splitting only the largest fragment adds the fewest links.
+      candidates.stream()
+          .map(Candidate::fragment)
+          .filter(Objects::nonNull)
+          .max(Comparator.comparingDouble(Fragment::getShare))
+          .ifPresent(
+              largest -> candidates.removeIf(candidate -> !largest.equals(candidate.fragment())));
+    }
+    moveRanges(candidates, /* mayAddLinks= */ true);
     return moves;
   }
 
@@ -118,7 +135,9 @@ final class MovePlanner {
     if (request.getRole() != Role.LEADER
         || request.getRequesterStarved()
         || moves.size() >= MAX_MOVE_COUNT
-        || rate <= getRemainingRate() / COLD_RANGES_PER_REQUEST
+        || rate
+            <= getRemainingRate()
+                / (fragment.hasOtherLeaders() ? MAX_RATE_RATIO : COLD_RANGES_PER_REQUEST)
         || rate > getRemainingRate() * 3 / 2
         || fragment.getRanges().stream()
             .anyMatch(range -> recentMoves.containsRange(range.rangeId()))) {
@@ -135,7 +154,7 @@ final class MovePlanner {
     return substitution.isPresent();
   }
 
-  private void moveRanges(List<Candidate> candidates) {
+  private void moveRanges(List<Candidate> candidates, boolean mayAddLinks) {
     int maxMoveCount = request.getRequesterStarved() ? MAX_STARVED_MOVE_COUNT : MAX_MOVE_COUNT;
     long minRate =
         request.getRequesterStarved()
@@ -149,6 +168,7 @@ final class MovePlanner {
       }
       // A range of twice the remaining rate would leave the requester no closer to its goal.
       if (rate >= 2 * getRemainingRate()
+          || movedRangeIds.contains(range.rangeId())
           || (!request.getRequesterStarved() && recentMoves.containsRange(range.rangeId()))) {
         continue;
       }
@@ -158,7 +178,9 @@ final class MovePlanner {
               range.route(),
               rate,
               isLinked,
-              option -> isLinked.test(option.destinationId()) || justifiesNewLink(option));
+              option ->
+                  isLinked.test(option.destinationId())
+                      || (mayAddLinks && justifiesNewLink(option)));
       if (substitution.isPresent()) {
         addLink(candidate, substitution.get().destinationId());
         addMove(range, substitution.get());
@@ -175,12 +197,10 @@ final class MovePlanner {
   }
 
   private void addLink(Candidate candidate, int brokerId) {
-    if (!isLinked(candidate, brokerId)) {
-      newlyLinkedIds.add(brokerId);
+    if (request.getRole() == Role.FOLLOWER) {
       followerIds.add(brokerId);
-      if (request.getRole() == Role.LEADER && candidate.fragment() != null) {
-        candidate.fragment().addLeader(brokerId);
-      }
+    } else if (candidate.fragment() != null) {
+      candidate.fragment().addLeader(brokerId);
     }
   }
 
@@ -193,7 +213,6 @@ final class MovePlanner {
             || (double) getEstimatedLoad(substitution.destinationId())
                 < Shares.MAX_UNDERLOAD * meanLoad;
     return isOutsideBand
-        && !newlyLinkedIds.contains(substitution.destinationId())
         && computeRelativeDifference(substitution) >= MIN_NEW_LINK_DIFFERENCE
         && (double) getRemainingRate() >= MIN_NEW_LINK_SHARE * meanLoad;
   }
@@ -213,6 +232,7 @@ final class MovePlanner {
     recentMoves.addMove(
         range.rangeId(), substitution.sourceId(), substitution.destinationId(), rate);
     movedRate += rate;
+    movedRangeIds.add(range.rangeId());
     moves.add(
         new RangeMover.Move(range.rangeId(), createTarget(range.route(), substitution), rate));
   }
@@ -242,9 +262,19 @@ final class MovePlanner {
         .max(
             Comparator.<Substitution, Boolean>comparing(
                     candidate -> isLinked.test(candidate.destinationId()))
-                .thenComparingLong(candidate ->
-                    getEstimatedLoad(candidate.sourceId())
-                        - getEstimatedLoad(candidate.destinationId())));
+                .thenComparingLong(candidate -> rankDifference(candidate, isLinked)));
+  }
+
+  /**
+   * Similar differences rank equally for a new link, so that the order of the members decides.
+   * Otherwise several leaders would move load to the same broker at once.
+   */
+  private long rankDifference(Substitution substitution, IntPredicate isLinked) {
+    long difference =
+        getEstimatedLoad(substitution.sourceId()) - getEstimatedLoad(substitution.destinationId());
+    return isLinked.test(substitution.destinationId())
+        ? difference
+        : (long) ((double) difference / (RANK_SHARE * meanLoad));
   }
 
   private boolean improvesBalance(Substitution substitution, long rate) {

@@ -21,6 +21,11 @@ final class Shares {
   /** A fragment may always grow by this fraction, which lets it collect late and quiet ranges. */
   private static final double NEGLIGIBLE_GROWTH = 0.04;
 
+  // A large group's links are dense on many brokers, and the capacity to gather it is often
+  // missing.
+  private static final double MIN_LARGE_GROUP_SHARE = 2.5;
+  private static final double MAX_LARGE_GROUP_STRAY = 0.2;
+
   private Shares() {}
 
   /** Returns the share that a broker can add to its fragment of {@code fragmentShare}. */
@@ -39,6 +44,9 @@ final class Shares {
 
   /** Returns whether a fragment of a scattered group is expected to leave its broker. */
   static boolean isStray(double fragmentShare, double groupShare) {
-    return fragmentShare <= Math.min(groupShare, 1) / 2;
+    return fragmentShare
+        <= (groupShare > MIN_LARGE_GROUP_SHARE
+            ? MAX_LARGE_GROUP_STRAY
+            : Math.min(groupShare, 1) / 2);
   }
 }

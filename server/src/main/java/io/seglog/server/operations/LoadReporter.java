@@ -17,9 +17,6 @@ final class LoadReporter {
 
   private static final long MAX_JITTER_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
 
-  /** The weight of all earlier samples in a smoothed rate, as a duration. */
-  private static final long SMOOTHING_NANOS = TimeUnit.MILLISECONDS.toNanos(1500);
-
   private static final int WIDESPREAD_SHARE_DIVISOR = 3;
 
   private final Broker broker;
@@ -29,6 +26,8 @@ final class LoadReporter {
   private final SmoothedRate followerRate = new SmoothedRate();
   private final StarvationDetector starvation;
   private final StateMemory stateMemory;
+  private final WriteDelayProbe delayProbe;
+  private final Handicap handicap = new Handicap();
   private long lastSampleNanos;
   private long storageDownNanos;
 
@@ -37,6 +36,7 @@ final class LoadReporter {
     clock = broker.controlLoop().environment().clock();
     gracePeriodNanos = broker.context().settings().getValue(MetadataSettings.REPAIR_GRACE_PERIOD);
     lastSampleNanos = clock.getNanoTime() - INTERVAL_NANOS;
+    delayProbe = new WriteDelayProbe(broker);
     stateMemory =
         new StateMemory(
             broker.controlLoop().environment().metrics(),
@@ -63,6 +63,13 @@ final class LoadReporter {
     if (statuses.stream().anyMatch(LoopStatus::diskSlow)) {
       starvation.reportSlowDisk(nowNanos);
     }
+    boolean idle = leaderBytesPerSecond + followerBytesPerSecond == 0;
+    long delayMicros = idle ? 0 : TimeUnit.NANOSECONDS.toMicros(delayProbe.sampleDelayNanos());
+    List<BrokerLoad> peerLoads =
+        listPeers().stream()
+            .filter(peer -> peer.acceptsSegments() && peer.isUpgraded())
+            .map(Member::load)
+            .toList();
     SegmentStore.Health health = LoopStatus.findWorstHealth(statuses);
     boolean isStorageDown =
         health == SegmentStore.Health.HUNG || health == SegmentStore.Health.FAILED;
@@ -75,6 +82,10 @@ final class LoadReporter {
             BrokerLoad.newBuilder()
                 .setWriteBytesPerSecond(leaderBytesPerSecond + followerBytesPerSecond)
                 .setLeaderBytesPerSecond(leaderBytesPerSecond)
+                .setWriteDelayMicros(Math.clamp(delayMicros, 0, Integer.MAX_VALUE))
+                .setHandicapBytesPerSecond(
+                    handicap.addSample(
+                        delayMicros, peerLoads, Math.min(elapsedNanos, 2 * INTERVAL_NANOS)))
                 .setActiveReplicaCount(LoopStatus.sumActiveReplicas(statuses))
                 .setFreeDiskBytes(
                     statuses.stream().mapToLong(LoopStatus::freeBytes).min().orElseThrow())
@@ -92,9 +103,13 @@ final class LoadReporter {
     scheduleSample();
   }
 
+  private List<Member> listPeers() {
+    return broker.controlLoop().membership().getPlacement().listPeers();
+  }
+
   /** Brokers that share a shortage would only pass their load to each other. */
   private boolean isShortageWidespread() {
-    List<Member> peers = broker.controlLoop().membership().getPlacement().listPeers();
+    List<Member> peers = listPeers();
     return WIDESPREAD_SHARE_DIVISOR
             * peers.stream()
                 .filter(peer -> !peer.isDead() && peer.load().getLacksResources())

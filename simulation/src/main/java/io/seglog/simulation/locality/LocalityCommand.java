@@ -2,6 +2,7 @@ package io.seglog.simulation.locality;
 
 import io.seglog.server.BrokerSettings;
 import io.seglog.simulation.cluster.SimulatedCluster;
+import java.time.Duration;
 import java.util.List;
 import java.util.stream.IntStream;
 import picocli.CommandLine.Command;
@@ -19,6 +20,8 @@ public final class LocalityCommand implements Runnable {
     GROW,
     /** Cuts the power of one rack. */
     RACK_LOSS,
+    /** Makes one broker's disk take 15 to 20 ms per operation. */
+    SLOW_DISK,
     END_SKEW
   }
 
@@ -92,6 +95,13 @@ public final class LocalityCommand implements Runnable {
                   cluster.getBrokers().getLast(),
                   List.of(BrokerSettings.DATACENTER, BrokerSettings.RACK))
               .forEach(broker -> broker.getMachine().cutPower());
+      case SLOW_DISK ->
+          cluster
+              .getBrokers()
+              .getLast()
+              .getMachine()
+              .getDisk()
+              .setLatency(Duration.ofMillis(15), Duration.ofMillis(20));
       case END_SKEW -> simulation.endSkew();
     }
   }

@@ -37,7 +37,7 @@ final class TeamTraffic {
   private static final String SHARED_TOPIC = "shared";
   private static final int SHARED_RANGE_COUNT = 48;
   private static final int SHIFT_SECONDS = 5;
-  private static final byte[] VALUE = new byte[40];
+  private static final byte[] VALUE = new byte[530];
   private static final Duration TIMEOUT = Duration.ofMinutes(2);
 
   private record Team(List<String> topicNames, List<ProducerCore> producers) {}
