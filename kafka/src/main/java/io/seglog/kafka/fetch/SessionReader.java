@@ -1,5 +1,6 @@
 package io.seglog.kafka.fetch;
 
+import io.seglog.replication.read.UncachedReadQueue;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.seglog.kafka.cluster.AdapterContext;
@@ -10,14 +11,12 @@ import java.util.List;
 
 /** Reads for one fetch session on one data loop, and bounds the session's uncached reads there. */
 final class SessionReader {
-  private static final int MAX_UNCACHED_READ_COUNT = 4;
   private static final int EXPECTED_READ_BYTES = 2 << 10;
 
   private final AdapterContext context;
   private final RangeServices loop;
-  private final LinkedHashSet<RangeCursor> waitingCursors = new LinkedHashSet<>();
+  private final UncachedReadQueue<RangeCursor> uncachedReads = new UncachedReadQueue<>();
   private ByteBuf cachedReadBuffer = Unpooled.EMPTY_BUFFER;
-  private int uncachedReadCount;
 
   SessionReader(AdapterContext context, RangeServices loop) {
     this.context = context;
@@ -39,7 +38,7 @@ final class SessionReader {
     context.runOnLoop(
         loop,
         () -> {
-          waitingCursors.remove(cursor);
+          uncachedReads.removeReader(cursor);
           cursor.close();
           wakeWaitingCursors();
         });
@@ -63,27 +62,12 @@ final class SessionReader {
     context.returnFromLoop(loop, listener);
   }
 
-  /** Reserves a read and its buffer. Otherwise {@code cursor} is notified when it may try again. */
-  boolean reserveUncachedRead(RangeCursor cursor) {
-    if (uncachedReadCount == MAX_UNCACHED_READ_COUNT) {
-      waitingCursors.add(cursor);
-      return false;
-    }
-    uncachedReadCount++;
-    return true;
+  UncachedReadQueue<RangeCursor> getUncachedReads() {
+    return uncachedReads;
   }
 
-  void releaseUncachedRead() {
-    uncachedReadCount--;
-  }
-
-  /** Notifies one waiting cursor per free reservation. */
   void wakeWaitingCursors() {
-    for (int count = uncachedReadCount;
-        count < MAX_UNCACHED_READ_COUNT && !waitingCursors.isEmpty();
-        count++) {
-      waitingCursors.removeFirst().notifyChange();
-    }
+    uncachedReads.wakeReaders(() -> true, RangeCursor::notifyChange);
   }
 
   private void performReads(List<PartitionRead> reads, int maxBytes) {

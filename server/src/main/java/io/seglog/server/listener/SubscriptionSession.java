@@ -1,5 +1,6 @@
 package io.seglog.server.listener;
 
+import io.seglog.replication.read.UncachedReadQueue;
 import io.netty.buffer.ByteBuf;
 import io.seglog.protocol.Failures;
 import io.seglog.protocol.Frames;
@@ -38,7 +39,6 @@ final class SubscriptionSession implements SubscriptionFrames.CommandHandler {
   private static final int OVERLOAD_RETRY_DELAY_MILLIS = 1000;
   private static final int MAX_CACHED_READ_BYTES = 64 << 10;
   private static final int MAX_UNCACHED_READ_BYTES = 512 << 10;
-  private static final int MAX_UNCACHED_READ_COUNT = 4;
 
   private final RpcChannel channel;
   private final RangeReader reader;
@@ -52,14 +52,13 @@ final class SubscriptionSession implements SubscriptionFrames.CommandHandler {
   private final @Nullable ByteQuota quota;
   private final Map<Integer, Subscription> subscriptionsById = new HashMap<>();
   private final ArrayDeque<Subscription> readySubscriptions = new ArrayDeque<>();
-  private final ArrayDeque<Subscription> uncachedSubscriptions = new ArrayDeque<>();
+  private final UncachedReadQueue<Subscription> uncachedReads = new UncachedReadQueue<>();
 
   /** May be negative, because batches are pushed whole. */
   private long creditBytes;
 
   private long unreportedBytes;
   private int runningLoadCount;
-  private int runningReadCount;
 
   SubscriptionSession(
       DataLoopContext context,
@@ -151,12 +150,7 @@ final class SubscriptionSession implements SubscriptionFrames.CommandHandler {
 
   private void pushReadySubscriptions() {
     // Uncached reads start first, so that busy tails cannot take all the credit from them.
-    while (canPush()
-        && runningReadCount < MAX_UNCACHED_READ_COUNT
-        && !uncachedSubscriptions.isEmpty()) {
-      uncachedSubscriptions.remove().startUncachedRead();
-    }
-
+    uncachedReads.wakeReaders(this::canPush, Subscription::startUncachedRead);
     while (canPush() && !readySubscriptions.isEmpty()) {
       readySubscriptions.remove().pushCachedBatches();
     }
@@ -201,7 +195,7 @@ final class SubscriptionSession implements SubscriptionFrames.CommandHandler {
       if (scheduled) {
         return;
       }
-      if (readySubscriptions.isEmpty() && uncachedSubscriptions.isEmpty() && canPush()) {
+      if (readySubscriptions.isEmpty() && uncachedReads.isEmpty() && canPush()) {
         pushTask.requestRun();
         scheduled = true;
         pushCachedBatches();
@@ -248,9 +242,8 @@ final class SubscriptionSession implements SubscriptionFrames.CommandHandler {
     }
 
     void startUncachedRead() {
-      if (range != null) {
+      if (range != null && uncachedReads.tryReserveRead(this)) {
         counters.uncachedReads.increment();
-        runningReadCount++;
         reader.readBatches(
             range, nextOffset, limitReadBytes(MAX_UNCACHED_READ_BYTES), this::handleUncachedRead);
       }
@@ -275,10 +268,10 @@ final class SubscriptionSession implements SubscriptionFrames.CommandHandler {
         range.removeListener(this);
         range = null;
       }
-      // Without credit the queues do not drain, so ended entries are purged in amortized steps.
-      if (readySubscriptions.size() + uncachedSubscriptions.size() > 2 * subscriptionsById.size()) {
+      uncachedReads.removeReader(this);
+      // Without credit the queue does not drain, so ended entries are purged in amortized steps.
+      if (readySubscriptions.size() > 2 * subscriptionsById.size()) {
         readySubscriptions.removeIf(subscription -> subscription.ended);
-        uncachedSubscriptions.removeIf(subscription -> subscription.ended);
       }
     }
 
@@ -287,7 +280,7 @@ final class SubscriptionSession implements SubscriptionFrames.CommandHandler {
       if (nextOffset > source.getCommitOffset()
           || nextOffset < source.getStartOffset()
           || source.findLocalSegment(nextOffset) != null) {
-        uncachedSubscriptions.add(this);
+        uncachedReads.addReader(this);
         pushTask.requestRun();
       } else {
         counters.catchUpRedirects.increment();
@@ -297,7 +290,7 @@ final class SubscriptionSession implements SubscriptionFrames.CommandHandler {
     }
 
     private void handleUncachedRead(Result<ByteBuf> result) {
-      runningReadCount--;
+      uncachedReads.releaseRead();
       pushTask.requestRun();
       if (result.isFailure()) {
         endWithFailure(result.getFailure());
