@@ -1,12 +1,11 @@
 package io.seglog.kafka.fetch;
 
-import io.seglog.replication.read.UncachedReadQueue;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.seglog.kafka.cluster.AdapterContext;
 import io.seglog.kafka.cluster.RangeServices;
+import io.seglog.replication.read.UncachedReadQueue;
 import java.util.Collections;
-import java.util.LinkedHashSet;
 import java.util.List;
 
 /** Reads for one fetch session on one data loop, and bounds the session's uncached reads there. */

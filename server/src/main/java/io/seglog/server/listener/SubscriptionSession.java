@@ -1,6 +1,5 @@
 package io.seglog.server.listener;
 
-import io.seglog.replication.read.UncachedReadQueue;
 import io.netty.buffer.ByteBuf;
 import io.seglog.protocol.Failures;
 import io.seglog.protocol.Frames;
@@ -14,6 +13,7 @@ import io.seglog.protocol.message.Route;
 import io.seglog.replication.DataLoopContext;
 import io.seglog.replication.RangeReader;
 import io.seglog.replication.ReadableRange;
+import io.seglog.replication.read.UncachedReadQueue;
 import io.seglog.runtime.CoalescedTask;
 import io.seglog.runtime.EventLoop;
 import io.seglog.runtime.rpc.MessageBatcher;

@@ -21,17 +21,27 @@ public final class GracefulShutdown {
   /** No progress for this many polls means that no other broker can take the rest. */
   private static final int MAX_POLLS_WITHOUT_PROGRESS = 25;
 
+  /**
+   * Progress is a fall of the replica count by this fraction. A slower fall, as from age limits in
+   * a full cluster, would take over a minute.
+   */
+  private static final int MIN_PROGRESS_DIVISOR = 32;
+
+  /** No acknowledged write depends on closing, so a hung or full disk need not delay the exit. */
+  private static final long CLOSE_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(5);
+
   private final Broker broker;
   private final Runnable callback;
   private int lowestReplicaCount = Integer.MAX_VALUE;
   private int pollsWithoutProgress;
+  private boolean finished;
 
   private GracefulShutdown(Broker broker, Runnable callback) {
     this.broker = broker;
     this.callback = callback;
   }
 
-  /** Runs {@code callback} when the process can exit. A hung disk delays it indefinitely. */
+  /** Runs {@code callback} when the process can exit. */
   public static void stopBroker(Broker broker, Runnable callback) {
     Membership membership = broker.controlLoop().membership();
     if (membership.getLocalMember().state() == BrokerState.ACTIVE) {
@@ -52,8 +62,12 @@ public final class GracefulShutdown {
     int replicaCount = LoopStatus.sumActiveReplicas(statuses);
     // The second poll at zero gives clients time to receive their redirects.
     boolean isDrained = replicaCount == 0 && lowestReplicaCount == 0;
-    pollsWithoutProgress = replicaCount < lowestReplicaCount ? 0 : pollsWithoutProgress + 1;
-    lowestReplicaCount = Math.min(lowestReplicaCount, replicaCount);
+    if (replicaCount < lowestReplicaCount - lowestReplicaCount / MIN_PROGRESS_DIVISOR) {
+      pollsWithoutProgress = 0;
+      lowestReplicaCount = replicaCount;
+    } else {
+      pollsWithoutProgress++;
+    }
     if (!isDrained && pollsWithoutProgress < MAX_POLLS_WITHOUT_PROGRESS) {
       schedulePoll();
       return;
@@ -67,8 +81,16 @@ public final class GracefulShutdown {
   }
 
   private void closeStores() {
+    broker.getEventLoop().schedule(CLOSE_TIMEOUT_NANOS, this::finishShutdown);
     broker.<Result<Empty>>queryDataLoops(
         (loop, done) -> loop.context().store().close(() -> done.accept(Result.DONE)),
-        _ -> callback.run());
+        _ -> finishShutdown());
+  }
+
+  private void finishShutdown() {
+    if (!finished) {
+      finished = true;
+      callback.run();
+    }
   }
 }

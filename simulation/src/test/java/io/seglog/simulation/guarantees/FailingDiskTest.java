@@ -7,6 +7,8 @@ import io.seglog.protocol.Failures;
 import io.seglog.protocol.message.ClusterHealth;
 import io.seglog.protocol.message.Empty;
 import io.seglog.runtime.simulated.SimulatedDisk;
+import io.seglog.server.Broker;
+import io.seglog.server.operations.GracefulShutdown;
 import io.seglog.simulation.cluster.SimulatedBroker;
 import java.time.Duration;
 import java.util.stream.IntStream;
@@ -63,6 +65,21 @@ class FailingDiskTest {
     assertThat(fixture.getRecordIds("other")).hasSize(1);
     assertThat(fixture.sumCounter("storage_io_errors")).isZero();
     fixture.awaitHealth();
+  }
+
+  @Test
+  void stopsGracefullyWithinSecondsDespiteHungDisk() {
+    fixture.appendRecords(100);
+    SimulatedBroker broker = fixture.listActiveReplicas().getFirst();
+    Broker instance = broker.findInstance().orElseThrow();
+    broker.getMachine().getDisk().setHung(true);
+
+    instance
+        .getEventLoop()
+        .execute(() -> GracefulShutdown.stopBroker(instance, broker.getMachine()::killProcess));
+    fixture.runSeconds(15);
+
+    assertThat(broker.getMachine().isProcessRunning()).isFalse();
   }
 
   @Test
