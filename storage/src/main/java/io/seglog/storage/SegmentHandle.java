@@ -107,11 +107,15 @@ final class SegmentHandle implements StoredSegment {
 
   @Override
   public void readBatches(
-      long offset, long limitOffset, int maxBytes, Consumer<Result<ByteBuf>> callback) {
+      long offset,
+      long limitOffset,
+      int maxBytes,
+      boolean urgent,
+      Consumer<Result<ByteBuf>> callback) {
     long address = findCachedBatch(offset, limitOffset);
     if (address == TailCache.NO_ADDRESS) {
       store.reads.submitRead(
-          new ReadScheduler.Request(replica, offset, limitOffset, maxBytes, callback));
+          new ReadScheduler.Request(replica, offset, limitOffset, maxBytes, urgent, callback));
       return;
     }
     ByteBuf batches = store.context.environment().allocator().buffer();

@@ -53,7 +53,21 @@ public interface StoredSegment {
    * valid only during the call unless it is retained. Fails with {@code DATA_DAMAGED}, {@code
    * STORAGE_FAILED}, {@code OVERLOADED}, or {@code REPLICA_UNAVAILABLE} after a delete.
    */
-  void readBatches(long offset, long limitOffset, int maxBytes, Consumer<Result<ByteBuf>> callback);
+  default void readBatches(
+      long offset, long limitOffset, int maxBytes, Consumer<Result<ByteBuf>> callback) {
+    readBatches(offset, limitOffset, maxBytes, /* urgent= */ false, callback);
+  }
+
+  /**
+   * An {@code urgent} read is one that appends wait for. It overtakes the others, and does not
+   * yield to group commits.
+   */
+  void readBatches(
+      long offset,
+      long limitOffset,
+      int maxBytes,
+      boolean urgent,
+      Consumer<Result<ByteBuf>> callback);
 
   /**
    * Finds, from the index, an offset before which every batch has a maximum timestamp below {@code

@@ -17,6 +17,22 @@ final class SegmentStoreTest {
   private final StoreFixture fixture = new StoreFixture(1).openStore();
 
   @Test
+  void urgentReadOvertakesQueuedReads() {
+    var restarted = new StoreFixture(1).openStore();
+    restarted.appendRounds(3, 1, 100);
+    restarted.restartAfterPowerLoss();
+    var completions = new ArrayList<Boolean>();
+
+    for (int i = 0; i <= 20; i++) {
+      boolean urgent = i == 20;
+      restarted.getSegment(0).readBatches(0, 1, 1, urgent, _ -> completions.add(urgent));
+    }
+    restarted.simulator.runUntil(() -> completions.size() == 21, StoreFixture.TIMEOUT);
+
+    assertThat(completions.indexOf(true)).isLessThan(10);
+  }
+
+  @Test
   void commitsWritesOfManySegmentsWithOneSync() {
     fixture.appendRounds(1, 1, 10);
     long syncCount = fixture.disk.getSyncCount();

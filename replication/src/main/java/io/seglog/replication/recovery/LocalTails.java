@@ -54,7 +54,7 @@ final class LocalTails {
               ErrorCode.REPLICA_UNAVAILABLE,
               "replica of segmentId=%s does not hold offset=%d".formatted(segmentId, offset)));
     } else {
-      stored.readBatches(offset, stored.getEndOffset(), CHUNK_BYTES, callback);
+      stored.readBatches(offset, stored.getEndOffset(), CHUNK_BYTES, /* urgent= */ true, callback);
     }
   }
 

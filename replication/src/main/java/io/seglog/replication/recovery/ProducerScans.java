@@ -85,6 +85,7 @@ final class ProducerScans {
               offset,
               scan.endOffset(),
               LocalTails.CHUNK_BYTES,
+              /* urgent= */ true,
               result -> onChunk(scan, offset, result));
     }
   }

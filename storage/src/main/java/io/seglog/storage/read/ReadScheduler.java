@@ -30,6 +30,7 @@ public final class ReadScheduler {
       long offset,
       long limitOffset,
       int maxBytes,
+      boolean urgent,
       Consumer<Result<ByteBuf>> callback) {
     void failRead(ErrorCode code, String reason) {
       callback.accept(
@@ -47,6 +48,7 @@ public final class ReadScheduler {
   private final DiskPacer pacer;
   private final FilePrefetcher prefetcher;
   private final Deque<Request> requests = new ArrayDeque<>();
+  private final Deque<Request> urgentRequests = new ArrayDeque<>();
 
   /** A stack, so that a light load keeps only one thread alive. */
   private final Deque<DiskWorker> idleWorkers = new ArrayDeque<>();
@@ -72,15 +74,16 @@ public final class ReadScheduler {
   }
 
   public void submitRead(Request request) {
+    Deque<Request> queue = request.urgent ? urgentRequests : requests;
     if (closed) {
       request.failRead(ErrorCode.STORAGE_FAILED, "the store is closed");
-    } else if (requests.size() == MAX_QUEUED_READS) {
+    } else if (queue.size() == MAX_QUEUED_READS) {
       context.metrics().rejectedReads.increment();
       String message = "the disk read queue is at its limit of " + MAX_QUEUED_READS;
       request.callback.accept(
           Result.ofFailure(Failures.createOverloaded(message, RETRY_DELAY_MILLIS)));
     } else {
-      requests.add(request);
+      queue.add(request);
       dispatchReads();
     }
   }
@@ -107,6 +110,9 @@ public final class ReadScheduler {
   }
 
   private void dispatchReads() {
+    while (!urgentRequests.isEmpty() && !idleWorkers.isEmpty()) {
+      startRead(urgentRequests.remove(), idleWorkers.pop());
+    }
     while (!requests.isEmpty() && canStartRead()) {
       startRead(requests.remove(), idleWorkers.pop());
     }
@@ -123,29 +129,32 @@ public final class ReadScheduler {
     worker.submitQuery(
         read::readBatches,
         batches -> {
-          finishRead(read, worker, startNanos);
+          finishRead(request, read, worker, startNanos);
           deliverResult(request, batches);
           batches.ifPresent(ByteBuf::release);
         },
         error -> {
-          finishRead(read, worker, startNanos);
+          finishRead(request, read, worker, startNanos);
           errorHandler.accept(error);
           request.failRead(ErrorCode.STORAGE_FAILED, error.toString());
         });
   }
 
-  private void finishRead(DiskRead read, DiskWorker worker, long startNanos) {
+  private void finishRead(Request request, DiskRead read, DiskWorker worker, long startNanos) {
     read.releaseFiles(prefetcher);
-    if (pacer.areCommitsSlow()) {
-      context.metrics().throttledReads.increment();
-    }
-    pacer.awaitNextStep(
-        startNanos,
-        0,
+    Runnable releaseWorker =
         () -> {
           idleWorkers.push(worker);
           dispatchReads();
-        });
+        };
+    if (request.urgent) {
+      releaseWorker.run();
+      return;
+    }
+    if (pacer.areCommitsSlow()) {
+      context.metrics().throttledReads.increment();
+    }
+    pacer.awaitNextStep(startNanos, 0, releaseWorker);
   }
 
   private void deliverResult(Request request, Optional<ByteBuf> batches) {
