@@ -14,7 +14,9 @@ import java.util.function.IntConsumer;
  * would delete a record. It grows with its contents, so that a small range takes little memory.
  */
 final class KeyTable {
-  private static final VarHandle INTS =
+  static final int MAX_PREFETCH_COUNT = 256;
+
+private static final VarHandle INTS =
       MethodHandles.byteArrayViewVarHandle(int[].class, ByteOrder.LITTLE_ENDIAN);
   private static final VarHandle LONGS =
       MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
@@ -30,6 +32,7 @@ final class KeyTable {
 
   private final long maxBytes;
   private final long seed;
+private final long[] prefetchedSlots = new long[MAX_PREFETCH_COUNT];
   private final List<byte[]> pages = new ArrayList<>();
 
   /** Each is 0, or a 32-bit hash above one more than the address of an entry. */
@@ -38,6 +41,9 @@ final class KeyTable {
   private long pageBytes;
   private int freeIndex;
   private int keyCount;
+
+/** Only keeps the compiler from removing the loads of {@link #prefetchKeys}. */
+private long prefetchSum;
 
   /** A random {@code seed} keeps producers from choosing keys that share a slot. */
   KeyTable(long maxBytes, long seed) {
@@ -48,8 +54,7 @@ final class KeyTable {
   /**
    * Sets the value of a key. Returns false if a new key does not fit, which the first always does.
    */
-  boolean putValue(byte[] bytes, int keyIndex, int keyBytes, int value) {
-    int hash = hashKey(bytes, keyIndex, keyBytes);
+  boolean putValue(int hash, byte[] bytes, int keyIndex, int keyBytes, int value) {
     long slot = slots[findSlotIndex(hash, bytes, keyIndex, keyBytes)];
     if (slot != 0) {
       INTS.set(getPage(slot), getEntryIndex(slot), value);
@@ -70,11 +75,29 @@ final class KeyTable {
     return true;
   }
 
-  boolean containsKey(byte[] bytes, int keyIndex, int keyBytes) {
-    return slots[findSlotIndex(hashKey(bytes, keyIndex, keyBytes), bytes, keyIndex, keyBytes)] != 0;
+  boolean containsKey(int hash, byte[] bytes, int keyIndex, int keyBytes) { return slots[findSlotIndex(hash, bytes, keyIndex, keyBytes)] != 0;
   }
 
-  void forEachValue(IntConsumer action) {
+  /**
+ * Loads the slots, and then the entries, of the first {@code count} hashes. No load of a loop
+ * depends on another, so their cache misses overlap.
+ */
+void prefetchKeys(int[] hashes, int count) {
+  long sum = prefetchSum;
+  for (int index = 0; index < count; index++) { sum += slots[getHomeIndex(hashes[index])]; }
+  for (int index = 0; index < count; index++) {
+    int slotIndex = getHomeIndex(hashes[index]);
+    while (slots[slotIndex] != 0 && (int) (slots[slotIndex] >>> Integer.SIZE) != hashes[index]) { slotIndex = getNextIndex(slotIndex); }
+    prefetchedSlots[index] = slots[slotIndex];
+  }
+  for (int index = 0; index < count; index++) {
+    long slot = prefetchedSlots[index];
+    sum += slot == 0 ? 0 : getKeyBytes(getPage(slot), getEntryIndex(slot));
+  }
+  prefetchSum = sum;
+}
+
+void forEachValue(IntConsumer action) {
     for (byte[] page : pages) {
       for (int index = 0;
           index + KEY_INDEX <= page.length && getKeyBytes(page, index) >= 0;
@@ -172,7 +195,7 @@ final class KeyTable {
     return (int) INTS.get(page, entryIndex + KEY_SIZE_INDEX) - 1;
   }
 
-  private int hashKey(byte[] bytes, int keyIndex, int keyBytes) {
+  int hashKey(byte[] bytes, int keyIndex, int keyBytes) {
     long hash = seed + keyBytes;
     int endIndex = keyIndex + keyBytes;
     int index = keyIndex;

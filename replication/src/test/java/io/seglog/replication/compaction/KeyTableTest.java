@@ -20,9 +20,10 @@ class KeyTableTest {
     for (int value = 0; ; value++) {
       var key = new byte[random.nextInt(maxKeyBytes + 1)];
       random.nextBytes(key);
-      assertThat(table.containsKey(key, 0, key.length))
+      int hash = table.hashKey(key, 0, key.length);
+assertThat(table.containsKey(hash, key, 0, key.length))
           .isEqualTo(expected.containsKey(ByteBuffer.wrap(key)));
-      if (!table.putValue(key, 0, key.length, value)) {
+      if (!table.putValue(hash, key, 0, key.length, value)) {
         break;
       }
       keyBytes += expected.put(ByteBuffer.wrap(key), value) == null ? key.length : 0;

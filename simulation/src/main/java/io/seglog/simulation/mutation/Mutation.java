@@ -42,8 +42,7 @@ public enum Mutation {
   COMPACT_ONLY_DIRTY_OFFSETS(
       "replication",
       "compaction/RecordSelector",
-      ": latestOffsets.containsKey(",
-      ": false && latestOffsets.containsKey("),
+      ": supersededCleanRecords.get(recordIndex)", ": false"),
   REMOVE_TOMBSTONES_AT_ONCE(
       "replication",
       "compaction/RecordSelector",
