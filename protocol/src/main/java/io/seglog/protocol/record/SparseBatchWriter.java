@@ -7,6 +7,9 @@ import io.seglog.protocol.BatchView;
 /**
  * Packs the records that survive a compaction into batches that leave no offset uncovered, so that
  * stores and readers need not know about gaps. Each record keeps its offset, codec and timestamp.
+ *
+ * <p>A batch is empty or ends with a record, because some Kafka clients fetch next after the last
+ * record that they got, and would get the same batch again.
  */
 public final class SparseBatchWriter {
   static final int MAX_OFFSET_COUNT = 1 << 24;
@@ -22,6 +25,7 @@ public final class SparseBatchWriter {
   private Compression compression = Compression.NONE;
   private long appendTime = NO_APPEND_TIME;
   private long baseOffset;
+  private long recordEndOffset;
   private long closedBytes;
   private long maxTimestamp = -1;
 
@@ -41,31 +45,26 @@ public final class SparseBatchWriter {
         sourceCompression == compression
             && sourceAppendTime == appendTime
             && builder.getSizeBytes() + recordBytes <= maxBatchBytes;
-    if ((builder.getRecordCount() > 0 && !fits)
-        || cursor.getOffset() - baseOffset >= MAX_OFFSET_COUNT) {
-      closeBatches(cursor.getOffset());
+    long offset = cursor.getOffset();
+    if (builder.getRecordCount() > 0 && (!fits || offset - baseOffset >= MAX_OFFSET_COUNT)) {
+      closeBatch(recordEndOffset);
+    }
+    if (offset - baseOffset >= MAX_OFFSET_COUNT) {
+      closeBatches(offset);
     }
     compression = sourceCompression;
     appendTime = sourceAppendTime;
-    builder.copyRecord(cursor, (int) (cursor.getOffset() - baseOffset));
+    builder.copyRecord(cursor, (int) (offset - baseOffset));
+    recordEndOffset = offset + 1;
   }
 
   /** Covers the offsets below {@code endOffset}, which must exceed that of every copied record. */
   public void closeBatches(long endOffset) {
+    if (builder.getRecordCount() > 0) {
+      closeBatch(recordEndOffset);
+    }
     while (baseOffset < endOffset) {
-      int offsetCount = (int) Math.min(endOffset - baseOffset, MAX_OFFSET_COUNT);
-      boolean isEmpty = builder.getRecordCount() == 0;
-      builder.compressRecords(isEmpty ? Compression.NONE : compression);
-      view.wrapBuffer(builder.buildBatch(BatchView.NO_PRODUCER_ID, (short) -1, -1, offsetCount), 0);
-      view.assignOffset(baseOffset, leaderEpoch);
-      if (appendTime != NO_APPEND_TIME && !isEmpty) {
-        view.setAppendTime(appendTime);
-      }
-      view.copyBytesTo(closedBatches);
-      closedBytes += view.getSizeBytes();
-      maxTimestamp = Math.max(maxTimestamp, view.getMaxTimestamp());
-      baseOffset += offsetCount;
-      builder = new BatchBuilder(openBatch.clear(), 0);
+      closeBatch(Math.min(endOffset, baseOffset + MAX_OFFSET_COUNT));
     }
   }
 
@@ -89,5 +88,23 @@ public final class SparseBatchWriter {
   /** Returns the greatest timestamp of the closed batches, or -1. */
   public long getMaxTimestamp() {
     return maxTimestamp;
+  }
+
+  private void closeBatch(long endOffset) {
+    boolean isEmpty = builder.getRecordCount() == 0;
+    builder.compressRecords(isEmpty ? Compression.NONE : compression);
+    view.wrapBuffer(
+        builder.buildBatch(
+            BatchView.NO_PRODUCER_ID, (short) -1, -1, (int) (endOffset - baseOffset)),
+        0);
+    view.assignOffset(baseOffset, leaderEpoch);
+    if (appendTime != NO_APPEND_TIME && !isEmpty) {
+      view.setAppendTime(appendTime);
+    }
+    view.copyBytesTo(closedBatches);
+    closedBytes += view.getSizeBytes();
+    maxTimestamp = Math.max(maxTimestamp, view.getMaxTimestamp());
+    baseOffset = endOffset;
+    builder = new BatchBuilder(openBatch.clear(), 0);
   }
 }

@@ -49,6 +49,7 @@ class SparseBatchWriterTest {
         assertThat(cursor.copyValue()).hasSize(300);
         assertThat(cursor.copyHeaders()).hasSize(1);
       }
+      assertThat(batch.getRecordCount() == 0 || readOffsets.getLast() == endOffset - 1).isTrue();
     }
     assertThat(readOffsets).isEqualTo(offsets);
     assertThat(endOffset).isEqualTo(5L * SparseBatchWriter.MAX_OFFSET_COUNT);

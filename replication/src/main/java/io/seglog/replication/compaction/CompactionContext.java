@@ -1,13 +1,18 @@
 package io.seglog.replication.compaction;
 
+import io.seglog.membership.Member;
+import io.seglog.metadata.state.ReplicaSet;
 import io.seglog.protocol.Result;
 import io.seglog.protocol.message.Empty;
+import io.seglog.protocol.message.ErrorCode;
 import io.seglog.protocol.message.Operation;
 import io.seglog.protocol.message.OperationResult;
 import io.seglog.replication.DataLoopContext;
 import io.seglog.replication.read.SegmentReader;
 import io.seglog.runtime.EventLoop;
 import io.seglog.runtime.metrics.Metrics;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Consumer;
@@ -48,5 +53,25 @@ record CompactionContext(
 
   void callShard(Operation.Builder operation, Consumer<Result<OperationResult>> callback) {
     loop.metadata().submitOperation(operation.build(), TIMEOUT_NANOS, callback);
+  }
+
+  /** Selects the replicas of an output, and runs {@code callback} inline. */
+  void selectReplicas(Consumer<Result<List<Member>>> callback) {
+    Member local = loop.membership().getLocalMember();
+    var replicas =
+        new ArrayList<>(
+            loop.placement()
+                .selectFollowers(
+                    local,
+                    /* pairIndex= */ loop.environment().random().nextInt(),
+                    _ -> false,
+                    loop.environment().random()));
+    replicas.addFirst(local);
+    callback.accept(
+        replicas.size() == ReplicaSet.FULL_SIZE && local.mayAcceptSegments()
+            ? Result.ofValue(replicas)
+            : Result.ofFailure(
+                ErrorCode.REPLICA_UNAVAILABLE,
+                "an output needs three brokers that accept segments"));
   }
 }

@@ -81,7 +81,10 @@ public final class Compactor {
           .resources()
           .<Result<Empty>>submitPass(
               context.getEventLoop(),
-              done -> readRange(rangeId, done),
+              // Without this check, each order would read all dirty records before it fails.
+              done ->
+                  context.selectReplicas(
+                      Result.forwardFailure(done, _ -> readRange(rangeId, done))),
               result -> {
                 ordersByRange.remove(rangeId);
                 if (result.isFailure()) {

@@ -1,7 +1,8 @@
 package io.seglog.replication.compaction;
+
+import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.seglog.protocol.record.RecordCursor;
-import io.netty.buffer.ByteBuf;
 
 /** Collects the keys of several records, so that their accesses to a large table overlap. */
 final class KeyBuffer {
@@ -32,7 +33,9 @@ final class KeyBuffer {
     hashes[count] = table.hashKey(keys.array(), keyIndex, cursor.getKeySizeBytes());
     endIndexes[count] = keys.writerIndex();
     tags[count++] = tag;
-    if (count == tags.length || keys.writerIndex() >= MAX_BYTES) { flushKeys(); }
+    if (count == tags.length || keys.writerIndex() >= MAX_BYTES) {
+      flushKeys();
+    }
   }
 
   /** Passes the keys to the handler, in the order of their addition. */
@@ -40,7 +43,8 @@ final class KeyBuffer {
     table.prefetchKeys(hashes, count);
     for (int index = 0; index < count; index++) {
       int keyIndex = index == 0 ? 0 : endIndexes[index - 1];
-      handler.handleKey(hashes[index], keys.array(), keyIndex, endIndexes[index] - keyIndex, tags[index]);
+      handler.handleKey(
+          hashes[index], keys.array(), keyIndex, endIndexes[index] - keyIndex, tags[index]);
     }
     keys.clear();
     count = 0;

@@ -16,7 +16,7 @@ import java.util.function.IntConsumer;
 final class KeyTable {
   static final int MAX_PREFETCH_COUNT = 256;
 
-private static final VarHandle INTS =
+  private static final VarHandle INTS =
       MethodHandles.byteArrayViewVarHandle(int[].class, ByteOrder.LITTLE_ENDIAN);
   private static final VarHandle LONGS =
       MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
@@ -32,7 +32,7 @@ private static final VarHandle INTS =
 
   private final long maxBytes;
   private final long seed;
-private final long[] prefetchedSlots = new long[MAX_PREFETCH_COUNT];
+  private final long[] prefetchedSlots = new long[MAX_PREFETCH_COUNT];
   private final List<byte[]> pages = new ArrayList<>();
 
   /** Each is 0, or a 32-bit hash above one more than the address of an entry. */
@@ -42,8 +42,8 @@ private final long[] prefetchedSlots = new long[MAX_PREFETCH_COUNT];
   private int freeIndex;
   private int keyCount;
 
-/** Only keeps the compiler from removing the loads of {@link #prefetchKeys}. */
-private long prefetchSum;
+  /** Only keeps the compiler from removing the loads of {@link #prefetchKeys}. */
+  private long prefetchSum;
 
   /** A random {@code seed} keeps producers from choosing keys that share a slot. */
   KeyTable(long maxBytes, long seed) {
@@ -75,29 +75,34 @@ private long prefetchSum;
     return true;
   }
 
-  boolean containsKey(int hash, byte[] bytes, int keyIndex, int keyBytes) { return slots[findSlotIndex(hash, bytes, keyIndex, keyBytes)] != 0;
+  boolean containsKey(int hash, byte[] bytes, int keyIndex, int keyBytes) {
+    return slots[findSlotIndex(hash, bytes, keyIndex, keyBytes)] != 0;
   }
 
   /**
- * Loads the slots, and then the entries, of the first {@code count} hashes. No load of a loop
- * depends on another, so their cache misses overlap.
- */
-void prefetchKeys(int[] hashes, int count) {
-  long sum = prefetchSum;
-  for (int index = 0; index < count; index++) { sum += slots[getHomeIndex(hashes[index])]; }
-  for (int index = 0; index < count; index++) {
-    int slotIndex = getHomeIndex(hashes[index]);
-    while (slots[slotIndex] != 0 && (int) (slots[slotIndex] >>> Integer.SIZE) != hashes[index]) { slotIndex = getNextIndex(slotIndex); }
-    prefetchedSlots[index] = slots[slotIndex];
+   * Loads the slots, and then the entries, of the first {@code count} hashes. No load of a loop
+   * depends on another, so their cache misses overlap.
+   */
+  void prefetchKeys(int[] hashes, int count) {
+    long sum = prefetchSum;
+    for (int index = 0; index < count; index++) {
+      sum += slots[getHomeIndex(hashes[index])];
+    }
+    for (int index = 0; index < count; index++) {
+      int slotIndex = getHomeIndex(hashes[index]);
+      while (slots[slotIndex] != 0 && (int) (slots[slotIndex] >>> Integer.SIZE) != hashes[index]) {
+        slotIndex = getNextIndex(slotIndex);
+      }
+      prefetchedSlots[index] = slots[slotIndex];
+    }
+    for (int index = 0; index < count; index++) {
+      long slot = prefetchedSlots[index];
+      sum += slot == 0 ? 0 : getKeyBytes(getPage(slot), getEntryIndex(slot));
+    }
+    prefetchSum = sum;
   }
-  for (int index = 0; index < count; index++) {
-    long slot = prefetchedSlots[index];
-    sum += slot == 0 ? 0 : getKeyBytes(getPage(slot), getEntryIndex(slot));
-  }
-  prefetchSum = sum;
-}
 
-void forEachValue(IntConsumer action) {
+  void forEachValue(IntConsumer action) {
     for (byte[] page : pages) {
       for (int index = 0;
           index + KEY_INDEX <= page.length && getKeyBytes(page, index) >= 0;

@@ -1,8 +1,6 @@
 package io.seglog.replication.compaction;
 
-import io.seglog.membership.Member;
 import io.seglog.metadata.operation.TopicConfigs;
-import io.seglog.metadata.state.ReplicaSet;
 import io.seglog.protocol.BatchView;
 import io.seglog.protocol.RangeId;
 import io.seglog.protocol.Result;
@@ -11,12 +9,9 @@ import io.seglog.protocol.SegmentId;
 import io.seglog.protocol.message.CommitCompaction;
 import io.seglog.protocol.message.CompactionPass;
 import io.seglog.protocol.message.Empty;
-import io.seglog.protocol.message.ErrorCode;
 import io.seglog.protocol.message.Operation;
 import io.seglog.protocol.message.SegmentInfo;
 import io.seglog.protocol.message.TopicConfig;
-import io.seglog.replication.DataLoopContext;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
 
@@ -78,27 +73,18 @@ final class RangePass {
       startOutput(index + 1);
       return;
     }
-    DataLoopContext loop = context.loop();
-    Member local = loop.membership().getLocalMember();
-    var replicas =
-        new ArrayList<>(
-            loop.placement()
-                .selectFollowers(
-                    local,
-                    /* pairIndex= */ loop.environment().random().nextInt(),
-                    _ -> false,
-                    loop.environment().random()));
-    replicas.addFirst(local);
-    if (replicas.size() < ReplicaSet.FULL_SIZE) {
-      callback.accept(
-          Result.ofFailure(
-              ErrorCode.REPLICA_UNAVAILABLE, "an output needs three brokers that accept segments"));
-    } else {
-      copySegment(
-          index,
-          new OutputSegment(
-              context, new SegmentId(rangeId, outputEpoch--), input, replicas, selector));
-    }
+    context.selectReplicas(
+        Result.forwardFailure(
+            callback,
+            replicas ->
+                copySegment(
+                    index,
+                    new OutputSegment(
+                        context,
+                        new SegmentId(rangeId, outputEpoch--),
+                        input,
+                        replicas,
+                        selector))));
   }
 
   private void copySegment(int index, OutputSegment output) {
@@ -123,7 +109,7 @@ final class RangePass {
   private boolean canMerge(OutputSegment output, SegmentInfo next) {
     SegmentInfo first = output.getFirstInput();
     long marginMillis = TopicConfigs.computeRetentionMarginMillis(config);
-    return output.getSizeBytes() < config.getSegmentBytes() / 2
+    return output.getSizeBytes() <= config.getSegmentBytes() / 2
         && !first.getUnclean()
         && !next.getUnclean()
         && first.getSealedAtMillis() / marginMillis == next.getSealedAtMillis() / marginMillis;

@@ -21,7 +21,7 @@ class KeyTableTest {
       var key = new byte[random.nextInt(maxKeyBytes + 1)];
       random.nextBytes(key);
       int hash = table.hashKey(key, 0, key.length);
-assertThat(table.containsKey(hash, key, 0, key.length))
+      assertThat(table.containsKey(hash, key, 0, key.length))
           .isEqualTo(expected.containsKey(ByteBuffer.wrap(key)));
       if (!table.putValue(hash, key, 0, key.length, value)) {
         break;

@@ -42,7 +42,8 @@ public enum Mutation {
   COMPACT_ONLY_DIRTY_OFFSETS(
       "replication",
       "compaction/RecordSelector",
-      ": supersededCleanRecords.get(recordIndex)", ": false"),
+      ": supersededCleanRecords.get(recordIndex)",
+      ": false"),
   REMOVE_TOMBSTONES_AT_ONCE(
       "replication",
       "compaction/RecordSelector",

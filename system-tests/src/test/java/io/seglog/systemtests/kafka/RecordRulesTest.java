@@ -26,6 +26,8 @@ import org.apache.kafka.common.serialization.StringSerializer;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Compaction and timestamp rules, as Kafka clients see them. */
 class RecordRulesTest {
@@ -78,6 +80,49 @@ class RecordRulesTest {
         .isEqualTo("2\n2\n");
     assertThat(CLUSTER.runCommand("topic describe changes").requireSuccess())
         .contains("cleanup.policy=compact", "COMPACTED");
+  }
+
+  /** The gap ends its segment, so a fetch from its start finds no record there. */
+  @ParameterizedTest
+  @ValueSource(strings = {"kafkajs_client.cjs", "kafka_python_client.py"})
+  void letsClientSkipLongGap(String script) {
+    CLUSTER
+        .getAdmin()
+        .createTopic(
+            script,
+            4,
+            Map.of(
+                "cleanup.policy",
+                "compact",
+                "segment.bytes",
+                "1000",
+                "max.compaction.lag.ms",
+                "200"))
+        .join();
+    String firstValue = "x".repeat(600);
+    for (int partition = 0; partition < 4; partition++) {
+      var _ = producer.send(new ProducerRecord<>(script, partition, "kept", firstValue));
+      for (int count = 0; count < 5000; count++) {
+        var _ = producer.send(new ProducerRecord<>(script, partition, "replaced", ""));
+      }
+      var _ = producer.send(new ProducerRecord<>(script, partition, "replaced", "last"));
+    }
+    producer.flush();
+    TestCluster.waitUntil(
+        "the topic is compacted",
+        () ->
+            CLUSTER
+                    .runCommand("consume " + script + " --from-beginning --until-end")
+                    .output()
+                    .lines()
+                    .count()
+                == 8);
+
+    assertThat(
+            ClientScripts.startScript(script, "", List.of(bootstrap, script, "consume", "last"))
+                .join())
+        .hasLineCount(8)
+        .contains("3 0 " + firstValue, "3 5001 last");
   }
 
   @Test
