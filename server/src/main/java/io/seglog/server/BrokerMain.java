@@ -1,6 +1,6 @@
 package io.seglog.server;
 
-import io.seglog.membership.gossip.MembershipRefusedException;
+import io.seglog.membership.gossip.identity.MembershipRefusedException;
 import io.seglog.protocol.Result;
 import io.seglog.runtime.Disk;
 import io.seglog.runtime.Environment;

@@ -1,4 +1,5 @@
 package io.seglog.membership.gossip;
+import io.seglog.membership.gossip.persistence.HintStore;
 
 import static org.assertj.core.api.Assertions.assertThat;
 

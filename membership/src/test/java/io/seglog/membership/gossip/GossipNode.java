@@ -1,4 +1,5 @@
 package io.seglog.membership.gossip;
+import io.seglog.membership.gossip.identity.MembershipRefusedException;
 
 import static org.assertj.core.api.Assertions.assertThat;
 

@@ -3,7 +3,7 @@ package io.seglog.simulation.cluster;
 import com.google.protobuf.TextFormat;
 import io.seglog.history.Violation;
 import io.seglog.membership.Membership;
-import io.seglog.membership.gossip.MembershipRefusedException;
+import io.seglog.membership.gossip.identity.MembershipRefusedException;
 import io.seglog.protocol.Result;
 import io.seglog.protocol.SegmentId;
 import io.seglog.protocol.message.BrokerIdentity;

@@ -1,0 +1,51 @@
+package io.seglog.membership.gossip.table;
+
+import io.seglog.membership.Member;
+import io.seglog.protocol.Hashes;
+import io.seglog.protocol.message.BrokerIdentity;
+import io.seglog.protocol.message.Liveness;
+import io.seglog.protocol.message.MemberRecord;
+import io.seglog.runtime.Address;
+import io.seglog.runtime.rpc.Endpoint;
+
+/** A row of the member table: a member and the version of its record. */
+public record MemberEntry(Member member, long version) {
+  public int getBrokerId() {
+    return member.getBrokerId();
+  }
+
+  public boolean isAlive() {
+    return member.liveness() == Liveness.ALIVE;
+  }
+
+  public boolean hasIdentity(BrokerIdentity identity) {
+    return member.identity().equals(identity);
+  }
+
+  public Address getAddress() {
+    return Endpoint.ofControlLoop(member.info()).address();
+  }
+
+  /** Omits the load and the difference between SUSPECT and DEAD, on which brokers may disagree. */
+  public long computeChecksum() {
+    return Hashes.mixBits(
+        Hashes.mixBits(member.identity().getIncarnation())
+            + ((long) getBrokerId() << 32)
+            + 2 * version
+            + (isAlive() ? 0 : 1));
+  }
+
+  public MemberRecord toRecord() {
+    return toRecordBuilder().build();
+  }
+
+  public MemberRecord.Builder toRecordBuilder() {
+    return MemberRecord.newBuilder()
+        .setIdentity(member.identity())
+        .setInfo(member.info())
+        .setVersion(version)
+        .setLiveness(member.liveness())
+        .setState(member.state())
+        .setLoad(member.load());
+  }
+}
