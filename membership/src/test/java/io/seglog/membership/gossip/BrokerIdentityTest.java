@@ -1,9 +1,9 @@
 package io.seglog.membership.gossip;
-import io.seglog.membership.gossip.persistence.HintStore;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.seglog.membership.Member;
+import io.seglog.membership.gossip.persistence.HintStore;
 import io.seglog.protocol.Result;
 import io.seglog.protocol.message.BrokerIdentity;
 import io.seglog.protocol.message.BrokerState;

@@ -1,5 +1,4 @@
 package io.seglog.membership.gossip;
-import io.seglog.membership.gossip.transport.GossipCodec;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -9,6 +8,7 @@ import io.netty.buffer.ByteBuf;
 import io.seglog.membership.Member;
 import io.seglog.membership.ShardMap;
 import io.seglog.membership.TestBrokers;
+import io.seglog.membership.gossip.transport.GossipCodec;
 import io.seglog.protocol.ClientMethods;
 import io.seglog.protocol.Result;
 import io.seglog.protocol.message.BrokerDescription;

@@ -1,10 +1,10 @@
 package io.seglog.membership.gossip;
-import io.seglog.membership.gossip.identity.MembershipRefusedException;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.seglog.membership.Member;
 import io.seglog.membership.TestBrokers;
+import io.seglog.membership.gossip.identity.MembershipRefusedException;
 import io.seglog.protocol.message.BrokerIdentity;
 import io.seglog.protocol.message.BrokerInfo;
 import io.seglog.protocol.message.Hello;

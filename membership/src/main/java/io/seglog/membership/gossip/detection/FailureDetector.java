@@ -1,12 +1,12 @@
 package io.seglog.membership.gossip.detection;
-import io.seglog.membership.gossip.identity.LocalMember;
-import io.seglog.membership.gossip.transport.Disseminator;
-import io.seglog.membership.gossip.transport.GossipSender;
-import io.seglog.membership.gossip.transport.GossipMethods;
-import io.seglog.membership.gossip.table.MemberTable;
-import io.seglog.membership.gossip.table.MemberEntry;
-import io.seglog.membership.gossip.table.BrokerIdSet;
 
+import io.seglog.membership.gossip.identity.LocalMember;
+import io.seglog.membership.gossip.table.BrokerIdSet;
+import io.seglog.membership.gossip.table.MemberEntry;
+import io.seglog.membership.gossip.table.MemberTable;
+import io.seglog.membership.gossip.transport.Disseminator;
+import io.seglog.membership.gossip.transport.GossipMethods;
+import io.seglog.membership.gossip.transport.GossipSender;
 import io.seglog.protocol.message.BrokerIdentity;
 import io.seglog.protocol.message.ErrorCode;
 import io.seglog.protocol.message.GossipDatagram;

@@ -1,9 +1,9 @@
 package io.seglog.membership.gossip.detection;
-import io.seglog.membership.gossip.table.MemberTable;
-import io.seglog.membership.gossip.table.BrokerIdSet;
 
 import io.seglog.membership.Member;
 import io.seglog.membership.Placement;
+import io.seglog.membership.gossip.table.BrokerIdSet;
+import io.seglog.membership.gossip.table.MemberTable;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashSet;

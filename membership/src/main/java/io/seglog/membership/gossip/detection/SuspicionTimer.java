@@ -1,8 +1,8 @@
 package io.seglog.membership.gossip.detection;
-import io.seglog.membership.gossip.table.MemberTable;
-import io.seglog.membership.gossip.table.MemberEntry;
 
 import io.seglog.membership.Member;
+import io.seglog.membership.gossip.table.MemberEntry;
+import io.seglog.membership.gossip.table.MemberTable;
 import io.seglog.protocol.message.BrokerIdentity;
 import io.seglog.protocol.message.Liveness;
 import io.seglog.runtime.Environment;

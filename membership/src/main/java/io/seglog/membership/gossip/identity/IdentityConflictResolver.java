@@ -1,9 +1,9 @@
 package io.seglog.membership.gossip.identity;
-import io.seglog.membership.gossip.transport.Disseminator;
-import io.seglog.membership.gossip.transport.GossipMethods;
-import io.seglog.membership.gossip.table.MemberTable;
 
 import io.seglog.membership.ReplacementGuard;
+import io.seglog.membership.gossip.table.MemberTable;
+import io.seglog.membership.gossip.transport.Disseminator;
+import io.seglog.membership.gossip.transport.GossipMethods;
 import io.seglog.protocol.Result;
 import io.seglog.protocol.message.BrokerIdentity;
 import io.seglog.protocol.message.BrokerState;

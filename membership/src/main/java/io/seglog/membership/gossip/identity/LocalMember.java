@@ -1,10 +1,10 @@
 package io.seglog.membership.gossip.identity;
-import io.seglog.membership.gossip.transport.Disseminator;
-import io.seglog.membership.gossip.transport.GossipCodec;
-import io.seglog.membership.gossip.table.MemberTable;
-import io.seglog.membership.gossip.table.MemberEntry;
 
 import io.seglog.membership.Member;
+import io.seglog.membership.gossip.table.MemberEntry;
+import io.seglog.membership.gossip.table.MemberTable;
+import io.seglog.membership.gossip.transport.Disseminator;
+import io.seglog.membership.gossip.transport.GossipCodec;
 import io.seglog.protocol.message.BrokerIdentity;
 import io.seglog.protocol.message.BrokerLoad;
 import io.seglog.protocol.message.BrokerState;

@@ -1,6 +1,6 @@
 package io.seglog.membership.gossip.identity;
-import io.seglog.membership.gossip.table.MemberTable;
 
+import io.seglog.membership.gossip.table.MemberTable;
 import io.seglog.membership.gossip.table.MemberTable.StorageKey;
 import io.seglog.protocol.message.BrokerIdentity;
 import io.seglog.runtime.metrics.Metrics;

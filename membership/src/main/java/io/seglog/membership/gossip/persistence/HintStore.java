@@ -1,9 +1,9 @@
 package io.seglog.membership.gossip.persistence;
-import io.seglog.membership.gossip.identity.LocalMember;
-import io.seglog.membership.gossip.table.StateDigest;
-import io.seglog.membership.gossip.table.MemberTable;
-import io.seglog.membership.gossip.table.MemberEntry;
 
+import io.seglog.membership.gossip.identity.LocalMember;
+import io.seglog.membership.gossip.table.MemberEntry;
+import io.seglog.membership.gossip.table.MemberTable;
+import io.seglog.membership.gossip.table.StateDigest;
 import io.seglog.protocol.MalformedDataException;
 import io.seglog.protocol.Result;
 import io.seglog.protocol.message.Empty;

@@ -1,11 +1,11 @@
 package io.seglog.membership.gossip.persistence;
-import io.seglog.membership.gossip.sync.StateMerger;
-import io.seglog.membership.gossip.identity.LocalMember;
-import io.seglog.membership.gossip.transport.GossipMethods;
-import io.seglog.membership.gossip.transport.GossipCodec;
-import io.seglog.membership.gossip.table.MemberTable;
-import io.seglog.membership.gossip.table.MemberEntry;
 
+import io.seglog.membership.gossip.identity.LocalMember;
+import io.seglog.membership.gossip.sync.StateMerger;
+import io.seglog.membership.gossip.table.MemberEntry;
+import io.seglog.membership.gossip.table.MemberTable;
+import io.seglog.membership.gossip.transport.GossipCodec;
+import io.seglog.membership.gossip.transport.GossipMethods;
 import io.seglog.protocol.Result;
 import io.seglog.protocol.message.BrokerState;
 import io.seglog.protocol.message.ErrorCode;

@@ -1,8 +1,8 @@
 package io.seglog.membership.gossip.persistence;
-import io.seglog.membership.gossip.sync.StateMerger;
-import io.seglog.membership.gossip.identity.LocalMember;
-import io.seglog.membership.gossip.table.MemberTable;
 
+import io.seglog.membership.gossip.identity.LocalMember;
+import io.seglog.membership.gossip.sync.StateMerger;
+import io.seglog.membership.gossip.table.MemberTable;
 import io.seglog.protocol.Result;
 import io.seglog.protocol.message.Empty;
 import io.seglog.protocol.message.ErrorCode;

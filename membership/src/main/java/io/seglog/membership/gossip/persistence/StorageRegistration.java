@@ -1,7 +1,7 @@
 package io.seglog.membership.gossip.persistence;
+
 import io.seglog.membership.gossip.identity.LocalMember;
 import io.seglog.membership.gossip.table.MemberTable;
-
 import io.seglog.protocol.message.GossipState;
 import io.seglog.protocol.message.Liveness;
 import io.seglog.runtime.Address;

@@ -1,9 +1,9 @@
 package io.seglog.membership.gossip.sync;
-import io.seglog.membership.gossip.identity.LocalMember;
-import io.seglog.membership.gossip.transport.GossipSender;
-import io.seglog.membership.gossip.table.MemberTable;
-import io.seglog.membership.gossip.table.BrokerIdSet;
 
+import io.seglog.membership.gossip.identity.LocalMember;
+import io.seglog.membership.gossip.table.BrokerIdSet;
+import io.seglog.membership.gossip.table.MemberTable;
+import io.seglog.membership.gossip.transport.GossipSender;
 import io.seglog.protocol.Failures;
 import io.seglog.protocol.Result;
 import io.seglog.protocol.message.BrokerIdentity;

@@ -1,13 +1,13 @@
 package io.seglog.membership.gossip.sync;
+
 import io.seglog.membership.gossip.detection.FailureDetector;
 import io.seglog.membership.gossip.identity.IdentityConflictResolver;
 import io.seglog.membership.gossip.identity.LocalMember;
+import io.seglog.membership.gossip.table.MemberEntry;
+import io.seglog.membership.gossip.table.MemberTable;
+import io.seglog.membership.gossip.table.ShardTable;
 import io.seglog.membership.gossip.transport.Disseminator;
 import io.seglog.membership.gossip.transport.GossipCodec;
-import io.seglog.membership.gossip.table.ShardTable;
-import io.seglog.membership.gossip.table.MemberTable;
-import io.seglog.membership.gossip.table.MemberEntry;
-
 import io.seglog.protocol.Result;
 import io.seglog.protocol.message.BrokerIdentity;
 import io.seglog.protocol.message.ErrorCode;

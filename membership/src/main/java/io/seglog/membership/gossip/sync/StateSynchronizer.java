@@ -1,8 +1,8 @@
 package io.seglog.membership.gossip.sync;
-import io.seglog.membership.gossip.identity.LocalMember;
-import io.seglog.membership.gossip.transport.GossipMethods;
-import io.seglog.membership.gossip.table.StateDigest;
 
+import io.seglog.membership.gossip.identity.LocalMember;
+import io.seglog.membership.gossip.table.StateDigest;
+import io.seglog.membership.gossip.transport.GossipMethods;
 import io.seglog.protocol.Result;
 import io.seglog.protocol.message.BrokerIdentity;
 import io.seglog.protocol.message.ErrorCode;
@@ -36,7 +36,8 @@ public final class StateSynchronizer {
   private final LongAdder sentBytes;
   private int remainingIntervalTicks;
 
-  public StateSynchronizer(LocalMember local, StateDigest digest, StateMerger merger, RpcNode rpcNode) {
+  public StateSynchronizer(
+      LocalMember local, StateDigest digest, StateMerger merger, RpcNode rpcNode) {
     this.local = local;
     this.digest = digest;
     this.merger = merger;

@@ -1,6 +1,6 @@
 package io.seglog.membership.gossip.transport;
-import io.seglog.membership.gossip.table.MemberTable;
 
+import io.seglog.membership.gossip.table.MemberTable;
 import io.seglog.protocol.message.GossipDatagram;
 import io.seglog.protocol.message.GossipState;
 import io.seglog.protocol.message.LostStorage;
@@ -41,7 +41,8 @@ public final class Disseminator {
   private final RumorQueue<Integer, MemberRecord> members = new RumorQueue<>(128);
   private int urgentRoundCount;
 
-  public Disseminator(int localId, MemberTable table, GossipSender sender, Environment environment) {
+  public Disseminator(
+      int localId, MemberTable table, GossipSender sender, Environment environment) {
     this.localId = localId;
     this.table = table;
     this.sender = sender;

@@ -1,0 +1,133 @@
+package io.seglog.simulation.guarantees;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.seglog.client.producer.ProducerConfig;
+import io.seglog.client.producer.ProducerCore;
+import io.seglog.client.producer.ProducerRecord;
+import io.seglog.client.producer.SendCallback;
+import io.seglog.protocol.RangeId;
+import io.seglog.protocol.message.Failure;
+import io.seglog.protocol.message.ManageBrokerRequest;
+import io.seglog.protocol.message.Route;
+import io.seglog.protocol.message.TopicInfo;
+import io.seglog.server.BrokerSettings;
+import io.seglog.simulation.cluster.SimulatedBroker;
+import java.time.Duration;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.TimeUnit;
+import java.util.function.IntPredicate;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/**
+ * The longest wait of an append in simulated time, which has round trips and syncs but no CPU time.
+ */
+class AppendStallTest {
+  private static final String TOPIC = "orders";
+  private static final int RANGE_COUNT = 600;
+  private static final int RECORDS_PER_STEP = 3;
+  private static final Duration STEP = Duration.ofMillis(10);
+
+  private final ClusterFixture fixture = new ClusterFixture(6, 1, settings -> settings);
+  private final ProducerCore producer = new ProducerCore(fixture.client, ProducerConfig.DEFAULT);
+  private final long[] stallNanosByRange = new long[RANGE_COUNT];
+
+  @BeforeEach
+  void openSegments() {
+    fixture.simulator.getNetwork().setLatency(Duration.ofNanos(500_000), Duration.ofMillis(1));
+    fixture.<TopicInfo>requireSuccess(
+        callback -> fixture.admin.createTopic(TOPIC, RANGE_COUNT, Map.of(), callback));
+    IntStream.range(0, RANGE_COUNT).forEach(this::sendRecord);
+    runLoad(8);
+    Arrays.fill(stallNanosByRange, 0);
+  }
+
+  @ParameterizedTest(name = "killed={0}")
+  @CsvSource({"true, 500", "false, 1500"})
+  void rackLossStallsOnlyRangesThatItLed(boolean killed, long limitMillis) {
+    int shardLeaderId = fixture.getShard(0).getLeaderId();
+    List<Route> routes =
+        fixture
+            .<TopicInfo>requireSuccess(callback -> fixture.admin.lookupTopic(TOPIC, callback))
+            .getRoutesList();
+    SimulatedBroker victim = fixture.cluster.findBroker(shardLeaderId).orElseThrow();
+    List<SimulatedBroker> rack =
+        fixture.cluster.listNeighbors(victim, List.of(BrokerSettings.DATACENTER));
+    List<Integer> rackIds = rack.stream().map(SimulatedBroker::getId).toList();
+
+    if (killed) {
+      rack.forEach(broker -> broker.getMachine().killProcess());
+    } else {
+      ClusterFixture.setPaused(rack, true);
+    }
+    runLoad(8);
+
+    long ledMillis = getStallMillis(index -> rackIds.contains(routes.get(index).getLeaderId()));
+    long otherMillis = getStallMillis(index -> !rackIds.contains(routes.get(index).getLeaderId()));
+    assertThat(ledMillis).isBetween(1L, limitMillis);
+    assertThat(otherMillis).isLessThanOrEqualTo(100);
+    assertThat(fixture.appendFailures).isEmpty();
+  }
+
+  @Test
+  void addingAndDecommissioningStallNoAppend() {
+    fixture.cluster.addBroker();
+    runLoad(20);
+    SimulatedBroker leaving = fixture.cluster.getBrokers().get(3);
+    // The simulated operator would cut the power before the process has closed its connections.
+    leaving.getMachine().getProcess().setFailureHandler(_ -> leaving.getMachine().killProcess());
+    fixture.waitUntil(() -> {
+      fixture.admin.manageBroker(leaving.getId(), ManageBrokerRequest.Action.DECOMMISSION, _ -> {});
+      runLoad(1);
+      return !leaving.getMachine().isProcessRunning();
+    });
+    runLoad(2);
+
+    assertThat(getStallMillis(_ -> true)).isLessThanOrEqualTo(250);
+    assertThat(fixture.appendFailures).isEmpty();
+  }
+
+  private long getStallMillis(IntPredicate rangeFilter) {
+    return TimeUnit.NANOSECONDS.toMillis(
+        IntStream.range(0, RANGE_COUNT)
+            .filter(rangeFilter)
+            .mapToLong(index -> stallNanosByRange[index])
+            .max()
+            .orElse(0));
+  }
+
+  /** The traffic of a range is about inversely proportional to its index. */
+  private void runLoad(int seconds) {
+    for (long step = Duration.ofSeconds(seconds).dividedBy(STEP); step > 0; step--) {
+      for (int count = 0; count < RECORDS_PER_STEP; count++) {
+        sendRecord((int) Math.pow(RANGE_COUNT + 1, fixture.simulator.getRandom().nextDouble()) - 1);
+      }
+      fixture.simulator.runFor(STEP);
+    }
+  }
+
+  private void sendRecord(int rangeIndex) {
+    long startNanos = fixture.simulator.getNanoTime();
+    producer.send(
+        ProducerRecord.of(TOPIC, new byte[100]).withRangeIndex(rangeIndex),
+        new SendCallback() {
+          @Override
+          public void onAcknowledged(RangeId rangeId, long offset) {
+            stallNanosByRange[rangeIndex] =
+                Math.max(
+                    stallNanosByRange[rangeIndex], fixture.simulator.getNanoTime() - startNanos);
+          }
+
+          @Override
+          public void onFailed(Failure failure) {
+            fixture.appendFailures.add(failure);
+          }
+        });
+  }
+}
