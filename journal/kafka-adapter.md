@@ -71,9 +71,9 @@ the adapter probes the shard, and fails the append only if the shard does not an
 
 | Question | Decision |
 |---|---|
-| Broker list at 1,000 brokers | The plan was one short list for everyone. But librdkafka disconnects from each omitted broker, asks any broker, and names only some of its topics, so no broker knows what it uses. Only the Java client gets the short list: 10 of 1,000 brokers for one partition in the unit test. A second reading of librdkafka confirmed this. It also asks for all brokers when it connects, so a short list would not save its thread per broker. |
+| Broker list at 1,000 brokers | The plan was one short list for everyone. But librdkafka disconnects from each omitted broker, asks any broker, and names only some of its topics, so no broker knows what it uses. Only the Java client gets the short list: 10 of 1,000 brokers for one partition in the unit test. A second reading of librdkafka confirmed this. It also asks for all brokers when it connects, so a short list would not save its thread per broker. **The short list was wrong for Java too, and is removed.** A producer asks any broker for only its new topics, and replaces its whole list: with 66 brokers, Kafka's `ProducerMetadata` kept the leaders of 12 of 100 partitions. No broker can tell such a request from a full one. |
 | A leader that has just died | The Java client doubles its delay after each unchanged answer (100, 200, 400, 800 ms). The broker instead holds the response and repeats the lookup every 50 ms, for at most 1.5 s. Not measured alone. |
-| All topics | A timed cache would break G3. Requests share the next scan. At first each loop kept response objects in its share of the budget: by the estimates, 100,000 topics of 12 partitions needed 266 MB, and with six loops not even the names fitted. One scan per broker now keeps each topic encoded (96 MB by the estimates), and a response is copied in 1 MiB steps. Figures: [kafka-speed.md](kafka-speed.md). |
+| All topics | A timed cache would break G3. Requests share the next scan. At first each loop kept response objects in its share of the budget: by the estimates, 100,000 topics of 12 partitions needed 266 MB, and with six loops not even the names fitted. One scan per broker now keeps the topics encoded. Figures: [kafka-speed.md](kafka-speed.md). |
 
 ## Bugs and false alarms
 

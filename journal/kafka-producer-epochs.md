@@ -30,7 +30,7 @@ The shortest history: batches 1 and 2 are stored, and the broker dies before it 
 The last option also needs no new replicated state, because a refusal changes nothing. The client drops the batch and starts another epoch, whose
 first batch is checked in the same way.
 
-## Finding the copy
+## Finding the copy by a search (replaced)
 
 A checksum per batch in the producer table would cost every append on three replicas, and would miss librdkafka's new boundaries. The leader reads
 the log instead, only for the first batch of a higher epoch:
@@ -60,6 +60,63 @@ next timeout. Three changes were made together, after which it made progress aft
 - The connection keeps reading. A range runs one search per producer, and batches behind it get a retriable error.
 - A first batch that is still pending after 100 to 200 ms gets a retriable timeout, so it does not hold other partitions' responses.
 
+## No overtaking
+
+The search failed in three ways. A copy outside its window was stored again. Nine batches could be unanswered across two silent leaders, because
+five in flight is a limit per connection, so the escape after five refusals let one through. And the cached timestamp helps only while timestamps
+increase: with event times, every new epoch scanned old segments, which caused the next timeout. The audit had missed this, because its timestamps
+increased and it required only some progress within two minutes.
+
+The cause is that the Java client sends new batches to a new leader while older ones are unanswered at the previous one. It resends a batch,
+however, only once that is its oldest (`RecordAccumulator.shouldStopDrainBatchesForPartition`). A batch that arrives twice therefore proves that all
+earlier ones are complete. `SequenceTracker` stores a Java batch only in an unbroken run that starts with such a batch, or with sequence 0, and asks
+for a resend otherwise. Every stored batch that the client can still send is then among the five retained, and only those are read.
+
+librdkafka needs no resend: it drains a partition after an error or a leader change (`rd_kafka_idemp_drain_toppar`). It had a sibling of the bug,
+found by reading. If a batch times out at the broker and its four successors are acknowledged, its retry can be followed by four new batches, which
+evict it. A batch behind a failed one is now reported as timed out even if it is stored. This also makes one acknowledgement prove that all earlier
+offsets are complete, so a new epoch on a healthy connection reads nothing, and the timestamp cache is gone. Other libraries are assumed to keep
+at most five batches of a partition unanswered, as the protocol requires.
+
+The audit, with event times and seven losses of a shard majority (`--seed 2`), on a real disk of a busy host, one run each:
+
+| Brokers | Writers had recovered after a fault |
+|---|---|
+| Release 0.1 | Not within 20 s after any of the first four faults; some ranges made no progress for 20 s more. We ended the run. |
+| No overtaking | After 4 to 10 s, with no violation in 2.4 million acknowledged Kafka records |
+
+With four faults and seed 1, release 0.1 passed: its writers took up to 6 s instead of 2. The livelock depends on the timing and on the data to scan.
+
+### Removed copies
+
+Retention, a trim or compaction can remove one of the five batches.
+
+| Option | Outcome |
+|---|---|
+| Store the batch | A reader may have seen the first copy. |
+| Always refuse it | librdkafka starts a new epoch on all partitions, so each quiet partition with a short retention would fail five batches of new records. |
+| A timestamp or fingerprint in the producer state | It enlarges the 64-byte entry that every append touches on three replicas, and a fingerprint misses new batch boundaries. Not built. |
+| **Refuse it for 10 minutes after the producer's last append** | Chosen. That is the least time for which any state is kept, and twice librdkafka's default delivery timeout. |
+
+### The cost of a leader change
+
+The resend waits for the client's backoff, which is 200 ms for a batch that was redirected before. One producer sent 1,800 records/s to a
+partition whose leader changed about once a second. The figures are the median of each second's longest acknowledgement, in ms, for three runs
+of 15 s. The host's load average was 60 in the first group and 100 in the second.
+
+| Design | Runs |
+|---|---|
+| Release 0.1 | 81, 103, 109 |
+| Resend request | 274, 332, 383 |
+| The request's hint raises the leader epoch by one (commit "Stop Kafka batches from overtaking unanswered ones") | 475, 684, 1,499 |
+| Release 0.1 again | 140, 143, 215 |
+| **All hints are one epoch ahead, and the old leader announces what it redirects** (commit "Spare redirected Java batches the resend request") | 184, 216, and 369 in a run whose generator froze for 6 s |
+
+**A wrong guess:** a higher epoch makes the client skip its backoff, so raising it in the resend request seemed free. But the client then ignored
+the next real redirect, which named the same epoch, and waited for metadata with a growing backoff. Hints that are always one ahead keep increasing,
+and a new leader's real epoch is never below them. The announcement tells the new leader that the batch is already a resend. In one run of about
+19 moves, two batches still got a resend request. A failover has no announcement, and pays one round trip.
+
 ## Fewer new epochs
 
 When a batch is refused, the pipelined ones behind it are out of order. Telling librdkafka so renumbers all its partitions, even without a timeout.
@@ -76,3 +133,19 @@ earlier error, and after a recreation there is always a redirect first.
 Accepting any first sequence, as Kafka does, loses a batch whose pipelined successor arrives first. But librdkafka drains a partition after an error
 and resends its oldest batch first. The broker therefore refuses once, and if the same batch comes back with no lower one before it, lets it
 start the producer's state. This works with librdkafka 2.0.2 (in `ForeignClientsTest`) and 2.14.1 (by hand).
+
+All libraries now get this treatment, also after their state expires, because aiokafka and franz-go do not recover from `UNKNOWN_PRODUCER_ID`. An
+unknown library might resend out of order, so its batch from before the start of the state gets an unknown outcome instead of an acknowledgement.
+
+## `acks=0`
+
+Such a producer gets no redirect. As on Kafka, the broker closed the connection to make it refresh its metadata, which lost the refused batch and all
+that followed it in the socket. Kafka moves leaders rarely; our balancer does so on a healthy cluster.
+
+| Option | Outcome |
+|---|---|
+| Forward, and never close | The client keeps the old leader for up to `metadata.max.age.ms`, and loses batches when that broker stops. |
+| **Forward, and close only the broker's direction** | Chosen. The client sees the end of the stream and refreshes, while the broker reads until the client closes. |
+
+A graceful stop does the same for all connections. `KafkaFailoverTest` sends 3,000 records across moves and a stop, and lost some on release 0.1.
+Forwarded batches can be stored after newer ones. A broker of release 0.1 refuses them, and a decommissioned broker exits without this step.

@@ -11,7 +11,7 @@ On `many-topics` at 50,000 records/s, the brokers used 5.3 cores. System calls a
 fetch sessions about a tenth. Each commit starts when the last has ended, so the brokers made 12,000 commits/s for 45,000 batches/s. Faster code would
 only make more commits. The generator was saturated: Kafka's sender threads spent 7 cores, mostly on scanning partitions that had no data.
 
-## Delaying appends
+## Delaying appends (replaced)
 
 Each row is a 6 s phase of one run, in which the delay was switched between phases. The producers had one request in flight.
 
@@ -38,6 +38,60 @@ against 40, 31 and 33.
 | Start the next uncached read while the client processes a response (commit 19bc6aa, removed) | 257 against 249 MB/s for one Java consumer of one partition, which is within the noise. |
 
 Returning a request's results from another loop in one task, and one timer per connection instead of one per request, were not measured alone.
+
+## Pacing responses
+
+The detector above delayed commits by a fixed 3 ms for one kind of client, whatever the load. A Java producer has five requests in flight at most, so
+a later response slows its requests just as well, and consumers get the records at once. Responses now use the `Pacer` of the native links.
+
+The host was too busy to measure latency, so these figures come from `KafkaPacingTest`'s model of the Java clients in the simulator: 20,000
+records/s to one broker of two loops, a linger of 1 ms, and round trips of 2 ms. They count no CPU time.
+
+| Producer connections | Per response; longest round | Requests/s | Response packets/s | Acknowledgement p99, ms |
+|---|---|---|---|---|
+| 8 | no pacing | 5,000 | 4,100 | 10 |
+| 8 | **1 ms; 12 ms** | 4,100 | 1,900 | 13 |
+| 16 | no pacing | 8,300 | 7,000 | 10 |
+| 16 | 0.5 ms; 12 ms | 7,500 | 3,900 | 13 |
+| 16 | **1 ms; 12 ms** | 6,200 | 2,000 | 18 |
+| 16 | 2 ms; 20 ms | 4,900 | 1,000 | 27 |
+| 32 | no pacing | 11,900 | 10,500 | 10 |
+| 32 | **1 ms; 12 ms** | 9,800 | 2,800 | 21 |
+| 32 | 2 ms; 20 ms | 7,800 | 1,900 | 33 |
+
+Requests fall less than responses, because each round frees five slots, which the client fills a millisecond apart. Slower rounds would use up the
+limit of 50 ms. At 20 records/s, the median was 5.75 ms with and without pacing.
+
+**A wrong guess:** pace only requests with several batches. With 32 connections many requests have one, and each of those sent all waiting responses:
+11,700 requests/s. A connection now qualifies once it has combined partitions, while it pipelines, and while its batches are small.
+
+| Consumer connections | Fetches/s without pacing; at 1 ms per response | End-to-end p99, ms |
+|---|---|---|
+| 12 | 4,800; 2,000 | 12; 15 |
+| 48 | 19,500; 2,000 | 12; 32 |
+
+With real clients (one team at 20,000 records/s, three brokers), the generator used 8 cores and the brokers 3. Half of a consumer's time went into
+preparing the next request for all its partitions, so sessions of 50 or more partitions count 4 ms per response, in rounds of their own.
+A producer spent 57% of its time in `RecordAccumulator.ready`, which scans all partitions whenever a new batch wakes it. No broker can change that.
+
+| Not built | Reason |
+|---|---|
+| `throttle_time_ms` as the brake | It would stop requests more precisely, but operators alert on it as a sign of an exceeded quota. |
+| Moving a connection to the loop of its topics | A hash of the range selects the loop, so each request has batches for every loop. A request already crosses in one task per loop. |
+| Our own codec for Produce and Fetch | After pacing, the profile of a data loop is flat: decoding and encoding take about a tenth. |
+
+A fetch round now reads into one buffer, and skips partitions whose records the client has just consumed. Allocating and growing a buffer per
+partition had taken about 7% of a data loop. These two changes were not measured alone.
+
+## Listing all topics
+
+At 400,000 topics the listing exceeded its estimate of 384 B of heap per topic. The broker closed the connection after each scan, and the client
+retried. It had also made one lookup per topic. A scan now reads routes in pages, four at a time, and encodes them into chunks outside the heap, to
+which the responses refer. Names take 24 MB; partitions would take 200 MB, twice what librdkafka accepts, so they stop at 64 MiB. Only a topic with
+a dead leader is still looked up, since that makes the shard replace it.
+
+With 400,000 topics of 12 partitions on three brokers, at a load average of 86, Kafka's admin client took 4.4 to 6.7 s and kcat 5 s, of which 2.3 s
+were its own. A listing took 1.2 s of one data loop and 1.6 s of the three control loops.
 
 ## Other workloads
 
