@@ -1,5 +1,6 @@
 package io.seglog.simulation.guarantees;
 
+import io.seglog.simulation.cluster.SimulatedBroker;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -79,6 +80,25 @@ class KafkaProducerTest {
     sendValues(connection, 0, 1, "second");
     sendValues(connection, 0, 2, "third");
     assertThat(List.of(awaitError(connection), awaitError(connection))).containsOnly(Errors.NONE);
+  }
+
+  /** An acknowledgement would let librdkafka send a sixth batch behind the retry of the first. */
+  @Test
+  void reportsStoredBatchBehindTimedOutOneAsTimedOut() {
+    SimulatedKafkaClient connection = connectToLeader("librdkafka");
+    produceValues(connection, 0, 0, "first");
+    List<SimulatedBroker> followers = fixture.listActiveReplicas().subList(1, 3);
+    ClusterFixture.setPaused(followers, true);
+    sendValues(connection, 1, 0, "second");
+    sendValues(connection, 1, 1, "third");
+    assertThat(awaitError(connection)).isEqualTo(Errors.REQUEST_TIMED_OUT);
+    ClusterFixture.setPaused(followers, false);
+
+    assertThat(awaitError(connection)).isEqualTo(Errors.REQUEST_TIMED_OUT);
+    assertThat(countAppendedRecords()).isEqualTo(3);
+    assertThat(produceValues(connection, 1, 0, "second")).isEqualTo(Errors.NONE);
+    assertThat(produceValues(connection, 1, 1, "third")).isEqualTo(Errors.NONE);
+    assertThat(countAppendedRecords()).isEqualTo(3);
   }
 
   /** The last five batches span two segments, and all records have the same timestamp. */
