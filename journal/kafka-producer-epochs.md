@@ -75,8 +75,13 @@ for a resend otherwise. Every stored batch that the client can still send is the
 librdkafka needs no resend: it drains a partition after an error or a leader change (`rd_kafka_idemp_drain_toppar`). It had a sibling of the bug,
 found by reading. If a batch times out at the broker and its four successors are acknowledged, its retry can be followed by four new batches, which
 evict it. A batch behind a failed one is now reported as timed out even if it is stored. This also makes one acknowledgement prove that all earlier
-offsets are complete, so a new epoch on a healthy connection reads nothing, and the timestamp cache is gone. Other libraries are assumed to keep
+offsets are complete, so a Java producer's new epoch on a healthy connection reads nothing, and the timestamp cache is gone. Other libraries are assumed to keep
 at most five batches of a partition unanswered, as the protocol requires.
+
+**A wrong guess:** that librdkafka never sends out of order, so that its extra retry before a sequence error was needed only for recreated topics.
+With brokers paused at random, two of four producers of librdkafka 2.0.2 then stopped with a fatal error. Its debug log shows the new leader's thread
+sending a batch in the millisecond in which the old leader's thread requeues the predecessor. The extra retry is back. In theory that race could also
+put five batches ahead of a stored one; we saw no such case.
 
 The audit, with event times and seven losses of a shard majority (`--seed 2`), on a real disk of a busy host, one run each:
 

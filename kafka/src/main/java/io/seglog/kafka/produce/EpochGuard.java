@@ -4,6 +4,7 @@ import io.netty.buffer.Unpooled;
 import io.seglog.kafka.cluster.AdapterContext;
 import io.seglog.kafka.cluster.RangeServices;
 import io.seglog.kafka.produce.RetainedBatchComparison.Outcome;
+import io.seglog.kafka.produce.SequenceTracker.CompletedOffsets;
 import io.seglog.metadata.state.Range;
 import io.seglog.protocol.BatchView;
 import io.seglog.protocol.Failures;
@@ -57,20 +58,20 @@ public final class EpochGuard {
             "Comparisons of the first batch of a producer's epoch with its last stored batches.");
   }
 
-  /**
-   * As {@link RangeLeaders#appendBatch}. The producer will not resend its batches below {@code
-   * completedEndOffset}.
-   */
+  /** As {@link RangeLeaders#appendBatch}. */
   void appendBatch(
-      RangeId rangeId, BatchView batch, long completedEndOffset, AppendListener listener, int tag) {
+      RangeId rangeId,
+      BatchView batch,
+      CompletedOffsets completed,
+      AppendListener listener,
+      int tag) {
     loop.leaders()
-        .appendBatch(
-            rangeId, batch, new GuardedAppend(rangeId, batch, completedEndOffset, listener), tag);
+        .appendBatch(rangeId, batch, new GuardedAppend(rangeId, batch, completed, listener), tag);
   }
 
   private final class GuardedAppend implements AppendListener {
     private final Key key;
-    private final long completedEndOffset;
+    private final CompletedOffsets completed;
     private final AppendListener listener;
 
     /** Empty unless the batch starts its epoch. */
@@ -80,9 +81,9 @@ public final class EpochGuard {
     private long comparedOffset = NO_OFFSET;
 
     GuardedAppend(
-        RangeId rangeId, BatchView batch, long completedEndOffset, AppendListener listener) {
+        RangeId rangeId, BatchView batch, CompletedOffsets completed, AppendListener listener) {
       key = new Key(rangeId, batch.getProducerId());
-      this.completedEndOffset = completedEndOffset;
+      this.completed = completed;
       this.listener = listener;
       if (batch.getBaseSequence() == 0) {
         copy.wrapBuffer(Unpooled.buffer(batch.getSizeBytes()), 0);
@@ -95,7 +96,7 @@ public final class EpochGuard {
         int tag, LeaderRange range, long[] retainedOffsets, int idleSeconds) {
       long newestOffset = retainedOffsets[retainedOffsets.length - 1];
       // A delayed batch of the previous epoch may have been stored during the comparison.
-      if (newestOffset == comparedOffset || newestOffset < completedEndOffset) {
+      if (newestOffset == comparedOffset || newestOffset < completed.readEndOffset()) {
         return true;
       }
       if (newestOffset >= range.getCommitOffset() || !runningComparisons.add(key)) {
@@ -109,7 +110,7 @@ public final class EpochGuard {
               range,
               copy,
               Arrays.stream(retainedOffsets)
-                  .filter(offset -> offset >= completedEndOffset)
+                  .filter(offset -> offset >= completed.readEndOffset())
                   .toArray(),
               result -> handleComparison(tag, newestOffset, idleSeconds, result));
       loop.getEventLoop().execute(comparison::compareBatches);
@@ -164,7 +165,9 @@ public final class EpochGuard {
             case NO_COPY -> false;
             // The state of removed batches expires early. Otherwise each new epoch would fail the
             // new records of every quiet partition that has a short retention.
-            case RECORDS_REMOVED -> idleSeconds < Range.MIN_PRODUCER_RETENTION_SECONDS;
+            case RECORDS_REMOVED ->
+                newestOffset >= completed.answeredEndOffset()
+                    && idleSeconds < Range.MIN_PRODUCER_RETENTION_SECONDS;
           };
       if (possibleDuplicate) {
         listener.onAppendFailed(tag, POSSIBLE_DUPLICATE);

@@ -6,6 +6,7 @@ import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufAllocator;
 import io.seglog.kafka.cluster.RangeServices;
 import io.seglog.kafka.cluster.TopicSelector;
+import io.seglog.kafka.produce.SequenceTracker.CompletedOffsets;
 import io.seglog.protocol.BatchView;
 import io.seglog.protocol.Failures;
 import io.seglog.protocol.RangeId;
@@ -31,7 +32,7 @@ final class PartitionAppend {
   private @Nullable RangeId rangeId;
   private @Nullable BatchSequence sequence;
   private @Nullable SequenceTracker tracker;
-  private long completedEndOffset;
+  private @Nullable CompletedOffsets completedOffsets;
   private boolean shardUnavailable;
   private BatchOrder order = BatchOrder.UNCHECKED;
   private @Nullable Route resendRoute;
@@ -109,7 +110,8 @@ final class PartitionAppend {
         // This is the batch's second submission, although the first was to another broker.
         order = tracker.recordSubmission(sequence);
       }
-      completedEndOffset = tracker.getCompletedEndOffset(sequence.producerId());
+      completedOffsets =
+          sequence.epoch() > 0 ? tracker.getCompletedOffsets(sequence.producerId()) : null;
     }
   }
 
@@ -118,10 +120,10 @@ final class PartitionAppend {
       RangeServices owner, IntFunction<EpochGuard> guardsByLoop, AppendListener listener, int tag) {
     RangeId range = requireNonNull(rangeId);
     BatchView view = createView();
-    if (sequence != null && sequence.epoch() > 0) {
+    if (completedOffsets != null) {
       guardsByLoop
           .apply(owner.context().loopIndex())
-          .appendBatch(range, view, completedEndOffset, listener, tag);
+          .appendBatch(range, view, completedOffsets, listener, tag);
     } else if (produce.getCall().getRequest().acks() == 0) {
       owner
           .leaders()

@@ -8,7 +8,6 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * What one connection has received from an idempotent producer for one partition, and has answered.
- * A client reads the response to a batch before it sends that batch again on the same connection.
  *
  * <p>The tracker keeps every stored batch that the client may still send among the five that the
  * producer state retains. Clients have at most five requests in flight on a connection, so it
@@ -16,6 +15,12 @@ import org.jspecify.annotations.Nullable;
  * connection, or that has failed on this one.
  */
 final class SequenceTracker {
+  /**
+   * The producer was sent the results of its batches below {@code answeredEndOffset}, and has
+   * certainly read those below {@code readEndOffset}.
+   */
+  record CompletedOffsets(long answeredEndOffset, long readEndOffset) {}
+
   private final ClientLibrary library;
 
   private @Nullable BatchSequence newestReceived;
@@ -26,7 +31,7 @@ final class SequenceTracker {
   private @Nullable BatchSequence lastAcknowledged;
   private @Nullable BatchSequence lastFailed;
 
-  /** The first of a run of batches that were refused because the producer has no state. */
+  /** The first of a run of batches that were refused for a gap before them. */
   private @Nullable BatchSequence awaitedResend;
 
   private Errors lastError = Errors.NONE;
@@ -87,7 +92,18 @@ final class SequenceTracker {
    * gets a plain retriable error: a sequence error would make librdkafka renumber all partitions.
    */
   Errors recordFailure(BatchSequence batch, Errors error) {
-    if (error != Errors.OUT_OF_ORDER_SEQUENCE_NUMBER || !followsFailure(batch)) {
+    boolean sequenceError = error == Errors.OUT_OF_ORDER_SEQUENCE_NUMBER;
+    boolean retriable = sequenceError && followsFailure(batch);
+    if (sequenceError
+        && !retriable
+        && library == ClientLibrary.LIBRDKAFKA
+        && !batch.equals(awaitedResend)) {
+      // One thread of librdkafka can send a batch to a new leader while another is still requeueing
+      // its predecessor. A sequence error would then be fatal, and the resend is in order.
+      awaitedResend = batch;
+      retriable = true;
+    }
+    if (!retriable) {
       lastError = error;
     } else if (lastError != Errors.NOT_ENOUGH_REPLICAS) {
       lastError = Errors.NOT_LEADER_OR_FOLLOWER;
@@ -98,14 +114,16 @@ final class SequenceTracker {
     return lastError;
   }
 
-  /** Returns the offset below which the producer will send none of its batches again. */
-  long getCompletedEndOffset(long producerId) {
+  CompletedOffsets getCompletedOffsets(long producerId) {
     if (refusedDuplicateCount >= ProducerTable.RETAINED_BATCH_COUNT) {
       // Each refusal has completed one of the at most five batches that were in flight.
-      return Long.MAX_VALUE;
+      return new CompletedOffsets(Long.MAX_VALUE, Long.MAX_VALUE);
     }
-    return lastAcknowledged != null && lastAcknowledged.producerId() == producerId
-        ? acknowledgedEndOffset
-        : 0;
+    long endOffset =
+        lastAcknowledged != null && lastAcknowledged.producerId() == producerId
+            ? acknowledgedEndOffset
+            : 0;
+    // With socket.max.fails other than 1, librdkafka keeps a connection and ignores late responses.
+    return new CompletedOffsets(endOffset, library == ClientLibrary.JAVA ? endOffset : 0);
   }
 }

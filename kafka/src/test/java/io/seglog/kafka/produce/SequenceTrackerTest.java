@@ -6,6 +6,7 @@ import static io.seglog.replication.BatchOrder.WITHIN_WINDOW;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.seglog.kafka.connection.ClientLibrary;
+import io.seglog.kafka.produce.SequenceTracker.CompletedOffsets;
 import io.seglog.replication.BatchOrder;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -63,21 +64,37 @@ class SequenceTrackerTest {
   }
 
   @Test
+  void reportsSequenceErrorToLibrdkafkaOnlyForItsResend() {
+    var librdkafka = new SequenceTracker(ClientLibrary.LIBRDKAFKA);
+    assertThat(
+            Stream.of(4, 4)
+                .map(sequence -> librdkafka.recordFailure(createBatch(sequence), OUT_OF_ORDER)))
+        .containsExactly(Errors.NOT_LEADER_OR_FOLLOWER, OUT_OF_ORDER);
+  }
+
+  @Test
+  void doesNotAssumeThatLibrdkafkaHasReadAcknowledgement() {
+    var librdkafka = new SequenceTracker(ClientLibrary.LIBRDKAFKA);
+    librdkafka.recordAcknowledgement(createBatch(4), 30);
+    assertThat(librdkafka.getCompletedOffsets(PRODUCER_ID)).isEqualTo(new CompletedOffsets(32, 0));
+  }
+
+  @Test
   void countsOffsetsThroughLastAcknowledgementAsCompleted() {
     tracker.recordAcknowledgement(createBatch(4), 30);
     tracker.recordAcknowledgement(createBatch(6), 40);
-    assertThat(tracker.getCompletedEndOffset(PRODUCER_ID)).isEqualTo(42);
-    assertThat(tracker.getCompletedEndOffset(PRODUCER_ID + 1)).isZero();
+    assertThat(tracker.getCompletedOffsets(PRODUCER_ID).readEndOffset()).isEqualTo(42);
+    assertThat(tracker.getCompletedOffsets(PRODUCER_ID + 1).readEndOffset()).isZero();
   }
 
   /** A producer whose records are all equal would otherwise be refused forever. */
   @Test
   void stopsSuspectingDuplicatesAfterFiveRefusals() {
     for (int count = 0; count < 5; count++) {
-      assertThat(tracker.getCompletedEndOffset(PRODUCER_ID)).isZero();
+      assertThat(tracker.getCompletedOffsets(PRODUCER_ID).readEndOffset()).isZero();
       tracker.recordFailure(createBatch(0), EpochGuard.POSSIBLE_DUPLICATE_ERROR);
     }
-    assertThat(tracker.getCompletedEndOffset(PRODUCER_ID)).isEqualTo(Long.MAX_VALUE);
+    assertThat(tracker.getCompletedOffsets(PRODUCER_ID).readEndOffset()).isEqualTo(Long.MAX_VALUE);
   }
 
   private static List<BatchOrder> submitBatches(SequenceTracker tracker, int... baseSequences) {

@@ -1,6 +1,5 @@
 package io.seglog.simulation.guarantees;
 
-import io.seglog.simulation.cluster.SimulatedBroker;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -11,6 +10,7 @@ import io.seglog.protocol.message.Route;
 import io.seglog.protocol.message.TopicInfo;
 import io.seglog.replication.ReplicationSettings;
 import io.seglog.simulation.SimulatedKafkaClient;
+import io.seglog.simulation.cluster.SimulatedBroker;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -82,10 +82,10 @@ class KafkaProducerTest {
     assertThat(List.of(awaitError(connection), awaitError(connection))).containsOnly(Errors.NONE);
   }
 
-  /** An acknowledgement would let librdkafka send a sixth batch behind the retry of the first. */
+  /** An acknowledgement would let the client send a sixth batch behind the retry of the first. */
   @Test
   void reportsStoredBatchBehindTimedOutOneAsTimedOut() {
-    SimulatedKafkaClient connection = connectToLeader("librdkafka");
+    SimulatedKafkaClient connection = connectToLeader();
     produceValues(connection, 0, 0, "first");
     List<SimulatedBroker> followers = fixture.listActiveReplicas().subList(1, 3);
     ClusterFixture.setPaused(followers, true);
