@@ -11,10 +11,12 @@ import io.seglog.runtime.EventLoop;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.Set;
+import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import org.apache.kafka.clients.consumer.internals.ConsumerProtocol;
 import org.apache.kafka.common.errors.ApiException;
 import org.apache.kafka.common.message.HeartbeatRequestData;
 import org.apache.kafka.common.message.HeartbeatResponseData;
@@ -115,6 +117,8 @@ public final class ClassicMembership {
           if (response.errorCode() == Errors.NONE.code()) {
             assignmentMemory.setSizeBytes(
                 Math.max(assignmentBytes, assignmentMemory.getTotalBytes()));
+            group.getMembers().getMember(request.memberId()).unassignedTopics =
+                findUnassignedTopics(client, request);
             releaseAssignment(request.memberId(), groupType, response, callback);
           } else {
             callback.accept(response);
@@ -124,9 +128,7 @@ public final class ClassicMembership {
 
   public HeartbeatResponseData handleHeartbeat(MemberClient client, HeartbeatRequestData request) {
     HeartbeatResponseData response = group.getStateMachine().applyClassicHeartbeat(client, request);
-    if (response.errorCode() == Errors.NONE.code()
-        && !selectWithheldTopics(request.memberId())
-            .equals(group.getMembers().getMember(request.memberId()).withheldTopics)) {
+    if (response.errorCode() == Errors.NONE.code() && hasOutdatedAssignment(request.memberId())) {
       response.setErrorCode(Errors.REBALANCE_IN_PROGRESS.code());
     }
     return response;
@@ -165,6 +167,31 @@ public final class ClassicMembership {
             "a classic member may own ranges of a topic that is loading or withheld");
       }
     }
+  }
+
+  /**
+   * If a shard is briefly unavailable, a librdkafka leader assigns its topics as if they had no
+   * partitions, and never corrects that. Other libraries' assignors may omit a topic on purpose.
+   */
+  private Set<String> findUnassignedTopics(MemberClient client, SyncGroupRequestData request) {
+    if (!client.isLibrdkafka() || request.assignments().isEmpty()) {
+      return Set.of();
+    }
+    var topics = new TreeSet<>(group.getMembers().getSubscription(request.memberId()).topics());
+    request.assignments().stream()
+        .flatMap(member ->
+            ClassicPayloads.readAssignment(ConsumerProtocol.PROTOCOL_TYPE, member.assignment())
+                .stream())
+        .filter(topic -> topic.getRangeIndexesCount() > 0)
+        .forEach(topic -> topics.remove(topic.getTopic()));
+    return topics;
+  }
+
+  private boolean hasOutdatedAssignment(String memberId) {
+    GroupMembers.MemberState member = group.getMembers().getMember(memberId);
+    Set<String> withheldTopics = selectWithheldTopics(memberId);
+    return !withheldTopics.equals(member.withheldTopics)
+        || !withheldTopics.containsAll(member.unassignedTopics);
   }
 
   private void releaseAssignment(

@@ -47,6 +47,9 @@ final class GroupMembers {
     /** The subscribed topics that a classic member's last assignment had to omit. */
     Set<String> withheldTopics = Set.of();
 
+    /** The subscribed topics of which a classic leader has assigned no range by mistake. */
+    Set<String> unassignedTopics = Set.of();
+
     /** Null unless the member is a Kafka client that uses KIP-848. */
     @Nullable AssignmentHistory assignmentHistory;
 
@@ -113,6 +116,7 @@ final class GroupMembers {
               .setPattern(member.subscription.pattern())
               .setSizeBytes(member.subscription.sizeBytes())
               .addAllWithheldTopics(member.withheldTopics)
+              .addAllUnassignedTopics(member.unassignedTopics)
               .setLastCommitSequence(member.lastCommitSequence);
       if (member.assignmentHistory != null) {
         snapshot.setHistory(member.assignmentHistory.takeSnapshot());
@@ -131,6 +135,7 @@ final class GroupMembers {
             snapshot.getSizeBytes()));
     MemberState member = getMember(snapshot.getMemberId());
     member.withheldTopics = new TreeSet<>(snapshot.getWithheldTopicsList());
+    member.unassignedTopics = new TreeSet<>(snapshot.getUnassignedTopicsList());
     member.lastCommitSequence = snapshot.getLastCommitSequence();
     if (snapshot.hasHistory()) {
       member.assignmentHistory = new AssignmentHistory(group.getStateMachine());

@@ -168,7 +168,8 @@ public record GroupApis(ApiRegistry registry, EventLoop connectionLoop, GroupSer
               new MemberClient(
                   call.getHeader().clientId(),
                   call.getConnection().getRemoteAddress().host(),
-                  call.getVersion());
+                  call.getVersion(),
+                  call.getConnection().getClientLibrary() == ClientLibrary.LIBRDKAFKA);
           dispatchCall(
               call,
               (request, callback) ->

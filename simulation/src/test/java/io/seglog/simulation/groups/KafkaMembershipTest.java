@@ -35,6 +35,7 @@ import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.common.utils.Utils;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Passes Kafka's membership requests directly to the coordinator. */
@@ -195,6 +196,22 @@ class KafkaMembershipTest {
     assertThat(rejoined.members())
         .extracting(member -> member.memberId())
         .containsExactly(stayerId);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"true, REBALANCE_IN_PROGRESS", "false, NONE"})
+  void rebalancesIfLibrdkafkaLeaderOmitsAvailableTopic(boolean isLibrdkafka, Errors expectedError) {
+    cluster.createTopic("clicks", 1);
+    var client = new MemberClient("test", "192.0.2.1", 5, isLibrdkafka);
+    JoinGroupResponseData member = joinGroup(reserveMemberId());
+    cluster.simulator.<SyncGroupResponseData>awaitResult(
+        callback -> classic.syncGroup(client, createSync(member), callback));
+    assertThat(sendHeartbeat(member)).isEqualTo(expectedError);
+
+    JoinGroupResponseData rejoined = joinGroup(member.memberId());
+    cluster.simulator.<SyncGroupResponseData>awaitResult(callback ->
+        classic.syncGroup(client, createSync(rejoined, new TopicPartition("clicks", 0)), callback));
+    assertThat(sendHeartbeat(rejoined)).isEqualTo(Errors.NONE);
   }
 
   @Test
