@@ -31,6 +31,22 @@ final class SortingTest {
   }
 
   @Test
+  void keepsUpWithAppendsOnDiskWhoseWritesTakeSixMilliseconds() {
+    var fixture = new StoreFixture(1);
+    fixture.settings =
+        fixture
+            .settings
+            .withValue(StorageSettings.CACHE_BYTES, "32MiB")
+            .withValue(StorageSettings.FILE_BYTES, "4MiB")
+            .withValue(StorageSettings.RESERVED_BYTES, "64MiB");
+    fixture.disk.setLatency(Duration.ofMillis(6), Duration.ofMillis(6));
+    fixture.openStore().appendRounds(600, SEGMENT_COUNT, 20_000);
+
+    assertThat(fixture.getMetric("cleaner_passes")).isGreaterThanOrEqualTo(4);
+    assertThat(fixture.getMetric("read_bytes")).isZero();
+  }
+
+  @Test
   void sortsIntactBatchesWhileAppendsEvictTheirPages() {
     StoreFixture fixture = openStore(1);
     fixture.appendRounds(17, SEGMENT_COUNT, VALUE_BYTES);

@@ -10,8 +10,11 @@ import io.seglog.storage.SegmentStore;
 import io.seglog.storage.StoredSegment;
 import java.util.ArrayDeque;
 import java.util.Arrays;
+import java.util.Comparator;
 import java.util.Deque;
 import java.util.List;
+import java.util.PriorityQueue;
+import java.util.Queue;
 import java.util.stream.IntStream;
 import org.HdrHistogram.Histogram;
 import picocli.CommandLine.Option;
@@ -53,8 +56,13 @@ final class AppendLoad {
     @Option(names = "--retention-seconds", description = "Lifetime of a sealed segment.")
     double retentionSeconds = 2;
 
-    @Option(names = "--keep-every", description = "Never delete from every Nth topic; 0 for none.")
+    @Option(
+        names = "--keep-every",
+        description = "Keep every Nth topic for --keep-seconds; 0 for none.")
     int keptTopicInterval;
+
+    @Option(names = "--keep-seconds", description = "Lifetime of a kept topic's sealed segments.")
+    double keptSeconds = Double.POSITIVE_INFINITY;
   }
 
   private record Burst(long writeSequence, long intendedNanos, int batchCount) {}
@@ -69,7 +77,8 @@ final class AppendLoad {
   private final double[] cumulativeWeights;
   private final StoredSegment[] activeSegments;
   private final Deque<Burst> bursts = new ArrayDeque<>();
-  private final Deque<SealedSegment> sealedSegments = new ArrayDeque<>();
+  private final Queue<SealedSegment> sealedSegments =
+      new PriorityQueue<>(Comparator.comparingDouble(SealedSegment::expirySeconds));
   private final Histogram latencyNanos = new Histogram(3);
   private final long startNanos;
   private long batchCount;
@@ -170,10 +179,11 @@ final class AppendLoad {
   private void rollSegment(int index, double elapsedSeconds) {
     StoredSegment segment = activeSegments[index];
     segment.markSealed(segment.getEndOffset());
-    if (options.keptTopicInterval == 0
-        || (getTopicRank(segment) + 1) % options.keptTopicInterval != 0) {
-      sealedSegments.add(new SealedSegment(segment, elapsedSeconds + options.retentionSeconds));
-    }
+    boolean kept =
+        options.keptTopicInterval > 0
+            && (getTopicRank(segment) + 1) % options.keptTopicInterval == 0;
+    double lifetimeSeconds = kept ? options.keptSeconds : options.retentionSeconds;
+    sealedSegments.add(new SealedSegment(segment, elapsedSeconds + lifetimeSeconds));
     SegmentId segmentId = segment.getSegmentId();
     activeSegments[index] =
         store.createSegment(

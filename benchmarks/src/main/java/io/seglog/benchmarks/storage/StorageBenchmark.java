@@ -116,6 +116,9 @@ public final class StorageBenchmark implements Callable<Integer> {
         readDeviceCounter("write_bytes") / appendedBytes,
         getMetric("read_bytes") / appendedBytes,
         cpuNanos / appendedBytes);
+    System.out.printf(
+        "disk: %.0f%% full%n",
+        100 - 100.0 * disks.getFirst().getFreeBytes() / disks.getFirst().getTotalBytes());
     closeStores(stores);
   }
 
@@ -135,7 +138,9 @@ public final class StorageBenchmark implements Callable<Integer> {
                     .sum()));
     System.out.printf(
         "restart: %.2f s with %.1f GB in %d segments%n",
-        seconds, storedBytes / 1e9, getMetric("segments"));
+        seconds,
+        storedBytes / 1e9,
+        sumOnLoops((i, callback) -> callback.accept((long) stores.get(i).getSegmentCount())));
     return stores;
   }
 
