@@ -13,6 +13,15 @@ public final class ReplicationSettings {
           "Silence of a segment leader after which its followers recover the segment, if they"
               + " agree. The other replication timeouts are multiples of it.");
 
+  public static final Setting<Long> FRAME_INTERVAL =
+      Setting.ofNanos(
+          "network.frame.interval",
+          "500us",
+          "0us",
+          "Time that each frame to a follower or a native consumer adds to the pause before a data"
+              + " loop's next such frames. A longer one saves packets and CPU, and adds latency"
+              + " under load. With 1 core the default is 2ms.");
+
   public static final Setting<Long> BUFFER_BYTES =
       Setting.ofBytes(
           "replication.buffer.bytes",
@@ -71,6 +80,7 @@ public final class ReplicationSettings {
   public static final List<Setting<?>> ALL =
       List.of(
           FAILURE_TIMEOUT,
+          FRAME_INTERVAL,
           BUFFER_BYTES,
           LEADER_RANGE_BYTES,
           FOLLOWER_ROTATION,

@@ -104,6 +104,14 @@ public final class BrokerConfig {
         && settings.getValue(SecuritySettings.DIRECTORY).isEmpty();
   }
 
+  /** A frame costs the same on any broker, so one with a single core can afford fewer. */
+  static Settings applyFrameInterval(Settings settings) {
+    return getCoreCount(settings) > 1
+            || settings.valuesByKey().containsKey(ReplicationSettings.FRAME_INTERVAL.key())
+        ? settings
+        : settings.withValue(ReplicationSettings.FRAME_INTERVAL, "2ms");
+  }
+
   /** Returns the data loop count with which to format a new data directory. */
   static int getDataLoopCount(Settings settings) {
     int loopCount = settings.getValue(BrokerSettings.DATA_LOOP_COUNT);

@@ -116,7 +116,7 @@ public final class BrokerMain {
 
   private static Settings applyHostDefaults(Settings settings, Disk disk) throws IOException {
     return MemoryBudgets.applyDefaults(
-        IdentityFile.applyDataLoopCount(disk, settings),
+        BrokerConfig.applyFrameInterval(IdentityFile.applyDataLoopCount(disk, settings)),
         Runtime.getRuntime().maxMemory(),
         SystemHost.getMaxDescriptorCount());
   }

@@ -5,6 +5,7 @@ import io.seglog.protocol.frame.SubscriptionFrames;
 import io.seglog.replication.DataLoopContext;
 import io.seglog.replication.RangeLeaders;
 import io.seglog.replication.RangeReader;
+import io.seglog.replication.ReplicationSettings;
 import io.seglog.runtime.PacedExecutor;
 import io.seglog.runtime.Pacer;
 import io.seglog.runtime.rpc.RpcChannel;
@@ -14,9 +15,7 @@ import java.util.concurrent.TimeUnit;
 
 /** Handles the append and subscription messages that clients send to one data loop. */
 public final class NativeDataService {
-  /** Pushes wait longer than appends, because no producer waits for them. */
-  private static final long NANOS_PER_PUSH_FRAME = TimeUnit.MICROSECONDS.toNanos(500);
-
+  /** Pushes may wait longer than appends, because no producer waits for them. */
   private static final long MAX_PUSH_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(30);
 
   private final Executor pushExecutor;
@@ -35,7 +34,9 @@ public final class NativeDataService {
         new PacedExecutor(
             context.environment().eventLoop(),
             new Pacer(
-                context.environment().clock(), NANOS_PER_PUSH_FRAME, MAX_PUSH_INTERVAL_NANOS));
+                context.environment().clock(),
+                context.settings().getValue(ReplicationSettings.FRAME_INTERVAL),
+                MAX_PUSH_INTERVAL_NANOS));
     counters = new ListenerCounters(context.environment().metrics());
     subscriptionBudget =
         new SubscriptionBudget(
