@@ -32,4 +32,8 @@ the clients on four cores, the released build stalled 13 to 38 ranges of the Kaf
 the other clients had mostly resumed. In the one that the client's log was read for, the last broker's start and the elections took about 10 s. An
 `OffsetForLeaderEpoch` for a range in recovery then held that broker's connection until the 4 s request timeout, because responses keep
 their order, and cancelled the fetches behind it. It now answers with a retriable error after 200 ms, instead of 3.0 s in
-`DelayedRecoveryTest`. Why that broker's fetches stayed empty for about 3 s more is not explained.
+`DelayedRecoveryTest`. 
+The symptom returned in a later audit, for 37 ranges and about a minute, so that was not the whole cause. The client's log of a repeat, at a load average of 130, showed that the ranges were
+not stalled but far behind, and that each got a read only every 5 s or so. A fetch session allowed four reads that miss the cache per data loop, each
+from one segment, and freed them only when a fetch took the result. So all lagging ranges of one broker shared four reads per round trip, however small. The window now
+doubles up to 32 while reads are small, within the same bytes. `KafkaCatchUpTest` needs 4 round trips instead of 12. The audit was not repeated under that load.
