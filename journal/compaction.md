@@ -1,0 +1,42 @@
+# Compaction
+
+## Problem
+
+Distributed Kafka Connect, MirrorMaker 2 and stateful Streams jobs failed at startup on `cleanup.policy=compact`. Segments are immutable, have
+independent replicas, and every layer from the store to the consumer assumed dense offsets. Compaction had to cost other topics nothing.
+
+## Decisions
+
+| Question | Chosen | Rejected, on paper unless it has numbers |
+|---|---|---|
+| Gaps | Batches still cover every offset, and only records are missing. The store, repair, scrub and replication needed one change: a batch spans `lastOffsetDelta + 1` offsets. | Real gaps between batches: every density check would weaken, for all topics. Keeping each original batch: 61 bytes per dead batch for ever. |
+| Identity of an output | A negative epoch from a counter in the range. Keys, files and requests keep their formats. | A generation in `SegmentId`: a new store format and 4 more bytes everywhere. |
+| Who compacts | One broker, which writes three replicas. | Each replica by itself, as Kafka does: three times the CPU, and replicas that differ cannot repair each other. |
+| Index | Whole keys in pages, behind 8-byte slots. | 128-bit hashes: smaller for long keys, but a collision deletes a record, and a hash that resists chosen keys is slow. |
+| Second read | The index ends as one bit per dirty offset. Dirty records need no second lookup, and batches without a survivor are not read again. | Looking each key up twice. |
+| Tombstone age | One mark per range: an offset, and the time since which everything below it is clean. A tombstone lives one to two retentions. | The segment's time: each merge would renew it, so a busy range would never lose a tombstone. |
+| Retained batches of producers | A pass stops before them, for 10 minutes after the producer's last append. | Copying them unchanged: they keep superseded values, so removing a later tombstone would bring a key back unless a second offset tracked them. |
+| Retention of merged segments | Only seal times in one fixed interval, a tenth of `retention.ms`, are merged. | No limit: a windowed changelog would be merged with new data for ever, and never expire. |
+
+A leader and a follower keep their last sealed segments for tail reads. For a compacted topic they do not use them: a replica that missed its deletion could return a value
+whose tombstone is gone. A follower learns the policy only when its next segment opens, so this protection starts one roll after a topic is switched to compaction.
+
+## Wrong guesses
+
+- **Gaps after a batch's last record.** The first version let a batch span the gap up to the next one. That is valid, but a client that continues after its last *record* gets the same batch
+  again, and a gap can be millions of offsets. A batch now ends with a record or is empty, and a Kafka fetch skips empty ones. This was found by reasoning, not by a failure.
+- **Exact Streams counts across any kill.** The first run killed the group's coordinator. The member's commit was refused, it dropped its tasks, and the hottest word was counted 2,061 times
+  instead of 1,980. That is the documented at-least-once delivery, but Kafka's coordinator keeps its members through a failover. The test now requires exact counts when another broker is killed, and
+  bounded repeats when the coordinator is.
+- **Parsing would be the cost.** It is 23 ns per record. With 10 million keys the index took 500 ns, in two dependent cache misses.
+
+## Speed
+
+Thread CPU time per record, for 40 million records over 10 million keys in one process, two runs each on a busy host:
+
+| Step | One key at a time | 256 keys prefetched |
+|---|---|---|
+| Parse and index | 530, 502 ns | 228, 190 ns |
+| Copy the survivors | 39, 41 ns | 50, 37 ns |
+
+[docs/compaction.md](../docs/compaction.md#speed) has the runs beside Kafka's cleaner.
