@@ -9,11 +9,9 @@ import io.seglog.protocol.message.Liveness;
 import io.seglog.protocol.message.shard.Command;
 import io.seglog.protocol.message.shard.MoveLeaders;
 import java.util.ArrayList;
-import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.SplittableRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.random.RandomGenerator;
@@ -53,22 +51,6 @@ final class RangeLeaderAssigner {
         .map(Member::getBrokerId)
         .filter(brokerId -> !unreachableIds.contains(brokerId))
         .toList();
-  }
-
-  /** Experiment: topics whose names differ only in the last token share a window of brokers. */
-  List<Integer> selectLeadersByName(String name, int rangeCount) {
-    int windowSize = Integer.getInteger("seglog.prefix.brokers", 0);
-    String prefix = name.replaceFirst("[._-]?[A-Za-z0-9]*$", "");
-    if (windowSize == 0 || prefix.isEmpty()) {
-      return selectLeaders(rangeCount, List.of());
-    }
-    List<Member> window =
-        new ArrayList<>(
-            context
-                .placement()
-                .selectRangeLeaders(windowSize, new SplittableRandom(prefix.hashCode())));
-    Collections.shuffle(window, context.rpc().getEnvironment().random());
-    return window.stream().limit(rangeCount).map(Member::getBrokerId).toList();
   }
 
   boolean needsLeader(Range range, List<Integer> unreachableIds) {

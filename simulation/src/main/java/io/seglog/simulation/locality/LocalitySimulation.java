@@ -40,8 +40,6 @@ public final class LocalitySimulation {
             .withValue(StorageSettings.CACHE_BYTES, "1MiB")
             .withValue(StorageSettings.FILE_BYTES, "1MiB")
             .withValue(StorageSettings.RESERVED_BYTES, "32MiB")
-            .withValue(
-                BrokerSettings.MIN_GROUP_RATE, System.getProperty("seglog.group.rate", "16KiB"))
             .withValue(BrokerSettings.DATA_LOOP_COUNT, loopCount);
     cluster =
         new SimulatedCluster(

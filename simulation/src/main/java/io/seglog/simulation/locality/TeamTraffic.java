@@ -113,11 +113,7 @@ final class TeamTraffic {
   }
 
   private void createTeam(AdminCore admin, int teamIndex) {
-    List<String> names =
-        random
-            .longs(profile.topicsPerTeam())
-            .mapToObj(id -> "team" + teamIndex + "-" + Long.toHexString(id))
-            .toList();
+    List<String> names = random.longs(profile.topicsPerTeam()).mapToObj(Long::toHexString).toList();
     for (String name : names) {
       pendingCount++;
       admin.createTopic(
