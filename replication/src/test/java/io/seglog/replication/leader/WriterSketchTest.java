@@ -1,0 +1,49 @@
+package io.seglog.replication.leader;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import io.seglog.protocol.message.Failure;
+import io.seglog.replication.AppendListener;
+import io.seglog.replication.LeaderRange;
+import io.seglog.replication.WriterSummary;
+import java.util.SplittableRandom;
+import java.util.random.RandomGenerator;
+import org.junit.jupiter.api.Test;
+
+class WriterSketchTest {
+  private static final AppendListener LISTENER =
+      new AppendListener() {
+        @Override
+        public void onAppendCommitted(int tag, long baseOffset, LeaderRange range) {}
+
+        @Override
+        public void onAppendFailed(int tag, Failure failure) {}
+      };
+
+  private final RandomGenerator random = new SplittableRandom(1);
+
+  @Test
+  void confirmsEqualMinimumOnlyForEqualWriters() {
+    long label = addBatches(new WriterSketch(), 0, 8, 200).confirmedMinWriter();
+
+    assertThat(label).isNotEqualTo(WriterSummary.NO_WRITER);
+    assertThat(addBatches(new WriterSketch(), 0, 8, 200).confirmedMinWriter()).isEqualTo(label);
+    assertThat(addBatches(new WriterSketch(), 8, 16, 200).confirmedMinWriter()).isNotEqualTo(label);
+  }
+
+  @Test
+  void forgetsWritersThatHaveLeft() {
+    var sketch = new WriterSketch();
+    assertThat(addBatches(sketch, 0, 100, 2000).numerous()).isTrue();
+
+    WriterSummary summary = addBatches(sketch, 100, 108, 100_000);
+
+    assertThat(summary.numerous()).isFalse();
+    assertThat(summary.confirmedMinWriter())
+        .isEqualTo(addBatches(new WriterSketch(), 100, 108, 200).confirmedMinWriter());
+  }
+
+  private WriterSummary addBatches(WriterSketch sketch, long firstId, long endId, int batchCount) {
+    random.longs(batchCount, firstId, endId).forEach(id -> sketch.addBatch(1 + id, LISTENER));
+    return sketch.createSummary();
+  }
+}

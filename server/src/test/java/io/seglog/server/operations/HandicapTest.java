@@ -1,0 +1,44 @@
+package io.seglog.server.operations;
+
+import static org.assertj.core.api.Assertions.within;
+import static org.assertj.core.api.Assertions.assertThat;
+import io.seglog.protocol.message.BrokerLoad;
+import java.util.Collections;
+import java.util.concurrent.TimeUnit;
+import org.junit.jupiter.api.Test;
+
+class HandicapTest {
+  private static final long MEAN_BYTES_PER_SECOND = 10_000_000;
+
+  private final Handicap handicap = new Handicap();
+
+  @Test
+  void risesWhileBrokerIsSlowAndOutlastsTheDelay() {
+    assertThat(runSeconds(1, 50_000, 2000)).isZero();
+    assertThat(runSeconds(1, 50_000, 2000)).isCloseTo(0.3, within(0.01));
+    assertThat(runSeconds(6, 50_000, 2000)).isCloseTo(0.6, within(0.01));
+    assertThat(runSeconds(60, 2000, 2000)).isGreaterThan(0.5);
+    assertThat(runSeconds(1200, 2000, 2000)).isZero();
+  }
+
+  @Test
+  void ignoresCommonOverloadAndSmallDelays() {
+    assertThat(runSeconds(30, 500_000, 200_000)).isZero();
+    assertThat(runSeconds(30, 8000, 500)).isZero();
+  }
+
+  /** Returns the final handicap relative to the mean load. */
+  private double runSeconds(int seconds, int localDelayMicros, int peerDelayMicros) {
+    BrokerLoad peerLoad =
+        BrokerLoad.newBuilder()
+            .setLeaderBytesPerSecond(MEAN_BYTES_PER_SECOND)
+            .setWriteDelayMicros(peerDelayMicros)
+            .build();
+    long bytesPerSecond = 0;
+    for (int second = 0; second < seconds; second++) {
+      bytesPerSecond =
+          handicap.addSample(localDelayMicros, Collections.nCopies(5, peerLoad), TimeUnit.SECONDS.toNanos(1));
+    }
+    return (double) bytesPerSecond / MEAN_BYTES_PER_SECOND;
+  }
+}

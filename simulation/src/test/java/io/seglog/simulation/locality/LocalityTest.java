@@ -1,0 +1,50 @@
+package io.seglog.simulation.locality;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+
+/** Teams with random topic names gather on few leaders, and the load stays even. */
+class LocalityTest {
+  private static final int BROKER_COUNT = 9;
+
+  @ParameterizedTest
+  @EnumSource(names = {"PLAIN", "SHARED_TOPIC"})
+  void gathersEachTeamNearItsProducers(TeamProfile.Variant variant) {
+    LocalitySimulation simulation = createSimulation(variant);
+    assertThat(simulation.runLoad(1).leadersPerTeam().getMin()).isEqualTo(BROKER_COUNT);
+    simulation.runLoad(9);
+
+    LocalitySample sample = simulation.runLoad(3);
+
+    assertThat(sample.leadersPerTeam().getAverage()).isLessThanOrEqualTo(2);
+    assertThat(sample.nearbyShare()).isGreaterThan(0.8);
+    assertThat(sample.followerLinksPerBroker()).isLessThan(3);
+    assertThat(sample.leaderLoad().getMax()).isLessThan(1.35);
+  }
+
+  @Test
+  void givesNewBrokersHalfTheirShareWithoutScatteringTeams() {
+    LocalitySimulation simulation = createSimulation(TeamProfile.Variant.PLAIN);
+    simulation.runLoad(8);
+    IntStream.range(0, 3).forEach(_ -> simulation.getCluster().addBroker());
+    assertThat(simulation.runLoad(20).maxMillis()).isLessThan(250);
+
+    LocalitySample sample = simulation.runLoad(4);
+
+    assertThat(sample.leaderLoad().getMin()).isGreaterThan(0.5);
+    assertThat(sample.writeLoad().getMin()).isGreaterThan(0.5);
+    assertThat(sample.leadersPerTeam().getAverage()).isLessThan(3);
+  }
+
+  private static LocalitySimulation createSimulation(TeamProfile.Variant variant) {
+    return new LocalitySimulation(
+        /* seed= */ 1,
+        BROKER_COUNT,
+        /* loopCount= */ 1,
+        new TeamProfile(
+            BROKER_COUNT, /* topicsPerTeam= */ 10, /* recordsPerSecond= */ 400, /* readerCount= */ 0, variant));
+  }
+}
