@@ -9,7 +9,7 @@ package io.seglog.replication;
  *     active, or {@link #NO_WRITER}
  * @param lastWriter the writer of the latest batch
  * @param batchCount the batches that the summary covers
- * @param numerous whether more than about 20 writers have been seen
+ * @param writerCount the distinct writers; too low if there are more than a few, and at most 64
  * @param nearby whether the least writer is known to be in this broker's data center
  */
 public record WriterSummary(
@@ -17,7 +17,7 @@ public record WriterSummary(
     long confirmedMinWriter,
     long lastWriter,
     long batchCount,
-    boolean numerous,
+    int writerCount,
     boolean nearby) {
   public static final long NO_WRITER = 0;
 }

@@ -18,7 +18,6 @@ final class WriterSketch {
   private static final int MAX_MISSED_INTERVAL_COUNT = 32;
 
   private static final int MAX_WRITER_COUNT = 1 << 20;
-  private static final int MAX_FEW_WRITER_BITS = 16;
 
   private long minWriter = NO_WRITER;
   private long confirmedMinWriter = NO_WRITER;
@@ -66,7 +65,7 @@ final class WriterSketch {
         confirmedMinWriter,
         lastWriter,
         batchCount,
-        Long.bitCount(writerBits) > MAX_FEW_WRITER_BITS,
+        Long.bitCount(writerBits),
         nearby);
   }
 }

@@ -33,11 +33,11 @@ class WriterSketchTest {
   @Test
   void forgetsWritersThatHaveLeft() {
     var sketch = new WriterSketch();
-    assertThat(addBatches(sketch, 0, 100, 2000).numerous()).isTrue();
+    assertThat(addBatches(sketch, 0, 100, 2000).writerCount()).isGreaterThan(40);
 
     WriterSummary summary = addBatches(sketch, 100, 108, 100_000);
 
-    assertThat(summary.numerous()).isFalse();
+    assertThat(summary.writerCount()).isLessThanOrEqualTo(8);
     assertThat(summary.confirmedMinWriter())
         .isEqualTo(addBatches(new WriterSketch(), 100, 108, 200).confirmedMinWriter());
   }

@@ -20,6 +20,10 @@ final class LabelResolver {
   static final long NO_LABEL = WriterSummary.NO_WRITER;
   private static final int MAX_WRITER_COUNT = 8192;
   private static final int MAX_VOTE_COUNT = 8;
+  private static final int MAX_RELATED_WRITER_COUNT = 16;
+
+  /** Until its writers recur, a range may have any number of them. */
+  private static final int MIN_REPEATED_BATCH_COUNT = 3;
 
   /** Batches after which the label of a few writers is unlikely to fall any further. */
   private static final int SETTLING_BATCH_COUNT = 32;
@@ -63,13 +67,13 @@ final class LabelResolver {
 
   private void addEvidence(WriterSummary summary) {
     long confirmed = summary.confirmedMinWriter();
-    if (summary.numerous()) {
+    if (hasNumerousWriters(summary)) {
       // The range may be shared by unrelated writers, so it says nothing about their other ranges.
       getWriter(confirmed).settledLabel = true;
     } else if (confirmed != WriterSummary.NO_WRITER) {
       getWriter(confirmed).settledLabel = true;
       getWriter(summary.lastWriter()).addVote(confirmed);
-    } else if (summary.minWriter() != WriterSummary.NO_WRITER) {
+    } else if (summary.batchCount() - summary.writerCount() >= MIN_REPEATED_BATCH_COUNT) {
       long firstRoot = findRoot(summary.minWriter());
       long secondRoot = findRoot(summary.lastWriter());
       Writer greaterRoot = getWriter(Math.max(firstRoot, secondRoot));
@@ -79,8 +83,12 @@ final class LabelResolver {
     }
   }
 
+  private static boolean hasNumerousWriters(WriterSummary summary) {
+    return summary.writerCount() > MAX_RELATED_WRITER_COUNT;
+  }
+
   private long resolveLabel(WriterSummary summary) {
-    return summary.confirmedMinWriter() != WriterSummary.NO_WRITER || summary.numerous()
+    return summary.confirmedMinWriter() != WriterSummary.NO_WRITER || hasNumerousWriters(summary)
         ? summary.confirmedMinWriter()
         : findRoot(summary.minWriter());
   }

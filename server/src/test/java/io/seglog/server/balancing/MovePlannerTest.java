@@ -106,7 +106,7 @@ class MovePlannerTest {
                         route,
                         RATE_UNIT * rangeRates[index],
                         RATE_UNIT * rangeRates[index],
-                        new WriterSummary(1, 1, 1, 1, false, false)))
+                        new WriterSummary(1, 1, 1, 1, 1, false)))
                 .toList());
   }
 

@@ -45,6 +45,6 @@ class LocalityTest {
         BROKER_COUNT,
         /* loopCount= */ 1,
         new TeamProfile(
-            BROKER_COUNT, /* topicsPerTeam= */ 10, /* recordsPerSecond= */ 400, /* readerCount= */ 0, variant));
+            BROKER_COUNT, /* topicsPerTeam= */ 10, /* recordsPerSecond= */ 300, /* readerCount= */ 0, variant));
   }
 }
