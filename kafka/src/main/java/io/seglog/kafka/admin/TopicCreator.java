@@ -8,6 +8,7 @@ import io.seglog.kafka.cluster.TopicSelector;
 import io.seglog.kafka.connection.ApiRegistry;
 import io.seglog.kafka.connection.KafkaCall;
 import io.seglog.kafka.connection.KafkaSettings;
+import io.seglog.metadata.admin.LeaderSuggester;
 import io.seglog.metadata.operation.OperationValidator;
 import io.seglog.metadata.operation.TopicConfigs;
 import io.seglog.protocol.Failures;
@@ -37,6 +38,7 @@ import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.common.requests.ApiError;
 import org.apache.kafka.common.requests.CreatePartitionsRequest;
 import org.apache.kafka.common.requests.CreateTopicsRequest;
+import org.jspecify.annotations.Nullable;
 
 /** Serves CreateTopics and CreatePartitions. */
 public record TopicCreator(AdminOperations operations) {
@@ -59,15 +61,26 @@ public record TopicCreator(AdminOperations operations) {
             .setName(name)
             .setNumPartitions(CreateTopicsRequest.NO_NUM_PARTITIONS)
             .setReplicationFactor(REPLICA_COUNT);
-    createTopic(request, new Options(/* validateOnly= */ false), _ -> callback.run());
+    createTopic(
+        request,
+        new Options(/* validateOnly= */ false),
+        /* suggester= */ null,
+        _ -> callback.run());
   }
 
   private void createTopics(KafkaCall<CreateTopicsRequest> call) {
     CreateTopicsRequestData request = call.getRequest().data();
     var options = new Options(request.timeoutMs(), request.validateOnly());
+    LeaderSuggester suggester =
+        request.validateOnly()
+            ? null
+            : call.getConnection()
+                .getState(
+                    LeaderSuggester.class,
+                    _ -> operations.admin().createLeaderSuggester(/* datacenter= */ ""));
     FanOut.<CreatableTopic, CreatableTopicResult>collectValues(
         List.copyOf(request.topics()),
-        (topic, done) -> createTopic(topic, options, done),
+        (topic, done) -> createTopic(topic, options, suggester, done),
         results -> {
           var response = new CreateTopicsResponseData();
           response.topics().addAll(results);
@@ -76,20 +89,32 @@ public record TopicCreator(AdminOperations operations) {
   }
 
   private void createTopic(
-      CreatableTopic request, Options options, Consumer<CreatableTopicResult> callback) {
+      CreatableTopic request,
+      Options options,
+      @Nullable LeaderSuggester suggester,
+      Consumer<CreatableTopicResult> callback) {
     ApiError refusal = validateRequest(request);
     if (refusal.isFailure()) {
       callback.accept(describeOutcome(request.name(), refusal));
       return;
     }
-    CreateTopic creation = planCreation(request);
+    if (suggester == null) {
+      submitCreation(planCreation(request), options, callback);
+    } else {
+      suggester.suggestLeaders(
+          planCreation(request), creation -> submitCreation(creation, options, callback));
+    }
+  }
+
+  private void submitCreation(
+      CreateTopic creation, Options options, Consumer<CreatableTopicResult> callback) {
     Consumer<Result<OperationResult>> done =
         result -> callback.accept(describeCreation(creation, result));
     operations.executeOperation(
         Operation.newBuilder().setCreateTopic(creation).build(),
         options,
         options.validateOnly()
-            ? Result.forwardFailure(done, _ -> checkNameUnused(request.name(), done))
+            ? Result.forwardFailure(done, _ -> checkNameUnused(creation.getName(), done))
             : done);
   }
 

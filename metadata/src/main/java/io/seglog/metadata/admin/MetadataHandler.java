@@ -3,14 +3,17 @@ package io.seglog.metadata.admin;
 import io.seglog.membership.Member;
 import io.seglog.membership.Membership;
 import io.seglog.protocol.ClientMethods;
+import io.seglog.protocol.message.Operation;
 import io.seglog.protocol.message.OperationResult;
 import io.seglog.protocol.message.Route;
 import io.seglog.protocol.message.SegmentInfo;
+import io.seglog.runtime.rpc.RpcCall;
 import io.seglog.runtime.rpc.RpcChannel;
 import io.seglog.runtime.rpc.RpcNode;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
 import java.util.function.Function;
 
 /** Serves {@link ClientMethods#METADATA}, and adds the addresses of the brokers in each result. */
@@ -23,15 +26,33 @@ public final class MetadataHandler {
   /** {@code getAdmin} returns the instance with the permissions of a channel's peer. */
   public static void register(
       RpcNode rpc, Function<RpcChannel, TopicAdmin> getAdmin, Membership membership) {
+    var sequencer = new RunSequencer(membership, rpc.getEnvironment().clock());
+    rpc.registerMethod(
+        RunSequencer.METHOD, call -> call.sendResponse(sequencer.selectLeader(call.getRequest())));
     rpc.registerMethod(
         ClientMethods.METADATA,
-        call ->
-            getAdmin
-                .apply(call.getChannel())
-                .executeOperation(
-                    call.getRequest(),
-                    TIMEOUT_NANOS,
-                    result -> call.sendResult(result.map(value -> addBrokers(value, membership)))));
+        call -> handleCall(call, getAdmin.apply(call.getChannel()), membership));
+  }
+
+  private static void handleCall(
+      RpcCall<Operation, OperationResult> call, TopicAdmin admin, Membership membership) {
+    Consumer<Operation> executor =
+        operation ->
+            admin.executeOperation(
+                operation,
+                TIMEOUT_NANOS,
+                result -> call.sendResult(result.map(value -> addBrokers(value, membership))));
+    if (call.getRequest().hasCreateTopic()) {
+      call.getChannel()
+          .getState(
+              LeaderSuggester.class,
+              channel -> admin.createLeaderSuggester(channel.getPeerHello().getDatacenter()))
+          .suggestLeaders(
+              call.getRequest().getCreateTopic(),
+              creation -> executor.accept(Operation.newBuilder().setCreateTopic(creation).build()));
+    } else {
+      executor.accept(call.getRequest());
+    }
   }
 
   private static OperationResult addBrokers(OperationResult result, Membership membership) {

@@ -62,6 +62,11 @@ public final class TopicAdmin {
         rpc, wrapper.apply(metadata, environment.eventLoop()), membership, shardMap);
   }
 
+  /** Returns the state for one client connection. {@code datacenter} is empty if it is unknown. */
+  public LeaderSuggester createLeaderSuggester(String datacenter) {
+    return new LeaderSuggester(rpc, membership, datacenter);
+  }
+
   /** Executes {@code operation}, unless its kind is reserved for brokers. */
   public void executeOperation(
       Operation operation, long timeoutNanos, Consumer<Result<OperationResult>> callback) {

@@ -61,11 +61,6 @@ final class WriterSketch {
 
   WriterSummary createSummary() {
     return new WriterSummary(
-        minWriter,
-        confirmedMinWriter,
-        lastWriter,
-        batchCount,
-        Long.bitCount(writerBits),
-        nearby);
+        minWriter, confirmedMinWriter, lastWriter, batchCount, Long.bitCount(writerBits), nearby);
   }
 }

@@ -1,6 +1,7 @@
 package io.seglog.replication.leader;
 
 import static org.assertj.core.api.Assertions.assertThat;
+
 import io.seglog.protocol.message.Failure;
 import io.seglog.replication.AppendListener;
 import io.seglog.replication.LeaderRange;

@@ -23,6 +23,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.LongAdder;
+import java.util.function.IntPredicate;
 
 /**
  * Gathers each of the groups that hash to this broker on few leaders. Its state comes from reports
@@ -34,6 +35,11 @@ final class AffinityCoordinator {
 
   /** A plan waits while the number of known leaders grows faster than this per delay. */
   private static final double MAX_PLANNED_GROWTH = 1.1;
+
+  /** The first plans use only a group's main leader, so that they take no other group's. */
+  private static final int MAIN_LEADER_PLAN_COUNT = 3;
+
+  private static final int GATHERING_PLAN_COUNT = 6;
 
   private static final long REPORT_LIFETIME_NANOS = 3 * Fragment.MAX_REPORT_INTERVAL_NANOS;
   private static final long STATUS_LIFETIME_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
@@ -97,6 +103,7 @@ final class AffinityCoordinator {
     private AffinityGroupStatus status = AffinityGroupStatus.getDefaultInstance();
     private long statusEndNanos = getNanoTime();
     private int checkedLeaderCount;
+    private int scatteredPlanCount;
     private boolean planning;
 
     Coordination(long label) {
@@ -110,7 +117,7 @@ final class AffinityCoordinator {
         environment.eventLoop().schedule(PLAN_DELAY_NANOS, this::startPlan);
       }
       if (getNanoTime() - statusEndNanos >= 0) {
-        status = group.createStatus();
+        status = group.createStatus(isScattered());
         statusEndNanos = getNanoTime() + STATUS_LIFETIME_NANOS;
       }
       return status;
@@ -127,26 +134,43 @@ final class AffinityCoordinator {
       return group.getLeaderCount() == 0;
     }
 
+    /** A group that has begun to gather may finish under the same rules. */
+    private boolean isScattered() {
+      return group.isScattered()
+          || (scatteredPlanCount > 0
+              && scatteredPlanCount < GATHERING_PLAN_COUNT
+              && group.getLeaderCount() > 1);
+    }
+
     private void startPlan() {
       int previousLeaderCount = checkedLeaderCount;
       checkedLeaderCount = group.getLeaderCount();
       if (expireReports() || group.getBytesPerSecond() < minBytesPerSecond) {
         planning = false;
       } else if (group.getLeaderCount() > MAX_PLANNED_GROWTH * previousLeaderCount + 1
-          && !group.hasMainLeader()) {
+          && !group.isMostlyGathered()) {
         // A plan for part of the group would choose receivers that cannot take the rest.
         environment.eventLoop().schedule(PLAN_DELAY_NANOS, this::startPlan);
       } else {
-        requestNextMerge(group.isScattered(), new HashSet<>(), new HashSet<>());
+        scatteredPlanCount = isScattered() ? scatteredPlanCount + 1 : 0;
+        requestNextMerge(scatteredPlanCount > 0, new HashSet<>(), new HashSet<>());
       }
     }
 
     private void requestNextMerge(
         boolean scattered, Set<Integer> triedIds, Set<Integer> refusingIds) {
+      Optional<AffinityGroup.Leader> mainLeader =
+          scattered && scatteredPlanCount <= MAIN_LEADER_PLAN_COUNT
+              ? group.findMainLeader()
+              : Optional.empty();
+      IntPredicate isPreferred =
+          brokerId -> mainLeader.isEmpty() || mainLeader.get().brokerId() == brokerId;
       Optional<AffinityGroup.Merge> plan =
           expireReports() || triedIds.size() + refusingIds.size() >= MAX_REQUESTS_PER_PLAN
               ? Optional.empty()
-              : group.planMerge(scattered, triedIds);
+              : group.planMerge(
+                  scattered,
+                  brokerId -> !triedIds.contains(brokerId) && isPreferred.test(brokerId));
       planning = plan.isPresent();
       plan.ifPresent(merge -> {
         triedIds.add(merge.receiver().brokerId());

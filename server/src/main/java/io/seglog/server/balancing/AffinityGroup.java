@@ -9,8 +9,8 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.IntPredicate;
 import java.util.function.Predicate;
 
 /**
@@ -21,10 +21,15 @@ final class AffinityGroup {
   private static final int MAX_LISTED_LEADER_COUNT = 32;
 
   /** A group is scattered if it has more than this many leaders beyond 1.25 times its need. */
-  private static final int MAX_EXTRA_LEADER_COUNT = 3;
+  private static final int MAX_EXTRA_LEADER_COUNT = 2;
 
   /** Receivers count as equal if the parts of the group that they can take round alike. */
   private static final int CAPACITY_LEVEL_COUNT = 4;
+
+  /**
+   * Creation gives each broker this part of at most one group, so such receivers do not collide.
+   */
+  private static final double MIN_MAIN_RANGE_SHARE = 0.3;
 
   /** The latest report of one broker. */
   record Leader(int brokerId, FragmentReport fragment, LeaderCapacity capacity, long reportNanos) {
@@ -68,7 +73,7 @@ final class AffinityGroup {
   }
 
   /** Returns whether some broker already leads a large part of the group. */
-  boolean hasMainLeader() {
+  boolean isMostlyGathered() {
     double totalShare = sumShares(leadersById.values());
     return leadersById.values().stream()
         .anyMatch(leader -> 2 * leader.getShare() > Math.min(totalShare, 1));
@@ -79,7 +84,7 @@ final class AffinityGroup {
     return getLeaderCount() > neededCount + neededCount / 4 + MAX_EXTRA_LEADER_COUNT;
   }
 
-  AffinityGroupStatus createStatus() {
+  AffinityGroupStatus createStatus(boolean scattered) {
     return AffinityGroupStatus.newBuilder()
         .setTotalShare((float) sumShares(leadersById.values()))
         .setLeaderCount(getLeaderCount())
@@ -88,15 +93,15 @@ final class AffinityGroup {
                 .limit(MAX_LISTED_LEADER_COUNT)
                 .map(Leader::brokerId)
                 .toList())
-        .setScattered(isScattered())
+        .setScattered(scattered)
         .build();
   }
 
   /**
-   * Returns the next merge into a broker outside {@code triedIds}. In a scattered group, the
+   * Returns the next merge into a broker whose id {@code isCandidate}. In a scattered group, the
    * receiver is one that can take a full part, preferably near the writers.
    */
-  Optional<Merge> planMerge(boolean scattered, Set<Integer> triedIds) {
+  Optional<Merge> planMerge(boolean scattered, IntPredicate isCandidate) {
     double totalShare = sumShares(leadersById.values());
     double partShare = totalShare / computeNeededLeaderCount();
     List<Leader> ascending = listByShare();
@@ -112,7 +117,7 @@ final class AffinityGroup {
                 .filter(leader -> Shares.isStray(leader.getShare(), totalShare))
                 .toList());
     for (Leader receiver : receivers) {
-      if (triedIds.contains(receiver.brokerId())) {
+      if (!isCandidate.test(receiver.brokerId())) {
         continue;
       }
       double spareShare =
@@ -129,12 +134,24 @@ final class AffinityGroup {
               donor ->
                   scattered
                       ? Shares.isStray(donor.getShare(), totalShare)
+                          && keepsBalance(donor, receiver)
                       : mayDonate(donor, receiver));
       if (!donors.isEmpty()) {
         return Optional.of(new Merge(receiver, donors));
       }
     }
     return Optional.empty();
+  }
+
+  /** Returns the leader that has most ranges, if it has clearly more than a quarter of them. */
+  Optional<Leader> findMainLeader() {
+    Comparator<Leader> byRangeCount =
+        Comparator.comparingInt(leader -> leader.fragment().getRangeCount());
+    int rangeCount =
+        leadersById.values().stream().mapToInt(leader -> leader.fragment().getRangeCount()).sum();
+    return leadersById.values().stream()
+        .max(byRangeCount)
+        .filter(leader -> leader.fragment().getRangeCount() >= MIN_MAIN_RANGE_SHARE * rangeCount);
   }
 
   void updateCapacity(Leader leader, LeaderCapacity capacity) {
@@ -171,6 +188,14 @@ final class AffinityGroup {
       }
     }
     return donors;
+  }
+
+  /** Returns false if balancing would soon move the fragment back. */
+  private static boolean keepsBalance(Leader donor, Leader receiver) {
+    return donor.fragment().getStray()
+        || receiver.capacity().getTotalShare() + donor.getShare() <= 1
+        || donor.capacity().getTotalShare() - donor.getShare() >= Shares.MIN_DONOR_LOAD
+        || mayDonate(donor, receiver);
   }
 
   private static boolean mayDonate(Leader donor, Leader receiver) {

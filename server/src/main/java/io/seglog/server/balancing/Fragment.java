@@ -18,11 +18,12 @@ final class Fragment {
   static final long MAX_REPORT_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(8);
   private static final double MIN_REPORTED_SHARE_CHANGE = 0.1;
 
-  /** The first answer counts only the leaders that reported earlier. */
-  private static final int RELIABLE_STATUS_COUNT = 2;
+  /** The time in which the other leaders report, and the rates of new ranges become known. */
+  private static final long MEASURING_NANOS = TimeUnit.SECONDS.toNanos(4);
 
   private final long label;
   private final Clock clock;
+  private final long creationNanos;
   private final Set<Integer> otherLeaderIds = new TreeSet<>();
   private List<RangeLoad> ranges = List.of();
   private double measuredShare;
@@ -30,7 +31,7 @@ final class Fragment {
   private int reservedRangeCount;
   private long reservationEndNanos;
   private AffinityGroupStatus status = AffinityGroupStatus.getDefaultInstance();
-  private int statusCount;
+  private long lastGrowthNanos;
   private double reportedShare;
   private long reportIntervalNanos;
   private long lastReportNanos;
@@ -38,8 +39,10 @@ final class Fragment {
   Fragment(long label, Clock clock) {
     this.label = label;
     this.clock = clock;
-    reservationEndNanos = clock.getNanoTime();
-    lastReportNanos = clock.getNanoTime();
+    creationNanos = clock.getNanoTime();
+    reservationEndNanos = creationNanos;
+    lastReportNanos = creationNanos;
+    lastGrowthNanos = creationNanos;
   }
 
   long getLabel() {
@@ -51,6 +54,9 @@ final class Fragment {
   }
 
   void setRanges(List<RangeLoad> newRanges, double meanBytesPerSecond) {
+    if (newRanges.size() > ranges.size() + ranges.size() / 10) {
+      lastGrowthNanos = clock.getNanoTime();
+    }
     ranges = newRanges;
     measuredShare =
         (double) ranges.stream().mapToLong(RangeLoad::recentBytesPerSecond).sum()
@@ -73,10 +79,20 @@ final class Fragment {
 
   /** Returns whether the fragment will probably be merged into one on another broker. */
   boolean isTransient() {
+    boolean isNew = clock.getNanoTime() - creationNanos < MEASURING_NANOS;
     return !isReserved()
-        && (statusCount < RELIABLE_STATUS_COUNT
-            ? Shares.isStray(measuredShare, /* groupShare= */ 1)
+        && (isNew
+            ? Shares.isStray(measuredShare, Math.max(1, status.getTotalShare()))
             : status.getScattered() && Shares.isStray(measuredShare, status.getTotalShare()));
+  }
+
+  /** Returns false while ranges that have just arrived make the share too low. */
+  boolean isMeasured() {
+    return clock.getNanoTime() - lastGrowthNanos >= MEASURING_NANOS;
+  }
+
+  void requestReport() {
+    reportIntervalNanos = 0;
   }
 
   /** Returns whether the fragment is new, or its group's leaders have recently changed. */
@@ -112,7 +128,6 @@ final class Fragment {
       reportIntervalNanos = MIN_REPORT_INTERVAL_NANOS;
     }
     status = newStatus;
-    statusCount = Math.min(RELIABLE_STATUS_COUNT, statusCount + 1);
     otherLeaderIds.clear();
     otherLeaderIds.addAll(status.getLeaderIdsList());
   }

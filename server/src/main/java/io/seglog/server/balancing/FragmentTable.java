@@ -93,9 +93,10 @@ final class FragmentTable {
     return unlabeled.getRanges();
   }
 
-  /** Returns whether this broker has recently gained or lost ranges in a merge. */
+  /** Returns whether balancing should wait for recent merges, which will end any overload. */
   boolean isMerging() {
-    return settledNanos - clock.getNanoTime() > 0;
+    return settledNanos - clock.getNanoTime() > 0
+        && computeCapacity(LabelResolver.NO_LABEL).getSettledShare() <= Shares.MIN_SPLITTING_LOAD;
   }
 
   /** The fragment with {@code retainedLabel} counts as settled. */
@@ -145,8 +146,12 @@ final class FragmentTable {
   }
 
   void moveFragment(MoveFragmentRequest request) {
-    Fragment fragment = fragmentsByLabel.remove(request.getLabel());
-    if (fragment != null) {
+    Fragment fragment = fragmentsByLabel.get(request.getLabel());
+    if (fragment != null && !fragment.isMeasured() && !isGathering()) {
+      // Balancing may just have moved busy ranges here, which the coordinator takes for quiet ones.
+      fragment.requestReport();
+    } else if (fragment != null) {
+      fragmentsByLabel.remove(request.getLabel());
       var target = new RollTarget(request.getDestinationId(), List.of());
       fragment
           .getRanges()

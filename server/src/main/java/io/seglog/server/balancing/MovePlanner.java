@@ -134,6 +134,7 @@ final class MovePlanner {
     long rate = fragment.getRanges().stream().mapToLong(RangeLoad::bytesPerSecond).sum();
     if (request.getRole() != Role.LEADER
         || request.getRequesterStarved()
+        || !fragment.isMeasured()
         || moves.size() >= MAX_MOVE_COUNT
         || rate
             <= getRemainingRate()

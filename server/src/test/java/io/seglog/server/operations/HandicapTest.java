@@ -1,7 +1,8 @@
 package io.seglog.server.operations;
 
-import static org.assertj.core.api.Assertions.within;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.within;
+
 import io.seglog.protocol.message.BrokerLoad;
 import java.util.Collections;
 import java.util.concurrent.TimeUnit;
@@ -37,7 +38,8 @@ class HandicapTest {
     long bytesPerSecond = 0;
     for (int second = 0; second < seconds; second++) {
       bytesPerSecond =
-          handicap.addSample(localDelayMicros, Collections.nCopies(5, peerLoad), TimeUnit.SECONDS.toNanos(1));
+          handicap.addSample(
+              localDelayMicros, Collections.nCopies(5, peerLoad), TimeUnit.SECONDS.toNanos(1));
     }
     return (double) bytesPerSecond / MEAN_BYTES_PER_SECOND;
   }

@@ -64,12 +64,12 @@ final class TeamTraffic {
     return "dc" + teamIndex % 3;
   }
 
-  /** Creates topics with random names, and gives each range one record. */
+  /** Has each team create topics with random names, and gives each range one record. */
   void createTeams() {
     var admin = new AdminCore(cluster.addClient(TIMEOUT));
     admin.createTopic(SHARED_TOPIC, SHARED_RANGE_COUNT, Map.of(), Result::getValue);
     for (int teamIndex = 0; teamIndex < profile.teamCount(); teamIndex++) {
-      createTeam(admin, teamIndex);
+      createTeam(teamIndex);
     }
     for (Team team : teams) {
       for (int rank = 0; rank < profile.topicsPerTeam(); rank++) {
@@ -112,7 +112,8 @@ final class TeamTraffic {
     return sorted;
   }
 
-  private void createTeam(AdminCore admin, int teamIndex) {
+  private void createTeam(int teamIndex) {
+    var admin = new AdminCore(addClient(teamIndex));
     List<String> names = random.longs(profile.topicsPerTeam()).mapToObj(Long::toHexString).toList();
     for (String name : names) {
       pendingCount++;

@@ -1,25 +1,26 @@
 package io.seglog.simulation.locality;
 
 import static org.assertj.core.api.Assertions.assertThat;
+
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** Teams with random topic names gather on few leaders, and the load stays even. */
 class LocalityTest {
   private static final int BROKER_COUNT = 9;
 
   @ParameterizedTest
-  @EnumSource(names = {"PLAIN", "SHARED_TOPIC"})
-  void gathersEachTeamNearItsProducers(TeamProfile.Variant variant) {
+  @CsvSource({"PLAIN, 2", "SHARED_TOPIC, 3"})
+  void gathersEachTeamNearItsProducers(TeamProfile.Variant variant, int maxMeanLeaderCount) {
     LocalitySimulation simulation = createSimulation(variant);
-    assertThat(simulation.runLoad(1).leadersPerTeam().getMin()).isEqualTo(BROKER_COUNT);
+    assertThat(simulation.runLoad(1).leadersPerTeam().getMin()).isEqualTo(4);
     simulation.runLoad(9);
 
     LocalitySample sample = simulation.runLoad(3);
 
-    assertThat(sample.leadersPerTeam().getAverage()).isLessThanOrEqualTo(2);
+    assertThat(sample.leadersPerTeam().getAverage()).isLessThanOrEqualTo(maxMeanLeaderCount);
     assertThat(sample.nearbyShare()).isGreaterThan(0.8);
     assertThat(sample.followerLinksPerBroker()).isLessThan(3);
     assertThat(sample.leaderLoad().getMax()).isLessThan(1.35);
@@ -45,6 +46,10 @@ class LocalityTest {
         BROKER_COUNT,
         /* loopCount= */ 1,
         new TeamProfile(
-            BROKER_COUNT, /* topicsPerTeam= */ 10, /* recordsPerSecond= */ 300, /* readerCount= */ 0, variant));
+            BROKER_COUNT,
+            /* topicsPerTeam= */ 10,
+            /* recordsPerSecond= */ 300,
+            /* readerCount= */ 0,
+            variant));
   }
 }
