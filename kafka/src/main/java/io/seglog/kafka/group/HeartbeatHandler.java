@@ -8,6 +8,7 @@ import io.seglog.protocol.message.ClassicHeartbeatResponse;
 import io.seglog.protocol.message.CommittingMember;
 import io.seglog.protocol.message.ErrorCode;
 import java.util.Optional;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import org.apache.kafka.common.message.HeartbeatRequestData;
 import org.apache.kafka.common.message.HeartbeatResponseData;
@@ -20,6 +21,9 @@ import org.apache.kafka.common.requests.HeartbeatRequest;
  * coordinator forwards the heartbeats of unknown libraries. Their next commit finds the new one.
  */
 record HeartbeatHandler(GroupService groups, ClientLibrary library) {
+  private static final int MAX_RETRY_COUNT = 20;
+  private static final long RETRY_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
+
   void handleHeartbeat(HeartbeatRequest request, Consumer<Result<ApiMessage>> callback) {
     HeartbeatRequestData data = request.data();
     var heartbeat = ClassicHeartbeatRequest.newBuilder().setGroup(data.groupId());
@@ -31,10 +35,29 @@ record HeartbeatHandler(GroupService groups, ClientLibrary library) {
             callback.accept(
                 Result.ofValue(new HeartbeatResponseData().setErrorCode(getErrorCode(result))));
     if (library == ClientLibrary.OTHER) {
-      groups.sendClassicHeartbeat(heartbeat.build(), respond);
+      forwardHeartbeat(heartbeat.build(), MAX_RETRY_COUNT, respond);
     } else {
       groups.getLocalCoordinator().handleClassicHeartbeat(heartbeat.build(), respond);
     }
+  }
+
+  /** During a move, brokers disagree about the coordinator for a moment. */
+  private void forwardHeartbeat(
+      ClassicHeartbeatRequest request,
+      int retryCount,
+      Consumer<Result<ClassicHeartbeatResponse>> callback) {
+    groups.sendClassicHeartbeat(
+        request,
+        result -> {
+          if (result.hasErrorCode(ErrorCode.NOT_COORDINATOR) && retryCount > 0) {
+            groups
+                .getEventLoop()
+                .schedule(
+                    RETRY_DELAY_NANOS, () -> forwardHeartbeat(request, retryCount - 1, callback));
+          } else {
+            callback.accept(result);
+          }
+        });
   }
 
   private static short getErrorCode(Result<ClassicHeartbeatResponse> result) {

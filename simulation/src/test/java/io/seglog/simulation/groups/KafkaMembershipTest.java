@@ -214,6 +214,27 @@ class KafkaMembershipTest {
     assertThat(sendHeartbeat(rejoined)).isEqualTo(Errors.NONE);
   }
 
+  /** sarama leaves its generation after any error of a heartbeat. */
+  @Test
+  void answersEveryHeartbeatOfUnknownLibraryAtAnyBrokerDuringMove() {
+    cluster.createTopic("clicks", 1);
+    JoinGroupResponseData member = joinGroup(reserveMemberId());
+    syncGroup(member);
+    List<SimulatedKafkaClient> clients =
+        cluster.brokers.getBrokers().stream()
+            .map(broker -> cluster.connectKafkaClient(broker, "sarama"))
+            .toList();
+    for (BrokerState state : List.of(BrokerState.DRAINING, BrokerState.ACTIVE)) {
+      coordinator.membership().setLocalState(state);
+      for (int i = 0; i < 300; i++) {
+        clients.forEach(client -> client.sendRequest(createHeartbeat(member), 4));
+        assertThat(clients)
+            .map(client -> client.awaitResponse().orElseThrow())
+            .containsOnly(new HeartbeatResponseData());
+      }
+    }
+  }
+
   @Test
   void keepsAssignmentHistoryAcrossMove() {
     cluster.createTopic("clicks", 1);

@@ -123,6 +123,8 @@ public final class GroupMoveCommand implements Callable<Integer> {
     try (var workload = new GroupWorkload(cluster)) {
       for (Library library : libraries) {
         workload.startGroups(library, groupCount);
+        // Dozens of processes that start at once can starve the brokers of a small host.
+        workload.measureChange(() -> {}, Duration.ZERO);
       }
       workload.measureChange(() -> {}, SETTLE_TIME);
       if (oldHome != null) {
