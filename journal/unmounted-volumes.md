@@ -30,6 +30,14 @@ or segment needs them.
   stalled segment no longer tells whether the old disk is needed.
 - A volume mounted over a running broker would receive that broker's files. The waiting broker rereads its identity file, and exits.
 
+## Found by random faults
+
+| Seed | Wait without end, or too long | Fix |
+|---|---|---|
+| 5000069 | Of three brokers, one was draining and one replaced. A recovery needed the new disk for its second copy, and the new disk waited for that recovery. | A draining broker may take the copy. |
+| 701026 | A decommissioned voter was still listed, so the replaced disk looked like a second loss. | Such a voter counts only against the majority. |
+| 720726 | Recoveries waited for the delay, and the delay restarted when they ended. | Only an outage of other brokers restarts it. |
+
 ## Cost
 
 A replaced disk joins after 60 s instead of about 1 s, unless the operator runs `declare-lost`.
