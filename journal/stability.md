@@ -26,6 +26,8 @@ All real-process runs here are single runs on a host whose load average was 35 t
 - The first level fell again as soon as its longer timeouts had ended the false suspicions. Hence the late answers.
 - The remaining recoveries and moves mostly precede the level's first rise, which takes three seconds with evidence. Avoiding them would need a longer timeout for every failover.
 - The price: during congestion, a silent leader is replaced after up to 1.5 s instead of 0.5 s, and a shard leader after 2.1 s instead of 0.7 s.
+- Real brokers still moved 5,360 idle ranges over 19 false suspicions in a minute. Kafka clients wait seconds for a silent broker anyway, so the 300 ms became 1.5 s, and
+  the shard leader now probes the suspect to recognize a killed one at once.
 - A starved broker now sheds load only if fewer than a third of its peers are starved too. The simulator has no CPU time, so that changed nothing above.
 - A follower also pings the leader's control loop, so that one busy data loop is not taken for a failed broker. Its gain was not measured alone.
 

@@ -5,28 +5,23 @@ import io.seglog.metadata.operation.OperationClass;
 import io.seglog.metadata.state.Range;
 import io.seglog.metadata.state.Topic;
 import io.seglog.protocol.TopicId;
-import io.seglog.protocol.message.Liveness;
 import io.seglog.protocol.message.shard.Command;
 import io.seglog.protocol.message.shard.MoveLeaders;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
 
 /**
  * Chooses the leaders of idle ranges. Such a leader cannot append before it has opened a segment by
- * compare-and-set, so a move is always safe. But it sends every client of the range to a lookup, so
- * it needs more than a passing suspicion.
+ * compare-and-set, so a move is always safe.
  */
 final class RangeLeaderAssigner {
-  /** A broker that is only slow mostly refutes a suspicion within this time. */
-  private static final long REFUTATION_NANOS = TimeUnit.MILLISECONDS.toNanos(300);
-
   private final ShardContext context;
+  private final LeaderFailureCheck failureCheck;
   private final CommandProposer proposer;
   private final LongAdder moveCount;
 
@@ -35,6 +30,7 @@ final class RangeLeaderAssigner {
 
   RangeLeaderAssigner(ShardContext context, CommandProposer proposer) {
     this.context = context;
+    failureCheck = new LeaderFailureCheck(context);
     this.proposer = proposer;
     moveCount =
         context.registerCounter(
@@ -58,18 +54,9 @@ final class RangeLeaderAssigner {
       return false;
     }
     Member leader = context.membership().findMember(range.getLeaderId());
-    if (leader == null || !leader.mayAcceptSegments()) {
-      return true;
-    }
-    // Without congestion, a client that cannot reach the leader is reason enough.
-    int requiredSteps =
-        2 * context.membership().getCongestionLevel()
-            + (unreachableIds.contains(range.getLeaderId()) ? 0 : 1);
-    long suspectNanos =
-        context.rpc().getEnvironment().clock().getNanoTime() - leader.livenessSinceNanos();
-    return requiredSteps == 0
-        || (leader.liveness() == Liveness.SUSPECT
-            && suspectNanos >= requiredSteps * REFUTATION_NANOS);
+    return leader == null
+        || !leader.mayAcceptSegments()
+        || failureCheck.hasFailed(leader, unreachableIds.contains(range.getLeaderId()));
   }
 
   /** Tries to move each range that {@link #needsLeader}, then runs {@code onDone}, maybe inline. */
