@@ -29,7 +29,7 @@ final class AffinityGroup {
   /**
    * Creation gives each broker this part of at most one group, so such receivers do not collide.
    */
-  private static final double MIN_MAIN_RANGE_SHARE = 0.3;
+  private static final double MIN_MAIN_RANGE_SHARE = 0.28;
 
   /** The latest report of one broker. */
   record Leader(int brokerId, FragmentReport fragment, LeaderCapacity capacity, long reportNanos) {
@@ -179,6 +179,7 @@ final class AffinityGroup {
         break;
       }
       if (donor.brokerId() != receiver.brokerId()
+          && !donor.fragment().getUnmeasured()
           && isEligible.test(donor)
           && addedRangeCount + donor.fragment().getRangeCount()
               <= receiver.capacity().getSpareRangeCount()) {

@@ -21,6 +21,8 @@ final class Fragment {
   /** The time in which the other leaders report, and the rates of new ranges become known. */
   private static final long MEASURING_NANOS = TimeUnit.SECONDS.toNanos(4);
 
+  private static final int MAX_UNMEASURED_BATCH_COUNT = 4;
+
   private final long label;
   private final Clock clock;
   private final long creationNanos;
@@ -88,7 +90,12 @@ final class Fragment {
 
   /** Returns false while ranges that have just arrived make the share too low. */
   boolean isMeasured() {
-    return clock.getNanoTime() - lastGrowthNanos >= MEASURING_NANOS;
+    return clock.getNanoTime() - lastGrowthNanos >= MEASURING_NANOS
+        || ranges.stream()
+                .filter(range -> range.bytesPerSecond() == 0)
+                .mapToLong(range -> range.writers().batchCount() - 1)
+                .sum()
+            <= MAX_UNMEASURED_BATCH_COUNT + ranges.size() / 4;
   }
 
   void requestReport() {
@@ -112,8 +119,12 @@ final class Fragment {
     reportedShare = getShare();
     reportIntervalNanos =
         Math.clamp(2 * reportIntervalNanos, MIN_REPORT_INTERVAL_NANOS, MAX_REPORT_INTERVAL_NANOS);
+    if (!isMeasured()) {
+      requestReport();
+    }
     return FragmentReport.newBuilder()
         .setLabel(label)
+        .setUnmeasured(!isMeasured())
         .setStray(gathering && isTransient())
         .setShare((float) reportedShare)
         .setRangeCount(getRangeCount())

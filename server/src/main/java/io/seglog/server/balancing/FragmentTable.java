@@ -57,12 +57,18 @@ final class FragmentTable {
     return Math.max(1, computeMean(member -> (double) MovePlanner.getLoad(member, Role.LEADER)));
   }
 
-  /** Replaces the ranges of every fragment. Those that are being moved belong to none. */
+  /**
+   * Replaces the ranges of every fragment. A range belongs to none while it is being moved, or
+   * until its second write, because most ranges with one write get no other.
+   */
   void setRanges(List<RangeLoad> ranges) {
     double meanLoad = computeMeanLoad();
     Map<Long, List<RangeLoad>> rangesByLabel =
         resolver.groupRanges(
-            ranges.stream().filter(range -> !mover.isMoving(range.rangeId())).toList());
+            ranges.stream()
+                .filter(
+                    range -> range.writers().batchCount() > 1 && !mover.isMoving(range.rangeId()))
+                .toList());
     unlabeled.setRanges(rangesByLabel.getOrDefault(LabelResolver.NO_LABEL, List.of()), meanLoad);
     rangesByLabel.remove(LabelResolver.NO_LABEL);
     rangesByLabel
@@ -147,7 +153,7 @@ final class FragmentTable {
 
   void moveFragment(MoveFragmentRequest request) {
     Fragment fragment = fragmentsByLabel.get(request.getLabel());
-    if (fragment != null && !fragment.isMeasured() && !isGathering()) {
+    if (fragment != null && !fragment.isMeasured()) {
       // Balancing may just have moved busy ranges here, which the coordinator takes for quiet ones.
       fragment.requestReport();
     } else if (fragment != null) {

@@ -18,7 +18,8 @@ final class Shares {
   static final double MIN_SPLITTING_LOAD = 1.2;
   static final double MAX_UNDERLOAD = 0.75;
 
-  /** A fragment may always grow by this fraction, which lets it collect late and quiet ranges. */
+  // Up to this load, a fragment may grow by this fraction, to collect late and quiet ranges.
+  private static final double MAX_COLLECTING_LOAD = 1.3;
   private static final double NEGLIGIBLE_GROWTH = 0.04;
 
   // A large group's links are dense on many brokers, and the capacity to gather it is often
@@ -32,7 +33,9 @@ final class Shares {
   static double computeSpareShare(
       LeaderCapacity capacity, double fragmentShare, boolean scattered) {
     return Math.max(
-        computeNegligibleShare(fragmentShare),
+        capacity.getSettledShare() > MAX_COLLECTING_LOAD
+            ? 0
+            : computeNegligibleShare(fragmentShare),
         scattered
             ? MAX_GATHERING_LOAD - capacity.getSettledShare()
             : MAX_MERGING_LOAD - capacity.getTotalShare());
