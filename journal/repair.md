@@ -50,3 +50,44 @@ I expected smooth pacing alone to be enough, and it was not: the hosts were satu
 a longer time with two copies. A scan also skips healthy replica sets without decoding them, so that its pages can be short.
 
 A copy now waits for its bytes before it reads them. Waiting afterwards let each concurrent copy exceed the rate by one chunk.
+
+## A rate that follows append latency
+
+A fixed 32 MiB/s needs days for 94 TB, and was also split evenly over the data loops, so one large range got a fraction of it.
+
+| Option | Outcome |
+| --- | --- |
+| A share of configured disk and network rates | Rejected. Nobody configures them, and they differ between hosts and hours. |
+| Idle as long as each chunk took | Rejected by reasoning. A chunk's time is mostly round trips, so the bottleneck stays far below half used. |
+| The store's commit time alone | Rejected. It does not see a full network or a busy loop. |
+| Multiplicative increase and decrease on sampled append latency | Chosen. One append at a time is timed, so there is no cost per batch. |
+
+The source has its own limiter, because many destinations can read from one source and none of them sees its appends. Against a model with a hard limit, the
+rate stays between half and all of that limit (`RepairThrottleTest`). The real host was too busy to show that: its append p99 was 11 to 22 ms before any repair, so the
+rate stayed near the minimum. The gain on idle hardware is not measured.
+
+Two mistakes, both found on real brokers:
+
+- A small segment first counted as 16 KiB, so the minimum rate allowed 2,000 per second. It copied 926 per second while p99 rose from 16 to 60 ms. The minimum is now 256 per second.
+- Each read then counted as a new segment, and the source charged the whole chunk although a read of scattered batches returns less. Only the first read has the minimum now, and the source returns what it did not send.
+
+The shard's pace of 200 orders per second was the limit for one large topic: 198 segments per second. It now applies only while a scan mostly repeats the last one's
+orders. With the reply of `UpdateReplica` reused as the next check, that gave 490 per second, and 1,156 without a latency limit. The price of following latency: on
+the busy host, 7,300 mostly small segments took 23 to 27 s instead of 10 s, with an append p99 of 20 to 28 ms instead of 44 to 62 ms.
+
+## Audits by digest
+
+Each loop sent one `CheckReplica` per stored replica, and had every shard scanned, hourly and after each restart: 88,610 shard reads for 29,459 segments on three brokers.
+
+| Option | Outcome |
+| --- | --- |
+| A log of deletes per broker in each shard | Rejected. It is unbounded for an absent broker, and does not find what an old disk lacks. |
+| One scan per shard and hour, for all brokers' digests | Rejected. Seals and deletes make the result stale within seconds. |
+| A tree of digests | Not needed. A listing of one shard is about 1,200 keys at the design point. |
+| An XOR per data directory, updated by each command | Chosen: 80 reads. It is derived state, so no format changes, and an old shard leader ignores the field and lists. |
+
+The digest is per broker, since a shard does not know the loops. It only selects what to check: a delete still needs the shard's answer about that segment. Asking only the shards
+of which a broker stores something was rejected, because a delayed seal can list an old disk after its first audit. Comparing the digests with those of a restored
+snapshot found a defect: deleting a topic skipped an empty, uncleanly sealed segment at offset 0.
+
+A scrub takes its rate from the stored bytes and `scrub.max.duration`. At a fixed 8 MiB/s, 94 TB took 130 days.
