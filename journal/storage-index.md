@@ -72,3 +72,30 @@ that a broker loads, because it reads each range from one of three replicas.
 Each frame now says how many earlier frames had no events, so a store survives any run of unreadable frames that loses none. With both catalogs
 or both copies of an event unreadable it still refuses, and prints the command that sets the directory aside. Doing that automatically was
 rejected: a defect that hit every broker would make all of them discard their data.
+
+## Days of data
+
+A start still read every index to build the spans, about 20 s per TB. At 94 TB the spans would have been 22 million objects (1.3 GB, outside `state.bytes`), and each
+checkpoint would have written all 630,000 replicas twice.
+
+| Option | Why not |
+|---|---|
+| No spans: keep a replica's first and last log number, and bisect | A slow segment is absent from most of its thousand files, so a search scans them. A timestamp search has no bound. |
+| Load a replica's spans on demand | `findScanOffset` and deletes would have to wait for the disk |
+| A base catalog and a delta | Rewriting a base of 200 MB is a burst of writes and heap that stalls commits |
+| **Encoded spans in a paged catalog** | Chosen. Only this one was built. |
+
+Spans now cover 8 MiB and are varints in one array per replica, about 12 bytes each. The catalog also has each file's space accounting, so a start opens no data or index
+file that it lists. Its root holds what changed recently, and moves idle entries to pages of 4,096 keys.
+
+One store with 16 KiB files, to get the file and segment counts of a large one; three starts each on a busy host, with the catalog evicted from the page cache but not the directory:
+
+| Data files | Segments | Start |
+|---|---|---|
+| 18,976 | 34,126 | 1.2 to 1.4 s |
+| 182,696 | 315,376 | 4.0 to 4.6 s |
+
+The periodic searches for files to count, punch or copy scanned the whole list on the data loop. Each now takes 4,096 files per tick.
+
+Two things that a start did implicitly needed replacements. It noticed a missing data file as a gap in the spans; now the catalog lists the file, and its orphaned index names the
+replicas. It also recounted every file, which removed files with only duplicates from version 1; now one file per minute is recounted in turn.

@@ -121,3 +121,69 @@ limit even at half the target rate. D becomes A when that is cheap. Its limits:
 - One topic's cold data reads far below the disk's bandwidth until it is sorted, and a broker that appends more than 80 MiB/s falls behind in sorting.
 - A sparse topic stays limited by the device's request rate.
 - Deleted data may stay on disk until it reaches a quarter of the free space.
+
+## Reopened: days of data, and a disk per broker
+
+The comparisons above ran for seconds, on one disk for six brokers, with a retention of seconds. That rewarded writing each byte once. At the design
+point a broker has its own disk, takes 156 MB/s in 3,750 replicas, and keeps it for days, so every byte is sorted in the end and D has four faults:
+
+| Fault of D | Evidence |
+|---|---|
+| It sorts 80 MiB/s, by reading each log file back | After 30 s at 156 MB/s, 21 of 39 files were unsorted. One range read at 28 MB/s, and the device read 28 times its bytes. |
+| Even sorted, a 64 MiB pack file has 18 KB of a mean range | Calculated. Each extent costs three index reads and a data read. |
+| Only copying frees space in a shared file | On three full brokers with 20 topics, deleting two freed nothing in 30 s, and appends stayed refused. Near the threshold, appends stalled for 6.5 s. |
+| A start reads every index | See [storage-index.md](storage-index.md#days-of-data) |
+
+### Options
+
+| Option | Why not |
+|---|---|
+| One file per segment, flushed from memory | Not built. Deletes and starts become trivial, but each flush is 3,750 appends and their metadata, and a slow segment either pads each append or rewrites a synced sector. |
+| D with a higher sorting rate and larger packs | Not built. It reads every byte again, and needs a sort buffer as large as the pack besides the cache. It remains as the fallback. |
+| Packs separated by retention, so that they die whole | Not built. The store does not know the retention, which can change, and deleting a topic would still need copying. |
+| **E: sort half of the tail cache into one pack, and punch holes** | Chosen |
+
+The budget of 2.1 writes per byte decided much. The log costs 1.03 plus padding and the pack 1.00, which leaves nothing for copying garbage, and not even the
+2.2% of a log index. So garbage is freed by holes, and a log file gets an index only if it leaves the cache unsorted. A pack keeps each topic's segments
+together, because they expire together and then leave one hole. A file that is still getting deletes is not punched unless space is short: with one
+retention it is about to be removed whole.
+
+### What each change gains
+
+The host was shared and busy, with load averages of 40 to 130 on 32 cores, so the byte counts are reliable and the times are not. Single runs; "two loops" is
+`bin/storage-benchmark --stores 2 --topics 625 --ranges 3 --zipf 0 --rate 130000`.
+
+| Change | D | E |
+|---|---|---|
+| Sorting from the cache, two loops for 30 s: bytes read per appended byte | 0.53, with 54% unsorted | 0.00, with only the cached tail unsorted |
+| The same: CPU per byte; append p99 at a load average of 43 | 8.8 ns; 14.6 ms | 8.2 ns; 6.8 ms |
+| Packs of 256 MiB: one range, device bytes per byte and speed at that load | 28; 28 MB/s | 1.09; 234 MB/s |
+| Holes: freed within 5 s of deleting 2 of 20 topics on a full disk of 1.2 GB | 0 | 109,000 KiB of about 106,000 deleted |
+| Hysteresis and holes: longest stall in 40 s near the threshold | 6.5 s | None; the worst second had a p99 of 158 ms |
+| Writes per byte with two retentions at 78 MB/s, 82 to 90% full | 1.73, because much expired unsorted | 2.03 to 2.04 |
+| The same at a tenth of the rate and size | 2.77 | 2.14, of which about 0.1 is the padding of small commits |
+
+E costs what D saved: data that lives for seconds is now written twice too. `storage.background.bytes.per.second=0` turns sorting off for such a cluster.
+
+### Wrong guesses
+
+- The first version sorted in bursts, at half of the device's time. On virtual machines with one disk queue, D's sorter had raised p99 from 12-19 ms to
+  20-70 ms, so a pass is now spread at twice the append rate, in single writes of 512 KiB. Its own effect was not measured.
+- The cleaner then still idled in proportion to commit times above 3 ms. On a disk with 4 to 5 ms commits it fell behind: 16 of 24 files were unsorted after 40 s. Yielding
+  only adds an index and a read to the same work, so it now yields from 10 ms. In the next run on that host, it read nothing from the disk.
+- A larger cache means more first touches of memory, which are slow in a virtual machine and were on the data loop. A worker now touches two pages ahead. Not measured alone.
+- A stop that took a minute near a full disk did not reproduce: it took 0.8 to 3.3 s in both versions. Reading found two causes, and both are fixed. Any
+  single seal counted as progress of the handover, and closing waited without a limit for a write that retries on a full disk.
+
+### Limits
+
+- One range's cold read is four dependent requests per extent, so it follows the device's latency and the cache size. Overlapping them through the page cache was
+  estimated at 30% and not built.
+- Holes are punched per file. Deleting a tenth of 94 TB visits 180,000 files, which takes far longer than 30 s, but frees space faster than appends take it.
+
+## Pacing group commits
+
+With no delay, a broker at 1,000 records/s made 5,100 disk writes/s, and its log thread was always busy. A fixed delay would slow a single writer that awaits each
+append by the whole delay. A commit therefore delays the next only if it had several chunks: half of `storage.commit.interval` for two, and all of it from three.
+In `CommitPacingTest`, 10,000 batches/s on a disk with 0.1 ms writes take about 500 commits/s, and a single writer is not delayed. The default of 2 ms adds 1 ms to the mean
+latency (p50 1.3 to 2.2 ms in the run above), and keeps padding near 1% at the design point. Comparing 0, 1 and 2 ms on the busy host gave only noise, because its commits took over 3 ms.

@@ -46,7 +46,7 @@ class DiskCompatibilityTest {
       IntStream.range(0, 25).mapToObj(index -> "record-" + index).toList();
 
   @ParameterizedTest
-  @CsvSource({"1,", "2, 7", "1-to-2, 9", "2-release-0.1, 7"})
+  @CsvSource({"1,", "2, 7", "1-to-2, 9", "2-release-0.1, 7", "3, 7"})
   void readsAndExtendsDataOfFormat(String version, Long committedOffset, @TempDir Path directory)
       throws IOException {
     try (FileSystem archive = FileSystems.newFileSystem(getFixturePath(version))) {
@@ -102,10 +102,11 @@ class DiskCompatibilityTest {
     }
   }
 
-  /** Makes the fixture contain pack files, index files and Raft snapshots. */
+  /** Makes the fixture contain pack files, index files, catalog pages and Raft snapshots. */
   private static Settings reduceFileSizes(Settings settings) {
     return settings
         .withValue(StorageSettings.FILE_BYTES, "16KiB")
+        .withValue(StorageSettings.CACHE_BYTES, "64KiB")
         .withValue(HostingSettings.MIN_COMPACTION_BYTES, "1KiB");
   }
 

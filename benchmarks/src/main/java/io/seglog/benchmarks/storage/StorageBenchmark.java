@@ -55,9 +55,6 @@ public final class StorageBenchmark implements Callable<Integer> {
   @Option(names = "--readers", description = "Segments that each store reads at a time.")
   private int readerCount = 16;
 
-  @Option(names = "--read-stores", description = "Number of stores to read from.")
-  private int readStoreCount = Integer.MAX_VALUE;
-
   @Option(
       names = "--rate-during-read",
       description = "Batches/s per store to append during the reads.")
@@ -180,7 +177,7 @@ public final class StorageBenchmark implements Callable<Integer> {
     long initialDeviceBytes = readDeviceCounter("read_bytes");
     long readBytes =
         sumOnLoops((i, callback) ->
-            new ReadLoad(i < readStoreCount ? segments.get(i) : List.of(), callback)
+            new ReadLoad(segments.get(i), callback)
                 .startLoad(readerCount));
     double seconds = (System.nanoTime() - startNanos) / 1e9;
     System.out.printf(
