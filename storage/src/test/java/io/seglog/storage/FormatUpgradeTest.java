@@ -94,7 +94,7 @@ final class FormatUpgradeTest {
     fixture.simulator.runFor(Duration.ofSeconds(10));
     fixture.appendRounds(laterRoundCount, 1, 10);
     fixture.simulator.runUntil(
-        () -> fixture.getMetric("reclaimed_files") == 2, StoreFixture.TIMEOUT);
+        () -> fixture.getMetric("reclaimed_files") >= 2, StoreFixture.TIMEOUT);
     fixture.simulator.runFor(Duration.ofSeconds(1));
     killAndDowngradeStore();
 

@@ -31,6 +31,25 @@ final class SortingTest {
   }
 
   @Test
+  void mergesSmallPackFilesOfSlowStore() {
+    var fixture = new StoreFixture(1);
+    fixture.settings =
+        fixture
+            .settings
+            .withValue(StorageSettings.CACHE_BYTES, "1MiB")
+            .withValue(StorageSettings.FILE_BYTES, "512KiB");
+    fixture.openStore();
+
+    for (int fileIndex = 0; fileIndex < 40; fileIndex++) {
+      fixture.appendRounds(128, 1, 10);
+      fixture.simulator.runFor(Duration.ofMillis(400));
+    }
+
+    assertThat(fixture.listFiles(".pack")).hasSizeBetween(1, 12);
+    fixture.assertContents(0, 40 * 128);
+  }
+
+  @Test
   void keepsUpWithAppendsOnDiskWhoseWritesTakeSixMilliseconds() {
     var fixture = new StoreFixture(1);
     fixture.settings =

@@ -176,9 +176,7 @@ public final class StorageBenchmark implements Callable<Integer> {
     long startNanos = System.nanoTime();
     long initialDeviceBytes = readDeviceCounter("read_bytes");
     long readBytes =
-        sumOnLoops((i, callback) ->
-            new ReadLoad(segments.get(i), callback)
-                .startLoad(readerCount));
+        sumOnLoops((i, callback) -> new ReadLoad(segments.get(i), callback).startLoad(readerCount));
     double seconds = (System.nanoTime() - startNanos) / 1e9;
     System.out.printf(
         "read: %.0f MB/s, %.1f MB in %.2f s, %.2f device bytes per byte%n",

@@ -17,7 +17,7 @@ import java.util.function.ToDoubleFunction;
  *   <li>files with garbage that holes cannot free, if it takes too much of the free space, or if a
  *       quarter of the store is garbage;
  *   <li>with the bandwidth that appends and reads leave, log files that are no longer cached, and
- *       pack files that consist mostly of holes.
+ *       pack files that are small or consist mostly of holes.
  * </ol>
  */
 public final class CleaningPolicy {
@@ -183,8 +183,26 @@ public final class CleaningPolicy {
               file -> isOld(file) && (file.name.isLog() ? !isCached(file) : isSparse(file)),
               file -> (double) -file.name.number());
     }
+    if (sources.isEmpty()) {
+      sources = selectSmallPacks();
+    }
     backgroundCreditBytes -= sources.stream().mapToLong(file -> file.usage.sizeBytes()).sum();
     return sources;
+  }
+
+  /** At a low rate, log files are mostly padding, and leave small pack files. */
+  private List<DataFile> selectSmallPacks() {
+    List<DataFile> slice = cursor.getSlice();
+    for (int index = slice.size() - 1; index > 0; index--) {
+      DataFile file = slice.get(index);
+      if (!file.name.isLog() && file.sizeBytes <= limits.fileBytes() / SMALL_PACKS_PER_FILE) {
+        List<DataFile> sources = selectNeighbors(index, new Selection(_ -> false));
+        if (sources.size() > 1) {
+          return sources;
+        }
+      }
+    }
+    return List.of();
   }
 
   private boolean isOld(DataFile file) {
