@@ -110,6 +110,7 @@ final class AffinityGroup {
       receivers.sort(
           Comparator.<Leader>comparingLong(leader -> -computeCapacityLevel(leader, partShare))
               .thenComparing(leader -> !leader.fragment().getNearby()));
+      findMainLeader().ifPresent(receivers::addFirst);
     }
     double strayShare =
         sumShares(
