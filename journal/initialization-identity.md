@@ -24,3 +24,5 @@ commits a random id. It waits until every member is upgraded, which lets an upgr
 Such ids are negative, so that a broker that is waiting for one does not adopt the id of a new cluster.
 
 Two clusters that both still lack an id cannot tell each other apart. An empty data directory joins the initialization that it meets first.
+
+A rolling upgrade of six real 0.1 brokers under the load of 0.1 clients failed no append, and left one negative id in all six directories.

@@ -1,5 +1,7 @@
 # Placement
 
+The peer sets below still apply. [locality.md](locality.md) has replaced the choice of a pair by load.
+
 ## Problem
 
 Each new segment needs two followers. Choosing them from the whole cluster would give each broker thousands
