@@ -48,6 +48,24 @@ its successor for 30 s. The seven handover tests then passed 100 seeds each.
 The second answer has offset -1000, librdkafka's "stored". By its source, it would queue -1 as "no offset" and reset the partition. The answer is
 also immediate once the shard is known to be down, because the member's heartbeats wait behind it. Neither detail was measured alone.
 
+**A librdkafka leader that meets a short outage** assigns the topic as if it had no partitions, and never corrects that. An overloaded host exposed it. With two pauses of 2.8 s
+of a shard's majority, 1 of 60 starting groups stayed idle. The coordinator now makes such a leader join again: in two more runs, 13 of 120 groups
+got the empty assignment, and all recovered. aiokafka has the same fault, but does not refresh its metadata for a rebalance, so this cannot help it.
+
+## On an overloaded host
+
+The figures in the manual are from two runs at a load of 30 to 60 on 32 cores. Three runs at a load of 100 to 130 had pauses of 1 to 4.4 s in planned moves, in the native consumer
+too. Restarts, added brokers and decommissions still caused no rebalance. Twice, the return of a killed broker did:
+
+- A sarama group left its generation. A forwarded heartbeat is now retried while brokers disagree.
+- Two of the three groups that moved to the broker were lost. It loads the library with its first group, which may have blocked its loop until the other snapshots
+  timed out. It now loads the library before it takes an offered group.
+
+Both causes are guesses, since neither was reproduced. Also unexplained: a KIP-848 librdkafka member once repeated 2 records in a restart without a rebalance, and
+once paused for 4.5 s after a killed broker returned. Other runs failed to start, because clients met leaderless shards or timed out.
+
+A rolling upgrade from the previous release skipped no record, and paused for at most 7.6 s.
+
 ## Commits and fetches
 
 **A fetch overtook a removed member's commit.** Holding back assignments would have made every heartbeat wait for shards. Fetches now pass through the coordinator, which

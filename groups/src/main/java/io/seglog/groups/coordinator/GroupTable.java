@@ -143,6 +143,10 @@ final class GroupTable {
       local.getTopics().flushSessions(() -> callback.accept(checkHeld(name)));
     } else {
       findLocalGroup(name).ifPresent(HostedGroup::discardGroup);
+      if (factory == null) {
+        // Loading the library blocks the loop. Snapshots in flight would time out, and be lost.
+        addGroup(name, StateMachineSnapshot.getDefaultInstance()).releaseGroup();
+      }
       loadGroup(
           name,
           List.of(holder.info()),
