@@ -32,9 +32,10 @@ or segment needs them.
 
 ## Found by random faults
 
-| Seed | Wait without end, or too long | Fix |
+| Seed | Failure | Fix |
 |---|---|---|
 | 5000069 | Of three brokers, one was draining and one replaced. A recovery needed the new disk for its second copy, and the new disk waited for that recovery. | A draining broker may take the copy. |
+| 5200170 | Data loss: the empty broker recovered a segment itself, and counted its own reply as a lost replica, while a follower was rolled back. | The local reply is provisional too. |
 | 701026 | A decommissioned voter was still listed, so the replaced disk looked like a second loss. | Such a voter counts only against the majority. |
 | 720726 | Recoveries waited for the delay, and the delay restarted when they ended. | Only an outage of other brokers restarts it. |
 

@@ -76,7 +76,7 @@ final class RecoveryAttempt {
       } else if (context.isLocalBroker(replica.getBrokerId())) {
         localIndex = index;
         recoveries.followers.fenceSegment(segmentId);
-        quorum.recordReply(index, recoveries.tails.describeReplica(segmentId));
+        recordReply(index, recoveries.tails.describeReplica(segmentId), recoveries.isDirectoryProvisional());
       } else {
         pendingFenceCount++;
         context
@@ -89,16 +89,17 @@ final class RecoveryAttempt {
 
   private void onFenceResult(int index, Result<PeerRequests.FenceReply> result) {
     pendingFenceCount--;
-    if (result.isSuccess() && (uncleanAllowed || !mayBeUnmounted(index, result.getValue()))) {
-      quorum.recordReply(index, result.getValue());
+    if (result.isSuccess()) {
+ recordReply(index, result.getValue(), result.getValue().provisional());
     }
     checkQuorum();
   }
 
   /** Counting an unmounted disk as lost would use up the one loss that a segment tolerates. */
-  private boolean mayBeUnmounted(int index, PeerRequests.FenceReply reply) {
-    return reply.provisional()
-        && reply.broker().getStorageId() != replicas.get(index).getStorageId();
+  private void recordReply(int index, PeerRequests.FenceReply reply, boolean provisional) {
+    if (uncleanAllowed || !provisional || reply.broker().getStorageId() == replicas.get(index).getStorageId()) {
+      quorum.recordReply(index, reply);
+    }
   }
 
   private void checkQuorum() {
