@@ -27,7 +27,9 @@ All real-process runs here are single runs on a host whose load average was 35 t
 - The remaining recoveries and moves mostly precede the level's first rise, which takes three seconds with evidence. Avoiding them would need a longer timeout for every failover.
 - The price: during congestion, a silent leader is replaced after up to 1.5 s instead of 0.5 s, and a shard leader after 2.1 s instead of 0.7 s.
 - Real brokers still moved 5,360 idle ranges over 19 false suspicions in a minute. Kafka clients wait seconds for a silent broker anyway, so the 300 ms became 1.5 s, and
-  the shard leader now probes the suspect to recognize a killed one at once.
+  the shard leader now probes the suspect to recognize a killed one at once. On 24 small brokers and six busy cores, a minute of Kafka load then moved 286
+  ranges, against 4,438 for the first release. Refutations (21, 22), elections (15, 14) and throughput (a few hundred records/s) were the same: those brokers were cold and still opening segments.
+- The level was first allowed to reach 7, which could have kept idle ranges on a silent leader for most of a 10 s delivery timeout. It now ends at 3.
 - A starved broker now sheds load only if fewer than a third of its peers are starved too. The simulator has no CPU time, so that changed nothing above.
 - A follower also pings the leader's control loop, so that one busy data loop is not taken for a failed broker. Its gain was not measured alone.
 

@@ -68,7 +68,7 @@ public interface Membership {
         });
   }
 
-  /** Returns 0 normally, and up to 7 while live brokers keep being suspected. */
+  /** Returns 0 normally, and up to 3 while live brokers keep being suspected. */
   default int getCongestionLevel() {
     return 0;
   }

@@ -76,7 +76,10 @@ final class RecoveryAttempt {
       } else if (context.isLocalBroker(replica.getBrokerId())) {
         localIndex = index;
         recoveries.followers.fenceSegment(segmentId);
-        recordReply(index, recoveries.tails.describeReplica(segmentId), recoveries.isDirectoryProvisional());
+        recordReply(
+            index,
+            recoveries.tails.describeReplica(segmentId),
+            recoveries.isDirectoryProvisional());
       } else {
         pendingFenceCount++;
         context
@@ -90,14 +93,16 @@ final class RecoveryAttempt {
   private void onFenceResult(int index, Result<PeerRequests.FenceReply> result) {
     pendingFenceCount--;
     if (result.isSuccess()) {
- recordReply(index, result.getValue(), result.getValue().provisional());
+      recordReply(index, result.getValue(), result.getValue().provisional());
     }
     checkQuorum();
   }
 
   /** Counting an unmounted disk as lost would use up the one loss that a segment tolerates. */
   private void recordReply(int index, PeerRequests.FenceReply reply, boolean provisional) {
-    if (uncleanAllowed || !provisional || reply.broker().getStorageId() == replicas.get(index).getStorageId()) {
+    if (uncleanAllowed
+        || !provisional
+        || reply.broker().getStorageId() == replicas.get(index).getStorageId()) {
       quorum.recordReply(index, reply);
     }
   }

@@ -12,7 +12,7 @@ import java.util.concurrent.TimeUnit;
  * pattern counts: neither one slow member nor the burst of refutations after a partition does.
  */
 public final class CongestionMeter {
-  private static final int MAX_LEVEL = 7;
+  private static final int MAX_LEVEL = 3;
   private static final Duration HALF_LIFE = Duration.ofSeconds(15);
   private static final long WINDOW_NANOS = TimeUnit.SECONDS.toNanos(1);
   private static final double MAX_WEIGHT_PER_WINDOW = 0.45;
