@@ -24,7 +24,7 @@ All real-process runs here are single runs on a host whose load average was 35 t
 - Simply counting refutations was dropped by argument: a data center that returns from a short pause refutes all at once, which would slow the detection of
   the next real failure for half a minute. The level therefore rises by at most 0.45 per second, and once per member in 15 s.
 - The first level fell again as soon as its longer timeouts had ended the false suspicions. Hence the late answers.
-- The remaining recoveries and moves mostly precede the level's first rise, which takes three seconds with evidence. Avoiding them would need a longer timeout for every failover.
+- The remaining recoveries and moves mostly precede the level's first rise, which takes three seconds with evidence. With all busy topics on one leader, one run had 31 recoveries in its first 10 s and none afterwards. Avoiding them would need a longer timeout for every failover.
 - The price: during congestion, a silent leader is replaced after up to 1.5 s instead of 0.5 s, and a shard leader after 2.1 s instead of 0.7 s.
 - Real brokers still moved 5,360 idle ranges over 19 false suspicions in a minute. Kafka clients wait seconds for a silent broker anyway, so the 300 ms became 1.5 s, and
   the shard leader now probes the suspect to recognize a killed one at once. On 24 small brokers and six busy cores, a minute of Kafka load then moved 286

@@ -20,6 +20,9 @@ class CpuShortageTest {
   private static final int BUSY_TOPIC_COUNT = 24;
   private static final int MAX_PAUSE_MILLIS = 1000;
 
+  /** The first long pause looks like a failure, and one leader may have all busy topics. */
+  private static final int ADAPTATION_STEP_COUNT = 20;
+
   private final ClusterFixture fixture = new ClusterFixture(12, 4, settings -> settings);
   private final RandomGenerator random = new SplittableRandom(1);
 
@@ -36,7 +39,11 @@ class CpuShortageTest {
                 callback -> fixture.admin.createTopic("busy-" + index, 1, Map.of(), callback)));
     fixture.cluster.getBrokers().forEach(this::schedulePause);
 
+    long earlyRecoveryCount = 0;
     for (int step = 0; step < 120; step++) {
+      if (step == ADAPTATION_STEP_COUNT) {
+        earlyRecoveryCount = fixture.sumCounter("replication_recoveries");
+      }
       IntStream.range(0, BUSY_TOPIC_COUNT).forEach(index -> fixture.sendRecord("busy-" + index));
       for (int index = step % 4; index < TOPIC_COUNT; index += 4) {
         fixture.admin.lookupTopic("idle-" + index, _ -> {});
@@ -47,7 +54,8 @@ class CpuShortageTest {
 
     assertThat(fixture.sumCounter("idle_range_moves")).isLessThan(TOPIC_COUNT);
     assertThat(fixture.sumCounter("raft_elections_won")).isLessThan(20);
-    assertThat(fixture.sumCounter("replication_recoveries")).isLessThan(BUSY_TOPIC_COUNT);
+    assertThat(fixture.sumCounter("replication_recoveries") - earlyRecoveryCount)
+        .isLessThan(BUSY_TOPIC_COUNT / 2);
     assertThat(fixture.appendFailures).isEmpty();
   }
 
