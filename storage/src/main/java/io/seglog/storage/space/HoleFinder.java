@@ -6,7 +6,7 @@ import io.seglog.runtime.DiskFile.Region;
 import io.seglog.storage.format.Frame;
 import io.seglog.storage.index.ChunkTable;
 import io.seglog.storage.index.Extent;
-import io.seglog.storage.index.IndexFile;
+import io.seglog.storage.index.FileIndex;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -25,8 +25,7 @@ final class HoleFinder {
   private HoleFinder() {}
 
   /** Returns disjoint regions in file order, including those that are holes already. Blocks. */
-  static List<Region> findHoles(IndexFile index, LongPredicate isSegmentLive) throws IOException {
-    index.loadContents();
+  static List<Region> findHoles(FileIndex index, LongPredicate isSegmentLive) throws IOException {
     List<Chunk> chunks = new ArrayList<>();
     for (Extent extent : index.listExtents(_ -> true)) {
       boolean live = isSegmentLive.test(extent.segmentNumber());
@@ -41,20 +40,30 @@ final class HoleFinder {
     for (int endIndex = 1; endIndex <= chunks.size(); endIndex++) {
       if (endIndex == chunks.size()
           || chunks.get(endIndex).position != chunks.get(endIndex - 1).endPosition) {
-        finder.addAdjacentChunks(chunks.subList(firstIndex, endIndex));
+        finder.addAdjacentChunks(
+            chunks.subList(firstIndex, endIndex),
+            firstIndex == 0 ? 0 : chunks.get(firstIndex - 1).endPosition,
+            endIndex == chunks.size() ? Integer.MAX_VALUE : chunks.get(endIndex).position);
         firstIndex = endIndex;
       }
     }
     return finder.holes;
   }
 
-  /** The chunks are those of one frame, unless the index was rebuilt without some of them. */
-  private void addAdjacentChunks(List<Chunk> chunks) {
+  /**
+   * The chunks are those of one frame, unless the index was rebuilt without some of them. A hole
+   * must then stay between the other chunks, at {@code previousEndPosition} and {@code
+   * nextPosition}.
+   */
+  private void addAdjacentChunks(List<Chunk> chunks, int previousEndPosition, int nextPosition) {
+    int endPosition = chunks.getLast().endPosition;
     int framePosition =
         chunks.getFirst().position - (int) Frame.computeHeaderBytes(0, chunks.size());
-    boolean isWholeFrame = framePosition % BLOCK_SIZE_BYTES == 0;
+    boolean isWholeFrame =
+        framePosition == Frame.alignToBlock(previousEndPosition)
+            && Frame.alignToBlock(endPosition) <= nextPosition;
     if (isWholeFrame && chunks.stream().noneMatch(Chunk::live)) {
-      addHole(framePosition, Frame.alignToBlock(chunks.getLast().endPosition));
+      addHole(framePosition, Frame.alignToBlock(endPosition));
       return;
     }
     int startPosition = chunks.getFirst().position;
@@ -64,7 +73,6 @@ final class HoleFinder {
         startPosition = chunk.endPosition;
       }
     }
-    int endPosition = chunks.getLast().endPosition;
     addHole(startPosition, isWholeFrame ? Frame.alignToBlock(endPosition) : endPosition);
   }
 

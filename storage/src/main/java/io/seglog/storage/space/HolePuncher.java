@@ -105,7 +105,11 @@ public final class HolePuncher {
       worker.submitQuery(
           () ->
               inventory.files.indexes.queryIndexFile(
-                  file, index -> HoleFinder.findHoles(index, isSegmentLive)),
+                  file,
+                  index -> {
+                    index.loadContents();
+                    return HoleFinder.findHoles(index, isSegmentLive);
+                  }),
           holes -> {
             remainingHoles.addAll(holes);
             // A crash would otherwise undo the deletes, but not the holes.
