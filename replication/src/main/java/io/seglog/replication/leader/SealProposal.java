@@ -39,6 +39,7 @@ final class SealProposal {
   private Seal seal;
   private int sealedProducerCount;
   private int retryCount;
+  private boolean refusalLogged;
 
   /** {@code writer} is null if this incarnation did not lead the segment. */
   SealProposal(
@@ -96,7 +97,10 @@ final class SealProposal {
       String message =
           "the shard refused the seal of segmentId=%s: %s"
               .formatted(segmentId, failure.getMessage());
-      LOG.error("{}", message);
+      if (!refusalLogged) {
+        refusalLogged = true;
+        LOG.error("{}", message);
+      }
       scheduleReplacement(command);
       range.refuseRequests(Failures.create(ErrorCode.RANGE_UNAVAILABLE, message));
     } else {
@@ -115,7 +119,8 @@ final class SealProposal {
 
   /**
    * The shard would refuse {@code refused} again, so this waits until the seal is smaller, or until
-   * another broker has sealed the segment.
+   * another broker has sealed the segment. Only a seal that replaces a replica is repeated as it
+   * is, because the shard accepts it once its leader knows that every member supports that.
    */
   private void scheduleReplacement(SealAndOpen refused) {
     Consumer<Result<RangeState>> onRead =
@@ -126,7 +131,7 @@ final class SealProposal {
                   : !Failures.isRetryable(result.getFailure());
           if (resolved) {
             onResult(refused, result);
-          } else if (shrinkSeal()) {
+          } else if (shrinkSeal() || seal.hasReplacedReplicaIndex()) {
             submitCommand();
           } else {
             scheduleReplacement(refused);

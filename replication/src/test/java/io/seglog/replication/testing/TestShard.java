@@ -43,6 +43,7 @@ public final class TestShard {
   private int maxProducerStateBytes = Integer.MAX_VALUE;
   private ErrorCode sealRefusalCode = ErrorCode.INVALID_REQUEST;
   private int refusedSealCount;
+  private int commandVersion = ShardState.COMMAND_VERSION;
 
   TestShard(Simulator simulator) {
     this.simulator = simulator;
@@ -56,6 +57,11 @@ public final class TestShard {
   public void limitProducerState(int maxBytes, ErrorCode code) {
     maxProducerStateBytes = maxBytes;
     sealRefusalCode = code;
+  }
+
+  /** Sets the version of later commands, which is the lowest that a shard's members support. */
+  public void setCommandVersion(int version) {
+    commandVersion = version;
   }
 
   public int getRefusedSealCount() {
@@ -151,7 +157,7 @@ public final class TestShard {
   private Result<OperationResult> applyCommand(Command.Builder command) {
     var batch =
         CommandBatch.newBuilder()
-            .setVersion(ShardState.COMMAND_VERSION)
+            .setVersion(commandVersion)
             .setTimeMillis(1)
             .setMaxRangeCount(Integer.MAX_VALUE)
             .addCommands(command);
