@@ -18,7 +18,9 @@ import io.seglog.runtime.Environment;
 import io.seglog.runtime.rpc.Endpoint;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
+import java.util.PriorityQueue;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
@@ -32,6 +34,9 @@ import org.jspecify.annotations.Nullable;
  */
 public final class ControlClient {
   private static final int MAX_RUNNING_ATTEMPT_COUNT = 8192;
+
+  /** Without this limit, the retries of many clients keep an overloaded cluster overloaded. */
+  private static final int MAX_RUNNING_RETRY_COUNT = 64;
 
   /** Requests overflow to the next broker when a link has this many pending. */
   private static final int BUSY_CALL_COUNT = 512;
@@ -56,11 +61,21 @@ public final class ControlClient {
   private final BrokerDirectory brokers;
   private final LinkPool<BrokerLink> links;
   private final ArrayDeque<Request<?, ?>> queuedRequests = new ArrayDeque<>();
+
+  /** Requests to a dead shard have most retries, so they delay no other request. */
+  private final PriorityQueue<Request<?, ?>> queuedRetries =
+      new PriorityQueue<>(Comparator.comparingInt(request -> request.retryCount));
+
   private final CoalescedTask startTask;
   private final BooleanSupplier hasRecentTimeout;
   private long nextConnectNanos;
   private int preferredIndex;
+
+  /** Shared by all retries, each of which would otherwise open its own connection. */
+  private int fallbackIndex = -1;
+
   private int runningAttemptCount;
+  private int runningRetryCount;
   private boolean closed;
 
   ControlClient(
@@ -118,6 +133,9 @@ public final class ControlClient {
   private void startQueuedRequests() {
     while (runningAttemptCount < MAX_RUNNING_ATTEMPT_COUNT && !queuedRequests.isEmpty()) {
       queuedRequests.remove().startAttempt();
+    }
+    while (runningRetryCount < MAX_RUNNING_RETRY_COUNT && !queuedRetries.isEmpty()) {
+      queuedRetries.remove().startAttempt();
     }
   }
 
@@ -190,7 +208,7 @@ public final class ControlClient {
     }
 
     void enqueueAttempt() {
-      queuedRequests.add(this);
+      (retryCount == 0 ? queuedRequests : queuedRetries).add(this);
       startTask.requestRun();
     }
 
@@ -209,13 +227,18 @@ public final class ControlClient {
 
     private int selectUntriedIndex() {
       int randomIndex = environment.random().nextInt(brokers.getAddresses().size());
+      if (fallbackIndex < 0) {
+        fallbackIndex = randomIndex;
+      }
       int index =
           selectBrokerIndex(
-              failedIndexes.contains(preferredIndex) ? randomIndex : preferredIndex, failedIndexes);
+              failedIndexes.contains(preferredIndex) ? fallbackIndex : preferredIndex,
+              failedIndexes);
       if (index >= 0) {
         return index;
       }
       failedIndexes.clear();
+      fallbackIndex = randomIndex;
       return selectBrokerIndex(randomIndex, failedIndexes);
     }
 
@@ -233,6 +256,7 @@ public final class ControlClient {
         return;
       }
       runningAttemptCount++;
+      runningRetryCount += retryCount > 0 ? 1 : 0;
       getLink(index)
           .call(
               method,
@@ -245,7 +269,8 @@ public final class ControlClient {
 
     private void handleResult(int brokerIndex, Result<R> result) {
       runningAttemptCount--;
-      if (!queuedRequests.isEmpty()) {
+      runningRetryCount -= retryCount > 0 ? 1 : 0;
+      if (!queuedRequests.isEmpty() || !queuedRetries.isEmpty()) {
         startTask.requestRun();
       }
       if (result.isFailure()

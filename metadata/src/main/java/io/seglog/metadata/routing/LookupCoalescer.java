@@ -33,6 +33,9 @@ import org.jspecify.annotations.Nullable;
 final class LookupCoalescer {
   private static final int MAX_WAITERS_PER_TOPIC = 32_768;
 
+  /** Heap of a waiting lookup, with its call and timer. */
+  private static final long WAITER_BYTES = 512;
+
   /** Decoded messages take roughly this multiple of their encoded size. */
   private static final long HEAP_BYTES_PER_ENCODED_BYTE = 10;
 
@@ -56,11 +59,15 @@ final class LookupCoalescer {
   private final MetadataService upstream;
   private final LruCache<Key, OperationResult> cache;
   private final LongAdder coalescedCount;
+  private final long maxWaiterCount;
+  private long waiterCount;
 
   /** The waiters of each topic's next request. A key is present while a request is due or runs. */
   private final Map<Key, Set<Waiter>> nextWaitersByKey = new HashMap<>();
 
-  LookupCoalescer(Environment environment, MetadataService upstream, long maxCacheBytes) {
+  LookupCoalescer(
+      Environment environment, MetadataService upstream, long maxCacheBytes, long maxQueueBytes) {
+    maxWaiterCount = Math.max(1, maxQueueBytes / WAITER_BYTES);
     this.upstream = upstream;
     eventLoop = environment.eventLoop();
     cache =
@@ -83,21 +90,24 @@ final class LookupCoalescer {
       eventLoop.execute(() -> sendNextRequest(key));
     }
     Set<Waiter> waiters = nextWaitersByKey.computeIfAbsent(key, _ -> new LinkedHashSet<>());
-    if (waiters.size() >= MAX_WAITERS_PER_TOPIC) {
+    if (waiters.size() >= MAX_WAITERS_PER_TOPIC || waiterCount >= maxWaiterCount) {
       Failure failure =
           Failures.createOverloaded(
-              MAX_WAITERS_PER_TOPIC + " lookups of the topic are waiting",
+              "%d lookups are waiting, %d of them for the topic"
+                  .formatted(waiterCount, waiters.size()),
               Operations.OVERLOAD_RETRY_DELAY_MILLIS);
       eventLoop.execute(() -> callback.accept(Result.ofFailure(failure)));
       return;
     }
     var waiter = new Waiter(lookup, timeoutNanos, callback);
     waiters.add(waiter);
+    waiterCount++;
     waiter.timeoutTimer =
         eventLoop.schedule(
             timeoutNanos,
             () -> {
               waiters.remove(waiter);
+              waiterCount--;
               callback.accept(
                   Result.ofFailure(
                       ErrorCode.SHARD_UNAVAILABLE,
@@ -147,7 +157,8 @@ final class LookupCoalescer {
     return Operation.newBuilder().setLookupTopic(lookup).build();
   }
 
-  private static void completeWaiter(Waiter waiter, Result<OperationResult> result) {
+  private void completeWaiter(Waiter waiter, Result<OperationResult> result) {
+    waiterCount--;
     waiter.timeoutTimer.cancel();
     waiter.callback.accept(
         result.map(value -> {

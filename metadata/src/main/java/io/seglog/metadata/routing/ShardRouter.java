@@ -56,7 +56,8 @@ public final class ShardRouter implements MetadataService {
             rpc.getEnvironment(),
             (lookup, timeoutNanos, callback) ->
                 routeOperation(lookup, /* isRelayed= */ false, timeoutNanos, callback),
-            settings.getValue(MetadataSettings.CACHE_BYTES));
+            settings.getValue(MetadataSettings.CACHE_BYTES),
+            settings.getValue(MetadataSettings.QUEUE_BYTES));
     relaySelector =
         new RelaySelector(
             rpc.getEnvironment(),

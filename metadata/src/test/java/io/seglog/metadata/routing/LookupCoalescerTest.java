@@ -34,7 +34,8 @@ class LookupCoalescerTest {
           simulator.createEnvironment("host"),
           (operation, _, callback) ->
               requests.add(new Request(operation.getLookupTopic(), callback)),
-          1 << 20);
+          1 << 20,
+          50 << 10);
 
   /** R3: a lookup joins a read that started before it, and misses an acknowledged create. */
   @Test
@@ -64,6 +65,24 @@ class LookupCoalescerTest {
     assertThat(results)
         .extracting(Result::getValue)
         .containsExactly(TOPIC, OperationResult.getDefaultInstance(), TOPIC);
+  }
+
+  /** Without a limit over all topics, a stampede on one bootstrap broker exhausted its heap. */
+  @Test
+  void refusesLookupsAboveMemoryLimitUntilOthersEnd() {
+    for (int index = 0; index < 150; index++) {
+      coalescer.lookUpTopic(
+          LookupTopic.newBuilder().setName("topic-" + index).build(),
+          Long.MAX_VALUE / 4,
+          results::add);
+    }
+    simulator.runFor(Duration.ofMillis(1));
+    assertThat(results).hasSize(50).allMatch(result -> result.hasErrorCode(ErrorCode.OVERLOADED));
+
+    requests.getFirst().callback().accept(Result.ofValue(TOPIC));
+    startLookup(LookupTopic.newBuilder());
+
+    assertThat(requests).hasSize(101);
   }
 
   @Test

@@ -196,6 +196,7 @@ public final class ScenarioCommand implements Callable<Integer> {
 
   private ClientConfig createClientConfig(String addresses) {
     return ClientConfig.of(addresses)
+        .withDatacenter(options.datacenter)
         .withTimeout(options.faultDuration.plus(OPERATION_TIMEOUT_MARGIN));
   }
 
