@@ -54,6 +54,9 @@ class CpuShortageTest {
 
     assertThat(fixture.sumCounter("idle_range_moves")).isLessThan(TOPIC_COUNT);
     assertThat(fixture.sumCounter("raft_elections_won")).isLessThan(20);
+    assertThat(earlyRecoveryCount)
+        .as("one attempt per follower")
+        .isLessThanOrEqualTo(2 * BUSY_TOPIC_COUNT);
     assertThat(fixture.sumCounter("replication_recoveries") - earlyRecoveryCount)
         .isLessThan(BUSY_TOPIC_COUNT / 2);
     assertThat(fixture.appendFailures).isEmpty();
