@@ -63,8 +63,8 @@ A fixed 32 MiB/s needs days for 94 TB, and was also split evenly over the data l
 | Multiplicative increase and decrease on sampled append latency | Chosen. One append at a time is timed, so there is no cost per batch. |
 
 The source has its own limiter, because many destinations can read from one source and none of them sees its appends. Against a model with a hard limit, the
-rate stays between half and all of that limit (`RepairThrottleTest`). The real host was too busy to show that: its append p99 was 11 to 22 ms before any repair, so the
-rate stayed near the minimum. The gain on idle hardware is not measured.
+rate stays between half and all of that limit (`RepairThrottleTest`). The real host was too busy to show that: its append p99 was mostly 10 to 28 ms before any repair, so the
+rate stayed at 41 to 64 MB/s. One run began at 6 ms, and copied 137 MB/s with a p99 of 10 ms. The rate on idle hardware is not measured.
 
 Two mistakes, both found on real brokers:
 
@@ -73,7 +73,7 @@ Two mistakes, both found on real brokers:
 
 The shard's pace of 200 orders per second was the limit for one large topic: 198 segments per second. It now applies only while a scan mostly repeats the last one's
 orders. With the reply of `UpdateReplica` reused as the next check, that gave 490 per second, and 1,156 without a latency limit. The price of following latency: on
-the busy host, 7,300 mostly small segments took 23 to 27 s instead of 10 s, with an append p99 of 20 to 28 ms instead of 44 to 62 ms.
+the busy host, 7,300 mostly small segments took 15 to 32 s instead of 10 s, with an append p99 of 17 to 47 ms instead of 44 to 62 ms.
 
 ## Audits by digest
 

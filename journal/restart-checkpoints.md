@@ -29,7 +29,7 @@ Slowest of 3,600 ranges, on a host with a load average of 50 to 140. Times vary 
 | --- | --- | --- | --- |
 | Release 0.1 | 5.1 to 6.9 s | 27 to 42 s | 1.5 times the data |
 | Checkpoints | 4.6 to 9.9 s | 3.2 and 12.8 s | 108 to 145 MB |
-| Checkpoints and urgent reads | 2.7 s | 1.4 s | 22 to 43 MB |
+| Checkpoints and urgent reads | 2.7, 2.8 and 4.6 s | 1.4, 1.8 and 3.0 s | 12 to 43 MB |
 
 I expected checkpoints to be enough. A timeline of the counters showed 6 MB scanned in 1,173 reads, at only 100 reads per second: the store idles its reads while
 commits are slow, to protect appends, and here the appends were waiting for those reads. Meanwhile clients and the shard asked other replicas to recover the
