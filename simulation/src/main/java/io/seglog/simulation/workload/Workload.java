@@ -178,6 +178,11 @@ public final class Workload {
       var producer = new ProducerDriver(this, client, timeout);
       producer.sendRecords();
       producer.closeAfterFlush();
+      client
+          .getEnvironment()
+          .metrics()
+          .registerCounter("short_lived_producers", "Producers that the workload used once.")
+          .increment();
     }
   }
 
