@@ -178,11 +178,7 @@ public final class Workload {
       var producer = new ProducerDriver(this, client, timeout);
       producer.sendRecords();
       producer.closeAfterFlush();
-      client
-          .getEnvironment()
-          .metrics()
-          .registerCounter("short_lived_producers", "Producers that the workload used once.")
-          .increment();
+      cluster.countEvent("short_lived_producer");
     }
   }
 
