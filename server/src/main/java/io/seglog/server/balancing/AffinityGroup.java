@@ -36,6 +36,10 @@ final class AffinityGroup {
     double getShare() {
       return fragment.getShare();
     }
+
+    int countAllRanges() {
+      return fragment.getRangeCount() + fragment.getQuietRangeCount();
+    }
   }
 
   record Merge(Leader receiver, List<Leader> donors) {
@@ -146,13 +150,10 @@ final class AffinityGroup {
 
   /** Returns the leader that has most ranges, if it has clearly more than a quarter of them. */
   Optional<Leader> findMainLeader() {
-    Comparator<Leader> byRangeCount =
-        Comparator.comparingInt(leader -> leader.fragment().getRangeCount());
-    int rangeCount =
-        leadersById.values().stream().mapToInt(leader -> leader.fragment().getRangeCount()).sum();
+    int rangeCount = leadersById.values().stream().mapToInt(Leader::countAllRanges).sum();
     return leadersById.values().stream()
-        .max(byRangeCount)
-        .filter(leader -> leader.fragment().getRangeCount() >= MIN_MAIN_RANGE_SHARE * rangeCount);
+        .max(Comparator.comparingInt(Leader::countAllRanges))
+        .filter(leader -> leader.countAllRanges() >= MIN_MAIN_RANGE_SHARE * rangeCount);
   }
 
   void updateCapacity(Leader leader, LeaderCapacity capacity) {

@@ -28,6 +28,7 @@ final class Fragment {
   private final long creationNanos;
   private final Set<Integer> otherLeaderIds = new TreeSet<>();
   private List<RangeLoad> ranges = List.of();
+  private int quietRangeCount;
   private double measuredShare;
   private double reservedShare;
   private int reservedRangeCount;
@@ -55,7 +56,14 @@ final class Fragment {
     return ranges;
   }
 
-  void setRanges(List<RangeLoad> newRanges, double meanBytesPerSecond) {
+  /** Returns whether {@code range} is worth a move. Most ranges with one write get no other. */
+  static boolean isMovable(RangeLoad range) {
+    return range.writers().batchCount() > 1;
+  }
+
+  void setRanges(List<RangeLoad> allRanges, double meanBytesPerSecond) {
+    List<RangeLoad> newRanges = allRanges.stream().filter(Fragment::isMovable).toList();
+    quietRangeCount = allRanges.size() - newRanges.size();
     if (newRanges.size() > ranges.size() + ranges.size() / 10) {
       lastGrowthNanos = clock.getNanoTime();
     }
@@ -93,7 +101,7 @@ final class Fragment {
     return clock.getNanoTime() - lastGrowthNanos >= MEASURING_NANOS
         || ranges.stream()
                 .filter(range -> range.bytesPerSecond() == 0)
-                .mapToLong(range -> range.writers().batchCount() - 1)
+                .mapToLong(range -> range.writers().batchCount() - 2)
                 .sum()
             <= MAX_UNMEASURED_BATCH_COUNT + ranges.size() / 4;
   }
@@ -124,6 +132,7 @@ final class Fragment {
     }
     return FragmentReport.newBuilder()
         .setLabel(label)
+        .setQuietRangeCount(quietRangeCount)
         .setUnmeasured(!isMeasured())
         .setStray(gathering && isTransient())
         .setShare((float) reportedShare)

@@ -57,20 +57,18 @@ final class FragmentTable {
     return Math.max(1, computeMean(member -> (double) MovePlanner.getLoad(member, Role.LEADER)));
   }
 
-  /**
-   * Replaces the ranges of every fragment. A range belongs to none while it is being moved, or
-   * until its second write, because most ranges with one write get no other.
-   */
+  /** Replaces the ranges of every fragment. Those that are being moved belong to none. */
   void setRanges(List<RangeLoad> ranges) {
     double meanLoad = computeMeanLoad();
     Map<Long, List<RangeLoad>> rangesByLabel =
         resolver.groupRanges(
             ranges.stream()
                 .filter(
-                    range -> range.writers().batchCount() > 1 && !mover.isMoving(range.rangeId()))
+                    range -> !mover.isMoving(range.rangeId()))
                 .toList());
     unlabeled.setRanges(rangesByLabel.getOrDefault(LabelResolver.NO_LABEL, List.of()), meanLoad);
     rangesByLabel.remove(LabelResolver.NO_LABEL);
+    rangesByLabel.values().removeIf(members -> members.stream().noneMatch(Fragment::isMovable));
     rangesByLabel
         .keySet()
         .forEach(label -> fragmentsByLabel.computeIfAbsent(label, _ -> new Fragment(label, clock)));

@@ -91,7 +91,7 @@ public final class LocalitySimulation {
         replicaIds.add(leaderId);
         replicaSets.add(replicaIds);
         Integer teamIndex = traffic.findTeamIndex(range.rangeId());
-        if (teamIndex != null) {
+        if (teamIndex != null && range.writers().batchCount() > 1) {
           leaderIdsByTeam.computeIfAbsent(teamIndex, _ -> new HashSet<>()).add(leaderId);
           nearby.accept(datacenter.equals(TeamTraffic.getDatacenter(teamIndex)) ? 1 : 0);
         }
