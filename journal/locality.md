@@ -47,6 +47,8 @@ names, and a restarted producer would move the team.
 saturated the network, the moves waited in the same queues, and it took 18 to over 37 s with a p99 of seconds. On 120 small brokers, the connections alone
 saturated the hosts. So the topics that one connection creates start in runs of 1,200 ranges on 4 brokers. A sequencer deals the runs out in turn, which removes
 the imbalance of hashing. One broker per run would need no later moves, but would start a team with 10 times the load on one broker.
+Runs first applied from 9 brokers, where a single workload that needed all of them started at a load of 3.1 and was still being balanced 40 s later. They now apply
+from 13; a larger cluster with only one run still pays that cost.
 
 ## Follower pairs
 
@@ -83,6 +85,8 @@ count: on 6 hosts with 4 cores at 30,000 records/s each, one loop gave a p99 of 
 | Moving every range of a group | 130,000 ranges with one record each caused 900 rolls/s. A range now needs a second write. |
 
 ## Remaining costs
+
+Waiting for second writes, which came after the tables above, slows the last ranges: 48 brokers at 1,500 records/s have 2.6 leaders per team after 12 s.
 
 A team with 10 times the mean starts at a load of 2.1 on 12 brokers, and the busiest leader stays between 1.3 and 1.6 for the next 12 s. When that team's load
 falls to the mean, the others exceed 1.25 for 10 s. Every move costs each producer one redirect, which keeps the p99 of a quiet team raised for tens of seconds.

@@ -30,8 +30,10 @@ public final class LeaderSuggester {
   /** A topic with more ranges probably needs more brokers than a run has. */
   private static final int MAX_TOPIC_RANGE_COUNT = 16;
 
-  /** In a smaller cluster, links are dense enough without runs. */
-  private static final int MIN_BROKER_COUNT = 9;
+  /**
+   * A smaller cluster has dense enough links without runs, and one run may need all its brokers.
+   */
+  private static final int MIN_BROKER_COUNT = 13;
 
   /** Each range's distance from the main leader. The run gathers on the one with most ranges. */
   private static final List<Integer> LEADER_DISTANCES = List.of(0, 0, 0, 0, 1, 1, 1, 2, 2, 2, 3, 3);

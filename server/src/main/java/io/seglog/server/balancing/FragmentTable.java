@@ -62,10 +62,7 @@ final class FragmentTable {
     double meanLoad = computeMeanLoad();
     Map<Long, List<RangeLoad>> rangesByLabel =
         resolver.groupRanges(
-            ranges.stream()
-                .filter(
-                    range -> !mover.isMoving(range.rangeId()))
-                .toList());
+            ranges.stream().filter(range -> !mover.isMoving(range.rangeId())).toList());
     unlabeled.setRanges(rangesByLabel.getOrDefault(LabelResolver.NO_LABEL, List.of()), meanLoad);
     rangesByLabel.remove(LabelResolver.NO_LABEL);
     rangesByLabel.values().removeIf(members -> members.stream().noneMatch(Fragment::isMovable));

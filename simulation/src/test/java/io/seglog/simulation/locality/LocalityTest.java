@@ -9,7 +9,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 
 /** Teams with random topic names gather on few leaders, and the load stays even. */
 class LocalityTest {
-  private static final int BROKER_COUNT = 9;
+  private static final int BROKER_COUNT = 15;
 
   @ParameterizedTest
   @CsvSource({"PLAIN, 2", "SHARED_TOPIC, 3"})
