@@ -1,5 +1,6 @@
 package io.seglog.kafka.metadata;
 
+import java.util.concurrent.TimeUnit;
 import io.seglog.groups.statemachine.TopicUuids;
 import io.seglog.kafka.cluster.AdapterContext;
 import io.seglog.kafka.cluster.ShardMonitor;
@@ -32,8 +33,11 @@ final class CatalogScan {
 
   private static final int FIRST_PAGE_ROUTE_COUNT = 64;
   private static final int PAGE_TOPIC_COUNT = 1000;
-  private static final int PAGE_ROUTE_COUNT = 2000;
-  private static final int MAX_RUNNING_PAGE_COUNT = 4;
+  private static final int PAGE_ROUTE_COUNT = 1000;
+  private static final int MAX_RUNNING_PAGE_COUNT = 8;
+  private static final long PAGE_DELAY_NANOS = TimeUnit.MICROSECONDS.toNanos(300);
+
+  private record ReceivedPage(int shardId, TopicPage page) {}
 
   /** The topics of a shard after {@code afterName}. */
   private record Cursor(int shardId, String afterName) {}
@@ -46,6 +50,7 @@ final class CatalogScan {
   private final ListedNames previousNames;
   private final ListedNames names = new ListedNames();
   private final Queue<Cursor> waitingCursors = new ArrayDeque<>();
+  private final Queue<ReceivedPage> receivedPages = new ArrayDeque<>();
   private final Consumer<CatalogScan> callback;
   private int runningPageCount;
   private boolean truncated;
@@ -109,12 +114,28 @@ final class CatalogScan {
             ShardMonitor.LOOKUP_TIMEOUT_NANOS,
             result -> {
               if (result.isSuccess()) {
-                addPage(cursor.shardId(), result.getValue().getTopicPage());
+                queuePage(new ReceivedPage(cursor.shardId(), result.getValue().getTopicPage()));
               } else {
                 addUnavailableShard(cursor);
                 completePage();
               }
             });
+  }
+
+  /** A loop polls its sockets only once it has no task, so each page gets a timer of its own. */
+  private void queuePage(ReceivedPage page) {
+    receivedPages.add(page);
+    if (receivedPages.size() == 1) {
+      context.getEventLoop().schedule(PAGE_DELAY_NANOS, this::addNextPage);
+    }
+  }
+
+  private void addNextPage() {
+    ReceivedPage received = receivedPages.remove();
+    addPage(received.shardId(), received.page());
+    if (!receivedPages.isEmpty()) {
+      context.getEventLoop().schedule(PAGE_DELAY_NANOS, this::addNextPage);
+    }
   }
 
   private void addPage(int shardId, TopicPage page) {
