@@ -81,7 +81,8 @@ at most five batches of a partition unanswered, as the protocol requires.
 **A wrong guess:** that librdkafka never sends out of order, so that its extra retry before a sequence error was needed only for recreated topics.
 With brokers paused at random, two of four producers of librdkafka 2.0.2 then stopped with a fatal error. Its debug log shows the new leader's thread
 sending a batch in the millisecond in which the old leader's thread requeues the predecessor. The extra retry is back. In theory that race could also
-put five batches ahead of a stored one; we saw no such case.
+put five batches ahead of a stored one; we saw no such case. Eight producers then sent a million records with event times through such pauses, with no fatal error,
+duplicate or reordering. The race remains visible: librdkafka reported two stored records as delivered without an offset, because their successor had succeeded.
 
 The audit, with event times and seven losses of a shard majority (`--seed 2`), on a real disk of a busy host, one run each:
 
@@ -91,6 +92,10 @@ The audit, with event times and seven losses of a shard majority (`--seed 2`), o
 | No overtaking | After 4 to 10 s, with no violation in 2.4 million acknowledged Kafka records |
 
 With four faults and seed 1, release 0.1 passed: its writers took up to 6 s instead of 2. The livelock depends on the timing and on the data to scan.
+
+The whole audit of 14 faults passed at a load average of about 50, with every writer recovered within 6 s. At a load average above 100, where
+its client threads waited 6 to 20 times as long as they ran, writers with short timeouts failed even before the first fault. One such run finished, and
+violated only `WRITERS_RECOVER`.
 
 ### Removed copies
 
@@ -139,7 +144,7 @@ Accepting any first sequence, as Kafka does, loses a batch whose pipelined succe
 and resends its oldest batch first. The broker therefore refuses once, and if the same batch comes back with no lower one before it, lets it
 start the producer's state. This works with librdkafka 2.0.2 (in `ForeignClientsTest`) and 2.14.1 (by hand).
 
-All libraries now get this treatment, also after their state expires, because aiokafka and franz-go do not recover from `UNKNOWN_PRODUCER_ID`. An
+All libraries now get this treatment, also after their state expires, because aiokafka and franz-go do not recover from `UNKNOWN_PRODUCER_ID` (aiokafka 0.10 failed on release 0.1, and now continues). An
 unknown library might resend out of order, so its batch from before the start of the state gets an unknown outcome instead of an acknowledgement.
 
 ## `acks=0`

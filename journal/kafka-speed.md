@@ -86,12 +86,21 @@ partition had taken about 7% of a data loop. These two changes were not measured
 ## Listing all topics
 
 At 400,000 topics the listing exceeded its estimate of 384 B of heap per topic. The broker closed the connection after each scan, and the client
-retried. It had also made one lookup per topic. A scan now reads routes in pages, four at a time, and encodes them into chunks outside the heap, to
+retried. It had also made one lookup per topic. A scan now reads routes in pages, eight at a time, and encodes them into chunks outside the heap, to
 which the responses refer. Names take 24 MB; partitions would take 200 MB, twice what librdkafka accepts, so they stop at 64 MiB. Only a topic with
 a dead leader is still looked up, since that makes the shard replace it.
 
 With 400,000 topics of 12 partitions on three brokers, at a load average of 86, Kafka's admin client took 4.4 to 6.7 s and kcat 5 s, of which 2.3 s
 were its own. A listing took 1.2 s of one data loop and 1.6 s of the three control loops.
+
+**A wrong guess:** that small pages would let appends run between them. Pages arrived as fast as the loop encoded them, and Netty polls its sockets only
+once it has no task, or after a second. Each page now waits for a timer of 0.3 ms, and has 1,000 routes instead of 2,000. The acknowledgement p99 of
+5,000 records/s, in ms, in alternating phases of 6 to 8 s at a load average of 50:
+
+| Pages | Without a listing | With one by kcat | kcat's whole run |
+|---|---|---|---|
+| Encoded on arrival | 12, 11, 14 | 848, 197, 401 | 5 s |
+| **One per timer** | 17, 9, 9 | 25, 15, 11 | 4.9 to 5.8 s |
 
 ## Other workloads
 
