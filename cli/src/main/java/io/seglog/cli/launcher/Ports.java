@@ -27,14 +27,18 @@ public final class Ports {
 
   private Ports() {}
 
-  /** Returns a base port at which the ports of {@code brokerCount} brokers are free. */
+  /**
+   * Returns a base port at which the ports of {@code brokerCount} brokers are free. No other call by
+   * this user returns them until this process exits, even while their brokers are down.
+   */
   public static int findFreeBasePort(int brokerCount) {
     int portCount = brokerCount * PORTS_PER_BROKER;
     int firstPort = findLastRandomPort() - RANDOM_PORT_COUNT;
     int candidateCount = RANDOM_PORT_COUNT - portCount;
     for (int attempt = 0; attempt < MAX_ATTEMPT_COUNT && candidateCount > 0; attempt++) {
       int basePort = firstPort + ThreadLocalRandom.current().nextInt(candidateCount);
-      if (findUsedPort(basePort, portCount).isEmpty()) {
+      if (findUsedPort(basePort, portCount).isEmpty()
+ && PortReservations.tryReserve(basePort, portCount)) {
         return basePort;
       }
     }
