@@ -56,7 +56,7 @@ public record DataLoop(
                             control.router().createLoopService(environment.eventLoop()),
                             control.membership(),
                             control.membership().getPlacement()))
-                    .map(context -> createServices(broker, control, compaction, context))));
+                    .map(context -> createServices(broker, compaction, context))));
   }
 
   public EventLoop getEventLoop() {
@@ -64,10 +64,7 @@ public record DataLoop(
   }
 
   private static DataLoop createServices(
-      BrokerContext broker,
-      ControlLoop control,
-      CompactionResources compaction,
-      DataLoopContext context) {
+      BrokerContext broker, CompactionResources compaction, DataLoopContext context) {
     var replication = new Replication(context, broker.host(), broker.disk());
     var checker = new ReplicaChecker(context, replication.getActiveReplicas());
     var segmentReader =

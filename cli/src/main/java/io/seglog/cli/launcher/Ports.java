@@ -28,8 +28,8 @@ public final class Ports {
   private Ports() {}
 
   /**
-   * Returns a base port at which the ports of {@code brokerCount} brokers are free. No other call by
-   * this user returns them until this process exits, even while their brokers are down.
+   * Returns a base port at which the ports of {@code brokerCount} brokers are free. No other call
+   * by this user returns them until this process exits, even while their brokers are down.
    */
   public static int findFreeBasePort(int brokerCount) {
     int portCount = brokerCount * PORTS_PER_BROKER;
@@ -38,7 +38,7 @@ public final class Ports {
     for (int attempt = 0; attempt < MAX_ATTEMPT_COUNT && candidateCount > 0; attempt++) {
       int basePort = firstPort + ThreadLocalRandom.current().nextInt(candidateCount);
       if (findUsedPort(basePort, portCount).isEmpty()
- && PortReservations.tryReserve(basePort, portCount)) {
+          && PortReservations.tryReserve(basePort, portCount)) {
         return basePort;
       }
     }

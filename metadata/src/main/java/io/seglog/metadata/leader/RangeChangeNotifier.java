@@ -1,5 +1,7 @@
 package io.seglog.metadata.leader;
 
+import static java.util.Objects.requireNonNull;
+
 import io.seglog.membership.Member;
 import io.seglog.protocol.RangeId;
 import io.seglog.protocol.ReplicaMethods;
@@ -42,8 +44,7 @@ final class RangeChangeNotifier {
       if (leader != null && context.membership().isLost(leader.identity())) {
         unsentRangesByLeader.remove(leaderId);
       } else if (leader != null && leader.liveness() == Liveness.ALIVE) {
-        unsentRangesByLeader
-            .remove(leaderId)
+        requireNonNull(unsentRangesByLeader.remove(leaderId))
             .forEach(rangeId -> reportChange(leaderId, rangeId, 0));
       }
     }

@@ -10,6 +10,7 @@ import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
 
 /** The bytes of a file, as immutable blocks that copies share. Blocks of zeros use no memory. */
+@SuppressWarnings("ReferenceEquality") // Marker blocks differ only in identity.
 final class FileContents {
   /** Marks a bad sector. It is compared by identity. */
   static final byte[] UNREADABLE_BLOCK = new byte[BLOCK_SIZE_BYTES];

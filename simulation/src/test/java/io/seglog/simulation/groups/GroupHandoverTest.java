@@ -144,7 +144,7 @@ class GroupHandoverTest {
         .containsExactly(member.assignment.memberId());
   }
 
-  private static LongStream generateSeeds() {
+  static LongStream generateSeeds() {
     return LongStream.rangeClosed(1, Long.getLong("groups.seeds", 2));
   }
 
