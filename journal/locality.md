@@ -82,11 +82,11 @@ count: on 6 hosts with 4 cores at 30,000 records/s each, one loop gave a p99 of 
 | Always counting on that | Fragments that found no receiver stayed, and skewed teams kept a broker at 1.5 to 1.8. It now applies only while most of a broker's load is scattered. |
 | Planning at the first reports | Receivers took parts of several groups: 5.2 leaders per team. A plan now waits until the reports stop growing. |
 | Merging fragments with a rate near 0 | Busy ranges that balancing had just moved had no rate yet, and were merged straight back, up to a load of 2.95. |
-| Moving every range of a group | 130,000 ranges with one record each caused 900 rolls/s. A range now needs a second write. |
+| Moving every range of a group | 130,000 ranges with one record each caused 900 rolls/s. Requiring a second write was not enough: 1,000 small brokers at 100 records/s each made 17,000 rolls/s, which saturated their hosts. A range now needs 256 bytes/s. |
 
 ## Remaining costs
 
-Waiting for second writes, which came after the tables above, slows the last ranges: 48 brokers at 1,500 records/s have 2.6 leaders per team after 12 s.
+The tables above precede the minimum rate per range, and count all ranges. Quiet ones now stay on the leaders where they started.
 
 A team with 10 times the mean starts at a load of 2.1 on 12 brokers, and the busiest leader stays between 1.3 and 1.6 for the next 12 s. When that team's load
 falls to the mean, the others exceed 1.25 for 10 s. Every move costs each producer one redirect, which keeps the p99 of a quiet team raised for tens of seconds.

@@ -56,14 +56,8 @@ final class Fragment {
     return ranges;
   }
 
-  /** Returns whether {@code range} is worth a move. Most ranges with one write get no other. */
-  static boolean isMovable(RangeLoad range) {
-    return range.writers().batchCount() > 1;
-  }
-
-  void setRanges(List<RangeLoad> allRanges, double meanBytesPerSecond) {
-    List<RangeLoad> newRanges = allRanges.stream().filter(Fragment::isMovable).toList();
-    quietRangeCount = allRanges.size() - newRanges.size();
+  void setRanges(List<RangeLoad> newRanges, int newQuietRangeCount, double meanBytesPerSecond) {
+    quietRangeCount = newQuietRangeCount;
     if (newRanges.size() > ranges.size() + ranges.size() / 10) {
       lastGrowthNanos = clock.getNanoTime();
     }

@@ -4,13 +4,16 @@ import io.seglog.membership.Member;
 import io.seglog.membership.gossip.MembershipService;
 import io.seglog.protocol.message.LeaderCapacity;
 import io.seglog.protocol.message.MoveFragmentRequest;
+import io.seglog.protocol.message.MoveLoadRequest;
 import io.seglog.protocol.message.MoveLoadRequest.Role;
 import io.seglog.protocol.message.ReserveCapacityRequest;
 import io.seglog.protocol.message.ReserveCapacityResponse;
 import io.seglog.replication.RangeLoad;
 import io.seglog.replication.RollTarget;
 import io.seglog.runtime.Clock;
+import java.util.ArrayList;
 import java.util.Collection;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -26,6 +29,9 @@ final class FragmentTable {
   /** A broker may gather this many ranges, or twice the mean if that is more. */
   private static final int MIN_RANGE_LIMIT = 4096;
 
+  private static final int MIN_RANGE_RATE_DIVISOR = 64;
+  private static final int MAX_QUIET_BATCH_COUNT = 3;
+
   private static final long GATHERING_NANOS = TimeUnit.SECONDS.toNanos(5);
   private static final int MIN_GATHERING_FRAGMENT_COUNT = 3;
 
@@ -40,14 +46,19 @@ final class FragmentTable {
   private final LabelResolver resolver = new LabelResolver();
   private final Map<Long, Fragment> fragmentsByLabel = new TreeMap<>();
   private final Fragment unlabeled;
+  private final Fragment quiet;
+  private final long minRangeBytesPerSecond;
   private long settledNanos;
   private long gatheringEndNanos;
 
-  FragmentTable(MembershipService membership, Clock clock, RangeMover mover) {
+  FragmentTable(
+      MembershipService membership, Clock clock, RangeMover mover, long minGroupBytesPerSecond) {
     this.membership = membership;
     this.clock = clock;
     this.mover = mover;
     unlabeled = new Fragment(LabelResolver.NO_LABEL, clock);
+    quiet = new Fragment(LabelResolver.NO_LABEL, clock);
+    minRangeBytesPerSecond = minGroupBytesPerSecond / MIN_RANGE_RATE_DIVISOR;
     settledNanos = clock.getNanoTime();
     gatheringEndNanos = settledNanos;
   }
@@ -63,14 +74,29 @@ final class FragmentTable {
     Map<Long, List<RangeLoad>> rangesByLabel =
         resolver.groupRanges(
             ranges.stream().filter(range -> !mover.isMoving(range.rangeId())).toList());
-    unlabeled.setRanges(rangesByLabel.getOrDefault(LabelResolver.NO_LABEL, List.of()), meanLoad);
+    List<RangeLoad> quietRanges = new ArrayList<>();
+    Map<Long, Integer> quietCountsByLabel = new HashMap<>();
+    rangesByLabel.forEach((label, members) -> {
+      List<RangeLoad> quietMembers = members.stream().filter(this::isQuiet).toList();
+      quietRanges.addAll(quietMembers);
+      quietCountsByLabel.put(label, quietMembers.size());
+      members.removeIf(this::isQuiet);
+    });
+    quiet.setRanges(quietRanges, /* newQuietRangeCount= */ 0, meanLoad);
+    unlabeled.setRanges(
+        rangesByLabel.getOrDefault(LabelResolver.NO_LABEL, List.of()),
+        /* newQuietRangeCount= */ 0,
+        meanLoad);
     rangesByLabel.remove(LabelResolver.NO_LABEL);
-    rangesByLabel.values().removeIf(members -> members.stream().noneMatch(Fragment::isMovable));
+    rangesByLabel.values().removeIf(List::isEmpty);
     rangesByLabel
         .keySet()
         .forEach(label -> fragmentsByLabel.computeIfAbsent(label, _ -> new Fragment(label, clock)));
     fragmentsByLabel.forEach((label, fragment) ->
-        fragment.setRanges(rangesByLabel.getOrDefault(label, List.of()), meanLoad));
+        fragment.setRanges(
+            rangesByLabel.getOrDefault(label, List.of()),
+            quietCountsByLabel.getOrDefault(label, 0),
+            meanLoad));
     List<Fragment> strays = getFragments().stream().filter(Fragment::isTransient).toList();
     if (strays.size() >= MIN_GATHERING_FRAGMENT_COUNT
         && 2 * sumShares(strays) > sumShares(getFragments())) {
@@ -94,6 +120,17 @@ final class FragmentTable {
     return unlabeled.getRanges();
   }
 
+  /** Returns the ranges outside fragments that may answer {@code request}. */
+  List<RangeLoad> listUngroupedRanges(MoveLoadRequest request) {
+    double fairLoad =
+        computeMean(member -> (double) MovePlanner.getLoad(member, request.getRole()));
+    // Quiet ranges move only to give a nearly idle broker its share, or to relieve a starved one.
+    return request.getRequesterStarved()
+            || (double) request.getRequesterBytesPerSecond() < Shares.MAX_IDLE_LOAD * fairLoad
+        ? Stream.concat(unlabeled.getRanges().stream(), quiet.getRanges().stream()).toList()
+        : unlabeled.getRanges();
+  }
+
   /** Returns whether balancing should wait for recent merges, which will end any overload. */
   boolean isMerging() {
     return settledNanos - clock.getNanoTime() > 0
@@ -103,7 +140,8 @@ final class FragmentTable {
   /** The fragment with {@code retainedLabel} counts as settled. */
   LeaderCapacity computeCapacity(long retainedLabel) {
     Member local = membership.getLocalMember();
-    double settledShare = (double) local.load().getHandicapBytesPerSecond() / computeMeanLoad();
+    double settledShare =
+        quiet.getShare() + (double) local.load().getHandicapBytesPerSecond() / computeMeanLoad();
     double transientShare = 0;
     int settledRangeCount = 0;
     for (Fragment fragment : getFragments()) {
@@ -167,6 +205,16 @@ final class FragmentTable {
     if (share > Shares.computeNegligibleShare(/* fragmentShare= */ 1)) {
       settledNanos = clock.getNanoTime() + SETTLING_NANOS;
     }
+  }
+
+  /**
+   * A roll costs as much CPU time as about 100 appends, which gathering a quiet range would not
+   * repay. A busy range that has just arrived has no rate yet.
+   */
+  private boolean isQuiet(RangeLoad range) {
+    return range.bytesPerSecond() == 0
+        ? range.writers().batchCount() <= MAX_QUIET_BATCH_COUNT
+        : range.bytesPerSecond() < minRangeBytesPerSecond;
   }
 
   private static double sumShares(Collection<Fragment> fragments) {

@@ -53,7 +53,7 @@ final class LoadMover {
                   _ -> new RecentMoves(broker.controlLoop().environment().clock()));
           List<RangeMover.Move> moves =
               new MovePlanner(request, listMembers(request, ranges), recentMoves)
-                  .planMoves(fragments.getFragments(), fragments.getUnlabeledRanges());
+                  .planMoves(fragments.getFragments(), fragments.listUngroupedRanges(request));
           moves.forEach(mover::addMove);
           long change =
               Long.signum(request.getChangeBytesPerSecond())

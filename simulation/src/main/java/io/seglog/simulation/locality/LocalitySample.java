@@ -7,7 +7,7 @@ import java.util.Locale;
 /**
  * The placement at the end of an interval, and the traffic in it. Loads are relative to the mean.
  *
- * @param leadersPerTeam counts the ranges that have had more than one write on their leader
+ * @param leadersPerTeam counts the ranges that get at least about one record per second
  * @param nearbyShare the part of the ranges that is led in its team's data center
  * @param followerLinksPerBroker connections from a leader's data loops to their followers
  * @param replicaSetCount distinct sets of three brokers among the active segments

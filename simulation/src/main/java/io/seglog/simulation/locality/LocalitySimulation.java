@@ -26,6 +26,8 @@ import java.util.stream.IntStream;
 public final class LocalitySimulation {
   private static final Duration STEP = Duration.ofMillis(1);
 
+  private static final long MIN_BUSY_BYTES_PER_SECOND = 512;
+
   private record FollowerLink(int leaderId, int loopIndex, int followerId) {}
 
   private final Simulator simulator;
@@ -91,7 +93,7 @@ public final class LocalitySimulation {
         replicaIds.add(leaderId);
         replicaSets.add(replicaIds);
         Integer teamIndex = traffic.findTeamIndex(range.rangeId());
-        if (teamIndex != null && range.writers().batchCount() > 1) {
+        if (teamIndex != null && range.bytesPerSecond() >= MIN_BUSY_BYTES_PER_SECOND) {
           leaderIdsByTeam.computeIfAbsent(teamIndex, _ -> new HashSet<>()).add(leaderId);
           nearby.accept(datacenter.equals(TeamTraffic.getDatacenter(teamIndex)) ? 1 : 0);
         }

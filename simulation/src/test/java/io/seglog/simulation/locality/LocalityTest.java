@@ -15,8 +15,8 @@ class LocalityTest {
   @CsvSource({"PLAIN, 2", "SHARED_TOPIC, 3"})
   void gathersEachTeamNearItsProducers(TeamProfile.Variant variant, int maxMeanLeaderCount) {
     LocalitySimulation simulation = createSimulation(variant);
-    assertThat(simulation.runLoad(1).leadersPerTeam().getMin()).isEqualTo(4);
-    simulation.runLoad(9);
+    assertThat(simulation.runLoad(2).leadersPerTeam().getMax()).isEqualTo(4);
+    simulation.runLoad(8);
 
     LocalitySample sample = simulation.runLoad(3);
 
