@@ -37,6 +37,9 @@ final class RangeMaintainer {
     private int nextExpirySeconds;
     private int refreshDueSeconds = -1;
 
+    /** Whether the read of a change that the shard has announced failed. */
+    private boolean changeUnread;
+
     Visit(LedRange range) {
       this.range = range;
     }
@@ -63,6 +66,22 @@ final class RangeMaintainer {
   void requestVisit(Visit visit) {
     visit.quiet = false;
     scheduleVisit(visit, Ticker.TICKS_PER_SECOND);
+  }
+
+  /**
+   * Reads a change that the shard has announced. The shard does not repeat a notice that it
+   * delivered, so a failed read is retried within a second, and then at every visit.
+   */
+  void readChange(Visit visit) {
+    visit.range.refreshState(result -> {
+      if (result.isFailure()) {
+        visit.refreshDueSeconds = context.getSeconds();
+        if (!visit.changeUnread) {
+          visit.range.requestVisitIfQuiet();
+        }
+      }
+      visit.changeUnread = result.isFailure();
+    });
   }
 
   void removeRange(Visit visit, boolean wasLast) {
@@ -146,6 +165,7 @@ final class RangeMaintainer {
     boolean idle = range.getPhase() == LedRange.Phase.IDLE;
     if ((!idle && range.getPhase() != LedRange.Phase.WRITING) || !range.mayHaveMissedNotice()) {
       visit.refreshDueSeconds = -1;
+      visit.changeUnread = false;
     } else if (visit.refreshDueSeconds < 0 && !idle) {
       visit.refreshDueSeconds =
           context.getSeconds()
@@ -158,7 +178,11 @@ final class RangeMaintainer {
         ? range.getSecondsSinceShardRead() >= IDLE_REFRESH_SECONDS
         : context.getSeconds() >= visit.refreshDueSeconds) {
       visit.refreshDueSeconds = context.getSeconds() + ACTIVE_REFRESH_SECONDS - QUIET_VISIT_SECONDS;
-      range.refreshState(_ -> {});
+      if (visit.changeUnread) {
+        readChange(visit);
+      } else {
+        range.refreshState(_ -> {});
+      }
     }
   }
 }
