@@ -9,15 +9,19 @@ import io.seglog.protocol.message.BrokerIdentity;
 import io.seglog.protocol.message.ErrorCode;
 import io.seglog.protocol.message.Failure;
 import io.seglog.protocol.message.SegmentInfo;
+import io.seglog.replication.leader.LeaderTable;
 import io.seglog.replication.testing.TestBatches;
 import io.seglog.replication.testing.TestBroker;
 import io.seglog.replication.testing.TestCluster;
 import io.seglog.replication.testing.TestProducer;
+import io.seglog.replication.testing.TestShard;
 import io.seglog.storage.SegmentStore;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 final class RollTest {
   private final TestCluster cluster =
@@ -71,6 +75,31 @@ final class RollTest {
     }
     assertThat(leader.loadRange(rangeId).getValue().findLocalSegment(0).getSealedEndOffset())
         .isEqualTo(sealed.getEndOffset());
+  }
+
+  @ParameterizedTest
+  @CsvSource({"100, 8000", "20000, 20000"})
+  void rollsAtAnnouncedAgeLimitAfterFailedShardReads(long outageMillis, long maxDelayMillis) {
+    RangeId rangeId = cluster.createRange();
+    var producer = new TestProducer(cluster, rangeId);
+    cluster.runForMillis(100);
+    producer.stopAndVerify();
+    cluster.runForMillis(7000);
+    SegmentId segmentId = cluster.getActiveSegmentId(rangeId);
+    cluster.getShard().setConfig(rangeId.getTopicId(), "segment.ms", "1000");
+
+    cluster.setShardAccess(TestShard.Access.UNREACHABLE);
+    leader
+        .getContext()
+        .environment()
+        .eventLoop()
+        .execute(
+            () -> ((LeaderTable) leader.getReplication().getRangeLeaders()).refreshRange(rangeId));
+    cluster.runForMillis(outageMillis);
+    cluster.setShardAccess(TestShard.Access.NORMAL);
+    cluster.runForMillis(maxDelayMillis);
+
+    assertThat(cluster.isSealed(segmentId)).isTrue();
   }
 
   @Test

@@ -7,6 +7,7 @@ import io.seglog.metadata.state.ShardState;
 import io.seglog.protocol.RangeId;
 import io.seglog.protocol.Result;
 import io.seglog.protocol.TopicId;
+import io.seglog.protocol.message.AlterTopic;
 import io.seglog.protocol.message.ConfigEntry;
 import io.seglog.protocol.message.CreateTopic;
 import io.seglog.protocol.message.DeleteTopic;
@@ -88,6 +89,18 @@ public final class TestShard {
     }
     applyCommand(command).getValue();
     return topicId;
+  }
+
+  /** Changes a config without notifying the leaders of the topic's ranges. */
+  public void setConfig(TopicId topicId, String key, String value) {
+    var change = ConfigEntry.newBuilder().setKey(key).setValue(value);
+    var alter =
+        AlterTopic.newBuilder().setTopicId(topicId.toKey()).setRequestId(1).setIssuedAtMillis(1);
+    applyCommand(
+            Command.newBuilder()
+                .setOperation(Operation.newBuilder().setAlterTopic(alter))
+                .addConfigChanges(change))
+        .getValue();
   }
 
   /** Removes a topic without fencing its segments. */
