@@ -18,9 +18,7 @@ import io.seglog.runtime.Environment;
 import io.seglog.runtime.rpc.Endpoint;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.List;
-import java.util.PriorityQueue;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
@@ -34,9 +32,6 @@ import org.jspecify.annotations.Nullable;
  */
 public final class ControlClient {
   private static final int MAX_RUNNING_ATTEMPT_COUNT = 8192;
-
-  /** Without this limit, the retries of many clients keep an overloaded cluster overloaded. */
-  private static final int MAX_RUNNING_RETRY_COUNT = 64;
 
   /** Requests overflow to the next broker when a link has this many pending. */
   private static final int BUSY_CALL_COUNT = 512;
@@ -61,21 +56,11 @@ public final class ControlClient {
   private final BrokerDirectory brokers;
   private final LinkPool<BrokerLink> links;
   private final ArrayDeque<Request<?, ?>> queuedRequests = new ArrayDeque<>();
-
-  /** Requests to a dead shard have most retries, so they delay no other request. */
-  private final PriorityQueue<Request<?, ?>> queuedRetries =
-      new PriorityQueue<>(Comparator.comparingInt(request -> request.retryCount));
-
   private final CoalescedTask startTask;
   private final BooleanSupplier hasRecentTimeout;
   private long nextConnectNanos;
   private int preferredIndex;
-
-  /** Shared by all retries, each of which would otherwise open its own connection. */
-  private int fallbackIndex = -1;
-
   private int runningAttemptCount;
-  private int runningRetryCount;
   private boolean closed;
 
   ControlClient(
@@ -133,9 +118,6 @@ public final class ControlClient {
   private void startQueuedRequests() {
     while (runningAttemptCount < MAX_RUNNING_ATTEMPT_COUNT && !queuedRequests.isEmpty()) {
       queuedRequests.remove().startAttempt();
-    }
-    while (runningRetryCount < MAX_RUNNING_RETRY_COUNT && !queuedRetries.isEmpty()) {
-      queuedRetries.remove().startAttempt();
     }
   }
 
@@ -208,7 +190,7 @@ public final class ControlClient {
     }
 
     void enqueueAttempt() {
-      (retryCount == 0 ? queuedRequests : queuedRetries).add(this);
+      queuedRequests.add(this);
       startTask.requestRun();
     }
 
@@ -227,18 +209,13 @@ public final class ControlClient {
 
     private int selectUntriedIndex() {
       int randomIndex = environment.random().nextInt(brokers.getAddresses().size());
-      if (fallbackIndex < 0) {
-        fallbackIndex = randomIndex;
-      }
       int index =
           selectBrokerIndex(
-              failedIndexes.contains(preferredIndex) ? fallbackIndex : preferredIndex,
-              failedIndexes);
+              failedIndexes.contains(preferredIndex) ? randomIndex : preferredIndex, failedIndexes);
       if (index >= 0) {
         return index;
       }
       failedIndexes.clear();
-      fallbackIndex = randomIndex;
       return selectBrokerIndex(randomIndex, failedIndexes);
     }
 
@@ -256,7 +233,6 @@ public final class ControlClient {
         return;
       }
       runningAttemptCount++;
-      runningRetryCount += retryCount > 0 ? 1 : 0;
       getLink(index)
           .call(
               method,
@@ -269,8 +245,7 @@ public final class ControlClient {
 
     private void handleResult(int brokerIndex, Result<R> result) {
       runningAttemptCount--;
-      runningRetryCount -= retryCount > 0 ? 1 : 0;
-      if (!queuedRequests.isEmpty() || !queuedRetries.isEmpty()) {
+      if (!queuedRequests.isEmpty()) {
         startTask.requestRun();
       }
       if (result.isFailure()
