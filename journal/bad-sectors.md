@@ -37,3 +37,16 @@ all brokers leave every replica `INCOMPLETE`, for good. If it was synced after a
 
 A journal commit already wrote at least one page. The journal now grows by that page too, so small commits reach the rewrite threshold sooner:
 after about 16,000 commits by default.
+
+## Both copies of a catalog page
+
+Seeds 9106171 and 9108736 flipped a bit in each copy of one page while the store was open. The next update of that page threw, and stopped
+the broker, although memory held every entry. The root never had this defect, because a checkpoint overwrites it without reading it.
+
+| Option | Result |
+|---|---|
+| Fail the store, as for an I/O error | It cannot open again, so all its replicas are lost to 2 bits |
+| Keep the encoded pages in memory | A second copy of every entry on the heap, for a rare event |
+| Put that page's entries in the next root, then write the page from the root (chosen) | No cost without damage. A page still receives only entries of the durable root. |
+
+A page that no checkpoint updates is read only at a start, so damage to both of its copies still prevents that start.

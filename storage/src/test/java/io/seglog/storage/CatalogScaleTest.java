@@ -10,6 +10,7 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The costs of a start and of a checkpoint do not depend on the amount of stored data. */
 final class CatalogScaleTest {
@@ -87,6 +88,39 @@ final class CatalogScaleTest {
     fixture.disk.flipRandomBit(pagePath + "-copy");
 
     assertThat(fixture.tryOpenStore().hasErrorCode(ErrorCode.DATA_DAMAGED)).isTrue();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void rebuildsPagesWhoseCopiesAreBothDamagedWhileOpen(boolean hasBadSector) {
+    fixture.appendRounds(1, 5000, 10);
+    fixture.appendRounds(400, 1, 3500);
+    fixture.restartAfterPowerLoss();
+    List<String> pagePaths = fixture.listFiles(".catalog");
+    assertThat(pagePaths).hasSize(3);
+    for (String path : pagePaths) {
+      fixture.disk.flipRandomBit(path + "-copy");
+      if (hasBadSector) {
+        fixture.disk.createBadSector(path, 0);
+      } else {
+        fixture.disk.flipRandomBit(path);
+      }
+    }
+
+    for (int rangeIndex = 100; rangeIndex < 5000; rangeIndex += 100) {
+      fixture.store.deleteSegment(fixture.getSegment(rangeIndex));
+      fixture.appendRecord(rangeIndex + 1, 10);
+    }
+    fixture.appendRounds(800, 1, 3500);
+
+    assertThat(fixture.store.getHealth()).isEqualTo(SegmentStore.Health.HEALTHY);
+    fixture.restartAfterPowerLoss();
+    assertThat(fixture.store.getSegmentCount()).isEqualTo(5000 - 49);
+    fixture.assertContents(0, 1201);
+    for (int rangeIndex = 100; rangeIndex < 5000; rangeIndex += 100) {
+      fixture.assertContents(rangeIndex + 1, 2);
+      fixture.assertContents(rangeIndex + 2, 1);
+    }
   }
 
   @Test

@@ -17,6 +17,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.TreeSet;
 import java.util.function.Consumer;
 
 /**
@@ -42,6 +43,19 @@ public final class CatalogFiles {
   /** The difference between two checkpoints. */
   public record Changes(
       Catalog updates, List<Long> deletedSegmentNumbers, List<Long> deletedFileNumbers) {}
+
+  /** A set of pages, which tells the replicas and data files that they hold. */
+  public record PageSet(Set<Long> pageNumbers) {
+    public static final PageSet EMPTY = new PageSet(Set.of());
+
+    public boolean containsSegment(long segmentNumber) {
+      return pageNumbers.contains(computeKey(segmentNumber, SEGMENT_PARITY) / KEYS_PER_PAGE);
+    }
+
+    public boolean containsFile(long fileNumber) {
+      return pageNumbers.contains(computeKey(fileNumber, FILE_PARITY) / KEYS_PER_PAGE);
+    }
+  }
 
   private final StoreDirectory directory;
   private final PagedTable table;
@@ -129,6 +143,23 @@ public final class CatalogFiles {
       writtenBytes += writeChanges(new Changes(header, List.of(), List.of()), false);
     }
     return writtenBytes;
+  }
+
+  /** Returns the pages of which {@link #writeChanges} found no intact copy. */
+  public PageSet getDamagedPages() {
+    return new PageSet(table.getDamagedPageNumbers());
+  }
+
+  /**
+   * Replaces the damaged ones among {@code pages}, and returns the bytes written. The preceding
+   * {@link #writeChanges} must have received every entry of {@code pages}.
+   */
+  public long rebuildPages(PageSet pages) throws IOException {
+    long pageBytes = 0;
+    for (long pageNumber : new TreeSet<>(pages.pageNumbers)) {
+      pageBytes += table.rebuildPage(pageNumber);
+    }
+    return getRootFile(directory).listPaths().size() * pageBytes;
   }
 
   static MirroredFile getRootFile(StoreDirectory directory) {

@@ -17,6 +17,8 @@ import java.util.SortedSet;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.BiConsumer;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * A durable map from numbers to bytes, whose update costs time in proportion to the changes. Page
@@ -32,12 +34,14 @@ final class PagedTable {
   /** The value that deletes a key. */
   static final byte[] TOMBSTONE = new byte[0];
 
+  private static final Logger LOG = LoggerFactory.getLogger(PagedTable.class);
   private static final int ENTRY_HEADER_BYTES = Long.BYTES + Integer.BYTES;
 
   private final StoreDirectory directory;
   private final int version;
   private final SortedSet<Long> pageNumbers = new TreeSet<>();
   private final SortedSet<Long> unlistedPageNumbers = new TreeSet<>();
+  private final SortedSet<Long> damagedPageNumbers = new TreeSet<>();
   private final NavigableMap<Long, byte[]> rootEntries = new TreeMap<>();
 
   PagedTable(StoreDirectory directory, int version, List<Long> existingPageNumbers) {
@@ -93,7 +97,7 @@ final class PagedTable {
     deleteUnlistedPages();
     Map<Long, Long> idleBytesByPage = new TreeMap<>();
     rootEntries.forEach((key, value) -> {
-      if (!busyKeys.contains(key)) {
+      if (!busyKeys.contains(key) && !damagedPageNumbers.contains(key / KEYS_PER_PAGE)) {
         idleBytesByPage.merge(
             key / KEYS_PER_PAGE, (long) ENTRY_HEADER_BYTES + value.length, Long::sum);
       }
@@ -113,12 +117,36 @@ final class PagedTable {
     return writtenBytes;
   }
 
+  /** Returns the pages that a flush could not read. Their changes stay in the root. */
+  Set<Long> getDamagedPageNumbers() {
+    return Set.copyOf(damagedPageNumbers);
+  }
+
+  /**
+   * Replaces the page if it is damaged, and returns the bytes written. The durable root must hold
+   * every entry of that page.
+   */
+  int rebuildPage(long pageNumber) throws IOException {
+    return damagedPageNumbers.remove(pageNumber) ? writePage(pageNumber, new TreeMap<>()) : 0;
+  }
+
   private int flushPage(long pageNumber) throws IOException {
     SortedMap<Long, byte[]> entries = new TreeMap<>();
     if (pageNumbers.contains(pageNumber)) {
-      readEntries(
-          readPage(pageNumber), (key, value) -> entries.put(key, ByteBufUtil.getBytes(value)));
+      try {
+        readEntries(
+            readPage(pageNumber), (key, value) -> entries.put(key, ByteBufUtil.getBytes(value)));
+      } catch (IOException | MalformedDataException e) {
+        LOG.warn("Catalog page {} will be rebuilt from memory: {}", pageNumber, e.getMessage());
+        damagedPageNumbers.add(pageNumber);
+        return 0;
+      }
     }
+    return writePage(pageNumber, entries);
+  }
+
+  /** Moves the root's entries of the page to {@code entries}, and stores these as the page. */
+  private int writePage(long pageNumber, SortedMap<Long, byte[]> entries) throws IOException {
     entries.putAll(getRootEntries(pageNumber));
     entries.values().removeIf(value -> value.length == 0);
     getRootEntries(pageNumber).clear();

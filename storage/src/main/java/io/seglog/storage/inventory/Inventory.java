@@ -77,6 +77,16 @@ public final class Inventory {
     return changes;
   }
 
+  /** Includes every replica and data file of {@code pages} in the next checkpoint. */
+  public void markPagesChanged(CatalogFiles.PageSet pages) {
+    listReplicas().stream()
+        .filter(replica -> pages.containsSegment(replica.number))
+        .forEach(this::markChanged);
+    files.getFiles().stream()
+        .filter(file -> pages.containsFile(file.name.number()))
+        .forEach(files::markChanged);
+  }
+
   public long estimateHeapBytes() {
     return (long) replicasByNumber.size() * REPLICA_HEAP_BYTES
         + (long) files.getFiles().size() * FILE_HEAP_BYTES

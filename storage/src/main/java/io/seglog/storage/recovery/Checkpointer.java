@@ -3,6 +3,7 @@ package io.seglog.storage.recovery;
 import io.seglog.storage.context.DiskWorker;
 import io.seglog.storage.context.StoreContext;
 import io.seglog.storage.format.CatalogFiles;
+import io.seglog.storage.format.CatalogFiles.PageSet;
 import io.seglog.storage.inventory.DataFile;
 import io.seglog.storage.inventory.Inventory;
 import java.io.IOException;
@@ -28,6 +29,9 @@ public final class Checkpointer {
   private final Consumer<IOException> errorHandler;
   private final List<DataFile> replayFiles = new ArrayList<>();
 
+  /** The catalog pages that the next checkpoint rebuilds from the inventory. */
+  private PageSet damagedPages = PageSet.EMPTY;
+
   /** Set while a task runs, and permanently once one has failed. Confined to the worker. */
   private boolean hasIncompleteTask;
 
@@ -47,13 +51,17 @@ public final class Checkpointer {
   public Runnable prepareFileCompletion(DataFile file) {
     file.completionTick = inventory.files.tickCount;
     replayFiles.add(file);
-    if (!isCheckpointDue()) {
+    PageSet rebuiltPages = damagedPages;
+    if (!rebuiltPages.equals(PageSet.EMPTY)) {
+      inventory.markPagesChanged(rebuiltPages);
+      damagedPages = PageSet.EMPTY;
+    } else if (!isCheckpointDue()) {
       return () -> {};
     }
     CatalogFiles.Changes checkpoint = inventory.takeCheckpoint(file.name.number() + 1);
     List<DataFile> coveredFiles = List.copyOf(replayFiles);
     replayFiles.clear();
-    return () -> writeCatalog(checkpoint, coveredFiles);
+    return () -> writeCatalog(checkpoint, rebuiltPages, coveredFiles);
   }
 
   private boolean isCheckpointDue() {
@@ -65,18 +73,22 @@ public final class Checkpointer {
             && replayBytes >= (long) inventory.getChangedReplicaCount() * LOG_BYTES_PER_REPLICA);
   }
 
-  private void writeCatalog(CatalogFiles.Changes checkpoint, List<DataFile> coveredFiles) {
-    worker.submitTask(
+  private void writeCatalog(
+      CatalogFiles.Changes checkpoint, PageSet rebuiltPages, List<DataFile> coveredFiles) {
+    worker.submitQuery(
         () -> {
           if (hasIncompleteTask) {
             throw new IOException("an earlier checkpoint failed");
           }
           hasIncompleteTask = true;
           context.metrics().writtenBytes.add(catalogFiles.writeChanges(checkpoint, false));
+          context.metrics().writtenBytes.add(catalogFiles.rebuildPages(rebuiltPages));
           context.metrics().checkpoints.increment();
           hasIncompleteTask = false;
+          return catalogFiles.getDamagedPages();
         },
-        () -> {
+        pages -> {
+          damagedPages = pages;
           for (DataFile file : coveredFiles) {
             file.checkpointed = true;
             inventory.files.markChanged(file);
