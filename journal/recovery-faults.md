@@ -18,6 +18,10 @@ The simulator now loses two replicas in 5% of its seeds. The checker takes the p
 Of the first 200 seeds, 18 failed in the checker itself, which did not expect a trim on a permanent topic or a trim offset above a
 truncated end. Of the next 400, 118 seals dropped committed records, and one seed found the repair bug below.
 
+Seed 9115400 later found a gap. A route's unclean seals were derived from the retained segments, and a trim to the truncated end removed
+the unclean segment before a consumer at a higher offset had resubscribed. The seals now outlive their segments, at one small message per
+operator action. A time limit was rejected, because a consumer can be paused for any time.
+
 ## Two stalls of the audit
 
 No log of either survived, so these are reproductions with the same symptoms, not proof of the original cause.

@@ -49,7 +49,10 @@ final class SegmentChain {
   /** The epochs of the outputs of compaction, by the epoch in their words. Never modified. */
   private Map<Integer, Integer> outputEpochs = Map.of();
 
-  /** The unclean seals among the segments. Immutable, so that copies share it. */
+  /**
+   * Every unclean seal, also of removed segments: a reader can hold a position from before any of
+   * them. Immutable, so that copies share it.
+   */
   private List<Truncation> truncations = List.of();
 
   SegmentChain(StorageTable storages, ChainRecord record) {
@@ -67,6 +70,11 @@ final class SegmentChain {
     while (segmentCount * WORDS_PER_SEGMENT < record.getWordsCount()) {
       Arrays.setAll(words, field -> record.getWords(segmentCount * WORDS_PER_SEGMENT + field));
       appendWords(words);
+    }
+    truncations = List.copyOf(record.getTruncationsList());
+    if (truncations.isEmpty()) {
+      // Release 0.1.0 stored only the flags.
+      IntStream.range(0, segmentCount).forEach(this::recordTruncationIfUnclean);
     }
   }
 
@@ -88,7 +96,7 @@ final class SegmentChain {
     pages.forEach(page -> Arrays.stream(page).forEach(record::addWords));
     outputEpochs.forEach(
         (firstEpoch, epoch) -> record.addOutputEpochs(firstEpoch).addOutputEpochs(epoch));
-    return record.build();
+    return record.addAllTruncations(truncations).build();
   }
 
   List<Truncation> getTruncations() {
@@ -222,6 +230,7 @@ final class SegmentChain {
         (seal.getUnclean() ? UNCLEAN_FLAG : 0)
             | storages.packReplicaSet(new ReplicaSet(replicas, seal.getCompleteReplicaMask()));
     appendWords(words);
+    recordTruncationIfUnclean(segmentCount - 1);
   }
 
   SegmentInfo removeFirstSegment() {
@@ -239,9 +248,6 @@ final class SegmentChain {
     if (segment.hasFirstEpoch()) {
       outputEpochs = new TreeMap<>(outputEpochs);
       outputEpochs.remove(segment.getFirstEpoch());
-    }
-    if (segment.getUnclean()) {
-      truncations = truncations.stream().skip(1).toList();
     }
     return segment;
   }
@@ -274,7 +280,6 @@ final class SegmentChain {
     pages.clear();
     segmentCount = 0;
     sizeBytes = 0;
-    truncations = List.of();
     segments.forEach(this::appendWords);
   }
 
@@ -296,11 +301,14 @@ final class SegmentChain {
     pages.add(newPage);
     segmentCount++;
     sizeBytes += words[SIZE_BYTES];
-    if ((words[FLAGS_AND_REPLICAS] & UNCLEAN_FLAG) != 0) {
+  }
+
+  private void recordTruncationIfUnclean(int index) {
+    if ((getWord(index, FLAGS_AND_REPLICAS) & UNCLEAN_FLAG) != 0) {
       var truncation =
           Truncation.newBuilder()
-              .setEpoch(getFirstEpoch(segmentCount - 1))
-              .setEndOffset(words[END_OFFSET]);
+              .setEpoch(getFirstEpoch(index))
+              .setEndOffset(getWord(index, END_OFFSET));
       truncations = Stream.concat(truncations.stream(), Stream.of(truncation.build())).toList();
     }
   }

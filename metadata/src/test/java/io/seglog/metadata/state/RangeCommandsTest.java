@@ -25,6 +25,7 @@ import io.seglog.protocol.message.Seal;
 import io.seglog.protocol.message.SegmentInfo;
 import io.seglog.protocol.message.SegmentPage;
 import io.seglog.protocol.message.TopicInfo;
+import io.seglog.protocol.message.Truncation;
 import io.seglog.protocol.message.UpdateReplica;
 import io.seglog.protocol.message.shard.Command;
 import io.seglog.protocol.message.shard.MoveLeaders;
@@ -126,6 +127,22 @@ class RangeCommandsTest {
         .forEach(replica -> expected.addReplicas(replica.toBuilder().clearIncarnation()));
     assertThat(shard.listSegments(rangeId, ListSegments.newBuilder()).getSegmentsList())
         .containsExactly(expected.build());
+  }
+
+  @Test
+  void keepsTruncationAfterTrimRemovesItsSegment() {
+    RangeId rangeId = shard.createTopic("t", 1).getRangeId(0);
+    int epoch = shard.rollRange(rangeId, null, createReplicas(0, 1, 2)).getEpoch();
+    shard.rollRange(rangeId, buildSeal(90).toBuilder().setUnclean(true).build(), List.of());
+    var expected = Truncation.newBuilder().setEpoch(epoch).setEndOffset(90).build();
+
+    shard.restoreFromSnapshot();
+    shard.executeOperation(buildTrim(rangeId, 90));
+    assertThat(shard.deletedSegments).hasSize(1);
+    assertThat(shard.getRange(rangeId).getTruncationsList()).containsExactly(expected);
+
+    shard.restoreFromSnapshot();
+    assertThat(shard.getRange(rangeId).getTruncationsList()).containsExactly(expected);
   }
 
   @Test
