@@ -23,9 +23,9 @@ import org.apache.kafka.common.requests.RequestUtils;
 import org.apache.kafka.common.requests.ResponseHeader;
 
 /**
- * Makes a producer renumber batches that are stored. It stands for every broker, and forwards all
- * requests to one. Once three batches are stored, it fails the first for good, as a delivery
- * timeout does, and disconnects without answering the others.
+ * Makes a producer renumber batches that are stored. It advertises itself as the only broker, and
+ * forwards all requests to {@code brokerId}. Once three batches are stored, it fails the first for
+ * good, as a delivery timeout does, and disconnects without answering the others.
  */
 final class RenumberingProxy implements AutoCloseable {
   private static final int WITHHELD_COUNT = 3;
@@ -78,7 +78,10 @@ final class RenumberingProxy implements AutoCloseable {
                 .data();
         ApiMessage response = broker.callApi(request, header.apiVersion());
         if (response instanceof MetadataResponseData metadata) {
-          metadata.brokers().forEach(node -> node.setPort(listener.getLocalPort()));
+          // librdkafka takes brokers with one address for one broker whose id keeps changing.
+          var node = metadata.brokers().find(brokerId).duplicate().setPort(listener.getLocalPort());
+          metadata.brokers().clear();
+          metadata.setControllerId(brokerId).brokers().add(node);
         }
         if (header.apiKey() != ApiKeys.PRODUCE || failureSenders.size() == WITHHELD_COUNT) {
           sendResponse(client, header, response);
