@@ -50,3 +50,9 @@ the broker, although memory held every entry. The root never had this defect, be
 | Put that page's entries in the next root, then write the page from the root (chosen) | No cost without damage. A page still receives only entries of the durable root. |
 
 A page that no checkpoint updates is read only at a start, so damage to both of its copies still prevents that start.
+
+## Bad sectors in the probed files
+
+A store proved that its device works by reading its two catalog roots. Seed 9107142 put a bad sector into both, and a third into a log file, which
+then counted as a failed device. The probe now reads the affected file, and then up to 16 files of its directory. These may have holes, whose reads
+succeed without the device, so only a block with a nonzero byte counts.

@@ -4,6 +4,7 @@ import static io.seglog.runtime.Disk.BLOCK_SIZE_BYTES;
 
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.util.Arrays;
 import java.util.List;
 import java.util.stream.IntStream;
 
@@ -17,20 +18,17 @@ import java.util.stream.IntStream;
 public final class BadSectorMaskingFile implements DiskFile {
   private static final int READ_ATTEMPT_COUNT = 10;
   private static final int PROBED_BLOCK_COUNT = 16;
+  private static final int PROBED_FILE_COUNT = 16;
 
   private final DiskFile file;
   private final Disk disk;
-  private final List<String> probePaths;
+  private final String path;
 
-  /**
-   * Takes ownership of {@code file}.
-   *
-   * @param probePaths files of {@code disk}; reading one of them shows that the device works
-   */
-  public BadSectorMaskingFile(DiskFile file, Disk disk, List<String> probePaths) {
+  /** Takes ownership of {@code file}, which is {@code path} in a directory of {@code disk}. */
+  public BadSectorMaskingFile(DiskFile file, Disk disk, String path) {
     this.file = file;
     this.disk = disk;
-    this.probePaths = probePaths;
+    this.path = path;
   }
 
   @Override
@@ -102,7 +100,7 @@ public final class BadSectorMaskingFile implements DiskFile {
         return;
       } catch (IOException e) {
         if (attemptCount == READ_ATTEMPT_COUNT) {
-          if (probePaths.stream().noneMatch(this::isPartlyReadable)) {
+          if (!isDeviceReadable()) {
             throw e;
           }
           block.clear().put(new byte[block.limit()]);
@@ -112,15 +110,30 @@ public final class BadSectorMaskingFile implements DiskFile {
     }
   }
 
-  private boolean isPartlyReadable(String path) {
-    return IntStream.range(0, PROBED_BLOCK_COUNT).anyMatch(index -> isBlockReadable(path, index));
+  /** Probes this file and then others in its directory, any of which may have bad sectors too. */
+  private boolean isDeviceReadable() throws IOException {
+    String directory = path.substring(0, path.lastIndexOf('/'));
+    return isPartlyReadable(path)
+        || disk.listDirectory(directory).stream()
+            .limit(PROBED_FILE_COUNT)
+            .anyMatch(name -> isPartlyReadable(directory + "/" + name));
   }
 
-  /** Reads one of the blocks that are spread evenly over the file. */
-  private boolean isBlockReadable(String path, int probeIndex) {
-    try (DiskFile probe = disk.openFile(path, Disk.OpenOption.DIRECT)) {
+  private boolean isPartlyReadable(String probePath) {
+    return IntStream.range(0, PROBED_BLOCK_COUNT)
+        .anyMatch(index -> isBlockReadable(probePath, index));
+  }
+
+  /**
+   * Reads one of the blocks that are spread evenly over the file. Zeros do not count, because a
+   * read of a hole does not reach the device.
+   */
+  private boolean isBlockReadable(String probePath, int probeIndex) {
+    try (DiskFile probe = disk.openFile(probePath, Disk.OpenOption.DIRECT)) {
       long position = (probe.getSizeBytes() * probeIndex / PROBED_BLOCK_COUNT) & -BLOCK_SIZE_BYTES;
-      return probe.read(ByteBuffer.allocate(BLOCK_SIZE_BYTES), position) > 0;
+      var block = new byte[BLOCK_SIZE_BYTES];
+      probe.read(ByteBuffer.wrap(block), position);
+      return !Arrays.equals(block, new byte[BLOCK_SIZE_BYTES]);
     } catch (IOException e) {
       return false;
     }

@@ -211,6 +211,22 @@ final class DataDamageTest {
   }
 
   @Test
+  void keepsWritingAfterBadSectorsInLogAndBothCatalogRoots() {
+    fixture.appendRounds(1, 1, 500);
+    fixture.appendRounds(20, 2, 3000);
+    fixture.disk.createBadSector(fixture.listFiles(".log").getFirst(), 0);
+    fixture.disk.createBadSector("segments-0/catalog", 0);
+    fixture.disk.createBadSector("segments-0/catalog-copy", 0);
+
+    assertDamaged(0, 21);
+
+    assertThat(fixture.store.getHealth()).isEqualTo(SegmentStore.Health.HEALTHY);
+    fixture.appendRounds(100, 2, 3000);
+    fixture.restartAfterPowerLoss();
+    fixture.assertContents(1, 120);
+  }
+
+  @Test
   void opensWithBadSectorInReplayedLog() {
     fixture.appendRounds(2, 2, 500);
     fixture.appendRounds(1, 1, 500);

@@ -162,7 +162,7 @@ public final class CatalogFiles {
     return getRootFile(directory).listPaths().size() * pageBytes;
   }
 
-  static MirroredFile getRootFile(StoreDirectory directory) {
+  private static MirroredFile getRootFile(StoreDirectory directory) {
     return new MirroredFile(directory.disk(), directory.path() + "/catalog", VERSION);
   }
 

@@ -116,8 +116,7 @@ public record StoreDirectory(Disk disk, String path) {
   }
 
   private DiskFile openPath(String filePath, Disk.OpenOption... options) throws IOException {
-    return new BadSectorMaskingFile(
-        disk.openFile(filePath, options), disk, CatalogFiles.getRootFile(this).listPaths());
+    return new BadSectorMaskingFile(disk.openFile(filePath, options), disk, filePath);
   }
 
   private static String formatNumber(long number) {

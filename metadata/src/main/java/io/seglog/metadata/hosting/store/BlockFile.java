@@ -27,7 +27,7 @@ final class BlockFile implements Closeable {
 
   /** Reports a bad sector like damaged bytes. */
   static BlockFormat.Contents readFile(Disk disk, String path) throws IOException {
-    try (DiskFile file = new BadSectorMaskingFile(disk.openFile(path), disk, List.of(path))) {
+    try (DiskFile file = new BadSectorMaskingFile(disk.openFile(path), disk, path)) {
       var bytes = new byte[Math.toIntExact(file.getSizeBytes())];
       for (int offset = 0; offset < bytes.length; offset += MAX_TRANSFER_BYTES) {
         file.read(sliceTransfer(ByteBuffer.wrap(bytes), offset), offset);
