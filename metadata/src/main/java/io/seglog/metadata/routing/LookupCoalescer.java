@@ -23,6 +23,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Consumer;
+import java.util.function.IntUnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -36,6 +37,9 @@ final class LookupCoalescer {
   /** Heap of a waiting lookup, with its call and timer. */
   private static final long WAITER_BYTES = 512;
 
+  /** Admitted even above the limit, which the lookups of a dead shard can reach by themselves. */
+  private static final int MIN_WAITERS_PER_SHARD = 64;
+
   /** Decoded messages take roughly this multiple of their encoded size. */
   private static final long HEAP_BYTES_PER_ENCODED_BYTE = 10;
 
@@ -44,12 +48,18 @@ final class LookupCoalescer {
 
   private static final class Waiter {
     final LookupTopic lookup;
+    final int shardId;
     final long timeoutNanos;
     final Consumer<Result<OperationResult>> callback;
     Cancellable timeoutTimer = Cancellable.NONE;
 
-    Waiter(LookupTopic lookup, long timeoutNanos, Consumer<Result<OperationResult>> callback) {
+    Waiter(
+        LookupTopic lookup,
+        int shardId,
+        long timeoutNanos,
+        Consumer<Result<OperationResult>> callback) {
       this.lookup = lookup;
+      this.shardId = shardId;
       this.timeoutNanos = timeoutNanos;
       this.callback = callback;
     }
@@ -57,6 +67,11 @@ final class LookupCoalescer {
 
   private final EventLoop eventLoop;
   private final MetadataService upstream;
+
+  /** Maps the hash of a topic name. */
+  private final IntUnaryOperator getShardId;
+
+  private final Map<Integer, Integer> waiterCountsByShard = new HashMap<>();
   private final LruCache<Key, OperationResult> cache;
   private final LongAdder coalescedCount;
   private final long maxWaiterCount;
@@ -66,9 +81,14 @@ final class LookupCoalescer {
   private final Map<Key, Set<Waiter>> nextWaitersByKey = new HashMap<>();
 
   LookupCoalescer(
-      Environment environment, MetadataService upstream, long maxCacheBytes, long maxQueueBytes) {
+      Environment environment,
+      MetadataService upstream,
+      IntUnaryOperator getShardId,
+      long maxCacheBytes,
+      long maxQueueBytes) {
     maxWaiterCount = Math.max(1, maxQueueBytes / WAITER_BYTES);
     this.upstream = upstream;
+    this.getShardId = getShardId;
     eventLoop = environment.eventLoop();
     cache =
         new LruCache<>(
@@ -90,7 +110,12 @@ final class LookupCoalescer {
       eventLoop.execute(() -> sendNextRequest(key));
     }
     Set<Waiter> waiters = nextWaitersByKey.computeIfAbsent(key, _ -> new LinkedHashSet<>());
-    if (waiters.size() >= MAX_WAITERS_PER_TOPIC || waiterCount >= maxWaiterCount) {
+    int shardId =
+        getShardId.applyAsInt(
+            Operations.getNameHash(Operation.newBuilder().setLookupTopic(lookup).build()));
+    if (waiters.size() >= MAX_WAITERS_PER_TOPIC
+        || (waiterCount >= maxWaiterCount
+            && waiterCountsByShard.getOrDefault(shardId, 0) >= MIN_WAITERS_PER_SHARD)) {
       Failure failure =
           Failures.createOverloaded(
               "%d lookups are waiting, %d of them for the topic"
@@ -99,20 +124,25 @@ final class LookupCoalescer {
       eventLoop.execute(() -> callback.accept(Result.ofFailure(failure)));
       return;
     }
-    var waiter = new Waiter(lookup, timeoutNanos, callback);
+    var waiter = new Waiter(lookup, shardId, timeoutNanos, callback);
     waiters.add(waiter);
-    waiterCount++;
+    countWaiters(waiter, 1);
     waiter.timeoutTimer =
         eventLoop.schedule(
             timeoutNanos,
             () -> {
               waiters.remove(waiter);
-              waiterCount--;
+              countWaiters(waiter, -1);
               callback.accept(
                   Result.ofFailure(
                       ErrorCode.SHARD_UNAVAILABLE,
                       "the topic's metadata shard did not answer the lookup in time"));
             });
+  }
+
+  private void countWaiters(Waiter waiter, int delta) {
+    waiterCount += delta;
+    waiterCountsByShard.merge(waiter.shardId, delta, Integer::sum);
   }
 
   private void sendNextRequest(Key key) {
@@ -158,7 +188,7 @@ final class LookupCoalescer {
   }
 
   private void completeWaiter(Waiter waiter, Result<OperationResult> result) {
-    waiterCount--;
+    countWaiters(waiter, -1);
     waiter.timeoutTimer.cancel();
     waiter.callback.accept(
         result.map(value -> {

@@ -56,6 +56,10 @@ public final class ShardRouter implements MetadataService {
             rpc.getEnvironment(),
             (lookup, timeoutNanos, callback) ->
                 routeOperation(lookup, /* isRelayed= */ false, timeoutNanos, callback),
+            nameHash -> {
+              ShardInfo shard = shardMap.findShardByHash(nameHash);
+              return shard == null ? -1 : shard.getShardId();
+            },
             settings.getValue(MetadataSettings.CACHE_BYTES),
             settings.getValue(MetadataSettings.QUEUE_BYTES));
     relaySelector =

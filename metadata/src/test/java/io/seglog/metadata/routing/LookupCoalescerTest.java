@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.seglog.protocol.Result;
 import io.seglog.protocol.TopicId;
+import io.seglog.protocol.TopicNames;
 import io.seglog.protocol.message.ErrorCode;
 import io.seglog.protocol.message.LookupTopic;
 import io.seglog.protocol.message.OperationResult;
@@ -34,6 +35,7 @@ class LookupCoalescerTest {
           simulator.createEnvironment("host"),
           (operation, _, callback) ->
               requests.add(new Request(operation.getLookupTopic(), callback)),
+          nameHash -> nameHash == TopicNames.hashName("other-shard") ? 1 : 0,
           1 << 20,
           50 << 10);
 
@@ -83,6 +85,14 @@ class LookupCoalescerTest {
     startLookup(LookupTopic.newBuilder());
 
     assertThat(requests).hasSize(101);
+
+    // G4: the limit is reached again, but not by this topic's shard.
+    startLookup(LookupTopic.newBuilder());
+    coalescer.lookUpTopic(
+        LookupTopic.newBuilder().setName("other-shard").build(), Long.MAX_VALUE / 4, results::add);
+    simulator.runFor(Duration.ofMillis(1));
+
+    assertThat(requests.getLast().lookup().getName()).isEqualTo("other-shard");
   }
 
   @Test
