@@ -95,6 +95,12 @@ commit, which was less than the offered rate. The workload was kept. A range tha
 256 KiB. A lower limit on `segment.bytes` would have broken existing topic configurations. The same seeds on the same hosts then had no
 violation on `c5e8223`, `c983d28` and `39d6889`: 32 minutes each.
 
+Simulator seeds 9111882 and 9103139 later had appends of 2 to 3.3 s, above the 2 s of G5. Placement was the first guess, and was wrong: in the first seed
+the backlog grew from the first append. With `segment.bytes` of 256 and 270, the ranges took about 200 bytes per roll of 10 to 20 ms. The 5 s window is
+longer than the bound, and never ended, because `replication.leader.range.bytes` (13 and 20 KB) moved the range to a leader with a new window every 1 to 2 s.
+A queue that stays non-empty for 1 s now also enlarges the segment, and the handover by size waits for that. Shortening the window instead (not built)
+would also override `segment.bytes` for a producer that has no backlog.
+
 ## Named tests
 
 `simulation.guarantees` drives whole brokers through repair, damage, deletion, failing disks, overload and rolling restarts. Two of its

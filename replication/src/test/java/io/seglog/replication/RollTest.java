@@ -47,7 +47,8 @@ final class RollTest {
   @Test
   void exceedsTinySizeLimitOnceRollsLimitTheRange() {
     RangeId rangeId = cluster.createRange("segment.bytes=1");
-    var producer = new TestProducer(cluster, rangeId, 1, 100, Duration.ofNanos(500_000));
+    // The queue empties between two bursts, so only the share of time spent on rolls counts.
+    var producer = new TestProducer(cluster, rangeId, 1, 100, Duration.ofMillis(16));
     cluster.runForMillis(4000);
     long initialCount = producer.getAcknowledgedCount();
     int initialEpoch = cluster.getLeader(rangeId).loadRange(rangeId).getValue().getEpoch();
@@ -58,6 +59,28 @@ final class RollTest {
         cluster.getLeader(rangeId).loadRange(rangeId).getValue().getEpoch() - initialEpoch;
     assertThat(initialCount).isLessThanOrEqualTo(initialEpoch);
     assertThat(producer.getAcknowledgedCount() - initialCount).isGreaterThan(rollCount + 500L);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"1KiB", "1MiB"})
+  void exceedsTinySizeLimitAfterOneSecondOfBacklog(String leaderRangeBytes) {
+    var backloggedCluster =
+        new TestCluster(
+            1,
+            6,
+            TestCluster.DEFAULT_SETTINGS.withValue(
+                ReplicationSettings.LEADER_RANGE_BYTES, leaderRangeBytes));
+    RangeId rangeId = backloggedCluster.createRange("segment.bytes=1");
+    var producer = new TestProducer(backloggedCluster, rangeId, 1, 100, Duration.ofNanos(500_000));
+    backloggedCluster.runForMillis(900);
+    assertThat(backloggedCluster.getShard().listSegments(rangeId))
+        .hasSizeGreaterThan(20)
+        .allMatch(segment -> segment.getSizeBytes() < 300);
+
+    backloggedCluster.runForMillis(900);
+    assertThat(backloggedCluster.getShard().listSegments(rangeId))
+        .anyMatch(segment -> segment.getSizeBytes() > 200 << 10);
+    producer.stopAndVerify();
   }
 
   @Test

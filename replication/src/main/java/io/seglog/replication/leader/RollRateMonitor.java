@@ -10,6 +10,9 @@ final class RollRateMonitor {
   private static final int ENLARGED_SEGMENT_BYTES = 256 << 10;
   private static final long MIN_DURATION_NANOS = TimeUnit.SECONDS.toNanos(5);
 
+  /** Appends wait for up to the duration of a backlog, so this limit bounds their latency. */
+  private static final long MAX_BACKLOG_NANOS = TimeUnit.SECONDS.toNanos(1);
+
   /** Excludes a single long roll, as during a shard outage. */
   private static final int MIN_ROLL_COUNT = 8;
 
@@ -19,10 +22,27 @@ final class RollRateMonitor {
   private int rollCount;
   private boolean full;
 
+  /** The segments that have filled since the queue of appends was last empty. */
+  private int backlogSegmentCount;
+
+  private long backlogStartNanos;
+
   void recordFullSegment(long nowNanos) {
     writingNanos += nowNanos - transitionNanos;
     transitionNanos = nowNanos;
     full = true;
+    if (backlogSegmentCount++ == 0) {
+      backlogStartNanos = nowNanos;
+    }
+  }
+
+  void recordEmptyQueue() {
+    backlogSegmentCount = 0;
+  }
+
+  /** Returns whether the appends that waited for the last segment did not all fit in it. */
+  boolean hasBacklog() {
+    return backlogSegmentCount > 1;
   }
 
   /** Returns the size that the new segment may reach regardless of {@code segment.bytes}. */
@@ -33,13 +53,21 @@ final class RollRateMonitor {
       rollCount++;
     }
     transitionNanos = nowNanos;
-    if (rollCount < MIN_ROLL_COUNT || rollingNanos + writingNanos < MIN_DURATION_NANOS) {
+    boolean backlogExpired =
+        backlogSegmentCount >= MIN_ROLL_COUNT && nowNanos - backlogStartNanos >= MAX_BACKLOG_NANOS;
+    boolean windowEnded =
+        rollCount >= MIN_ROLL_COUNT && rollingNanos + writingNanos >= MIN_DURATION_NANOS;
+    if (!backlogExpired && !windowEnded) {
       return 0;
     }
-    boolean limitedByRolls = rollingNanos > writingNanos;
+    boolean limitedByRolls = backlogExpired || rollingNanos > writingNanos;
     rollingNanos = 0;
     writingNanos = 0;
     rollCount = 0;
-    return limitedByRolls ? Math.max(ENLARGED_SEGMENT_BYTES, producerStateBytes) : 0;
+    if (!limitedByRolls) {
+      return 0;
+    }
+    backlogSegmentCount = 0;
+    return Math.max(ENLARGED_SEGMENT_BYTES, producerStateBytes);
   }
 }
