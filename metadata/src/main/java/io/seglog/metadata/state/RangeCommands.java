@@ -28,6 +28,9 @@ final class RangeCommands {
   /** The first command version with {@code Seal.replaced_replica_index}. */
   private static final int REPLACEMENT_COMMAND_VERSION = 3;
 
+  /** The first command version in which an unclean seal lowers committed offsets. */
+  private static final int TRUNCATION_COMMAND_VERSION = 3;
+
   private RangeCommands() {}
 
   static Result<Reply> sealAndOpen(
@@ -35,6 +38,7 @@ final class RangeCommands {
       SealAndOpen request,
       boolean successorIsLost,
       StorageTable storages,
+      OffsetTable offsets,
       CommandContext context) {
     RangeId rangeId = RangeId.fromKey(request.getRange());
     Range range = topic.materializeRange(rangeId.index());
@@ -58,6 +62,9 @@ final class RangeCommands {
           request.getSeal(),
           context.timeMillis(),
           context.createDeletionReporter(rangeId));
+      if (request.getSeal().getUnclean() && context.version() >= TRUNCATION_COMMAND_VERSION) {
+        offsets.truncateOffsets(rangeId, request.getSeal().getEndOffset());
+      }
       SegmentInfo sealed = requireNonNull(range.getChain()).findSegment(request.getExpectedEpoch());
       if (sealed != null) {
         storages.toggleDigests(rangeId, sealed);
