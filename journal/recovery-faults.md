@@ -22,6 +22,10 @@ Seed 9115400 later found a gap. A route's unclean seals were derived from the re
 the unclean segment before a consumer at a higher offset had resubscribed. The seals now outlive their segments, at one small message per
 operator action. A time limit was rejected, because a consumer can be paused for any time.
 
+A native group commits no epoch, so a member that started later could not detect the seal. The shard holds both the range and its
+committed offsets, so the seal now lowers those that have no epoch. A commit that arrives after the seal, from a member that has not yet moved
+back, still stores the old position. Closing that window needs an epoch in the native consumer's records and commits, which is not built.
+
 ## Two stalls of the audit
 
 No log of either survived, so these are reproductions with the same symptoms, not proof of the original cause.
@@ -41,3 +45,11 @@ The symptom returned in a later audit, for 37 ranges and about a minute, so that
 not stalled but far behind, and that each got a read only every 5 s or so. A fetch session allowed four reads that miss the cache per data loop, each
 from one segment, and freed them only when a fetch took the result. So all lagging ranges of one broker shared four reads per round trip, however small. The window now
 doubles up to 32 while reads are small, within the same bytes. `KafkaCatchUpTest` needs 4 round trips instead of 12. The audit was not repeated under that load.
+
+## A decommission that never ended
+
+In seed 9111475, two brokers started on unmounted volumes and joined each other, so a record of an empty directory was in gossip. The
+remounted broker was removed while it still waited to exclude that directory. The record then made the id a dead member, which a
+decommission refuses. A decommission now waits for the broker's pending exclusions. Removing any dead member that seems to hold nothing was
+rejected, because that declares a directory lost without the operator. If the broker learns of no such record before its removal,
+`declare-lost` is still needed.

@@ -166,6 +166,11 @@ record BrokerManager(
     if (!isDrained(status)) {
       return describeDrainProgress(status);
     }
+    if (status.getPendingPredecessorCount() > 0) {
+      // Only this broker excludes them. After its removal, gossip would list one as a dead member.
+      return describeRemainingWork(
+          status.getPendingPredecessorCount() + " other data directories of it to exclude");
+    }
     if (health.getUnavailableShardIdsCount() > 0) {
       return describeRemainingWork(
           "shards " + health.getUnavailableShardIdsList() + " do not answer");

@@ -68,6 +68,7 @@ record BrokerStatusService(Broker broker, BrokerCaller caller) {
         .setActiveReplicaCount(LoopStatus.sumActiveReplicas(statuses))
         .setPendingReplicaCount(statuses.stream().mapToInt(LoopStatus::pendingReplicaCount).sum())
         .setPendingGroupCount(broker.controlLoop().groups().getHandover().countPendingGroups())
+        .setPendingPredecessorCount(broker.controlLoop().membership().getPendingPredecessorCount())
         .setHostedShardCount(shardReplicas.size())
         .setLedShardCount(
             (int)

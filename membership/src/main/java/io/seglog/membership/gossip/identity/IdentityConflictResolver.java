@@ -93,6 +93,11 @@ public final class IdentityConflictResolver {
     return !local.isAdmitted() && !predecessorStorageIds.isEmpty();
   }
 
+  /** Returns how many other data directories with the local broker id await their exclusion. */
+  public int getPendingPredecessorCount() {
+    return predecessorStorageIds.size();
+  }
+
   /** Returns whether another broker has a record of an earlier process on this data directory. */
   public boolean isLocalStorageKnown() {
     return localStorageKnown;
