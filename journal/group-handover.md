@@ -54,7 +54,7 @@ got the empty assignment, and all recovered. aiokafka has the same fault, but do
 
 ## On an overloaded host
 
-The figures in the manual are from two runs at a load of 30 to 60 on 32 cores. Three runs at a load of 100 to 130 had pauses of 1 to 4.4 s in planned moves, in the native consumer
+The first two runs were at a load of 30 to 60 on 32 cores. Three runs at a load of 100 to 130 had pauses of 1 to 4.4 s in planned moves, in the native consumer
 too. Restarts, added brokers and decommissions still caused no rebalance. Twice, the return of a killed broker did:
 
 - A sarama group left its generation. A forwarded heartbeat is now retried while brokers disagree.
@@ -63,6 +63,14 @@ too. Restarts, added brokers and decommissions still caused no rebalance. Twice,
 
 Both causes are guesses, since neither was reproduced. Also unexplained: a KIP-848 librdkafka member once repeated 2 records in a restart without a rebalance, and
 once paused for 4.5 s after a killed broker returned. Other runs failed to start, because clients met leaderless shards or timed out.
+
+A later run at a load near 50 repeated one record in a classic librdkafka member, again in a restart without a rebalance. The probable cause is in the validation of
+offsets. When a second leader epoch arrives while an OffsetForLeaderEpoch request is in flight, librdkafka updates the position to validate but sends no new
+request. If the earlier request's end offset is below that position, it silently seeks back. With debug logs, 24 members completed 613 validations and skipped 128, and in 3 of
+those the position had advanced. No record was repeated in that run, so the cause is inferred. Answering with an unlimited end offset would avoid the seek, but was not tried: a
+consumer whose position is really beyond the end would get `OFFSET_OUT_OF_RANGE` instead of moving to the end.
+
+The run that repeated the record also paused all libraries for 1.9 s when two brokers were added. Both had failed to finish their warm-up in time. The next run paused for 0.05 s, and the cause is unknown.
 
 A rolling upgrade from the previous release skipped no record, and paused for at most 7.6 s.
 
