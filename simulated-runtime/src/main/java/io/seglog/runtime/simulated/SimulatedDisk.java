@@ -36,6 +36,7 @@ public final class SimulatedDisk implements Disk {
   private DirectoryTree tree = new DirectoryTree();
   private LatencyRange latency = new LatencyRange(100_000, 1_000_000);
   private long totalBytes = DEFAULT_TOTAL_BYTES;
+  private long restoredFreeBytes;
   private double readErrorProbability;
   private double writeErrorProbability;
   private boolean full;
@@ -149,6 +150,13 @@ public final class SimulatedDisk implements Disk {
   /** Sets the capacity, which is 1 TiB by default. */
   public void setTotalBytes(long totalBytes) {
     this.totalBytes = totalBytes;
+    restoredFreeBytes = 0;
+  }
+
+  /** Leaves {@code freeBytes} free, now and after each restored snapshot that is larger. */
+  public void limitFreeBytes(long freeBytes) {
+    totalBytes = getUsedBytes() + freeBytes;
+    restoredFreeBytes = freeBytes;
   }
 
   /** Makes every write that extends a file fail, as if another program had used all space. */
@@ -231,6 +239,7 @@ public final class SimulatedDisk implements Disk {
   /** Rolls all files back. Call it while the machine runs no process. */
   public void restoreSnapshot(Snapshot snapshot) {
     tree = snapshot.tree.createSyncedCopy();
+    totalBytes = Math.max(totalBytes, getUsedBytes() + restoredFreeBytes);
   }
 
   /** Deletes everything. Call it while the machine runs no process. */

@@ -97,6 +97,20 @@ class SimulatedDiskTest {
   }
 
   @Test
+  void keepsLimitedFreeBytesAfterRestoringLargerSnapshot() throws IOException {
+    createDurableFile("a".repeat(1 << 16));
+    SimulatedDisk.Snapshot snapshot = disk.createSnapshot();
+    disk.wipeContents();
+    disk.limitFreeBytes(1 << 14);
+
+    disk.restoreSnapshot(snapshot);
+
+    writeText("b".repeat((1 << 16) + (1 << 14)));
+    assertThatThrownBy(() -> writeText("c".repeat((1 << 16) + (1 << 15))))
+        .hasMessageContaining("No space");
+  }
+
+  @Test
   void fullDiskRefusesOnlyGrowth() throws IOException {
     createDurableFile("old");
     disk.setFull(true);

@@ -31,10 +31,8 @@ record DiskFaults(Sampler sampler) {
     }
     // The reserve must keep every write from failing, so the broker needs no restart afterwards.
     long reservedBytes = broker.getSettings().getValue(StorageSettings.RESERVED_BYTES);
-    disk.setTotalBytes(
-        disk.getUsedBytes()
-            + sampler.drawInteger(1, 2) * reservedBytes
-            + sampler.drawLogUniform(1, 1 << 20));
+    disk.limitFreeBytes(
+        sampler.drawInteger(1, 2) * reservedBytes + sampler.drawLogUniform(1, 1 << 20));
     return new Fault(
         broker + " nearly full", () -> disk.setTotalBytes(SimulatedDisk.DEFAULT_TOTAL_BYTES));
   }
