@@ -90,3 +90,17 @@ The tables above precede the minimum rate per range, and count all ranges. Quiet
 
 A team with 10 times the mean starts at a load of 2.1 on 12 brokers, and the busiest leader stays between 1.3 and 1.6 for the next 12 s. When that team's load
 falls to the mean, the others exceed 1.25 for 10 s. Every move costs each producer one redirect, which keeps the p99 of a quiet team raised for tens of seconds.
+
+## Merges took load back from new brokers
+
+The G5 test passed or failed with unrelated commits. Over six seeds, with 15 + 3 simulated brokers, the least loaded new broker fell back to 0.00 to 0.15 of the mean
+after 12 s in five seeds, and had 0.35 to 0.78 after 24 s: its small parts of groups counted as strays, and were gathered again.
+
+| Change | Least loaded new broker after 24 s | Leaders per team |
+|---|---|---|
+| None | 0.35 to 0.78 | 1.8 to 2.3 |
+| No noise allowance below 0.6 of the goal | 0.19 to 0.81 | 1.7 to 2.3 |
+| A broker below 0.75 of the mean donates only strays | 0.19 to 0.76 | 1.7 to 2.2 |
+| It donates nothing (chosen) | 0.73 to 0.82 | 2.1 to 2.5 |
+
+A cold start of 24 brokers gathers as fast as before. The runs on many hosts predate this change.

@@ -182,6 +182,8 @@ final class AffinityGroup {
       }
       if (donor.brokerId() != receiver.brokerId()
           && !donor.fragment().getUnmeasured()
+          // Otherwise merges take back what balancing has just given to a new broker (G5).
+          && donor.capacity().getTotalShare() >= Shares.MAX_UNDERLOAD
           && isEligible.test(donor)
           && addedRangeCount + donor.fragment().getRangeCount()
               <= receiver.capacity().getSpareRangeCount()) {
