@@ -2,7 +2,7 @@
 
 ## Problem
 
-All tuning had used three workloads. Short runs of ten others at `9da1021` found the gaps below. [docs/performance.md](../docs/performance.md) has the later figures.
+All tuning had used three workloads. Short runs of ten others at `9da1021` found the gaps below. [single-machine-runs.md](single-machine-runs.md#other-workloads) has the later figures.
 
 ## Small compressed batches
 
