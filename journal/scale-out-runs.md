@@ -1,0 +1,58 @@
+# Runs of the teams workload on many hosts
+
+[docs/scale.md](../docs/scale.md) has the last series. This file has the runs that led to it, and what they leave open. The series on 6 and 48 hosts ran on 31504fc4, and the last
+1,000-broker run on 0d4a0ec8. Later commits fix faults and change one balancing rule, and were not measured on many hosts.
+
+## 48 hosts
+
+One run each, of 11 to 15 s, on an allocation with 8-vCPU clients. Latencies are medians over the client hosts, in ms.
+
+| Build | Records/s per broker | p50 | p99 | Highest p99 | Start |
+|---|---|---|---|---|---|
+| Gathering by writers, one pair, one loop, pacing | 30,000 | 14 | 56 | 216 | p99 of 4 to 16 s for 18 to over 37 s |
+| The same, after a ramp from 3,000 | 10,000; 20,000; 30,000 | 9; 11; 13 | 24; 31; 47 | 46; 268; 1,253 | |
+| The same with Kafka's client | 20,000 | 23 | 50 | 7,897 | |
+| Plus runs of new topics on four brokers, and shedding by slow brokers (another allocation, 60 s) | 30,000 | 15 to 19 | 109 to 222 | over 11,000 | about 1 s for most teams |
+| The same with `data.loops=2`; one team did not finish | 30,000 | 20 | 119 | 4,030 | |
+
+Starting topics in runs cured the start. The last build is worse at 30,000 than the first, and three things differ: the hosts, the length, and shedding. In its first run, two brokers led 1.3 and 1.4 million
+records against a mean of 2.3 million, and teams with a p99 of 30 ms had bursts of 4 to 7 s, with no recovery or failed link. Shedding from a saturated loop is the suspect. It was not isolated.
+
+Locality has a cost that the median hides: one slow host now decides the latency of a whole team, which is 2% of all records.
+
+## 1,000 brokers
+
+| Attempt | Result |
+|---|---|
+| 120 brokers, topics spread at creation, 200 records/s each | Hosts saturated, p99 2 to 5 s. Every client was connected to every broker, and balancing made 120,000 rolls. |
+| Runs of topics; 2,000 clients with the same three bootstrap brokers | The three ran out of heap, because waiting lookups had a limit only per topic. Brokers coalesced 80,000 lookups each. Client hosts ran out of file descriptors. |
+| A limit on waiting lookups; 64 retries at a time per client, with one fallback broker; more bootstrap brokers | Client hosts still ran out of descriptors. Some idle ranges had been moved to random brokers. |
+| The same with 3 clients per team, at 100,000 records/s | p50 54 to 86 ms, p99 0.6 to 1.6 s, and 4,000 to 17,000 rolls per second. Rack loss stalled for 20 s; the stampedes took 15 s (native) and 44 s (Kafka). At 300,000, p99 was 5 s and a broker ran out of heap. |
+| Quiet ranges are not gathered; 50,000 records/s | The run in the docs |
+
+Release 0.1 had a p99 of 27 ms at 20,000 and 655 ms at 100,000 records/s ([scale-release-0.1.md](scale-release-0.1.md)), with fewer clients and another workload, and its rack loss stalled for 2.3 s. **Nothing here shows a
+gain at this size.** A team of 13,000 ranges starts on 44 leaders, most of its ranges are nearly idle, and a roll costs about 100 appends. Next to try: runs as long as a team's creations, so that little needs gathering; keeping a
+moved idle range within its group; and a budget of rolls per second that follows the append rate. Data center loss was not run, and Kafka's stampede only in the fourth attempt.
+
+## Wrong guesses
+
+- **That one limit on a broker's waiting lookups is harmless.** A dead shard's lookups filled it, and other topics waited for 8 to 15 s in 1 of 1,000 seeds. Each shard now has a minimum of its own.
+- **That the client's limit on retries caused those failures.** The failing seeds passed without it, but only because any change shifts a seed's trace: new seeds failed at the same rate. The limit (b61bed1c) stayed
+  removed (31504fc4), since it had not saved the run and could delay healthy topics behind a dead shard. The message of 31504fc4 repeats the wrong guess.
+- **That the endurance test fits 8 GiB disks.** The default reserve stops new segments at 74%, which is where the disks stayed. That the timeouts have no other cause is not shown.
+
+## Power loss and seeds
+
+On e10a3559, with store format 3, six brokers on separate hosts lost power in 170 s: all of them twice, two at once, and one. The fault suite had 508,000 native and 73,000 Kafka answers, and no violation.
+
+| Commit | New seeds | Failures | Of those, wrong answers |
+|---|---|---|---|
+| 0d4a0ec8 | 20,000 | 31 | 1: a consumer skipped reused offsets after an unclean seal and a trim |
+| 31504fc4 | 12,000, stopped early | at least 16 | 0 |
+| 202985d3 | 20,400 | 11 | 0 |
+| 581b2ec0 | 19,500 | 2 | 0 |
+
+The last two are 9412325 (a broker is not ready) and 9413110 (a range takes no append), and neither was examined. Two failures on 202985d3 also remain. In 9311685, a broker was wiped repeatedly while partitioned, so no peer learned one of its storage ids, and a
+segment stays at two copies. In 9315045, `declare-lost` was refused while both other volumes were unmounted, and a temporary directory then stays listed as a dead broker.
+
+`bin/audit-promises --rate 10000` passed with all faults on 581b2ec0, with seeds 510 and 511, on a virtual machine's disk: 3.1 million acknowledged records, and no violation.
