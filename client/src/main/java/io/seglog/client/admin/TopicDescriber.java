@@ -18,6 +18,9 @@ import java.util.stream.IntStream;
 record TopicDescriber(ControlClient control, TopicInfo topic, long timeoutNanos) {
   private static final int PAGE_SEGMENT_COUNT = 1000;
 
+  /** Below 0, because an unclean seal can leave an empty segment that ends at offset 0. */
+  private static final long FIRST_PAGE_OFFSET = -1;
+
   void describeRanges(Consumer<Result<TopicDescription>> callback) {
     FanOut.<Integer, RangeDescription>collectResults(
         IntStream.range(0, topic.getRoutesCount()).boxed().toList(),
@@ -30,7 +33,8 @@ record TopicDescriber(ControlClient control, TopicInfo topic, long timeoutNanos)
     var request =
         ListSegments.newBuilder()
             .setRange(TopicId.fromKey(topic.getTopicId()).getRangeId(rangeIndex).toKey())
-            .setFromOffset(segments.isEmpty() ? 0 : segments.getLast().getEndOffset())
+            .setFromOffset(
+                segments.isEmpty() ? FIRST_PAGE_OFFSET : segments.getLast().getEndOffset())
             .setLimit(PAGE_SEGMENT_COUNT);
     control.executeOperation(
         Operation.newBuilder().setListSegments(request),

@@ -45,6 +45,23 @@ class UncleanSealTest {
   }
 
   @Test
+  void describesTheEmptySegmentOfAnUncleanSealAtOffsetZero() {
+    fixture.appendRecords(1);
+    for (SimulatedBroker replica : fixture.listActiveReplicas()) {
+      replica.wipeDisk();
+      replica.startIfStopped();
+    }
+    fixture.runSeconds(5);
+
+    fixture.<Empty>requireSuccess(callback -> fixture.admin.sealUncleanly(RANGE, callback));
+
+    assertThat(fixture.listSegments())
+        .filteredOn(SegmentInfo::getUnclean)
+        .extracting(SegmentInfo::getEndOffset)
+        .containsExactly(0L);
+  }
+
+  @Test
   void losesNothingWhenOperatorSealsHealthyRange() {
     fixture.appendRecords(5);
 
