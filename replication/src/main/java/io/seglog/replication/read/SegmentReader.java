@@ -11,6 +11,7 @@ import io.seglog.protocol.SegmentId;
 import io.seglog.protocol.message.BrokerIdentity;
 import io.seglog.protocol.message.Empty;
 import io.seglog.protocol.message.ErrorCode;
+import io.seglog.protocol.message.Liveness;
 import io.seglog.protocol.message.ReadSegmentRequest;
 import io.seglog.replication.ActiveReplicas;
 import io.seglog.replication.DataLoopContext;
@@ -19,10 +20,11 @@ import io.seglog.runtime.Cancellable;
 import io.seglog.runtime.rpc.ChannelGuard;
 import io.seglog.runtime.rpc.Endpoint;
 import io.seglog.runtime.rpc.RpcCall;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.Deque;
 import java.util.HashSet;
-import java.util.Iterator;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
@@ -30,6 +32,7 @@ import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Consumer;
 import java.util.function.IntConsumer;
+import org.jspecify.annotations.Nullable;
 
 /** Serves {@code READ_SEGMENT}, and reads a segment from the nearest replica that can serve it. */
 public final class SegmentReader {
@@ -82,7 +85,12 @@ public final class SegmentReader {
         Comparator.comparing(Member::liveness)
             .thenComparing(member -> timedOutBrokerIds.contains(member.getBrokerId()))
             .thenComparingInt(this::computeDistance));
-    readNextSource(request, sources.iterator(), "no replica is a known member", callback);
+    readNextSource(
+        request,
+        new ArrayDeque<>(sources),
+        /* mayRetry= */ true,
+        "no replica is a known member",
+        callback);
   }
 
   private void handleRead(RpcCall<ReadSegmentRequest, Empty> call) {
@@ -134,10 +142,11 @@ public final class SegmentReader {
 
   private void readNextSource(
       ReadSegmentRequest request,
-      Iterator<Member> sources,
+      Deque<Member> sources,
+      boolean mayRetry,
       String lastError,
       Consumer<Result<ByteBuf>> callback) {
-    if (!sources.hasNext()) {
+    if (sources.isEmpty()) {
       callback.accept(
           Result.ofFailure(
               ErrorCode.REPLICA_UNAVAILABLE,
@@ -146,7 +155,7 @@ public final class SegmentReader {
                       request.getOffset(), SegmentId.fromKey(request.getSegment()), lastError)));
       return;
     }
-    Member source = sources.next();
+    Member source = sources.removeFirst();
     readSource(
         request,
         source,
@@ -158,9 +167,30 @@ public final class SegmentReader {
             if (result.hasErrorCode(ErrorCode.TIMEOUT)) {
               penalizeBroker(source.getBrokerId());
             }
-            readNextSource(request, sources, Failures.formatFailure(result.getFailure()), callback);
+            boolean retries = mayRetry && shouldRetrySource(source, sources.peekFirst(), result);
+            if (retries) {
+              sources.addFirst(source);
+            }
+            readNextSource(
+                request,
+                sources,
+                mayRetry && !retries,
+                Failures.formatFailure(result.getFailure()),
+                callback);
           }
         });
+  }
+
+  /**
+   * A pooled connection from before a host's restart is reset on its first use. A new connection to
+   * that host is faster than the timeout of a {@code nextSource} that is not alive.
+   */
+  private static boolean shouldRetrySource(
+      Member source, @Nullable Member nextSource, Result<ByteBuf> result) {
+    return result.hasErrorCode(ErrorCode.OUTCOME_UNKNOWN)
+        && source.liveness() == Liveness.ALIVE
+        && nextSource != null
+        && nextSource.liveness() != Liveness.ALIVE;
   }
 
   private void readSource(
