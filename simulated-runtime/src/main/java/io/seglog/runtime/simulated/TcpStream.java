@@ -45,6 +45,10 @@ final class TcpStream {
       unreadBytes += Connection.LENGTH_PREFIX_BYTES + payload.length;
       sendPacket(latencyNanos, payload);
     }
+    if (!frames.isEmpty() && receiver.isClosed()) {
+      // A zero-window probe, which is retransmitted until the receiver's kernel resets it.
+      scheduleArrival(latencyNanos);
+    }
     return unreadBytes - previousBytes;
   }
 
@@ -59,6 +63,8 @@ final class TcpStream {
     if (stalledNanos > 0) {
       packetsInTransit.clear();
     }
+    // The opposite stream may be blocked on a zero window, and must start probing.
+    receiver.requestFlush();
   }
 
   /** Replaces the packets in transit with the end of the stream. */

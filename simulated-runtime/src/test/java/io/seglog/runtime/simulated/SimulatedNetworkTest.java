@@ -104,12 +104,19 @@ class SimulatedNetworkTest {
   }
 
   @Test
-  void pausedReaderAppliesBackpressure() {
-    accepted.setReadingPaused(true);
-    for (int i = 0; i < 32; i++) {
-      connection.sendFrame(connection.allocateFrame(0).writeInt(i).writeZero(64 << 10));
-    }
+  void zeroWindowProbeDetectsRestartAfterPowerLoss() {
+    fillReceiveWindow();
+    machine.cutPower();
     simulator.runFor(SETTLE_TIME);
+    assertThat(clientHandler.events).isEmpty();
+    machine.startProcess();
+    simulator.runFor(SETTLE_TIME);
+    assertThat(clientHandler.events).containsExactly(ErrorCode.OUTCOME_UNKNOWN);
+  }
+
+  @Test
+  void pausedReaderAppliesBackpressure() {
+    fillReceiveWindow();
     assertThat(connection.isWritable()).isFalse();
     assertThat(serverHandler.events).isEmpty();
     accepted.setReadingPaused(false);
@@ -182,6 +189,14 @@ class SimulatedNetworkTest {
     simulator.runFor(SETTLE_TIME);
     assertThat(new TreeSet<>(received)).hasSizeBetween(60, 99).hasSizeLessThan(received.size());
     assertThat(received).isNotEqualTo(received.stream().sorted().toList());
+  }
+
+  private void fillReceiveWindow() {
+    accepted.setReadingPaused(true);
+    for (int i = 0; i < 32; i++) {
+      connection.sendFrame(connection.allocateFrame(0).writeInt(i).writeZero(64 << 10));
+    }
+    simulator.runFor(SETTLE_TIME);
   }
 
   private void sendFrames(int... values) {
