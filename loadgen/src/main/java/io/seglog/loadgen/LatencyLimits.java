@@ -16,7 +16,7 @@ public record LatencyLimits(Duration acknowledgementP99, Duration endToEndP99) {
         && isMetBy(entry.acknowledgementMillis(), entry.endToEndMillis());
   }
 
-  private boolean isMetBy(LatencySummary acknowledgementMillis, LatencySummary endToEndMillis) {
+  public boolean isMetBy(LatencySummary acknowledgementMillis, LatencySummary endToEndMillis) {
     return acknowledgementMillis.p99() <= acknowledgementP99.toNanos() / 1e6
         && endToEndMillis.p99() <= endToEndP99.toNanos() / 1e6;
   }

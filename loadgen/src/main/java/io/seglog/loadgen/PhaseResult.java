@@ -28,6 +28,8 @@ public record PhaseResult(
     long pendingCount,
     LatencySummary acknowledgementMillis,
     LatencySummary endToEndMillis,
+    EncodedHistogram acknowledgementHistogram,
+    EncodedHistogram endToEndHistogram,
     double longestStallMillis,
     double brokerCpuCores,
     double generatorCpuCores,

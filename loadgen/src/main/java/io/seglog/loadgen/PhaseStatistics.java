@@ -63,6 +63,8 @@ public final class PhaseStatistics {
         pendingCount,
         acknowledgementMillis,
         LatencySummary.fromMicros(total.reads),
+        EncodedHistogram.encode(total.acknowledgements),
+        EncodedHistogram.encode(total.reads),
         Math.max(acknowledgementMillis.max(), LatencySummary.fromMicros(total.failures).max()),
         rates.brokerCpuCores(),
         rates.generatorCpuCores(),

@@ -115,6 +115,8 @@ class RateSearchTest {
         0,
         latency,
         latency,
+        new EncodedHistogram(""),
+        new EncodedHistogram(""),
         0,
         0,
         0,

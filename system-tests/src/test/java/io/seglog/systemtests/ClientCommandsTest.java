@@ -4,9 +4,14 @@ import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.gson.JsonObject;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
+import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -180,6 +185,33 @@ class ClientCommandsTest {
                     + eventOption))
         .contains(expectedLabel, " 0 violations");
     assertThat(runCommand("topic list")).doesNotContain("event-");
+  }
+
+  @Test
+  void mergesTheReportsOfSeveralGenerators(@TempDir Path directory) throws IOException {
+    var reportFiles = new ArrayList<String>();
+    long expectedRate = 0;
+    for (int part = 0; part < 2; part++) {
+      JsonObject report =
+          runJsonCommand(
+              "bench --workload teams -w teams=2 -w topics=1 -w producers=1 -w readers=1 --rate 400"
+                  + " --warmup 0s --duration 1s --part %d/2".formatted(part));
+      expectedRate += report.get("records_per_second").getAsLong();
+      reportFiles.add(
+          Files.writeString(directory.resolve(part + ".json"), report.toString()).toString());
+    }
+
+    JsonObject phase =
+        CommandResult.runCommand("bench --json --merge " + String.join(" ", reportFiles))
+            .parseJson()
+            .getAsJsonArray()
+            .get(0)
+            .getAsJsonObject();
+
+    assertThat(phase.get("records_per_second").getAsLong()).isEqualTo(expectedRate);
+    assertThat(phase.get("ack_p99").getAsDouble())
+        .isPositive()
+        .isLessThanOrEqualTo(phase.get("highest_part_p99").getAsDouble());
   }
 
   @Test

@@ -100,6 +100,16 @@ public final class BenchCommand implements Callable<Integer> {
       description = "Data center of this generator, which its clients name to the brokers.")
   String datacenter = "";
 
+  @Option(
+      names = "--merge",
+      order = 96,
+      paramLabel = "FILE",
+      arity = "1..*",
+      description =
+          "Offers no load, and prints the figures over all records of these --json reports, one"
+              + " per --part.")
+  List<Path> reportFiles = new ArrayList<>();
+
   @Mixin ClientOptions options;
 
   private final Terminal terminal;
@@ -110,6 +120,10 @@ public final class BenchCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws IOException {
+    if (!reportFiles.isEmpty()) {
+      terminal.printRows(options.json, MergedPhase.mergeReports(reportFiles, load.getLimits()));
+      return 0;
+    }
     if (launch.brokerCount != null && load.workloadName.equals("teams")) {
       load.workloadOverrides.putIfAbsent("teams", launch.brokerCount.toString());
     }
