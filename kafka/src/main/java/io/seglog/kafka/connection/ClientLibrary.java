@@ -4,6 +4,8 @@ package io.seglog.kafka.connection;
 public enum ClientLibrary {
   JAVA,
   LIBRDKAFKA,
+  /** Its releases before 1.30 send no name, and count as {@link #OTHER}. */
+  SARAMA,
   OTHER;
 
   /** Bindings of librdkafka send their own name, and mention librdkafka in the version. */
@@ -11,10 +13,18 @@ public enum ClientLibrary {
     if (softwareName.equals("apache-kafka-java")) {
       return JAVA;
     }
+    if (softwareName.equals("sarama")) {
+      return SARAMA;
+    }
     boolean librdkafka =
         softwareName.startsWith("confluent-kafka")
             || softwareName.contains("rdkafka")
             || softwareVersion.contains("rdkafka");
     return librdkafka ? LIBRDKAFKA : OTHER;
+  }
+
+  /** Returns whether the library is known to recover from every retriable error without loss. */
+  public boolean handlesAllRetries() {
+    return this == JAVA || this == LIBRDKAFKA;
   }
 }

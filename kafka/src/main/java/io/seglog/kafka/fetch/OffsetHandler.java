@@ -95,7 +95,7 @@ public record OffsetHandler(AdapterContext context, TopicDirectory directory) {
         request.timestamp(),
         /* awaitsLoad= */ true,
         result -> {
-          if (library == ClientLibrary.OTHER && result.hasErrorCode(ErrorCode.NOT_LEADER)) {
+          if (!library.handlesAllRetries() && result.hasErrorCode(ErrorCode.NOT_LEADER)) {
             askLeader(
                 topic, request, answer -> callback.accept(answer.isSuccess() ? answer : result));
           } else {
@@ -171,12 +171,6 @@ public record OffsetHandler(AdapterContext context, TopicDirectory directory) {
         : response.setErrorCode(KafkaErrors.toPartitionError(result.getFailure(), topic).code());
   }
 
-  /**
-   * A consumer only checks that its position is not above the end. Only an unclean seal truncates
-   * records, so the commit offset otherwise serves, unless the epoch precedes all segments: it may
-   * then belong to a deleted topic of the same name, and the consumer must not skip the new
-   * records.
-   */
   private void findEpochEnd(
       TopicSelector topic, OffsetForLeaderPartition request, Consumer<Result<Long>> callback) {
     findOffset(
@@ -186,21 +180,29 @@ public record OffsetHandler(AdapterContext context, TopicDirectory directory) {
         /* awaitsLoad= */ false,
         Result.forwardFailure(
             callback,
-            latest ->
+            _ ->
                 listFirstSegment(
                     topic,
                     request.partition(),
                     result ->
                         callback.accept(
-                            result.map(page ->
-                                page.getSegmentsCount() > 0
-                                        && Segments.getFirstEpoch(page.getSegments(0))
-                                            > request.leaderEpoch()
-                                    ? page.getSegments(0).getBaseOffset()
-                                    : Truncations.limitOffset(
-                                        page.getRoute(),
-                                        request.leaderEpoch(),
-                                        latest.getOffset()))))));
+                            result.map(page -> computeEpochEnd(page, request.leaderEpoch()))))));
+  }
+
+  /**
+   * A consumer only checks that its position is not above the end, and otherwise seeks back to it.
+   * librdkafka compares the position that it has when the answer arrives, so any current offset
+   * could make it repeat records. An epoch therefore has an end only if an unclean seal truncated
+   * it, or if it belongs to a deleted topic of the same name.
+   */
+  private static long computeEpochEnd(SegmentPage page, int epoch) {
+    boolean isOfDeletedTopic =
+        page.hasTopicFirstEpoch()
+            ? epoch < page.getTopicFirstEpoch()
+            : page.getSegmentsCount() == 0 || epoch < Segments.getFirstEpoch(page.getSegments(0));
+    return isOfDeletedTopic
+        ? page.getStartOffset()
+        : Truncations.limitOffset(page.getRoute(), epoch, Long.MAX_VALUE);
   }
 
   private void listFirstSegment(

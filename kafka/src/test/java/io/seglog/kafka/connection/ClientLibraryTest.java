@@ -11,7 +11,8 @@ class ClientLibraryTest {
     "apache-kafka-java, 4.4.0, JAVA",
     "librdkafka, 2.0.2, LIBRDKAFKA",
     "binding, 1.7.0-rdkafka-2.0.2, LIBRDKAFKA",
-    "sarama, 1.43, OTHER"
+    "sarama, 1.43, SARAMA",
+    "aiokafka, 0.12, OTHER"
   })
   void identifiesLibraryBehindBinding(String name, String version, ClientLibrary expected) {
     assertThat(ClientLibrary.identifyLibrary(name, version)).isEqualTo(expected);

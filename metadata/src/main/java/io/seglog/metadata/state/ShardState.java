@@ -272,6 +272,7 @@ public final class ShardState {
                 .getRange(request.getRange().getIndex())
                 .listPage(request, getPageSize(request.getLimit()))
                 .setTopicName(topic.getName())
+                .setTopicFirstEpoch(topic.getFirstEpoch())
                 .build());
   }
 

@@ -66,6 +66,10 @@ public final class Topic {
     return version;
   }
 
+  int getFirstEpoch() {
+    return ranges.getFirstEpoch();
+  }
+
   public int getRangeCount() {
     return ranges.getCount();
   }
