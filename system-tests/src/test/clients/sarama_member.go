@@ -32,10 +32,13 @@ func (recordPrinter) ConsumeClaim(session sarama.ConsumerGroupSession, claim sar
 func main() {
 	library, bootstrap, groupName, topic := os.Args[1], os.Args[2], os.Args[3], os.Args[4]
 	config := sarama.NewConfig()
-	config.Version = sarama.V2_1_0_0
 	config.Consumer.Offsets.Initial = sarama.OffsetOldest
-	// Without a retention, this release sends OffsetCommit version 1, which Kafka 4 has removed.
-	config.Consumer.Offsets.Retention = 24 * time.Hour
+	isOldRelease := library != "CURRENT_SARAMA"
+	if isOldRelease {
+		config.Version = sarama.V2_1_0_0
+		// Without a retention, release 1.22 sends OffsetCommit version 1, which Kafka 4 has removed.
+		config.Consumer.Offsets.Retention = 24 * time.Hour
+	}
 	if library == "SARAMA_SHORT_BACKOFF" {
 		config.Consumer.Retry.Backoff = 100 * time.Millisecond
 	}
@@ -49,9 +52,12 @@ func main() {
 	}
 	for {
 		if err := group.Consume(context.Background(), []string{topic}, recordPrinter{}); err != nil {
+			log.Print(err)
 			time.Sleep(100 * time.Millisecond)
-			// This release keeps dialing a dead coordinator unless the application refreshes it.
-			log.Print(err, client.RefreshCoordinator(groupName))
+			if isOldRelease {
+				// It keeps dialing a dead coordinator unless the application refreshes it.
+				log.Print(client.RefreshCoordinator(groupName))
+			}
 		}
 	}
 }

@@ -39,6 +39,9 @@ public interface Connection {
    */
   default void enableDrainOnPeerClose() {}
 
+  /** Makes the peer get a TCP reset if this process exits before it calls {@link #close}. */
+  default void enableResetOnExit() {}
+
   /** Sets the size above which a received frame closes the connection before it is buffered. */
   void setMaxFrameBytes(int maxFrameBytes);
 

@@ -19,7 +19,6 @@ import java.util.function.Function;
 import org.apache.kafka.clients.consumer.internals.ConsumerProtocol;
 import org.apache.kafka.common.errors.ApiException;
 import org.apache.kafka.common.message.HeartbeatRequestData;
-import org.apache.kafka.common.message.HeartbeatResponseData;
 import org.apache.kafka.common.message.JoinGroupRequestData;
 import org.apache.kafka.common.message.JoinGroupResponseData;
 import org.apache.kafka.common.message.SyncGroupRequestData;
@@ -36,6 +35,9 @@ import org.apache.kafka.common.protocol.Errors;
 public final class ClassicMembership {
   private static final int RESERVED_ID_SIZE_BYTES = 512;
   private static final MemberClient HEARTBEAT_CLIENT = new MemberClient("", "", 4);
+
+  /** A report can be lost, but an assignor may also omit a topic on purpose. */
+  private static final int MAX_OMISSION_REPORT_COUNT = 3;
 
   /** Two bytes of a payload can become an object when it is parsed. */
   private static final int HEAP_BYTES_PER_PAYLOAD_BYTE = 16;
@@ -103,7 +105,7 @@ public final class ClassicMembership {
   public void syncGroup(
       MemberClient client, SyncGroupRequestData request, Consumer<SyncGroupResponseData> callback) {
     long assignmentBytes =
-        request.assignments().stream().mapToLong(member -> member.assignment().length).sum();
+        request.assignments().stream().mapToLong(part -> part.assignment().length).sum();
     checkPayloadSize(assignmentBytes);
     group.checkCapacity(assignmentBytes - assignmentMemory.getTotalBytes());
     var future = new CompletableFuture<SyncGroupResponseData>();
@@ -117,8 +119,9 @@ public final class ClassicMembership {
           if (response.errorCode() == Errors.NONE.code()) {
             assignmentMemory.setSizeBytes(
                 Math.max(assignmentBytes, assignmentMemory.getTotalBytes()));
-            group.getMembers().getMember(request.memberId()).unassignedTopics =
-                findUnassignedTopics(client, request);
+            GroupMembers.MemberState member = group.getMembers().getMember(request.memberId());
+            member.unassignedTopics = findUnassignedTopics(request);
+            member.omissionReportCount = 0;
             releaseAssignment(request.memberId(), groupType, response, callback);
           } else {
             callback.accept(response);
@@ -126,16 +129,8 @@ public final class ClassicMembership {
         });
   }
 
-  public HeartbeatResponseData handleHeartbeat(MemberClient client, HeartbeatRequestData request) {
-    HeartbeatResponseData response = group.getStateMachine().applyClassicHeartbeat(client, request);
-    if (response.errorCode() == Errors.NONE.code() && hasOutdatedAssignment(request.memberId())) {
-      response.setErrorCode(Errors.REBALANCE_IN_PROGRESS.code());
-    }
-    return response;
-  }
-
-  /** Like the other overload, but reports a refusal in the response. */
-  ClassicHeartbeatResponse handleHeartbeat(ClassicHeartbeatRequest request) {
+  /** Reports a refusal in the response. */
+  public ClassicHeartbeatResponse handleHeartbeat(ClassicHeartbeatRequest request) {
     CommittingMember member = request.getMember();
     var heartbeat =
         new HeartbeatRequestData()
@@ -145,9 +140,13 @@ public final class ClassicMembership {
             .setGroupInstanceId(member.hasInstanceId() ? member.getInstanceId() : null);
     var response = ClassicHeartbeatResponse.newBuilder();
     try {
-      response.setKafkaErrorCode(handleHeartbeat(HEARTBEAT_CLIENT, heartbeat).errorCode());
+      response.setKafkaErrorCode(
+          group.getStateMachine().applyClassicHeartbeat(HEARTBEAT_CLIENT, heartbeat).errorCode());
     } catch (ApiException e) {
       response.setKafkaErrorCode(Errors.forException(e).code());
+    }
+    if (response.getKafkaErrorCode() == Errors.NONE.code()) {
+      checkAssignment(member.getMemberId(), response);
     }
     return response.build();
   }
@@ -169,12 +168,9 @@ public final class ClassicMembership {
     }
   }
 
-  /**
-   * If a shard is briefly unavailable, a librdkafka leader assigns its topics as if they had no
-   * partitions, and never corrects that. Other libraries' assignors may omit a topic on purpose.
-   */
-  private Set<String> findUnassignedTopics(MemberClient client, SyncGroupRequestData request) {
-    if (!client.isLibrdkafka() || request.assignments().isEmpty()) {
+  /** A leader may assign the topics of an unavailable shard as if they had no partitions. */
+  private Set<String> findUnassignedTopics(SyncGroupRequestData request) {
+    if (request.assignments().isEmpty()) {
       return Set.of();
     }
     var topics = new TreeSet<>(group.getMembers().getSubscription(request.memberId()).topics());
@@ -187,11 +183,16 @@ public final class ClassicMembership {
     return topics;
   }
 
-  private boolean hasOutdatedAssignment(String memberId) {
+  private void checkAssignment(String memberId, ClassicHeartbeatResponse.Builder response) {
     GroupMembers.MemberState member = group.getMembers().getMember(memberId);
     Set<String> withheldTopics = selectWithheldTopics(memberId);
-    return !withheldTopics.equals(member.withheldTopics)
-        || !withheldTopics.containsAll(member.unassignedTopics);
+    if (!withheldTopics.equals(member.withheldTopics)) {
+      response.setKafkaErrorCode(Errors.REBALANCE_IN_PROGRESS.code());
+    } else if (!withheldTopics.containsAll(member.unassignedTopics)
+        && member.omissionReportCount < MAX_OMISSION_REPORT_COUNT) {
+      member.omissionReportCount++;
+      response.setHasOmittedTopic(true);
+    }
   }
 
   private void releaseAssignment(

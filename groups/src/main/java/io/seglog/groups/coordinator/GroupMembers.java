@@ -47,8 +47,11 @@ final class GroupMembers {
     /** The subscribed topics that a classic member's last assignment had to omit. */
     Set<String> withheldTopics = Set.of();
 
-    /** The subscribed topics of which a classic leader has assigned no range by mistake. */
+    /** The subscribed topics of which a classic leader has assigned no range. */
     Set<String> unassignedTopics = Set.of();
+
+    /** How many heartbeat responses have reported {@link #unassignedTopics}. */
+    int omissionReportCount;
 
     /** Null unless the member is a Kafka client that uses KIP-848. */
     @Nullable AssignmentHistory assignmentHistory;

@@ -11,14 +11,9 @@ import org.apache.kafka.server.authorizer.AuthorizableRequestContext;
  *
  * @param host an IP address, or any other text if it is unknown
  * @param requestVersion the version of the Kafka request
- * @param isLibrdkafka whether the sender is known to use that library
  */
-public record MemberClient(String clientId, String host, int requestVersion, boolean isLibrdkafka)
+public record MemberClient(String clientId, String host, int requestVersion)
     implements AuthorizableRequestContext {
-  public MemberClient(String clientId, String host, int requestVersion) {
-    this(clientId, host, requestVersion, /* isLibrdkafka= */ false);
-  }
-
   @Override
   public InetAddress clientAddress() {
     return InetAddress.ofLiteral(

@@ -3,10 +3,12 @@ package io.seglog.kafka.cluster;
 import io.seglog.membership.Member;
 import io.seglog.membership.Membership;
 import io.seglog.protocol.message.BrokerInfo;
+import io.seglog.protocol.message.ErrorCode;
 import io.seglog.protocol.message.Failure;
 import java.util.Collection;
 import java.util.Map;
 import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
 
 /** Collects the brokers to which one response redirects a client (KIP-951). */
 public final class LeaderHints {
@@ -26,18 +28,26 @@ public final class LeaderHints {
 
   /** Returns whether the route of {@code failure} names a live leader, and if so adds it. */
   public boolean addLeader(Failure failure) {
-    Member leader =
-        enabled && failure.hasRoute()
-            ? membership.findMember(failure.getRoute().getLeaderId())
-            : null;
-    if (leader == null || leader.isDead()) {
-      return false;
+    Member leader = enabled ? findLiveLeader(failure) : null;
+    if (leader != null) {
+      brokersById.put(leader.getBrokerId(), leader.info());
     }
-    brokersById.put(leader.getBrokerId(), leader.info());
-    return true;
+    return leader != null;
+  }
+
+  /** Returns whether {@code failure} only says that another live broker leads the range. */
+  public boolean isLeaderChange(Failure failure) {
+    Member leader = failure.getCode() == ErrorCode.NOT_LEADER ? findLiveLeader(failure) : null;
+    return leader != null && leader.getBrokerId() != membership.getLocalMember().getBrokerId();
   }
 
   public Collection<BrokerInfo> getBrokers() {
     return brokersById.values();
+  }
+
+  private @Nullable Member findLiveLeader(Failure failure) {
+    Member leader =
+        failure.hasRoute() ? membership.findMember(failure.getRoute().getLeaderId()) : null;
+    return leader == null || leader.isDead() ? null : leader;
   }
 }

@@ -130,6 +130,10 @@ public final class KafkaConnection implements ConnectionHandler, AppendGate.Sour
 
   void setClientLibrary(ClientLibrary clientLibrary) {
     this.clientLibrary = clientLibrary;
+    if (clientLibrary == ClientLibrary.SARAMA) {
+      // It drops an idle connection only after a reset. A fetch on a closed one costs it 2 s.
+      connection.enableResetOnExit();
+    }
   }
 
   /** Returns whether the client has sent a request with {@code key} before the current one. */

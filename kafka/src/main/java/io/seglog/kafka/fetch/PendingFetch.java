@@ -3,6 +3,7 @@ package io.seglog.kafka.fetch;
 import io.seglog.kafka.cluster.AdapterContext;
 import io.seglog.kafka.cluster.LeaderHints;
 import io.seglog.kafka.cluster.TopicSelector;
+import io.seglog.kafka.connection.ClientLibrary;
 import io.seglog.kafka.connection.KafkaCall;
 import io.seglog.protocol.message.BrokerInfo;
 import io.seglog.runtime.Cancellable;
@@ -20,6 +21,7 @@ import org.jspecify.annotations.Nullable;
 
 /** A Fetch request that waits for enough bytes, an error or its timeout. */
 final class PendingFetch {
+  private static final int FIRST_PREFERRED_REPLICA_VERSION = 11;
   private static final int FIRST_LEADER_HINT_VERSION = 16;
 
   /** A throttled client also delays its other requests. The session enforces a longer delay. */
@@ -101,13 +103,17 @@ final class PendingFetch {
       quota.chargeBytes(sizeBytes);
       response.setThrottleTimeMs(Math.min(MAX_THROTTLE_MILLIS, quota.getDelayMillis()));
     }
+    // sarama sleeps for 2 s after any error, but follows a preferred replica at once.
+    boolean redirectsWithoutError =
+        call.getConnection().getClientLibrary() == ClientLibrary.SARAMA
+            && call.getVersion() >= FIRST_PREFERRED_REPLICA_VERSION;
     var responsesByTopic = new HashMap<TopicSelector, FetchableTopicResponse>();
     for (SessionPartition partition :
         call.getRequest().metadata().isFull() ? allPartitions : changedPartitions) {
       responsesByTopic
           .computeIfAbsent(partition.getKey().topic(), topic -> addTopic(response, topic))
           .partitions()
-          .add(partition.createResponse(hints));
+          .add(partition.createResponse(hints, redirectsWithoutError));
     }
     for (BrokerInfo broker : hints.getBrokers()) {
       response

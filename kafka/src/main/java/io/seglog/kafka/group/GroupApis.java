@@ -132,7 +132,10 @@ public record GroupApis(ApiRegistry registry, EventLoop connectionLoop, GroupSer
         call ->
             dispatchCall(
                 call,
-                new HeartbeatHandler(groups, call.getConnection().getClientLibrary())
+                new HeartbeatHandler(
+                        groups,
+                        call.getConnection().getClientLibrary(),
+                        () -> connectionLoop.execute(call.getConnection()::close))
                     ::handleHeartbeat));
     registerMembershipApi(
         ApiKeys.LEAVE_GROUP,
@@ -168,8 +171,7 @@ public record GroupApis(ApiRegistry registry, EventLoop connectionLoop, GroupSer
               new MemberClient(
                   call.getHeader().clientId(),
                   call.getConnection().getRemoteAddress().host(),
-                  call.getVersion(),
-                  call.getConnection().getClientLibrary() == ClientLibrary.LIBRDKAFKA);
+                  call.getVersion());
           dispatchCall(
               call,
               (request, callback) ->

@@ -20,7 +20,7 @@ import org.apache.kafka.common.requests.HeartbeatRequest;
  * The classic Heartbeat. sarama leaves its generation after {@code NOT_COORDINATOR}, so a former
  * coordinator forwards the heartbeats of unknown libraries. Their next commit finds the new one.
  */
-record HeartbeatHandler(GroupService groups, ClientLibrary library) {
+record HeartbeatHandler(GroupService groups, ClientLibrary library, Runnable connectionCloser) {
   private static final int MAX_RETRY_COUNT = 20;
   private static final long RETRY_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
 
@@ -30,14 +30,28 @@ record HeartbeatHandler(GroupService groups, ClientLibrary library) {
     CommittingMember.Builder member =
         heartbeat.getMemberBuilder().setMemberId(data.memberId()).setEpoch(data.generationId());
     Optional.ofNullable(data.groupInstanceId()).ifPresent(member::setInstanceId);
-    Consumer<Result<ClassicHeartbeatResponse>> respond =
-        result ->
-            callback.accept(
-                Result.ofValue(new HeartbeatResponseData().setErrorCode(getErrorCode(result))));
-    if (library == ClientLibrary.OTHER) {
-      forwardHeartbeat(heartbeat.build(), MAX_RETRY_COUNT, respond);
-    } else {
+    Consumer<Result<ClassicHeartbeatResponse>> respond = result -> sendResponse(result, callback);
+    if (library.handlesAllRetries()) {
       groups.getLocalCoordinator().handleClassicHeartbeat(heartbeat.build(), respond);
+    } else {
+      forwardHeartbeat(heartbeat.build(), MAX_RETRY_COUNT, respond);
+    }
+  }
+
+  /**
+   * A leader that has omitted a topic needs new metadata. librdkafka gets it for a rebalance.
+   * aiokafka keeps its own for 5 minutes unless a connection closes, and then rebalances by itself.
+   */
+  private void sendResponse(
+      Result<ClassicHeartbeatResponse> result, Consumer<Result<ApiMessage>> callback) {
+    boolean hasOmittedTopic = result.isSuccess() && result.getValue().getHasOmittedTopic();
+    short errorCode =
+        hasOmittedTopic && library == ClientLibrary.LIBRDKAFKA
+            ? Errors.REBALANCE_IN_PROGRESS.code()
+            : getErrorCode(result);
+    callback.accept(Result.ofValue(new HeartbeatResponseData().setErrorCode(errorCode)));
+    if (hasOmittedTopic && library == ClientLibrary.OTHER) {
+      connectionCloser.run();
     }
   }
 

@@ -144,7 +144,7 @@ record OffsetCommitHandler(CommitSession session, ClientLibrary library) {
   private Errors getCommitError(TopicOffsets outcome, int partitionIndex) {
     ErrorCode code = outcome.getFailure().getCode();
     return code == ErrorCode.GROUP_NOT_EMPTY
-            || (code == ErrorCode.COORDINATOR_LOADING && library == ClientLibrary.OTHER)
+            || (code == ErrorCode.COORDINATOR_LOADING && !library.handlesAllRetries())
         ? Errors.UNKNOWN_MEMBER_ID
         : getError(outcome, partitionIndex);
   }

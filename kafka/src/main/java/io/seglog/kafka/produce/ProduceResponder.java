@@ -210,7 +210,7 @@ final class ProduceResponder {
           : failure;
     }
     if (failure.getCode() == ErrorCode.DUPLICATE_SEQUENCE
-        && connection.getClientLibrary() == ClientLibrary.OTHER) {
+        && !connection.getClientLibrary().handlesAllRetries()) {
       // If this client does not resend in order, its state may have started after this batch.
       return EpochGuard.POSSIBLE_DUPLICATE;
     }

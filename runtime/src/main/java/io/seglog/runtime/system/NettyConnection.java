@@ -75,6 +75,7 @@ final class NettyConnection extends ChannelInboundHandlerAdapter implements Conn
   private boolean draining;
 
   private boolean outputClosed;
+  private boolean resetsOnExit;
   private boolean closed;
 
   NettyConnection(NettyEventLoop eventLoop, Address remoteAddress) {
@@ -242,6 +243,12 @@ final class NettyConnection extends ChannelInboundHandlerAdapter implements Conn
   }
 
   @Override
+  public void enableResetOnExit() {
+    resetsOnExit = true;
+    setLingerSeconds(0);
+  }
+
+  @Override
   public void closeOutput() {
     if (!closed && !draining && !outputClosed) {
       outputClosed = true;
@@ -397,9 +404,18 @@ final class NettyConnection extends ChannelInboundHandlerAdapter implements Conn
     framesBeforeConnect.forEach(ByteBuf::release);
     framesBeforeConnect.clear();
     if (channel != null) {
+      if (resetsOnExit) {
+        setLingerSeconds(-1);
+      }
       channel.flush().close();
     }
     eventLoop.execute(() -> requireNonNull(handler).onClose(Failures.create(code, message)));
+  }
+
+  private void setLingerSeconds(int lingerSeconds) {
+    if (channel != null && channel.isOpen()) {
+      channel.config().setOption(ChannelOption.SO_LINGER, lingerSeconds);
+    }
   }
 
   boolean isFlushRequested() {

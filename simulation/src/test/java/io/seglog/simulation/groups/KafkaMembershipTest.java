@@ -21,6 +21,7 @@ import org.apache.kafka.clients.consumer.internals.ConsumerProtocol;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.errors.CoordinatorLoadInProgressException;
 import org.apache.kafka.common.errors.InvalidRegularExpression;
+import org.apache.kafka.common.message.ApiVersionsRequestData;
 import org.apache.kafka.common.message.ConsumerGroupHeartbeatRequestData;
 import org.apache.kafka.common.message.HeartbeatRequestData;
 import org.apache.kafka.common.message.HeartbeatResponseData;
@@ -55,7 +56,6 @@ class KafkaMembershipTest {
     JoinGroupResponseData member = joinGroup(reserveMemberId());
     var clicks = new TopicPartition("clicks", 0);
     SyncGroupRequestData sync = createSync(member, clicks, new TopicPartition("views", 0));
-    HeartbeatRequestData heartbeat = createHeartbeat(member);
 
     SyncGroupResponseData response =
         cluster.simulator.awaitResult(callback -> classic.syncGroup(CLIENT, sync, callback));
@@ -63,13 +63,11 @@ class KafkaMembershipTest {
             ConsumerProtocol.deserializeAssignment(ByteBuffer.wrap(response.assignment()))
                 .partitions())
         .containsExactly(clicks);
-    assertThat(classic.handleHeartbeat(CLIENT, heartbeat).errorCode())
-        .isEqualTo(Errors.NONE.code());
+    assertThat(sendHeartbeat(member)).isEqualTo(Errors.NONE);
 
     cluster.createTopic("views", 1);
     cluster.simulator.runFor(Duration.ofSeconds(6));
-    assertThat(classic.handleHeartbeat(CLIENT, heartbeat).errorCode())
-        .isEqualTo(Errors.REBALANCE_IN_PROGRESS.code());
+    assertThat(sendHeartbeat(member)).isEqualTo(Errors.REBALANCE_IN_PROGRESS);
   }
 
   /** A conversion forgets the classic members' ranges of a topic that is still loading. */
@@ -199,19 +197,33 @@ class KafkaMembershipTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"true, REBALANCE_IN_PROGRESS", "false, NONE"})
-  void rebalancesIfLibrdkafkaLeaderOmitsAvailableTopic(boolean isLibrdkafka, Errors expectedError) {
+  @CsvSource({"librdkafka, REBALANCE_IN_PROGRESS", "apache-kafka-java, NONE"})
+  void rebalancesIfLibrdkafkaLeaderOmitsAvailableTopic(String library, Errors expectedError) {
     cluster.createTopic("clicks", 1);
-    var client = new MemberClient("test", "192.0.2.1", 5, isLibrdkafka);
     JoinGroupResponseData member = joinGroup(reserveMemberId());
-    cluster.simulator.<SyncGroupResponseData>awaitResult(
-        callback -> classic.syncGroup(client, createSync(member), callback));
-    assertThat(sendHeartbeat(member)).isEqualTo(expectedError);
+    assignPartitions(member);
+    SimulatedKafkaClient client = cluster.connectKafkaClient(library);
+    assertThat(client.callApi(createHeartbeat(member), 4))
+        .isEqualTo(new HeartbeatResponseData().setErrorCode(expectedError.code()));
 
     JoinGroupResponseData rejoined = joinGroup(member.memberId());
-    cluster.simulator.<SyncGroupResponseData>awaitResult(callback ->
-        classic.syncGroup(client, createSync(rejoined, new TopicPartition("clicks", 0)), callback));
-    assertThat(sendHeartbeat(rejoined)).isEqualTo(Errors.NONE);
+    assignPartitions(rejoined, new TopicPartition("clicks", 0));
+    assertThat(client.callApi(createHeartbeat(rejoined), 4)).isEqualTo(new HeartbeatResponseData());
+  }
+
+  /** aiokafka then refreshes its metadata. The topic may also be omitted on purpose. */
+  @Test
+  void disconnectsLeaderOfUnknownLibraryThreeTimesIfItOmitsAvailableTopic() {
+    cluster.createTopic("clicks", 1);
+    JoinGroupResponseData member = joinGroup(reserveMemberId());
+    assignPartitions(member);
+
+    for (int i = 0; i < 4; i++) {
+      SimulatedKafkaClient client = cluster.connectKafkaClient("aiokafka");
+      assertThat(client.callApi(createHeartbeat(member), 4)).isEqualTo(new HeartbeatResponseData());
+      client.sendRequest(new ApiVersionsRequestData(), 0);
+      assertThat(client.awaitResponse().isPresent()).isEqualTo(i == 3);
+    }
   }
 
   /** sarama leaves its generation after any error of a heartbeat. */
@@ -359,6 +371,11 @@ class KafkaMembershipTest {
     var response =
         (HeartbeatResponseData) cluster.connectKafkaClient().callApi(createHeartbeat(member), 4);
     return Errors.forCode(response.errorCode());
+  }
+
+  private void assignPartitions(JoinGroupResponseData leader, TopicPartition... partitions) {
+    cluster.simulator.<SyncGroupResponseData>awaitResult(
+        callback -> classic.syncGroup(CLIENT, createSync(leader, partitions), callback));
   }
 
   private static HeartbeatRequestData createHeartbeat(JoinGroupResponseData member) {

@@ -161,6 +161,19 @@ class FollowerReadTest {
         .isEqualTo(Errors.NOT_LEADER_OR_FOLLOWER.code());
   }
 
+  /** sarama sleeps for 2 s after an error. */
+  @Test
+  void namesLeaderAsPreferredReplicaToSarama() {
+    var sarama =
+        new SimulatedKafkaClient(fixture.cluster, client.getEnvironment(), follower, "sarama");
+
+    PartitionData redirect = fetchPartition(sarama, "", 0);
+
+    assertThat(redirect.errorCode()).isEqualTo(Errors.NONE.code());
+    assertThat(redirect.preferredReadReplica()).isEqualTo(leader.getId());
+    assertThat(FetchResponse.recordsSize(redirect)).isZero();
+  }
+
   @ParameterizedTest
   @ValueSource(longs = {0, 3})
   void leavesOffsetOutOfRangeToLeader(long offset) {

@@ -10,15 +10,17 @@ import io.seglog.protocol.message.GroupDescription;
 import io.seglog.systemtests.Programs;
 import io.seglog.systemtests.TestCluster;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.EnumSet;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.Callable;
+import java.util.stream.Collectors;
 import java.util.stream.Gatherers;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
@@ -36,11 +38,20 @@ public final class GroupMoveCommand implements Callable<Integer> {
   private static final long MAX_PLANNED_PAUSE_MILLIS = 1000;
   private static final long MAX_CRASH_PAUSE_MILLIS = 10_000;
 
+  /**
+   * sarama 1.22 sleeps for 2 s before it changes brokers, and again if the new one has restarted
+   * since it last used it. No response avoids that, and it does the same on Kafka.
+   */
+  private static final long OLD_SARAMA_BACKOFF_MILLIS = 2 * 2000;
+
   /** Longer than the session timeouts of sarama and the Python clients. */
   private static final Duration SETTLE_TIME = Duration.ofSeconds(12);
 
   @Option(names = "--libraries", split = ",", description = "Any of: ${COMPLETION-CANDIDATES}.")
-  List<Library> libraries = new ArrayList<>(EnumSet.allOf(Library.class));
+  List<Library> libraries =
+      Stream.of(Library.values())
+          .filter(library -> Files.exists(Path.of(library.getProgram().getFirst())))
+          .collect(Collectors.toCollection(ArrayList::new));
 
   @Option(
       names = "--groups",
@@ -172,9 +183,8 @@ public final class GroupMoveCommand implements Callable<Integer> {
         .measureChange(change, SETTLE_TIME)
         .forEach((library, figures) -> {
           boolean isUndisturbed = figures.rebalanceCount() == 0 && figures.redeliveredCount() == 0;
-          // Whatever the broker does, sarama by default sleeps for 2 s after each leader change.
-          boolean isPrompt =
-              library == Library.SARAMA || figures.maxPauseMillis() <= MAX_PLANNED_PAUSE_MILLIS;
+          long backoffMillis = library == Library.SARAMA ? OLD_SARAMA_BACKOFF_MILLIS : 0;
+          boolean isPrompt = figures.maxPauseMillis() <= MAX_PLANNED_PAUSE_MILLIS + backoffMillis;
           printResult(
               "%-16s %-21s %s".formatted(phase, library, figures),
               figures.skippedCount() == 0

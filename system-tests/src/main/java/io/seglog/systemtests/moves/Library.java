@@ -16,9 +16,12 @@ enum Library {
   LIBRDKAFKA_CONSUMER,
   KAFKA_PYTHON,
   AIOKAFKA,
+  /** Debian's release 1.22. */
   SARAMA,
   /** Waits 100 ms instead of 2 s after a partition's leader has changed. */
-  SARAMA_SHORT_BACKOFF;
+  SARAMA_SHORT_BACKOFF,
+  /** Release 1.61.1 or later, which no distribution has. It runs if its program exists. */
+  CURRENT_SARAMA;
 
   /**
    * Returns the program of a library outside the JVM, as {@code bin/check-group-moves} sets it up.
@@ -27,6 +30,9 @@ enum Library {
     Path tools = Programs.HOME.resolve(".tools");
     if (this == SARAMA || this == SARAMA_SHORT_BACKOFF) {
       return List.of(tools.resolve("sarama_member").toString());
+    }
+    if (this == CURRENT_SARAMA) {
+      return List.of(tools.resolve("current_sarama_member").toString());
     }
     String environment = this == KAFKA_PYTHON || this == AIOKAFKA ? "python-clients" : "librdkafka";
     Path python = tools.resolve(environment).resolve("bin/python");
