@@ -70,8 +70,16 @@ that a broker loads, because it reads each range from one of three replicas.
 ## Stores that do not open
 
 Each frame now says how many earlier frames had no events, so a store survives any run of unreadable frames that loses none. With both catalogs
-or both copies of an event unreadable it still refuses, and prints the command that sets the directory aside. Doing that automatically was
-rejected: a defect that hit every broker would make all of them discard their data.
+or both copies of an event unreadable it cannot open. At first the error printed a command for the operator, because a defect that hit every broker would make
+all of them discard their data. Now the broker heals by itself:
+
+| Option | Outcome |
+|---|---|
+| Empty that store, and keep the storage id | Rejected by argument. It would count as a rolled-back disk, so two such brokers could seal an active segment short without a report. Two lost disks make the range wait. |
+| Delete everything and join as a new disk | Rejected, for the reason above |
+| Move the files aside, wait like a new disk, and delete them after the exclusion | Chosen. The cluster excludes a disk only while its other copies suffice, so a common defect deletes nothing (`DamagedStoreTest`). |
+
+The move happens in the next process, since the failed one has its Raft files open. The files cannot stay until the repair ends, because on a disk that is over half full the repair needs their space.
 
 ## Days of data
 

@@ -27,6 +27,8 @@ public interface Disk {
 
   boolean exists(String path) throws IOException;
 
+  boolean isDirectory(String path);
+
   /** Returns the sorted names of the entries of {@code directory}. */
   List<String> listDirectory(String directory) throws IOException;
 

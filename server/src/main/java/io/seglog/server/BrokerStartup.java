@@ -58,12 +58,14 @@ final class BrokerStartup {
 
   private void startControlLoop() {
     try {
+      Quarantine.completeRequestedMove(disk);
       var context =
           BrokerContext.createIncarnation(
               host, disk, settings, controlEnvironment, startSecurity());
-      startDataLoops(
-          context,
-          ControlLoop.startServices(context, context.secureEnvironment(controlEnvironment)));
+      ControlLoop control =
+          ControlLoop.startServices(context, context.secureEnvironment(controlEnvironment));
+      Quarantine.startDeletions(context, control);
+      startDataLoops(context, control);
     } catch (IOException e) {
       reportFailure(ErrorCode.STORAGE_FAILED, e);
     }
@@ -98,7 +100,28 @@ final class BrokerStartup {
                       loopIndex,
                       controlEnvironment.eventLoop().bindCallback(loopCallback)));
         },
-        Result.forwardFailure(callback, dataLoops -> bindListeners(context, control, dataLoops)));
+        result -> {
+          if (result.isSuccess()) {
+            bindListeners(context, control, result.getValue());
+          } else if (result.hasErrorCode(ErrorCode.DATA_DAMAGED)) {
+            reportDamagedStore(context, result.getFailure().getMessage());
+          } else {
+            callback.accept(Result.ofFailure(result.getFailure()));
+          }
+        });
+  }
+
+  private void reportDamagedStore(BrokerContext context, String message) {
+    try {
+      String directory = Quarantine.requestMove(disk, context.identity().getStorageId());
+      callback.accept(
+          Result.ofFailure(
+              ErrorCode.DATA_DAMAGED,
+              "%s. Start the broker again: it moves its files to %s/%s, and is repaired from the other brokers like one with a new disk"
+                  .formatted(message, disk, directory)));
+    } catch (IOException e) {
+      reportFailure(ErrorCode.STORAGE_FAILED, new IOException(message + "; then " + e, e));
+    }
   }
 
   private Environment createDataEnvironment(int loopIndex) {

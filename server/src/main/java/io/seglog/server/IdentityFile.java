@@ -5,19 +5,15 @@ import io.seglog.protocol.message.StorageIdentity;
 import io.seglog.runtime.Disk;
 import io.seglog.runtime.MirroredFile;
 import io.seglog.runtime.config.Settings;
-import io.seglog.server.warmup.WarmUp;
 import java.io.IOException;
 import java.util.List;
 import java.util.Optional;
-import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** Ties a data directory to one broker of one cluster. */
 final class IdentityFile {
   private static final String FILE_NAME = "identity";
   private static final int VERSION = 1;
-  private static final Set<String> ENTRIES_OF_EMPTY_DIRECTORY =
-      Set.of("lock", "lost+found", FILE_NAME + ".tmp", WarmUp.DIRECTORY_NAME);
   private static final String RESET_ADVICE =
       "Correct data.dir, or start with an empty directory to join as a new disk.";
 
@@ -79,7 +75,7 @@ final class IdentityFile {
   private static void requireEmptyDirectory(Disk disk) throws IOException {
     List<String> entries =
         disk.listDirectory("").stream()
-            .filter(name -> !ENTRIES_OF_EMPTY_DIRECTORY.contains(name))
+            .filter(name -> !Quarantine.isUnrelatedEntry(name) && !name.equals(FILE_NAME + ".tmp"))
             .toList();
     if (!entries.isEmpty()) {
       throw new IOException(

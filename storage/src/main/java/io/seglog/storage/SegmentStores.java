@@ -68,8 +68,7 @@ public final class SegmentStores {
     } catch (MalformedDataException e) {
       return Result.ofFailure(
           ErrorCode.DATA_DAMAGED,
-          "store %s is damaged: %s. Check that `seglog cluster status` shows all other brokers as alive, run `mv %s %<s.damaged`, and start the broker: its replicas are then repaired from the others. Delete the damaged directory once the cluster is healthy"
-              .formatted(context.directory().path(), e.getMessage(), context.directory().disk()));
+          "store %s is damaged: %s".formatted(context.directory().path(), e.getMessage()));
     }
   }
 }

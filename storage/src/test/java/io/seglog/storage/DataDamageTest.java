@@ -193,7 +193,7 @@ final class DataDamageTest {
     fixture.disk.flipRandomBit("segments-0/catalog-copy");
     var failure = fixture.tryOpenStore().getFailure();
     assertThat(failure.getCode()).isEqualTo(ErrorCode.DATA_DAMAGED);
-    assertThat(failure.getMessage()).containsPattern("`mv (.+) \\1\\.damaged`");
+    assertThat(failure.getMessage()).contains("segments-0 is damaged");
   }
 
   @Test

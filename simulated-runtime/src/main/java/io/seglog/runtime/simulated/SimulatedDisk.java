@@ -67,6 +67,11 @@ public final class SimulatedDisk implements Disk {
   }
 
   @Override
+  public boolean isDirectory(String path) {
+    return tree.isDirectory(path);
+  }
+
+  @Override
   public List<String> listDirectory(String directory) throws IOException {
     requireDirectory(directory);
     return tree.getInodesByPath().keySet().stream()

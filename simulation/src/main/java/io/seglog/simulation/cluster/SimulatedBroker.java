@@ -24,7 +24,7 @@ import org.slf4j.LoggerFactory;
 
 /**
  * One broker across its restarts. Like a supervisor and an operator, it restarts a process that an
- * injected I/O error has stopped, and replaces a corrupted disk that the broker refuses to open.
+ * injected I/O error or a damaged store has stopped, and replaces a disk whose identity is damaged.
  * Any other failure of the process is a violation.
  */
 public final class SimulatedBroker {
@@ -194,7 +194,9 @@ public final class SimulatedBroker {
       return;
     }
     machine.killProcess();
-    if (!diskFailing) {
+    if (result.hasErrorCode(ErrorCode.DATA_DAMAGED)) {
+      cluster.countEvent("quarantined_directories");
+    } else if (!diskFailing) {
       cluster.countEvent("corrupted_disk_replacements");
       wipeDisk();
     }

@@ -150,8 +150,11 @@ public final class ProcessFaultInjector {
       if (e.isTimeout() || !Pattern.compile("error: .*damaged").matcher(e.toString()).find()) {
         throw e;
       }
-      LOG.info("Replacing the disk that brokers {} refuse as damaged", brokerIds);
-      directory.deleteContents();
+      // After a damaged store, the broker empties its directory by itself.
+      if (!e.toString().contains("Start the broker again")) {
+        LOG.info("Replacing the disk that brokers {} refuse as damaged", brokerIds);
+        directory.deleteContents();
+      }
       cluster.restartBrokers(brokerIds);
     }
   }

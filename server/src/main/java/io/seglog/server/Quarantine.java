@@ -1,0 +1,130 @@
+package io.seglog.server;
+
+import io.seglog.protocol.message.BrokerIdentity;
+import io.seglog.runtime.Disk;
+import io.seglog.server.warmup.WarmUp;
+import java.io.IOException;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.TimeUnit;
+import java.util.regex.Pattern;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Moves the contents of a data directory whose store cannot open to a subdirectory. The broker then
+ * starts as one with a new disk, which joins only if the cluster can do without the old one. The
+ * subdirectory is deleted once the cluster has excluded its storage id.
+ */
+final class Quarantine {
+  private static final Logger LOG = LoggerFactory.getLogger(Quarantine.class);
+  private static final String PREFIX = "damaged-";
+
+  /** An empty file with this suffix exists from the request until the move is durable. */
+  private static final String MARKER_SUFFIX = ".pending";
+
+  private static final Pattern DIRECTORY_NAME = Pattern.compile(PREFIX + "[0-9a-f]{1,16}");
+  private static final Set<String> UNMOVED_ENTRIES =
+      Set.of("lock", "lost+found", WarmUp.DIRECTORY_NAME);
+  private static final long POLL_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(1);
+
+  private Quarantine() {}
+
+  /** Returns whether an entry of the data directory is not part of the broker's current state. */
+  static boolean isUnrelatedEntry(String name) {
+    return UNMOVED_ENTRIES.contains(name) || DIRECTORY_NAME.matcher(name).matches();
+  }
+
+  /**
+   * Makes the next start move the files, which this process still has open. Returns the name of
+   * their future subdirectory. Blocks.
+   */
+  static String requestMove(Disk disk, long storageId) throws IOException {
+    String directory = PREFIX + Long.toHexString(storageId);
+    disk.openFile(directory + MARKER_SUFFIX, Disk.OpenOption.CREATE).close();
+    disk.syncDirectory("");
+    return directory;
+  }
+
+  /** Performs or resumes a requested move. Precedes every other use of the directory. Blocks. */
+  static void completeRequestedMove(Disk disk) throws IOException {
+    for (String marker : disk.listDirectory("")) {
+      String directory = marker.replace(MARKER_SUFFIX, "");
+      if (marker.endsWith(MARKER_SUFFIX) && DIRECTORY_NAME.matcher(directory).matches()) {
+        LOG.warn("Moving the contents of data directory {} to {}", disk, directory);
+        // A killed process may not have synced the marker.
+        disk.syncDirectory("");
+        List<String> names =
+            disk.listDirectory("").stream()
+                .filter(name -> !isUnrelatedEntry(name) && !name.equals(marker))
+                .toList();
+        moveEntries(disk, "", names, directory);
+        disk.deleteFile(marker);
+        disk.syncDirectory("");
+      }
+    }
+  }
+
+  /** Deletes each quarantined directory once its storage id is lost. Call it on the control loop. */
+  static void startDeletions(BrokerContext context, ControlLoop control) throws IOException {
+    for (String name : context.disk().listDirectory("")) {
+      if (DIRECTORY_NAME.matcher(name).matches()) {
+        long storageId = Long.parseUnsignedLong(name.substring(PREFIX.length()), 16);
+        deleteWhenLost(
+            context, control, name, context.identity().toBuilder().setStorageId(storageId).build());
+      }
+    }
+  }
+
+  private static void deleteWhenLost(
+      BrokerContext context, ControlLoop control, String directory, BrokerIdentity owner) {
+    if (!control.membership().isLost(owner)) {
+      control
+          .environment()
+          .eventLoop()
+          .schedule(POLL_INTERVAL_NANOS, () -> deleteWhenLost(context, control, directory, owner));
+      return;
+    }
+    LOG.info("Deleting {}/{}, which the cluster has excluded", context.disk(), directory);
+    context
+        .host()
+        .createWorker("quarantine")
+        .execute(() -> {
+          try {
+            deleteTree(context.disk(), directory);
+          } catch (IOException e) {
+            LOG.warn("Cannot delete {}/{}: {}", context.disk(), directory, e.toString());
+          }
+        });
+  }
+
+  /** {@code sourceDirectory} is "" or ends with '/'. */
+  private static void moveEntries(
+      Disk disk, String sourceDirectory, List<String> names, String targetDirectory)
+      throws IOException {
+    disk.createDirectory(targetDirectory);
+    disk.syncDirectory(
+        targetDirectory.substring(0, Math.max(0, targetDirectory.lastIndexOf('/'))));
+    for (String name : names) {
+      String sourcePath = sourceDirectory + name;
+      String targetPath = targetDirectory + "/" + name;
+      if (disk.isDirectory(sourcePath)) {
+        moveEntries(disk, sourcePath + "/", disk.listDirectory(sourcePath), targetPath);
+        disk.deleteFile(sourcePath);
+      } else {
+        disk.renameFile(sourcePath, targetPath);
+      }
+    }
+    disk.syncDirectory(targetDirectory);
+    disk.syncDirectory(sourceDirectory.substring(0, Math.max(0, sourceDirectory.length() - 1)));
+  }
+
+  private static void deleteTree(Disk disk, String path) throws IOException {
+    if (disk.isDirectory(path)) {
+      for (String name : disk.listDirectory(path)) {
+        deleteTree(disk, path + "/" + name);
+      }
+    }
+    disk.deleteFile(path);
+  }
+}
