@@ -24,6 +24,7 @@ public record Member(
   /** Compares the parts of two loads whose changes every broker must learn at once. */
   public static boolean hasSameDiskState(BrokerLoad first, BrokerLoad second) {
     return first.getRefusesSegments() == second.getRefusesSegments()
+        && first.getDiskFull() == second.getDiskFull()
         && first.getRefusesProducers() == second.getRefusesProducers()
         && first.getStorageFailed() == second.getStorageFailed();
   }

@@ -1,5 +1,6 @@
 package io.seglog.client.producer;
 
+import java.util.concurrent.TimeUnit;
 import io.seglog.client.common.RangeRoute;
 import io.seglog.protocol.Failures;
 import io.seglog.protocol.message.ErrorCode;
@@ -25,6 +26,9 @@ import org.jspecify.annotations.Nullable;
 final class RangeWriter extends BatchQueue {
   private static final int MAX_IN_FLIGHT_BATCH_COUNT = 5;
 
+  /** Time for which batches are retried after the first {@code DISK_FULL}; space may be freed. */
+  private static final long DISK_FULL_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(2);
+
   private final ProducerContext context;
   private final TopicWriter topic;
   private final RangeRoute route;
@@ -44,6 +48,9 @@ final class RangeWriter extends BatchQueue {
   private boolean stopped;
   private @Nullable Cancellable retry;
   private @Nullable Failure lastFailure;
+
+  /** The time of the first {@code DISK_FULL} since the last commit. */
+  private @Nullable Long diskFullSinceNanos;
 
   RangeWriter(ProducerContext context, TopicWriter topic, RangeRoute route) {
     super(topic.topicName);
@@ -105,6 +112,7 @@ final class RangeWriter extends BatchQueue {
   void handleCommit(PendingBatch batch, long baseOffset, @Nullable Route newRoute) {
     batch.baseOffset = baseOffset;
     lastFailure = null;
+    diskFullSinceNanos = null;
     route.recordSuccess();
     if (newRoute != null) {
       route.updateRoute(newRoute);
@@ -238,11 +246,31 @@ final class RangeWriter extends BatchQueue {
         restartSequence(failure);
         scheduleRetry(failure);
       }
+      case DISK_FULL -> {
+        failBatchesIfDiskStaysFull(failure);
+        scheduleRetry(failure);
+      }
       default -> {
         if (Failures.isRetryable(failure)) {
           scheduleRetry(failure);
         } else {
           discardFirstBatch(failure);
+        }
+      }
+    }
+  }
+
+  private void failBatchesIfDiskStaysFull(Failure failure) {
+    long nowNanos = context.getEnvironment().clock().getNanoTime();
+    if (diskFullSinceNanos == null) {
+      diskFullSinceNanos = nowNanos;
+    } else if (nowNanos - diskFullSinceNanos >= DISK_FULL_TIMEOUT_NANOS) {
+      for (int count = getBatchCount(); count > 0; count--) {
+        PendingBatch batch = removeFirstBatch();
+        if (batch.isAcknowledged()) {
+          reportAcknowledged(batch);
+        } else {
+          reportFailed(batch, failure);
         }
       }
     }

@@ -20,7 +20,7 @@ public final class KafkaErrors {
     return switch (failure.getCode()) {
       case TIMEOUT, OUTCOME_UNKNOWN -> Errors.REQUEST_TIMED_OUT;
       // Clients retry this error after a delay, without adding a metadata request to the load.
-      case OVERLOADED -> Errors.NOT_ENOUGH_REPLICAS;
+      case OVERLOADED, DISK_FULL -> Errors.NOT_ENOUGH_REPLICAS;
       case UNSUPPORTED -> Errors.INVALID_RECORD;
       default -> toPartitionError(failure, topic);
     };

@@ -94,6 +94,8 @@ final class LoadReporter {
                     health != SegmentStore.Health.HEALTHY
                         || !broker.controlLoop().shardHost().isStorageHealthy()
                         || stateMemory.isAtSegmentLimit())
+                .setDiskFull(
+                    health == SegmentStore.Health.NEARLY_FULL || health == SegmentStore.Health.FULL)
                 .setMemoryExhausted(stateMemory.sampleExhaustion())
                 .setRefusesProducers(stateMemory.sampleProducerRefusals())
                 .setStorageFailed(storageDownNanos > gracePeriodNanos)

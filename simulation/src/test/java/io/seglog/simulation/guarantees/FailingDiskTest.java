@@ -1,5 +1,11 @@
 package io.seglog.simulation.guarantees;
 
+import org.junit.jupiter.params.provider.ValueSource;
+import io.seglog.protocol.message.ErrorCode;
+import io.seglog.protocol.message.Failure;
+import io.seglog.protocol.message.TopicInfo;
+import java.util.Set;
+import java.util.Map;
 import static io.seglog.simulation.guarantees.ClusterFixture.TOPIC;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -45,10 +51,7 @@ class FailingDiskTest {
   @Test
   void refusesAppendsWhileAllDisksAreFullAndResumesAfterDeletion() {
     fixture.createTopic("other");
-    fixture
-        .cluster
-        .getBrokers()
-        .forEach(broker -> broker.getMachine().getDisk().setTotalBytes(24 << 20));
+    setDiskSizes(24 << 20);
     while (fixture.appendFailures.isEmpty()) {
       IntStream.range(0, 100).forEach(_ -> fixture.sendRecord(TOPIC));
       fixture.awaitAppends();
@@ -65,6 +68,34 @@ class FailingDiskTest {
     assertThat(fixture.getRecordIds("other")).hasSize(1);
     assertThat(fixture.sumCounter("storage_io_errors")).isZero();
     fixture.awaitHealth();
+  }
+
+  /** Small segments meet the threshold for new segments, and a large one that for appends. */
+  @ParameterizedTest
+  @ValueSource(strings = {"65536", "1073741824"})
+  void refusesEachAppendToFullClusterWithinSecondsAndNamesCause(String segmentBytes) {
+    fixture.<TopicInfo>requireSuccess(callback ->
+        fixture.admin.alterTopic(
+            TOPIC, 0, Map.of("segment.bytes", segmentBytes), Set.of(), callback));
+    setDiskSizes(24 << 20);
+    long longestNanos = 0;
+    while (fixture.appendFailures.size() < 2000) {
+      long startNanos = fixture.simulator.getNanoTime();
+      IntStream.range(0, 100).forEach(_ -> fixture.sendRecord(TOPIC));
+      fixture.awaitAppends();
+      longestNanos = Math.max(longestNanos, fixture.simulator.getNanoTime() - startNanos);
+      fixture.runSeconds(1);
+    }
+
+    assertThat(fixture.appendFailures)
+        .extracting(Failure::getCode)
+        .containsOnly(ErrorCode.DISK_FULL);
+    assertThat(Duration.ofNanos(longestNanos)).isLessThan(Duration.ofSeconds(4));
+    fixture.appendFailures.clear();
+    setDiskSizes(1 << 30);
+    fixture.runSeconds(3);
+    fixture.appendRecords(100);
+    fixture.verifyRecords(TOPIC);
   }
 
   @Test
@@ -100,6 +131,13 @@ class FailingDiskTest {
     assertThat(health.getCounts().getUnderReplicatedCount()).isPositive();
     assertThat(health.getProblemsList()).isEmpty();
     fixture.awaitHealth();
+  }
+
+  private void setDiskSizes(long sizeBytes) {
+    fixture
+        .cluster
+        .getBrokers()
+        .forEach(broker -> broker.getMachine().getDisk().setTotalBytes(sizeBytes));
   }
 
   private void verifyAppendsAvoid(SimulatedBroker broker, DiskState state) {
