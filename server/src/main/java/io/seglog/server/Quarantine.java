@@ -65,7 +65,9 @@ final class Quarantine {
     }
   }
 
-  /** Deletes each quarantined directory once its storage id is lost. Call it on the control loop. */
+  /**
+   * Deletes each quarantined directory once its storage id is lost. Call it on the control loop.
+   */
   static void startDeletions(BrokerContext context, ControlLoop control) throws IOException {
     for (String name : context.disk().listDirectory("")) {
       if (DIRECTORY_NAME.matcher(name).matches()) {
@@ -103,8 +105,7 @@ final class Quarantine {
       Disk disk, String sourceDirectory, List<String> names, String targetDirectory)
       throws IOException {
     disk.createDirectory(targetDirectory);
-    disk.syncDirectory(
-        targetDirectory.substring(0, Math.max(0, targetDirectory.lastIndexOf('/'))));
+    disk.syncDirectory(targetDirectory.substring(0, Math.max(0, targetDirectory.lastIndexOf('/'))));
     for (String name : names) {
       String sourcePath = sourceDirectory + name;
       String targetPath = targetDirectory + "/" + name;

@@ -1,6 +1,5 @@
 package io.seglog.client.producer;
 
-import java.util.concurrent.TimeUnit;
 import io.seglog.client.common.RangeRoute;
 import io.seglog.protocol.Failures;
 import io.seglog.protocol.message.ErrorCode;
@@ -8,6 +7,7 @@ import io.seglog.protocol.message.Failure;
 import io.seglog.protocol.message.Route;
 import io.seglog.runtime.Cancellable;
 import java.util.List;
+import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /**

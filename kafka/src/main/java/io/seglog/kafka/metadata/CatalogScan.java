@@ -24,8 +24,8 @@ import org.apache.kafka.common.protocol.Errors;
 
 /**
  * One pass over the topics of all shards, a few small pages at a time so that appends run between
- * them. Topics get their partitions until the listing takes half of {@code maxBytes}, and the rest
- * get a retriable error instead.
+ * them. A topic gets its partitions if they fit in the first half of {@code maxBytes}, and
+ * otherwise a retriable error, so large topics do not displace small ones.
  */
 final class CatalogScan {
   /** The first pages of all shards are requested at once, so that their timeouts overlap. */
@@ -35,6 +35,7 @@ final class CatalogScan {
   private static final int PAGE_TOPIC_COUNT = 1000;
   private static final int PAGE_ROUTE_COUNT = 1000;
   private static final int MAX_RUNNING_PAGE_COUNT = 8;
+  private static final long MAX_PARTITION_BYTES = 42;
   private static final long PAGE_DELAY_NANOS = TimeUnit.MICROSECONDS.toNanos(300);
 
   private record ReceivedPage(int shardId, TopicPage page) {}
@@ -53,6 +54,10 @@ final class CatalogScan {
   private final Queue<ReceivedPage> receivedPages = new ArrayDeque<>();
   private final Consumer<CatalogScan> callback;
   private int runningPageCount;
+
+  /** The partitions of the topics that are being looked up. */
+  private long pendingPartitionCount;
+
   private boolean truncated;
 
   CatalogScan(
@@ -95,8 +100,9 @@ final class CatalogScan {
     return listing.getSizeBytes() > maxBytes;
   }
 
-  private boolean includesPartitions() {
-    return listing.getSizeBytes() < maxBytes / 2;
+  private boolean canAddPartitions(int partitionCount) {
+    return listing.getSizeBytes() + (pendingPartitionCount + partitionCount) * MAX_PARTITION_BYTES
+        <= maxBytes / 2;
   }
 
   private void requestPage(Cursor cursor, int topicCount, int routeCount) {
@@ -106,7 +112,7 @@ final class CatalogScan {
             .setShardId(cursor.shardId())
             .setAfterName(cursor.afterName())
             .setLimit(topicCount)
-            .setRouteLimit(includesPartitions() ? routeCount : 0);
+            .setRouteLimit(canAddPartitions(1) ? routeCount : 0);
     context
         .getMetadata()
         .submitOperation(
@@ -140,20 +146,27 @@ final class CatalogScan {
 
   private void addPage(int shardId, TopicPage page) {
     names.addNames(shardId, page.getTopicsList().stream().map(TopicSummary::getName).toList());
-    var unresolvedNames = new ArrayList<String>();
+    var unresolvedTopics = new ArrayList<TopicSummary>();
     for (TopicSummary topic : page.getTopicsList()) {
-      if (!includesPartitions()) {
+      if (!canAddPartitions(topic.getRangeCount())) {
         truncated = true;
         listing.addTopic(
             describeUnavailableTopic(topic.getName())
                 .setTopicId(TopicUuids.toUuid(topic.getTopicId())));
       } else if (!addDescribedTopic(topic)) {
-        unresolvedNames.add(topic.getName());
+        unresolvedTopics.add(topic);
+        pendingPartitionCount += topic.getRangeCount();
       }
     }
-    FanOut.<String, String>collectValues(
-        unresolvedNames,
-        (name, done) -> lookUpTopic(name, () -> done.accept(name)),
+    FanOut.<TopicSummary, TopicSummary>collectValues(
+        unresolvedTopics,
+        (topic, done) ->
+            lookUpTopic(
+                topic.getName(),
+                () -> {
+                  pendingPartitionCount -= topic.getRangeCount();
+                  done.accept(topic);
+                }),
         _ -> {
           if (page.getHasMore()) {
             waitingCursors.add(new Cursor(shardId, page.getTopicsList().getLast().getName()));

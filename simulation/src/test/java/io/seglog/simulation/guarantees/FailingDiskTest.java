@@ -1,26 +1,26 @@
 package io.seglog.simulation.guarantees;
 
-import org.junit.jupiter.params.provider.ValueSource;
-import io.seglog.protocol.message.ErrorCode;
-import io.seglog.protocol.message.Failure;
-import io.seglog.protocol.message.TopicInfo;
-import java.util.Set;
-import java.util.Map;
 import static io.seglog.simulation.guarantees.ClusterFixture.TOPIC;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.seglog.protocol.Failures;
 import io.seglog.protocol.message.ClusterHealth;
 import io.seglog.protocol.message.Empty;
+import io.seglog.protocol.message.ErrorCode;
+import io.seglog.protocol.message.Failure;
+import io.seglog.protocol.message.TopicInfo;
 import io.seglog.runtime.simulated.SimulatedDisk;
 import io.seglog.server.Broker;
 import io.seglog.server.operations.GracefulShutdown;
 import io.seglog.simulation.cluster.SimulatedBroker;
 import java.time.Duration;
+import java.util.Map;
+import java.util.Set;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class FailingDiskTest {
   enum DiskState {

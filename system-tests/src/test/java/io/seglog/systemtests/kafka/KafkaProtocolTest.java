@@ -20,6 +20,7 @@ import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.apache.kafka.common.compress.Compression;
 import org.apache.kafka.common.message.ApiVersionsRequestData;
 import org.apache.kafka.common.message.ApiVersionsResponseData;
@@ -333,12 +334,15 @@ class KafkaProtocolTest {
   /** K6: some clients request all topics by default. */
   @Test
   void listsEveryNameButOmitsPartitionsBeyondMemoryLimit() {
+    List<WireTopic> smallTopics = Stream.generate(() -> createTopic(1)).limit(8).toList();
     List<String> names = List.of("large-1", "large-2", "large-3", "large-4");
     names.forEach(name -> CLUSTER.getAdmin().createTopic(name, 10_000, Map.of()).join());
     try (var connection = new WireClient(CLUSTER, 0)) {
       var topics =
           ((MetadataResponseData) connection.callApi(new MetadataRequestData().setTopics(null), 12))
               .topics();
+      assertThat(smallTopics)
+          .allSatisfy(small -> assertThat(topics.find(small.name()).partitions()).hasSize(1));
       assertThat(names)
           .extracting(name ->
               Errors.forCode(topics.find(name).errorCode())
