@@ -10,7 +10,7 @@ ended a full disk before anything depended on it.
 | `seal-unclean` failed every time. | It asked the first replica that was not declared lost. Only a replica's own broker knows that it is damaged. | It asks each in turn. The intact replica also copies what a damaged one can still serve, which kept 3 of 5 records in a test. | |
 | After an unclean seal, consumers skipped the reused offsets. | `OffsetForLeaderEpoch` returned the commit offset. The native consumer had no check at all. | A route lists the range's unclean seals. The Kafka listener answers from it, and the native consumer moves back. | Exact epoch ends for all seals: epochs change at each roll, so a client that commits a wrong epoch would be told of a truncation. A lookup per resubscription: a stampede at each failover. |
 
-A segment with no intact replica is still sealed empty, although a damaged one may hold a readable prefix.
+The last two changes, and the truncation list below, were later replaced: see [unclean-seal-gap.md](unclean-seal-gap.md).
 
 ## The double loss scenario
 

@@ -114,16 +114,6 @@ public final class AppendStream {
     flags[(int) recordId] &= ~(STORED | ACKNOWLEDGED);
   }
 
-  /** Lets records that are not stored take the offsets that a truncation of {@code log} freed. */
-  void lowerSendPositions(RangeLog log, long endOffset) {
-    for (int sequence = 0; sequence < recordCount; sequence++) {
-      long offset = positions[sequence] & RangeLog.MAX_OFFSET;
-      if (offset > endOffset && positions[sequence] == log.encodePosition(offset)) {
-        positions[sequence] = log.encodePosition(endOffset);
-      }
-    }
-  }
-
   /** A record with an unknown outcome may still be in transit, so later records may overtake it. */
   void checkOrder() {
     Map<Long, Long> acknowledgedOffsetsByLogIndex = new HashMap<>();

@@ -56,13 +56,13 @@ final class CompactedRead {
       return;
     }
     var lastOffsetsByKey = new HashMap<Integer, Long>();
-    for (long offset = 0; offset < log.getEndOffset(); offset++) {
+    for (long offset : log.streamOffsets(0, log.getEndOffset()).toArray()) {
       if (log.findRecordId(offset) != 0) {
         lastOffsetsByKey.put(model.getKey(log.findRecordId(offset)), offset);
       }
     }
     for (Gap gap : gaps) {
-      for (long offset = gap.startOffset(); offset < gap.endOffset(); offset++) {
+      for (long offset : log.streamOffsets(gap.startOffset(), gap.endOffset()).toArray()) {
         long recordId = log.findRecordId(offset);
         if (recordId != 0
             && requireNonNull(lastOffsetsByKey.get(model.getKey(recordId))) == offset

@@ -7,7 +7,6 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /** The appends and reads of one range index of one topic name, across recreations of the topic. */
@@ -61,9 +60,8 @@ public final class RangeHistory {
   }
 
   public LatestOffsetQuery beginLatestOffsetQuery(TopicId topicId) {
-    LongSupplier committedEndOffset = trackOffset(topicId, getCommittedEndOffset(topicId));
+    long minOffset = getCommittedEndOffset(topicId);
     return latestOffset -> {
-      long minOffset = committedEndOffset.getAsLong();
       if (latestOffset < minOffset) {
         addViolation(
             Violation.Kind.STALE_LATEST_OFFSET,
@@ -75,16 +73,10 @@ public final class RangeHistory {
     };
   }
 
-  /** Returns a view of {@code offset} that truncations after this call lower. */
-  public LongSupplier trackOffset(TopicId topicId, long offset) {
+  /** Returns the first offset from {@code offset} on that no unclean seal has left out. */
+  public long skipGaps(TopicId topicId, long offset) {
     synchronized (topic) {
-      RangeLog log = getLog(topicId);
-      int truncationCount = log.getTruncationCount();
-      return () -> {
-        synchronized (topic) {
-          return log.applyTruncations(truncationCount, offset);
-        }
-      };
+      return getLog(topicId).skipGaps(offset);
     }
   }
 
@@ -92,15 +84,14 @@ public final class RangeHistory {
    * Records that an unclean seal is about to drop the records from {@code endOffset} on. Clients
    * must have received every response of the sealed segment.
    */
-  public void recordTruncation(TopicId topicId, long endOffset) {
+  public void recordGap(TopicId topicId, long endOffset) {
     synchronized (topic) {
       RangeLog log = getLog(topicId);
-      log.truncateTo(
+      log.addGap(
           endOffset,
           recordId ->
               requireNonNull(streamsById.get(AppendStream.getStreamId(recordId)))
                   .recordRemoval(recordId));
-      streamsById.values().forEach(stream -> stream.lowerSendPositions(log, endOffset));
     }
   }
 
@@ -160,7 +151,11 @@ public final class RangeHistory {
   /** Records that an acknowledgement or a read puts {@code recordId} at {@code offset}. */
   void recordPosition(long recordId, RangeLog log, long offset) {
     AppendStream stream = streamsById.get(AppendStream.getStreamId(recordId));
-    if (stream == null || !stream.hasSent(recordId) || offset < 0 || offset > RangeLog.MAX_OFFSET) {
+    if (stream == null
+        || !stream.hasSent(recordId)
+        || offset < 0
+        || offset > RangeLog.MAX_OFFSET
+        || log.skipGaps(offset) != offset) {
       addViolation(
           Violation.Kind.UNEXPECTED_RECORD,
           "recordId=%x at offset=%d matches no append".formatted(recordId, offset));
@@ -195,7 +190,7 @@ public final class RangeHistory {
       compactedReads.forEach(read -> read.checkGaps(unseenRecordIds));
     }
     for (RangeLog log : logsByTopicId.values()) {
-      long unreadOffset = Math.max(maxStartOffset, log.getFinalReadEndOffset());
+      long unreadOffset = log.skipGaps(Math.max(maxStartOffset, log.getFinalReadEndOffset()));
       if (!topic.isDeleted(log.getTopicId()) && unreadOffset < log.getRequiredEndOffset()) {
         addViolation(
             Violation.Kind.LOST_RECORD,

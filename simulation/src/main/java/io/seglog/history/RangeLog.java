@@ -1,11 +1,13 @@
 package io.seglog.history;
 
+import io.seglog.protocol.Segments;
 import io.seglog.protocol.TopicId;
-import java.util.ArrayList;
 import java.util.HashMap;
-import java.util.List;
 import java.util.Map;
+import java.util.NavigableSet;
+import java.util.TreeSet;
 import java.util.function.LongConsumer;
+import java.util.stream.LongStream;
 
 /** What clients have learned about the committed records of one range of one topic id. */
 final class RangeLog {
@@ -17,7 +19,7 @@ final class RangeLog {
   private final TopicId topicId;
   private final int logIndex;
   private final Map<Long, long[]> recordIdsByPageIndex = new HashMap<>();
-  private final List<Long> truncatedEndOffsets = new ArrayList<>(0);
+  private final NavigableSet<Long> gapStartOffsets = new TreeSet<>();
   private long endOffset;
   private long requiredEndOffset = -1;
   private long finalReadEndOffset;
@@ -61,29 +63,34 @@ final class RangeLog {
     endOffset = Math.max(endOffset, offset);
   }
 
-  /** Forgets the records from {@code offset} on, and passes the id of each to {@code onRemoved}. */
-  void truncateTo(long offset, LongConsumer onRemoved) {
-    for (long removedOffset = offset; removedOffset < endOffset; removedOffset++) {
+  /**
+   * Starts a gap at {@code offset}, and passes the id of each record in it to {@code onRemoved}.
+   */
+  void addGap(long offset, LongConsumer onRemoved) {
+    if (!gapStartOffsets.add(offset)) {
+      return;
+    }
+    long removedEndOffset = Math.min(endOffset, offset + Segments.MAX_RECORD_COUNT);
+    for (long removedOffset = offset; removedOffset < removedEndOffset; removedOffset++) {
       long recordId = putRecordId(removedOffset, 0);
       if (recordId != 0) {
         onRemoved.accept(recordId);
       }
     }
-    endOffset = Math.min(endOffset, offset);
-    truncatedEndOffsets.add(offset);
   }
 
-  int getTruncationCount() {
-    return truncatedEndOffsets.size();
+  /** Returns the first offset from {@code offset} on that is in no gap. */
+  long skipGaps(long offset) {
+    Long startOffset = gapStartOffsets.floor(offset);
+    return startOffset == null || offset >= startOffset + Segments.MAX_RECORD_COUNT
+        ? offset
+        : skipGaps(startOffset + Segments.MAX_RECORD_COUNT);
   }
 
-  /** Returns where {@code offset} is after all but the first {@code skippedCount} truncations. */
-  long applyTruncations(int skippedCount, long offset) {
-    long truncatedOffset = offset;
-    for (int index = skippedCount; index < truncatedEndOffsets.size(); index++) {
-      truncatedOffset = Math.min(truncatedOffset, truncatedEndOffsets.get(index));
-    }
-    return truncatedOffset;
+  /** Returns the offsets in [{@code fromOffset}, {@code toOffset}) that are in no gap. */
+  LongStream streamOffsets(long fromOffset, long toOffset) {
+    return LongStream.iterate(
+        skipGaps(fromOffset), offset -> offset < toOffset, offset -> skipGaps(offset + 1));
   }
 
   void beginFinalReads() {

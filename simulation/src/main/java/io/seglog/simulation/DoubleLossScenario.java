@@ -33,7 +33,7 @@ import java.util.function.BooleanSupplier;
 
 /**
  * Two replicas of an active segment are lost, which is outside G1. The operator's unclean seals may
- * drop only what the third replica lacks, and consumers must move back to the reused offsets.
+ * drop only what the third replica lacks, and no offset may be reused.
  */
 final class DoubleLossScenario implements Scenario {
   /** Two of five voters are a minority. */
@@ -151,7 +151,7 @@ final class DoubleLossScenario implements Scenario {
         if (history.getCommittedEndOffset(rangeId.getTopicId()) > storedEndOffset) {
           cluster.countEvent("lossy_unclean_seals");
         }
-        history.recordTruncation(rangeId.getTopicId(), storedEndOffset);
+        history.recordGap(rangeId.getTopicId(), storedEndOffset);
         repeatUntilTrue(() -> sealUncleanly(range));
         return false;
       }

@@ -238,7 +238,7 @@ public final class TopicCommand {
       name = "seal-unclean",
       description = {
         "Makes a range writable again after two replicas of its active segment were lost.",
-        "Records that only they held are lost, and their offsets are reused."
+        "Records that only they held are lost, and the next offset is 1,000,000,000 higher."
       },
       footer = "  seglog topic seal-unclean clicks --range 0 --accept-data-loss")
   void sealUncleanly(

@@ -132,8 +132,8 @@ public final class Admin {
 
   /**
    * Seals a range's active segment after two of its replicas were declared lost. Acknowledged
-   * records that only they held are lost, and their offsets are reused. The segment stays marked as
-   * unclean.
+   * records that only they held are lost, and a gap of 1,000,000,000 offsets keeps later records
+   * from reusing theirs. The segment stays marked as unclean.
    */
   public CompletableFuture<Empty> sealUncleanly(TopicRange range) {
     return loop.submitOperation(callback -> getCore().sealUncleanly(range, callback));

@@ -10,7 +10,6 @@ import io.seglog.protocol.Failures;
 import io.seglog.protocol.Frames;
 import io.seglog.protocol.MalformedDataException;
 import io.seglog.protocol.Result;
-import io.seglog.protocol.Truncations;
 import io.seglog.protocol.message.ErrorCode;
 import io.seglog.protocol.message.Failure;
 import io.seglog.protocol.message.Route;
@@ -43,9 +42,6 @@ final class Assignment {
   private long startOffset = UNRESOLVED_OFFSET;
   private long checkedOffset = UNRESOLVED_OFFSET;
   private boolean stopped;
-
-  /** No unclean seal of an earlier epoch concerns {@code nextOffset}. */
-  private int validatedEpoch;
 
   /** Ends the current subscription, catch-up or retry delay. */
   private Cancellable currentStep = Cancellable.NONE;
@@ -83,7 +79,7 @@ final class Assignment {
       subscribe(route);
     } else {
       switch (startPosition) {
-        case StartPosition.AtOffset(long offset) -> startAtOffset(offset, route.getEpoch());
+        case StartPosition.AtOffset(long offset) -> startAtOffset(offset);
         case StartPosition.AtTimestamp(long timestamp) -> findOffset(route, timestamp);
       }
     }
@@ -126,29 +122,22 @@ final class Assignment {
   void handleRoute(Route leaderRoute) {
     subscribedEpoch = leaderRoute.getEpoch();
     subscribedLeaderId = leaderRoute.getLeaderId();
-    if (adoptRoute(leaderRoute)) {
-      moveToLocalReplica();
-    }
+    getRoute().updateRoute(leaderRoute);
+    moveToLocalReplica();
   }
 
-  /**
-   * Adopts the route that precedes any data of its epoch. If an unclean seal has removed delivered
-   * records, restarts at the first reused offset and returns false.
-   */
-  boolean adoptRoute(Route newRoute) {
-    getRoute().updateRoute(newRoute);
-    long offset = Truncations.limitOffset(newRoute, validatedEpoch, nextOffset);
-    validatedEpoch = Math.max(validatedEpoch, newRoute.getEpoch());
-    if (offset == nextOffset) {
-      return true;
-    }
+  /** Continues after the offsets that an unclean seal has left without records. */
+  void skipGap(long gapEndOffset) {
     LOG.warn(
-        "an unclean seal truncated range {}; moving from offset={} back to offset={}",
+        "an unclean seal left a gap in range {}; moving from offset={} to offset={}",
         Failures.quoteText(range.toString()),
         nextOffset,
-        offset);
-    startAtOffset(offset, validatedEpoch);
-    return false;
+        gapEndOffset);
+    if (startOffset == nextOffset) {
+      startOffset = gapEndOffset;
+    }
+    nextOffset = gapEndOffset;
+    startNextStep();
   }
 
   void handlePush(ByteBuf batches) {
@@ -267,15 +256,12 @@ final class Assignment {
           if (result.isFailure()) {
             handleFailure(result.getFailure());
           } else if (!stopped) {
-            startAtOffset(
-                result.getValue().getOffset(),
-                Math.max(result.getValue().getEpoch(), rangeRoute.getEpoch()));
+            startAtOffset(result.getValue().getOffset());
           }
         });
   }
 
-  private void startAtOffset(long offset, int epoch) {
-    validatedEpoch = epoch;
+  private void startAtOffset(long offset) {
     startOffset = offset;
     checkedOffset = offset;
     nextOffset = offset;

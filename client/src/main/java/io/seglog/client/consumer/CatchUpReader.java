@@ -9,11 +9,13 @@ import io.seglog.protocol.ClientMethods;
 import io.seglog.protocol.Failures;
 import io.seglog.protocol.Result;
 import io.seglog.protocol.SegmentId;
+import io.seglog.protocol.Segments;
 import io.seglog.protocol.message.Empty;
 import io.seglog.protocol.message.ErrorCode;
 import io.seglog.protocol.message.Failure;
 import io.seglog.protocol.message.ListSegments;
 import io.seglog.protocol.message.Operation;
+import io.seglog.protocol.message.OperationResult;
 import io.seglog.protocol.message.ReadSegmentRequest;
 import io.seglog.protocol.message.SegmentInfo;
 import io.seglog.protocol.message.SegmentPage;
@@ -104,18 +106,8 @@ final class CatchUpReader implements Cancellable {
             Operation.newBuilder().setListSegments(request),
             LIST_TIMEOUT_NANOS,
             result -> {
-              if (!cancelled
-                  && (result.isFailure()
-                      || assignment.adoptRoute(result.getValue().getSegmentPage().getRoute()))) {
-                Failure failure =
-                    result.isFailure()
-                        ? result.getFailure()
-                        : acceptPage(result.getValue().getSegmentPage());
-                if (failure == null) {
-                  context.flowControl().requestRead(this);
-                } else {
-                  assignment.handleFailure(failure);
-                }
+              if (!cancelled) {
+                handlePage(result.map(OperationResult::getSegmentPage));
               }
             });
   }
@@ -157,23 +149,42 @@ final class CatchUpReader implements Cancellable {
     intervals.clear();
   }
 
-  /** Queues the sealed segments of {@code page}. Returns null, or why there are none to read. */
-  private @Nullable Failure acceptPage(SegmentPage page) {
-    if (requestedEndOffset < page.getStartOffset()) {
-      return Failures.create(
-          ErrorCode.OFFSET_OUT_OF_RANGE,
-          "offset=%d is below startOffset=%d".formatted(requestedEndOffset, page.getStartOffset()));
+  private void handlePage(Result<SegmentPage> result) {
+    if (result.isFailure()) {
+      assignment.handleFailure(result.getFailure());
+      return;
     }
+    SegmentPage page = result.getValue();
+    route.updateRoute(page.getRoute());
+    if (requestedEndOffset < page.getStartOffset()) {
+      assignment.handleFailure(
+          Failures.create(
+              ErrorCode.OFFSET_OUT_OF_RANGE,
+              "offset=%d is below startOffset=%d"
+                  .formatted(requestedEndOffset, page.getStartOffset())));
+    } else if (requestedEndOffset < Segments.getFirstBaseOffset(page)) {
+      assignment.skipGap(Segments.getFirstBaseOffset(page));
+    } else {
+      queueSegments(page);
+    }
+  }
+
+  /** Queues the sealed segments of {@code page} that precede its first gap. */
+  private void queueSegments(SegmentPage page) {
+    long endOffset = requestedEndOffset;
     for (SegmentInfo segment : page.getSegmentsList()) {
-      if (segment.hasEndOffset()
-          && segment.getEndOffset() > Math.max(requestedEndOffset, segment.getBaseOffset())) {
+      if (segment.getBaseOffset() <= endOffset && segment.getEndOffset() > endOffset) {
         segments.add(new UnreadSegment(segment, rankReplicas(segment)));
+        endOffset = segment.getEndOffset();
       }
     }
-    return segments.isEmpty()
-        ? Failures.create(
-            ErrorCode.RANGE_UNAVAILABLE, "no sealed segment holds offset=" + requestedEndOffset)
-        : null;
+    if (segments.isEmpty()) {
+      assignment.handleFailure(
+          Failures.create(
+              ErrorCode.RANGE_UNAVAILABLE, "no sealed segment holds offset=" + requestedEndOffset));
+    } else {
+      context.flowControl().requestRead(this);
+    }
   }
 
   /** Prefers complete replicas, then those in the client's data center, then any at random. */

@@ -20,8 +20,7 @@ public interface RecordHandler {
 
   /**
    * The first record will have {@code offset}. Called again only if retention passes {@link
-   * StartPosition#EARLIEST} before the first record arrives, or if an unclean seal reuses offsets
-   * below the next one.
+   * StartPosition#EARLIEST} before the first record arrives.
    */
   default void onStart(TopicRange range, RangeId rangeId, long offset) {}
 }

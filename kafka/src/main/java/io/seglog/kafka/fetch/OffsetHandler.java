@@ -13,7 +13,6 @@ import io.seglog.protocol.ClientMethods;
 import io.seglog.protocol.RangeId;
 import io.seglog.protocol.Result;
 import io.seglog.protocol.Segments;
-import io.seglog.protocol.Truncations;
 import io.seglog.protocol.message.ErrorCode;
 import io.seglog.protocol.message.FindOffsetResponse;
 import io.seglog.protocol.message.ListSegments;
@@ -192,17 +191,15 @@ public record OffsetHandler(AdapterContext context, TopicDirectory directory) {
   /**
    * A consumer only checks that its position is not above the end, and otherwise seeks back to it.
    * librdkafka compares the position that it has when the answer arrives, so any current offset
-   * could make it repeat records. An epoch therefore has an end only if an unclean seal truncated
-   * it, or if it belongs to a deleted topic of the same name.
+   * could make it repeat records. No offset is reused, so an epoch has an end only if it belongs to
+   * a deleted topic of the same name.
    */
   private static long computeEpochEnd(SegmentPage page, int epoch) {
     boolean isOfDeletedTopic =
         page.hasTopicFirstEpoch()
             ? epoch < page.getTopicFirstEpoch()
             : page.getSegmentsCount() == 0 || epoch < Segments.getFirstEpoch(page.getSegments(0));
-    return isOfDeletedTopic
-        ? page.getStartOffset()
-        : Truncations.limitOffset(page.getRoute(), epoch, Long.MAX_VALUE);
+    return isOfDeletedTopic ? page.getStartOffset() : Long.MAX_VALUE;
   }
 
   private void listFirstSegment(

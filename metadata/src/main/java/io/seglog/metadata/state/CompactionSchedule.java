@@ -38,7 +38,7 @@ public final class CompactionSchedule {
 
   /** Returns the replicas of the oldest dirty segment, whose brokers can read it locally. */
   public List<BrokerIdentity> listDirtyReplicas() {
-    int index = chain.findIndexByOffset(state.getCleanOffset());
+    int index = findFirstDirtyIndex();
     return index < chain.getSegmentCount() ? chain.getSegment(index).getReplicasList() : List.of();
   }
 
@@ -55,7 +55,7 @@ public final class CompactionSchedule {
   /** Returns when the segments that end at or below {@code maxEndOffset} justify a pass. */
   long computeDueMillis(long maxEndOffset) {
     long dueMillis = computeTombstoneExpiryMillis();
-    int firstDirtyIndex = chain.findIndexByOffset(state.getCleanOffset());
+    int firstDirtyIndex = findFirstDirtyIndex();
     long cleanBytes = IntStream.range(0, firstDirtyIndex).mapToLong(chain::getSizeBytes).sum();
     long dirtyBytes = 0;
     long cleanableMillis = Expiry.IMMEDIATELY;
@@ -78,11 +78,16 @@ public final class CompactionSchedule {
 
   /** Returns the end of the segments that are clean, or old enough to be compacted. */
   long findEndOffset(long maxEndOffset, long nowMillis) {
-    int index = chain.findIndexByOffset(state.getCleanOffset());
+    int index = findFirstDirtyIndex();
     while (isWithin(index, maxEndOffset) && computeCleanableMillis(index) <= nowMillis) {
       index++;
     }
-    return Math.max(state.getCleanOffset(), chain.getBaseOffset(index));
+    while (index > 0 && chain.isEmpty(index - 1)) {
+      index--;
+    }
+    return Math.max(
+        state.getCleanOffset(),
+        index == 0 ? chain.getBaseOffset(0) : chain.getEndOffset(index - 1));
   }
 
   long computeTombstoneExpiryMillis() {
@@ -92,8 +97,16 @@ public final class CompactionSchedule {
         : Expiry.NEVER;
   }
 
+  private int findFirstDirtyIndex() {
+    int index = chain.findIndexByOffset(state.getCleanOffset());
+    while (index < chain.getSegmentCount() && chain.isEmpty(index)) {
+      index++;
+    }
+    return index;
+  }
+
   private boolean isWithin(int index, long maxEndOffset) {
-    return index < chain.getSegmentCount() && chain.getBaseOffset(index + 1) <= maxEndOffset;
+    return index < chain.getSegmentCount() && chain.getEndOffset(index) <= maxEndOffset;
   }
 
   private long computeCleanableMillis(int index) {

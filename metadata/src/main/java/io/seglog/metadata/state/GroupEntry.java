@@ -93,14 +93,6 @@ final class GroupEntry {
     expiryMillis = Expiry.computeExpiryMillis(timeMillis, advance.getRetentionMillis());
   }
 
-  /** Keeps an offset that has a leader epoch, from which its consumer detects the truncation. */
-  void truncateOffset(int rangeIndex, long endOffset) {
-    CommittedOffset offset = offsetsByRange.get(rangeIndex);
-    if (offset != null && offset.getOffset() > endOffset && offset.getLeaderEpoch() <= 0) {
-      storeOffset(offset.toBuilder().setOffset(endOffset).build());
-    }
-  }
-
   GroupOffsets toOffsets() {
     return GroupOffsets.newBuilder()
         .setEpoch(epoch)

@@ -1,7 +1,6 @@
 package io.seglog.metadata.state;
 
 import io.seglog.protocol.Failures;
-import io.seglog.protocol.RangeId;
 import io.seglog.protocol.Result;
 import io.seglog.protocol.TopicId;
 import io.seglog.protocol.message.AdvanceGroupEpoch;
@@ -159,13 +158,6 @@ final class OffsetTable {
       if (entry.getExpiryMillis() <= timeMillis) {
         removeEntry(entry);
       }
-    }
-  }
-
-  /** Moves groups back to {@code endOffset}, from which an unclean seal reuses offsets. */
-  void truncateOffsets(RangeId rangeId, long endOffset) {
-    for (GroupEntry entry : getEntriesByGroup(rangeId.getTopicId()).values()) {
-      entry.truncateOffset(rangeId.index(), endOffset);
     }
   }
 

@@ -103,6 +103,10 @@ public final class Range {
     return compaction.getOutputEpoch() != 0;
   }
 
+  boolean needsSnapshotVersion2() {
+    return hasCompactionState() || (chain != null && chain.hasAnyGap());
+  }
+
   Optional<SegmentInfo> findActiveSegment() {
     return Optional.ofNullable(activeSegment)
         .map(segment -> segment.toInfo(epoch, getSealedEndOffset()));
@@ -142,19 +146,23 @@ public final class Range {
 
   /** Seals the active segment. A call that starts the next epoch must follow. */
   void sealSegment(
-      StorageTable storages, Seal seal, long timeMillis, Consumer<SegmentInfo> onDeleted) {
+      StorageTable storages,
+      Seal seal,
+      boolean leavesGap,
+      long timeMillis,
+      Consumer<SegmentInfo> onDeleted) {
     SegmentInfo segment = findActiveSegment().orElseThrow();
     activeSegment = null;
     if (chain == null) {
       chain = new SegmentChain(storages, ChainRecord.getDefaultInstance());
     }
     if (seal.getEndOffset() > segment.getBaseOffset() || seal.getUnclean()) {
-      chain.appendSegment(segment, seal, timeMillis);
+      chain.appendSegment(segment, seal, leavesGap, timeMillis);
     } else {
       onDeleted.accept(segment);
     }
-    // Only an unclean seal can end below a start offset that was checked against the commit offset.
-    startOffset = Math.min(startOffset, seal.getEndOffset());
+    // An unclean seal without a gap can end below a start offset that was once committed.
+    startOffset = Math.min(startOffset, getSealedEndOffset());
     producerState = seal.getProducerState();
     producerStateExpiryMillis =
         Expiry.computeExpiryMillis(timeMillis, seal.getProducerStateLifetimeMillis());
@@ -173,7 +181,7 @@ public final class Range {
   /** Raises the start offset, and removes the sealed segments that lie below it. */
   void advanceStartOffset(long offset, Consumer<SegmentInfo> onDeleted) {
     startOffset = Math.max(startOffset, offset);
-    while (chain != null && chain.getSegmentCount() > 0 && chain.getBaseOffset(1) <= startOffset) {
+    while (chain != null && chain.getSegmentCount() > 0 && chain.getEndOffset(0) <= startOffset) {
       onDeleted.accept(chain.removeFirstSegment());
     }
   }
@@ -216,9 +224,7 @@ public final class Range {
           .listFollowers()
           .forEach(follower -> route.addFollowerIds(follower.getBrokerId()));
     }
-    if (chain != null) {
-      route.addAllTruncations(chain.getTruncations());
-    }
+
     return route.build();
   }
 
@@ -231,9 +237,7 @@ public final class Range {
             .setSealedEndOffset(getSealedEndOffset())
             .setProducerState(producerState);
     findActiveSegment().ifPresent(state::setActiveSegment);
-    if (chain != null) {
-      state.addAllTruncations(chain.getTruncations());
-    }
+
     return state;
   }
 

@@ -28,8 +28,8 @@ final class RangeCommands {
   /** The first command version with {@code Seal.replaced_replica_index}. */
   private static final int REPLACEMENT_COMMAND_VERSION = 3;
 
-  /** The first command version in which an unclean seal lowers committed offsets. */
-  private static final int TRUNCATION_COMMAND_VERSION = 3;
+  /** The first command version in which an unclean seal leaves a gap. */
+  private static final int GAP_COMMAND_VERSION = 3;
 
   private RangeCommands() {}
 
@@ -38,7 +38,6 @@ final class RangeCommands {
       SealAndOpen request,
       boolean successorIsLost,
       StorageTable storages,
-      OffsetTable offsets,
       CommandContext context) {
     RangeId rangeId = RangeId.fromKey(request.getRange());
     Range range = topic.materializeRange(rangeId.index());
@@ -60,11 +59,10 @@ final class RangeCommands {
       range.sealSegment(
           storages,
           request.getSeal(),
+          request.getSeal().getUnclean() && context.version() >= GAP_COMMAND_VERSION,
           context.timeMillis(),
           context.createDeletionReporter(rangeId));
-      if (request.getSeal().getUnclean() && context.version() >= TRUNCATION_COMMAND_VERSION) {
-        offsets.truncateOffsets(rangeId, request.getSeal().getEndOffset());
-      }
+
       SegmentInfo sealed = requireNonNull(range.getChain()).findSegment(request.getExpectedEpoch());
       if (sealed != null) {
         storages.toggleDigests(rangeId, sealed);

@@ -70,9 +70,9 @@ final class RangeList {
     }
   }
 
-  boolean hasCompactionState() {
+  boolean needsSnapshotVersion2() {
     for (Range range : changedRanges) {
-      if (range != null && range.hasCompactionState()) {
+      if (range != null && range.needsSnapshotVersion2()) {
         return true;
       }
     }

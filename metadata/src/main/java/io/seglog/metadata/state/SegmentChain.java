@@ -7,7 +7,6 @@ import io.seglog.protocol.message.CommitCompaction;
 import io.seglog.protocol.message.Seal;
 import io.seglog.protocol.message.SegmentInfo;
 import io.seglog.protocol.message.TopicConfig;
-import io.seglog.protocol.message.Truncation;
 import io.seglog.protocol.message.shard.ChainRecord;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -16,7 +15,6 @@ import java.util.Map;
 import java.util.OptionalLong;
 import java.util.TreeMap;
 import java.util.stream.IntStream;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -24,7 +22,7 @@ import org.jspecify.annotations.Nullable;
  * and all but the first and the last are full, so a change copies at most one page.
  */
 final class SegmentChain {
-  /** The epoch in the high half, and the milliseconds from opening to seal in the low half. */
+  /** From the top: the 32-bit epoch, the gap flag, the milliseconds from opening to seal. */
   private static final int EPOCH_AND_DURATION = 0;
 
   private static final int END_OFFSET = 1;
@@ -39,21 +37,19 @@ final class SegmentChain {
   private static final int WORDS_PER_PAGE = 32 * WORDS_PER_SEGMENT;
   private static final long UNCLEAN_FLAG = Long.MIN_VALUE;
 
+  /** The next segment starts {@link Segments#MAX_RECORD_COUNT} offsets after this one's end. */
+  private static final long GAP_FLAG = 1L << 31;
+
   private final StorageTable storages;
   private final List<long[]> pages;
   private int segmentCount;
   private long sizeBytes;
   private long baseOffset;
+  private int gapCount;
   private int lastRemovedEpoch;
 
   /** The epochs of the outputs of compaction, by the epoch in their words. Never modified. */
   private Map<Integer, Integer> outputEpochs = Map.of();
-
-  /**
-   * Every unclean seal, also of removed segments: a reader can hold a position from before any of
-   * them. Immutable, so that copies share it.
-   */
-  private List<Truncation> truncations = List.of();
 
   SegmentChain(StorageTable storages, ChainRecord record) {
     this.storages = storages;
@@ -71,11 +67,6 @@ final class SegmentChain {
       Arrays.setAll(words, field -> record.getWords(segmentCount * WORDS_PER_SEGMENT + field));
       appendWords(words);
     }
-    truncations = List.copyOf(record.getTruncationsList());
-    if (truncations.isEmpty()) {
-      // Release 0.1.0 stored only the flags.
-      IntStream.range(0, segmentCount).forEach(this::recordTruncationIfUnclean);
-    }
   }
 
   /** Creates a copy that shares the pages, which never change. */
@@ -85,9 +76,9 @@ final class SegmentChain {
     segmentCount = source.segmentCount;
     sizeBytes = source.sizeBytes;
     baseOffset = source.baseOffset;
+    gapCount = source.gapCount;
     lastRemovedEpoch = source.lastRemovedEpoch;
     outputEpochs = source.outputEpochs;
-    truncations = source.truncations;
   }
 
   ChainRecord toRecord() {
@@ -96,11 +87,11 @@ final class SegmentChain {
     pages.forEach(page -> Arrays.stream(page).forEach(record::addWords));
     outputEpochs.forEach(
         (firstEpoch, epoch) -> record.addOutputEpochs(firstEpoch).addOutputEpochs(epoch));
-    return record.addAllTruncations(truncations).build();
+    return record.build();
   }
 
-  List<Truncation> getTruncations() {
-    return truncations;
+  boolean hasAnyGap() {
+    return gapCount > 0;
   }
 
   int getSegmentCount() {
@@ -109,7 +100,18 @@ final class SegmentChain {
 
   /** Returns the base offset of a segment or, for the segment count, the end of the chain. */
   long getBaseOffset(int index) {
-    return index == 0 ? baseOffset : getWord(index - 1, END_OFFSET);
+    return index == 0
+        ? baseOffset
+        : getEndOffset(index - 1) + (hasGap(index - 1) ? Segments.MAX_RECORD_COUNT : 0);
+  }
+
+  long getEndOffset(int index) {
+    return getWord(index, END_OFFSET);
+  }
+
+  /** Only an unclean seal leaves an empty segment in the chain. */
+  boolean isEmpty(int index) {
+    return getEndOffset(index) == getBaseOffset(index);
   }
 
   long getSealedAtMillis(int index) {
@@ -117,7 +119,7 @@ final class SegmentChain {
   }
 
   long getOpenedAtMillis(int index) {
-    return getSealedAtMillis(index) - (int) getWord(index, EPOCH_AND_DURATION);
+    return getSealedAtMillis(index) - (getWord(index, EPOCH_AND_DURATION) & Integer.MAX_VALUE);
   }
 
   long getSizeBytes(int index) {
@@ -134,7 +136,7 @@ final class SegmentChain {
     return segment
         .setEpoch(getEpoch(index))
         .setBaseOffset(getBaseOffset(index))
-        .setEndOffset(getWord(index, END_OFFSET))
+        .setEndOffset(getEndOffset(index))
         .setSizeBytes(getWord(index, SIZE_BYTES))
         .setMaxTimestamp(getMaxTimestamp(index))
         .setOpenedAtMillis(getOpenedAtMillis(index))
@@ -184,7 +186,7 @@ final class SegmentChain {
 
   /** Returns the index of the first segment that ends after {@code offset}, or the count. */
   int findIndexByOffset(long offset) {
-    return Searches.findFirstIndex(segmentCount, index -> getWord(index, END_OFFSET) > offset);
+    return Searches.findFirstIndex(segmentCount, index -> getEndOffset(index) > offset);
   }
 
   /**
@@ -192,9 +194,14 @@ final class SegmentChain {
    * one removed. Returns nothing once a later segment has been removed or compacted.
    */
   OptionalLong findEndOffset(int epoch) {
-    return epoch < lastRemovedEpoch
-        ? OptionalLong.empty()
-        : OptionalLong.of(getBaseOffset(countSegmentsThrough(epoch)));
+    if (epoch < lastRemovedEpoch) {
+      return OptionalLong.empty();
+    }
+    int count = countSegmentsThrough(epoch);
+    return OptionalLong.of(
+        count > 0 && getFirstEpoch(count - 1) == epoch
+            ? getEndOffset(count - 1)
+            : getBaseOffset(count));
   }
 
   /** Returns when the oldest segment is past the retention of {@code config}. */
@@ -210,7 +217,7 @@ final class SegmentChain {
     return Expiry.computeExpiryMillis(getWord(0, SEALED_AT_MILLIS), config.getRetentionMillis());
   }
 
-  void appendSegment(SegmentInfo activeSegment, Seal seal, long sealedAtMillis) {
+  void appendSegment(SegmentInfo activeSegment, Seal seal, boolean leavesGap, long sealedAtMillis) {
     var replicas = new ArrayList<>(activeSegment.getReplicasList());
     if (seal.hasAddedReplica() && replicas.size() < ReplicaSet.FULL_SIZE) {
       replicas.add(seal.getAddedReplica());
@@ -221,7 +228,8 @@ final class SegmentChain {
     long[] words = new long[WORDS_PER_SEGMENT];
     words[EPOCH_AND_DURATION] =
         packEpochAndDuration(
-            activeSegment.getEpoch(), sealedAtMillis - activeSegment.getOpenedAtMillis());
+                activeSegment.getEpoch(), sealedAtMillis - activeSegment.getOpenedAtMillis())
+            | (leavesGap ? GAP_FLAG : 0);
     words[END_OFFSET] = seal.getEndOffset();
     words[SIZE_BYTES] = seal.getSizeBytes();
     words[MAX_TIMESTAMP] = seal.getMaxTimestamp();
@@ -230,11 +238,14 @@ final class SegmentChain {
         (seal.getUnclean() ? UNCLEAN_FLAG : 0)
             | storages.packReplicaSet(new ReplicaSet(replicas, seal.getCompleteReplicaMask()));
     appendWords(words);
-    recordTruncationIfUnclean(segmentCount - 1);
   }
 
   SegmentInfo removeFirstSegment() {
     SegmentInfo segment = getSegment(0);
+    // After a gap, baseOffset does not tell where the removed segment ended.
+    lastRemovedEpoch = Math.max(lastRemovedEpoch, getFirstEpoch(0) + (hasGap(0) ? 1 : 0));
+    baseOffset = getBaseOffset(1);
+    gapCount -= hasGap(0) ? 1 : 0;
     long[] firstPage = pages.getFirst();
     if (firstPage.length == WORDS_PER_SEGMENT) {
       pages.removeFirst();
@@ -243,8 +254,7 @@ final class SegmentChain {
     }
     segmentCount--;
     sizeBytes -= segment.getSizeBytes();
-    baseOffset = segment.getEndOffset();
-    lastRemovedEpoch = Math.max(lastRemovedEpoch, Segments.getFirstEpoch(segment));
+
     if (segment.hasFirstEpoch()) {
       outputEpochs = new TreeMap<>(outputEpochs);
       outputEpochs.remove(segment.getFirstEpoch());
@@ -260,7 +270,8 @@ final class SegmentChain {
     long[] words = getWords(lastIndex);
     words[EPOCH_AND_DURATION] =
         packEpochAndDuration(
-            getFirstEpoch(firstIndex), words[SEALED_AT_MILLIS] - getOpenedAtMillis(firstIndex));
+                getFirstEpoch(firstIndex), words[SEALED_AT_MILLIS] - getOpenedAtMillis(firstIndex))
+            | (words[EPOCH_AND_DURATION] & GAP_FLAG);
     words[SIZE_BYTES] = output.getSizeBytes();
     words[MAX_TIMESTAMP] = output.getMaxTimestamp();
     words[FLAGS_AND_REPLICAS] =
@@ -279,6 +290,7 @@ final class SegmentChain {
     segments.add(firstIndex, words);
     pages.clear();
     segmentCount = 0;
+    gapCount = 0;
     sizeBytes = 0;
     segments.forEach(this::appendWords);
   }
@@ -301,16 +313,11 @@ final class SegmentChain {
     pages.add(newPage);
     segmentCount++;
     sizeBytes += words[SIZE_BYTES];
+    gapCount += hasGap(segmentCount - 1) ? 1 : 0;
   }
 
-  private void recordTruncationIfUnclean(int index) {
-    if ((getWord(index, FLAGS_AND_REPLICAS) & UNCLEAN_FLAG) != 0) {
-      var truncation =
-          Truncation.newBuilder()
-              .setEpoch(getFirstEpoch(index))
-              .setEndOffset(getWord(index, END_OFFSET));
-      truncations = Stream.concat(truncations.stream(), Stream.of(truncation.build())).toList();
-    }
+  private boolean hasGap(int index) {
+    return (getWord(index, EPOCH_AND_DURATION) & GAP_FLAG) != 0;
   }
 
   /** Returns the epoch that identifies a segment. */

@@ -20,7 +20,8 @@ import java.util.function.Supplier;
  */
 public final class ShardSnapshots {
   /**
-   * Version 2 adds compaction and timestamp rules. A state without them is written as version 1.
+   * Version 2 adds compaction, timestamp rules and gaps. A state without them is written as version
+   * 1.
    */
   private static final int MAX_VERSION = 2;
 

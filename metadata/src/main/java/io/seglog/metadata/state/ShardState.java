@@ -207,8 +207,7 @@ public final class ShardState {
         yield topics
             .resolveTopic(request.getRange())
             .flatMap(topic ->
-                RangeCommands.sealAndOpen(
-                    topic, request, isLost, topics.getStorages(), offsets, context));
+                RangeCommands.sealAndOpen(topic, request, isLost, topics.getStorages(), context));
       }
       case UPDATE_REPLICA -> {
         UpdateReplica update = operation.getUpdateReplica();

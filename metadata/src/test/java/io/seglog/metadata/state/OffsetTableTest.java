@@ -6,11 +6,8 @@ import static io.seglog.metadata.TestOperations.buildCommit;
 import static io.seglog.metadata.TestOperations.buildFetch;
 import static io.seglog.metadata.TestOperations.buildGroupKey;
 import static io.seglog.metadata.TestOperations.buildOffset;
-import static io.seglog.metadata.TestOperations.buildSeal;
-import static io.seglog.metadata.TestOperations.buildSealAndOpen;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.seglog.protocol.RangeId;
 import io.seglog.protocol.Result;
 import io.seglog.protocol.TopicId;
 import io.seglog.protocol.message.CommittedOffset;
@@ -23,7 +20,6 @@ import io.seglog.protocol.message.GroupTopicSummary;
 import io.seglog.protocol.message.ListGroupTopics;
 import io.seglog.protocol.message.Operation;
 import io.seglog.protocol.message.OperationResult;
-import io.seglog.protocol.message.Seal;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
@@ -46,34 +42,6 @@ class OffsetTableTest {
     assertFailure(commitOffsets(2, buildOffset(0, 6)), ErrorCode.STALE_EPOCH);
     assertFailure(deleteOffsets(), ErrorCode.STALE_EPOCH);
     assertThat(fetchOffsets()).containsExactly(buildOffset(0, 5));
-  }
-
-  @Test
-  void uncleanSealLowersOffsetsThatHaveNoLeaderEpoch() {
-    CommittedOffset withEpoch = buildOffset(2, 95).toBuilder().setLeaderEpoch(1).build();
-    commitOffsets(1, buildOffset(0, 95), buildOffset(1, 80), withEpoch);
-
-    for (int index = 0; index < 3; index++) {
-      shard.rollRange(topicId.getRangeId(index), null, TestShard.REPLICAS);
-      shard.rollRange(
-          topicId.getRangeId(index), buildSeal(90).toBuilder().setUnclean(true).build(), List.of());
-    }
-
-    assertThat(fetchOffsets()).containsExactly(buildOffset(0, 90), buildOffset(1, 80), withEpoch);
-  }
-
-  @Test
-  void cleanSealAndRepeatedUncleanSealKeepOffsets() {
-    RangeId rangeId = topicId.getRangeId(0);
-    int rangeEpoch = shard.rollRange(rangeId, null, TestShard.REPLICAS).getEpoch();
-    Seal seal = buildSeal(90).toBuilder().setUnclean(true).build();
-    shard.rollRange(rangeId, seal, TestShard.REPLICAS);
-    commitOffsets(1, buildOffset(0, 95));
-
-    shard.executeOperation(buildSealAndOpen(rangeId, rangeEpoch, seal, TestShard.REPLICAS));
-    shard.rollRange(rangeId, buildSeal(92), TestShard.REPLICAS);
-
-    assertThat(fetchOffsets()).containsExactly(buildOffset(0, 95));
   }
 
   @Test

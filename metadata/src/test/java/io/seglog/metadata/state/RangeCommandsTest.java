@@ -12,6 +12,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.google.protobuf.ByteString;
 import io.seglog.protocol.RangeId;
 import io.seglog.protocol.SegmentId;
+import io.seglog.protocol.Segments;
 import io.seglog.protocol.TopicId;
 import io.seglog.protocol.message.BrokerIdentity;
 import io.seglog.protocol.message.CheckReplica;
@@ -25,7 +26,6 @@ import io.seglog.protocol.message.Seal;
 import io.seglog.protocol.message.SegmentInfo;
 import io.seglog.protocol.message.SegmentPage;
 import io.seglog.protocol.message.TopicInfo;
-import io.seglog.protocol.message.Truncation;
 import io.seglog.protocol.message.UpdateReplica;
 import io.seglog.protocol.message.shard.Command;
 import io.seglog.protocol.message.shard.MoveLeaders;
@@ -130,19 +130,23 @@ class RangeCommandsTest {
   }
 
   @Test
-  void keepsTruncationAfterTrimRemovesItsSegment() {
+  void keepsGapOfUncleanSealAfterTrimRemovesItsSegment() {
     RangeId rangeId = shard.createTopic("t", 1).getRangeId(0);
-    int epoch = shard.rollRange(rangeId, null, createReplicas(0, 1, 2)).getEpoch();
-    shard.rollRange(rangeId, buildSeal(90).toBuilder().setUnclean(true).build(), List.of());
-    var expected = Truncation.newBuilder().setEpoch(epoch).setEndOffset(90).build();
+    int epoch = shard.rollRange(rangeId, null, REPLICAS).getEpoch();
+    RangeState state =
+        shard.rollRange(rangeId, buildSeal(90).toBuilder().setUnclean(true).build(), REPLICAS);
+    long gapEndOffset = 90L + Segments.MAX_RECORD_COUNT;
+    assertThat(state.getAppliedEndOffset()).isEqualTo(90);
+    assertThat(state.getActiveSegment().getBaseOffset()).isEqualTo(gapEndOffset);
 
     shard.restoreFromSnapshot();
     shard.executeOperation(buildTrim(rangeId, 90));
     assertThat(shard.deletedSegments).hasSize(1);
-    assertThat(shard.getRange(rangeId).getTruncationsList()).containsExactly(expected);
 
     shard.restoreFromSnapshot();
-    assertThat(shard.getRange(rangeId).getTruncationsList()).containsExactly(expected);
+    assertThat(shard.getRange(rangeId).getSealedEndOffset()).isEqualTo(gapEndOffset);
+    // A deposed leader would acknowledge every append below the applied end.
+    assertThat(sealAtEpoch(rangeId, epoch, 95).hasAppliedEndOffset()).isFalse();
   }
 
   @Test

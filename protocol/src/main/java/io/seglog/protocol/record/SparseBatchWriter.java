@@ -12,7 +12,8 @@ import io.seglog.protocol.BatchView;
  * record that they got, and would get the same batch again.
  */
 public final class SparseBatchWriter {
-  static final int MAX_OFFSET_COUNT = 1 << 24;
+  /** The most offsets that one batch covers. */
+  public static final int MAX_OFFSET_COUNT = 1 << 24;
 
   private static final long NO_APPEND_TIME = Long.MIN_VALUE;
 
@@ -34,6 +35,13 @@ public final class SparseBatchWriter {
     this.baseOffset = baseOffset;
     this.leaderEpoch = leaderEpoch;
     this.maxBatchBytes = maxBatchBytes;
+  }
+
+  /** Returns batches without records that cover [{@code baseOffset}, {@code endOffset}). */
+  public static ByteBuf createEmptyBatches(long baseOffset, long endOffset, int leaderEpoch) {
+    var writer = new SparseBatchWriter(baseOffset, leaderEpoch, 0);
+    writer.closeBatches(endOffset);
+    return writer.takeBatches();
   }
 
   /** Copies the current record of {@code cursor}, which iterates over {@code source}. */

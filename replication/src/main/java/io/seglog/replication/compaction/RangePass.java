@@ -43,7 +43,14 @@ final class RangePass {
     this.segments = segments;
     this.callback = callback;
     outputEpoch = pass.getOutputEpoch();
-    startOffset = Math.max(pass.getCleanOffset(), segments.getFirst().getBaseOffset());
+    // A gap would use up the selector's window of offsets.
+    startOffset =
+        segments.stream()
+            .filter(segment ->
+                segment.getEndOffset() > Math.max(pass.getCleanOffset(), segment.getBaseOffset()))
+            .findFirst()
+            .map(segment -> Math.max(pass.getCleanOffset(), segment.getBaseOffset()))
+            .orElse(pass.getCleanOffset());
     selector =
         new RecordSelector(
             pass,
@@ -69,7 +76,7 @@ final class RangePass {
   private void startOutput(int index) {
     SegmentInfo input = segments.get(index);
     if (input.getBaseOffset() == input.getEndOffset()) {
-      // An unclean seal can leave an empty segment, which only records the truncation.
+      // An unclean seal can leave an empty segment.
       startOutput(index + 1);
       return;
     }

@@ -228,6 +228,11 @@ public final class FollowerReplicas {
     listener.onSegmentEnd(segmentId, seal.getRoute());
   }
 
+  /** Drops a fenced replica whose stored batches the caller has replaced. The fence remains. */
+  public void discardReplica(SegmentId segmentId) {
+    dropReplica(findReplica(segmentId));
+  }
+
   /** Drops a replica whose seal or deletion the caller handles. */
   public void releaseSegment(SegmentId segmentId) {
     dropReplica(findReplica(segmentId));

@@ -16,7 +16,7 @@ public final class Routes {
     for (int i = 1; i < segment.getReplicasCount(); i++) {
       route.addFollowerIds(segment.getReplicas(i).getBrokerId());
     }
-    return route.addAllTruncations(state.getTruncationsList()).build();
+    return route.build();
   }
 
   public static Failure createRedirect(Route route) {

@@ -2,15 +2,18 @@ package io.seglog.replication.read;
 
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
+import io.seglog.protocol.BatchView;
 import io.seglog.protocol.ClientMethods;
 import io.seglog.protocol.RangeId;
 import io.seglog.protocol.Result;
 import io.seglog.protocol.SegmentId;
+import io.seglog.protocol.Segments;
 import io.seglog.protocol.message.ErrorCode;
 import io.seglog.protocol.message.FindOffsetRequest;
 import io.seglog.protocol.message.FindOffsetResponse;
 import io.seglog.protocol.message.ReadSegmentRequest;
 import io.seglog.protocol.message.SegmentInfo;
+import io.seglog.protocol.record.SparseBatchWriter;
 import io.seglog.replication.ActiveReplicas;
 import io.seglog.replication.DataLoopContext;
 import io.seglog.replication.LeaderRange;
@@ -118,12 +121,7 @@ public final class RangeReadService implements RangeReader {
   @Override
   public void findOffset(
       LeaderRange range, long timestamp, Consumer<Result<FindOffsetResponse>> callback) {
-    offsetFinder.findOffset(
-        range,
-        timestamp,
-        result ->
-            callback.accept(
-                result.map(found -> found.toBuilder().setEpoch(range.getEpoch()).build())));
+    offsetFinder.findOffset(range, timestamp, callback);
   }
 
   private void handleFindOffset(RpcCall<FindOffsetRequest, FindOffsetResponse> call) {
@@ -148,7 +146,13 @@ public final class RangeReadService implements RangeReader {
                 offset,
                 Result.forwardFailure(
                     callback,
-                    segment -> readAnyReplica(rangeId, segment, offset, maxBytes, callback)));
+                    segment -> {
+                      if (offset < segment.getBaseOffset()) {
+                        callback.accept(Result.ofValue(fillGap(offset, segment, maxBytes)));
+                      } else {
+                        readAnyReplica(rangeId, segment, offset, maxBytes, callback);
+                      }
+                    }));
     StoredSegment localSegment = findLocalSegment(range, offset);
     if (localSegment == null) {
       anyReplicaRead.run();
@@ -165,6 +169,15 @@ public final class RangeReadService implements RangeReader {
             anyReplicaRead.run();
           }
         });
+  }
+
+  /** Returns empty batches, with which a client crosses the gap that precedes {@code segment}. */
+  private static ByteBuf fillGap(long offset, SegmentInfo segment, int maxBytes) {
+    long batchCount = Math.max(1, maxBytes / BatchView.HEADER_SIZE_BYTES);
+    return SparseBatchWriter.createEmptyBatches(
+        offset,
+        Math.min(segment.getBaseOffset(), offset + batchCount * SparseBatchWriter.MAX_OFFSET_COUNT),
+        Segments.getFirstEpoch(segment));
   }
 
   private void readAnyReplica(

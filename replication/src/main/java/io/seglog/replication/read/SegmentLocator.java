@@ -28,8 +28,8 @@ final class SegmentLocator {
   }
 
   /**
-   * Finds the segment of a committed offset. Fails with {@code OFFSET_OUT_OF_RANGE} if it is
-   * deleted.
+   * Finds the segment of a committed offset or, for one in a gap, the segment that follows, even if
+   * that has not opened. Fails with {@code OFFSET_OUT_OF_RANGE} if it is deleted.
    */
   void findSegment(RangeId rangeId, long offset, Consumer<Result<SegmentInfo>> callback) {
     SegmentInfo cached = cachedSegments.findValue(rangeId);
@@ -65,6 +65,13 @@ final class SegmentLocator {
   private Result<SegmentInfo> selectSegment(RangeId rangeId, long offset, SegmentPage page) {
     if (offset < page.getStartOffset()) {
       return createDeletedOffsetResult(rangeId, offset, page.getStartOffset());
+    }
+    if (page.getSegmentsCount() == 0 && offset < page.getSealedEndOffset()) {
+      return Result.ofValue(
+          SegmentInfo.newBuilder()
+              .setEpoch(page.getRoute().getEpoch())
+              .setBaseOffset(page.getSealedEndOffset())
+              .build());
     }
     if (page.getSegmentsCount() == 0) {
       return Result.ofFailure(

@@ -9,6 +9,7 @@ import io.seglog.replication.peer.PeerRequests;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.stream.IntStream;
 
 /** Decides when the fence replies of a segment's replicas cover every acknowledged batch. */
 final class FenceQuorum {
@@ -25,13 +26,13 @@ final class FenceQuorum {
   private final Reply[] replies;
   private final long[] endOffsets;
   private final long baseOffset;
-  private final List<Integer> damagedIndexes = new ArrayList<>(0);
 
   FenceQuorum(SegmentInfo segment) {
     replicas = segment.getReplicasList();
     baseOffset = segment.getBaseOffset();
     replies = new Reply[replicas.size()];
     endOffsets = new long[replicas.size()];
+    Arrays.fill(endOffsets, baseOffset);
     Arrays.fill(replies, Reply.MISSING);
   }
 
@@ -45,16 +46,11 @@ final class FenceQuorum {
       // Damage that a restart has found may hide any number of batches.
       boolean lost = responder.getStorageId() != named.getStorageId() || reply.damaged();
       replies[index] = lost ? Reply.LOST : Reply.RESTARTED;
-      if (reply.damaged()) {
-        damagedIndexes.add(index);
+      if (responder.getStorageId() != named.getStorageId()) {
+        return;
       }
     }
     endOffsets[index] = Math.max(baseOffset, reply.endOffset());
-  }
-
-  void recordDamage(int index) {
-    recordLoss(index);
-    damagedIndexes.add(index);
   }
 
   void recordLoss(int index) {
@@ -111,9 +107,12 @@ final class FenceQuorum {
         : listHolderIndexes().stream().filter(index -> index != localIndex).toList().getLast();
   }
 
-  /** Returns the replicas that count as lost, but still have their disk and part of its data. */
-  List<Integer> listDamagedIndexes() {
-    return List.copyOf(damagedIndexes);
+  /** Returns the replicas that reported batches, including those that count as lost by damage. */
+  List<Integer> listNonEmptyIndexes() {
+    return IntStream.range(0, replies.length)
+        .filter(index -> endOffsets[index] > baseOffset)
+        .boxed()
+        .toList();
   }
 
   BlockedRecovery describeBlockage(String topicName, SegmentId segmentId) {

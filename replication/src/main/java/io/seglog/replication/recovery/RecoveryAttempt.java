@@ -19,9 +19,10 @@ import io.seglog.replication.peer.PeerContext;
 import io.seglog.replication.peer.PeerRequests;
 import io.seglog.replication.producer.ProducerSnapshots;
 import io.seglog.replication.producer.ProducerTable;
+import io.seglog.storage.SegmentStore;
 import io.seglog.storage.StoredSegment;
 import java.util.ArrayDeque;
-import java.util.Iterator;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Queue;
 import java.util.function.Consumer;
@@ -114,7 +115,11 @@ final class RecoveryAttempt {
     if (quorum.isReached() || (uncleanAllowed && quorum.hasAllReplies())) {
       awaitingQuorum = false;
       unclean = !quorum.isReached();
-      extendLocalReplica();
+      if (unclean) {
+        salvageBatches();
+      } else {
+        extendLocalReplica();
+      }
     } else if (pendingFenceCount == 0) {
       failAsBlocked();
     }
@@ -122,7 +127,7 @@ final class RecoveryAttempt {
 
   private void extendLocalReplica() {
     List<Integer> holderIndexes = quorum.listHolderIndexes();
-    if (unclean ? holderIndexes.isEmpty() : quorum.getEndOffset() == state.getSealedEndOffset()) {
+    if (quorum.getEndOffset() == state.getSealedEndOffset()) {
       completeWithEmptySegment();
     } else if (!holderIndexes.contains(localIndex)) {
       failAttempt("this broker holds no usable replica");
@@ -138,31 +143,74 @@ final class RecoveryAttempt {
   private void onPullResult(int sourceIndex, Result<Empty> result) {
     if (result.hasErrorCode(ErrorCode.DATA_DAMAGED)) {
       // As with a lost disk, every acknowledged batch is also on one of the other replicas.
-      quorum.recordDamage(sourceIndex);
+      quorum.recordLoss(sourceIndex);
       awaitingQuorum = true;
       checkQuorum();
     } else if (result.isFailure()) {
       callback.accept(Result.ofFailure(result.getFailure()));
-    } else if (unclean) {
-      salvageTails(quorum.listDamagedIndexes().iterator());
+
     } else {
       selectEnd();
     }
   }
 
-  /** Before an unclean seal drops records, copies those that damaged replicas can still serve. */
-  private void salvageTails(Iterator<Integer> damagedIndexes) {
-    if (damagedIndexes.hasNext()) {
-      int index = damagedIndexes.next();
-      copier.pullTail(
-          replicas.get(index),
-          quorum.getReplicaEndOffset(index),
-          _ -> salvageTails(damagedIndexes));
-    } else if (recoveries.tails.getEndOffset(segmentId) > state.getSealedEndOffset()) {
-      selectEnd();
-    } else {
+  /** Collects in the local replica every batch that any replica can still serve. */
+  private void salvageBatches() {
+    List<Integer> indexes = quorum.listNonEmptyIndexes();
+    if (indexes.isEmpty()) {
       completeWithEmptySegment();
+      return;
     }
+    if (!indexes.contains(localIndex)) {
+      failAttempt("this broker holds no batch of the segment");
+      return;
+    }
+    if (!context.isStoreWritable()
+        && indexes.stream()
+            .allMatch(index ->
+                quorum.getReplicaEndOffset(index) <= quorum.getReplicaEndOffset(localIndex))) {
+      // A full disk takes no second copy, and the longest replica needs none unless it is damaged.
+      selectEnd();
+      return;
+    }
+    List<Salvage.Source> sources =
+        indexes.stream()
+            .sorted(Comparator.comparing(index -> index != localIndex))
+            .map(
+                index -> new Salvage.Source(replicas.get(index), quorum.getReplicaEndOffset(index)))
+            .toList();
+    new Salvage(
+            context,
+            copier,
+            segmentId,
+            state.getSealedEndOffset(),
+            sources,
+            Result.forwardFailure(callback, this::selectSalvagedEnd))
+        .copyNextChunk();
+  }
+
+  private void selectSalvagedEnd(StoredSegment salvaged) {
+    SegmentStore store = context.loop().store();
+    StoredSegment original = store.findSegment(segmentId);
+    if (original == null || original.getSealedEndOffset() != StoredSegment.NOT_SEALED) {
+      store.deleteSegment(salvaged);
+      failAttempt("another broker sealed the segment");
+    } else if (salvaged.getEndOffset() == salvaged.getBaseOffset()) {
+      store.deleteSegment(salvaged);
+      completeWithEmptySegment();
+    } else {
+      store.publishReplacement(salvaged);
+      recoveries.followers.discardReplica(segmentId);
+      scanReplica(salvaged, describeEnd(salvaged), ProducerCheckpoint.getDefaultInstance());
+    }
+  }
+
+  private Seal.Builder describeEnd(StoredSegment stored) {
+    return Seal.newBuilder()
+        .setEndOffset(stored.getEndOffset())
+        .setSizeBytes(stored.getSizeBytes())
+        .setMaxTimestamp(stored.getMaxTimestamp())
+        .setUnclean(unclean);
   }
 
   private void completeWithEmptySegment() {
@@ -180,12 +228,7 @@ final class RecoveryAttempt {
       failAttempt("the local replica is deleted or damaged");
       return;
     }
-    Seal.Builder seal =
-        Seal.newBuilder()
-            .setEndOffset(stored.getEndOffset())
-            .setSizeBytes(stored.getSizeBytes())
-            .setMaxTimestamp(stored.getMaxTimestamp())
-            .setUnclean(unclean);
+    Seal.Builder seal = describeEnd(stored);
     ProducerTable followedState = recoveries.followers.computeProducerState(segmentId);
     if (followedState != null) {
       syncLocalReplica(seal, followedState);
@@ -224,6 +267,12 @@ final class RecoveryAttempt {
   }
 
   private void ensureSecondCopy(Seal.Builder seal, ProducerTable producers) {
+    if (unclean) {
+      // Any other replica may be damaged, and reports itself once it has checked.
+      markComplete(seal, localIndex);
+      callback.accept(Result.ofValue(new SegmentEnd(seal.build(), producers)));
+      return;
+    }
     var shortIndexes = new ArrayDeque<Integer>();
     for (int index : quorum.listHolderIndexes()) {
       if (index == localIndex || quorum.getReplicaEndOffset(index) >= seal.getEndOffset()) {
@@ -237,7 +286,7 @@ final class RecoveryAttempt {
 
   private void copyToNextReplica(
       Queue<Integer> shortIndexes, Seal.Builder seal, ProducerTable producers) {
-    if (unclean || Integer.bitCount(seal.getCompleteReplicaMask()) >= 2) {
+    if (Integer.bitCount(seal.getCompleteReplicaMask()) >= 2) {
       callback.accept(Result.ofValue(new SegmentEnd(seal.build(), producers)));
     } else if (shortIndexes.isEmpty()) {
       copyToSpareBroker(seal, producers);

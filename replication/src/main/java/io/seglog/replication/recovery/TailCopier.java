@@ -34,6 +34,28 @@ final class TailCopier {
       callback.accept(Result.DONE);
       return;
     }
+    readChunk(
+        source,
+        offset,
+        result -> {
+          Result<Empty> outcome =
+              result.flatMap(batches -> tails.writeChunk(segmentId, baseOffset, batches));
+          if (outcome.isFailure()) {
+            callback.accept(outcome);
+          } else {
+            pullTail(source, endOffset, callback);
+          }
+        });
+  }
+
+  /**
+   * Reads from the batch that contains {@code offset}. The buffer is valid only in the callback.
+   */
+  void readChunk(BrokerIdentity source, long offset, Consumer<Result<ByteBuf>> callback) {
+    if (context.isLocalBroker(source.getBrokerId())) {
+      tails.readChunk(segmentId, offset, callback);
+      return;
+    }
     var request =
         ReadSegmentRequest.newBuilder().setSegment(segmentId.toKey()).setOffset(offset).build();
     context
@@ -44,15 +66,7 @@ final class TailCopier {
             PeerRequests.READ_TAIL,
             request,
             Unpooled.EMPTY_BUFFER,
-            (result, batches) -> {
-              Result<Empty> outcome =
-                  result.isFailure() ? result : tails.writeChunk(segmentId, baseOffset, batches);
-              if (outcome.isFailure()) {
-                callback.accept(outcome);
-              } else {
-                pullTail(source, endOffset, callback);
-              }
-            });
+            (result, batches) -> callback.accept(result.map(_ -> batches)));
   }
 
   /** Makes the disk of {@code target}, which ends at {@code offset}, reach {@code endOffset}. */

@@ -9,14 +9,12 @@ import io.seglog.history.Violation;
 import io.seglog.protocol.ClientMethods;
 import io.seglog.protocol.Result;
 import io.seglog.protocol.TopicId;
-import io.seglog.protocol.message.ErrorCode;
 import io.seglog.protocol.message.Failure;
 import io.seglog.protocol.message.FindOffsetResponse;
 import io.seglog.protocol.message.TopicInfo;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Consumer;
-import java.util.function.LongSupplier;
 
 /** Runs topic operations and offset queries through one production admin client. */
 final class AdminDriver {
@@ -89,18 +87,8 @@ final class AdminDriver {
     RangeHistory history = topic.getHistory().getRange(range.index());
     long offset = topic.drawCommittedOffset(range.index());
     history.permitTrim(offset);
-    LongSupplier remainingOffset = history.trackOffset(topic.getLastKnownId(), offset);
-    Consumer<Result<Long>> callback =
-        monitorResult("trim", topic, history::recordStartOffset, _ -> {});
     admin.trimRange(
-        range,
-        offset,
-        result -> {
-          boolean truncated =
-              result.hasErrorCode(ErrorCode.OFFSET_OUT_OF_RANGE)
-                  && remainingOffset.getAsLong() < offset;
-          callback.accept(truncated ? Result.ofValue(0L) : result);
-        });
+        range, offset, monitorResult("trim", topic, history::recordStartOffset, _ -> {}));
   }
 
   private void findLatestOffset(WorkloadTopic topic) {
@@ -118,7 +106,7 @@ final class AdminDriver {
     TopicRange range = topic.drawRange();
     RangeHistory history = topic.getHistory().getRange(range.index());
     TopicId topicId = topic.getLastKnownId();
-    LongSupplier endOffset = history.trackOffset(topicId, history.getCommittedEndOffset(topicId));
+    long endOffset = history.getCommittedEndOffset(topicId);
     long timestamp =
         Payloads.getTimestamp(
             history.findRecordId(topicId, topic.drawCommittedOffset(range.index())));
@@ -127,10 +115,12 @@ final class AdminDriver {
           // A record that was committed after the search may be at the returned end offset.
           long lastOffset =
               response.getTimestamp() < 0
-                  ? Math.max(endOffset.getAsLong(), response.getOffset()) - 1
+                  ? Math.max(endOffset, response.getOffset()) - 1
                   : response.getOffset();
           long firstOffset = Math.min(history.getMaxStartOffset(), response.getOffset());
-          for (long offset = firstOffset; offset <= lastOffset; offset++) {
+          for (long offset = firstOffset;
+              offset <= lastOffset;
+              offset = history.skipGaps(topicId, offset + 1)) {
             long recordId = history.findRecordId(topicId, offset);
             // Compaction may have removed an earlier match.
             if (recordId != 0

@@ -40,9 +40,7 @@ final class RecordingReader {
   }
 
   void recordStart(TopicId topicId, long offset) {
-    if (stream != null && stream.expectsRewindTo(offset)) {
-      return;
-    }
+
     this.topicId = topicId;
     startOffsetCheck.accept(offset);
     stream = range.openReadStream(topicId, offset);

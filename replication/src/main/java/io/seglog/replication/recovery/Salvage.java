@@ -1,0 +1,140 @@
+package io.seglog.replication.recovery;
+
+import io.netty.buffer.ByteBuf;
+import io.seglog.protocol.BatchView;
+import io.seglog.protocol.Failures;
+import io.seglog.protocol.Frames;
+import io.seglog.protocol.Result;
+import io.seglog.protocol.SegmentId;
+import io.seglog.protocol.message.BrokerIdentity;
+import io.seglog.protocol.message.ErrorCode;
+import io.seglog.protocol.message.Failure;
+import io.seglog.protocol.record.SparseBatchWriter;
+import io.seglog.replication.peer.PeerContext;
+import io.seglog.storage.SegmentStore;
+import io.seglog.storage.StoredSegment;
+import java.util.List;
+import java.util.function.Consumer;
+
+/**
+ * Builds an unpublished replacement of the local replica for an unclean seal. It takes each batch
+ * from any replica that can read it, and covers the offsets that none can read with empty batches.
+ */
+final class Salvage {
+  /** A replica, which may be damaged anywhere below {@code endOffset}. */
+  record Source(BrokerIdentity replica, long endOffset) {}
+
+  /** The search past damage advances by this fraction of the distance that it has covered. */
+  private static final int PROBE_STEP_DIVISOR = 8;
+
+  private final PeerContext context;
+  private final SegmentStore store;
+  private final TailCopier copier;
+  private final List<Source> sources;
+  private final Consumer<Result<StoredSegment>> callback;
+  private final StoredSegment target;
+  private final long maxEndOffset;
+  private final BatchView batch = new BatchView();
+
+  Salvage(
+      PeerContext context,
+      TailCopier copier,
+      SegmentId segmentId,
+      long baseOffset,
+      List<Source> sources,
+      Consumer<Result<StoredSegment>> callback) {
+    this.context = context;
+    this.copier = copier;
+    this.sources = sources;
+    this.callback = callback;
+    store = context.loop().store();
+    target = store.createReplacement(segmentId, baseOffset);
+    maxEndOffset = sources.stream().mapToLong(Source::endOffset).max().orElseThrow();
+  }
+
+  void copyNextChunk() {
+    long offset = target.getEndOffset();
+    if (target.isDeleted() || !context.isStoreWritable()) {
+      failSalvage(
+          Failures.create(
+              ErrorCode.RANGE_UNAVAILABLE,
+              "the salvaged replica is deleted, or its store has health=" + store.getHealth()));
+    } else if (offset >= maxEndOffset) {
+      callback.accept(Result.ofValue(target));
+    } else if (store.isBacklogged()) {
+      store.awaitDurability(_ -> context.getEventLoop().execute(this::copyNextChunk));
+    } else {
+      readAnySource(0, offset, this::appendBatches, () -> probeForward(offset));
+    }
+  }
+
+  /** Looks for a readable batch after {@code damagedOffset}. Without one, the segment ends. */
+  private void probeForward(long damagedOffset) {
+    if (damagedOffset == maxEndOffset - 1) {
+      callback.accept(Result.ofValue(target));
+      return;
+    }
+    long step = 1 + (damagedOffset - target.getEndOffset()) / PROBE_STEP_DIVISOR;
+    long offset = Math.min(damagedOffset + step, maxEndOffset - 1);
+    readAnySource(
+        0, offset, batches -> probeBackward(damagedOffset, batches), () -> probeForward(offset));
+  }
+
+  /** Finds the first of the readable batches that directly precede {@code batches}. */
+  private void probeBackward(long damagedOffset, ByteBuf batches) {
+    Frames.readVerifiedBatch(batches, batch);
+    long readableOffset = batch.getBaseOffset();
+    Runnable onFound =
+        () ->
+            appendBatches(
+                SparseBatchWriter.createEmptyBatches(
+                    target.getEndOffset(), readableOffset, target.getSegmentId().epoch()));
+    if (readableOffset - 1 <= damagedOffset) {
+      onFound.run();
+    } else {
+      readAnySource(
+          0, readableOffset - 1, earlier -> probeBackward(damagedOffset, earlier), onFound);
+    }
+  }
+
+  /** Only damage on every source that covers {@code offset} makes it lost; other errors fail. */
+  private void readAnySource(int index, long offset, Consumer<ByteBuf> onRead, Runnable onDamaged) {
+    if (index == sources.size()) {
+      onDamaged.run();
+    } else if (offset >= sources.get(index).endOffset()) {
+      readAnySource(index + 1, offset, onRead, onDamaged);
+    } else {
+      Consumer<Result<ByteBuf>> onResult =
+          result -> {
+            if (result.isSuccess()) {
+              onRead.accept(result.getValue().duplicate());
+            } else if (result.hasErrorCode(ErrorCode.DATA_DAMAGED)) {
+              readAnySource(index + 1, offset, onRead, onDamaged);
+            } else {
+              failSalvage(result.getFailure());
+            }
+          };
+      // A cached read completes inline, so a direct call would recurse once per read.
+      context
+          .getEventLoop()
+          .execute(() -> copier.readChunk(sources.get(index).replica(), offset, onResult));
+    }
+  }
+
+  private void appendBatches(ByteBuf batches) {
+    while (batches.isReadable()) {
+      Frames.readVerifiedBatch(batches, batch);
+      if (batch.getBaseOffset() == target.getEndOffset()) {
+        target.appendBatch(batch);
+      }
+    }
+    copyNextChunk();
+  }
+
+  private void failSalvage(Failure failure) {
+    if (!target.isDeleted()) {
+      store.deleteSegment(target);
+    }
+    callback.accept(Result.ofFailure(failure));
+  }
+}
