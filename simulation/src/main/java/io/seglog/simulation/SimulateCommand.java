@@ -53,6 +53,13 @@ public final class SimulateCommand implements Callable<Integer> {
   @Option(names = "--coverage", description = "Prints how often each counted path was reached.")
   boolean coverageRequested;
 
+  @Option(
+      names = "--scenario",
+      paramLabel = "NAME",
+      description =
+          "Skips the seeds whose scenario's name does not start with this, such as DoubleLoss.")
+  String scenarioPrefix = "";
+
   public static void main(String[] arguments) {
     System.setProperty(LOGGER_PROPERTY_PREFIX + "defaultLogLevel", "off");
     System.exit(new CommandLine(new SimulateCommand()).execute(arguments));
@@ -164,6 +171,7 @@ public final class SimulateCommand implements Callable<Integer> {
     ExecutorService executor = Executors.newFixedThreadPool(threadCount);
     Queue<CompletableFuture<T>> results = new ArrayDeque<>();
     LongStream.range(firstSeed, firstSeed + seedCount)
+        .filter(seed -> Simulation.getScenarioName(seed).startsWith(scenarioPrefix))
         .forEach(
             seed -> results.add(CompletableFuture.supplyAsync(() -> runner.apply(seed), executor)));
     return Stream.generate(() -> results.remove().join())

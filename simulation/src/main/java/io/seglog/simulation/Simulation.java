@@ -56,6 +56,12 @@ public final class Simulation {
     simulator.getNetwork().setLatency(Duration.ofNanos(20_000), sampler.drawDuration(0.1, 10));
   }
 
+  static String getScenarioName(long seed) {
+    return Scenario.drawScenario(new Sampler(new Simulator(seed).getRandom()))
+        .getClass()
+        .getSimpleName();
+  }
+
   public Simulator getSimulator() {
     return simulator;
   }
@@ -120,8 +126,10 @@ public final class Simulation {
     LOG.info("all faults have ended");
     simulator.runFor(cluster.getSampler().drawDuration(1, 3000));
     workload.setRunning(false);
-    awaitAbsence(this::findUnreadyBroker);
-
+    awaitAbsence(() -> {
+      cluster.getOperator().repeatExclusions();
+      return findUnreadyBroker();
+    });
     awaitAbsence(cluster.getOperator()::completeActions);
     workload.resetProgress();
     awaitAbsence(workload::probeProducers);

@@ -65,13 +65,16 @@ public record ReplicaClassifier(Membership membership, Clock clock, long gracePe
 
   /** Returns whether the broker is down, and either only recently or with its whole data center. */
   boolean isExpectedToReturn(BrokerIdentity replica, Set<String> failedDatacenters) {
-    return !isLeaving(replica)
-        && matchesMember(
-            replica,
-            member ->
-                member.isDead()
-                    && (clock.getNanoTime() - member.livenessSinceNanos() < gracePeriodNanos
-                        || failedDatacenters.contains(member.info().getDatacenter())));
+    Member member = membership.findMember(replica.getBrokerId());
+    if (member == null
+        || membership.isLost(replica)
+        || member.state() == BrokerState.DECOMMISSIONING) {
+      return false;
+    }
+    // If the member has another directory, gossip may not have reported the replica's yet.
+    return (member.isDead() || !runsOn(member, replica))
+        && (clock.getNanoTime() - member.livenessSinceNanos() < gracePeriodNanos
+            || failedDatacenters.contains(member.info().getDatacenter()));
   }
 
   /** Returns the data centers that have several brokers, all of which are down. */
@@ -97,6 +100,14 @@ public record ReplicaClassifier(Membership membership, Clock clock, long gracePe
 
   private boolean matchesMember(BrokerIdentity replica, Predicate<Member> predicate) {
     Member member = membership.findMember(replica.getBrokerId());
-    return member != null && !membership.isLost(replica) && predicate.test(member);
+    return member != null
+        && !membership.isLost(replica)
+        && runsOn(member, replica)
+        && predicate.test(member);
+  }
+
+  /** A directory that was replaced before gossip spread its record is never declared lost. */
+  private static boolean runsOn(Member member, BrokerIdentity replica) {
+    return member.identity().getStorageId() == replica.getStorageId();
   }
 }

@@ -15,7 +15,14 @@ import java.util.function.Consumer;
 record BrokerCaller(RpcNode rpc, Membership membership) {
   static final long TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(2);
 
-  static <T> Result<T> createUnknownBrokerResult(int brokerId) {
+  /** A broker on an empty mount point knows no member, so its answer must be retried elsewhere. */
+  <T> Result<T> createUnknownBrokerResult(int brokerId) {
+    if (!membership.isReady() || !membership.isAdmitted()) {
+      return Result.ofFailure(
+          ErrorCode.SHARD_UNAVAILABLE,
+          "broker %d is unknown to a broker that has not joined an initialized cluster"
+              .formatted(brokerId));
+    }
     return Result.ofFailure(
         ErrorCode.UNKNOWN_BROKER, "broker %d is not a member".formatted(brokerId));
   }

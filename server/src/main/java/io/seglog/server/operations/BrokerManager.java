@@ -59,7 +59,7 @@ record BrokerManager(
         .filter(_ -> isExclusion)
         .ifPresentOrElse(
             storage -> membership.removeMember(storage, reportCompletion(callback)),
-            () -> callback.accept(BrokerCaller.createUnknownBrokerResult(request.getBrokerId())));
+            () -> callback.accept(caller.createUnknownBrokerResult(request.getBrokerId())));
   }
 
   private void manageMember(

@@ -83,7 +83,12 @@ final class HealthReport {
     blockStops(
         shardHealth.getCriticalBrokerIdsList(), "a segment on it has too few other live replicas");
 
-    addVoters(shard, members.stream().filter(ShardMemberStatus::getVoter).toList());
+    List<ShardMemberStatus> voters = members.stream().filter(ShardMemberStatus::getVoter).toList();
+    // A lost voter is removed before its replacement is promoted. A move has no learner meanwhile.
+    if (voters.size() % 2 == 0 && (voters.size() == 2 || voters.size() < members.size())) {
+      degradedShardIds.add(shard.getShardId());
+    }
+    addVoters(shard, voters);
   }
 
   private void addVoters(ShardInfo shard, List<ShardMemberStatus> voters) {

@@ -96,8 +96,13 @@ public final class Operator {
       }
     }
 
-    rejoinedBrokers.forEach(this::declareLostIfListed);
+    repeatExclusions();
     return remainingWorkByBroker.entrySet().stream().map(Object::toString).findFirst();
+  }
+
+  /** Excludes the removed brokers that are listed with a disk that their removal did not name. */
+  public void repeatExclusions() {
+    rejoinedBrokers.forEach(this::declareLostIfListed);
   }
 
   private void declareLostIfListed(SimulatedBroker broker) {
@@ -136,7 +141,8 @@ public final class Operator {
               cluster.removeBroker(broker);
             }
             rejoinedBrokers.remove(broker);
-            if (!cluster.getBrokers().contains(broker) && !isLastDiskExcluded(broker)) {
+            if (!cluster.getBrokers().contains(broker)
+                && (broker.wasUnmountedAtRemoval() || !isLastDiskExcluded(broker))) {
               rejoinedBrokers.add(broker);
             }
 

@@ -40,6 +40,7 @@ public final class SimulatedBroker {
   private boolean diskCorrupted;
   private boolean stopping;
   private boolean removalExpected;
+  private boolean unmounted;
 
   SimulatedBroker(SimulatedCluster cluster, SimulatedMachine machine, Settings settings) {
     this.cluster = cluster;
@@ -154,7 +155,9 @@ public final class SimulatedBroker {
     SimulatedDisk.Snapshot volume = machine.getDisk().createSnapshot();
     boolean volumeCorrupted = diskCorrupted;
     wipeDisk();
+    unmounted = true;
     return () -> {
+      unmounted = !cluster.getBrokers().contains(this);
       machine.killProcess();
       machine.getDisk().restoreSnapshot(volume);
       diskCorrupted = volumeCorrupted;
@@ -164,6 +167,11 @@ public final class SimulatedBroker {
   @Override
   public String toString() {
     return machine.getHostName();
+  }
+
+  /** Returns whether the latest process of a removed broker ran on an empty mount point. */
+  boolean wasUnmountedAtRemoval() {
+    return unmounted;
   }
 
   void expectRemoval() {
