@@ -10,6 +10,8 @@ import org.junit.jupiter.api.Test;
 
 /** Failure detection, in simulated time, on connections that carry only heartbeats. */
 final class IdleLinkTest extends ActiveSegmentFixture {
+  private static final long PROBE_TIMEOUT_MILLIS = 300;
+
   @BeforeEach
   void waitUntilIdle() {
     cluster.runForMillis(2000);
@@ -21,8 +23,10 @@ final class IdleLinkTest extends ActiveSegmentFixture {
 
     cluster.runForMillis(60_000);
 
+    // The last heartbeat to each follower may fall after the end of the minute.
+    long expectedCount = 2L * (60_000 / 150 + 60_000 / 200);
     assertThat(cluster.getNetwork().getDeliveredMessageCount() - initialCount)
-        .isBetween(1390L, 2L * (60_000 / 150 + 60_000 / 200));
+        .isBetween(expectedCount - 2, expectedCount);
     assertThat(cluster.isSealed(segmentId)).isFalse();
   }
 
@@ -31,6 +35,16 @@ final class IdleLinkTest extends ActiveSegmentFixture {
     leader.kill();
 
     assertSealedWithinMillis(150);
+  }
+
+  /** Gossip cannot suspect a silent broker before a probe has timed out. */
+  @Test
+  void recoversWithin250MillisOfEarliestSuspicion() {
+    leader.getMachine().cutPower();
+    cluster.runForMillis(PROBE_TIMEOUT_MILLIS);
+    cluster.reportSuspicion(leader);
+
+    assertSealedWithinMillis(250);
   }
 
   @Test

@@ -1,5 +1,11 @@
 package io.seglog.simulation.guarantees;
 
+import io.seglog.client.producer.ProducerConfig;
+import io.seglog.client.producer.ProducerCore;
+import io.seglog.client.common.ClientContext;
+import io.seglog.client.admin.AdminCore;
+import java.util.function.Supplier;
+import java.util.ArrayList;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.seglog.protocol.message.TopicInfo;
@@ -28,15 +34,34 @@ class CpuShortageTest {
 
   @Test
   void recurringPausesOfAllBrokersMoveLittle() {
+    // Topics that share a client gather on one leader, and those of separate clients do not.
+    runWithPauses(() -> fixture.cluster.addClient(Duration.ofSeconds(10)));
+
+    assertThat(fixture.sumCounter("replication_recoveries")).isLessThan(BUSY_TOPIC_COUNT);
+  }
+
+  @Test
+  void leaderOfAllBusyTopicsLosesThemOnlyBeforeTimeoutsAdapt() {
+    long earlyRecoveryCount = runWithPauses(() -> fixture.client);
+
+    assertThat(earlyRecoveryCount)
+        .as("one attempt per follower")
+        .isLessThanOrEqualTo(2 * BUSY_TOPIC_COUNT);
+    assertThat(fixture.sumCounter("replication_recoveries") - earlyRecoveryCount)
+        .isLessThan(BUSY_TOPIC_COUNT / 2);
+  }
+
+  /** Returns the recoveries of the first {@link #ADAPTATION_STEP_COUNT} steps. */
+  private long runWithPauses(Supplier<ClientContext> getBusyClient) {
     for (int index = 0; index < TOPIC_COUNT; index++) {
-      String name = "idle-" + index;
-      fixture.<TopicInfo>requireSuccess(
-          callback -> fixture.admin.createTopic(name, RANGES_PER_TOPIC, Map.of(), callback));
+      createTopic(fixture.admin, "idle-" + index, RANGES_PER_TOPIC);
     }
-    IntStream.range(0, BUSY_TOPIC_COUNT)
-        .forEach(index ->
-            fixture.<TopicInfo>requireSuccess(
-                callback -> fixture.admin.createTopic("busy-" + index, 1, Map.of(), callback)));
+    var producers = new ArrayList<ProducerCore>();
+    for (int index = 0; index < BUSY_TOPIC_COUNT; index++) {
+      ClientContext client = getBusyClient.get();
+      createTopic(new AdminCore(client), "busy-" + index, 1);
+      producers.add(new ProducerCore(client, ProducerConfig.DEFAULT.withDeliveryTimeout(Duration.ofSeconds(20))));
+    }
     fixture.cluster.getBrokers().forEach(this::schedulePause);
 
     long earlyRecoveryCount = 0;
@@ -44,22 +69,21 @@ class CpuShortageTest {
       if (step == ADAPTATION_STEP_COUNT) {
         earlyRecoveryCount = fixture.sumCounter("replication_recoveries");
       }
-      IntStream.range(0, BUSY_TOPIC_COUNT).forEach(index -> fixture.sendRecord("busy-" + index));
+      IntStream.range(0, BUSY_TOPIC_COUNT).forEach(index -> fixture.sendRecord(producers.get(index), "busy-" + index));
       for (int index = step % 4; index < TOPIC_COUNT; index += 4) {
         fixture.admin.lookupTopic("idle-" + index, _ -> {});
       }
       fixture.simulator.runFor(Duration.ofMillis(500));
     }
     fixture.awaitAppends();
-
     assertThat(fixture.sumCounter("idle_range_moves")).isLessThan(TOPIC_COUNT);
     assertThat(fixture.sumCounter("raft_elections_won")).isLessThan(20);
-    assertThat(earlyRecoveryCount)
-        .as("one attempt per follower")
-        .isLessThanOrEqualTo(2 * BUSY_TOPIC_COUNT);
-    assertThat(fixture.sumCounter("replication_recoveries") - earlyRecoveryCount)
-        .isLessThan(BUSY_TOPIC_COUNT / 2);
     assertThat(fixture.appendFailures).isEmpty();
+    return earlyRecoveryCount;
+  }
+
+  private void createTopic(AdminCore admin, String name, int rangeCount) {
+    fixture.<TopicInfo>requireSuccess(callback -> admin.createTopic(name, rangeCount, Map.of(), callback));
   }
 
   private void schedulePause(SimulatedBroker broker) {
