@@ -37,6 +37,14 @@ public final class BrokerDirectory {
     return brokersById.get(brokerId);
   }
 
+  /** Returns the ids of the known brokers at {@code address}, which one may have left. */
+  List<Integer> listBrokerIds(Address address) {
+    return brokersById.values().stream()
+        .filter(broker -> getAddress(broker).equals(address))
+        .map(BrokerInfo::getBrokerId)
+        .toList();
+  }
+
   /** Returns a live view of all addresses, which is never empty. */
   List<Address> getAddresses() {
     return addresses;

@@ -35,18 +35,20 @@ import org.jspecify.annotations.Nullable;
  * waits on a broker that is known to be down.
  */
 public class BrokerLink {
-  private static final long TICK_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
+  protected static final long TICK_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
   private static final int PING_AFTER_TICKS = 2;
   private static final int MIN_SILENCE_LIMIT_TICKS = 6;
   private static final int MAX_SILENCE_LIMIT_TICKS = 200;
   private static final int MIN_PROBE_LIMIT_TICKS = 15;
   private static final int MAX_PROBE_LIMIT_DOUBLINGS = 3;
   private static final int FAILOVER_CONNECT_LIMIT_TICKS = 30;
+  private static final int SUSPICION_CHECK_TICKS = 4;
   private static final int MAX_CONGESTION_TICKS = 40;
   private static final int FALSE_TIMEOUTS_PER_TICK = 3;
   private static final long PING_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(60);
   private static final long SILENCE_LIMIT_RESET_NANOS = TimeUnit.SECONDS.toNanos(30);
   private static final long IDLE_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(120);
+  private static final long TEMPORARY_IDLE_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(2);
   private static final Backoff PROBE_BACKOFF = Backoff.ofMillis(20, 500);
 
   private final ClientContext context;
@@ -62,6 +64,7 @@ public class BrokerLink {
   private Cancellable timer = Cancellable.NONE;
 
   private boolean monitoring;
+  private boolean temporary;
   private long checkedFrameCount;
   private int silentTicks;
   private int silenceLimitTicks = MIN_SILENCE_LIMIT_TICKS;
@@ -180,6 +183,14 @@ public class BrokerLink {
     return true;
   }
 
+  /** Sets whether the connection closes soon after its last call, instead of minutes later. */
+  final void setTemporary(boolean temporary) {
+    if (temporary && !this.temporary && channel != null && !monitoring) {
+      scheduleIdleTimeout(TEMPORARY_IDLE_TIMEOUT_NANOS);
+    }
+    this.temporary = temporary;
+  }
+
   final int getPendingCallCount() {
     return pendingCallCount;
   }
@@ -223,14 +234,18 @@ public class BrokerLink {
     RpcChannel openChannel = requireNonNull(channel);
     if (pendingCallCount == 0 && !probing && !isAwaitingMessages()) {
       monitoring = false;
-      timer.cancel();
-      timer = environment.eventLoop().schedule(IDLE_TIMEOUT_NANOS, this::disconnect);
+      scheduleIdleTimeout(temporary ? TEMPORARY_IDLE_TIMEOUT_NANOS : IDLE_TIMEOUT_NANOS);
     } else if (openChannel.getReceivedFrameCount() != checkedFrameCount) {
       silentTicks = -getExtraPingDelayTicks();
     } else {
       countSilentTick(openChannel);
     }
     checkedFrameCount = openChannel.getReceivedFrameCount();
+  }
+
+  private void scheduleIdleTimeout(long timeoutNanos) {
+    timer.cancel();
+    timer = environment.eventLoop().schedule(timeoutNanos, this::disconnect);
   }
 
   private void countSilentTick(RpcChannel openChannel) {
@@ -245,6 +260,19 @@ public class BrokerLink {
     }
     lastLongSilenceNanos = getNanoTime();
     if (silentTicks >= computeLimitTicks()) {
+      failSilentLink();
+    } else if (!probing && (silentTicks - MIN_SILENCE_LIMIT_TICKS) % SUSPICION_CHECK_TICKS == 0) {
+      // The limit was extended because the broker may only be slow. Its peers know better.
+      long frameCount = openChannel.getReceivedFrameCount();
+      context.getControlClient().runIfSuspected(endpoint.address(), () -> {
+        if (openChannel.equals(channel) && openChannel.getReceivedFrameCount() == frameCount) {
+          failSilentLink();
+        }
+      });
+    }
+  }
+
+  private void failSilentLink() {
       if (!probing) {
         context.getTimeouts().addEvent();
       }
@@ -256,7 +284,6 @@ public class BrokerLink {
                   .formatted(
                       endpoint.address(),
                       TimeUnit.NANOSECONDS.toMillis(silentTicks * TICK_NANOS))));
-    }
   }
 
   private int computeLimitTicks() {

@@ -1,5 +1,7 @@
 package io.seglog.client.common;
 
+import io.seglog.protocol.message.Liveness;
+import io.seglog.protocol.message.DescribeClusterRequest;
 import static java.util.Objects.requireNonNullElse;
 
 import com.google.protobuf.MessageLite;
@@ -28,7 +30,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Sends idempotent requests that the control loop of any broker can answer, and retries them on
- * other brokers until a timeout. It keeps to one broker unless that one fails or is busy.
+ * other brokers until a timeout. It keeps to one broker unless that one fails or is busy. All
+ * retries share the same few other brokers, so connections do not grow with the failed requests.
  */
 public final class ControlClient {
   private static final int MAX_RUNNING_ATTEMPT_COUNT = 8192;
@@ -40,6 +43,8 @@ public final class ControlClient {
   private static final long MAX_ATTEMPT_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(10);
   private static final long MIN_RETRY_TIMEOUT_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
   private static final long CONNECT_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
+  private static final long FALLBACK_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(1);
+  private static final long SUSPICION_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(1);
   private static final Backoff BACKOFF = Backoff.ofMillis(10, 500);
 
   /** Refusals that say nothing about the effect of an earlier attempt. */
@@ -60,6 +65,8 @@ public final class ControlClient {
   private final BooleanSupplier hasRecentTimeout;
   private long nextConnectNanos;
   private int preferredIndex;
+  private int fallbackIndex;
+  private long nextFallbackNanos;
   private int runningAttemptCount;
   private boolean closed;
 
@@ -70,6 +77,7 @@ public final class ControlClient {
       BooleanSupplier hasRecentTimeout) {
     this.hasRecentTimeout = hasRecentTimeout;
     nextConnectNanos = environment.clock().getNanoTime();
+    nextFallbackNanos = nextConnectNanos;
     this.environment = environment;
     this.brokers = brokers;
     this.links = links;
@@ -111,6 +119,25 @@ public final class ControlClient {
     new Request<>(method, request, timeoutNanos, responseCheck, callback).enqueueAttempt();
   }
 
+  /** Runs {@code callback} only if a broker answers that gossip suspects the one at {@code address}. */
+  void runIfSuspected(Address address, Runnable callback) {
+    List<Integer> brokerIds = brokers.listBrokerIds(address);
+    if (brokerIds.isEmpty()) {
+      return;
+    }
+    call(
+        ClientMethods.DESCRIBE_CLUSTER,
+        DescribeClusterRequest.newBuilder().addAllBrokerIds(brokerIds).setOmitShards(true).build(),
+        SUSPICION_TIMEOUT_NANOS,
+        result -> {
+          if (result.isSuccess()
+              && result.getValue().getBrokersList().stream()
+                  .noneMatch(broker -> broker.getLiveness() == Liveness.ALIVE)) {
+            callback.run();
+          }
+        });
+  }
+
   void close() {
     closed = true;
   }
@@ -124,6 +151,22 @@ public final class ControlClient {
   private BrokerLink getLink(int index) {
     List<Address> addresses = brokers.getAddresses();
     return links.getLink(Endpoint.ofControlLoop(addresses.get(index % addresses.size())));
+  }
+
+  /** Returns where retries start. It changes, because a broker's neighbors may be cut off too. */
+  private int selectFallbackIndex() {
+    long nowNanos = environment.clock().getNanoTime();
+    if (nowNanos - nextFallbackNanos >= 0) {
+      nextFallbackNanos = nowNanos + FALLBACK_INTERVAL_NANOS;
+      fallbackIndex = environment.random().nextInt(brokers.getAddresses().size());
+    }
+    return fallbackIndex;
+  }
+
+  private void setPreferredIndex(int index) {
+    getLink(preferredIndex).setTemporary(true);
+    preferredIndex = index;
+    getLink(index).setTemporary(false);
   }
 
   /** Returns the first available broker that is not busy, else the least busy one, else -1. */
@@ -208,15 +251,15 @@ public final class ControlClient {
     }
 
     private int selectUntriedIndex() {
-      int randomIndex = environment.random().nextInt(brokers.getAddresses().size());
       int index =
           selectBrokerIndex(
-              failedIndexes.contains(preferredIndex) ? randomIndex : preferredIndex, failedIndexes);
+              failedIndexes.contains(preferredIndex) ? selectFallbackIndex() : preferredIndex,
+              failedIndexes);
       if (index >= 0) {
         return index;
       }
       failedIndexes.clear();
-      return selectBrokerIndex(randomIndex, failedIndexes);
+      return selectBrokerIndex(selectFallbackIndex(), failedIndexes);
     }
 
     private void sendAttempt() {
@@ -233,6 +276,7 @@ public final class ControlClient {
         return;
       }
       runningAttemptCount++;
+      getLink(index).setTemporary(index != preferredIndex);
       getLink(index)
           .call(
               method,
@@ -262,8 +306,8 @@ public final class ControlClient {
         reportFailure(result.getFailure());
         return;
       }
-      if (retryCount > 0) {
-        preferredIndex = brokerIndex;
+      if (retryCount > 0 || getLink(preferredIndex).getOutage() != null) {
+        setPreferredIndex(brokerIndex);
       }
       callback.accept(result);
     }

@@ -35,7 +35,7 @@ class AppendStallTest {
   private static final Duration STEP = Duration.ofMillis(10);
 
   private final ClusterFixture fixture = new ClusterFixture(6, 1, settings -> settings);
-  private final ProducerCore producer = new ProducerCore(fixture.client, ProducerConfig.DEFAULT);
+  private ProducerCore producer = new ProducerCore(fixture.client, ProducerConfig.DEFAULT);
   private final long[] stallNanosByRange = new long[RANGE_COUNT];
 
   @BeforeEach
@@ -69,6 +69,30 @@ class AppendStallTest {
     long otherMillis = getStallMillis(index -> !rackIds.contains(routes.get(index).getLeaderId()));
     assertThat(ledMillis).isBetween(1L, limitMillis);
     assertThat(otherMillis).isLessThanOrEqualTo(100);
+    assertThat(fixture.appendFailures).isEmpty();
+  }
+
+  /** After one timeout, a client gives each new connection longer, unless its broker is suspected. */
+  @Test
+  void newConnectionToSuspectedLeaderFailsEarly() {
+    List<SimulatedBroker> rack =
+        fixture.cluster.listNeighbors(fixture.cluster.getBrokers().getFirst(), List.of(BrokerSettings.DATACENTER));
+    List<Route> routes = reopenMovedRanges();
+    int[] indexes =
+        rack.stream()
+            .mapToInt(broker -> IntStream.range(0, RANGE_COUNT).filter(index -> routes.get(index).getLeaderId() == broker.getId()).findFirst().orElseThrow())
+            .toArray();
+    producer = new ProducerCore(fixture.cluster.addClient(Duration.ofSeconds(10)), ProducerConfig.DEFAULT);
+    sendRecord(indexes[0]);
+    fixture.runSeconds(1);
+
+    ClusterFixture.setPaused(rack, true);
+    sendRecord(indexes[0]);
+    fixture.runSeconds(1);
+    sendRecord(indexes[1]);
+    fixture.runSeconds(8);
+
+    assertThat(getStallMillis(index -> index == indexes[1])).isBetween(500L, 1500L);
     assertThat(fixture.appendFailures).isEmpty();
   }
 

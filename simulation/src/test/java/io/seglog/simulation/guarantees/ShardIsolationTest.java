@@ -1,5 +1,9 @@
 package io.seglog.simulation.guarantees;
 
+import java.util.ArrayList;
+import java.time.Duration;
+import io.seglog.protocol.Result;
+import io.seglog.client.admin.AdminCore;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -27,9 +31,8 @@ class ShardIsolationTest {
     topics.forEach(fixture::createTopic);
     topics.forEach(fixture::sendRecord);
     fixture.awaitAppends();
-    List<Integer> pausedIds = fixture.getShard(0).getVoterIdsList().subList(0, 3);
-    List<String> otherTopics =
-        topics.stream().filter(topic -> !listVoterIds(topic).containsAll(pausedIds)).toList();
+    List<Integer> pausedIds = selectMajorityWithLeaderAndFollower(topics);
+    List<String> otherTopics = listTopicsWithQuorum(topics, pausedIds);
     List<String> unrecoverableTopics =
         otherTopics.stream().filter(topic -> losesLeaderAndFollower(topic, pausedIds)).toList();
     List<SimulatedBroker> pausedBrokers =
@@ -48,6 +51,47 @@ class ShardIsolationTest {
     fixture.awaitAppends();
     assertThat(fixture.appendFailures).isEmpty();
     topics.forEach(fixture::verifyRecords);
+  }
+
+  @Test
+  void retriesOfManyLookupsShareFewConnections() {
+    List<Integer> pausedIds = fixture.getShard(0).getVoterIdsList().subList(0, 3);
+    ClusterFixture.setPaused(
+        pausedIds.stream().map(id -> fixture.cluster.findBroker(id).orElseThrow()).toList(), true);
+    fixture.runSeconds(5);
+    long initialCount = countClientConnections(pausedIds);
+    var admin = new AdminCore(fixture.cluster.addClient(Duration.ofSeconds(5)));
+    List<Result<TopicInfo>> results = new ArrayList<>();
+
+    IntStream.range(0, 400).forEach(index -> admin.lookupTopic("absent-" + index, results::add));
+    fixture.runSeconds(3);
+
+    assertThat(results).hasSizeBetween(1, 399);
+    assertThat(countClientConnections(pausedIds) - initialCount).isBetween(1L, 4L);
+    fixture.runSeconds(10);
+    assertThat(results).hasSize(400);
+    assertThat(countClientConnections(pausedIds) - initialCount).isLessThanOrEqualTo(1);
+  }
+
+  private long countClientConnections(List<Integer> pausedIds) {
+    return fixture.cluster.getBrokers().stream()
+        .filter(broker -> !pausedIds.contains(broker.getId()))
+        .mapToLong(broker -> ClusterFixture.getMetric(broker, "client_connections"))
+        .sum();
+  }
+
+  /** Returns three voters of one shard that hold two replicas of a topic of another shard. */
+  private List<Integer> selectMajorityWithLeaderAndFollower(List<String> topics) {
+    return IntStream.range(0, 4)
+        .mapToObj(shardId -> fixture.getShard(shardId).getVoterIdsList())
+        .flatMap(ids -> IntStream.range(0, 3).mapToObj(start -> ids.subList(start, start + 3)))
+        .filter(ids -> listTopicsWithQuorum(topics, ids).stream().anyMatch(topic -> losesLeaderAndFollower(topic, ids)))
+        .findFirst()
+        .orElseThrow();
+  }
+
+  private List<String> listTopicsWithQuorum(List<String> topics, List<Integer> pausedIds) {
+    return topics.stream().filter(topic -> !listVoterIds(topic).containsAll(pausedIds)).toList();
   }
 
   private List<Integer> listVoterIds(String topic) {
