@@ -264,26 +264,30 @@ public class BrokerLink {
     } else if (!probing && (silentTicks - MIN_SILENCE_LIMIT_TICKS) % SUSPICION_CHECK_TICKS == 0) {
       // The limit was extended because the broker may only be slow. Its peers know better.
       long frameCount = openChannel.getReceivedFrameCount();
-      context.getControlClient().runIfSuspected(endpoint.address(), () -> {
-        if (openChannel.equals(channel) && openChannel.getReceivedFrameCount() == frameCount) {
-          failSilentLink();
-        }
-      });
+      context
+          .getControlClient()
+          .runIfSuspected(
+              endpoint.address(),
+              () -> {
+                if (openChannel.equals(channel)
+                    && openChannel.getReceivedFrameCount() == frameCount) {
+                  failSilentLink();
+                }
+              });
     }
   }
 
   private void failSilentLink() {
-      if (!probing) {
-        context.getTimeouts().addEvent();
-      }
-      silentConnectionCount.increment();
-      failLink(
-          Failures.create(
-              ErrorCode.TIMEOUT,
-              "%s sent nothing for %d ms"
-                  .formatted(
-                      endpoint.address(),
-                      TimeUnit.NANOSECONDS.toMillis(silentTicks * TICK_NANOS))));
+    if (!probing) {
+      context.getTimeouts().addEvent();
+    }
+    silentConnectionCount.increment();
+    failLink(
+        Failures.create(
+            ErrorCode.TIMEOUT,
+            "%s sent nothing for %d ms"
+                .formatted(
+                    endpoint.address(), TimeUnit.NANOSECONDS.toMillis(silentTicks * TICK_NANOS))));
   }
 
   private int computeLimitTicks() {

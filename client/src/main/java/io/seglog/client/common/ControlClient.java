@@ -1,7 +1,5 @@
 package io.seglog.client.common;
 
-import io.seglog.protocol.message.Liveness;
-import io.seglog.protocol.message.DescribeClusterRequest;
 import static java.util.Objects.requireNonNullElse;
 
 import com.google.protobuf.MessageLite;
@@ -9,8 +7,10 @@ import io.seglog.protocol.ClientMethods;
 import io.seglog.protocol.Failures;
 import io.seglog.protocol.Result;
 import io.seglog.protocol.RpcMethod;
+import io.seglog.protocol.message.DescribeClusterRequest;
 import io.seglog.protocol.message.ErrorCode;
 import io.seglog.protocol.message.Failure;
+import io.seglog.protocol.message.Liveness;
 import io.seglog.protocol.message.Operation;
 import io.seglog.protocol.message.OperationResult;
 import io.seglog.runtime.Address;
@@ -119,7 +119,9 @@ public final class ControlClient {
     new Request<>(method, request, timeoutNanos, responseCheck, callback).enqueueAttempt();
   }
 
-  /** Runs {@code callback} only if a broker answers that gossip suspects the one at {@code address}. */
+  /**
+   * Runs {@code callback} only if a broker answers that gossip suspects the one at {@code address}.
+   */
   void runIfSuspected(Address address, Runnable callback) {
     List<Integer> brokerIds = brokers.listBrokerIds(address);
     if (brokerIds.isEmpty()) {

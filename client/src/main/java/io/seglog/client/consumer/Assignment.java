@@ -49,6 +49,7 @@ final class Assignment {
   private boolean subscribed;
   private int subscribedEpoch;
   private int subscribedLeaderId;
+  private long pushTick = -1;
 
   Assignment(
       ConsumerContext context,
@@ -120,6 +121,7 @@ final class Assignment {
   }
 
   void handleRoute(Route leaderRoute) {
+    context.startWindow().completeStart(topic);
     subscribedEpoch = leaderRoute.getEpoch();
     subscribedLeaderId = leaderRoute.getLeaderId();
     getRoute().updateRoute(leaderRoute);
@@ -141,6 +143,7 @@ final class Assignment {
   }
 
   void handlePush(ByteBuf batches) {
+    pushTick = context.routeChecker().recordPush(subscribedLeaderId, pushTick);
     Failure failure = deliverBatches(batches, Long.MAX_VALUE, /* isCompacted= */ false);
     if (failure == null) {
       replicaSelector.recordDelivery();
@@ -160,6 +163,7 @@ final class Assignment {
     if (stopped) {
       return;
     }
+    context.startWindow().completeStart(topic);
     boolean leavesLocalReplica =
         subscribed && replicaSelector.recordFailure(failure, subscribedEpoch);
     endCurrentStep();

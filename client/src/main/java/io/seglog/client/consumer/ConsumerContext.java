@@ -11,6 +11,8 @@ record ConsumerContext(
     ClientContext client,
     LinkPool<SubscriptionLink> links,
     FlowControl flowControl,
+    RouteChecker routeChecker,
+    StartWindow startWindow,
     BatchView batchView,
     RecordCursor cursor,
     LongAdder damagedReadCount,

@@ -18,7 +18,6 @@ public final class ConsumerCore implements AutoCloseable {
   private final ConsumerContext context;
   private final RecordHandler defaultHandler;
   private final Map<String, TopicReader> topicsByName = new HashMap<>();
-  private final RouteChecker routeChecker;
   private boolean closed;
 
   public ConsumerCore(ClientContext client, ConsumerConfig config, RecordHandler defaultHandler) {
@@ -30,6 +29,9 @@ public final class ConsumerCore implements AutoCloseable {
             client,
             new LinkPool<>(endpoint -> new SubscriptionLink(client, endpoint, flowControl)),
             flowControl,
+            new RouteChecker(
+                environment.eventLoop(), topic -> topicsByName.remove(topic.getTopicName())),
+            new StartWindow(environment),
             new BatchView(),
             new RecordCursor(),
             environment
@@ -40,9 +42,6 @@ public final class ConsumerCore implements AutoCloseable {
                 .metrics()
                 .registerCounter(
                     "client_replica_failovers", "Catch-up reads that moved to another replica."));
-    routeChecker =
-        new RouteChecker(
-            environment.eventLoop(), topic -> topicsByName.remove(topic.getTopicName()));
   }
 
   /** Starts reading {@code range} at {@code position}. For an assigned range, this is a seek. */
@@ -56,12 +55,16 @@ public final class ConsumerCore implements AutoCloseable {
       throw new IllegalStateException("the consumer is closed");
     }
     TopicReader topic = topicsByName.get(range.topic());
+    boolean isNewTopic = topic == null;
     if (topic == null) {
       topic = new TopicReader(context.client(), range.topic());
       topicsByName.put(range.topic(), topic);
-      routeChecker.addTopic(topic);
+      context.routeChecker().addTopic(topic);
     }
     topic.startAssignment(range.index(), new Assignment(context, topic, range, position, handler));
+    if (isNewTopic) {
+      context.startWindow().addTopic(topic);
+    }
   }
 
   /** Stops reading {@code range}, if it is assigned. Its handler gets no further call. */
@@ -85,7 +88,7 @@ public final class ConsumerCore implements AutoCloseable {
   @Override
   public void close() {
     closed = true;
-    routeChecker.close();
+    context.routeChecker().close();
     topicsByName.values().forEach(TopicReader::removeAllAssignments);
     context.links().getLinks().forEach(SubscriptionLink::disconnect);
   }

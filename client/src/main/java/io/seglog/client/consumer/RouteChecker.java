@@ -14,26 +14,28 @@ import java.util.function.Consumer;
  * Looks up quiet topics. A leader that is cut off from its cluster, but not from this client,
  * answers pings and pushes nothing, exactly like the leader of an idle range. Only the shard can
  * tell the two apart. One topic per leader is enough to notice that, so the others are looked up
- * rarely until a lookup finds that their leader has been replaced.
+ * rarely until a lookup finds that their leader has been replaced. A leader that has just committed
+ * to any range is not cut off, and needs no lookup.
  */
 final class RouteChecker {
   private static final long TICK_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
   private static final int INTERVAL_TICKS = 50;
   private static final int MAX_LOOKUPS_PER_TICK = 20;
   private static final int MAX_VISITS_PER_TICK = 1000;
-  private static final int DISTRUST_TICKS = 12 * INTERVAL_TICKS;
+  private static final int DISTRUST_TICKS = 2 * INTERVAL_TICKS;
 
   /**
    * A leader may be cut off from only one shard, so this many topics per interval are looked up in
    * turn.
    */
-  private static final int ROTATING_LOOKUP_COUNT = 8;
+  private static final int ROTATING_LOOKUP_COUNT = 2;
 
   private record Check(TopicReader topic, long dueTick, int sequence) {}
 
   private final Consumer<TopicReader> emptyTopicListener;
   private final Queue<Check> checks = new ArrayDeque<>();
   private final Map<Integer, Long> lookupTicksByLeader = new HashMap<>();
+  private final Map<Integer, Long> pushTicksByLeader = new HashMap<>();
   private final Map<Integer, Long> distrustEndTicksByLeader = new HashMap<>();
   private final Cancellable timer;
   private long tick;
@@ -45,6 +47,14 @@ final class RouteChecker {
 
   void addTopic(TopicReader topic) {
     checks.add(new Check(topic, tick + INTERVAL_TICKS, checks.size()));
+  }
+
+  /** Returns the {@code previousTick} for the range's next call, which saves most map updates. */
+  long recordPush(int leaderId, long previousTick) {
+    if (previousTick != tick) {
+      pushTicksByLeader.put(leaderId, tick);
+    }
+    return tick;
   }
 
   void close() {
@@ -94,9 +104,8 @@ final class RouteChecker {
   }
 
   private boolean isTrusted(int leaderId) {
-    Long lookupTick = lookupTicksByLeader.get(leaderId);
-    return lookupTick != null
-        && tick - lookupTick < INTERVAL_TICKS
+    return (lookupTicksByLeader.getOrDefault(leaderId, Long.MIN_VALUE) > tick - INTERVAL_TICKS
+            || pushTicksByLeader.getOrDefault(leaderId, Long.MIN_VALUE) >= tick - INTERVAL_TICKS)
         && tick >= distrustEndTicksByLeader.getOrDefault(leaderId, 0L);
   }
 }

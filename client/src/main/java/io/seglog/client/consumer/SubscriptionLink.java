@@ -9,6 +9,7 @@ import io.seglog.protocol.frame.SubscriptionFrames;
 import io.seglog.protocol.message.Failure;
 import io.seglog.protocol.message.Route;
 import io.seglog.runtime.Cancellable;
+import io.seglog.runtime.Clock;
 import io.seglog.runtime.rpc.Endpoint;
 import java.util.HashMap;
 import java.util.List;
@@ -18,8 +19,16 @@ import java.util.Map;
 final class SubscriptionLink extends BrokerLink implements SubscriptionFrames.PushHandler {
   private static final int MAX_PINGS_PER_TICK = 64;
 
+  /** A consumer with at most this many links pings each after the shortest silence. */
+  private static final int PROMPT_LINK_COUNT = 4;
+
+  private static final int MAX_QUIET_DELAY_TICKS = 50;
+
   private final FlowControl flowControl;
   private final Map<Integer, Assignment> assignmentsById = new HashMap<>();
+  private final Clock clock;
+  private long lastPushNanos;
+  private long meanPushIntervalNanos;
   private int nextSubscriptionId;
   private boolean connected;
 
@@ -29,6 +38,8 @@ final class SubscriptionLink extends BrokerLink implements SubscriptionFrames.Pu
   SubscriptionLink(ClientContext context, Endpoint endpoint, FlowControl flowControl) {
     super(context, endpoint);
     this.flowControl = flowControl;
+    clock = context.getEnvironment().clock();
+    lastPushNanos = clock.getNanoTime();
   }
 
   /** Subscribes {@code assignment} until the result is cancelled or the subscription fails. */
@@ -95,14 +106,24 @@ final class SubscriptionLink extends BrokerLink implements SubscriptionFrames.Pu
     return !assignmentsById.isEmpty();
   }
 
-  /** Pings on quiet links would otherwise grow with the product of consumers and brokers. */
+  /**
+   * Pings on quiet links would otherwise grow with the product of consumers and brokers. A link is
+   * pinged about as often as it carries records, so a busy one still fails after a short silence.
+   */
   @Override
   protected int getExtraPingDelayTicks() {
-    return flowControl.getConnectedLinkCount() / MAX_PINGS_PER_TICK;
+    int linkCount = flowControl.getConnectedLinkCount();
+    long quietNanos = Math.max(meanPushIntervalNanos, clock.getNanoTime() - lastPushNanos);
+    int maxQuietTicks = Math.clamp(2L * (linkCount - PROMPT_LINK_COUNT), 0, MAX_QUIET_DELAY_TICKS);
+    return linkCount / MAX_PINGS_PER_TICK
+        + (int) Math.min(2 * quietNanos / TICK_NANOS, maxQuietTicks);
   }
 
   @Override
   protected void onMessage(ByteBuf payload) {
+    long nowNanos = clock.getNanoTime();
+    meanPushIntervalNanos += (nowNanos - lastPushNanos - meanPushIntervalNanos) / 4;
+    lastPushNanos = nowNanos;
     SubscriptionFrames.readPushes(payload, this);
     grantCredit();
   }

@@ -15,6 +15,7 @@ final class TopicReader {
   private final String topicName;
   private final TopicRoutes routes;
   private final Map<Integer, Assignment> assignmentsByIndex = new HashMap<>();
+  private boolean started;
   private boolean checkRunning;
 
   TopicReader(ClientContext client, String topicName) {
@@ -37,7 +38,16 @@ final class TopicReader {
   void startAssignment(int rangeIndex, Assignment assignment) {
     removeAssignment(rangeIndex);
     assignmentsByIndex.put(rangeIndex, assignment);
-    assignment.startNextStep();
+    if (started) {
+      assignment.startNextStep();
+    }
+  }
+
+  /** Starts the assignments, and from now on each new one. Returns whether there were any. */
+  boolean startReading() {
+    started = true;
+    assignmentsByIndex.values().forEach(Assignment::startNextStep);
+    return !isEmpty();
   }
 
   void removeAssignment(int rangeIndex) {

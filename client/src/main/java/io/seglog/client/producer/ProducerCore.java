@@ -8,8 +8,10 @@ import io.seglog.protocol.message.ErrorCode;
 import io.seglog.protocol.message.Failure;
 import io.seglog.runtime.Cancellable;
 import io.seglog.runtime.Environment;
+import java.util.ArrayDeque;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.Queue;
 import java.util.concurrent.TimeUnit;
 
 /**
@@ -17,18 +19,28 @@ import java.util.concurrent.TimeUnit;
  * {@link Producer} is its thread-safe facade, and describes the guarantees.
  */
 public final class ProducerCore implements AutoCloseable {
-  private static final long SWEEP_INTERVAL_NANOS = TimeUnit.MINUTES.toNanos(1);
+  private static final long SWEEP_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(1);
 
-  /** An unused topic is forgotten after this many sweeps, long after its last attempt has ended. */
-  private static final int MAX_IDLE_SWEEP_COUNT = 10;
+  /** Each sweep visits the next topics in turn, and a visited topic that is in use is looked up. */
+  private static final int MIN_SWEEPS_PER_VISIT = 60;
+
+  private static final int MAX_SWEEPS_PER_VISIT = 300;
+  private static final int MAX_VISITS_PER_SWEEP = 3;
+
+  /** An unused topic is forgotten after this many visits, long after its last attempt has ended. */
+  private static final int MAX_IDLE_VISIT_COUNT = 10;
 
   private static final Failure CLOSED_FAILURE =
       Failures.create(ErrorCode.INVALID_REQUEST, "the producer is closed");
 
+  private record Visit(TopicWriter topic, long previousSweepCount) {}
+
   private final ProducerContext context;
   private final BufferBudget budget;
   private final Map<String, TopicWriter> topicsByName = new HashMap<>();
+  private final Queue<Visit> visits = new ArrayDeque<>();
   private final Cancellable sweepTimer;
+  private long sweepCount;
   private boolean closed;
 
   public ProducerCore(ClientContext client, ProducerConfig config) {
@@ -54,8 +66,7 @@ public final class ProducerCore implements AutoCloseable {
                 .registerCounter(
                     "client_sequence_restarts",
                     "Producer epochs started after a gap in the sequence."));
-    sweepTimer =
-        environment.eventLoop().scheduleRepeating(SWEEP_INTERVAL_NANOS, this::removeIdleTopics);
+    sweepTimer = environment.eventLoop().scheduleRepeating(SWEEP_INTERVAL_NANOS, this::sweepTopics);
   }
 
   /**
@@ -84,6 +95,7 @@ public final class ProducerCore implements AutoCloseable {
     sweepTimer.cancel();
     topicsByName.values().forEach(topic -> topic.failAllRecords(CLOSED_FAILURE));
     topicsByName.clear();
+    visits.clear();
     context.links().getLinks().forEach(AppendLink::disconnect);
   }
 
@@ -99,6 +111,7 @@ public final class ProducerCore implements AutoCloseable {
       }
       topic = new TopicWriter(context, record.topic);
       topicsByName.put(record.topic, topic);
+      visits.add(new Visit(topic, sweepCount));
     }
     topic.addRecord(record);
   }
@@ -113,7 +126,20 @@ public final class ProducerCore implements AutoCloseable {
     context.scheduler().scheduleRound();
   }
 
-  private void removeIdleTopics() {
-    topicsByName.values().removeIf(topic -> topic.countIdleSweeps() >= MAX_IDLE_SWEEP_COUNT);
+  private void sweepTopics() {
+    sweepCount++;
+    for (int count =
+            Math.max(MAX_VISITS_PER_SWEEP, Math.ceilDiv(visits.size(), MAX_SWEEPS_PER_VISIT));
+        count > 0
+            && !visits.isEmpty()
+            && sweepCount - visits.element().previousSweepCount() >= MIN_SWEEPS_PER_VISIT;
+        count--) {
+      TopicWriter topic = visits.remove().topic();
+      if (topic.countIdleSweeps() >= MAX_IDLE_VISIT_COUNT) {
+        topicsByName.remove(topic.topicName);
+      } else {
+        visits.add(new Visit(topic, sweepCount));
+      }
+    }
   }
 }

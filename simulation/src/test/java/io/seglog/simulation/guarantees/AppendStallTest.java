@@ -72,17 +72,25 @@ class AppendStallTest {
     assertThat(fixture.appendFailures).isEmpty();
   }
 
-  /** After one timeout, a client gives each new connection longer, unless its broker is suspected. */
+  /**
+   * After one timeout, a client gives each new connection longer, unless its broker is suspected.
+   */
   @Test
   void newConnectionToSuspectedLeaderFailsEarly() {
     List<SimulatedBroker> rack =
-        fixture.cluster.listNeighbors(fixture.cluster.getBrokers().getFirst(), List.of(BrokerSettings.DATACENTER));
+        fixture.cluster.listNeighbors(
+            fixture.cluster.getBrokers().getFirst(), List.of(BrokerSettings.DATACENTER));
     List<Route> routes = reopenMovedRanges();
     int[] indexes =
         rack.stream()
-            .mapToInt(broker -> IntStream.range(0, RANGE_COUNT).filter(index -> routes.get(index).getLeaderId() == broker.getId()).findFirst().orElseThrow())
+            .mapToInt(broker ->
+                IntStream.range(0, RANGE_COUNT)
+                    .filter(index -> routes.get(index).getLeaderId() == broker.getId())
+                    .findFirst()
+                    .orElseThrow())
             .toArray();
-    producer = new ProducerCore(fixture.cluster.addClient(Duration.ofSeconds(10)), ProducerConfig.DEFAULT);
+    producer =
+        new ProducerCore(fixture.cluster.addClient(Duration.ofSeconds(10)), ProducerConfig.DEFAULT);
     sendRecord(indexes[0]);
     fixture.runSeconds(1);
 

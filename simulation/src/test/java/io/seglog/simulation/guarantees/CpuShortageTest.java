@@ -1,18 +1,18 @@
 package io.seglog.simulation.guarantees;
 
-import io.seglog.client.producer.ProducerConfig;
-import io.seglog.client.producer.ProducerCore;
-import io.seglog.client.common.ClientContext;
-import io.seglog.client.admin.AdminCore;
-import java.util.function.Supplier;
-import java.util.ArrayList;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.seglog.client.admin.AdminCore;
+import io.seglog.client.common.ClientContext;
+import io.seglog.client.producer.ProducerConfig;
+import io.seglog.client.producer.ProducerCore;
 import io.seglog.protocol.message.TopicInfo;
 import io.seglog.simulation.cluster.SimulatedBroker;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Map;
 import java.util.SplittableRandom;
+import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -60,7 +60,9 @@ class CpuShortageTest {
     for (int index = 0; index < BUSY_TOPIC_COUNT; index++) {
       ClientContext client = getBusyClient.get();
       createTopic(new AdminCore(client), "busy-" + index, 1);
-      producers.add(new ProducerCore(client, ProducerConfig.DEFAULT.withDeliveryTimeout(Duration.ofSeconds(20))));
+      producers.add(
+          new ProducerCore(
+              client, ProducerConfig.DEFAULT.withDeliveryTimeout(Duration.ofSeconds(20))));
     }
     fixture.cluster.getBrokers().forEach(this::schedulePause);
 
@@ -69,7 +71,8 @@ class CpuShortageTest {
       if (step == ADAPTATION_STEP_COUNT) {
         earlyRecoveryCount = fixture.sumCounter("replication_recoveries");
       }
-      IntStream.range(0, BUSY_TOPIC_COUNT).forEach(index -> fixture.sendRecord(producers.get(index), "busy-" + index));
+      IntStream.range(0, BUSY_TOPIC_COUNT)
+          .forEach(index -> fixture.sendRecord(producers.get(index), "busy-" + index));
       for (int index = step % 4; index < TOPIC_COUNT; index += 4) {
         fixture.admin.lookupTopic("idle-" + index, _ -> {});
       }
@@ -83,7 +86,8 @@ class CpuShortageTest {
   }
 
   private void createTopic(AdminCore admin, String name, int rangeCount) {
-    fixture.<TopicInfo>requireSuccess(callback -> admin.createTopic(name, rangeCount, Map.of(), callback));
+    fixture.<TopicInfo>requireSuccess(
+        callback -> admin.createTopic(name, rangeCount, Map.of(), callback));
   }
 
   private void schedulePause(SimulatedBroker broker) {

@@ -38,10 +38,33 @@ class IdleRangeTest {
 
     fixture.runSeconds(130);
 
-    // Every 5 s, the consumer looks up one topic per leader and 8 others.
+    // Every 5 s, the consumer looks up one topic per leader and 2 others.
     assertThat(fixture.sumCounter("shard_reads") - readCount)
-        .isLessThanOrEqualTo(130 / 5 * (9 + 8));
+        .isLessThanOrEqualTo(130 / 5 * (9 + 2));
     assertThat(readOffsets).hasSize(TOPIC_COUNT / 2);
+  }
+
+  @Test
+  void consumerLooksUpNoTopicOfLeaderThatCommits() {
+    subscribeToQuietTopics(fixture.client);
+    var topicsByLeader = new TreeMap<Integer, String>();
+    for (int index = 0; index < TOPIC_COUNT; index++) {
+      String name = index + "-quiet";
+      TopicInfo topic =
+          fixture.requireSuccess(callback -> fixture.admin.lookupTopic(name, callback));
+      topicsByLeader.putIfAbsent(topic.getRoutes(0).getLeaderId(), name);
+    }
+    long readCount = 0;
+
+    for (int second = 0; second < 80; second++) {
+      readCount = second == 20 ? countReadsWithoutRolls() : readCount;
+      topicsByLeader.values().forEach(fixture::sendRecord);
+      fixture.runSeconds(1);
+    }
+
+    // The consumer looks up 2 topics every 5 s, and the producer each of its topics once a minute.
+    assertThat(countReadsWithoutRolls() - readCount)
+        .isLessThanOrEqualTo(60 / 5 * 2 + topicsByLeader.size() + 2);
   }
 
   @Test
@@ -111,6 +134,11 @@ class IdleRangeTest {
                 .segments())
         .singleElement()
         .matches(SegmentInfo::hasEndOffset);
+  }
+
+  /** A roll reads its range at the old leader, and at the new one. */
+  private long countReadsWithoutRolls() {
+    return fixture.sumCounter("shard_reads") - 2 * fixture.sumCounter("replication_planned_rolls");
   }
 
   /** Half of the topics get an active segment. Returns the last offset that was read from each. */

@@ -1,17 +1,17 @@
 package io.seglog.simulation.guarantees;
 
-import java.util.ArrayList;
-import java.time.Duration;
-import io.seglog.protocol.Result;
-import io.seglog.client.admin.AdminCore;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.seglog.client.admin.AdminCore;
 import io.seglog.metadata.hosting.HostingSettings;
+import io.seglog.protocol.Result;
 import io.seglog.protocol.TopicNames;
 import io.seglog.protocol.message.Route;
 import io.seglog.protocol.message.TopicInfo;
 import io.seglog.simulation.cluster.SimulatedBroker;
+import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -85,7 +85,9 @@ class ShardIsolationTest {
     return IntStream.range(0, 4)
         .mapToObj(shardId -> fixture.getShard(shardId).getVoterIdsList())
         .flatMap(ids -> IntStream.range(0, 3).mapToObj(start -> ids.subList(start, start + 3)))
-        .filter(ids -> listTopicsWithQuorum(topics, ids).stream().anyMatch(topic -> losesLeaderAndFollower(topic, ids)))
+        .filter(ids ->
+            listTopicsWithQuorum(topics, ids).stream()
+                .anyMatch(topic -> losesLeaderAndFollower(topic, ids)))
         .findFirst()
         .orElseThrow();
   }
