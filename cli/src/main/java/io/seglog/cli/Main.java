@@ -8,9 +8,11 @@ import io.seglog.cli.command.ConsumeCommand;
 import io.seglog.cli.command.CredentialCommand;
 import io.seglog.cli.command.GroupCommand;
 import io.seglog.cli.command.ProduceCommand;
+import io.seglog.cli.command.QuotaCommand;
 import io.seglog.cli.command.ServerCommand;
 import io.seglog.cli.command.ShardCommand;
 import io.seglog.cli.command.TopicCommand;
+import io.seglog.cli.command.UsageCommand;
 import io.seglog.cli.output.Terminal;
 import java.util.List;
 import java.util.Objects;
@@ -45,6 +47,8 @@ public final class Main {
           "group",
           "produce",
           "consume",
+          "usage",
+          "quota",
           "broker",
           "shard",
           "bench",
@@ -96,6 +100,8 @@ public final class Main {
       case "topic" -> new TopicCommand(terminal);
       case "produce" -> new ProduceCommand(terminal);
       case "consume" -> new ConsumeCommand(terminal);
+      case "usage" -> new UsageCommand(terminal);
+      case "quota" -> new QuotaCommand(terminal);
       case "broker" -> new BrokerCommand(terminal);
       case "shard" -> new ShardCommand(terminal);
       case "bench" -> new BenchCommand(terminal);

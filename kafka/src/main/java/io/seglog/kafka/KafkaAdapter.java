@@ -6,6 +6,7 @@ import io.netty.buffer.ByteBuf;
 import io.seglog.kafka.admin.AdminOperations;
 import io.seglog.kafka.admin.ConfigHandler;
 import io.seglog.kafka.admin.DeletionHandler;
+import io.seglog.kafka.admin.LogDirectoryHandler;
 import io.seglog.kafka.admin.TopicCreator;
 import io.seglog.kafka.cluster.AdapterContext;
 import io.seglog.kafka.cluster.BrokerServices;
@@ -70,6 +71,7 @@ final class KafkaAdapter {
     epochGuard = new EpochGuard(context);
     new ProduceHandler(context, directory, redirectedBatches, guardsByLoop).registerApis(registry);
     new FetchHandler(context, directory).registerApis(registry);
+    new LogDirectoryHandler(context).registerApis(registry);
     registerTopicApis(registry, operations, metadata);
     environment = context.getEnvironment();
     connectionInitializer = configureSecurity(operations, metadata);

@@ -38,6 +38,11 @@ public interface Membership {
         .allMatch(member -> member.isUpgraded() || isLost(member.identity()));
   }
 
+  /** Returns the topic defaults and storage quotas that have reached this broker. */
+  default ClusterSettings getClusterSettings() {
+    return ClusterSettings.EMPTY;
+  }
+
   /** Returns false while the table holds only persisted hints, which may be of any age. */
   boolean isReady();
 

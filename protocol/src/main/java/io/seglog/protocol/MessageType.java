@@ -19,6 +19,9 @@ public enum MessageType {
   MANAGE_BROKER(15),
   SEAL_UNCLEANLY(16),
   DESCRIBE_SHARD_REPLICAS(25),
+  GET_USAGE(30),
+  LIST_CLUSTER_SETTINGS(31),
+  CHANGE_CLUSTER_SETTINGS(32),
 
   // Appends and reads.
   READ_SEGMENT(40),
@@ -78,6 +81,9 @@ public enum MessageType {
   MOVE_FRAGMENT(247),
   SELECT_RUN_LEADERS(248),
   ASSESS_STORAGE_LOSS(203),
+
+  // Usage.
+  COLLECT_USAGE(250),
 
   // Compaction.
   COMPACT(210),

@@ -3,10 +3,13 @@ package io.seglog.protocol;
 import io.seglog.protocol.message.BrokerStatus;
 import io.seglog.protocol.message.BrokerStatusRequest;
 import io.seglog.protocol.message.ClusterHealth;
+import io.seglog.protocol.message.ClusterSettingList;
 import io.seglog.protocol.message.Empty;
 import io.seglog.protocol.message.ManageBrokerRequest;
 import io.seglog.protocol.message.ManageBrokerResponse;
 import io.seglog.protocol.message.RangeKey;
+import io.seglog.protocol.message.UsageReport;
+import io.seglog.protocol.message.UsageRequest;
 
 /** The methods that inspect and manage a cluster. The control loop of any broker serves them. */
 public final class OperatorMethods {
@@ -27,6 +30,22 @@ public final class OperatorMethods {
   /** Seals an active segment with two lost replicas, which may lose acknowledged records. */
   public static final RpcMethod<RangeKey, Empty> SEAL_UNCLEANLY =
       new RpcMethod<>(MessageType.SEAL_UNCLEANLY, RangeKey.parser(), Empty.parser());
+
+  /** Asks every broker. */
+  public static final RpcMethod<UsageRequest, UsageReport> GET_USAGE =
+      new RpcMethod<>(MessageType.GET_USAGE, UsageRequest.parser(), UsageReport.parser());
+
+  /** Returns the answering broker's topic defaults and storage quotas. */
+  public static final RpcMethod<Empty, ClusterSettingList> LIST_CLUSTER_SETTINGS =
+      new RpcMethod<>(
+          MessageType.LIST_CLUSTER_SETTINGS, Empty.parser(), ClusterSettingList.parser());
+
+  /** Idempotent. Returns all settings after the change. */
+  public static final RpcMethod<ClusterSettingList, ClusterSettingList> CHANGE_CLUSTER_SETTINGS =
+      new RpcMethod<>(
+          MessageType.CHANGE_CLUSTER_SETTINGS,
+          ClusterSettingList.parser(),
+          ClusterSettingList.parser());
 
   private OperatorMethods() {}
 }

@@ -21,7 +21,32 @@ public record DataLoopContext(
     SegmentStore store,
     MetadataService metadata,
     Membership membership,
-    Placement placement) {
+    Placement placement,
+    TrafficMeter traffic) {
+  public DataLoopContext(
+      int loopIndex,
+      int loopCount,
+      BrokerIdentity identity,
+      Settings settings,
+      Environment environment,
+      RpcNode rpc,
+      SegmentStore store,
+      MetadataService metadata,
+      Membership membership,
+      Placement placement) {
+    this(
+        loopIndex,
+        loopCount,
+        identity,
+        settings,
+        environment,
+        rpc,
+        store,
+        metadata,
+        membership,
+        placement,
+        new TrafficMeter(environment.eventLoop(), metadata));
+  }
 
   public boolean ownsRange(RangeId rangeId) {
     return rangeId.getLoopIndex(loopCount) == loopIndex;

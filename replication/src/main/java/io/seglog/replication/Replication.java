@@ -5,6 +5,7 @@ import io.seglog.protocol.ReplicaMethods;
 import io.seglog.protocol.Result;
 import io.seglog.protocol.SegmentId;
 import io.seglog.protocol.message.Empty;
+import io.seglog.protocol.message.Failure;
 import io.seglog.protocol.message.RangeChangeNotice;
 import io.seglog.protocol.message.RecoverRequest;
 import io.seglog.protocol.message.Route;
@@ -19,8 +20,10 @@ import io.seglog.replication.recovery.Recoveries;
 import io.seglog.runtime.Disk;
 import io.seglog.runtime.Host;
 import java.util.List;
+import java.util.NavigableMap;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
+import java.util.function.ObjLongConsumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -85,6 +88,16 @@ public final class Replication {
 
   public List<RangeLoad> listRangeLoads() {
     return leaders.listRangeLoads();
+  }
+
+  /** Passes the topic name and size of each led segment to {@code visitor}, over several tasks. */
+  public void visitActiveSegments(ObjLongConsumer<String> visitor, Runnable callback) {
+    leaders.visitActiveSegments(visitor, callback);
+  }
+
+  /** Refuses new batches of the topics with these name prefixes. The map must not change. */
+  public void setQuotaRefusals(NavigableMap<String, Failure> refusalsByPrefix) {
+    leaders.setQuotaRefusals(refusalsByPrefix);
   }
 
   /** Returns how many ranges this loop is loading, recovering or rolling. */

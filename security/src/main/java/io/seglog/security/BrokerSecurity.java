@@ -10,6 +10,7 @@ import io.seglog.runtime.Environment;
 import io.seglog.runtime.EventLoop;
 import io.seglog.runtime.metrics.Metrics;
 import io.seglog.runtime.tls.TlsPolicy;
+import io.seglog.security.policy.Grant;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.security.cert.X509Certificate;
@@ -77,6 +78,16 @@ public final class BrokerSecurity implements TlsPolicy {
     return principalsByName.computeIfAbsent(
         login.principalName(),
         name -> new Principal(name, directory.rules().getValue(), clock, events));
+  }
+
+  /** Returns the principals that have connected to this process. */
+  public synchronized List<Principal> listPrincipals() {
+    return List.copyOf(principalsByName.values());
+  }
+
+  /** See {@link io.seglog.security.policy.AccessRules#listTopicWriteGrants}. */
+  public Map<String, List<Grant>> listTopicWriteGrants() {
+    return directory.rules().getValue().listTopicWriteGrants();
   }
 
   /** Registers a client's connection, unless its principal has reached the connection quota. */

@@ -3,6 +3,7 @@ package io.seglog.security;
 import io.seglog.runtime.Environment;
 import io.seglog.runtime.RateLimiter;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -23,6 +24,7 @@ public final class ByteQuota {
   private final Environment environment;
   private final Principal principal;
   private final Supplier<@Nullable RateLimiter> limiterSource;
+  private final LongAdder transferredBytes;
   private final Runnable resumeListener;
   private boolean suspended;
   private long resumeAtNanos;
@@ -32,10 +34,12 @@ public final class ByteQuota {
       Environment environment,
       Principal principal,
       Supplier<@Nullable RateLimiter> limiterSource,
+      LongAdder transferredBytes,
       Runnable resumeListener) {
     this.environment = environment;
     this.principal = principal;
     this.limiterSource = limiterSource;
+    this.transferredBytes = transferredBytes;
     this.resumeListener = resumeListener;
     takeTokens(0);
   }
@@ -70,6 +74,7 @@ public final class ByteQuota {
   /** Counts a transfer, unless it is empty. */
   public void chargeBytes(int sizeBytes) {
     if (sizeBytes > 0) {
+      transferredBytes.add(sizeBytes);
       takeTokens((long) sizeBytes + TRANSFER_COST_BYTES);
     }
   }

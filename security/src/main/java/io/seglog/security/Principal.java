@@ -18,6 +18,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
@@ -48,6 +49,8 @@ public final class Principal {
   private final Clock clock;
   private final SecurityEvents events;
   private final AtomicInteger connectionCount = new AtomicInteger();
+  private final LongAdder writtenBytes = new LongAdder();
+  private final LongAdder readBytes = new LongAdder();
   private volatile List<Grant> grants;
   private volatile Limiters limiters;
 
@@ -84,13 +87,34 @@ public final class Principal {
         : denyAccess(permission, "the cluster");
   }
 
+  /** As {@link #checkAccess}, for the usage of all topics whose names start with {@code prefix}. */
+  public @Nullable Failure checkUsageAccess(String prefix) {
+    // No name has a wildcard, so only a rule on a prefix matches.
+    Failure denial = checkAccess(Permission.DESCRIBE, ResourceKind.TOPIC, prefix + "*");
+    return denial == null && prefix.isEmpty() ? checkClusterAccess(Permission.DESCRIBE) : denial;
+  }
+
+  public String getName() {
+    return name;
+  }
+
+  /** Returns the size of the append requests since the last call. */
+  public long takeWrittenBytes() {
+    return writtenBytes.sumThenReset();
+  }
+
+  /** Returns the size of the batches that were read since the last call. */
+  public long takeReadBytes() {
+    return readBytes.sumThenReset();
+  }
+
   /** Starts a connection's use of {@code read.rate}. {@code resumeListener} never runs inline. */
   public ByteQuota openReadQuota(Environment environment, Runnable resumeListener) {
-    return new ByteQuota(environment, this, () -> limiters.reads, resumeListener);
+    return new ByteQuota(environment, this, () -> limiters.reads, readBytes, resumeListener);
   }
 
   ByteQuota openWriteQuota(Environment environment, Runnable resumeListener) {
-    return new ByteQuota(environment, this, () -> limiters.writes, resumeListener);
+    return new ByteQuota(environment, this, () -> limiters.writes, writtenBytes, resumeListener);
   }
 
   int getConnectionCount() {

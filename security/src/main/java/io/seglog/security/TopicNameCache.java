@@ -3,10 +3,9 @@ package io.seglog.security;
 import static java.util.Objects.requireNonNull;
 
 import io.seglog.metadata.MetadataService;
+import io.seglog.metadata.operation.Operations;
 import io.seglog.protocol.Result;
 import io.seglog.protocol.TopicId;
-import io.seglog.protocol.message.LookupTopic;
-import io.seglog.protocol.message.Operation;
 import io.seglog.runtime.LruCache;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -51,9 +50,7 @@ public final class TopicNameCache {
     waiters.add(callback);
     if (waiters.size() == 1) {
       metadata.submitOperation(
-          Operation.newBuilder()
-              .setLookupTopic(LookupTopic.newBuilder().setTopicId(topicId.toKey()))
-              .build(),
+          Operations.createLookup(topicId),
           LOOKUP_TIMEOUT_NANOS,
           result -> finishLookup(topicId, result.map(value -> value.getTopic().getName())));
     }

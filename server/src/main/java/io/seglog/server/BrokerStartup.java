@@ -26,6 +26,7 @@ import io.seglog.server.balancing.LoadBalancer;
 import io.seglog.server.listener.NativeAuthenticator;
 import io.seglog.server.operations.DiskReplacement;
 import io.seglog.server.operations.OperatorServices;
+import io.seglog.server.usage.UsageServices;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -144,6 +145,7 @@ final class BrokerStartup {
         control.membership().getShardMap(),
         context.isNewStorage());
     OperatorServices.startServices(broker);
+    UsageServices.startServices(broker);
     LoadBalancer.startBalancing(broker);
     var nodesByService = new ArrayList<RpcNode>(List.of(broker.controlLoop().rpc()));
     broker.dataLoops().forEach(dataLoop -> nodesByService.add(dataLoop.context().rpc()));

@@ -22,6 +22,7 @@ public record ControlLoop(
     RpcNode rpc,
     MembershipService membership,
     ShardHost shardHost,
+    ShardServer shardServer,
     ShardRouter router,
     TopicAdmin topicAdmin,
     GroupService groups) {
@@ -62,6 +63,7 @@ public record ControlLoop(
             new CoordinatorLocator(membership, membership::isReady),
             settings);
     GroupHandler.registerMethods(rpc, groups);
-    return new ControlLoop(environment, rpc, membership, shardHost, router, topicAdmin, groups);
+    return new ControlLoop(
+        environment, rpc, membership, shardHost, shardServer, router, topicAdmin, groups);
   }
 }

@@ -52,6 +52,7 @@ public final class CommandException extends RuntimeException {
       case BATCH_TOO_LARGE ->
           "Raise the limit with `seglog topic alter TOPIC --config max.message.bytes=N`.";
       case OFFSET_OUT_OF_RANGE -> "Show the valid offsets with `seglog topic offsets TOPIC`.";
+      case STORAGE_QUOTA_EXCEEDED -> "Find the largest topics with `seglog usage --prefix PREFIX`.";
       case UNKNOWN_RANGE -> "Show the ranges with `seglog topic describe TOPIC`.";
       case AUTHENTICATION_FAILED ->
           "Check the credentials and the tls.ca in the file of --client-config.";

@@ -146,6 +146,44 @@ public final class TopicCommand {
   }
 
   @Command(
+      name = "defaults",
+      description = {
+        "Shows or changes the configs that new topics get unless their creator sets them.",
+        "Existing topics do not change."
+      },
+      footer = {
+        "  seglog topic defaults",
+        "  seglog topic defaults --config retention.ms=86400000"
+      })
+  void alterDefaults(
+      @Option(names = "--config", paramLabel = "KEY=VALUE", description = CONFIG_DESCRIPTION)
+          @Nullable Map<String, String> configs,
+      @Option(
+              names = "--reset-config",
+              paramLabel = "KEY",
+              description = "Restores the built-in default of a config. Repeatable.")
+          @Nullable Set<String> resetKeys,
+      @Mixin ClientOptions options) {
+    Map<String, String> defaults =
+        options.callAdmin(admin ->
+            configs == null && resetKeys == null
+                ? admin.getTopicDefaults()
+                : admin.alterTopicDefaults(
+                    requireNonNullElse(configs, Map.of()),
+                    requireNonNullElse(resetKeys, Set.of())));
+    terminal.printResult(
+        options.json,
+        defaults,
+        defaults.isEmpty()
+            ? "New topics get the built-in defaults"
+            : String.join(
+                "\n",
+                defaults.entrySet().stream()
+                    .map(entry -> entry.getKey() + "=" + entry.getValue())
+                    .toList()));
+  }
+
+  @Command(
       name = "delete",
       description = "Deletes a topic and all of its records.",
       footer = "  seglog topic delete clicks")

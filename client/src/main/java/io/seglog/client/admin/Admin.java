@@ -10,12 +10,14 @@ import io.seglog.protocol.ClientMethods;
 import io.seglog.protocol.TopicId;
 import io.seglog.protocol.message.BrokerStatus;
 import io.seglog.protocol.message.ClusterHealth;
+import io.seglog.protocol.message.ClusterSetting;
 import io.seglog.protocol.message.DescribeClusterResponse;
 import io.seglog.protocol.message.Empty;
 import io.seglog.protocol.message.FindOffsetResponse;
 import io.seglog.protocol.message.ManageBrokerRequest;
 import io.seglog.protocol.message.ManageBrokerResponse;
 import io.seglog.protocol.message.TopicInfo;
+import io.seglog.protocol.message.UsageReport;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -106,6 +108,41 @@ public final class Admin {
     return loop.submitOperation(callback -> getCore().getClusterHealth(callback));
   }
 
+  /**
+   * Ranks the topics whose names start with {@code namePrefix}, their prefixes and the principals,
+   * and reports the storage quotas. {@code limit} is in [1, 100].
+   */
+  public CompletableFuture<UsageReport> getUsage(String namePrefix, int limit) {
+    requireNonNull(namePrefix, "namePrefix");
+    return loop.submitOperation(callback -> getCore().getUsage(namePrefix, limit, callback));
+  }
+
+  /** Limits the total size of the topics whose names start with {@code prefix}. */
+  public CompletableFuture<Void> setStorageQuota(String prefix, long limitBytes) {
+    return changeSettings(
+            ClusterSetting.Kind.STORAGE_QUOTA, Map.of(prefix, String.valueOf(limitBytes)), Set.of())
+        .thenAccept(_ -> {});
+  }
+
+  /** Succeeds also if {@code prefix} has no quota. */
+  public CompletableFuture<Void> removeStorageQuota(String prefix) {
+    return changeSettings(ClusterSetting.Kind.STORAGE_QUOTA, Map.of(), Set.of(prefix))
+        .thenAccept(_ -> {});
+  }
+
+  /** Returns the configs that a new topic gets unless its creator sets them. */
+  public CompletableFuture<Map<String, String>> getTopicDefaults() {
+    return loop.submitOperation(
+        callback -> getCore().listClusterSettings(ClusterSetting.Kind.TOPIC_DEFAULT, callback));
+  }
+
+  /** Changes the result of {@link #getTopicDefaults}, and returns it. No existing topic changes. */
+  public CompletableFuture<Map<String, String>> alterTopicDefaults(
+      Map<String, String> configToSet, Set<String> keysToReset) {
+    return changeSettings(
+        ClusterSetting.Kind.TOPIC_DEFAULT, Map.copyOf(configToSet), Set.copyOf(keysToReset));
+  }
+
   /** Returns a running broker's own report of its state, storage and remaining work. */
   public CompletableFuture<BrokerStatus> getBrokerStatus(int brokerId) {
     return getBrokerStatus(brokerId, List.of());
@@ -153,6 +190,12 @@ public final class Admin {
   public CompletableFuture<Empty> initializeCluster(int shardCount, int minBrokerCount) {
     return loop.submitOperation(
         callback -> getCore().initializeCluster(shardCount, minBrokerCount, callback));
+  }
+
+  private CompletableFuture<Map<String, String>> changeSettings(
+      ClusterSetting.Kind kind, Map<String, String> valuesToSet, Set<String> namesToRemove) {
+    return loop.submitOperation(
+        callback -> getCore().changeClusterSettings(kind, valuesToSet, namesToRemove, callback));
   }
 
   private AdminCore getCore() {

@@ -14,6 +14,8 @@ import io.seglog.protocol.message.AlterTopic;
 import io.seglog.protocol.message.BrokerStatus;
 import io.seglog.protocol.message.BrokerStatusRequest;
 import io.seglog.protocol.message.ClusterHealth;
+import io.seglog.protocol.message.ClusterSetting;
+import io.seglog.protocol.message.ClusterSettingList;
 import io.seglog.protocol.message.ConfigEntry;
 import io.seglog.protocol.message.CreateTopic;
 import io.seglog.protocol.message.DeleteTopic;
@@ -31,6 +33,8 @@ import io.seglog.protocol.message.OperationResult;
 import io.seglog.protocol.message.RangeKey;
 import io.seglog.protocol.message.TopicInfo;
 import io.seglog.protocol.message.TrimRange;
+import io.seglog.protocol.message.UsageReport;
+import io.seglog.protocol.message.UsageRequest;
 import io.seglog.runtime.Environment;
 import java.util.HashMap;
 import java.util.List;
@@ -181,6 +185,60 @@ public final class AdminCore {
                 .forEach(broker -> context.getBrokers().addBroker(broker.getInfo()));
           }
           callback.accept(result);
+        });
+  }
+
+  public void getUsage(String namePrefix, int limit, Consumer<Result<UsageReport>> callback) {
+    control.call(
+        OperatorMethods.GET_USAGE,
+        UsageRequest.newBuilder().setNamePrefix(namePrefix).setLimit(limit).build(),
+        timeoutNanos,
+        callback);
+  }
+
+  public void listClusterSettings(
+      ClusterSetting.Kind kind, Consumer<Result<Map<String, String>>> callback) {
+    control.call(
+        OperatorMethods.LIST_CLUSTER_SETTINGS,
+        Empty.getDefaultInstance(),
+        timeoutNanos,
+        selectSettings(kind, callback));
+  }
+
+  /** Reports all settings of {@code kind} after the change. */
+  public void changeClusterSettings(
+      ClusterSetting.Kind kind,
+      Map<String, String> valuesToSet,
+      Set<String> namesToRemove,
+      Consumer<Result<Map<String, String>>> callback) {
+    var request = ClusterSettingList.newBuilder();
+    // An empty value would remove the setting, whereas the broker refuses a blank one.
+    new TreeMap<>(valuesToSet)
+        .forEach((name, value) ->
+            request
+                .addSettingsBuilder()
+                .setKind(kind)
+                .setName(name)
+                .setValue(value.isEmpty() ? " " : value));
+    new TreeSet<>(namesToRemove)
+        .forEach(name -> request.addSettingsBuilder().setKind(kind).setName(name));
+    control.call(
+        OperatorMethods.CHANGE_CLUSTER_SETTINGS,
+        request.build(),
+        timeoutNanos,
+        selectSettings(kind, callback));
+  }
+
+  private static Consumer<Result<ClusterSettingList>> selectSettings(
+      ClusterSetting.Kind kind, Consumer<Result<Map<String, String>>> callback) {
+    return Result.forwardFailure(
+        callback,
+        list -> {
+          var valuesByName = new TreeMap<String, String>();
+          list.getSettingsList().stream()
+              .filter(setting -> setting.getKind() == kind)
+              .forEach(setting -> valuesByName.put(setting.getName(), setting.getValue()));
+          callback.accept(Result.ofValue(valuesByName));
         });
   }
 

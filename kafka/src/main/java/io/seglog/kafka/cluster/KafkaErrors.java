@@ -57,6 +57,7 @@ public final class KafkaErrors {
       case OUT_OF_ORDER_SEQUENCE -> Errors.OUT_OF_ORDER_SEQUENCE_NUMBER;
       case DUPLICATE_SEQUENCE -> Errors.DUPLICATE_SEQUENCE_NUMBER;
       case STALE_EPOCH -> Errors.INVALID_PRODUCER_EPOCH;
+      case STORAGE_QUOTA_EXCEEDED -> Errors.POLICY_VIOLATION;
       case NOT_AUTHORIZED -> Errors.TOPIC_AUTHORIZATION_FAILED;
       default -> Errors.INVALID_REQUEST;
     };

@@ -23,6 +23,7 @@ import org.apache.kafka.common.message.DescribeClusterRequestData;
 import org.apache.kafka.common.message.DescribeConfigsRequestData;
 import org.apache.kafka.common.message.DescribeGroupsRequestData;
 import org.apache.kafka.common.message.DescribeGroupsResponseData;
+import org.apache.kafka.common.message.DescribeLogDirsRequestData;
 import org.apache.kafka.common.message.DescribeTopicPartitionsRequestData;
 import org.apache.kafka.common.message.FetchRequestData;
 import org.apache.kafka.common.message.FindCoordinatorRequestData;
@@ -134,6 +135,10 @@ record RequestAuthorizer(TopicAuthorizer topics) implements CallGuard {
           AlterConfigsRequestData _,
           IncrementalAlterConfigsRequestData _ ->
           Errors.NONE;
+      case DescribeLogDirsRequestData _ ->
+          topics.getPrincipal().checkClusterAccess(Permission.DESCRIBE) == null
+              ? Errors.NONE
+              : Errors.CLUSTER_AUTHORIZATION_FAILED;
       case JoinGroupRequestData data -> checkConsumer(data.groupId(), Stream.empty());
       case SyncGroupRequestData data -> checkConsumer(data.groupId(), Stream.empty());
       case HeartbeatRequestData data -> checkConsumer(data.groupId(), Stream.empty());

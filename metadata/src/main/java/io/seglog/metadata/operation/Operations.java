@@ -117,6 +117,12 @@ public final class Operations {
         .build();
   }
 
+  public static Operation createLookup(TopicId topicId) {
+    return Operation.newBuilder()
+        .setLookupTopic(LookupTopic.newBuilder().setTopicId(topicId.toKey()))
+        .build();
+  }
+
   private static int getNameHash(TopicKey topic) {
     return TopicId.fromKey(topic).getNameHash();
   }

@@ -209,6 +209,26 @@ public final class TopicConfigs {
     return List.copyOf(entriesByKey.values());
   }
 
+  /** Returns the config of a new topic: {@code overrides}, and {@code defaults} for other keys. */
+  public static List<ConfigEntry> addDefaults(
+      List<ConfigEntry> overrides, List<ConfigEntry> defaults) {
+    return mergeEntries(defaults, resolveResets(normalizeEntries(overrides), defaults));
+  }
+
+  /**
+   * Gives each of the normalized {@code changes} that has no value its entry in {@code defaults}.
+   */
+  public static List<ConfigEntry> resolveResets(
+      List<ConfigEntry> changes, List<ConfigEntry> defaults) {
+    return changes.stream()
+        .map(change ->
+            defaults.stream()
+                .filter(entry -> !change.hasValue() && entry.getKey().equals(change.getKey()))
+                .findFirst()
+                .orElse(change))
+        .toList();
+  }
+
   /** Returns the effective values under normalized {@code overrides}. */
   public static TopicConfig resolveConfig(List<ConfigEntry> overrides) {
     return overrides.isEmpty()

@@ -31,6 +31,9 @@ final class RangeCommands {
   /** The first command version in which an unclean seal leaves a gap. */
   private static final int GAP_COMMAND_VERSION = 3;
 
+  /** The first version in which a seal deletes a segment that was trimmed to its end. */
+  private static final int TRIMMED_SEAL_COMMAND_VERSION = 3;
+
   private RangeCommands() {}
 
   static Result<Reply> sealAndOpen(
@@ -76,6 +79,12 @@ final class RangeCommands {
     } else {
       range.startActiveEpoch(storages, successor, context.timeMillis());
       context.listener().onSegmentOpened(successor.getFirst());
+    }
+    if (context.version() >= TRIMMED_SEAL_COMMAND_VERSION
+        && range.getStartOffset() > 0
+        && request.hasSeal()
+        && !request.getSeal().getUnclean()) {
+      range.advanceStartOffset(range.getStartOffset(), context.createDeletionReporter(rangeId));
     }
     context.rangeMemory().addRange(range);
     topic.incrementVersion();

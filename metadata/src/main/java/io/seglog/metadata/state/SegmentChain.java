@@ -122,6 +122,10 @@ final class SegmentChain {
     return getSealedAtMillis(index) - (getWord(index, EPOCH_AND_DURATION) & Integer.MAX_VALUE);
   }
 
+  long getTotalSizeBytes() {
+    return sizeBytes;
+  }
+
   long getSizeBytes(int index) {
     return getWord(index, SIZE_BYTES);
   }

@@ -78,6 +78,16 @@ public final class Topic {
     return ranges.getRange(index);
   }
 
+  /** Returns the size of one copy of all sealed segments. */
+  public long sumSealedBytes() {
+    long sizeBytes = 0;
+    for (int index = 0; index < ranges.getCount(); index++) {
+      SegmentChain chain = ranges.getRange(index).getChain();
+      sizeBytes += chain == null ? 0 : chain.getTotalSizeBytes();
+    }
+    return sizeBytes;
+  }
+
   public boolean isCompacted() {
     return config.hasCompaction();
   }

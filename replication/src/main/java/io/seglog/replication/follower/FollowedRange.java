@@ -25,6 +25,11 @@ final class FollowedRange extends ObservedRange {
   }
 
   @Override
+  public String getTopicName() {
+    return replica.decodeState().getTopicName();
+  }
+
+  @Override
   public boolean isCompacted() {
     return replica.isCompacted;
   }

@@ -4,14 +4,17 @@ import io.seglog.membership.Membership;
 import io.seglog.metadata.state.Range;
 import io.seglog.protocol.BatchView;
 import io.seglog.protocol.Failures;
+import io.seglog.protocol.TopicPrefixes;
 import io.seglog.protocol.message.ErrorCode;
 import io.seglog.protocol.message.Failure;
 import io.seglog.protocol.message.RangeState;
+import io.seglog.replication.LeaderRange;
 import io.seglog.replication.ReplicationSettings;
 import io.seglog.replication.peer.PeerContext;
 import io.seglog.replication.producer.ProducerTable;
 import io.seglog.replication.producer.SequenceStatus;
 import io.seglog.storage.SegmentStore;
+import java.util.NavigableMap;
 import java.util.concurrent.atomic.LongAdder;
 import org.jspecify.annotations.Nullable;
 
@@ -39,6 +42,8 @@ final class AppendAdmission {
   private final long maxProducerCount;
   private final LongAdder overloadCount;
   private final LongAdder throttledProducerCount;
+  private final LongAdder quotaRefusalCount;
+  private @Nullable NavigableMap<String, Failure> quotaRefusalsByPrefix;
   private long producerCount;
   private long queuedBytes;
 
@@ -61,6 +66,9 @@ final class AppendAdmission {
     maxProducerCount =
         context.loop().settings().getValue(ReplicationSettings.PRODUCER_STATE_BYTES)
             / ProducerTable.BYTES_PER_PRODUCER;
+    quotaRefusalCount =
+        context.registerCounter(
+            "replication_quota_refusals", "Appends refused at a storage quota.");
     overloadCount =
         context.registerCounter(
             "replication_overloaded_appends", "Appends refused because a buffer was full.");
@@ -72,7 +80,11 @@ final class AppendAdmission {
 
   /** Returns why a batch that is not a retry must be refused, or null. */
   @Nullable Failure checkBatch(
-      BatchView batch, SequenceStatus status, ProducerTable producers, int maxBatchBytes) {
+      LeaderRange range,
+      BatchView batch,
+      SequenceStatus status,
+      ProducerTable producers,
+      int maxBatchBytes) {
     if (status != SequenceStatus.NEXT
         && status != SequenceStatus.NEW_PRODUCER
         && status != SequenceStatus.NEW_EPOCH) {
@@ -83,6 +95,11 @@ final class AppendAdmission {
           ErrorCode.BATCH_TOO_LARGE,
           "batch has sizeBytes=%d, above max.message.bytes=%d"
               .formatted(batch.getSizeBytes(), maxBatchBytes));
+    }
+    Failure quotaRefusal = findQuotaRefusal(range);
+    if (quotaRefusal != null) {
+      quotaRefusalCount.increment();
+      return quotaRefusal;
     }
     if (pipeline.isOverloaded()) {
       return createOverloadFailure("too many bytes await replication");
@@ -122,6 +139,21 @@ final class AppendAdmission {
   boolean isAtSegmentLimit(RangeState state) {
     return state.getRequiresFullSegments()
         || store.getSegmentCount() >= MAX_SEGMENTS_PER_RANGE * maxRangeCount;
+  }
+
+  void setQuotaRefusals(NavigableMap<String, Failure> refusalsByPrefix) {
+    quotaRefusalsByPrefix = refusalsByPrefix.isEmpty() ? null : refusalsByPrefix;
+  }
+
+  /** Returns the refusal for a topic that has reached a storage quota, or null. */
+  @Nullable Failure findQuotaRefusal(LeaderRange range) {
+    if (quotaRefusalsByPrefix == null) {
+      return null;
+    }
+    String prefix =
+        TopicPrefixes.findLongestPrefix(
+            quotaRefusalsByPrefix.navigableKeySet(), range.getTopicName());
+    return prefix == null ? null : quotaRefusalsByPrefix.get(prefix);
   }
 
   void releaseQueuedBytes(int sizeBytes) {

@@ -3,13 +3,14 @@ package io.seglog.replication.peer;
 import io.seglog.protocol.RangeId;
 import io.seglog.protocol.message.Failure;
 import io.seglog.replication.ReadableRange;
+import io.seglog.replication.TrafficCounter;
 import io.seglog.storage.StoredSegment;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** The commit offset, listeners and last sealed replicas of a led or followed range. */
-public abstract class ObservedRange implements ReadableRange {
+public abstract class ObservedRange extends TrafficCounter implements ReadableRange {
   private static final int RETAINED_SEGMENT_COUNT = 4;
 
   private final RangeId rangeId;

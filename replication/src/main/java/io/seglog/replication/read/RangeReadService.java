@@ -20,6 +20,8 @@ import io.seglog.replication.LeaderRange;
 import io.seglog.replication.RangeLeaders;
 import io.seglog.replication.RangeReader;
 import io.seglog.replication.ReadableRange;
+import io.seglog.replication.TrafficCounter;
+import io.seglog.replication.TrafficMeter;
 import io.seglog.replication.peer.Routes;
 import io.seglog.runtime.rpc.RpcCall;
 import io.seglog.storage.StoredSegment;
@@ -32,6 +34,7 @@ public final class RangeReadService implements RangeReader {
   private final ActiveReplicas activeReplicas;
   private final SegmentReader segmentReader;
   private final SegmentLocator locator;
+  private final TrafficMeter traffic;
   private final OffsetFinder offsetFinder;
 
   public RangeReadService(
@@ -42,6 +45,7 @@ public final class RangeReadService implements RangeReader {
     this.activeReplicas = activeReplicas;
     this.leaders = leaders;
     this.segmentReader = segmentReader;
+    traffic = context.traffic();
     locator = new SegmentLocator(context.metadata());
     offsetFinder = new OffsetFinder(context.environment().eventLoop(), locator, segmentReader);
     context.rpc().registerMethod(ClientMethods.FIND_OFFSET, this::handleFindOffset);
@@ -69,18 +73,34 @@ public final class RangeReadService implements RangeReader {
   public long readCachedBatches(
       ReadableRange range, long offset, int maxBytes, ByteBuf destination) {
     StoredSegment segment = findLocalSegment(range, offset);
-    return segment == null
-        ? offset
-        : segment.readCachedBatches(offset, getLimitOffset(range, segment), maxBytes, destination);
+    if (segment == null) {
+      return offset;
+    }
+    int startIndex = destination.writerIndex();
+    long nextOffset =
+        segment.readCachedBatches(offset, getLimitOffset(range, segment), maxBytes, destination);
+    countRead(range, destination.writerIndex() - startIndex);
+    return nextOffset;
   }
 
   @Override
   public void readBatches(
       ReadableRange range, long offset, int maxBytes, Consumer<Result<ByteBuf>> callback) {
+    Consumer<Result<ByteBuf>> countingCallback =
+        result -> {
+          countRead(range, result.isSuccess() ? result.getValue().readableBytes() : 0);
+          callback.accept(result);
+        };
     if (range instanceof LeaderRange leader) {
-      readLedRange(leader, offset, maxBytes, callback);
+      readLedRange(leader, offset, maxBytes, countingCallback);
     } else {
-      readFollowedRange(range, offset, maxBytes, callback);
+      readFollowedRange(range, offset, maxBytes, countingCallback);
+    }
+  }
+
+  private void countRead(ReadableRange range, int sizeBytes) {
+    if (range instanceof TrafficCounter counter) {
+      traffic.countRead(counter, sizeBytes);
     }
   }
 

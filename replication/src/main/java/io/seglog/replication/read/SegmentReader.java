@@ -132,6 +132,13 @@ public final class SegmentReader {
         request,
         result -> {
           if (result.isSuccess()) {
+            if (call.getChannel().getPeerBroker() == null) {
+              context
+                  .traffic()
+                  .countSegmentRead(
+                      RangeId.fromKey(request.getSegment().getRange()).getTopicId(),
+                      result.getValue().readableBytes());
+            }
             call.sendResponse(Empty.getDefaultInstance(), result.getValue());
           } else {
             call.sendFailure(result.getFailure());

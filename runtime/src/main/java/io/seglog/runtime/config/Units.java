@@ -69,6 +69,18 @@ public final class Units {
     return parseQuantity(text, BYTES_BY_UNIT, "a size such as 4096, 512KiB, 64MiB or 2GiB");
   }
 
+  /** Formats a size with one decimal and a binary unit, such as {@code 1.5MiB}. */
+  public static String formatBytes(long sizeBytes) {
+    int exponent = Math.min(4, (Long.SIZE - 1 - Long.numberOfLeadingZeros(sizeBytes | 1)) / 10);
+    return exponent == 0
+        ? sizeBytes + "B"
+        : String.format(
+            Locale.ROOT,
+            "%.1f%ciB",
+            (double) sizeBytes / (double) (1L << (10 * exponent)),
+            "KMGT".charAt(exponent - 1));
+  }
+
   public static long parseNanos(String text) {
     return parseQuantity(text, NANOS_BY_UNIT, "a duration such as 500ms, 10s, 5m, 1h or 7d");
   }

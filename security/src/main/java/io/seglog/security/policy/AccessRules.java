@@ -40,6 +40,21 @@ public final class AccessRules {
         .toList();
   }
 
+  /** Returns the write grants on topics of each principal that a rule names. */
+  public Map<String, List<Grant>> listTopicWriteGrants() {
+    var writeGrantsByPrincipal = new HashMap<String, List<Grant>>();
+    grantsByPrincipal.forEach((principal, grants) ->
+        writeGrantsByPrincipal.put(
+            principal,
+            grants.stream()
+                .filter(grant ->
+                    grant.permission() == Permission.WRITE && grant.kind() == ResourceKind.TOPIC)
+                .distinct()
+                .toList()));
+    writeGrantsByPrincipal.remove(WILDCARD);
+    return writeGrantsByPrincipal;
+  }
+
   public Quota getQuota(String principal) {
     var limitsByKey = new HashMap<>(limitsByPrincipal.getOrDefault(WILDCARD, Map.of()));
     limitsByKey.putAll(limitsByPrincipal.getOrDefault(principal, Map.of()));

@@ -14,6 +14,8 @@ import io.seglog.protocol.message.Operation;
 import io.seglog.protocol.message.OperationResult;
 import io.seglog.protocol.message.SegmentPage;
 import io.seglog.protocol.message.TopicInfo;
+import io.seglog.protocol.message.UsageReport;
+import io.seglog.protocol.message.UsageRequest;
 import io.seglog.runtime.config.Units;
 import io.seglog.security.Principal;
 import io.seglog.security.TopicAuthorizer;
@@ -22,6 +24,7 @@ import io.seglog.security.policy.Permission;
 import io.seglog.security.policy.ResourceKind;
 import io.seglog.server.ControlLoop;
 import io.seglog.server.operations.ClusterHealthService;
+import io.seglog.server.usage.UsageServices;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;
@@ -74,12 +77,27 @@ final class ConsoleApi {
                       result.map(listing ->
                           principal == null ? listing : principal.filterGroups(listing))));
       case "group" -> describeGroup(name, callback);
+      case "usage" -> queryUsage(parameters, widenCallback(callback));
       case "segments" -> listSegments(name, parameters, callback);
       default ->
           callback.accept(
               Result.ofFailure(
                   ErrorCode.INVALID_REQUEST, "unknown query " + Failures.quoteText(path)));
     }
+  }
+
+  private void queryUsage(Map<String, String> parameters, Consumer<Result<UsageReport>> callback) {
+    var request = UsageRequest.newBuilder().setNamePrefix(parameters.getOrDefault("prefix", ""));
+    try {
+      request.setLimit(
+          (int) Units.parseInteger(parameters.getOrDefault("limit", "10"), 0, Integer.MAX_VALUE));
+    } catch (IllegalArgumentException e) {
+      callback.accept(
+          Result.ofFailure(
+              ErrorCode.INVALID_REQUEST, "parameter limit is invalid: " + e.getMessage()));
+      return;
+    }
+    UsageServices.queryUsage(control, principal, request.build(), callback);
   }
 
   private void describeGroup(String name, Consumer<Result<Object>> callback) {

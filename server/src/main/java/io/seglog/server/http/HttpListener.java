@@ -8,6 +8,7 @@ import com.sun.net.httpserver.HttpExchange;
 import com.sun.net.httpserver.HttpServer;
 import io.seglog.protocol.Result;
 import io.seglog.protocol.message.ErrorCode;
+import io.seglog.protocol.message.UsageReport;
 import io.seglog.runtime.Address;
 import io.seglog.security.BrokerSecurity;
 import io.seglog.security.Principal;
@@ -15,6 +16,7 @@ import io.seglog.security.policy.Permission;
 import io.seglog.server.Broker;
 import io.seglog.server.BrokerConfig;
 import io.seglog.server.BrokerSettings;
+import io.seglog.server.usage.UsageServices;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.net.URLDecoder;
@@ -141,6 +143,12 @@ public final class HttpListener {
                           MetricsPage.captureMetrics(
                               broker.controlLoop().environment().metrics()))),
               MetricsPage::formatResponse);
+      case "/metrics/usage" ->
+          this.<UsageReport>queryControlLoop(
+              callback ->
+                  UsageServices.queryUsage(
+                      broker.controlLoop(), principal, UsageMetricsPage.REQUEST, callback),
+              UsageMetricsPage::formatResponse);
       case "/" -> readAsset("index.html", "text/html; charset=utf-8");
       case "/console.js" -> readAsset("console.js", "text/javascript; charset=utf-8");
       case "/console.css" -> readAsset("console.css", "text/css; charset=utf-8");

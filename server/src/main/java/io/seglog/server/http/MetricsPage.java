@@ -23,7 +23,7 @@ import java.util.List;
 
 /** The broker's metrics at one moment, in the Prometheus text format. */
 record MetricsPage(List<MetricSnapshot> brokerMetrics) {
-  private static final String NAME_PREFIX = "seglog_";
+  static final String NAME_PREFIX = "seglog_";
   private static final double NANOS_PER_SECOND = 1e9;
 
   static MetricsPage captureMetrics(Metrics metrics) {
@@ -37,6 +37,10 @@ record MetricsPage(List<MetricSnapshot> brokerMetrics) {
     JvmGarbageCollectorMetrics.builder().register(registry);
     var snapshots = new ArrayList<>(brokerMetrics);
     registry.scrape().forEach(snapshots::add);
+    return formatSnapshots(snapshots);
+  }
+
+  static HttpResponse formatSnapshots(List<MetricSnapshot> snapshots) throws IOException {
     ByteString.Output body = ByteString.newOutput();
     PrometheusTextFormatWriter.create().write(body, new MetricSnapshots(snapshots));
     return new HttpResponse(200, PrometheusTextFormatWriter.CONTENT_TYPE, body.toByteString());

@@ -17,6 +17,7 @@ import io.seglog.protocol.message.GroupName;
 import io.seglog.protocol.message.GroupOffsetsResponse;
 import io.seglog.protocol.message.ReadSegmentRequest;
 import io.seglog.protocol.message.TopicOffsets;
+import io.seglog.protocol.message.UsageRequest;
 import io.seglog.runtime.rpc.ChannelGuard;
 import io.seglog.runtime.rpc.RpcCall;
 import io.seglog.runtime.rpc.RpcChannel;
@@ -97,9 +98,15 @@ public final class ClientGuard implements ChannelGuard, AppendGate.Source {
       case DELETE_GROUP ->
           callback.accept(
               checkGroup(Permission.DELETE, ((GroupName) call.getRequest()).getGroup()));
-      case GET_CLUSTER_HEALTH, GET_BROKER_STATUS, DESCRIBE_SHARD_REPLICAS ->
+      case GET_USAGE ->
+          callback.accept(
+              Result.fromRefusal(
+                  authorizer
+                      .getPrincipal()
+                      .checkUsageAccess(((UsageRequest) call.getRequest()).getNamePrefix())));
+      case GET_CLUSTER_HEALTH, GET_BROKER_STATUS, DESCRIBE_SHARD_REPLICAS, LIST_CLUSTER_SETTINGS ->
           callback.accept(checkCluster(Permission.DESCRIBE));
-      case INITIALIZE_CLUSTER, MANAGE_BROKER, SEAL_UNCLEANLY ->
+      case INITIALIZE_CLUSTER, MANAGE_BROKER, SEAL_UNCLEANLY, CHANGE_CLUSTER_SETTINGS ->
           callback.accept(checkCluster(Permission.ALTER));
       default ->
           call.sendFailure(ErrorCode.NOT_AUTHORIZED, "no permission allows request type=" + type);

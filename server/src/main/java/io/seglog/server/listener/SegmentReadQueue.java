@@ -39,7 +39,7 @@ final class SegmentReadQueue {
       reads.add(new QueuedRead(call, maxBytes, read, getNanoTime() + MAX_WAIT_NANOS));
       readTask.requestRun();
     } else {
-      read.startRead(maxBytes, _ -> {});
+      read.startRead(maxBytes, quota::chargeBytes);
     }
   }
 

@@ -83,6 +83,7 @@ public final class HintStore {
     hints.getState().getMembersList().forEach(digest.table()::putRecord);
     hints.getState().getLostStoragesList().forEach(digest.table()::addLostStorage);
     hints.getState().getShardsList().forEach(digest.shards()::storeShard);
+    hints.getState().getSettingsList().forEach(digest.settings()::storeSetting);
     if (hints.getState().getShardsCount() > 0 && !hints.getUnadmitted()) {
       local.markAdmitted();
     }
@@ -120,6 +121,7 @@ public final class HintStore {
     long version =
         digest.table().getTopologyVersion()
             + digest.shards().getVersion()
+            + digest.settings().getVersion()
             + local.getEntry().version()
             + (local.isAdmitted() ? 1 : 0);
     if (writing || remainingIntervalTicks > 0 || version == savedVersion) {

@@ -8,6 +8,7 @@ import io.seglog.membership.gossip.transport.GossipCodec;
 import io.seglog.membership.gossip.transport.GossipMethods;
 import io.seglog.protocol.Result;
 import io.seglog.protocol.message.BrokerState;
+import io.seglog.protocol.message.Empty;
 import io.seglog.protocol.message.ErrorCode;
 import io.seglog.protocol.message.GossipState;
 import io.seglog.protocol.message.MemberRecord;
@@ -23,6 +24,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
 import java.util.function.IntConsumer;
 import java.util.stream.Stream;
 
@@ -65,6 +67,29 @@ public final class StateReplicator {
             .limit(MAX_RECEIVER_COUNT)
             .toList();
     sendState(state, addresses, callback);
+  }
+
+  /** Succeeds once two brokers have written {@code state}, which the local tables must hold. */
+  public void persistState(
+      GossipState state, String description, Consumer<Result<Empty>> callback) {
+    hints.awaitDurability(localWrite ->
+        replicateState(
+            state,
+            List.of(),
+            remoteCount ->
+                callback.accept(
+                    checkCopyCount(remoteCount + (localWrite.isSuccess() ? 1 : 0), description))));
+  }
+
+  private Result<Empty> checkCopyCount(int copyCount, String description) {
+    int memberCount = 1 + table.getAliveIds().getSize() + table.getUnreachableIds().getSize();
+    int requiredCount = Math.min(TARGET_COPY_COUNT, memberCount);
+    return copyCount >= requiredCount
+        ? Result.DONE
+        : Result.ofFailure(
+            ErrorCode.OUTCOME_UNKNOWN,
+            "only %d of the required %d brokers have stored the %s; start or add a broker, and repeat the request"
+                .formatted(copyCount, requiredCount, description));
   }
 
   /** As {@link #replicateState}, but sends only to {@code addresses}. */
@@ -113,6 +138,7 @@ public final class StateReplicator {
     // A sender that has not joined cannot gossip these.
     state.getLostStoragesList().forEach(lost -> merger.mergeLostStorage(lost, /* isRumor= */ true));
 
+    state.getSettingsList().forEach(setting -> merger.mergeSetting(setting, /* isRumor= */ true));
     var response = SyncGossipStateResponse.newBuilder().setResponder(local.getIdentity());
     for (MemberRecord record : state.getMembersList()) {
       MemberRecord previous = hints.addJoiningMember(record);

@@ -5,11 +5,13 @@ import io.seglog.membership.gossip.identity.IdentityConflictResolver;
 import io.seglog.membership.gossip.identity.LocalMember;
 import io.seglog.membership.gossip.table.MemberEntry;
 import io.seglog.membership.gossip.table.MemberTable;
+import io.seglog.membership.gossip.table.SettingTable;
 import io.seglog.membership.gossip.table.ShardTable;
 import io.seglog.membership.gossip.transport.Disseminator;
 import io.seglog.membership.gossip.transport.GossipCodec;
 import io.seglog.protocol.Result;
 import io.seglog.protocol.message.BrokerIdentity;
+import io.seglog.protocol.message.ClusterSetting;
 import io.seglog.protocol.message.ErrorCode;
 import io.seglog.protocol.message.GossipDatagram;
 import io.seglog.protocol.message.GossipState;
@@ -27,6 +29,7 @@ public final class StateMerger {
   private final LocalMember local;
   private final MemberTable table;
   private final ShardTable shards;
+  private final SettingTable settings;
   private final Disseminator disseminator;
   private final FailureDetector detector;
   private final IdentityConflictResolver conflictResolver;
@@ -35,12 +38,14 @@ public final class StateMerger {
       LocalMember local,
       MemberTable table,
       ShardTable shards,
+      SettingTable settings,
       Disseminator disseminator,
       FailureDetector detector,
       IdentityConflictResolver conflictResolver) {
     this.local = local;
     this.table = table;
     this.shards = shards;
+    this.settings = settings;
     this.disseminator = disseminator;
     this.detector = detector;
     this.conflictResolver = conflictResolver;
@@ -88,11 +93,18 @@ public final class StateMerger {
     }
   }
 
+  public void mergeSetting(ClusterSetting setting, boolean isRumor) {
+    if (settings.storeSetting(setting) && isRumor) {
+      disseminator.spreadSetting(setting);
+    }
+  }
+
   private void mergeState(GossipState state, boolean isRumor) {
     // Lost ids go first: they decide between two records of one broker.
     state.getLostStoragesList().forEach(lostStorage -> mergeLostStorage(lostStorage, isRumor));
     state.getShardsList().forEach(isRumor ? shards::mergeShard : shards::storeShard);
     state.getMembersList().forEach(record -> mergeRecord(record, isRumor));
+    state.getSettingsList().forEach(setting -> mergeSetting(setting, isRumor));
     state.getSuspicionsList().forEach(detector::mergeSuspicion);
   }
 

@@ -1,5 +1,6 @@
 package io.seglog.membership.gossip.table;
 
+import io.seglog.protocol.message.ClusterSetting;
 import io.seglog.protocol.message.GossipState;
 import io.seglog.protocol.message.LostStorage;
 import io.seglog.protocol.message.ShardInfo;
@@ -7,11 +8,11 @@ import io.seglog.protocol.message.SyncGossipStateRequest;
 import java.util.function.IntPredicate;
 
 /** Checksums of the gossiped state, with which two brokers find the part on which they differ. */
-public record StateDigest(MemberTable table, ShardTable shards) {
+public record StateDigest(MemberTable table, ShardTable shards, SettingTable settings) {
   public static final int MAX_BUCKET_COUNT = 512;
 
   public long getChecksum() {
-    return table.getChecksum() ^ shards.getChecksum();
+    return table.getChecksum() ^ shards.getChecksum() ^ settings.getChecksum();
   }
 
   public SyncGossipStateRequest createRequest() {
@@ -45,6 +46,9 @@ public record StateDigest(MemberTable table, ShardTable shards) {
         .filter(
             entry -> idFilter.test(entry.getBrokerId()) && memberIdFilter.test(entry.getBrokerId()))
         .forEach(entry -> state.addMembers(entry.toRecord()));
+    settings.listSettings().stream()
+        .filter(setting -> idFilter.test(SettingTable.computeId(setting)))
+        .forEach(state::addSettings);
     return state.build();
   }
 
@@ -58,6 +62,10 @@ public record StateDigest(MemberTable table, ShardTable shards) {
     }
     for (MemberEntry entry : table.getEntries()) {
       addChecksum(checksums, entry.getBrokerId(), entry.computeChecksum());
+    }
+    for (ClusterSetting setting : settings.listSettings()) {
+      addChecksum(
+          checksums, SettingTable.computeId(setting), SettingTable.computeChecksum(setting));
     }
     return checksums;
   }

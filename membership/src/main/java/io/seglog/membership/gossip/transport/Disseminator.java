@@ -1,6 +1,8 @@
 package io.seglog.membership.gossip.transport;
 
 import io.seglog.membership.gossip.table.MemberTable;
+import io.seglog.membership.gossip.table.SettingTable;
+import io.seglog.protocol.message.ClusterSetting;
 import io.seglog.protocol.message.GossipDatagram;
 import io.seglog.protocol.message.GossipState;
 import io.seglog.protocol.message.LostStorage;
@@ -39,6 +41,7 @@ public final class Disseminator {
   private final RumorQueue<Integer, ShardInfo> shards = new RumorQueue<>(512);
   private final RumorQueue<Integer, MemberSuspicion> suspicions = new RumorQueue<>(2048);
   private final RumorQueue<Integer, MemberRecord> members = new RumorQueue<>(128);
+  private final RumorQueue<String, ClusterSetting> settings = new RumorQueue<>(64);
   private int urgentRoundCount;
 
   public Disseminator(
@@ -75,6 +78,10 @@ public final class Disseminator {
     }
   }
 
+  public void spreadSetting(ClusterSetting setting) {
+    settings.addRumor(SettingTable.getKey(setting), setting);
+  }
+
   public void handleTick() {
     urgentRoundCount = 0;
     sendRound(FANOUT);
@@ -95,7 +102,8 @@ public final class Disseminator {
         || (lostStorages.isEmpty()
             && shards.isEmpty()
             && suspicions.isEmpty()
-            && members.isEmpty())) {
+            && members.isEmpty()
+            && settings.isEmpty())) {
       return;
     }
     var datagram = GossipDatagram.newBuilder().setState(takeRumors());
@@ -115,7 +123,8 @@ public final class Disseminator {
     budgetBytes = lostStorages.takeRumors(budgetBytes, maxRoundCount, state::addLostStorages);
     budgetBytes = shards.takeRumors(budgetBytes, maxRoundCount, state::addShards);
     budgetBytes = suspicions.takeRumors(budgetBytes, maxRoundCount, state::addSuspicions);
-    members.takeRumors(budgetBytes, maxRoundCount, state::addMembers);
+    budgetBytes = members.takeRumors(budgetBytes, maxRoundCount, state::addMembers);
+    settings.takeRumors(budgetBytes, maxRoundCount, state::addSettings);
     return state.build();
   }
 }

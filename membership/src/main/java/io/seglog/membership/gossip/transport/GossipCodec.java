@@ -10,6 +10,7 @@ import io.seglog.protocol.Hashes;
 import io.seglog.protocol.MalformedDataException;
 import io.seglog.protocol.message.BrokerInfo;
 import io.seglog.protocol.message.BrokerState;
+import io.seglog.protocol.message.ClusterSetting;
 import io.seglog.protocol.message.GossipDatagram;
 import io.seglog.protocol.message.GossipState;
 import io.seglog.protocol.message.Liveness;
@@ -75,6 +76,7 @@ public final class GossipCodec {
   public static boolean isValidState(GossipState state) {
     return state.getMembersList().stream().allMatch(GossipCodec::isValidRecord)
         && state.getShardsList().stream().allMatch(GossipCodec::isValidShard)
+        && state.getSettingsList().stream().allMatch(GossipCodec::isValidSetting)
         && state.getLostStoragesList().stream().allMatch(GossipCodec::hasValidSize);
   }
 
@@ -99,6 +101,12 @@ public final class GossipCodec {
     return shard.getShardId() >= 0
         && shard.getFirstHash() <= shard.getLastHash()
         && hasValidSize(shard);
+  }
+
+  public static boolean isValidSetting(ClusterSetting setting) {
+    return (setting.getKind() != ClusterSetting.Kind.STORAGE_QUOTA
+            || setting.getValue().matches("[0-9]{0,18}"))
+        && hasValidSize(setting);
   }
 
   private static boolean hasValidSize(MessageLite item) {

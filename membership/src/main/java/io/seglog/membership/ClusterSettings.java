@@ -1,0 +1,40 @@
+package io.seglog.membership;
+
+import io.seglog.protocol.message.ClusterSetting;
+import io.seglog.protocol.message.ConfigEntry;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.Collections;
+import java.util.List;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+
+/** An immutable view of the settings that operators gave the whole cluster. */
+public record ClusterSettings(
+    List<ConfigEntry> topicDefaults, NavigableMap<String, Long> quotaBytesByPrefix) {
+  public static final ClusterSettings EMPTY = fromSettings(List.of());
+
+  /** Ignores removed settings, and the kinds of later releases. */
+  public static ClusterSettings fromSettings(Collection<ClusterSetting> settings) {
+    var topicDefaults = new ArrayList<ConfigEntry>();
+    var quotaBytesByPrefix = new TreeMap<String, Long>();
+    for (ClusterSetting setting : settings) {
+      if (setting.getValue().isEmpty()) {
+        continue;
+      }
+      switch (setting.getKind()) {
+        case TOPIC_DEFAULT ->
+            topicDefaults.add(
+                ConfigEntry.newBuilder()
+                    .setKey(setting.getName())
+                    .setValue(setting.getValue())
+                    .build());
+        case STORAGE_QUOTA ->
+            quotaBytesByPrefix.put(setting.getName(), Long.parseLong(setting.getValue()));
+        case UNRECOGNIZED -> {}
+      }
+    }
+    return new ClusterSettings(
+        List.copyOf(topicDefaults), Collections.unmodifiableNavigableMap(quotaBytesByPrefix));
+  }
+}

@@ -1,0 +1,24 @@
+package io.seglog.replication;
+
+/**
+ * The bytes that clients appended to and read from one range on one data loop. Ranges extend it,
+ * because a separate object would cost each commit and push a cache miss.
+ */
+public abstract class TrafficCounter {
+  long appendedBytes;
+  long readBytes;
+  long lastWindowAppendedBytes;
+  long lastWindowReadBytes;
+  boolean metered;
+
+  /** Returns the name of the range's topic, or the empty string if it is unknown. */
+  public abstract String getTopicName();
+
+  public long getAppendBytesPerSecond() {
+    return Math.ceilDiv(lastWindowAppendedBytes, TrafficMeter.WINDOW_SECONDS);
+  }
+
+  public long getReadBytesPerSecond() {
+    return Math.ceilDiv(lastWindowReadBytes, TrafficMeter.WINDOW_SECONDS);
+  }
+}
