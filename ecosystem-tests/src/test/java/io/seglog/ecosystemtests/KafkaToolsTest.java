@@ -65,6 +65,13 @@ class KafkaToolsTest {
     assertThat(runTool("GetOffsetShell --topic load")).isEqualTo("load:0:5000\n");
   }
 
+  @Test
+  void describesLogDirectories() {
+    CLUSTER.runCommand("produce " + createTopic("sized"), "x".repeat(50_000)).requireSuccess();
+    assertThat(runTool("LogDirsCommand --describe --topic-list sized"))
+        .containsPattern("\"partition\":\"sized-0\",\"size\":500\\d\\d,");
+  }
+
   private static String createTopic(String name) {
     return CLUSTER.getAdmin().createTopic(name, 1, Map.of()).join().getName();
   }

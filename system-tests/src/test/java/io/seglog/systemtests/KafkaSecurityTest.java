@@ -1,9 +1,12 @@
 package io.seglog.systemtests;
 
 import static io.seglog.systemtests.SecurityFiles.PASSWORD;
+import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.seglog.client.common.TopicRange;
+import io.seglog.protocol.ClientMethods;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -14,6 +17,9 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Future;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.BooleanSupplier;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.ListConsumerGroupOffsetsSpec;
 import org.apache.kafka.clients.admin.NewPartitions;
@@ -28,11 +34,14 @@ import org.apache.kafka.common.Metric;
 import org.apache.kafka.common.MetricName;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.config.ConfigResource;
+import org.apache.kafka.common.errors.ClusterAuthorizationException;
 import org.apache.kafka.common.errors.GroupAuthorizationException;
+import org.apache.kafka.common.errors.PolicyViolationException;
 import org.apache.kafka.common.errors.SaslAuthenticationException;
 import org.apache.kafka.common.errors.TopicAuthorizationException;
 import org.apache.kafka.common.serialization.StringDeserializer;
 import org.apache.kafka.common.serialization.StringSerializer;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -81,6 +90,77 @@ class KafkaSecurityTest extends SecuredClusterTest {
     runKcat(mechanism, PASSWORD, "-P -t " + topic).requireSuccess();
     assertThat(runKcat(mechanism, PASSWORD, "-C -e -t " + topic).requireSuccess())
         .isEqualTo("java\nkcat\n");
+  }
+
+  @Test
+  void refusesTeamAtStorageQuotaUntilItDeletesRecords() throws Exception {
+    String topic = "alice.full";
+    cluster.getAdmin().createTopic(topic, 1, Map.of()).join();
+    cluster.getAdmin().createTopic("alice.spare", 1, Map.of()).join();
+    Map<String, Object> config = createSaslConfig("alice", PASSWORD);
+    try (var admin = Admin.create(config);
+        var producer = createProducer(config)) {
+      var record = new ProducerRecord<String, String>(topic, "x".repeat(1000));
+      var storedCount = new AtomicInteger();
+      var refusal = new AtomicReference<@Nullable Exception>();
+      BooleanSupplier appendsBatches =
+          () -> {
+            refusal.set(null);
+            for (int index = 0; index < 50; index++) {
+              var _ =
+                  producer.send(
+                      record,
+                      (_, failure) -> {
+                        storedCount.addAndGet(failure == null ? 1 : 0);
+                        refusal.compareAndSet(null, failure);
+                      });
+            }
+            producer.flush();
+            return refusal.get() == null;
+          };
+      assertThat(appendsBatches.getAsBoolean()).isTrue();
+      cluster.getAdmin().setStorageQuota(topic, 50_000).join();
+      TestCluster.waitUntil("a batch is refused", () -> !appendsBatches.getAsBoolean());
+
+      assertThat(refusal.get())
+          .isInstanceOf(PolicyViolationException.class)
+          .hasMessageContaining("storage quota is 50000 bytes");
+      runKcat("SCRAM-SHA-256", PASSWORD, "-P -t " + topic).requireFailure(1, "Policy violation");
+      producer.send(new ProducerRecord<>("alice.spare", "accepted")).get();
+
+      admin
+          .deleteRecords(Map.of(new TopicPartition(topic, 0), RecordsToDelete.beforeOffset(-1)))
+          .all()
+          .get();
+      TestCluster.waitUntil("all batches are accepted", appendsBatches);
+      assertThat(
+              cluster
+                  .getAdmin()
+                  .findOffset(new TopicRange(topic, 0), ClientMethods.LATEST_TIMESTAMP)
+                  .join()
+                  .getOffset())
+          .isEqualTo(storedCount.get());
+    }
+  }
+
+  @Test
+  void describesLogDirectoriesOnlyWithClusterPermission() throws Exception {
+    try (var admin = Admin.create(createCertificateConfig(files.getFile("admin.pem")));
+        var alice = Admin.create(createSaslConfig("alice", PASSWORD))) {
+      long storedBytes =
+          cluster.getAdmin().getUsage("visible", 1).join().getTotal().getStoredBytes();
+      assertThat(admin.describeLogDirs(cluster.getBrokerIds()).allDescriptions().get().values())
+          .hasSize(3)
+          .map(directories -> requireNonNull(directories.get("data")))
+          .allSatisfy(directory -> {
+            assertThat(directory.error()).isNull();
+            assertThat(directory.usableBytes().orElseThrow()).isPositive();
+            assertThat(requireNonNull(directory.replicaInfos().get(VISIBLE)).size())
+                .isEqualTo(storedBytes);
+          });
+      assertThatThrownBy(alice.describeLogDirs(List.of(0)).allDescriptions()::get)
+          .hasCauseInstanceOf(ClusterAuthorizationException.class);
+    }
   }
 
   @Test

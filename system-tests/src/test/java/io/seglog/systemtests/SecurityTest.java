@@ -276,6 +276,8 @@ class SecurityTest extends SecuredClusterTest {
         List.of(
             "/metrics",
             "/api/health",
+            "/metrics/usage",
+            "/api/usage",
             "/api/topic?name=hidden",
             "/api/segments?name=hidden",
             "/api/group?name=other")) {
@@ -288,6 +290,58 @@ class SecurityTest extends SecuredClusterTest {
               files.requestPage(broker, "/metrics", "--cert", foreignFiles.getFile(name)).output())
           .endsWith("status=000");
     }
+  }
+
+  @Test
+  void showsUsageWithinGrantsAndLetsOnlyAdminChangeQuotasAndDefaults() throws IOException {
+    String asAlice = " --client-config " + files.writePasswordFile("alice", PASSWORD);
+    cluster.runCommand("topic create alice.usage" + asAlice).requireSuccess();
+    cluster.runCommand("produce alice.usage" + asAlice, "x".repeat(100_000)).requireSuccess();
+    for (String command :
+        List.of(
+            "usage",
+            "usage --prefix visible",
+            "quota set alice. 1GiB",
+            "quota remove alice.",
+            "topic defaults --config retention.ms=1")) {
+      cluster.runCommand(command + asAlice).requireFailure(1, "NOT_AUTHORIZED");
+    }
+    assertThat(cluster.runCommand("topic defaults --config segment.ms=7200000").requireSuccess())
+        .isEqualTo("segment.ms=7200000\n");
+    cluster.runCommand("quota set alice.usage 64KiB").requireSuccess();
+
+    assertThat(cluster.runCommand("usage --prefix alice.u" + asAlice).requireSuccess())
+        .containsPattern("Largest:\nNAME .*\nalice.usage +9\\d.\\dKiB ");
+    assertThat(cluster.runCommand("quota list --prefix alice." + asAlice).requireSuccess())
+        .containsPattern("alice.usage +65536 +100\\d{3} +true");
+    TestCluster.waitUntil(
+        "the principal has stored bytes and an append rate",
+        () -> {
+          cluster.runCommand("produce alice.usage" + asAlice, "x");
+          return cluster.getAdmin().getUsage("", 10).join().getPrincipalsList().stream()
+                  .anyMatch(row ->
+                      row.getName().equals("alice")
+                          && row.getStoredBytes() > 100_000
+                          && row.getAppendBytesPerSecond() > 0)
+              && sumMetric("replication_quota_refusals_total") > 0;
+        });
+    cluster
+        .runCommand("produce alice.usage" + asAlice, "x")
+        .requireFailure(1, "STORAGE_QUOTA_EXCEEDED");
+    LocalBroker broker = cluster.readState().getBroker(0);
+    assertThat(
+            files
+                .requestPage(broker, "/metrics/usage", "--cert", files.getFile("admin.pem"))
+                .output())
+        .contains(
+            "seglog_usage_topic_stored_bytes{topic=\"alice.usage\"} 100",
+            "seglog_storage_quota_limit_bytes{prefix=\"alice.usage\"} 65536.0");
+    assertThat(
+            files
+                .requestPage(broker, "/api/usage?prefix=alice.", "-u", "alice:" + PASSWORD)
+                .output())
+        .contains("\"exceeded\":true")
+        .doesNotContain("hidden");
   }
 
   @Test
