@@ -18,8 +18,19 @@ independent replicas, and every layer from the store to the consumer assumed den
 | Retained batches of producers | A pass stops before them, for 10 minutes after the producer's last append. | Copying them unchanged: they keep superseded values, so removing a later tombstone would bring a key back unless a second offset tracked them. |
 | Retention of merged segments | Only seal times in one fixed interval, a tenth of `retention.ms`, are merged. | No limit: a windowed changelog would be merged with new data for ever, and never expire. |
 
-A leader and a follower keep their last sealed segments for tail reads. For a compacted topic they do not use them: a replica that missed its deletion could return a value
-whose tombstone is gone. A follower learns the policy only when its next segment opens, so this protection starts one roll after a topic is switched to compaction.
+## Replaced segments
+
+A broker that misses a deletion notice still has a value whose tombstone may be gone. It could serve it from its last sealed segments, from its cached segment listing, or, as a
+deposed leader, from a segment that it believes to be active. `CompactionTest` reproduces all three, the last with an isolated and with a paused leader.
+
+| Option | Assessment |
+|---|---|
+| Bypass both caches for a compacted topic | The first version. A follower learns of a new policy only at its next segment, and a deposed leader never. It also cost a shard read per Kafka fetch. |
+| Remove tombstones once every deletion is acknowledged | Not built. One dead broker would keep them all, and the shard would have to store the pending deletions. |
+| Confirm leadership at each subscription | Not built. A Kafka consumer seeks within its session, and a stampede would add a round trip per range. |
+| **A read lease of 5 s for all topics, and 15 s more for each tombstone** | Chosen. It needs no message. It depends on clock rates, as `delete.retention.ms` does, and on a leader noticing silent followers within 5 s (1.5 s by default). |
+
+The cost is one shard read per 5 s for a Kafka reader that is behind. While a shard is down, such a reader stops after 5 s instead of at the end of its segment.
 
 ## Wrong guesses
 

@@ -2,6 +2,7 @@ package io.seglog.protocol;
 
 import io.seglog.protocol.message.SegmentInfo;
 import io.seglog.protocol.message.SegmentPage;
+import java.util.concurrent.TimeUnit;
 
 /** Reads {@link SegmentInfo} values. */
 public final class Segments {
@@ -10,6 +11,20 @@ public final class Segments {
    * no later record gets the offset of a lost one.
    */
   public static final int MAX_RECORD_COUNT = 1_000_000_000;
+
+  /**
+   * Time for which a broker serves a segment that compaction may have replaced without its
+   * knowledge. It applies to all topics, because a broker can also miss a change of the policy.
+   */
+  public static final long READ_LEASE_NANOS = TimeUnit.SECONDS.toNanos(5);
+
+  /**
+   * Time that a shard adds to {@code delete.retention.ms}, so that a tombstone outlives each lease
+   * on its key's values. A deposed leader can use three leases in sequence: for a pause, to detect
+   * that its followers are gone, and for the frozen segment.
+   */
+  public static final long TOMBSTONE_MARGIN_MILLIS =
+      TimeUnit.NANOSECONDS.toMillis(3 * READ_LEASE_NANOS);
 
   private Segments() {}
 

@@ -1,6 +1,7 @@
 package io.seglog.replication;
 
 import io.seglog.protocol.RangeId;
+import io.seglog.protocol.Segments;
 import io.seglog.protocol.message.Failure;
 import io.seglog.protocol.message.Route;
 import io.seglog.storage.StoredSegment;
@@ -22,12 +23,6 @@ public interface ReadableRange {
 
   RangeId getRangeId();
 
-  /**
-   * Returns whether sealed segments may be replaced. Only the shard then knows which one to read: a
-   * replica that missed its deletion could return a key whose tombstone is gone.
-   */
-  boolean isCompacted();
-
   int getEpoch();
 
   Route getRoute();
@@ -44,6 +39,7 @@ public interface ReadableRange {
   /**
    * Returns the local replica that holds the committed {@code offset}, if it is the active segment
    * or one that was sealed recently. The latter is {@linkplain StoredSegment#markSealed marked}.
+   * Returns null once the replica's {@linkplain Segments#READ_LEASE_NANOS read lease} has expired.
    */
   @Nullable StoredSegment findLocalSegment(long offset);
 

@@ -16,9 +16,15 @@ import io.seglog.simulation.cluster.SimulatedCluster;
 import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.ArrayDeque;
+import java.util.List;
 import java.util.Optional;
 import java.util.Queue;
 import org.apache.kafka.common.message.ApiVersionsRequestData;
+import org.apache.kafka.common.message.FetchRequestData;
+import org.apache.kafka.common.message.FetchRequestData.FetchPartition;
+import org.apache.kafka.common.message.FetchRequestData.FetchTopic;
+import org.apache.kafka.common.message.FetchResponseData;
+import org.apache.kafka.common.message.FetchResponseData.PartitionData;
 import org.apache.kafka.common.protocol.ApiKeys;
 import org.apache.kafka.common.protocol.ApiMessage;
 import org.apache.kafka.common.protocol.MessageUtil;
@@ -28,6 +34,8 @@ import org.apache.kafka.common.requests.RequestHeader;
 /** One simulated connection that sends exactly the Kafka requests that a test supplies. */
 public final class SimulatedKafkaClient implements ConnectionHandler {
   public static final String JAVA = "apache-kafka-java";
+
+  private static final int FETCH_VERSION = 12;
 
   private final Simulator simulator;
   private final Connection connection;
@@ -55,6 +63,19 @@ public final class SimulatedKafkaClient implements ConnectionHandler {
   public ApiMessage callApi(ApiMessage request, int version) {
     sendRequest(request, version);
     return awaitResponse().orElseThrow();
+  }
+
+  /** Fetches partition 0 of {@code topic} without a session. */
+  public PartitionData fetchPartition(String topic, String rack, long offset) {
+    var partition = new FetchPartition().setFetchOffset(offset).setPartitionMaxBytes(1 << 20);
+    var request =
+        new FetchRequestData()
+            .setRackId(rack)
+            .setMinBytes(1)
+            .setMaxWaitMs(500)
+            .setTopics(List.of(new FetchTopic().setTopic(topic).setPartitions(List.of(partition))));
+    var response = (FetchResponseData) callApi(request, FETCH_VERSION);
+    return response.responses().getFirst().partitions().getFirst();
   }
 
   public void sendRequest(ApiMessage request, int version) {

@@ -1,6 +1,7 @@
 package io.seglog.metadata.state;
 
 import io.seglog.protocol.RangeId;
+import io.seglog.protocol.Segments;
 import io.seglog.protocol.message.BrokerIdentity;
 import io.seglog.protocol.message.CompactionConfig;
 import io.seglog.protocol.message.CompactionOrder;
@@ -93,7 +94,8 @@ public final class CompactionSchedule {
   long computeTombstoneExpiryMillis() {
     return state.getTombstoneOffset() > chain.getBaseOffset(0)
         ? Expiry.computeExpiryMillis(
-            state.getTombstoneMillis(), config.getTombstoneRetentionMillis())
+            state.getTombstoneMillis() + Segments.TOMBSTONE_MARGIN_MILLIS,
+            config.getTombstoneRetentionMillis())
         : Expiry.NEVER;
   }
 

@@ -4,6 +4,7 @@ import io.seglog.protocol.message.AppliedSeal;
 import io.seglog.protocol.message.Route;
 import io.seglog.replication.peer.ObservedRange;
 import io.seglog.replication.peer.Routes;
+import io.seglog.replication.peer.Ticker;
 import io.seglog.storage.StoredSegment;
 import org.jspecify.annotations.Nullable;
 
@@ -17,8 +18,8 @@ final class FollowedRange extends ObservedRange {
   /** The newest known route, to which readers are redirected. */
   private Route nextRoute;
 
-  FollowedRange(FollowerReplica replica) {
-    super(replica.segmentId.rangeId());
+  FollowedRange(FollowerReplica replica, Ticker ticker) {
+    super(replica.segmentId.rangeId(), ticker);
     this.replica = replica;
     nextRoute = replica.route;
     advanceCommitOffset(replica.getPublishedCommitOffset());
@@ -27,11 +28,6 @@ final class FollowedRange extends ObservedRange {
   @Override
   public String getTopicName() {
     return replica.decodeState().getTopicName();
-  }
-
-  @Override
-  public boolean isCompacted() {
-    return replica.isCompacted;
   }
 
   @Override
@@ -58,7 +54,7 @@ final class FollowedRange extends ObservedRange {
 
   @Override
   public @Nullable StoredSegment findLocalSegment(long offset) {
-    return offset >= replica.stored.getBaseOffset() ? replica.stored : findSealedSegment(offset);
+    return findLeasedSegment(replica.stored, offset);
   }
 
   void advanceCommitOffset(long offset) {
@@ -78,7 +74,8 @@ final class FollowedRange extends ObservedRange {
   void followSuccessor(FollowerReplica successor) {
     long baseOffset = successor.stored.getBaseOffset();
     if (hasListeners() && successor.stream.isPublishing() && baseOffset >= getCommitOffset()) {
-      addSealedSegment(replica.stored);
+      startReadLease();
+      retireActiveSegment(replica.stored);
       successor.startOffset = Math.max(successor.startOffset, replica.startOffset);
       replica.view = null;
       successor.view = this;

@@ -4,6 +4,7 @@ import io.seglog.protocol.RangeId;
 import io.seglog.protocol.message.AppliedSeal;
 import io.seglog.replication.ReadableRange;
 import io.seglog.replication.peer.PeerContext;
+import io.seglog.replication.peer.Ticker;
 import io.seglog.runtime.EventLoop;
 import java.util.HashMap;
 import java.util.Map;
@@ -14,11 +15,13 @@ import org.jspecify.annotations.Nullable;
 /** The followed ranges of one data loop that have had a reader. */
 final class FollowedRanges {
   private final EventLoop eventLoop;
+  private final Ticker ticker;
   private final LongAdder openedCount;
   private final Map<RangeId, FollowedRange> rangesById = new HashMap<>();
 
   FollowedRanges(PeerContext context) {
     eventLoop = context.getEventLoop();
+    ticker = context.ticker();
     openedCount =
         context.registerCounter(
             "read_follower_starts", "Subscriptions and fetches that started on a follower.");
@@ -64,7 +67,7 @@ final class FollowedRanges {
     openedCount.increment();
     FollowedRange range = replica.view;
     if (range == null) {
-      range = new FollowedRange(replica);
+      range = new FollowedRange(replica, ticker);
       replica.view = range;
       rangesById.put(range.getRangeId(), range);
     }

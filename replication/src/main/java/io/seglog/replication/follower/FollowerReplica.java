@@ -20,7 +20,6 @@ final class FollowerReplica {
   final LeaderStream stream;
   final int slot;
   final int openedAtSeconds;
-  final boolean isCompacted;
 
   /** Covers only this segment. It saves recovery a scan. */
   final ProducerTable producers = new ProducerTable();
@@ -58,7 +57,6 @@ final class FollowerReplica {
     lastWriteTick = ticker.getTick();
     publishedCommitOffset = stored.getBaseOffset();
     startOffset = state.getStartOffset();
-    isCompacted = state.getConfig().hasCompaction();
     route = Routes.createRoute(state);
     encodedState = state.toByteArray();
   }

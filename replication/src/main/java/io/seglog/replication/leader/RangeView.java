@@ -6,6 +6,7 @@ import io.seglog.protocol.message.Route;
 import io.seglog.replication.LeaderRange;
 import io.seglog.replication.peer.ObservedRange;
 import io.seglog.replication.peer.Routes;
+import io.seglog.replication.peer.Ticker;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -24,18 +25,13 @@ abstract sealed class RangeView extends ObservedRange implements LeaderRange per
 
   private long retentionStartOffset;
 
-  RangeView(RangeId rangeId) {
-    super(rangeId);
+  RangeView(RangeId rangeId, Ticker ticker) {
+    super(rangeId, ticker);
   }
 
   @Override
   public String getTopicName() {
     return state.getTopicName();
-  }
-
-  @Override
-  public boolean isCompacted() {
-    return state.getConfig().hasCompaction();
   }
 
   @Override

@@ -1,6 +1,7 @@
 package io.seglog.replication.peer;
 
 import io.seglog.protocol.RangeId;
+import io.seglog.protocol.Segments;
 import io.seglog.protocol.message.Failure;
 import io.seglog.replication.ReadableRange;
 import io.seglog.replication.TrafficCounter;
@@ -13,12 +14,19 @@ import org.jspecify.annotations.Nullable;
 public abstract class ObservedRange extends TrafficCounter implements ReadableRange {
   private static final int RETAINED_SEGMENT_COUNT = 4;
 
+  private record SealedReplica(StoredSegment stored, long leaseEndNanos) {}
+
   private final RangeId rangeId;
   private final List<Listener> listeners = new ArrayList<>(0);
-  private final List<StoredSegment> sealedSegments = new ArrayList<>(0);
+  private final List<SealedReplica> sealedSegments = new ArrayList<>(0);
+  private final Ticker ticker;
   private long commitOffset;
 
-  protected ObservedRange(RangeId rangeId) {
+  /** The end of the active replica's read lease, once it is frozen. */
+  private @Nullable Long frozenLeaseEndNanos;
+
+  protected ObservedRange(RangeId rangeId, Ticker ticker) {
+    this.ticker = ticker;
     this.rangeId = rangeId;
   }
 
@@ -60,23 +68,43 @@ public abstract class ObservedRange extends TrafficCounter implements ReadableRa
     }
   }
 
-  protected void addSealedSegment(StoredSegment stored) {
-    sealedSegments.addFirst(stored);
+  /** Starts the read lease of the active replica, which may be sealed from now on. */
+  protected void startReadLease() {
+    if (frozenLeaseEndNanos == null) {
+      frozenLeaseEndNanos = ticker.getNanoTime() + Segments.READ_LEASE_NANOS;
+    }
+  }
+
+  /** Moves the active replica, if it still exists, and its read lease to the sealed replicas. */
+  protected void retireActiveSegment(@Nullable StoredSegment stored) {
+    if (stored != null && frozenLeaseEndNanos != null) {
+      sealedSegments.addFirst(new SealedReplica(stored, frozenLeaseEndNanos));
+    }
+    frozenLeaseEndNanos = null;
     if (sealedSegments.size() > RETAINED_SEGMENT_COUNT) {
       sealedSegments.removeLast();
     }
   }
 
-  protected @Nullable StoredSegment findSealedSegment(long offset) {
-    if (isCompacted()) {
+  /** Implements {@link #findLocalSegment}, given the {@code active} replica if there is one. */
+  protected @Nullable StoredSegment findLeasedSegment(@Nullable StoredSegment active, long offset) {
+    if (ticker.hasRecentPause()) {
       return null;
     }
-    for (StoredSegment sealed : sealedSegments) {
+    if (active != null && offset >= active.getBaseOffset()) {
+      return frozenLeaseEndNanos == null || isUnexpired(frozenLeaseEndNanos) ? active : null;
+    }
+    for (SealedReplica replica : sealedSegments) {
+      StoredSegment sealed = replica.stored();
       long endOffset = Math.min(sealed.getEndOffset(), sealed.getSealedEndOffset());
       if (offset >= sealed.getBaseOffset() && offset < endOffset && !sealed.isDeleted()) {
-        return sealed;
+        return isUnexpired(replica.leaseEndNanos()) ? sealed : null;
       }
     }
     return null;
+  }
+
+  private boolean isUnexpired(long leaseEndNanos) {
+    return ticker.getNanoTime() - leaseEndNanos < 0;
   }
 }

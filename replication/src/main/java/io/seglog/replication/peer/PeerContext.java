@@ -28,7 +28,7 @@ public record PeerContext(
     long failureTimeoutNanos = loop.settings().getValue(ReplicationSettings.FAILURE_TIMEOUT);
     return new PeerContext(
         loop,
-        new Ticker(loop.environment().eventLoop()),
+        new Ticker(loop.environment().eventLoop(), loop.environment().clock()),
         new Timeouts(Ticker.convertToTicks(failureTimeoutNanos)),
         new PeerHealth(loop.membership(), loop.environment().clock()),
         new PeerRequests(loop));

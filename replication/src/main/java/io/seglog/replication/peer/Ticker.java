@@ -1,5 +1,7 @@
 package io.seglog.replication.peer;
 
+import io.seglog.protocol.Segments;
+import io.seglog.runtime.Clock;
 import io.seglog.runtime.EventLoop;
 import java.util.ArrayList;
 import java.util.List;
@@ -20,12 +22,17 @@ public final class Ticker {
   }
 
   private final EventLoop eventLoop;
+  private final Clock clock;
   private final List<Task> tasks = new ArrayList<>();
   private boolean scheduled;
   private long tick;
+  private long scheduledAtNanos;
+  private long resumedAtNanos;
 
-  Ticker(EventLoop eventLoop) {
+  Ticker(EventLoop eventLoop, Clock clock) {
     this.eventLoop = eventLoop;
+    this.clock = clock;
+    resumedAtNanos = clock.getNanoTime() - Segments.READ_LEASE_NANOS;
   }
 
   static long convertToTicks(long durationNanos) {
@@ -40,6 +47,7 @@ public final class Ticker {
   public void requestTick() {
     if (!scheduled) {
       scheduled = true;
+      scheduledAtNanos = clock.getNanoTime();
       eventLoop.scheduleTick(TICK_NANOS, this::runTasks);
     }
   }
@@ -53,7 +61,28 @@ public final class Ticker {
     return (int) (tick / TICKS_PER_SECOND);
   }
 
+  long getNanoTime() {
+    return clock.getNanoTime();
+  }
+
+  /**
+   * Returns whether the process has just paused for longer than a read lease, so that the timeouts
+   * have not yet detected the peers that it lost meanwhile.
+   */
+  public boolean hasRecentPause() {
+    long nowNanos = clock.getNanoTime();
+    return isTickOverdue(nowNanos) || nowNanos - resumedAtNanos < Segments.READ_LEASE_NANOS;
+  }
+
+  private boolean isTickOverdue(long nowNanos) {
+    return scheduled && nowNanos - scheduledAtNanos > Segments.READ_LEASE_NANOS;
+  }
+
   private void runTasks() {
+    long nowNanos = clock.getNanoTime();
+    if (isTickOverdue(nowNanos)) {
+      resumedAtNanos = nowNanos;
+    }
     scheduled = false;
     tick++;
     boolean needed = false;

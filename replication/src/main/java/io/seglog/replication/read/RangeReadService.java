@@ -46,7 +46,7 @@ public final class RangeReadService implements RangeReader {
     this.leaders = leaders;
     this.segmentReader = segmentReader;
     traffic = context.traffic();
-    locator = new SegmentLocator(context.metadata());
+    locator = new SegmentLocator(context.metadata(), context.environment().clock());
     offsetFinder = new OffsetFinder(context.environment().eventLoop(), locator, segmentReader);
     context.rpc().registerMethod(ClientMethods.FIND_OFFSET, this::handleFindOffset);
   }
@@ -156,10 +156,23 @@ public final class RangeReadService implements RangeReader {
   private void readCommittedBatches(
       ReadableRange range, long offset, int maxBytes, Consumer<Result<ByteBuf>> callback) {
     RangeId rangeId = range.getRangeId();
-    if (range.isCompacted()) {
-      locator.invalidateRange(rangeId);
+    Runnable anyReplicaRead = () -> readLocatedSegment(rangeId, offset, maxBytes, callback);
+    StoredSegment localSegment = findLocalSegment(range, offset);
+    if (localSegment == null) {
+      anyReplicaRead.run();
+      return;
     }
-    Runnable anyReplicaRead =
+    localSegment.readBatches(
+        offset,
+        getLimitOffset(range, localSegment),
+        maxBytes,
+        withFallback(callback, anyReplicaRead));
+  }
+
+  /** Asks the shard if the cached segment fails, since compaction may have replaced it. */
+  private void readLocatedSegment(
+      RangeId rangeId, long offset, int maxBytes, Consumer<Result<ByteBuf>> callback) {
+    Runnable listedSegmentRead =
         () ->
             locator.findSegment(
                 rangeId,
@@ -173,22 +186,23 @@ public final class RangeReadService implements RangeReader {
                         readAnyReplica(rangeId, segment, offset, maxBytes, callback);
                       }
                     }));
-    StoredSegment localSegment = findLocalSegment(range, offset);
-    if (localSegment == null) {
-      anyReplicaRead.run();
-      return;
+    SegmentInfo cached = locator.findCachedSegment(rangeId, offset);
+    if (cached == null) {
+      listedSegmentRead.run();
+    } else {
+      readAnyReplica(rangeId, cached, offset, maxBytes, withFallback(callback, listedSegmentRead));
     }
-    localSegment.readBatches(
-        offset,
-        getLimitOffset(range, localSegment),
-        maxBytes,
-        result -> {
-          if (result.isSuccess()) {
-            callback.accept(result);
-          } else {
-            anyReplicaRead.run();
-          }
-        });
+  }
+
+  private static Consumer<Result<ByteBuf>> withFallback(
+      Consumer<Result<ByteBuf>> callback, Runnable fallback) {
+    return result -> {
+      if (result.isSuccess()) {
+        callback.accept(result);
+      } else {
+        fallback.run();
+      }
+    };
   }
 
   /** Returns empty batches, with which a client crosses the gap that precedes {@code segment}. */

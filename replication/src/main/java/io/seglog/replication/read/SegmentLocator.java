@@ -3,44 +3,61 @@ package io.seglog.replication.read;
 import io.seglog.metadata.MetadataService;
 import io.seglog.protocol.RangeId;
 import io.seglog.protocol.Result;
+import io.seglog.protocol.Segments;
 import io.seglog.protocol.message.ErrorCode;
 import io.seglog.protocol.message.ListSegments;
 import io.seglog.protocol.message.Operation;
 import io.seglog.protocol.message.OperationResult;
 import io.seglog.protocol.message.SegmentInfo;
 import io.seglog.protocol.message.SegmentPage;
+import io.seglog.runtime.Clock;
 import io.seglog.runtime.LruCache;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
-/** Finds the segment that holds an offset, and caches the sealed segment last found per range. */
+/**
+ * Finds the segment that holds an offset, and caches the sealed segment last found per range for
+ * one {@linkplain Segments#READ_LEASE_NANOS read lease}.
+ */
 final class SegmentLocator {
   private static final long TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(3);
   private static final int CACHE_SIZE_BYTES = 1 << 20;
   private static final int ENTRY_SIZE_BYTES = 512;
 
+  private record CachedSegment(SegmentInfo info, long listedAtNanos) {}
+
   private final MetadataService metadata;
-  private final LruCache<RangeId, SegmentInfo> cachedSegments =
+  private final Clock clock;
+  private final LruCache<RangeId, CachedSegment> cachedSegments =
       new LruCache<>(CACHE_SIZE_BYTES, _ -> ENTRY_SIZE_BYTES);
 
-  SegmentLocator(MetadataService metadata) {
+  SegmentLocator(MetadataService metadata, Clock clock) {
+    this.clock = clock;
     this.metadata = metadata;
   }
 
+  @Nullable SegmentInfo findCachedSegment(RangeId rangeId, long offset) {
+    CachedSegment cached = cachedSegments.findValue(rangeId);
+    return cached != null
+            && offset >= cached.info().getBaseOffset()
+            && offset < cached.info().getEndOffset()
+            && clock.getNanoTime() - cached.listedAtNanos() < Segments.READ_LEASE_NANOS
+        ? cached.info()
+        : null;
+  }
+
   /**
-   * Finds the segment of a committed offset or, for one in a gap, the segment that follows, even if
+   * Asks the shard for the segment of a committed offset or, for one in a gap, the segment that follows, even if
    * that has not opened. Fails with {@code OFFSET_OUT_OF_RANGE} if it is deleted.
    */
   void findSegment(RangeId rangeId, long offset, Consumer<Result<SegmentInfo>> callback) {
-    SegmentInfo cached = cachedSegments.findValue(rangeId);
-    if (cached != null && offset >= cached.getBaseOffset() && offset < cached.getEndOffset()) {
-      callback.accept(Result.ofValue(cached));
-      return;
-    }
+    long listedAtNanos = clock.getNanoTime();
     listFirstSegment(
         ListSegments.newBuilder().setRange(rangeId.toKey()).setFromOffset(offset),
         Result.forwardFailure(
-            callback, page -> callback.accept(selectSegment(rangeId, offset, page))));
+            callback,
+            page -> callback.accept(selectSegment(rangeId, offset, page, listedAtNanos))));
   }
 
   /** Evicts the cached segment, whose replicas may have been deleted or replaced. */
@@ -62,7 +79,8 @@ final class SegmentLocator {
         "offset=%d is below startOffset=%d of range=%s".formatted(offset, startOffset, rangeId));
   }
 
-  private Result<SegmentInfo> selectSegment(RangeId rangeId, long offset, SegmentPage page) {
+  private Result<SegmentInfo> selectSegment(
+      RangeId rangeId, long offset, SegmentPage page, long listedAtNanos) {
     if (offset < page.getStartOffset()) {
       return createDeletedOffsetResult(rangeId, offset, page.getStartOffset());
     }
@@ -80,7 +98,7 @@ final class SegmentLocator {
     }
     SegmentInfo segment = page.getSegments(0);
     if (segment.hasEndOffset()) {
-      cachedSegments.putValue(rangeId, segment);
+      cachedSegments.putValue(rangeId, new CachedSegment(segment, listedAtNanos));
     }
     return Result.ofValue(segment);
   }

@@ -16,12 +16,17 @@ import io.seglog.client.producer.ProducerRecord;
 import io.seglog.client.producer.SendCallback;
 import io.seglog.protocol.RangeId;
 import io.seglog.protocol.Result;
+import io.seglog.protocol.Segments;
 import io.seglog.protocol.message.Empty;
 import io.seglog.protocol.message.Failure;
+import io.seglog.protocol.message.SegmentInfo;
 import io.seglog.protocol.message.TopicInfo;
 import io.seglog.protocol.record.RecordCursor;
 import io.seglog.replication.compaction.CompactionSettings;
+import io.seglog.server.BrokerSettings;
+import io.seglog.simulation.SimulatedKafkaClient;
 import io.seglog.simulation.cluster.SimulatedBroker;
+import io.seglog.storage.SegmentStore;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -29,12 +34,20 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import java.util.stream.StreamSupport;
+import org.apache.kafka.common.requests.FetchResponse;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Compaction on whole simulated brokers, as a native client sees it. */
 class CompactionTest {
   private static final String TOPIC = "changes";
+  private static final int MARGIN_SECONDS = (int) (Segments.TOMBSTONE_MARGIN_MILLIS / 1000);
+
+  /** No two of these records fit in a segment of 64 KiB. */
+  private static final String FILLER = "filler=" + "x".repeat(40_000);
 
   private ClusterFixture fixture;
   private ProducerCore producer;
@@ -45,7 +58,7 @@ class CompactionTest {
     startCluster("0s", "delete.retention.ms=60000");
     appendRecords("a=1", "b=1", "a=2", "c=1", "b", "c=2");
     awaitRecords("2:a=2", "4:b", "5:c=2");
-    fixture.runSeconds(50);
+    fixture.runSeconds(50 + MARGIN_SECONDS);
     assertThat(readRecords()).containsExactly("2:a=2", "4:b", "5:c=2");
     fixture.runSeconds(15);
     assertThat(readRecords()).containsExactly("2:a=2", "5:c=2");
@@ -65,7 +78,7 @@ class CompactionTest {
   void removesTombstoneAlthoughPassesFollowEachOther() {
     startCluster("0s", "delete.retention.ms=10000");
     appendRecords("a=1", "a");
-    for (int round = 0; round < 15; round++) {
+    for (int round = 0; round < 15 + MARGIN_SECONDS; round++) {
       appendRecords("b=" + round);
       fixture.runSeconds(2);
     }
@@ -169,6 +182,107 @@ class CompactionTest {
     assertThat(readRecords()).containsExactly("1:a=2");
   }
 
+  /** A follower with a reader keeps its sealed segments. A later reader makes it list them. */
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void returnsNoDeletedKeyFromFollowerThatMissedPolicyAndDeletion(boolean readsDuringRolls) {
+    startClusterWithOneValue();
+    SegmentInfo firstSegment = describeRange().segments().getFirst();
+    SimulatedBroker shardLeader =
+        fixture.cluster.findBroker(fixture.getShard(0).getLeaderId()).orElseThrow();
+    SimulatedBroker follower =
+        fixture.listReplicas(firstSegment).stream()
+            .skip(1)
+            .filter(broker -> !broker.equals(shardLeader))
+            .findFirst()
+            .orElseThrow();
+    String datacenter = follower.getSettings().getValue(BrokerSettings.DATACENTER);
+    if (readsDuringRolls) {
+      new ConsumerCore(
+              fixture.cluster.addClient(Duration.ofSeconds(10), datacenter),
+              ConsumerConfig.DEFAULT,
+              createHandler(new TreeMap<>()))
+          .assign(new TopicRange(TOPIC, 0), StartPosition.EARLIEST);
+      fixture.runSeconds(1);
+    }
+    appendRecords(FILLER, FILLER, "a", "b=1", FILLER);
+    SimulatedKafkaClient reader = connectKafkaClient(follower);
+    assertThat(fetchKeys(reader, datacenter)).contains("a");
+
+    // Of the two deletion notices, the follower gets only that of the tombstone's segment.
+    fixture
+        .simulator
+        .getNetwork()
+        .blockLink(shardLeader.getMachine().getHostName(), follower.getMachine().getHostName());
+    switchToCompaction();
+    for (var loop : follower.findInstance().orElseThrow().dataLoops()) {
+      SegmentStore store = loop.context().store();
+      List.copyOf(store.listSegments()).stream()
+          .filter(segment -> segment.getSegmentId().epoch() == firstSegment.getEpoch() + 1)
+          .forEach(store::deleteSegment);
+    }
+
+    assertThat(fetchKeys(reader, datacenter)).doesNotContain("a");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void returnsNoDeletedKeyFromDeposedLeader(boolean isPaused) {
+    startClusterWithOneValue();
+    SimulatedBroker leader = fixture.listReplicas(describeRange().segments().getFirst()).getFirst();
+    SimulatedKafkaClient reader = connectKafkaClient(leader);
+    assertThat(fetchKeys(reader, "")).containsExactly("a");
+
+    fixture
+        .simulator
+        .getNetwork()
+        .partitionHosts(
+            List.of(leader.getMachine().getHostName()),
+            fixture.cluster.getBrokers().stream()
+                .filter(broker -> !broker.equals(leader))
+                .map(broker -> broker.getMachine().getHostName())
+                .toList());
+    ClusterFixture.setPaused(List.of(leader), isPaused);
+    fixture.runSeconds(5);
+    appendRecords("a", "b=1", FILLER, FILLER);
+    switchToCompaction();
+    ClusterFixture.setPaused(List.of(leader), false);
+
+    assertThat(fetchKeys(reader, "")).isEmpty();
+  }
+
+  private void startClusterWithOneValue() {
+    startCluster(
+        "0s",
+        "cleanup.policy=delete",
+        "segment.ms=3600000",
+        "segment.bytes=65536",
+        "delete.retention.ms=0");
+    appendRecords("a=1");
+  }
+
+  /** Returns once the key "a" and its tombstone are gone. */
+  private void switchToCompaction() {
+    alterTopic("cleanup.policy", "compact");
+    fixture.waitUntil(() -> readRecords().stream().noneMatch(record -> record.contains(":a")));
+  }
+
+  private SimulatedKafkaClient connectKafkaClient(SimulatedBroker broker) {
+    return new SimulatedKafkaClient(
+        fixture.cluster, fixture.client.getEnvironment(), broker, SimulatedKafkaClient.JAVA);
+  }
+
+  /** Returns the keys that one fetch at offset 0 delivers. */
+  private static List<String> fetchKeys(SimulatedKafkaClient reader, String rack) {
+    return StreamSupport.stream(
+            FetchResponse.recordsOrFail(reader.fetchPartition(TOPIC, rack, 0))
+                .records()
+                .spliterator(),
+            false)
+        .map(record -> UTF_8.decode(record.key()).toString())
+        .toList();
+  }
+
   private void startCluster(String producerDelay, String... configEntries) {
     fixture =
         new ClusterFixture(
@@ -247,29 +361,27 @@ class CompactionTest {
   /** Returns each record as OFFSET:KEY=VALUE. */
   private List<String> readRecords() {
     var records = new TreeMap<Long, String>();
-    var consumer =
-        new ConsumerCore(
-            fixture.client,
-            ConsumerConfig.DEFAULT,
-            new RecordHandler() {
-              @Override
-              public void onRecord(TopicRange range, RecordCursor record) {
-                String value =
-                    record.getValueSizeBytes() < 0 ? "" : "=" + decodeText(record.copyValue());
-                records.put(
-                    record.getOffset(),
-                    record.getOffset() + ":" + decodeText(record.copyKey()) + value);
-              }
-
-              @Override
-              public void onFailure(TopicRange range, Failure failure) {
-                throw new AssertionError("reading " + range + " failed with " + failure);
-              }
-            });
+    var consumer = new ConsumerCore(fixture.client, ConsumerConfig.DEFAULT, createHandler(records));
     consumer.assign(new TopicRange(TOPIC, 0), StartPosition.EARLIEST);
     fixture.simulator.runUntil(() -> records.containsKey(nextOffset - 1), Duration.ofMinutes(1));
     consumer.close();
     return List.copyOf(records.values());
+  }
+
+  private static RecordHandler createHandler(Map<Long, String> records) {
+    return new RecordHandler() {
+      @Override
+      public void onRecord(TopicRange range, RecordCursor record) {
+        String value = record.getValueSizeBytes() < 0 ? "" : "=" + decodeText(record.copyValue());
+        records.put(
+            record.getOffset(), record.getOffset() + ":" + decodeText(record.copyKey()) + value);
+      }
+
+      @Override
+      public void onFailure(TopicRange range, Failure failure) {
+        throw new AssertionError("reading " + range + " failed with " + failure);
+      }
+    };
   }
 
   private static String decodeText(byte @Nullable [] bytes) {

@@ -17,10 +17,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
-import org.apache.kafka.common.message.FetchRequestData;
-import org.apache.kafka.common.message.FetchRequestData.FetchPartition;
-import org.apache.kafka.common.message.FetchRequestData.FetchTopic;
-import org.apache.kafka.common.message.FetchResponseData;
 import org.apache.kafka.common.message.FetchResponseData.PartitionData;
 import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.common.requests.FetchResponse;
@@ -32,7 +28,6 @@ import org.junit.jupiter.params.provider.ValueSource;
 /** Consumers that name the data center of a follower. */
 class FollowerReadTest {
   private static final TopicRange RANGE = new TopicRange(TOPIC, 0);
-  private static final int FETCH_VERSION = 12;
 
   private final ClusterFixture fixture = new ClusterFixture(6, settings -> settings);
   private final Map<Long, Long> readIds = new TreeMap<>();
@@ -141,9 +136,9 @@ class FollowerReadTest {
   void redirectsKafkaConsumerToFollowerUnlessItReturnsWithoutProgress() {
     SimulatedKafkaClient leaderClient = connectKafkaClient(leader);
 
-    PartitionData redirect = fetchPartition(leaderClient, datacenter, 0);
-    PartitionData served = fetchPartition(connectKafkaClient(follower), datacenter, 0);
-    PartitionData fallback = fetchPartition(leaderClient, datacenter, 0);
+    PartitionData redirect = leaderClient.fetchPartition(TOPIC, datacenter, 0);
+    PartitionData served = connectKafkaClient(follower).fetchPartition(TOPIC, datacenter, 0);
+    PartitionData fallback = leaderClient.fetchPartition(TOPIC, datacenter, 0);
 
     assertThat(redirect.preferredReadReplica()).isEqualTo(follower.getId());
     assertThat(FetchResponse.recordsSize(redirect)).isZero();
@@ -151,13 +146,13 @@ class FollowerReadTest {
     assertThat(fallback.preferredReadReplica()).isEqualTo(-1);
     assertThat(FetchResponse.recordsOrFail(fallback).records()).hasSize(2);
     fixture.runSeconds(1);
-    assertThat(fetchPartition(leaderClient, datacenter, 2).preferredReadReplica())
+    assertThat(leaderClient.fetchPartition(TOPIC, datacenter, 2).preferredReadReplica())
         .isEqualTo(follower.getId());
   }
 
   @Test
   void refusesKafkaConsumerOfOtherRack() {
-    assertThat(fetchPartition(connectKafkaClient(follower), "", 0).errorCode())
+    assertThat(connectKafkaClient(follower).fetchPartition(TOPIC, "", 0).errorCode())
         .isEqualTo(Errors.NOT_LEADER_OR_FOLLOWER.code());
   }
 
@@ -167,7 +162,7 @@ class FollowerReadTest {
     var sarama =
         new SimulatedKafkaClient(fixture.cluster, client.getEnvironment(), follower, "sarama");
 
-    PartitionData redirect = fetchPartition(sarama, "", 0);
+    PartitionData redirect = sarama.fetchPartition(TOPIC, "", 0);
 
     assertThat(redirect.errorCode()).isEqualTo(Errors.NONE.code());
     assertThat(redirect.preferredReadReplica()).isEqualTo(leader.getId());
@@ -181,9 +176,12 @@ class FollowerReadTest {
     fixture.<Long>requireSuccess(callback -> fixture.admin.trimRange(RANGE, 1, callback));
     fixture.runSeconds(1);
 
-    assertThat(fetchPartition(connectKafkaClient(follower), datacenter, offset).errorCode())
+    assertThat(
+            connectKafkaClient(follower).fetchPartition(TOPIC, datacenter, offset)
+                .errorCode())
         .isEqualTo(Errors.NOT_LEADER_OR_FOLLOWER.code());
-    assertThat(fetchPartition(connectKafkaClient(leader), datacenter, offset).errorCode())
+    assertThat(
+            connectKafkaClient(leader).fetchPartition(TOPIC, datacenter, offset).errorCode())
         .isEqualTo(Errors.OFFSET_OUT_OF_RANGE.code());
   }
 
@@ -215,19 +213,6 @@ class FollowerReadTest {
   private SimulatedKafkaClient connectKafkaClient(SimulatedBroker broker) {
     return new SimulatedKafkaClient(
         fixture.cluster, client.getEnvironment(), broker, SimulatedKafkaClient.JAVA);
-  }
-
-  private static PartitionData fetchPartition(
-      SimulatedKafkaClient kafkaClient, String rack, long offset) {
-    var partition = new FetchPartition().setFetchOffset(offset).setPartitionMaxBytes(1 << 20);
-    var request =
-        new FetchRequestData()
-            .setRackId(rack)
-            .setMinBytes(1)
-            .setMaxWaitMs(500)
-            .setTopics(List.of(new FetchTopic().setTopic(TOPIC).setPartitions(List.of(partition))));
-    var response = (FetchResponseData) kafkaClient.callApi(request, FETCH_VERSION);
-    return response.responses().getFirst().partitions().getFirst();
   }
 
   private static String getDatacenter(SimulatedBroker broker) {
