@@ -37,8 +37,8 @@ The cost is one shard read per 5 s for a Kafka reader that is behind. While a sh
 - **Gaps after a batch's last record.** The first version let a batch span the gap up to the next one. That is valid, but a client that continues after its last *record* gets the same batch
   again, and a gap can be millions of offsets. A batch now ends with a record or is empty, and a Kafka fetch skips empty ones. This was found by reasoning, not by a failure.
 - **Exact Streams counts across any kill.** The first run killed the group's coordinator. The member's commit was refused, it dropped its tasks, and the hottest word was counted 2,061 times
-  instead of 1,980. That is the documented at-least-once delivery, but Kafka's coordinator keeps its members through a failover. The test now requires exact counts when another broker is killed, and
-  bounded repeats when the coordinator is.
+  instead of 1,980. That is the documented at-least-once delivery, but Kafka's coordinator keeps its members through a failover. The test was first split to allow bounded repeats, which hid a real
+  difference. Classic groups now [survive a crash](group-copies.md), and the test requires exact counts.
 - **Parsing would be the cost.** It is 23 ns per record. With 10 million keys the index took 500 ns, in two dependent cache misses.
 
 ## Speed

@@ -51,24 +51,11 @@ class StreamsAcceptance {
     sendWords();
     verifyCounts();
 
-    // The job must rejoin a new coordinator, and may then count its uncommitted records again.
-    Map<String, Long> committedCounts = Map.copyOf(expectedCounts);
+    // The next coordinator keeps the member, so the job repeats no uncommitted record.
     sendWords();
     cluster.killBrokers(List.of(findCoordinatorId()));
-    AcceptanceCluster.waitForValue(() -> listMiscountedKeys(committedCounts), List.of());
-  }
-
-  private List<String> listMiscountedKeys(Map<String, Long> committedCounts) {
-    Map<String, String> counts = cluster.readLatestValues("counts");
-    return expectedCounts.entrySet().stream()
-        .filter(expected -> {
-          long excess =
-              Long.parseLong(counts.getOrDefault(expected.getKey(), "0")) - expected.getValue();
-          return excess < 0
-              || excess > expected.getValue() - committedCounts.getOrDefault(expected.getKey(), 0L);
-        })
-        .map(Map.Entry::getKey)
-        .toList();
+    sendWords();
+    verifyCounts();
   }
 
   private int findCoordinatorId() {

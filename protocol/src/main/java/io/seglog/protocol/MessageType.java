@@ -99,6 +99,7 @@ public enum MessageType {
   COORDINATOR_CLASSIC_HEARTBEAT(226),
   OFFER_GROUP(227),
   RELEASE_GROUP(228),
+  STORE_GROUP_COPY(229),
   ;
 
   private static final int FIRST_BROKER_CODE = 100;

@@ -33,14 +33,16 @@ import org.jspecify.annotations.Nullable;
  * in their order of arrival.
  */
 final class GroupTable {
-  private static final int MAX_SNAPSHOT_BYTES = Frames.MAX_SIZE_BYTES - 1024;
+  static final int MAX_SNAPSHOT_BYTES = Frames.MAX_SIZE_BYTES - 1024;
 
   /** Far longer than gossip needs to announce a broker. */
   private static final long NEXT_HOLDER_EXPIRY_NANOS = TimeUnit.SECONDS.toNanos(30);
 
   private final CoordinatorContext context;
   private final Settings settings;
+  private final RpcNode rpc;
   private final HolderSearch search;
+  private final CopyStore copies;
   private final Runnable arrivalListener;
   private final LongAdder inheritedGroupCount;
   private final Map<String, HostedGroup> groupsByName = new LinkedHashMap<>();
@@ -56,7 +58,9 @@ final class GroupTable {
     this.context = context;
     this.settings = settings;
     this.arrivalListener = arrivalListener;
+    this.rpc = rpc;
     search = new HolderSearch(context, rpc);
+    copies = new CopyStore(context, rpc);
     Metrics metrics = context.shards().environment().metrics();
     metrics.registerGauge(
         "coordinated_groups", "Groups that this broker coordinates.", groupsByName::size);
@@ -175,10 +179,16 @@ final class GroupTable {
         name,
         candidates,
         result -> {
-          if (result.isSuccess()) {
-            result.getValue().ifPresent(snapshot -> restoreGroup(name, snapshot));
+          Runnable resumption = () -> resumeRequests(name, result.flatMap(_ -> Result.DONE));
+          GroupSnapshot copy = result.isSuccess() ? copies.removeCopy(name) : null;
+          if (result.isSuccess() && result.getValue().isPresent()) {
+            restoreGroup(name, result.getValue().orElseThrow());
+            resumption.run();
+          } else if (copy != null) {
+            addGroup(name, copy.getStateMachine()).restoreCopy(copy, resumption);
+          } else {
+            resumption.run();
           }
-          resumeRequests(name, result.flatMap(_ -> Result.DONE));
         });
   }
 
@@ -195,7 +205,8 @@ final class GroupTable {
               settings.getValue(GroupSettings.SESSION_TIMEOUT),
               settings.getValue(GroupSettings.INITIAL_REBALANCE_DELAY));
     }
-    var group = new HostedGroup(context, factory, name, origin, () -> groupsByName.remove(name));
+    var group =
+        new HostedGroup(context, rpc, factory, name, origin, () -> groupsByName.remove(name));
     groupsByName.put(name, group);
     nextHoldersByName.remove(name);
     if (context.locator().checkLocalCoordinator(name).isFailure()) {

@@ -8,8 +8,10 @@ import io.seglog.protocol.message.ErrorCode;
 import io.seglog.protocol.message.Failure;
 import io.seglog.protocol.message.GroupSnapshot;
 import io.seglog.protocol.message.StateMachineSnapshot;
+import io.seglog.protocol.message.TopicSnapshot;
 import io.seglog.runtime.Cancellable;
 import io.seglog.runtime.CoalescedTask;
+import io.seglog.runtime.rpc.RpcNode;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import org.slf4j.Logger;
@@ -48,6 +50,7 @@ public final class HostedGroup implements GroupStateMachine.Owner {
   private final GroupTopics topics;
   private final GroupMembers members;
   private final ClassicMembership classicMembership;
+  private final CopySender copySender;
   private final Cancellable tickTimer;
   private final CoalescedTask activityCheck;
   private int idleTickCount;
@@ -57,6 +60,7 @@ public final class HostedGroup implements GroupStateMachine.Owner {
 
   HostedGroup(
       CoordinatorContext context,
+      RpcNode rpc,
       StateMachineFactory factory,
       String name,
       StateMachineSnapshot origin,
@@ -69,6 +73,7 @@ public final class HostedGroup implements GroupStateMachine.Owner {
     topics = new GroupTopics(context, this);
     members = new GroupMembers(this);
     classicMembership = new ClassicMembership(context.getEventLoop(), this);
+    copySender = new CopySender(context, rpc, this);
     activityCheck = new CoalescedTask(context.getEventLoop(), this::checkActivity);
     tickTimer = context.getEventLoop().scheduleRepeating(TICK_NANOS, this::maintainGroup);
   }
@@ -88,6 +93,11 @@ public final class HostedGroup implements GroupStateMachine.Owner {
   @Override
   public void loadMatchingTopics(Runnable callback) {
     topics.loadMatchingTopics(callback);
+  }
+
+  @Override
+  public void onStateChange() {
+    copySender.revokeCopy();
   }
 
   @Override
@@ -151,17 +161,36 @@ public final class HostedGroup implements GroupStateMachine.Owner {
 
   /** Discards the group, and returns the state with which exactly one broker may continue it. */
   GroupSnapshot releaseGroup() {
-    members.retainMembers(GroupDescriptions.listMemberIds(stateMachine));
-    GroupSnapshot snapshot =
-        GroupSnapshot.newBuilder()
-            .setVersion(SNAPSHOT_VERSION)
-            .setStateMachine(stateMachine.takeSnapshot())
-            .addAllTopics(topics.releaseTopics())
-            .addAllMembers(members.takeSnapshots())
-            .setClassicAssignmentBytes(classicMembership.getAssignmentMemory().getTotalBytes())
-            .build();
+    copySender.revokeCopy();
+    GroupSnapshot snapshot = captureMembers().addAllTopics(topics.releaseTopics()).build();
     discardGroup();
     return snapshot;
+  }
+
+  /** Returns a snapshot without topics. See {@link GroupStateMachine#takeSnapshot}. */
+  GroupSnapshot.Builder captureMembers() {
+    members.retainMembers(GroupDescriptions.listMemberIds(stateMachine));
+    return GroupSnapshot.newBuilder()
+        .setVersion(SNAPSHOT_VERSION)
+        .setStateMachine(stateMachine.takeSnapshot())
+        .addAllMembers(members.takeSnapshots())
+        .setClassicAssignmentBytes(classicMembership.getAssignmentMemory().getTotalBytes());
+  }
+
+  /**
+   * Fences the coordinator that made {@code copy}, and continues with its members if every shard
+   * shows that they were its last ones. Otherwise the group stays empty.
+   */
+  void restoreCopy(GroupSnapshot copy, Runnable callback) {
+    topics.awaitTopics(
+        copy.getTopicsList().stream().map(TopicSnapshot::getName).toList(),
+        () -> {
+          if (!isDiscarded && copy.getTopicsList().stream().allMatch(this::hasSuccessorSession)) {
+            restoreSnapshot(copy.toBuilder().clearTopics().build());
+            topics.storeMemberPresence();
+          }
+          callback.run();
+        });
   }
 
   /** Continues a released group, or discards this one if {@code snapshot} is unusable. */
@@ -194,6 +223,14 @@ public final class HostedGroup implements GroupStateMachine.Owner {
     }
   }
 
+  private boolean hasSuccessorSession(TopicSnapshot topic) {
+    return topics
+        .trackTopic(topic.getName())
+        .findSession()
+        .filter(session -> session.isSuccessorOf(topic.getSession()))
+        .isPresent();
+  }
+
   private void checkActivity() {
     if (wasActive != isActive()) {
       wasActive = isActive();
@@ -208,6 +245,7 @@ public final class HostedGroup implements GroupStateMachine.Owner {
       discardGroup();
     } else {
       topics.maintainTopics(listSubscribedTopics());
+      copySender.updateCopy();
     }
   }
 }

@@ -20,6 +20,7 @@ import io.seglog.protocol.message.TopicInfo;
 import io.seglog.protocol.message.TopicSnapshot;
 import io.seglog.runtime.Cancellable;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -146,6 +147,10 @@ final class TrackedTopic {
 
   Result<OpenTopic> getOpenTopic() {
     return failure == null ? Result.ofValue(requireNonNull(openTopic)) : Result.ofFailure(failure);
+  }
+
+  Optional<OffsetSession> findSession() {
+    return Optional.ofNullable(openTopic).map(OpenTopic::session);
   }
 
   boolean awaitsEarlierMembers() {

@@ -70,6 +70,9 @@ public final class GroupStateMachine {
      */
     void loadMatchingTopics(Runnable callback);
 
+    /** The members, their assignments or the assignable topics have changed. */
+    void onStateChange();
+
     /** The state may be inconsistent, so the group must be discarded. */
     void onUnexpectedException(RuntimeException exception);
   }
@@ -104,7 +107,14 @@ public final class GroupStateMachine {
     shard.onMetadataUpdate(image.emptyDelta(), image);
   }
 
-  /** Call this only just before {@link #close}. */
+  /** Returns whether the group is classic, has no static member, and is not rebalancing. */
+  public boolean isStableWithDynamicMembers() {
+    DescribeGroupsResponseData.DescribedGroup classicGroup = describeClassicGroup();
+    return classicGroup.groupState().equals(ClassicGroupState.STABLE.toString())
+        && classicGroup.members().stream().allMatch(member -> member.groupInstanceId() == null);
+  }
+
+  /** During a classic rebalance, call this only just before {@link #close}. */
   public StateMachineSnapshot takeSnapshot() {
     DescribeGroupsResponseData.DescribedGroup classicGroup = describeClassicGroup();
     boolean isRebalancing =
@@ -144,6 +154,7 @@ public final class GroupStateMachine {
   public void setTopic(String name, @Nullable AssignableTopic topic) {
     if (!Objects.equals(topic, image.topicMetadata(name).orElse(null))) {
       shard.onMetadataUpdate(image.setTopic(name, topic), image);
+      owner.onStateChange();
     }
   }
 
@@ -312,6 +323,9 @@ public final class GroupStateMachine {
     }
     if (result.appendFuture() != null) {
       result.appendFuture().complete(null);
+    }
+    if (!result.records().isEmpty()) {
+      owner.onStateChange();
     }
     return result.response();
   }

@@ -44,6 +44,9 @@ public final class OffsetSession {
   private static final int MAX_QUEUE_BYTES = 4 << 20;
   private static final long MAX_REFRESH_INTERVAL_MILLIS = TimeUnit.HOURS.toMillis(1);
 
+  /** The bits of a sequence above this count hold the membership version. */
+  private static final int COMMIT_COUNT_BITS = 32;
+
   private static final Failure RELEASED =
       Failures.create(ErrorCode.NOT_COORDINATOR, "the offset session has moved to another broker");
 
@@ -56,6 +59,8 @@ public final class OffsetSession {
   private final long timeoutNanos;
   private final boolean coordinatorChanged;
   private final long idleMillis;
+  private final long previousEpoch;
+  private final long previousSequence;
   private final CoalescedTask sendTask;
   private final Deque<Commit> queue = new ArrayDeque<>();
 
@@ -91,6 +96,8 @@ public final class OffsetSession {
     writer = GroupEpoch.newBuilder().setKey(key).setEpoch(stored.getEpoch()).build();
     coordinatorChanged = stored.getCoordinatorChanged();
     idleMillis = stored.getIdleMillis();
+    previousEpoch = stored.getPreviousEpoch();
+    previousSequence = stored.getPreviousSequence();
     hasMembers = stored.getHasMembers();
     confirmedHasMembers = hasMembers;
     stored.getOffsetsList().forEach(this::confirmOffset);
@@ -167,6 +174,27 @@ public final class OffsetSession {
     close();
     isReleased = true;
     sendTask.requestRun();
+    return takeSnapshot();
+  }
+
+  /** Tells the shard at once that the members of every earlier snapshot are outdated. */
+  public void advanceMembershipVersion() {
+    lastSequence = (getMembershipVersion(lastSequence) + 1) << COMMIT_COUNT_BITS;
+    isRefreshDue = true;
+    sendTask.requestRun();
+  }
+
+  /**
+   * Returns whether this session has ended that of {@code snapshot}, and the shard had no write of
+   * a later membership version.
+   */
+  public boolean isSuccessorOf(OffsetSessionSnapshot snapshot) {
+    return snapshot.getWriter().equals(writer.toBuilder().setEpoch(previousEpoch).build())
+        && getMembershipVersion(previousSequence)
+            <= getMembershipVersion(snapshot.getLastSequence());
+  }
+
+  public OffsetSessionSnapshot takeSnapshot() {
     return OffsetSessionSnapshot.newBuilder()
         .setWriter(writer)
         .setLastSequence(lastSequence)
@@ -243,6 +271,10 @@ public final class OffsetSession {
   /** Lets the offsets expire. Commits that are already queued still complete. */
   public void close() {
     refreshTimer.cancel();
+  }
+
+  private static long getMembershipVersion(long sequence) {
+    return sequence >> COMMIT_COUNT_BITS;
   }
 
   private void startRefreshing(long retentionMillis) {

@@ -73,7 +73,13 @@ final class OffsetTable {
   Result<Reply> advanceEpoch(Topic topic, AdvanceGroupEpoch advance, CommandContext context) {
     GroupEntry entry = findEntry(advance.getKey());
     boolean isRetry = entry != null && entry.getAdvance().getRequestId() == advance.getRequestId();
-    long idleMillis = entry == null || isRetry ? 0 : entry.computeIdleMillis(context.timeMillis());
+    var reply = GroupOffsets.newBuilder();
+    if (entry != null && !isRetry) {
+      reply
+          .setIdleMillis(entry.computeIdleMillis(context.timeMillis()))
+          .setPreviousEpoch(entry.getEpoch())
+          .setPreviousSequence(entry.getLastSequence());
+    }
     if (entry == null) {
       if (sizeBytes + GroupEntry.EMPTY_SIZE_BYTES > context.maxOffsetBytes()) {
         return createCapacityFailure(context);
@@ -85,7 +91,7 @@ final class OffsetTable {
       context.listener().onExpirySet(topic.getId(), entry.getExpiryMillis());
     }
     // Built now: a lazy reply could hand out the epoch of a later advance in the same batch.
-    GroupOffsets offsets = entry.toOffsets().toBuilder().setIdleMillis(idleMillis).build();
+    GroupOffsets offsets = reply.mergeFrom(entry.toOffsets()).build();
     return Result.ofValue(OperationResult.newBuilder().setGroupOffsets(offsets)::build);
   }
 

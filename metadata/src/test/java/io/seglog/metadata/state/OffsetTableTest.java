@@ -38,7 +38,10 @@ class OffsetTableTest {
     GroupOffsets advanced = advanceEpoch(key, 2);
 
     assertThat(advanced.getOffsetsList()).containsExactly(buildOffset(0, 5));
-    assertThat(advanceEpoch(key, 2)).isEqualTo(advanced);
+    assertThat(advanced.getPreviousEpoch()).isEqualTo(epoch);
+    assertThat(advanced.getPreviousSequence()).isOne();
+    assertThat(advanceEpoch(key, 2))
+        .isEqualTo(advanced.toBuilder().clearPreviousEpoch().clearPreviousSequence().build());
     assertFailure(commitOffsets(2, buildOffset(0, 6)), ErrorCode.STALE_EPOCH);
     assertFailure(deleteOffsets(), ErrorCode.STALE_EPOCH);
     assertThat(fetchOffsets()).containsExactly(buildOffset(0, 5));

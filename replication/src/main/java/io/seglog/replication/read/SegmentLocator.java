@@ -48,8 +48,8 @@ final class SegmentLocator {
   }
 
   /**
-   * Asks the shard for the segment of a committed offset or, for one in a gap, the segment that follows, even if
-   * that has not opened. Fails with {@code OFFSET_OUT_OF_RANGE} if it is deleted.
+   * Asks the shard for the segment of a committed offset or, for one in a gap, the segment that
+   * follows, even if that has not opened. Fails with {@code OFFSET_OUT_OF_RANGE} if it is deleted.
    */
   void findSegment(RangeId rangeId, long offset, Consumer<Result<SegmentInfo>> callback) {
     long listedAtNanos = clock.getNanoTime();

@@ -5,17 +5,21 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
 import io.seglog.groups.coordinator.ClassicMembership;
+import io.seglog.groups.coordinator.GroupCoordinator;
 import io.seglog.groups.coordinator.HostedGroup;
 import io.seglog.groups.statemachine.MemberClient;
 import io.seglog.protocol.message.BrokerState;
 import io.seglog.protocol.message.CommittingMember;
 import io.seglog.protocol.message.ErrorCode;
+import io.seglog.protocol.message.GroupCommitRequest;
 import io.seglog.server.ControlLoop;
 import io.seglog.simulation.SimulatedKafkaClient;
+import io.seglog.simulation.cluster.SimulatedBroker;
 import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import org.apache.kafka.clients.consumer.ConsumerPartitionAssignor;
 import org.apache.kafka.clients.consumer.internals.ConsumerProtocol;
 import org.apache.kafka.common.TopicPartition;
@@ -165,6 +169,46 @@ class KafkaMembershipTest {
     assertThat(sendHeartbeat(member)).isEqualTo(Errors.UNKNOWN_MEMBER_ID);
   }
 
+  @Test
+  void keepsClassicMemberAndItsGenerationAcrossCrash() {
+    JoinGroupResponseData member = startStableGroup();
+    crashCoordinator();
+
+    assertThat(sendHeartbeat(member)).isEqualTo(Errors.NONE);
+    assertThat(commitOffset(member, 7)).isEmpty();
+    assertThat(cluster.fetchOffsets("clicks")).containsExactly(7L);
+    assertThat(joinGroup(member.memberId()).generationId()).isEqualTo(member.generationId() + 1);
+  }
+
+  /** The coordinator replaces a member while it cannot reach the broker that has the copy. */
+  @Test
+  void restoresNoRemovedMemberFromStaleCopy() {
+    JoinGroupResponseData removed = startStableGroup();
+    SimulatedBroker first = cluster.getCoordinator();
+    SimulatedBroker second = findSuccessor();
+    cluster
+        .simulator
+        .getNetwork()
+        .blockLink(first.getMachine().getHostName(), second.getMachine().getHostName());
+    leaveGroup(removed.memberId());
+    JoinGroupResponseData owner = joinGroup(reserveMemberId());
+    syncGroup(owner);
+    assertThat(commitOffset(owner, 20)).isEmpty();
+    crashCoordinator();
+
+    assertThat(commitOffset(removed, 10)).contains(ErrorCode.UNKNOWN_MEMBER);
+    assertThat(cluster.fetchOffsets("clicks")).containsExactly(20L);
+  }
+
+  @Test
+  void freesCopyOfGroupThatHasNoMembers() {
+    JoinGroupResponseData member = startStableGroup();
+    SimulatedBroker successor = findSuccessor();
+    leaveGroup(member.memberId());
+    cluster.simulator.runFor(Duration.ofSeconds(1));
+    assertThat(getGroupBytes(successor)).isZero();
+  }
+
   /** The last record of the group still lists the member that has left. */
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
@@ -175,14 +219,7 @@ class KafkaMembershipTest {
     classic.joinGroup(CLIENT, createJoin(leaverId), _ -> {});
     JoinGroupResponseData stayer = joinGroup(stayerId);
     syncGroup(stayer.duplicate().setMemberId(leaverId));
-    group
-        .getStateMachine()
-        .applyClassicLeave(
-            CLIENT,
-            new LeaveGroupRequestData()
-                .setGroupId(GROUP)
-                .setMembers(
-                    List.of(new LeaveGroupRequestData.MemberIdentity().setMemberId(leaverId))));
+    leaveGroup(leaverId);
     if (hasJoinCompleted) {
       stayer = joinGroup(stayerId);
     }
@@ -348,8 +385,61 @@ class KafkaMembershipTest {
     return joinGroup("").memberId();
   }
 
+  private JoinGroupResponseData startStableGroup() {
+    cluster.createTopic("clicks", 1);
+    cluster.createTopic("views", 1);
+    JoinGroupResponseData member = joinGroup(reserveMemberId());
+    syncGroup(member);
+    cluster.simulator.runFor(Duration.ofSeconds(1));
+    return member;
+  }
+
+  private void leaveGroup(String memberId) {
+    group
+        .getStateMachine()
+        .applyClassicLeave(
+            CLIENT,
+            new LeaveGroupRequestData()
+                .setGroupId(GROUP)
+                .setMembers(
+                    List.of(new LeaveGroupRequestData.MemberIdentity().setMemberId(memberId))));
+  }
+
+  private Optional<ErrorCode> commitOffset(JoinGroupResponseData member, long offset) {
+    var request = GroupCommitRequest.newBuilder().setGroup(GROUP);
+    request.getMemberBuilder().setMemberId(member.memberId()).setEpoch(member.generationId());
+    request.addTopicsBuilder().setTopic("clicks").addOffsetsBuilder().setOffset(offset);
+    GroupCoordinator local = cluster.getGroupService().getLocalCoordinator();
+    return GroupCluster.findError(
+        cluster.simulator.awaitResult(callback -> local.commitOffsets(request.build(), callback)));
+  }
+
+  /** Returns the only other broker that has memory in use for groups. */
+  private SimulatedBroker findSuccessor() {
+    return cluster.brokers.getBrokers().stream()
+        .filter(broker -> !broker.equals(cluster.getCoordinator()) && getGroupBytes(broker) > 0)
+        .findFirst()
+        .orElseThrow();
+  }
+
+  private static long getGroupBytes(SimulatedBroker broker) {
+    return broker.getMachine().getProcess().getMetrics().getValue("group_memory_bytes");
+  }
+
+  private void crashCoordinator() {
+    SimulatedBroker crashed = cluster.getCoordinator();
+    crashed.getMachine().killProcess();
+    cluster.simulator.runFor(Duration.ofSeconds(10));
+    assertThat(cluster.getCoordinator()).isNotEqualTo(crashed);
+    acquireGroup();
+  }
+
   private void moveCoordinator() {
     cluster.drainCoordinator();
+    acquireGroup();
+  }
+
+  private void acquireGroup() {
     group = cluster.acquireGroup();
     classic = group.getClassicMembership();
   }

@@ -176,12 +176,9 @@ class FollowerReadTest {
     fixture.<Long>requireSuccess(callback -> fixture.admin.trimRange(RANGE, 1, callback));
     fixture.runSeconds(1);
 
-    assertThat(
-            connectKafkaClient(follower).fetchPartition(TOPIC, datacenter, offset)
-                .errorCode())
+    assertThat(connectKafkaClient(follower).fetchPartition(TOPIC, datacenter, offset).errorCode())
         .isEqualTo(Errors.NOT_LEADER_OR_FOLLOWER.code());
-    assertThat(
-            connectKafkaClient(leader).fetchPartition(TOPIC, datacenter, offset).errorCode())
+    assertThat(connectKafkaClient(leader).fetchPartition(TOPIC, datacenter, offset).errorCode())
         .isEqualTo(Errors.OFFSET_OUT_OF_RANGE.code());
   }
 

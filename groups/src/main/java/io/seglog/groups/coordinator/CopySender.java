@@ -1,0 +1,115 @@
+package io.seglog.groups.coordinator;
+
+import io.seglog.membership.Member;
+import io.seglog.metadata.offsets.OffsetSession;
+import io.seglog.protocol.message.BrokerState;
+import io.seglog.protocol.message.GroupCopy;
+import io.seglog.protocol.message.GroupSnapshot;
+import io.seglog.runtime.CoalescedTask;
+import io.seglog.runtime.rpc.Endpoint;
+import io.seglog.runtime.rpc.RpcNode;
+import java.util.LinkedHashSet;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Keeps a copy of one stable classic group on the broker that would coordinate it after a crash.
+ * Nothing waits for the copy: the offset sessions tell the shards when it becomes outdated.
+ *
+ * <p>Static members get no copy, because a stale one would fence a replaced instance for good.
+ * Neither do other protocols, whose commits need state that changes with each request.
+ */
+final class CopySender {
+  private final CoordinatorContext context;
+  private final RpcNode rpc;
+  private final HostedGroup group;
+  private final CoalescedTask updateTask;
+
+  /** The sessions under which a copy of the current members has been sent. */
+  private final Set<OffsetSession> copiedSessions = new LinkedHashSet<>();
+
+  private @Nullable Member receiver;
+  private long resendAtNanos;
+
+  CopySender(CoordinatorContext context, RpcNode rpc, HostedGroup group) {
+    this.context = context;
+    this.rpc = rpc;
+    this.group = group;
+    updateTask = new CoalescedTask(context.getEventLoop(), this::updateCopy);
+  }
+
+  /** Call this after each change of the group, before it admits another commit. */
+  void revokeCopy() {
+    copiedSessions.forEach(OffsetSession::advanceMembershipVersion);
+    copiedSessions.clear();
+    updateTask.requestRun();
+  }
+
+  /** Sends the copy if it has changed, needs another receiver, was refused, or would expire. */
+  void updateCopy() {
+    if (group.isDiscarded() || !group.getStateMachine().isStableWithDynamicMembers()) {
+      if (copiedSessions.isEmpty()) {
+        changeReceiver(null);
+      }
+      return;
+    }
+    Set<String> topics = group.listSubscribedTopics();
+    // Without a topic, no shard could tell whether the copy is current.
+    if (topics.isEmpty() || !group.getTopics().selectWithheldTopics(topics).isEmpty()) {
+      return;
+    }
+    Member successor = findSuccessor();
+    boolean hasChanged = changeReceiver(successor) || copiedSessions.isEmpty();
+    if (successor != null && (hasChanged || context.getNanoTime() - resendAtNanos >= 0)) {
+      sendSnapshot(successor, topics);
+    }
+  }
+
+  private @Nullable Member findSuccessor() {
+    return context.locator().rankMembers(group.getName()).stream()
+        .filter(
+            member -> member.state() == BrokerState.ACTIVE && !context.locator().isLocal(member))
+        .findFirst()
+        .orElse(null);
+  }
+
+  /** Returns whether {@code next} is another process, and then discards the previous copy. */
+  private boolean changeReceiver(@Nullable Member next) {
+    Member previous = receiver;
+    receiver = next;
+    if (previous == null) {
+      return next != null;
+    }
+    boolean hasChanged = next == null || !next.identity().equals(previous.identity());
+    if (hasChanged && (next == null || next.getBrokerId() != previous.getBrokerId())) {
+      sendCopy(previous, GroupCopy.newBuilder());
+    }
+    return hasChanged;
+  }
+
+  private void sendSnapshot(Member successor, Set<String> topics) {
+    GroupSnapshot.Builder snapshot = group.captureMembers();
+    for (String name : topics) {
+      OffsetSession session = group.getTopics().trackTopic(name).findSession().orElseThrow();
+      copiedSessions.add(session);
+      snapshot.addTopicsBuilder().setName(name).setSession(session.takeSnapshot());
+    }
+    resendAtNanos = context.getNanoTime() + CopyStore.EXPIRY_NANOS / 2;
+    if (snapshot.build().getSerializedSize() <= GroupTable.MAX_SNAPSHOT_BYTES) {
+      sendCopy(successor, GroupCopy.newBuilder().setSnapshot(snapshot));
+    }
+  }
+
+  private void sendCopy(Member destination, GroupCopy.Builder copy) {
+    rpc.call(
+        Endpoint.ofControlLoop(destination.info()),
+        CopyStore.STORE_COPY,
+        copy.setGroup(group.getName()).build(),
+        HolderSearch.TIMEOUT_NANOS,
+        result -> {
+          if (result.isFailure()) {
+            resendAtNanos = context.getNanoTime();
+          }
+        });
+  }
+}

@@ -1,0 +1,65 @@
+package io.seglog.groups.coordinator;
+
+import io.seglog.protocol.MessageType;
+import io.seglog.protocol.Result;
+import io.seglog.protocol.RpcMethod;
+import io.seglog.protocol.message.Empty;
+import io.seglog.protocol.message.GroupCopy;
+import io.seglog.protocol.message.GroupSnapshot;
+import io.seglog.runtime.Cancellable;
+import io.seglog.runtime.rpc.RpcNode;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+
+/** The copies of groups whose coordinators this broker would succeed. Any of them may be stale. */
+final class CopyStore {
+  static final RpcMethod<GroupCopy, Empty> STORE_COPY =
+      new RpcMethod<>(MessageType.STORE_GROUP_COPY, GroupCopy.parser(), Empty.parser());
+  static final long EXPIRY_NANOS = TimeUnit.MINUTES.toNanos(5);
+
+  private static final int ENTRY_SIZE_BYTES = 1024;
+  private static final int HEAP_BYTES_PER_ENCODED_BYTE = 4;
+
+  private record Entry(GroupSnapshot snapshot, MemoryAccount memory, Cancellable expiryTimer) {}
+
+  private final CoordinatorContext context;
+  private final Map<String, Entry> entriesByGroup = new HashMap<>();
+
+  CopyStore(CoordinatorContext context, RpcNode rpc) {
+    this.context = context;
+    rpc.registerMethod(STORE_COPY, call -> call.sendResult(storeCopy(call.getRequest())));
+  }
+
+  @Nullable GroupSnapshot removeCopy(String group) {
+    Entry entry = entriesByGroup.remove(group);
+    if (entry == null) {
+      return null;
+    }
+    entry.memory().close();
+    entry.expiryTimer().cancel();
+    return entry.snapshot();
+  }
+
+  private Result<Empty> storeCopy(GroupCopy copy) {
+    String group = copy.getGroup();
+    removeCopy(group);
+    if (!copy.hasSnapshot()) {
+      return Result.DONE;
+    }
+    long sizeBytes =
+        ENTRY_SIZE_BYTES + (long) HEAP_BYTES_PER_ENCODED_BYTE * copy.getSerializedSize();
+    // Half of the memory is reserved for the groups that this broker coordinates.
+    if (!context.memory().hasCapacity(sizeBytes + context.memory().getLimitBytes() / 2)) {
+      return Result.ofFailure(MemoryAccount.EXHAUSTED);
+    }
+    entriesByGroup.put(
+        group,
+        new Entry(
+            copy.getSnapshot(),
+            context.memory().openChild(sizeBytes),
+            context.getEventLoop().schedule(EXPIRY_NANOS, () -> removeCopy(group))));
+    return Result.DONE;
+  }
+}
