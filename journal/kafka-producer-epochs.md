@@ -108,6 +108,18 @@ Retention, a trim or compaction can remove one of the five batches.
 | A timestamp or fingerprint in the producer state | It enlarges the 64-byte entry that every append touches on three replicas, and a fingerprint misses new batch boundaries. Not built. |
 | **Refuse it for 10 minutes after the producer's last append** | Chosen. That is the least time for which any state is kept, and twice librdkafka's default delivery timeout. |
 
+### Rolling upgrades
+
+A leader of release 0.1 lets batches overtake, so a stored, unanswered batch can have left the five when its renumbered copy reaches an upgraded leader.
+
+| Option | Outcome |
+|---|---|
+| Keep the search during upgrades | It brings the livelock back. |
+| Refuse every new epoch on a connection without an acknowledgement | Exact, but one timeout then fails up to five batches on each quiet partition. |
+| **Refuse a first record that is no newer than each of the five batches** | Chosen. It applies while a broker of release 0.1 is listed, and for 10 minutes afterwards. It is exact for timestamps that do not decrease, which is the default. |
+
+A producer with event times keeps the window until the upgrade is complete. So does any batch that reaches a leader of release 0.1, which no other broker can check.
+
 ### The cost of a leader change
 
 The resend waits for the client's backoff, which is 200 ms for a batch that was redirected before. One producer sent 1,800 records/s to a

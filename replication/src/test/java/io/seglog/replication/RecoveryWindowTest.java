@@ -10,21 +10,23 @@ import io.seglog.replication.testing.TestProducer;
 import io.seglog.replication.testing.TestShard;
 import java.util.List;
 import java.util.stream.IntStream;
-import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /**
  * A large cluster recovers quiet ranges a few at a time, so that the shards serve appends first.
  */
 class RecoveryWindowTest {
-  private static final int BROKER_COUNT = 200;
+
   private static final int RANGE_COUNT = 1000;
   private static final int FOLLOWER_COUNT = 2;
-  private static final int WINDOW_SIZE = 128;
 
-  private final TestCluster cluster = new TestCluster(BROKER_COUNT);
-
-  @Test
-  void limitsQuietRecoveriesWhileShardIsSlowAndThenCompletesAll() {
+  /** Failed brokers share one budget, so each follower's window shrinks as more of them fail. */
+  @ParameterizedTest(name = "brokers={0}, failed={1}, window={2}")
+  @CsvSource({"200, 1, 128", "200, 50, 81", "700, 175, 24"})
+  void limitsQuietRecoveriesWhileShardIsSlowAndThenCompletesAll(
+      int brokerCount, int failedCount, int windowSize) {
+    var cluster = new TestCluster(brokerCount);
     TopicId topicId = cluster.getShard().createTopic(RANGE_COUNT);
     List<RangeId> rangeIds = IntStream.range(0, RANGE_COUNT).mapToObj(topicId::getRangeId).toList();
     List<TestProducer> producers =
@@ -34,10 +36,16 @@ class RecoveryWindowTest {
     cluster.runForMillis(5000);
     List<SegmentId> segmentIds = rangeIds.stream().map(cluster::getActiveSegmentId).toList();
     cluster.setShardAccess(TestShard.Access.UNREACHABLE);
-    cluster.getBroker(0).kill();
+    List<Integer> replicaIds = cluster.listReplicaIds(rangeIds.getFirst());
+    IntStream.range(0, brokerCount)
+        .filter(id -> id == 0 || !replicaIds.contains(id))
+        .limit(failedCount)
+        .forEach(id -> cluster.getBroker(id).killAndMarkDead());
     cluster.runForMillis(500);
 
-    assertThat(cluster.sumMetric("replication_recoveries")).isEqualTo(FOLLOWER_COUNT * WINDOW_SIZE);
+    assertThat(cluster.sumMetric("replication_recoveries"))
+        .isEqualTo(FOLLOWER_COUNT * windowSize)
+        .isLessThan(RANGE_COUNT);
     cluster.setShardAccess(TestShard.Access.NORMAL);
     cluster.runUntil(() -> segmentIds.stream().allMatch(cluster::isSealed));
   }

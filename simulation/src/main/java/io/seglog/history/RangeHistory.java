@@ -119,7 +119,7 @@ public final class RangeHistory {
   /** Records that the cluster reported {@code startOffset} as the earliest offset. */
   public void recordStartOffset(long startOffset) {
     synchronized (topic) {
-      if (startOffset > maxStartOffset) {
+      if (startOffset > skipGapsOfNewestLog(maxStartOffset)) {
         addViolation(
             Violation.Kind.LOST_RECORD,
             "startOffset=%d exceeds maxStartOffset=%d".formatted(startOffset, maxStartOffset));
@@ -132,6 +132,10 @@ public final class RangeHistory {
     synchronized (topic) {
       return maxStartOffset;
     }
+  }
+
+  private long skipGapsOfNewestLog(long offset) {
+    return newestLog == null ? offset : newestLog.skipGaps(offset);
   }
 
   @Nullable RangeLog getNewestLog() {

@@ -18,6 +18,7 @@ import io.seglog.replication.LeaderRange;
 import java.util.Arrays;
 import java.util.HashSet;
 import java.util.Set;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.LongAdder;
 import org.apache.kafka.common.protocol.Errors;
 
@@ -49,9 +50,26 @@ public final class EpochGuard {
   private final RangeServices loop;
   private final Set<Key> runningComparisons = new HashSet<>();
   private final LongAdder comparisonCount;
+  private final AdapterContext context;
+
+  /** Until then, a batch that a leader of release 0.1 let others overtake may still be resent. */
+  private long upgradeEndNanos;
 
   public EpochGuard(AdapterContext context) {
+    this.context = context;
     loop = context.localLoop();
+    upgradeEndNanos = context.getNanoTime();
+    context
+        .getMembership()
+        .addListener(
+            loop.getEventLoop(),
+            member -> {
+              if (!member.isUpgraded()) {
+                upgradeEndNanos =
+                    context.getNanoTime()
+                        + TimeUnit.SECONDS.toNanos(Range.MIN_PRODUCER_RETENTION_SECONDS);
+              }
+            });
     comparisonCount =
         context.registerCounter(
             "kafka_duplicate_searches",
@@ -67,6 +85,11 @@ public final class EpochGuard {
       int tag) {
     loop.leaders()
         .appendBatch(rangeId, batch, new GuardedAppend(rangeId, batch, completed, listener), tag);
+  }
+
+  private boolean isUpgrading() {
+    return context.getNanoTime() - upgradeEndNanos < 0
+        || !context.getMembership().areAllMembersUpgraded();
   }
 
   private final class GuardedAppend implements AppendListener {
@@ -163,6 +186,8 @@ public final class EpochGuard {
           switch (result.getValue()) {
             case COPY -> true;
             case NO_COPY -> false;
+            case OLDER_THAN_RETAINED ->
+                newestOffset >= completed.answeredEndOffset() && isUpgrading();
             // The state of removed batches expires early. Otherwise each new epoch would fail the
             // new records of every quiet partition that has a short retention.
             case RECORDS_REMOVED ->

@@ -8,6 +8,7 @@ import io.seglog.protocol.message.ErrorCode;
 import io.seglog.protocol.record.RecordCursor;
 import io.seglog.replication.LeaderRange;
 import io.seglog.replication.RangeReader;
+import io.seglog.replication.producer.ProducerTable;
 import java.util.function.Consumer;
 
 /**
@@ -21,7 +22,9 @@ final class RetainedBatchComparison {
     /** A record has the same timestamp, key, value and headers. */
     COPY,
     /** No readable record is equal, but retention, a trim or compaction has removed some. */
-    RECORDS_REMOVED
+    RECORDS_REMOVED,
+    /** No record is equal, but by its timestamp this one may precede five retained batches. */
+    OLDER_THAN_RETAINED
   }
 
   private final RangeReader reader;
@@ -32,6 +35,7 @@ final class RetainedBatchComparison {
   private final int keySizeBytes;
   private final ByteBuf content;
   private boolean recordsRemoved;
+  private int newerBatchCount;
 
   /** {@code baseOffsets} name committed batches. {@code callback} may run inline. */
   RetainedBatchComparison(
@@ -59,7 +63,11 @@ final class RetainedBatchComparison {
 
   private void compareBatch(int index) {
     if (index == baseOffsets.length) {
-      callback.accept(Result.ofValue(recordsRemoved ? Outcome.RECORDS_REMOVED : Outcome.NO_COPY));
+      Outcome outcome =
+          newerBatchCount == ProducerTable.RETAINED_BATCH_COUNT
+              ? Outcome.OLDER_THAN_RETAINED
+              : Outcome.NO_COPY;
+      callback.accept(Result.ofValue(recordsRemoved ? Outcome.RECORDS_REMOVED : outcome));
       return;
     }
     reader.readBatches(
@@ -87,6 +95,7 @@ final class RetainedBatchComparison {
       recordsRemoved = true;
       return false;
     }
+    newerBatchCount += batch.getMaxTimestamp() >= timestamp ? 1 : 0;
     // Compaction regroups records into batches without a producer.
     recordsRemoved |= batch.getProducerId() == BatchView.NO_PRODUCER_ID;
     try (var cursor = new RecordCursor()) {

@@ -188,7 +188,8 @@ public final class Range {
 
   void applyRetention(TopicConfig config, long timeMillis, Consumer<SegmentInfo> onDeleted) {
     while (chain != null && chain.computeExpiryMillis(config) <= timeMillis) {
-      advanceStartOffset(chain.getBaseOffset(1), onDeleted);
+      // A position in the gap that follows has missed no record, so it stays valid.
+      advanceStartOffset(chain.getEndOffset(0), onDeleted);
     }
     if (getProducerStateExpiryMillis() <= timeMillis) {
       clearProducerState();

@@ -84,6 +84,19 @@ final class ProducerTableTest {
     }
   }
 
+  /** Release 0.1 limits a range to this many producers, whose entries must not grow. */
+  @Test
+  void largestSnapshotOfFirstReleaseFitsInOneShardOperation() {
+    for (int producerId = 0; producerId < 16_384; producerId++) {
+      for (int i = 0; i < 5; i++) {
+        table.recordBatch(
+            createBatch(producerId, 1000, i << 20, 1 << 20, (1L << 50) + ((long) i << 27)), 0);
+      }
+    }
+
+    assertThat(ProducerSnapshots.encodeSnapshot(table, 80_000).size()).isLessThan(1_200_000);
+  }
+
   @Test
   void largestSnapshotFitsInOneSeal() {
     for (int producerId = 0; producerId < ProducerTable.MAX_PRODUCER_COUNT; producerId++) {

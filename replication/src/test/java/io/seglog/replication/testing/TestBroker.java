@@ -172,6 +172,13 @@ public final class TestBroker {
             context.identity(), info, Liveness.ALIVE, 0, state, BrokerLoad.getDefaultInstance());
   }
 
+  /** Kills the process, and makes every member table list it as dead. */
+  public void killAndMarkDead() {
+    kill();
+    Member alive = getMember();
+    member = new Member(alive.identity(), info, Liveness.DEAD, 0, alive.state(), alive.load());
+  }
+
   public void declareLost() {
     declaredLost = true;
     setState(BrokerState.DECOMMISSIONING);

@@ -18,20 +18,32 @@ import io.seglog.client.producer.ProducerConfig;
 import io.seglog.client.producer.ProducerCore;
 import io.seglog.client.producer.ProducerRecord;
 import io.seglog.client.producer.SendCallback;
+import io.seglog.membership.gossip.MembershipService;
 import io.seglog.protocol.RangeId;
 import io.seglog.protocol.Result;
+import io.seglog.protocol.message.BrokerIdentity;
+import io.seglog.protocol.message.BrokerInfo;
 import io.seglog.protocol.message.ClusterHealth;
 import io.seglog.protocol.message.DescribeClusterResponse;
 import io.seglog.protocol.message.Failure;
+import io.seglog.protocol.message.Hello;
 import io.seglog.protocol.message.ManageBrokerRequest;
 import io.seglog.protocol.message.SegmentInfo;
 import io.seglog.protocol.message.ShardInfo;
 import io.seglog.protocol.message.TopicInfo;
 import io.seglog.protocol.record.RecordCursor;
+import io.seglog.runtime.Address;
 import io.seglog.runtime.DiskFile;
+import io.seglog.runtime.Environment;
 import io.seglog.runtime.config.Settings;
+import io.seglog.runtime.rpc.Endpoint;
+import io.seglog.runtime.rpc.RpcNode;
 import io.seglog.runtime.simulated.SimulatedDisk;
+import io.seglog.runtime.simulated.SimulatedMachine;
+import io.seglog.runtime.simulated.SimulatedProcess;
 import io.seglog.runtime.simulated.Simulator;
+import io.seglog.server.Broker;
+import io.seglog.server.BrokerSettings;
 import io.seglog.simulation.SimulatedKafkaClient;
 import io.seglog.simulation.cluster.ClusterProfile;
 import io.seglog.simulation.cluster.SimulatedBroker;
@@ -284,6 +296,44 @@ final class ClusterFixture {
   void decommissionBroker(SimulatedBroker broker) {
     cluster.getOperator().startAction(broker, ManageBrokerRequest.Action.DECOMMISSION);
     waitUntil(() -> !cluster.getBrokers().contains(broker));
+  }
+
+  /** Makes every broker list a member that has no peer protocol version. */
+  void addStoppedMemberOfFirstRelease() throws IOException {
+    int brokerId = 99;
+    Broker peer = cluster.getBrokers().getFirst().findInstance().orElseThrow();
+    String clusterId = peer.context().settings().getValue(BrokerSettings.CLUSTER_ID);
+    SimulatedMachine machine = simulator.addMachine("old-broker");
+    SimulatedProcess process = machine.startProcess();
+    Environment environment = process.createEnvironment("control");
+    var identity =
+        BrokerIdentity.newBuilder().setBrokerId(brokerId).setStorageId(1).setIncarnation(1).build();
+    BrokerInfo info =
+        peer.context().info().toBuilder()
+            .setBrokerId(brokerId)
+            .setHost(machine.getHostName())
+            .clearPeerProtocolVersion()
+            .build();
+    var rpc =
+        new RpcNode(
+            environment, Hello.newBuilder().setClusterId(clusterId).setBroker(identity).build());
+    List<Address> seeds = List.of(Endpoint.ofControlLoop(peer.context().info()).address());
+    new MembershipService(
+            identity,
+            info,
+            clusterId,
+            seeds,
+            process,
+            environment,
+            rpc,
+            machine.getDisk(),
+            Settings.DEFAULTS)
+        .startGossip(Endpoint.ofControlLoop(info).address(), (_, _) -> {});
+    waitUntil(() ->
+        cluster.getBrokers().stream()
+            .allMatch(
+                broker -> broker.findMembership().orElseThrow().findMember(brokerId) != null));
+    machine.killProcess();
   }
 
   static void setPaused(List<SimulatedBroker> brokers, boolean paused) {

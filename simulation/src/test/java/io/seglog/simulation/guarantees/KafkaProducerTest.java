@@ -11,6 +11,7 @@ import io.seglog.protocol.message.TopicInfo;
 import io.seglog.replication.ReplicationSettings;
 import io.seglog.simulation.SimulatedKafkaClient;
 import io.seglog.simulation.cluster.SimulatedBroker;
+import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -230,6 +231,20 @@ class KafkaProducerTest {
           .extracting(PartitionProduceResponse::baseOffset)
           .containsOnly(offset);
     }
+  }
+
+  /** A leader of release 0.1 stored later batches ahead of an unanswered one, as done here. */
+  @Test
+  void refusesRenumberedBatchThatMayPrecedeRetainedOnesDuringUpgrade() throws IOException {
+    SimulatedKafkaClient first = connectToLeader();
+    for (int sequence = 0; sequence < 6; sequence++) {
+      assertThat(produceValues(first, 0, sequence, "value-" + sequence)).isEqualTo(Errors.NONE);
+    }
+    fixture.addStoppedMemberOfFirstRelease();
+
+    assertThat(produceValues(connectToLeader(), 1, 0, "value-0"))
+        .isEqualTo(Errors.UNKNOWN_SERVER_ERROR);
+    assertThat(countAppendedRecords()).isEqualTo(6);
   }
 
   private long countAppendedRecords() {
