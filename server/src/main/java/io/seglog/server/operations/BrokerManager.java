@@ -114,6 +114,12 @@ record BrokerManager(
     Result<List<Member>> otherMembers = requireOtherMembers(brokerId, ReplicaSet.FULL_SIZE);
     if (membership.isLost(member.identity())) {
       removeLostMember(member, callback);
+    } else if (member.isDead() && membership.findRemovedStorage(brokerId).isPresent()) {
+      // Gossip can reveal the empty mount point of a removed volume only after the removal.
+      healthService.getHealth(
+          Result.forwardFailure(
+              callback,
+              health -> removeIfEmpty(member, describeAbsentBroker(brokerId), health, callback)));
     } else if (otherMembers.isFailure()) {
       callback.accept(Result.ofFailure(otherMembers.getFailure()));
     } else if (caller.isLocal(brokerId)) {
@@ -129,6 +135,14 @@ record BrokerManager(
                       Result.forwardFailure(
                           callback, health -> removeIfEmpty(member, status, health, callback)))));
     }
+  }
+
+  private BrokerStatus describeAbsentBroker(int brokerId) {
+    long shardCount =
+        membership.getShardMap().listShards().stream()
+            .filter(shard -> shard.getVoterIdsList().contains(brokerId))
+            .count();
+    return BrokerStatus.newBuilder().setHostedShardCount((int) shardCount).build();
   }
 
   /** The broker may have rejoined with an empty disk, and may use it before gossip reports that. */

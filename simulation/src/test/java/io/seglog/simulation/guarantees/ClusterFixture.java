@@ -299,8 +299,7 @@ final class ClusterFixture {
   }
 
   /** Makes every broker list a member that has no peer protocol version. */
-  void addStoppedMemberOfFirstRelease() throws IOException {
-    int brokerId = 99;
+  void addStoppedMemberOfFirstRelease(int brokerId) throws IOException {
     Broker peer = cluster.getBrokers().getFirst().findInstance().orElseThrow();
     String clusterId = peer.context().settings().getValue(BrokerSettings.CLUSTER_ID);
     SimulatedMachine machine = simulator.addMachine("old-broker");

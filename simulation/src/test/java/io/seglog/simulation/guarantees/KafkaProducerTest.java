@@ -240,7 +240,7 @@ class KafkaProducerTest {
     for (int sequence = 0; sequence < 6; sequence++) {
       assertThat(produceValues(first, 0, sequence, "value-" + sequence)).isEqualTo(Errors.NONE);
     }
-    fixture.addStoppedMemberOfFirstRelease();
+    fixture.addStoppedMemberOfFirstRelease(99);
 
     assertThat(produceValues(connectToLeader(), 1, 0, "value-0"))
         .isEqualTo(Errors.UNKNOWN_SERVER_ERROR);
