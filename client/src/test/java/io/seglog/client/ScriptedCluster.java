@@ -47,7 +47,7 @@ final class ScriptedCluster {
   static final String TOPIC = "events";
 
   private static final int BROKER_COUNT = 3;
-  private static final int REMEMBERED_BATCH_COUNT = 5;
+  private static final int RETAINED_BATCH_COUNT = 5;
   private static final int SEGMENT_BATCH_COUNT = 20;
 
   /** An append that a broker has received and not processed. */
@@ -75,7 +75,7 @@ final class ScriptedCluster {
         return Result.ofFailure(ErrorCode.STALE_EPOCH, "old epoch");
       }
       for (BatchView stored :
-          batches.subList(Math.max(0, batches.size() - REMEMBERED_BATCH_COUNT), batches.size())) {
+          batches.subList(Math.max(0, batches.size() - RETAINED_BATCH_COUNT), batches.size())) {
         if (stored.getProducerEpoch() == batch.getProducerEpoch()
             && stored.getBaseSequence() == batch.getBaseSequence()) {
           return Result.ofValue(stored.getBaseOffset());

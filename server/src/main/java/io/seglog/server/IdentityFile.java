@@ -14,7 +14,7 @@ import org.jspecify.annotations.Nullable;
 final class IdentityFile {
   private static final String FILE_NAME = "identity";
   private static final int VERSION = 1;
-  private static final String RESET_ADVICE =
+  private static final String RESET_INSTRUCTION =
       "Correct data.dir, or start with an empty directory to join as a new disk.";
 
   private IdentityFile() {}
@@ -32,7 +32,7 @@ final class IdentityFile {
         || identity.getBrokerId() != newIdentity.getBrokerId()) {
       throw new IOException(
           "data directory %s belongs to %s, but the configuration has %s. %s"
-              .formatted(disk, formatOwner(identity), formatOwner(newIdentity), RESET_ADVICE));
+              .formatted(disk, formatOwner(identity), formatOwner(newIdentity), RESET_INSTRUCTION));
     }
     // The process that wrote the file may have been killed before it synced the directory.
     disk.syncDirectory("");
@@ -68,7 +68,7 @@ final class IdentityFile {
       return payload.isEmpty() ? null : StorageIdentity.parseFrom(payload.get());
     } catch (MalformedDataException e) {
       throw new IOException(
-          "data directory %s: %s. %s".formatted(disk, e.getMessage(), RESET_ADVICE), e);
+          "data directory %s: %s. %s".formatted(disk, e.getMessage(), RESET_INSTRUCTION), e);
     }
   }
 
@@ -80,7 +80,7 @@ final class IdentityFile {
     if (!entries.isEmpty()) {
       throw new IOException(
           "data directory %s has no %s file and is not empty (it contains %s). %s"
-              .formatted(disk, FILE_NAME, entries.getFirst(), RESET_ADVICE));
+              .formatted(disk, FILE_NAME, entries.getFirst(), RESET_INSTRUCTION));
     }
   }
 

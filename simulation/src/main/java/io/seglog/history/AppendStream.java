@@ -159,7 +159,7 @@ public final class AppendStream {
   }
 
   /** Returns the records that may be stored, although no client has seen their offsets. */
-  Stream<Long> streamUnseenRecordIds() {
+  Stream<Long> streamUnreadRecordIds() {
     return IntStream.range(0, recordCount)
         .filter(sequence -> !hasFlag(sequence, STORED) && !hasFlag(sequence, FAILED))
         .mapToObj(this::getRecordId);

@@ -51,7 +51,7 @@ final class CompactedRead {
    * Requires each missed record to be superseded, or to be a tombstone that the consumer did not
    * need.
    */
-  void checkGaps(List<Long> unseenRecordIds) {
+  void checkGaps(List<Long> unreadRecordIds) {
     if (gaps.isEmpty()) {
       return;
     }
@@ -66,7 +66,7 @@ final class CompactedRead {
         long recordId = log.findRecordId(offset);
         if (recordId != 0
             && requireNonNull(lastOffsetsByKey.get(model.getKey(recordId))) == offset
-            && !mayHaveUnseenSuccessor(offset, model.getKey(recordId), unseenRecordIds)) {
+            && !mayHaveUnreadSuccessor(offset, model.getKey(recordId), unreadRecordIds)) {
           checkLastRecord(gap, offset, recordId);
         }
       }
@@ -76,10 +76,10 @@ final class CompactedRead {
   /**
    * A final read would have shown a later value, unless a trim or the topic's deletion removed it.
    */
-  private boolean mayHaveUnseenSuccessor(long offset, int key, List<Long> unseenRecordIds) {
+  private boolean mayHaveUnreadSuccessor(long offset, int key, List<Long> unreadRecordIds) {
     boolean mayBeRemoved =
         offset < range.getMaxStartOffset() || range.topic.isDeleted(log.getTopicId());
-    return unseenRecordIds.stream()
+    return unreadRecordIds.stream()
         .anyMatch(recordId ->
             model.getKey(recordId) == key && (mayBeRemoved || model.isTombstone(recordId)));
   }

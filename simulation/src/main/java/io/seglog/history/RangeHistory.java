@@ -189,9 +189,9 @@ public final class RangeHistory {
   void checkHistory() {
     streamsById.values().forEach(AppendStream::checkOrder);
     if (!compactedReads.isEmpty()) {
-      List<Long> unseenRecordIds =
-          streamsById.values().stream().flatMap(AppendStream::streamUnseenRecordIds).toList();
-      compactedReads.forEach(read -> read.checkGaps(unseenRecordIds));
+      List<Long> unreadRecordIds =
+          streamsById.values().stream().flatMap(AppendStream::streamUnreadRecordIds).toList();
+      compactedReads.forEach(read -> read.checkGaps(unreadRecordIds));
     }
     for (RangeLog log : logsByTopicId.values()) {
       long unreadOffset = log.skipGaps(Math.max(maxStartOffset, log.getFinalReadEndOffset()));

@@ -69,7 +69,7 @@ public final class TopicHistory {
       addViolation(Violation.Kind.NOT_LINEARIZABLE, "lookup found deleted topicId=" + observedId);
       return;
     }
-    for (TopicId deletedId : operation.listProvenDeletions()) {
+    for (TopicId deletedId : operation.listConfirmedDeletions()) {
       observedIds.remove(deletedId);
       deletionIndexesById.putIfAbsent(deletedId, deletionIndexesById.size());
     }

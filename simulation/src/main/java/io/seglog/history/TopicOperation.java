@@ -92,7 +92,7 @@ public final class TopicOperation {
   }
 
   /** Returns the ids that no longer exist when this operation has completed. */
-  List<TopicId> listProvenDeletions() {
+  List<TopicId> listConfirmedDeletions() {
     List<TopicId> deletedIds = new ArrayList<>();
     if (outcome == Outcome.SUCCEEDED || (outcome == Outcome.REJECTED && type == Type.LOOKUP)) {
       deletedIds.addAll(idsObservedBeforeStart);

@@ -93,13 +93,13 @@ public final class SimulateCommand implements Callable<Integer> {
       try (var classLoader =
               new MutantClassLoader(Path.of(System.getProperty("seglog.home")), mutation);
           Stream<Optional<String>> results =
-              runSeeds(WrongAnswerFinder.createMutantFinder(classLoader))) {
-        Optional<String> wrongAnswer = results.flatMap(Optional::stream).findFirst();
+              runSeeds(SafetyViolationFinder.createMutantFinder(classLoader))) {
+        Optional<String> safetyViolation = results.flatMap(Optional::stream).findFirst();
         System.out.println(
             mutation
                 + ": "
-                + wrongAnswer.map(text -> "detected by " + text).orElse("NOT DETECTED"));
-        allDetected &= wrongAnswer.isPresent();
+                + safetyViolation.map(text -> "detected by " + text).orElse("NOT DETECTED"));
+        allDetected &= safetyViolation.isPresent();
       }
     }
     return allDetected ? 0 : 1;

@@ -28,12 +28,12 @@ class MutationTest {
   void simulatorDetectsStaleLookups() throws IOException, ReflectiveOperationException {
     try (var classLoader =
         new MutantClassLoader(REPOSITORY_ROOT, Mutation.ANSWER_LOOKUP_FROM_CACHE)) {
-      Optional<String> wrongAnswer =
+      Optional<String> safetyViolation =
           LongStream.rangeClosed(1, 50)
-              .mapToObj(WrongAnswerFinder.createMutantFinder(classLoader))
+              .mapToObj(SafetyViolationFinder.createMutantFinder(classLoader))
               .flatMap(Optional::stream)
               .findFirst();
-      assertThat(wrongAnswer.orElseThrow()).contains("NOT_LINEARIZABLE");
+      assertThat(safetyViolation.orElseThrow()).contains("NOT_LINEARIZABLE");
     }
   }
 }

@@ -22,7 +22,7 @@ final class RouteChecker {
   private static final int INTERVAL_TICKS = 50;
   private static final int MAX_LOOKUPS_PER_TICK = 20;
   private static final int MAX_VISITS_PER_TICK = 1000;
-  private static final int DISTRUST_TICKS = 2 * INTERVAL_TICKS;
+  private static final int SUSPICION_TICKS = 2 * INTERVAL_TICKS;
 
   /**
    * A leader may be cut off from only one shard, so this many topics per interval are looked up in
@@ -36,7 +36,7 @@ final class RouteChecker {
   private final Queue<Check> checks = new ArrayDeque<>();
   private final Map<Integer, Long> lookupTicksByLeader = new HashMap<>();
   private final Map<Integer, Long> pushTicksByLeader = new HashMap<>();
-  private final Map<Integer, Long> distrustEndTicksByLeader = new HashMap<>();
+  private final Map<Integer, Long> suspicionEndTicksByLeader = new HashMap<>();
   private final Cancellable timer;
   private long tick;
 
@@ -97,7 +97,8 @@ final class RouteChecker {
           } else {
             outcome
                 .getValue()
-                .forEach(leaderId -> distrustEndTicksByLeader.put(leaderId, tick + DISTRUST_TICKS));
+                .forEach(
+                    leaderId -> suspicionEndTicksByLeader.put(leaderId, tick + SUSPICION_TICKS));
           }
         });
     return true;
@@ -106,6 +107,6 @@ final class RouteChecker {
   private boolean isTrusted(int leaderId) {
     return (lookupTicksByLeader.getOrDefault(leaderId, Long.MIN_VALUE) > tick - INTERVAL_TICKS
             || pushTicksByLeader.getOrDefault(leaderId, Long.MIN_VALUE) >= tick - INTERVAL_TICKS)
-        && tick >= distrustEndTicksByLeader.getOrDefault(leaderId, 0L);
+        && tick >= suspicionEndTicksByLeader.getOrDefault(leaderId, 0L);
   }
 }

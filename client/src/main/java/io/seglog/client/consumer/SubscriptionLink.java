@@ -20,7 +20,7 @@ final class SubscriptionLink extends BrokerLink implements SubscriptionFrames.Pu
   private static final int MAX_PINGS_PER_TICK = 64;
 
   /** A consumer with at most this many links pings each after the shortest silence. */
-  private static final int PROMPT_LINK_COUNT = 4;
+  private static final int MAX_FAST_PING_LINK_COUNT = 4;
 
   private static final int MAX_QUIET_DELAY_TICKS = 50;
 
@@ -114,7 +114,8 @@ final class SubscriptionLink extends BrokerLink implements SubscriptionFrames.Pu
   protected int getExtraPingDelayTicks() {
     int linkCount = flowControl.getConnectedLinkCount();
     long quietNanos = Math.max(meanPushIntervalNanos, clock.getNanoTime() - lastPushNanos);
-    int maxQuietTicks = Math.clamp(2L * (linkCount - PROMPT_LINK_COUNT), 0, MAX_QUIET_DELAY_TICKS);
+    int maxQuietTicks =
+        Math.clamp(2L * (linkCount - MAX_FAST_PING_LINK_COUNT), 0, MAX_QUIET_DELAY_TICKS);
     return linkCount / MAX_PINGS_PER_TICK
         + (int) Math.min(2 * quietNanos / TICK_NANOS, maxQuietTicks);
   }

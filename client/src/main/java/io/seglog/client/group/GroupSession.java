@@ -154,7 +154,7 @@ public final class GroupSession {
             GroupOffsetMessages::checkTopics,
             result -> {
               if (result.isFailure()
-                  && isWorthRetrying(result.getFailure())
+                  && shouldRetryFailure(result.getFailure())
                   && deadlineNanos - getNanoTime() > 0
                   && !context.isClosed()) {
                 // The refusal of a retry must not hide that this attempt may have taken effect.
@@ -174,7 +174,7 @@ public final class GroupSession {
   /**
    * A stale epoch ends with the next heartbeat, but a rebalance only with the caller's next poll.
    */
-  private static boolean isWorthRetrying(Failure failure) {
+  private static boolean shouldRetryFailure(Failure failure) {
     return failure.getCode() == ErrorCode.STALE_MEMBER_EPOCH
         || (Failures.isRetryable(failure) && failure.getCode() != ErrorCode.REBALANCE_IN_PROGRESS);
   }

@@ -32,7 +32,7 @@ public final class ShardHealthScanner {
   private record ReplicaKey(long storageId, long incarnation) {}
 
   /** One broker identity's state and counts. Thousands of segments share each. */
-  private final class ReplicaTally {
+  private final class ReplicaCounts {
     final int brokerId;
     final boolean lost;
     final boolean readable;
@@ -40,7 +40,7 @@ public final class ShardHealthScanner {
     long activeCount;
     long sealedCount;
 
-    ReplicaTally(BrokerIdentity replica) {
+    ReplicaCounts(BrokerIdentity replica) {
       brokerId = replica.getBrokerId();
       lost = classifier.membership().isLost(replica);
       readable = classifier.isReadable(replica);
@@ -48,7 +48,7 @@ public final class ShardHealthScanner {
     }
   }
 
-  private final Map<ReplicaKey, ReplicaTally> talliesByReplica = new LinkedHashMap<>();
+  private final Map<ReplicaKey, ReplicaCounts> countsByReplica = new LinkedHashMap<>();
   private final ReplicaClassifier classifier;
   private final FailureDomains domains;
   private final ShardHealth.Builder health = ShardHealth.newBuilder();
@@ -102,11 +102,11 @@ public final class ShardHealthScanner {
     var brokerIds = new ArrayList<Integer>(replicas.size());
     var runningIds = new ArrayList<Integer>(replicas.size());
     for (BrokerIdentity replica : replicas) {
-      ReplicaTally tally = getTally(replica);
-      tally.activeCount++;
-      brokerIds.add(tally.brokerId);
-      if (tally.runningUnsuspected) {
-        runningIds.add(tally.brokerId);
+      ReplicaCounts replicaCounts = getReplicaCounts(replica);
+      replicaCounts.activeCount++;
+      brokerIds.add(replicaCounts.brokerId);
+      if (replicaCounts.runningUnsuspected) {
+        runningIds.add(replicaCounts.brokerId);
       }
     }
     checkColocation(brokerIds);
@@ -135,9 +135,9 @@ public final class ShardHealthScanner {
         replicaSet.completeMask() == ReplicaSet.FULL_MASK
             && replicaSet.replicas().size() == ReplicaSet.FULL_SIZE;
     for (BrokerIdentity replica : replicaSet.replicas()) {
-      ReplicaTally tally = getTally(replica);
-      tally.sealedCount += segmentCount;
-      intact &= tally.readable;
+      ReplicaCounts replicaCounts = getReplicaCounts(replica);
+      replicaCounts.sealedCount += segmentCount;
+      intact &= replicaCounts.readable;
     }
     if (intact) {
       return;
@@ -175,21 +175,24 @@ public final class ShardHealthScanner {
     }
   }
 
-  private ReplicaTally getTally(BrokerIdentity replica) {
-    return talliesByReplica.computeIfAbsent(
+  private ReplicaCounts getReplicaCounts(BrokerIdentity replica) {
+    return countsByReplica.computeIfAbsent(
         new ReplicaKey(replica.getStorageId(), replica.getIncarnation()),
-        _ -> new ReplicaTally(replica));
+        _ -> new ReplicaCounts(replica));
   }
 
   private ShardHealth buildHealth() {
     var activeCounts = new TreeMap<Integer, Long>();
     var segmentCounts = new TreeMap<Integer, Long>();
-    for (ReplicaTally tally : talliesByReplica.values()) {
-      if (tally.activeCount > 0) {
-        activeCounts.merge(tally.brokerId, tally.activeCount, Long::sum);
+    for (ReplicaCounts replicaCounts : countsByReplica.values()) {
+      if (replicaCounts.activeCount > 0) {
+        activeCounts.merge(replicaCounts.brokerId, replicaCounts.activeCount, Long::sum);
       }
-      if (!tally.lost) {
-        segmentCounts.merge(tally.brokerId, tally.activeCount + tally.sealedCount, Long::sum);
+      if (!replicaCounts.lost) {
+        segmentCounts.merge(
+            replicaCounts.brokerId,
+            replicaCounts.activeCount + replicaCounts.sealedCount,
+            Long::sum);
       }
     }
     return health

@@ -65,14 +65,14 @@ public final class CompactionSchedule {
         index++) {
       dirtyBytes += chain.getSizeBytes(index);
       cleanableMillis = Math.max(cleanableMillis, computeCleanableMillis(index));
-      boolean isDirtyEnough =
+      boolean reachesMinDirtyRatio =
           (double) dirtyBytes >= config.getMinDirtyRatio() * (double) (cleanBytes + dirtyBytes);
       long lagLimitMillis =
           Expiry.computeExpiryMillis(chain.getOpenedAtMillis(index), config.getMaxLagMillis());
       dueMillis =
           Math.min(
               dueMillis,
-              isDirtyEnough ? cleanableMillis : Math.max(cleanableMillis, lagLimitMillis));
+              reachesMinDirtyRatio ? cleanableMillis : Math.max(cleanableMillis, lagLimitMillis));
     }
     return dueMillis;
   }

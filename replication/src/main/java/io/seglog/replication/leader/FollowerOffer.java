@@ -55,7 +55,7 @@ final class FollowerOffer {
       followerIds.add(follower.getBrokerId());
     }
     // A roll to a suspected follower would repeat in every sweep if the suspicion is right.
-    return healthy && (hasFailedLink || hasBetterPlacement(followerIds));
+    return healthy && (hasFailedLink || hasPreferredPlacement(followerIds));
   }
 
   /** Returns whether a roll would move {@code segment} from other links to the current pair's. */
@@ -66,7 +66,7 @@ final class FollowerOffer {
             .anyMatch(link -> !currentPairIds.contains(link.getFollower().getBrokerId()));
   }
 
-  private boolean hasBetterPlacement(List<Integer> followerIds) {
+  private boolean hasPreferredPlacement(List<Integer> followerIds) {
     return followerCount == followerIds.size()
         ? colocation.compareTo(domains.classifyReplicas(localBrokerId, followerIds)) < 0
         : followerCount > followerIds.size();

@@ -21,8 +21,8 @@ final class BufferMonitor {
     account = memory.openAccount(() -> connection.runOnCurrentLoop(this::evictConnection));
   }
 
-  boolean isMemoryScarce() {
-    return account.isMemoryScarce();
+  boolean isUnderMemoryPressure() {
+    return account.isUnderMemoryPressure();
   }
 
   void updateUsage(boolean closed) {

@@ -58,7 +58,7 @@ final class ConnectionMemory {
     }
 
     /** Returns whether all connections together hold more than half of the limit. */
-    boolean isMemoryScarce() {
+    boolean isUnderMemoryPressure() {
       return totalBytes.get() > limitBytes / 2;
     }
 

@@ -155,7 +155,7 @@ final class NettyConnection extends ChannelInboundHandlerAdapter implements Conn
         flushRequested = true;
         eventLoop.execute(flushTask);
       }
-      if (bufferMonitor != null && bufferMonitor.isMemoryScarce()) {
+      if (bufferMonitor != null && bufferMonitor.isUnderMemoryPressure()) {
         // One iteration may write to thousands of connections before the first of them is flushed.
         channel.flush();
       }

@@ -67,7 +67,7 @@ final class LabelResolver {
 
   private void addEvidence(WriterSummary summary) {
     long confirmed = summary.confirmedMinWriter();
-    if (hasNumerousWriters(summary)) {
+    if (exceedsRelatedWriterLimit(summary)) {
       // The range may be shared by unrelated writers, so it says nothing about their other ranges.
       getWriter(confirmed).settledLabel = true;
     } else if (confirmed != WriterSummary.NO_WRITER) {
@@ -83,12 +83,13 @@ final class LabelResolver {
     }
   }
 
-  private static boolean hasNumerousWriters(WriterSummary summary) {
+  private static boolean exceedsRelatedWriterLimit(WriterSummary summary) {
     return summary.writerCount() > MAX_RELATED_WRITER_COUNT;
   }
 
   private long resolveLabel(WriterSummary summary) {
-    return summary.confirmedMinWriter() != WriterSummary.NO_WRITER || hasNumerousWriters(summary)
+    return summary.confirmedMinWriter() != WriterSummary.NO_WRITER
+            || exceedsRelatedWriterLimit(summary)
         ? summary.confirmedMinWriter()
         : findRoot(summary.minWriter());
   }

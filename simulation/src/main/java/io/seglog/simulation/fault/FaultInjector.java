@@ -157,7 +157,7 @@ public final class FaultInjector {
           case ONE_WAY_PARTITION -> networkFaults.blockOneWayLinks(machine);
           case NETWORK_DELAY -> networkFaults.delayPackets(machine);
           case CONNECTION_RESET -> networkFaults.resetConnections(machine);
-          case UNRELIABLE_DATAGRAMS -> networkFaults.disturbDatagrams();
+          case UNRELIABLE_DATAGRAMS -> networkFaults.injectDatagramFaults();
           case SLOW_DISK -> diskFaults.slowDisk(broker);
           case HUNG_DISK -> diskFaults.hangDisk(broker);
           case FULL_DISK -> diskFaults.fillDisk(broker);

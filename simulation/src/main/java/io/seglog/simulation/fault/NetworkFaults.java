@@ -51,7 +51,7 @@ record NetworkFaults(SimulatedCluster cluster, Sampler sampler, SimulatedNetwork
     return Fault.ofIrreversible(machine);
   }
 
-  Fault disturbDatagrams() {
+  Fault injectDatagramFaults() {
     double probability = sampler.drawElement(List.of(0.05, 0.2, 0.5, 0.9));
     network.setDatagramFaults(probability, probability, probability);
     return new Fault("probability=" + probability, () -> network.setDatagramFaults(0, 0, 0));

@@ -16,7 +16,7 @@ import java.util.function.Consumer;
  * order, so checkpoints are monotonic.
  */
 public final class Checkpointer {
-  private static final int USUAL_REPLAY_FILE_COUNT = 4;
+  private static final int TARGET_REPLAY_FILE_COUNT = 4;
   private static final int MAX_REPLAY_FILE_COUNT = 16;
 
   /** The log bytes that justify storing one changed replica. */
@@ -67,7 +67,7 @@ public final class Checkpointer {
   private boolean isCheckpointDue() {
     long replayBytes = (long) replayFiles.size() * context.limits().fileBytes();
     // The cleaner sorts only checkpointed files.
-    int minFileCount = Math.min(USUAL_REPLAY_FILE_COUNT, context.limits().sortedFileCount());
+    int minFileCount = Math.min(TARGET_REPLAY_FILE_COUNT, context.limits().sortedFileCount());
     return replayFiles.size() >= MAX_REPLAY_FILE_COUNT
         || (replayFiles.size() >= minFileCount
             && replayBytes >= (long) inventory.getChangedReplicaCount() * LOG_BYTES_PER_REPLICA);

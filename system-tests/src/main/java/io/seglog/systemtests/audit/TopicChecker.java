@@ -21,7 +21,7 @@ final class TopicChecker {
   private static final String NO_TOPIC = "none";
 
   /** The id of a topic from a create with an unknown outcome, until an answer reveals it. */
-  private static final String UNREVEALED_ID = "unrevealed";
+  private static final String UNKNOWN_ID = "unrevealed";
 
   /** The topic's id, and the running operations that have already taken effect. */
   private record State(String topicId, Set<TopicOperation> applied) {}
@@ -108,7 +108,7 @@ final class TopicChecker {
     boolean exists = !state.topicId().equals(NO_TOPIC);
     if (!exists && used.createCount() < unknownCreateCount) {
       successors.put(
-          new State(UNREVEALED_ID, state.applied()),
+          new State(UNKNOWN_ID, state.applied()),
           new UnknownCounts(used.createCount() + 1, used.deleteCount()));
     }
     if (exists && used.deleteCount() < unknownDeleteCount) {
@@ -146,6 +146,6 @@ final class TopicChecker {
     boolean newId =
         !assignedIds.contains(reportedId)
             && state.applied().stream().noneMatch(other -> other.topicId().equals(reportedId));
-    return newId && state.topicId().equals(UNREVEALED_ID) ? reportedId : null;
+    return newId && state.topicId().equals(UNKNOWN_ID) ? reportedId : null;
   }
 }

@@ -250,7 +250,7 @@ public final class FailureDetector {
   private void completeProbe(int brokerId) {
     Probe probe = probesById.remove(brokerId);
     if (probe != null && probe.ageTicks < DIRECT_TIMEOUT_TICKS) {
-      health.recordTimelyAnswer();
+      health.recordResponseWithinTimeout();
     } else if (probe != null && probe.ageTicks >= PROBE_TIMEOUT_TICKS) {
       health.recordLateAnswer(brokerId);
     }

@@ -39,7 +39,7 @@ public final class LocalHealth {
     multiplier = Math.min(MAX_MULTIPLIER, multiplier + 1);
   }
 
-  void recordTimelyAnswer() {
+  void recordResponseWithinTimeout() {
     multiplier = Math.max(1, multiplier - 1);
   }
 

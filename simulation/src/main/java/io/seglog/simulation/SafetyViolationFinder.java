@@ -8,7 +8,7 @@ import java.util.function.LongFunction;
  * Runs a seed, and describes the first wrong answer that a client received. Crashes and stalls do
  * not count. Its signature has only JDK types, so it can be called across class loaders.
  */
-public final class WrongAnswerFinder implements LongFunction<Optional<String>> {
+public final class SafetyViolationFinder implements LongFunction<Optional<String>> {
   @Override
   public Optional<String> apply(long seed) {
     return new Simulation(seed)
@@ -25,10 +25,11 @@ public final class WrongAnswerFinder implements LongFunction<Optional<String>> {
       throws ReflectiveOperationException {
     LongFunction<Optional<String>> mutant =
         classLoader
-            .loadClass(WrongAnswerFinder.class.getName())
+            .loadClass(SafetyViolationFinder.class.getName())
             .asSubclass(LongFunction.class)
             .getConstructor()
             .newInstance();
-    return seed -> mutant.apply(seed).filter(_ -> new WrongAnswerFinder().apply(seed).isEmpty());
+    return seed ->
+        mutant.apply(seed).filter(_ -> new SafetyViolationFinder().apply(seed).isEmpty());
   }
 }
