@@ -5,6 +5,7 @@ import io.seglog.kafka.connection.KafkaSettings;
 import io.seglog.metadata.MetadataSettings;
 import io.seglog.replication.ReplicationSettings;
 import io.seglog.replication.compaction.CompactionSettings;
+import io.seglog.runtime.config.HeapEstimates;
 import io.seglog.runtime.config.Setting;
 import io.seglog.runtime.config.Settings;
 import io.seglog.security.SecuritySettings;
@@ -44,10 +45,6 @@ final class MemoryBudgets {
           new Budget(MetadataSettings.QUEUE_BYTES, 32, Kind.BUFFERS),
           new Budget(MetadataSettings.CACHE_BYTES, 64, Kind.BUFFERS));
 
-  private static final int CONNECTION_SIZE_BYTES = 3 << 10;
-  private static final int TLS_CONNECTION_SIZE_BYTES = 8 << 10;
-  private static final int SUBSCRIPTION_SIZE_BYTES = 128;
-
   private MemoryBudgets() {}
 
   /** Returns {@code settings} with a value for each budget that it does not set. */
@@ -76,15 +73,17 @@ final class MemoryBudgets {
     result = limitDefault(result, BrokerSettings.STATE_BYTES, maxHeapBytes / 3 * 2);
     int connectionSizeBytes =
         settings.getValue(SecuritySettings.DIRECTORY).isEmpty()
-            ? CONNECTION_SIZE_BYTES
-            : TLS_CONNECTION_SIZE_BYTES;
+            ? HeapEstimates.CONNECTION_BYTES
+            : HeapEstimates.TLS_CONNECTION_BYTES;
     result =
         limitDefault(
             result,
             BrokerSettings.MAX_CONNECTIONS,
             Math.min(maxHeapBytes / 4 / connectionSizeBytes, maxDescriptorCount / 4 * 3));
     return limitDefault(
-        result, BrokerSettings.MAX_SUBSCRIPTIONS, maxHeapBytes / 8 / SUBSCRIPTION_SIZE_BYTES);
+        result,
+        BrokerSettings.MAX_SUBSCRIPTIONS,
+        maxHeapBytes / 8 / HeapEstimates.SUBSCRIPTION_BYTES);
   }
 
   private static Settings limitDefault(

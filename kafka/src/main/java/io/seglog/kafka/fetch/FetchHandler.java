@@ -5,6 +5,7 @@ import io.seglog.kafka.cluster.TopicDirectory;
 import io.seglog.kafka.connection.ApiRegistry;
 import io.seglog.kafka.connection.KafkaConnection;
 import io.seglog.kafka.connection.KafkaSettings;
+import io.seglog.runtime.config.HeapEstimates;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.LongAdder;
@@ -25,7 +26,6 @@ public final class FetchHandler {
   private static final long NANOS_PER_LARGE_SESSION_RESPONSE = TimeUnit.MILLISECONDS.toNanos(4);
 
   private static final long MAX_RESPONSE_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(40);
-  private static final int BYTES_PER_PARTITION = 320;
 
   private final AdapterContext context;
   private final TopicDirectory directory;
@@ -40,7 +40,7 @@ public final class FetchHandler {
     this.context = context;
     this.directory = directory;
     redirects = new ReplicaRedirects(context);
-    maxPartitionCount = context.getLoopMemoryBytes() / BYTES_PER_PARTITION;
+    maxPartitionCount = context.getLoopMemoryBytes() / HeapEstimates.FETCHED_PARTITION_BYTES;
     largeSessionExecutor =
         context.createPacedExecutor(NANOS_PER_LARGE_SESSION_RESPONSE, MAX_RESPONSE_INTERVAL_NANOS);
     smallSessionExecutor =

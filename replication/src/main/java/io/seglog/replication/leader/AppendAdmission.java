@@ -13,6 +13,7 @@ import io.seglog.replication.ReplicationSettings;
 import io.seglog.replication.peer.PeerContext;
 import io.seglog.replication.producer.ProducerTable;
 import io.seglog.replication.producer.SequenceStatus;
+import io.seglog.runtime.config.HeapEstimates;
 import io.seglog.storage.SegmentStore;
 import java.util.NavigableMap;
 import java.util.concurrent.atomic.LongAdder;
@@ -25,9 +26,6 @@ import org.jspecify.annotations.Nullable;
 final class AppendAdmission {
   private static final int OVERLOAD_RETRY_DELAY_MILLIS = 20;
   private static final int CAPACITY_RETRY_DELAY_MILLIS = 1000;
-
-  /** Measured heap per led range, including the two replicas that a broker follows for each. */
-  private static final int BYTES_PER_RANGE = 4 << 10;
 
   /** A stored replica takes about 400 bytes, so at this limit replicas add 40% to range state. */
   private static final int MAX_SEGMENTS_PER_RANGE = 4;
@@ -62,10 +60,10 @@ final class AppendAdmission {
     maxRangeCount =
         context.loop().settings().getValue(ReplicationSettings.RANGE_STATE_BYTES)
             / context.loop().loopCount()
-            / BYTES_PER_RANGE;
+            / HeapEstimates.REPLICATED_RANGE_BYTES;
     maxProducerCount =
         context.loop().settings().getValue(ReplicationSettings.PRODUCER_STATE_BYTES)
-            / ProducerTable.BYTES_PER_PRODUCER;
+            / HeapEstimates.PRODUCER_BYTES;
     quotaRefusalCount =
         context.registerCounter(
             "replication_quota_refusals", "Appends refused at a storage quota.");

@@ -29,9 +29,6 @@ public final class ProducerTable {
   /** Only a table that replays batches without the leader's evictions grows to this count. */
   private static final int REPLAY_PRODUCER_LIMIT = MAX_PRODUCER_COUNT / 3 * 4;
 
-  /** Mean heap size of an entry, including unused capacity. */
-  public static final int BYTES_PER_PRODUCER = 128;
-
   // Indexes within an entry. Batches are ordered newest first.
   private static final int PRODUCER_ID = 0;
   private static final int HEADER = 2;

@@ -1,5 +1,6 @@
 package io.seglog.server.operations;
 
+import io.seglog.runtime.config.HeapEstimates;
 import io.seglog.runtime.metrics.Metrics;
 import java.util.List;
 import org.slf4j.Logger;
@@ -19,13 +20,12 @@ final class StateMemory {
   private static final List<Cost> COSTS =
       List.of(
           STORED_SEGMENTS,
-          new Cost("replication_loaded_ranges", 1536),
-          new Cost("replication_followed_segments", 640),
-          // Includes the entries that a broker of a balanced cluster holds as a follower.
-          new Cost("replication_producers", 320),
-          new Cost("client_connections", 2560),
-          new Cost("native_subscriptions", 128),
-          new Cost("kafka_fetched_partitions", 320),
+          new Cost("replication_loaded_ranges", HeapEstimates.LED_RANGE_BYTES),
+          new Cost("replication_followed_segments", HeapEstimates.FOLLOWED_SEGMENT_BYTES),
+          new Cost("replication_producers", HeapEstimates.REPLICATED_PRODUCER_BYTES),
+          new Cost("client_connections", HeapEstimates.CONNECTION_BYTES),
+          new Cost("native_subscriptions", HeapEstimates.SUBSCRIPTION_BYTES),
+          new Cost("kafka_fetched_partitions", HeapEstimates.FETCHED_PARTITION_BYTES),
           new Cost("shard_state_bytes", 1),
           new Cost("group_memory_bytes", 1));
   private static final int SAMPLES_PER_WARNING = 120;
