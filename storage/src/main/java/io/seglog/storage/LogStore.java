@@ -54,7 +54,7 @@ final class LogStore implements SegmentStore, SharedLog.Listener {
   private final CleaningPolicy cleaningPolicy;
   private final Cleaner cleaner;
   private final Cancellable timer;
-  private final Map<SegmentId, SegmentHandle> publishedSegments = new LinkedHashMap<>();
+  private final Map<SegmentId, SegmentHandle> publishedSegments;
 
   // A listener may add another listener.
   private final List<Runnable> commitListeners = new CopyOnWriteArrayList<>();
@@ -89,7 +89,9 @@ final class LogStore implements SegmentStore, SharedLog.Listener {
         new HolePuncher(context, inventory, space, log, maintenanceWorker, this::handleReadError);
     cleaningPolicy = new CleaningPolicy(context.limits(), inventory.files, cache, space);
     cleaner = new Cleaner(context, inventory, space, log, cache, cleaningPolicy, this::markDamaged);
-    for (Replica replica : inventory.listReplicas()) {
+    List<Replica> replicas = inventory.listReplicas();
+    publishedSegments = LinkedHashMap.newLinkedHashMap(replicas.size());
+    for (Replica replica : replicas) {
       publishedSegments.put(replica.segmentId, new SegmentHandle(this, replica));
     }
     timer =

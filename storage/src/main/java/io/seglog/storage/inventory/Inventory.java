@@ -15,6 +15,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -33,9 +34,9 @@ public final class Inventory {
   private final int maxSpanBytes;
 
   /** Workers read it to find the live extents of a file. */
-  private final Map<Long, Replica> replicasByNumber = new ConcurrentHashMap<>();
+  private final Map<Long, Replica> replicasByNumber;
 
-  private final Map<SegmentId, Replica> publishedReplicas = new HashMap<>();
+  private final Map<SegmentId, Replica> publishedReplicas;
   private final List<Replica> changedReplicas = new ArrayList<>();
   private long nextSegmentNumber;
   private long checkpointedSpanBytes;
@@ -43,6 +44,8 @@ public final class Inventory {
   public Inventory(Catalog catalog, StoreContext context) {
     Catalog.Header header = catalog.header();
     salt = header.salt();
+    replicasByNumber = new ConcurrentHashMap<>(catalog.segments().size());
+    publishedReplicas = HashMap.newHashMap(catalog.segments().size());
     maxSpanBytes = context.limits().getMaxSpanBytes();
     files = new DataFiles(salt, header.replayFileNumber(), context);
     nextFrameSequence = header.nextFrameSequence();
@@ -79,9 +82,7 @@ public final class Inventory {
 
   /** Includes every replica and data file of {@code pages} in the next checkpoint. */
   public void markPagesChanged(CatalogFiles.PageSet pages) {
-    listReplicas().stream()
-        .filter(replica -> pages.containsSegment(replica.number))
-        .forEach(this::markChanged);
+    listReplicas(replica -> pages.containsSegment(replica.number)).forEach(this::markChanged);
     files.getFiles().stream()
         .filter(file -> pages.containsFile(file.name.number()))
         .forEach(files::markChanged);
@@ -138,9 +139,14 @@ public final class Inventory {
     return nextSegmentNumber;
   }
 
-  /** Returns all replicas, unpublished ones included, in the order of their numbers. */
   public List<Replica> listReplicas() {
+    return listReplicas(_ -> true);
+  }
+
+  /** Returns the matching replicas, unpublished ones included, in the order of their numbers. */
+  public List<Replica> listReplicas(Predicate<Replica> filter) {
     return replicasByNumber.values().stream()
+        .filter(filter)
         .sorted(Comparator.comparingLong(replica -> replica.number))
         .toList();
   }

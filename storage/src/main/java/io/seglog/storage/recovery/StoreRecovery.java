@@ -14,7 +14,6 @@ import io.seglog.storage.index.IndexFile;
 import io.seglog.storage.inventory.DataFile;
 import io.seglog.storage.inventory.IndexFiles;
 import io.seglog.storage.inventory.Inventory;
-import io.seglog.storage.inventory.Replica;
 import java.io.IOException;
 import java.nio.file.NoSuchFileException;
 import java.util.Collections;
@@ -107,11 +106,7 @@ public final class StoreRecovery {
       markLostExtents(state);
     }
     files.forEach(file -> file.checkpointed = true);
-    for (Replica replica : inventory.listReplicas()) {
-      if (!replica.published) {
-        inventory.removeReplica(replica);
-      }
-    }
+    inventory.listReplicas(replica -> !replica.published).forEach(inventory::removeReplica);
     CatalogFiles.Changes changes = inventory.takeCheckpoint(inventory.files.getNextNumber());
     changes.deletedFileNumbers().addAll(unusedStates.keySet());
     return changes;
@@ -192,8 +187,7 @@ public final class StoreRecovery {
   }
 
   private void reportDamage() {
-    long damagedCount =
-        inventory.listReplicas().stream().filter(replica -> replica.damaged).count();
+    long damagedCount = inventory.listReplicas(replica -> replica.damaged).size();
     if (damagedCount > 0) {
       context.metrics().damagedSegments.add(damagedCount);
       LOGGER.warn("Store {} has {} damaged replicas", directory.path(), damagedCount);
