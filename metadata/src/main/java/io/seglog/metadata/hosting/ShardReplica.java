@@ -1,6 +1,7 @@
 package io.seglog.metadata.hosting;
 
 import com.google.protobuf.ByteString;
+import io.seglog.metadata.hosting.bootstrap.ClusterPlans;
 import io.seglog.metadata.hosting.placement.ShardPlacement;
 import io.seglog.protocol.Failures;
 import io.seglog.protocol.Result;
@@ -8,6 +9,7 @@ import io.seglog.protocol.message.Empty;
 import io.seglog.protocol.message.ErrorCode;
 import io.seglog.protocol.message.Failure;
 import io.seglog.protocol.message.ShardInfo;
+import io.seglog.protocol.message.raft.Configuration;
 import io.seglog.protocol.message.raft.LogPosition;
 import io.seglog.protocol.message.raft.MemberId;
 import io.seglog.protocol.message.raft.RaftEntry;
@@ -82,6 +84,7 @@ final class ShardReplica<R> implements ShardGroup<R> {
     if (stored.snapshot().getLastIndex() > 0) {
       replica.runGuarded(() -> replica.restoreApplication(stored.snapshot()));
     }
+    replica.runGuarded(replica::restoreShardInfo);
     return replica;
   }
 
@@ -195,6 +198,20 @@ final class ShardReplica<R> implements ShardGroup<R> {
       LOG.info("Leading shard {} in term {}", shardId, node.getTerm());
       leaderRequests = new LeaderRequests<>(node.getTerm());
       getApplication().onLeadershipChange(true);
+    }
+  }
+
+  /**
+   * The hint file may predate the initialization, and the next leader may need an exclusion that
+   * needs the shard map. Any published value supersedes this one.
+   */
+  private void restoreShardInfo() {
+    // Only a leader appends to the founding entry.
+    if (node.getLastIndex() > 1 && context.shardMap().findShard(shardId) == null) {
+      Configuration configuration = node.getConfiguration();
+      ShardInfo.Builder info = ClusterPlans.decodeInterval(configuration).toBuilder();
+      configuration.getVotersList().forEach(voter -> info.addVoterIds(voter.getBrokerId()));
+      context.shardMap().mergeShard(info.build());
     }
   }
 

@@ -9,6 +9,7 @@ import io.seglog.protocol.message.BrokerIdentity;
 import io.seglog.protocol.message.StorageLossAssessment;
 import io.seglog.runtime.config.Settings;
 import io.seglog.runtime.rpc.Endpoint;
+import io.seglog.runtime.rpc.Initialization;
 import io.seglog.server.Broker;
 import io.seglog.server.ControlLoop;
 import java.util.List;
@@ -100,7 +101,7 @@ public final class DiskReplacement {
     if (result.isFailure()) {
       // Before the initialization, no directory holds anything.
       return result.getFailure().equals(Operations.SHARD_MAP_INCOMPLETE)
-          && control.membership().getShardMap().listShards().isEmpty()
+          && control.rpc().getInitialization().getId() == Initialization.NONE
           && nowNanos - lastObstacleNanos >= delayNanos;
     }
     String obstacle = result.getValue().getObstacle();
