@@ -76,13 +76,11 @@ public final class AuditCommand implements Callable<Integer> {
   public Integer call() throws IOException, InterruptedException {
     int firstPort =
         basePort == 0 ? Ports.findFreeBasePort(FaultCluster.MAX_BROKER_COUNT) : basePort;
-    boolean relayed =
-        faultTypes.contains(ProcessFaultType.PARTITION)
-            || faultTypes.contains(ProcessFaultType.PARTIAL_PARTITION);
+    boolean relayed = faultTypes.stream().anyMatch(ProcessFaultType::needsRelay);
     if (relayed && getSecurityDirectory() != null) {
       throw new ParameterException(
           new CommandLine(this),
-          "with security.dir, --faults must omit partition and partial_partition, because the relay"
+          "with security.dir, --faults must omit all partitions, because the relay"
               + " cannot identify the sender of an encrypted connection");
     }
     try (FaultCluster cluster =

@@ -45,9 +45,7 @@ public final class FaultSuite {
   public List<Violation> runOnLocalCluster(
       int brokerCount, int basePort, List<ProcessFaultType> faultTypes)
       throws IOException, InterruptedException {
-    boolean relayed =
-        faultTypes.contains(ProcessFaultType.PARTITION)
-            || faultTypes.contains(ProcessFaultType.PARTIAL_PARTITION);
+    boolean relayed = faultTypes.stream().anyMatch(ProcessFaultType::needsRelay);
     try (FaultCluster cluster = FaultCluster.create(brokerCount, basePort, relayed, Map.of())) {
       cluster.addRelays(brokerCount);
       cluster.startCluster();

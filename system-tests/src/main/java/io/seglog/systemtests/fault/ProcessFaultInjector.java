@@ -48,6 +48,7 @@ public final class ProcessFaultInjector {
           holdTolerableFault(
               isolateBrokers(sampler.drawElement(List.of(brokerIds, rackIds, datacenterIds))));
       case PARTIAL_PARTITION -> holdFault(blockRandomLinks());
+      case INBOUND_PARTITION -> holdFault(blockLinksTo(rackIds));
       case RACK_LOSS -> holdTolerableFault(killOrPauseBrokers(rackIds));
       case DATACENTER_LOSS -> holdTolerableFault(killOrPauseBrokers(datacenterIds));
       case SHARD_QUORUM_LOSS -> holdFault(killOrPauseBrokers(drawShardMajority()));
@@ -97,6 +98,12 @@ public final class ProcessFaultInjector {
         .getNetwork()
         .blockLinks(
             (source, destination) -> brokerIds.contains(source) != brokerIds.contains(destination));
+    return cluster.getNetwork()::unblockLinks;
+  }
+
+  private Runnable blockLinksTo(List<Integer> brokerIds) {
+    LOG.info("Blocking the links to brokers {}", brokerIds);
+    cluster.getNetwork().blockLinks((_, destination) -> brokerIds.contains(destination));
     return cluster.getNetwork()::unblockLinks;
   }
 

@@ -29,5 +29,11 @@ public enum ProcessFaultType {
   /** Bits flip in the files of a running broker, which later restarts. */
   BIT_FLIPS,
   /** A broker joins, and another of its data center is decommissioned. */
-  REPLACEMENT
+  REPLACEMENT,
+  /** The brokers of a rack hear no other broker, so their followers get uncommitted batches. */
+  INBOUND_PARTITION;
+
+  public boolean needsRelay() {
+    return this == PARTITION || this == PARTIAL_PARTITION || this == INBOUND_PARTITION;
+  }
 }

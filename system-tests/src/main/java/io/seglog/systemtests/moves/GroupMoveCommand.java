@@ -138,6 +138,7 @@ public final class GroupMoveCommand implements Callable<Integer> {
         workload.measureChange(() -> {}, Duration.ZERO);
       }
       workload.measureChange(() -> {}, SETTLE_TIME);
+      workload.takeMaxAppendMillis();
       if (oldHome != null) {
         measurePhase(workload, "upgrade", /* isPlanned= */ false, () -> restartBrokers(cluster));
       }
@@ -192,6 +193,8 @@ public final class GroupMoveCommand implements Callable<Integer> {
                       ? isUndisturbed && isPrompt
                       : figures.maxPauseMillis() <= MAX_CRASH_PAUSE_MILLIS));
         });
+    System.out.printf(
+        "%-16s %-21s maxAppendMillis=%d%n", phase, "producer", workload.takeMaxAppendMillis());
   }
 
   /** A native member that has to join again takes a new id. */

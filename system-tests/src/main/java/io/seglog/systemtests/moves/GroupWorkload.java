@@ -1,5 +1,6 @@
 package io.seglog.systemtests.moves;
 
+import java.util.concurrent.atomic.LongAccumulator;
 import io.seglog.client.producer.Producer;
 import io.seglog.client.producer.ProducerRecord;
 import io.seglog.systemtests.TestCluster;
@@ -29,6 +30,7 @@ final class GroupWorkload implements AutoCloseable {
   private final List<Group> groups = new ArrayList<>();
   private final ScheduledExecutorService sender = Executors.newSingleThreadScheduledExecutor();
   private final AtomicLong endOffset = new AtomicLong();
+  private final LongAccumulator maxAppendNanos = new LongAccumulator(Math::max, 0);
 
   GroupWorkload(TestCluster cluster) {
     this.cluster = cluster;
@@ -65,6 +67,11 @@ final class GroupWorkload implements AutoCloseable {
     return figures;
   }
 
+  /** Returns the longest append since the last call. Readers may pause for just as long. */
+  long takeMaxAppendMillis() {
+    return TimeUnit.NANOSECONDS.toMillis(maxAppendNanos.getThenReset());
+  }
+
   @Override
   public void close() {
     sender.close();
@@ -72,9 +79,13 @@ final class GroupWorkload implements AutoCloseable {
   }
 
   private void sendRecords(Producer producer) {
+    long startNanos = System.nanoTime();
     for (int index = 0; index < RANGE_COUNT; index++) {
       // A failed send leaves its range behind endOffset, which fails the next wait.
-      var _ = producer.send(ProducerRecord.of(TOPIC, new byte[100]).withRangeIndex(index));
+      var _ =
+          producer
+              .send(ProducerRecord.of(TOPIC, new byte[100]).withRangeIndex(index))
+              .thenRun(() -> maxAppendNanos.accumulate(System.nanoTime() - startNanos));
     }
     endOffset.incrementAndGet();
   }
