@@ -148,7 +148,7 @@ final class GroupTopics {
         .shards()
         .topicAdmin()
         .listTopics(
-            "",
+            PatternPrefixes.findCommonPrefix(group.getMembers().listPatterns()),
             afterName,
             LISTING_PAGE_TOPIC_COUNT,
             ShardAccess.TIMEOUT_NANOS,

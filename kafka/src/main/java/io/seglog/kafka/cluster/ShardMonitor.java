@@ -82,7 +82,13 @@ public final class ShardMonitor {
 
   /** Performs a linearizable lookup. {@code callback} never runs inline. */
   public void lookUpTopic(LookupTopic lookup, Consumer<Result<TopicInfo>> callback) {
-    Operation operation = Operation.newBuilder().setLookupTopic(lookup).build();
+    submitRead(
+        Operation.newBuilder().setLookupTopic(lookup).build(),
+        result -> callback.accept(result.map(OperationResult::getTopic)));
+  }
+
+  /** Performs a linearizable read of one topic. {@code callback} never runs inline. */
+  public void submitRead(Operation operation, Consumer<Result<OperationResult>> callback) {
     int nameHash = Operations.getNameHash(operation);
     if (checkUnavailable(nameHash)) {
       shortenedLookupCount.increment();
@@ -96,7 +102,7 @@ public final class ShardMonitor {
           if (isUnavailable(result)) {
             markUnavailable(getShardId(nameHash), operation);
           }
-          callback.accept(result.map(OperationResult::getTopic));
+          callback.accept(result);
         });
   }
 

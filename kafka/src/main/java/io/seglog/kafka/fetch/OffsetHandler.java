@@ -9,7 +9,6 @@ import io.seglog.kafka.cluster.TopicSelector;
 import io.seglog.kafka.connection.ApiRegistry;
 import io.seglog.kafka.connection.ClientLibrary;
 import io.seglog.kafka.connection.KafkaCall;
-import io.seglog.protocol.ClientMethods;
 import io.seglog.protocol.RangeId;
 import io.seglog.protocol.Result;
 import io.seglog.protocol.Segments;
@@ -19,11 +18,9 @@ import io.seglog.protocol.message.ListSegments;
 import io.seglog.protocol.message.Operation;
 import io.seglog.protocol.message.OperationResult;
 import io.seglog.protocol.message.SegmentPage;
-import io.seglog.replication.LeaderRange;
 import io.seglog.runtime.Cancellable;
 import io.seglog.runtime.FanOut;
 import java.util.List;
-import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import org.apache.kafka.common.message.ListOffsetsRequestData.ListOffsetsPartition;
 import org.apache.kafka.common.message.ListOffsetsRequestData.ListOffsetsTopic;
@@ -41,8 +38,6 @@ import org.apache.kafka.common.requests.OffsetsForLeaderEpochRequest;
 
 /** Serves ListOffsets and OffsetForLeaderEpoch. Neither answers from a deposed leader's state. */
 public record OffsetHandler(AdapterContext context, TopicDirectory directory) {
-  private static final long LOAD_TIMEOUT_NANOS = TimeUnit.MILLISECONDS.toNanos(200);
-
   public void registerApis(ApiRegistry registry) {
     // Later versions add only searches for the greatest timestamp and for tiered storage.
     registry.registerApi(ApiKeys.LIST_OFFSETS, 6, ListOffsetsRequest.class, this::listOffsets);
@@ -92,7 +87,6 @@ public record OffsetHandler(AdapterContext context, TopicDirectory directory) {
         topic,
         request.partitionIndex(),
         request.timestamp(),
-        /* awaitsLoad= */ true,
         result -> {
           if (!library.handlesAllRetries() && result.hasErrorCode(ErrorCode.NOT_LEADER)) {
             askLeader(
@@ -170,22 +164,17 @@ public record OffsetHandler(AdapterContext context, TopicDirectory directory) {
         : response.setErrorCode(KafkaErrors.toPartitionError(result.getFailure(), topic).code());
   }
 
+  /** Needs no leader: librdkafka would wait 500 ms after a refusal by one that has just changed. */
   private void findEpochEnd(
       TopicSelector topic, OffsetForLeaderPartition request, Consumer<Result<Long>> callback) {
-    findOffset(
+    listFirstSegment(
         topic,
         request.partition(),
-        ClientMethods.LATEST_TIMESTAMP,
-        /* awaitsLoad= */ false,
-        Result.forwardFailure(
-            callback,
-            _ ->
-                listFirstSegment(
-                    topic,
-                    request.partition(),
-                    result ->
-                        callback.accept(
-                            result.map(page -> computeEpochEnd(page, request.leaderEpoch()))))));
+        result ->
+            callback.accept(
+                result.isSuccess()
+                    ? Result.ofValue(computeEpochEnd(result.getValue(), request.leaderEpoch()))
+                    : Result.ofFailure(directory.handleRangeFailure(topic, result.getFailure()))));
   }
 
   /**
@@ -213,25 +202,18 @@ public record OffsetHandler(AdapterContext context, TopicDirectory directory) {
                   ListSegments.newBuilder()
                       .setRange(topicId.getRangeId(partitionIndex).toKey())
                       .setLimit(1);
-              context
-                  .getMetadata()
-                  .submitOperation(
+              directory
+                  .getShardMonitor()
+                  .submitRead(
                       Operation.newBuilder().setListSegments(request).build(),
-                      ShardMonitor.LOOKUP_TIMEOUT_NANOS,
                       result -> callback.accept(result.map(OperationResult::getSegmentPage)));
             }));
   }
 
-  /**
-   * Without {@code awaitsLoad}, a range that is not loaded soon gets a retriable error, and its
-   * load continues. Responses keep their order, so a wait would stall the fetches of all other
-   * ranges.
-   */
   private void findOffset(
       TopicSelector topic,
       int partitionIndex,
       long timestamp,
-      boolean awaitsLoad,
       Consumer<Result<FindOffsetResponse>> callback) {
     directory.resolveId(
         topic,
@@ -239,7 +221,7 @@ public record OffsetHandler(AdapterContext context, TopicDirectory directory) {
             callback,
             topicId ->
                 new OffsetSearch(topic, callback)
-                    .startSearch(topicId.getRangeId(partitionIndex), timestamp, awaitsLoad)));
+                    .startSearch(topicId.getRangeId(partitionIndex), timestamp)));
   }
 
   /** Reports the answer of the range's loop, or fails earlier if the range's shard is down. */
@@ -254,7 +236,7 @@ public record OffsetHandler(AdapterContext context, TopicDirectory directory) {
       this.callback = callback;
     }
 
-    void startSearch(RangeId rangeId, long timestamp, boolean awaitsLoad) {
+    void startSearch(RangeId rangeId, long timestamp) {
       probeTimer =
           context
               .getEventLoop()
@@ -272,31 +254,13 @@ public record OffsetHandler(AdapterContext context, TopicDirectory directory) {
           context.getEventLoop().bindCallback(this::reportResult);
       context.runOnLoop(
           owner,
-          () -> {
-            Cancellable loadTimer =
-                awaitsLoad
-                    ? Cancellable.NONE
-                    : owner
-                        .getEventLoop()
-                        .schedule(
-                            LOAD_TIMEOUT_NANOS,
-                            () ->
-                                done.accept(
-                                    Result.ofFailure(
-                                        ErrorCode.RANGE_UNAVAILABLE,
-                                        "the range is being loaded or recovered")));
-            Consumer<Result<LeaderRange>> search =
-                Result.forwardFailure(
-                    done, range -> owner.reader().findOffset(range, timestamp, done));
-            owner
-                .leaders()
-                .loadRange(
-                    rangeId,
-                    result -> {
-                      loadTimer.cancel();
-                      search.accept(result);
-                    });
-          });
+          () ->
+              owner
+                  .leaders()
+                  .loadRange(
+                      rangeId,
+                      Result.forwardFailure(
+                          done, range -> owner.reader().findOffset(range, timestamp, done))));
     }
 
     private void reportResult(Result<FindOffsetResponse> result) {

@@ -44,7 +44,7 @@ class DelayedRecoveryTest {
 
   /** Responses keep their order, so a waiting validation would stall every fetch behind it. */
   @Test
-  void refusesEpochValidationOfRangeInRecoveryPromptly() {
+  void answersEpochValidationOfRangeInRecoveryPromptly() {
     List<SimulatedBroker> replicas = fixture.listActiveReplicas();
     ClusterFixture.setPaused(replicas.subList(1, 3), true);
     replicas.getFirst().getMachine().killProcess();
@@ -55,7 +55,7 @@ class DelayedRecoveryTest {
 
     EpochEndOffset end = fixture.findEpochEnd(replicas.getFirst(), 1);
 
-    assertThat(Errors.forCode(end.errorCode())).isEqualTo(Errors.NOT_LEADER_OR_FOLLOWER);
+    assertThat(Errors.forCode(end.errorCode())).isEqualTo(Errors.NONE);
     assertThat(Duration.ofNanos(fixture.simulator.getNanoTime() - startNanos))
         .isLessThan(Duration.ofMillis(500));
   }

@@ -1,6 +1,5 @@
 package io.seglog.systemtests.moves;
 
-import java.util.concurrent.atomic.LongAccumulator;
 import io.seglog.client.producer.Producer;
 import io.seglog.client.producer.ProducerRecord;
 import io.seglog.systemtests.TestCluster;
@@ -14,6 +13,7 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.atomic.LongAccumulator;
 import java.util.function.BooleanSupplier;
 
 /** Groups of two members that read one topic, each range of which gets a record every 20 ms. */
