@@ -35,8 +35,12 @@ The rack faults and the run with Kafka's client used `24c0ad8c`. Two results are
 The table under [Rates](#rates) gives `a8656d4` 6,200 records/s. That came from its own search, in which one pause fails a trial. In a separate
 measurement at a fixed rate on an idle machine, not repeated here, it held 150,000 records/s for 25 s with a p99 of 11 to 15 ms and nothing deleted.
 
-Whether the later search understated the peers was not tested with new runs. [peer-comparison-main.csv](peer-comparison-main.csv) shows that Pulsar
-passed a trial at 17,057 records/s, above its reported 11,800, and had a p99 of 38 ms or more in its trials from 18,000 to 64,000. The peers' rates are lower bounds.
+Three later runs of that command on a machine with 0.4 to 5 cores of steal time held the rate too, with a p99 of 45, 96 and 69 ms on 6.2 to 7.3 cores.
+
+To see whether the search also understated the peers, each ran once at three fixed rates of 15 s, after a 30 s warm-up at the highest. The table is in
+[docs/comparison.md](../docs/comparison.md#fixed-rates). No peer met 25 ms at any of them, including Pulsar at 10,000 records/s on `main` and Kafka at 200,000 on
+`few-topics`, which are below their searched rates. So the search did not understate them as it did the baseline. Kafka's p99 on `few-topics` is nearly flat from 200,000 to 400,000,
+though, so its sustained rate there says more about its pauses than about its capacity. The runs of `main` and `many-topics` had up to 3.8 cores of steal time.
 
 The rest of this file is the two pages of release 0.1.
 
