@@ -4,14 +4,13 @@ import io.seglog.cli.bench.BenchEvent.Figure;
 import io.seglog.client.SeglogClient;
 import io.seglog.client.admin.Admin;
 import io.seglog.client.common.ClientConfig;
+import io.seglog.loadgen.MetricSample;
 import io.seglog.protocol.message.BrokerInfo;
 import java.time.Duration;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
-import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Supplier;
 
 /**
@@ -29,21 +28,20 @@ record CostMeter(ClientConfig config) {
 
   /** Starts a measurement, which the result ends. Brokers that miss either sample are left out. */
   Supplier<List<Figure>> startMeasurement() {
-    Map<BrokerInfo, List<Long>> firstSample = sampleMetrics();
+    MetricSample start = sampleMetrics();
     return () -> {
+      MetricSample end = sampleMetrics();
       long[] sums = new long[METRIC_NAMES.size()];
       var hosts = new HashSet<String>();
-      sampleMetrics()
-          .forEach((broker, values) -> {
-            List<Long> firstValues = firstSample.get(broker);
-            if (firstValues != null) {
-              // The last metric is the same on all brokers of a host.
-              int metricCount = hosts.add(broker.getHost()) ? sums.length : sums.length - 1;
-              for (int index = 0; index < metricCount; index++) {
-                sums[index] += Math.max(0, values.get(index) - firstValues.get(index));
-              }
-            }
-          });
+      for (BrokerInfo broker : end.valuesByBroker().keySet()) {
+        if (start.valuesByBroker().containsKey(broker)) {
+          // The last metric is the same on all brokers of a host.
+          int metricCount = hosts.add(broker.getHost()) ? sums.length : sums.length - 1;
+          for (int index = 0; index < metricCount; index++) {
+            sums[index] += end.getIncrease(start, broker, index);
+          }
+        }
+      }
       double recordCount = (double) sums[0];
       return recordCount == 0
           ? List.of()
@@ -55,22 +53,17 @@ record CostMeter(ClientConfig config) {
     };
   }
 
-  private Map<BrokerInfo, List<Long>> sampleMetrics() {
-    var valuesByBroker = new ConcurrentHashMap<BrokerInfo, List<Long>>();
+  private MetricSample sampleMetrics() {
     try (SeglogClient client = SeglogClient.connect(config.withTimeout(TIMEOUT))) {
       Admin admin = client.getAdmin();
-      admin.describeCluster().join().getBrokersList().stream()
-          .map(member -> member.getInfo())
-          .map(broker ->
-              admin
-                  .getBrokerStatus(broker.getBrokerId(), METRIC_NAMES)
-                  .thenAccept(status -> valuesByBroker.put(broker, status.getMetricValuesList()))
-                  .exceptionally(_ -> null))
-          .toList()
-          .forEach(CompletableFuture::join);
+      return MetricSample.read(
+          admin.describeCluster().join().getBrokersList().stream()
+              .map(member -> member.getInfo())
+              .toList(),
+          broker -> admin.getBrokerStatus(broker.getBrokerId(), METRIC_NAMES));
     } catch (CompletionException e) {
       // The cluster is unreachable, or the client may not describe it. The report omits the costs.
+      return new MetricSample(Map.of());
     }
-    return valuesByBroker;
   }
 }

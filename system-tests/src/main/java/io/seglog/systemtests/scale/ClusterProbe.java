@@ -3,6 +3,7 @@ package io.seglog.systemtests.scale;
 import io.seglog.client.admin.AdminCore;
 import io.seglog.client.common.ClientConfig;
 import io.seglog.client.common.ClientContext;
+import io.seglog.loadgen.MetricSample;
 import io.seglog.protocol.OperatorMethods;
 import io.seglog.protocol.TopicNames;
 import io.seglog.protocol.message.BrokerDescription;
@@ -16,12 +17,10 @@ import io.seglog.protocol.message.ShardInfo;
 import io.seglog.runtime.Environment;
 import io.seglog.runtime.rpc.Endpoint;
 import java.time.Duration;
-import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.LongSupplier;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
@@ -77,12 +76,14 @@ final class ClusterProbe {
 
   /** Asks each broker directly for a counter. A broker that does not answer has no entry. */
   Map<Integer, Long> readMetric(List<BrokerInfo> brokers, String name) {
-    return readMetrics(brokers, List.of(name), METRIC_TIMEOUT).entrySet().stream()
-        .collect(Collectors.toMap(Map.Entry::getKey, entry -> entry.getValue().getFirst()));
+    return readMetrics(brokers, List.of(name), METRIC_TIMEOUT).valuesByBroker().entrySet().stream()
+        .collect(
+            Collectors.toMap(
+                entry -> entry.getKey().getBrokerId(), entry -> entry.getValue().getFirst()));
   }
 
   int countAnsweringBrokers(List<BrokerInfo> brokers, Duration timeout) {
-    return readMetrics(brokers, List.of(), timeout).size();
+    return readMetrics(brokers, List.of(), timeout).valuesByBroker().size();
   }
 
   /** Returns a function that gives the total increase of a counter since this call. */
@@ -92,33 +93,20 @@ final class ClusterProbe {
   }
 
   Supplier<List<Long>> trackMetrics(Predicate<BrokerInfo> filter, List<String> names) {
-    Map<Integer, List<Long>> startValues = readMetrics(listBrokers(filter), names, METRIC_TIMEOUT);
-    List<Long> zeros = Collections.nCopies(names.size(), 0L);
+    MetricSample start = readMetrics(listBrokers(filter), names, METRIC_TIMEOUT);
     return () -> {
-      Map<Integer, List<Long>> values = readMetrics(listBrokers(filter), names, METRIC_TIMEOUT);
+      MetricSample end = readMetrics(listBrokers(filter), names, METRIC_TIMEOUT);
       return IntStream.range(0, names.size())
           .mapToObj(index ->
-              values.entrySet().stream()
-                  .mapToLong(entry ->
-                      entry.getValue().get(index)
-                          - startValues.getOrDefault(entry.getKey(), zeros).get(index))
+              end.valuesByBroker().keySet().stream()
+                  .mapToLong(broker -> end.getIncrease(start, broker, index))
                   .sum())
           .toList();
     };
   }
 
-  private Map<Integer, List<Long>> readMetrics(
-      List<BrokerInfo> brokers, List<String> names, Duration timeout) {
-    var valuesByBrokerId = new ConcurrentHashMap<Integer, List<Long>>();
-    brokers.stream()
-        .map(broker ->
-            requestStatus(broker, names, timeout)
-                .thenAccept(status ->
-                    valuesByBrokerId.put(broker.getBrokerId(), status.getMetricValuesList()))
-                .exceptionally(_ -> null))
-        .toList()
-        .forEach(CompletableFuture::join);
-    return valuesByBrokerId;
+  private MetricSample readMetrics(List<BrokerInfo> brokers, List<String> names, Duration timeout) {
+    return MetricSample.read(brokers, broker -> requestStatus(broker, names, timeout));
   }
 
   private CompletableFuture<BrokerStatus> requestStatus(
