@@ -1,5 +1,6 @@
 package io.seglog.metadata.leader;
 
+import org.jspecify.annotations.Nullable;
 import io.seglog.membership.Member;
 import io.seglog.protocol.ClientMethods;
 import io.seglog.protocol.message.Empty;
@@ -12,7 +13,8 @@ import java.util.concurrent.TimeUnit;
 
 /**
  * Decides when a leader of idle ranges counts as failed. A move is always safe, but it sends every
- * client of the range to a lookup, so a suspicion alone must first have lasted.
+ * client of the range to a lookup, so a suspicion alone must first have lasted, and a broker that
+ * answers the shard leader keeps its ranges.
  */
 final class LeaderFailureCheck {
   /** A broker that is only slow mostly refutes a suspicion within this time. */
@@ -21,45 +23,80 @@ final class LeaderFailureCheck {
   /** The wait per level of congestion, if a client cannot reach the broker either. */
   private static final long REPORTED_NANOS = TimeUnit.MILLISECONDS.toNanos(600);
 
-  private final ShardContext context;
+  /** A client that keeps reporting a broker that answers for this long is cut off from it. */
+  private static final long PERSISTENT_REPORT_NANOS = TimeUnit.SECONDS.toNanos(3);
 
-  // By broker id, the start of the last suspicion that was probed, and whose probe was refused.
-  private final Map<Integer, Long> probedSinceNanos = new HashMap<>();
-  private final Map<Integer, Long> refusedSinceNanos = new HashMap<>();
+  private static final long PROBE_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(1);
+
+  /** The reports about one broker, and its answers to this shard leader's probes. */
+  private static final class Observations {
+    @Nullable Long probeNanos;
+    @Nullable Long answerNanos;
+    @Nullable Long lastReportNanos;
+    long firstReportNanos;
+    boolean refused;
+  }
+
+  private final ShardContext context;
+  private final Map<Integer, Observations> observationsByBroker = new HashMap<>();
 
   LeaderFailureCheck(ShardContext context) {
     this.context = context;
   }
 
   boolean hasFailed(Member leader, boolean reportedByClient) {
-    int level = context.membership().getCongestionLevel();
-    if (reportedByClient && level == 0) {
-      return true;
-    }
-    if (leader.liveness() == Liveness.ALIVE) {
+    if (!reportedByClient && leader.liveness() == Liveness.ALIVE) {
       return false;
     }
-    long suspectNanos =
-        context.rpc().getEnvironment().clock().getNanoTime() - leader.livenessSinceNanos();
-    return suspectNanos
-            >= (reportedByClient ? level * REPORTED_NANOS : (1 + level) * REFUTATION_NANOS)
-        || hasRefusedConnection(leader);
+    int level = context.membership().getCongestionLevel();
+    Observations observations =
+        observationsByBroker.computeIfAbsent(leader.getBrokerId(), _ -> new Observations());
+    if (!isWithin(observations.probeNanos, PROBE_INTERVAL_NANOS)) {
+      sendProbe(leader, observations);
+    }
+    boolean answers = isWithin(observations.answerNanos, (1 + level) * REFUTATION_NANOS);
+    if (reportedByClient && level == 0) {
+      return recordReport(observations) || !answers;
+    }
+    long minSuspectNanos =
+        reportedByClient ? level * REPORTED_NANOS : (1 + level) * REFUTATION_NANOS;
+    return leader.liveness() != Liveness.ALIVE
+        && !answers
+        && (observations.refused || !isWithin(leader.livenessSinceNanos(), minSuspectNanos));
   }
 
-  /** Probes once per suspicion. The answer serves the next lookup. */
-  private boolean hasRefusedConnection(Member leader) {
-    Long sinceNanos = leader.livenessSinceNanos();
-    if (!sinceNanos.equals(probedSinceNanos.put(leader.getBrokerId(), sinceNanos))) {
-      context.callReplica(
-          Endpoint.ofControlLoop(leader.info()),
-          ClientMethods.PING,
-          Empty.getDefaultInstance(),
-          result -> {
-            if (result.hasErrorCode(ErrorCode.CONNECTION_REFUSED)) {
-              refusedSinceNanos.put(leader.getBrokerId(), sinceNanos);
-            }
-          });
+  /** Returns whether the reports have become persistent. */
+  private boolean recordReport(Observations observations) {
+    if (!isWithin(observations.lastReportNanos, PERSISTENT_REPORT_NANOS)) {
+      observations.firstReportNanos = getNanoTime();
     }
-    return sinceNanos.equals(refusedSinceNanos.get(leader.getBrokerId()));
+    observations.lastReportNanos = getNanoTime();
+    return !isWithin(observations.firstReportNanos, PERSISTENT_REPORT_NANOS);
+  }
+
+  /** The result serves later lookups, so that no lookup waits for a failed broker. */
+  private void sendProbe(Member leader, Observations observations) {
+    observations.refused &= isWithin(observations.probeNanos, 2 * PROBE_INTERVAL_NANOS);
+    observations.probeNanos = getNanoTime();
+    context.callReplica(
+        Endpoint.ofControlLoop(leader.info()),
+        ClientMethods.PING,
+        Empty.getDefaultInstance(),
+        result -> {
+          observations.refused = result.hasErrorCode(ErrorCode.CONNECTION_REFUSED);
+          if (result.isSuccess()) {
+            observations.answerNanos = getNanoTime();
+          } else if (observations.refused) {
+            observations.answerNanos = null;
+          }
+        });
+  }
+
+  private boolean isWithin(@Nullable Long eventNanos, long durationNanos) {
+    return eventNanos != null && getNanoTime() - eventNanos < durationNanos;
+  }
+
+  private long getNanoTime() {
+    return context.rpc().getEnvironment().clock().getNanoTime();
   }
 }

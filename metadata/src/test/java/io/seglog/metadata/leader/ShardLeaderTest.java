@@ -1,5 +1,6 @@
 package io.seglog.metadata.leader;
 
+import java.util.ArrayList;
 import static io.seglog.metadata.TestOperations.assertFailure;
 import static io.seglog.metadata.TestOperations.buildAlter;
 import static io.seglog.metadata.TestOperations.buildDelete;
@@ -131,6 +132,25 @@ class ShardLeaderTest {
         .containsOnlyOnce(unreachableId);
     cluster.runForSeconds(1);
     assertThat(replicas.getFirst().changedRanges).isNotEmpty().doesNotContain(rangeId);
+  }
+
+  @Test
+  void movesNoFurtherRangeOffBrokerThatAnswersUntilReportsPersist() {
+    int reportedId = listLeaderIds().getFirst();
+    var lookup = LookupTopic.newBuilder().setName("t").addUnreachableBrokerIds(reportedId);
+    cluster.executeOperation(Operation.newBuilder().setLookupTopic(lookup).build());
+    cluster.createTopic("other", 12);
+    Operation report = Operation.newBuilder().setLookupTopic(lookup.setName("other")).build();
+    var keptRanges = new ArrayList<Boolean>();
+
+    for (int second = 1; second <= 4; second++) {
+      cluster.runForSeconds(1);
+      keptRanges.add(
+          cluster.executeOperation(report).getValue().getTopic().getRoutesList().stream()
+              .anyMatch(route -> route.getLeaderId() == reportedId));
+    }
+
+    assertThat(keptRanges).startsWith(true, true).endsWith(false);
   }
 
   @Test
