@@ -22,7 +22,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class BufferBudget {
   /** Estimate of the objects that track a record and, if it is alone in one, its batch. */
-  private static final int RECORD_OVERHEAD_BYTES = 192;
+  static final int RECORD_OVERHEAD_BYTES = 192;
 
   private static final int RETRY_DELAY_MILLIS = 10;
 
@@ -41,6 +41,7 @@ final class BufferBudget {
   private Set<String> stalledTopics = Set.of();
   private Set<String> unavailableTopics = Set.of();
   private long usedBytes;
+  private final BacklogLimit backlogLimit = new BacklogLimit();
   private int waitingThreadCount;
 
   BufferBudget(long capacityBytes) {
@@ -78,21 +79,15 @@ final class BufferBudget {
    */
   synchronized @Nullable Failure awaitReservation(
       String topic, long encodedBytes, long timeoutNanos, Clock clock) {
-    long remainingNanos = timeoutNanos;
+    long remainingNanos = timeoutNanos - awaitShorterBacklog(timeoutNanos, clock);
     Failure failure = tryReserve(topic, encodedBytes);
     while (failure != null
         && Failures.isRetryable(failure)
         && remainingNanos > 0
         && !unavailableTopics.contains(topic)) {
       long startNanos = clock.getNanoTime();
-      waitingThreadCount++;
-      try {
-        TimeUnit.NANOSECONDS.timedWait(this, remainingNanos);
-      } catch (InterruptedException e) {
-        Thread.currentThread().interrupt();
+      if (!awaitChange(remainingNanos)) {
         return failure;
-      } finally {
-        waitingThreadCount--;
       }
       remainingNanos -= clock.getNanoTime() - startNanos;
       failure = tryReserve(topic, encodedBytes);
@@ -124,6 +119,50 @@ final class BufferBudget {
     this.stalledTopics = stalledTopics;
     this.unavailableTopics = unavailableTopics;
     notifyWaitingThreads();
+  }
+
+  /** See {@link BacklogLimit#recordWindow}. */
+  synchronized void recordWindow(long acknowledgedBytes, long meanLatencyNanos) {
+    backlogLimit.recordWindow(acknowledgedBytes, meanLatencyNanos);
+  }
+
+  /** Returns the time waited. The backlog limit only delays a record, and never refuses one. */
+  private long awaitShorterBacklog(long timeoutNanos, Clock clock) {
+    if (!backlogLimit.isExceeded(usedBytes)) {
+      return 0;
+    }
+    long startNanos = clock.getNanoTime();
+    long waitedNanos = 0;
+    long lastReleaseNanos = 0;
+    applyReleases();
+    while (backlogLimit.isExceeded(usedBytes) && waitedNanos < timeoutNanos) {
+      long stallNanos = waitedNanos - lastReleaseNanos;
+      long previousBytes = usedBytes;
+      if (stallNanos >= BacklogLimit.WINDOW_NANOS) {
+        // Nothing is acknowledged, and the buffer exists for such an outage.
+        backlogLimit.recordWindow(0, 0);
+      } else if (!awaitChange(Math.min(timeoutNanos - waitedNanos, BacklogLimit.WINDOW_NANOS - stallNanos))) {
+        break;
+      }
+      applyReleases();
+      waitedNanos = clock.getNanoTime() - startNanos;
+      lastReleaseNanos = usedBytes == previousBytes ? lastReleaseNanos : waitedNanos;
+    }
+    return waitedNanos;
+  }
+
+  /** Returns false if the thread is interrupted. */
+  private boolean awaitChange(long timeoutNanos) {
+    waitingThreadCount++;
+    try {
+      TimeUnit.NANOSECONDS.timedWait(this, timeoutNanos);
+      return true;
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+      return false;
+    } finally {
+      waitingThreadCount--;
+    }
   }
 
   private void applyReleases() {

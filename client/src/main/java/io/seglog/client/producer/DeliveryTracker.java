@@ -49,9 +49,16 @@ final class DeliveryTracker {
   private @Nullable PendingRecord newestRecord;
   private boolean failed;
 
+  // The acknowledgements since the start of the current window of BacklogLimit.
+  private long windowStartNanos;
+  private long windowBytes;
+  private long windowRecordCount;
+  private long windowLatencySumNanos;
+
   DeliveryTracker(Environment environment, ProducerConfig config, BufferBudget budget) {
     this.budget = budget;
     clock = environment.clock();
+    windowStartNanos = clock.getNanoTime();
     deliveryTimeoutNanos = config.deliveryTimeout().toNanos();
     callbackTask = new CoalescedTask(environment.eventLoop(), this::runCallbacks);
   }
@@ -112,16 +119,29 @@ final class DeliveryTracker {
 
   private void runCallbacks() {
     budget.releaseRecords(completions.stream().map(Completion::firstRecord).toList());
+    long nowNanos = clock.getNanoTime();
     for (int count = completions.size(); count > 0; count--) {
-      completeRecords(completions.remove());
+      completeRecords(completions.remove(), nowNanos);
+    }
+    if (nowNanos - windowStartNanos >= BacklogLimit.WINDOW_NANOS) {
+      endWindow(nowNanos);
     }
     while (!flushes.isEmpty() && flushes.getFirst().remainingRecordCount == 0) {
       flushes.remove().callback.run();
     }
   }
 
-  private void completeRecords(Completion completion) {
+  private void endWindow(long nowNanos) {
+    budget.recordWindow(
+        windowBytes / ((nowNanos - windowStartNanos) / BacklogLimit.WINDOW_NANOS),
+        windowLatencySumNanos / Math.max(1, windowRecordCount));
+    windowStartNanos = nowNanos;
+    windowBytes = 0;
+    windowRecordCount = 0;
+    windowLatencySumNanos = 0;
+  }
 
+  private void completeRecords(Completion completion, long nowNanos) {
     if (failed) {
       return;
     }
@@ -133,6 +153,9 @@ final class DeliveryTracker {
       }
       try {
         if (completion.failure() == null) {
+          windowBytes += record.encodedBytes + BufferBudget.RECORD_OVERHEAD_BYTES;
+          windowRecordCount++;
+          windowLatencySumNanos += nowNanos - (record.deadlineNanos - deliveryTimeoutNanos);
           record.callback.onAcknowledged(requireNonNull(completion.rangeId()), offset++);
         } else {
           record.callback.onFailed(completion.failure());
