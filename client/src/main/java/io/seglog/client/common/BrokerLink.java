@@ -43,6 +43,8 @@ public class BrokerLink {
   private static final int MAX_PROBE_LIMIT_DOUBLINGS = 3;
   private static final int FAILOVER_CONNECT_LIMIT_TICKS = 30;
   private static final int SUSPICION_CHECK_TICKS = 4;
+  private static final int SUBSTITUTE_LIMIT_TICKS = 80;
+  private static final long SUBSTITUTION_NANOS = TimeUnit.SECONDS.toNanos(10);
   private static final int MAX_CONGESTION_TICKS = 40;
   private static final int FALSE_TIMEOUTS_PER_TICK = 3;
   private static final long PING_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(60);
@@ -73,6 +75,10 @@ public class BrokerLink {
   /** Why the link is unavailable, or null if it is available. */
   private @Nullable Failure outage;
 
+  /** The failed leader whose clients this link's broker has taken over, and since when. */
+  private @Nullable BrokerLink replacedLink;
+
+  private long replacedNanos;
   private boolean probing;
   private int failedProbeCount;
   private long nextProbeNanos;
@@ -191,6 +197,16 @@ public class BrokerLink {
     this.temporary = temporary;
   }
 
+  /**
+   * Records that this link's broker is a follower of the unavailable {@code leaderLink}. All clients
+   * of that leader arrive at once, so it may be silent for seconds. Leaving it would add connections
+   * and gain nothing, because a segment cannot be recovered without both of its followers.
+   */
+  final void substituteFor(BrokerLink leaderLink) {
+    replacedLink = leaderLink;
+    replacedNanos = getNanoTime();
+  }
+
   final int getPendingCallCount() {
     return pendingCallCount;
   }
@@ -259,6 +275,9 @@ public class BrokerLink {
       silenceLimitTicks = MIN_SILENCE_LIMIT_TICKS;
     }
     lastLongSilenceNanos = getNanoTime();
+    if (silentTicks < SUBSTITUTE_LIMIT_TICKS && isSubstitute()) {
+      return;
+    }
     if (silentTicks >= computeLimitTicks()) {
       failSilentLink();
     } else if (!probing && (silentTicks - MIN_SILENCE_LIMIT_TICKS) % SUSPICION_CHECK_TICKS == 0) {
@@ -275,6 +294,13 @@ public class BrokerLink {
                 }
               });
     }
+  }
+
+  private boolean isSubstitute() {
+    return replacedLink != null
+        && !probing
+        && getNanoTime() - replacedNanos < SUBSTITUTION_NANOS
+        && !replacedLink.checkAvailable();
   }
 
   private void failSilentLink() {

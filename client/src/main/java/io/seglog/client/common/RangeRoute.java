@@ -89,13 +89,20 @@ public final class RangeRoute {
     if (deleted) {
       return null;
     }
-    L link = findAvailableLink(links, route.getLeaderId());
+    L leaderLink = findLink(links, route.getLeaderId());
+    if (leaderLink != null && leaderLink.checkAvailable()) {
+      return leaderLink;
+    }
+    L link = null;
     int followerCount = route.getFollowerIdsCount();
     for (int i = 0; link == null && i < followerCount; i++) {
       int followerIndex =
           Math.floorMod(
               rangeId.getRecovererIndex(followerCount) + skippedFollowerCount + i, followerCount);
       link = findAvailableLink(links, route.getFollowerIds(followerIndex));
+    }
+    if (link != null && leaderLink != null) {
+      link.substituteFor(leaderLink);
     }
     // The first retries give a leader that has only dropped a connection time to answer a probe.
     if (link == null && failureCount >= FAILURE_COUNT_BEFORE_REPORT) {
@@ -107,12 +114,13 @@ public final class RangeRoute {
 
   /** Returns the link to this range's data loop on a broker, if it is known and available. */
   public <L extends BrokerLink> @Nullable L findAvailableLink(LinkPool<L> links, int brokerId) {
+    L link = findLink(links, brokerId);
+    return link != null && link.checkAvailable() ? link : null;
+  }
+
+  private <L extends BrokerLink> @Nullable L findLink(LinkPool<L> links, int brokerId) {
     BrokerInfo broker = context.getBrokers().findBroker(brokerId);
-    if (broker == null) {
-      return null;
-    }
-    L link = links.getLink(Endpoint.ofRange(broker, rangeId));
-    return link.checkAvailable() ? link : null;
+    return broker == null ? null : links.getLink(Endpoint.ofRange(broker, rangeId));
   }
 
   /**

@@ -9,7 +9,7 @@ import io.netty.util.UncheckedBooleanSupplier;
  * busy loop then accepts more slowly than clients time out and reconnect.
  */
 final class BatchAcceptPolicy extends DefaultMaxMessagesRecvByteBufAllocator {
-  private static final int MAX_ACCEPTS_PER_ITERATION = 512;
+  private static final int MAX_ACCEPTS_PER_ITERATION = 128;
 
   BatchAcceptPolicy() {
     super(MAX_ACCEPTS_PER_ITERATION);

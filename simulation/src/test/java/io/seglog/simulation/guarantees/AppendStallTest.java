@@ -1,5 +1,7 @@
 package io.seglog.simulation.guarantees;
 
+import io.seglog.client.common.ClientContext;
+import java.util.stream.Stream;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.seglog.client.producer.ProducerConfig;
@@ -102,6 +104,31 @@ class AppendStallTest {
 
     assertThat(getStallMillis(index -> index == indexes[1])).isBetween(500L, 1500L);
     assertThat(fixture.appendFailures).isEmpty();
+  }
+
+  /** A follower that all clients of a failed leader reach at once is slow, and gossip suspects it. */
+  @Test
+  void clientKeepsItsConnectionToSlowFollowerOfFailedLeader() {
+    Route route = reopenMovedRanges().getFirst();
+    List<SimulatedBroker> replicas =
+        Stream.concat(Stream.of(route.getLeaderId()), route.getFollowerIdsList().stream())
+            .map(id -> fixture.cluster.findBroker(id).orElseThrow())
+            .toList();
+    ClientContext client = fixture.cluster.addClient(Duration.ofSeconds(10));
+    producer = new ProducerCore(client, ProducerConfig.DEFAULT);
+    sendRecord(0);
+    fixture.runSeconds(1);
+
+    ClusterFixture.setPaused(replicas, true);
+    sendRecord(0);
+    fixture.runSeconds(4);
+
+    assertThat(client.getEnvironment().metrics().getValue("client_silent_connections"))
+        .as("the connection to the leader, and one probe of it")
+        .isBetween(1L, 2L);
+    ClusterFixture.setPaused(replicas.subList(1, 3), false);
+    fixture.runSeconds(4);
+    assertThat(getStallMillis(index -> index == 0)).isBetween(4000L, 6500L);
   }
 
   @Test

@@ -37,6 +37,7 @@ final class StampedeScenario implements Scenario {
   private static final long LOOKUP_INTERVAL_MILLIS = 10;
   private static final long LOOKUP_PERIOD_MILLIS = 3000;
   private static final long HOT_PERIOD_MILLIS = 1000;
+  private static final int MAX_TOPIC_COUNT = 10;
   private static final int BOOTSTRAP_BROKER_COUNT = 3;
 
   private final ScenarioContext context;
@@ -56,13 +57,19 @@ final class StampedeScenario implements Scenario {
   @Override
   public FaultPlan planFault() {
     List<ShardInfo> shards = context.probe.listShards();
-    shard = shards.get(ThreadLocalRandom.current().nextInt(shards.size()));
     CheckedClient client = context.checkedClient;
-    TopicInfo topic =
-        client
-            .createTopic(context.createTopicName(shard), 1)
-            .thenCompose(client::appendRecord)
-            .join();
+    TopicInfo topic;
+    int attemptCount = 0;
+    // A segment that loses its leader and a follower waits for one of them, by design.
+    do {
+      shard = shards.get(ThreadLocalRandom.current().nextInt(shards.size()));
+      topic =
+          client
+              .createTopic(context.createTopicName(shard), 1)
+              .thenCompose(client::appendRecord)
+              .thenCompose(created -> client.lookUpTopic(created.getName()))
+              .join();
+    } while (topic.getRoutes(0).getFollowerIdsList().contains(shard.getLeaderId()) && ++attemptCount < MAX_TOPIC_COUNT);
     return FaultPlan.create(Action.PAUSE, List.of(), topic.getName());
   }
 
