@@ -16,6 +16,7 @@ import io.seglog.runtime.FanOut;
 import io.seglog.runtime.rpc.RpcAcceptor;
 import io.seglog.security.BrokerSecurity;
 import java.util.function.Consumer;
+import org.apache.kafka.common.protocol.ApiKeys;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -44,6 +45,11 @@ public final class KafkaListener {
             redirectedBatches.registerReceiver(loop);
           });
     }
+  }
+
+  /** Loads the codec's classes, which would otherwise stop a data loop at its first connection. */
+  public static void loadCodec() {
+    var _ = ApiKeys.clientApis();
   }
 
   /**

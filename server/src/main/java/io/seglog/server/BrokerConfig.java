@@ -48,7 +48,7 @@ public final class BrokerConfig {
   private static final int CORES_PER_DATA_LOOP = 4;
 
   private static final int MAX_DEFAULT_DATA_LOOP_COUNT = 16;
-  private static final long MIN_WARM_UP_HEAP_BYTES = 512L << 20;
+  static final long MIN_WARM_UP_HEAP_BYTES = 512L << 20;
 
   private BrokerConfig() {}
 

@@ -1,5 +1,6 @@
 package io.seglog.server;
 
+import io.seglog.kafka.KafkaListener;
 import io.seglog.membership.gossip.identity.MembershipRefusedException;
 import io.seglog.protocol.Result;
 import io.seglog.runtime.Disk;
@@ -47,6 +48,9 @@ public final class BrokerMain {
       Settings settings = BrokerConfig.loadSettings(configFile);
       Path dataDirectory = Path.of(settings.getValue(BrokerSettings.DATA_DIRECTORY));
       try (var disk = new FileSystemDisk(dataDirectory)) {
+        if (Runtime.getRuntime().maxMemory() >= BrokerConfig.MIN_WARM_UP_HEAP_BYTES) {
+          Thread.ofPlatform().daemon().name("kafka-codec").start(KafkaListener::loadCodec);
+        }
         if (BrokerConfig.isWarmUpEnabled(settings, Runtime.getRuntime().maxMemory())) {
           WarmUp.runWarmUp(dataDirectory, WARM_UP_TIMEOUT);
         }

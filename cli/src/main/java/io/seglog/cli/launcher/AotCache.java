@@ -4,6 +4,8 @@ import io.seglog.client.common.ClientConfig;
 import io.seglog.loadgen.LoadGenerator;
 import io.seglog.loadgen.Phase;
 import io.seglog.loadgen.TopicSetup;
+import io.seglog.loadgen.driver.Driver;
+import io.seglog.loadgen.driver.KafkaDriver;
 import io.seglog.loadgen.driver.NativeDriver;
 import io.seglog.loadgen.workload.TopicSet;
 import io.seglog.loadgen.workload.Workload;
@@ -93,15 +95,13 @@ final class AotCache {
             List.of("-XX:AOTCacheOutput=" + cluster.getDirectory().resolve("%p.aot")),
             null);
     ClusterState state = cluster.startCluster(TRAINING_BROKER_COUNT, options);
-    var topics = new TopicSet(Workload.fromValues(TRAINING_WORKLOAD), "training-");
-    try (var driver = new NativeDriver(ClientConfig.of(state.bootstrap()))) {
-      TopicSetup.createTopics(driver, topics);
-      try (var generator = new LoadGenerator(driver, topics, TIMEOUT, List::of)) {
-        generator.runPhase(TRAINING_PHASE, _ -> {});
-        cluster.stopBrokers(List.of(1), Duration.ZERO);
-        generator.runPhase(TRAINING_PHASE, _ -> {});
-        generator.rereadTopics();
-      }
+    runKafkaTraining(state);
+    try (var driver = new NativeDriver(ClientConfig.of(state.bootstrap()));
+        LoadGenerator generator = startGenerator(driver, "training-")) {
+      generator.runPhase(TRAINING_PHASE, _ -> {});
+      cluster.stopBrokers(List.of(1), Duration.ZERO);
+      generator.runPhase(TRAINING_PHASE, _ -> {});
+      generator.rereadTopics();
     }
     // A JVM writes the cache when it exits normally, and only this one does.
     cluster.stopBrokers(List.of(2), TIMEOUT);
@@ -109,6 +109,21 @@ final class AotCache {
         cluster.getDirectory().resolve("pid" + state.getBroker(2).pid() + ".aot"),
         file,
         StandardCopyOption.ATOMIC_MOVE);
+  }
+
+  /** Otherwise a broker's first Kafka client stops its event loop for half a second of CPU time. */
+  private static void runKafkaTraining(ClusterState state) {
+    System.getProperties().putIfAbsent("org.slf4j.simpleLogger.log.org.apache.kafka", "error");
+    try (var driver = new KafkaDriver(state.kafkaBootstrap(), Map.of());
+        LoadGenerator generator = startGenerator(driver, "kafka-training-")) {
+      generator.runPhase(Phase.createOpenLoop("training", Duration.ofMillis(500), 500), _ -> {});
+    }
+  }
+
+  private static LoadGenerator startGenerator(Driver driver, String namePrefix) {
+    var topics = new TopicSet(Workload.fromValues(TRAINING_WORKLOAD), namePrefix);
+    TopicSetup.createTopics(driver, topics);
+    return new LoadGenerator(driver, topics, TIMEOUT, List::of);
   }
 
   private boolean isCurrent() {

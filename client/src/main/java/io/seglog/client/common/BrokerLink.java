@@ -198,9 +198,10 @@ public class BrokerLink {
   }
 
   /**
-   * Records that this link's broker is a follower of the unavailable {@code leaderLink}. All clients
-   * of that leader arrive at once, so it may be silent for seconds. Leaving it would add connections
-   * and gain nothing, because a segment cannot be recovered without both of its followers.
+   * Records that this link's broker is a follower of the unavailable {@code leaderLink}. All
+   * clients of that leader arrive at once, so it may be silent for seconds. Leaving it would add
+   * connections and gain nothing, because a segment cannot be recovered without both of its
+   * followers.
    */
   final void substituteFor(BrokerLink leaderLink) {
     replacedLink = leaderLink;

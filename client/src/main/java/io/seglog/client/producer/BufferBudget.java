@@ -141,7 +141,8 @@ final class BufferBudget {
       if (stallNanos >= BacklogLimit.WINDOW_NANOS) {
         // Nothing is acknowledged, and the buffer exists for such an outage.
         backlogLimit.recordWindow(0, 0);
-      } else if (!awaitChange(Math.min(timeoutNanos - waitedNanos, BacklogLimit.WINDOW_NANOS - stallNanos))) {
+      } else if (!awaitChange(
+          Math.min(timeoutNanos - waitedNanos, BacklogLimit.WINDOW_NANOS - stallNanos))) {
         break;
       }
       applyReleases();

@@ -37,12 +37,12 @@ class BufferBudgetTest {
     }
     long timeoutNanos = TimeUnit.MILLISECONDS.toNanos(50);
     try (var host = new SystemHost(_ -> {})) {
-    Clock clock = host.createEnvironment("test").clock();
-    long startNanos = clock.getNanoTime();
+      Clock clock = host.createEnvironment("test").clock();
+      long startNanos = clock.getNanoTime();
 
-    assertThat(budget.awaitReservation("orders", 100, timeoutNanos, clock)).isNull();
+      assertThat(budget.awaitReservation("orders", 100, timeoutNanos, clock)).isNull();
 
-    assertThat(clock.getNanoTime() - startNanos).isGreaterThanOrEqualTo(timeoutNanos);
-}
+      assertThat(clock.getNanoTime() - startNanos).isGreaterThanOrEqualTo(timeoutNanos);
+    }
   }
 }

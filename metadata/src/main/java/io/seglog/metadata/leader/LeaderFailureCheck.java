@@ -1,6 +1,5 @@
 package io.seglog.metadata.leader;
 
-import org.jspecify.annotations.Nullable;
 import io.seglog.membership.Member;
 import io.seglog.protocol.ClientMethods;
 import io.seglog.protocol.message.Empty;
@@ -10,6 +9,7 @@ import io.seglog.runtime.rpc.Endpoint;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Decides when a leader of idle ranges counts as failed. A move is always safe, but it sends every

@@ -1,6 +1,5 @@
 package io.seglog.metadata.leader;
 
-import java.util.ArrayList;
 import static io.seglog.metadata.TestOperations.assertFailure;
 import static io.seglog.metadata.TestOperations.buildAlter;
 import static io.seglog.metadata.TestOperations.buildDelete;
@@ -26,6 +25,7 @@ import io.seglog.protocol.message.Route;
 import io.seglog.protocol.message.TopicInfo;
 import io.seglog.runtime.config.Settings;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import org.junit.jupiter.api.Test;

@@ -1,9 +1,8 @@
 package io.seglog.simulation.guarantees;
 
-import io.seglog.client.common.ClientContext;
-import java.util.stream.Stream;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.seglog.client.common.ClientContext;
 import io.seglog.client.producer.ProducerConfig;
 import io.seglog.client.producer.ProducerCore;
 import io.seglog.client.producer.ProducerRecord;
@@ -22,6 +21,7 @@ import java.util.Map;
 import java.util.concurrent.TimeUnit;
 import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -106,7 +106,9 @@ class AppendStallTest {
     assertThat(fixture.appendFailures).isEmpty();
   }
 
-  /** A follower that all clients of a failed leader reach at once is slow, and gossip suspects it. */
+  /**
+   * A follower that all clients of a failed leader reach at once is slow, and gossip suspects it.
+   */
   @Test
   void clientKeepsItsConnectionToSlowFollowerOfFailedLeader() {
     Route route = reopenMovedRanges().getFirst();

@@ -69,7 +69,8 @@ final class StampedeScenario implements Scenario {
               .thenCompose(client::appendRecord)
               .thenCompose(created -> client.lookUpTopic(created.getName()))
               .join();
-    } while (topic.getRoutes(0).getFollowerIdsList().contains(shard.getLeaderId()) && ++attemptCount < MAX_TOPIC_COUNT);
+    } while (topic.getRoutes(0).getFollowerIdsList().contains(shard.getLeaderId())
+        && ++attemptCount < MAX_TOPIC_COUNT);
     return FaultPlan.create(Action.PAUSE, List.of(), topic.getName());
   }
 
