@@ -81,9 +81,8 @@ which could therefore become slower under congestion.
 The last row was first 612 ms. The simulated operator cut the removed broker's power before it had closed its connections, and a client with a stale route waited for its
 connection timeout. The test now lets the process exit. A host that vanishes still costs such a client that timeout.
 
-"Other ranges" holds only for ranges with an active segment. The balancer hands a range over without one, and the next append opens it through the shard. Two ranges that
-had moved shortly before the fault waited 141 and 691 ms for the shard's election, so the test now appends to moved ranges first. Opening a segment at the handover would
-close that gap; it was not built.
+The balancer used to hand a range over without a segment, and its next append opened one through the shard. Two ranges that had moved shortly before the fault waited
+141 and 691 ms for the shard's election. The new leader now opens the segment at the handover.
 
 ## Overload
 

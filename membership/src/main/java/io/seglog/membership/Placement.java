@@ -17,8 +17,8 @@ public interface Placement {
 
   /**
    * Returns the leader's follower pair with {@code pairIndex}, which is cyclic. For one index, each
-   * broker follows about two leaders. Omits a member that is unusable, starved, or has a much
-   * fuller disk than most peers.
+   * broker follows about two leaders. Omits a member that is unusable, starved, or much fuller or
+   * busier than most peers.
    */
   List<Member> findFollowerPair(Member leader, long pairIndex, IntPredicate isExcluded);
 

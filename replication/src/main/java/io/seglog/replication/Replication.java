@@ -52,7 +52,12 @@ public final class Replication {
     loop.rpc()
         .registerNotice(
             PeerRequests.SEAL_NOTICE,
-            notice -> notice.getSealsList().forEach(followers::applySeal));
+            notice -> {
+              notice.getSealsList().forEach(followers::applySeal);
+              notice
+                  .getHandoversList()
+                  .forEach(key -> leaders.acceptHandover(RangeId.fromKey(key)));
+            });
   }
 
   public RangeLeaders getRangeLeaders() {
@@ -111,6 +116,16 @@ public final class Replication {
    */
   public boolean rollRange(RangeId rangeId, RollTarget target) {
     return leaders.rollRange(rangeId, target);
+  }
+
+  /** Returns the bytes of the appends that wait for this loop to commit them. */
+  public long getWaitingBytes() {
+    return leaders.getWaitingBytes();
+  }
+
+  /** Names the brokers to which this loop hands ranges that no {@link RollTarget} directs. */
+  public void setPreferredSuccessors(List<Integer> brokerIds) {
+    leaders.setPreferredSuccessors(brokerIds);
   }
 
   /** Returns the segments that this loop cannot recover, with the brokers that they wait for. */

@@ -11,9 +11,11 @@ import java.util.Map;
 import java.util.NavigableMap;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
+import java.util.function.Function;
 import java.util.function.IntPredicate;
 import java.util.function.ToLongFunction;
 import java.util.random.RandomGenerator;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -85,6 +87,46 @@ class RingPlacementTest {
   }
 
   @Test
+  void keepsPairWhileFewBrokersJoin() {
+    membership.addMembers(300, 3, 3);
+    Function<Placement, List<List<Member>>> listPairs =
+        source ->
+            IntStream.range(0, 12)
+                .mapToObj(index ->
+                    source.findFollowerPair(membership.getLocalMember(), index, _ -> false))
+                .toList();
+    List<List<Member>> pairs = listPairs.apply(placement);
+
+    membership.addMembers(30, 3, 3);
+    assertThat(listPairs.apply(new RingPlacement(membership, membership::getSize)))
+        .isNotEqualTo(pairs);
+    assertThat(listPairs.apply(placement)).isEqualTo(pairs);
+
+    membership.addMembers(30, 3, 3);
+    assertThat(listPairs.apply(placement))
+        .isEqualTo(listPairs.apply(new RingPlacement(membership, membership::getSize)));
+  }
+
+  @Test
+  void favorsNewBrokersWithoutHerding() {
+    membership.addMembers(315, 3, 3);
+    IntStream.range(300, 315).forEach(id -> membership.setLoad(id, TestBrokers.createLoad(0, 100)));
+
+    Map<Integer, Long> rangeCounts =
+        Stream.generate(() -> placement.selectRangeLeaders(10, random))
+            .limit(315 * 200)
+            .flatMap(List::stream)
+            .collect(Collectors.groupingBy(Member::getBrokerId, Collectors.counting()));
+
+    assertThat(
+            IntStream.range(300, 315).mapToDouble(id -> rangeCounts.getOrDefault(id, 0L) / 2000.0))
+        .allSatisfy(share -> assertThat(share).isBetween(1.2, 2.1));
+    assertThat(computeFollowerShares(placeSegments(480)).tailMap(300).values())
+        .hasSize(15)
+        .allSatisfy(share -> assertThat(share).isBetween(0.95, 2.0));
+  }
+
+  @Test
   void replacesOnlyTheFailedFollowerByFourOthers() {
     membership.addMembers(120, 3, 12);
     List<Integer> pairIds = selectFollowerIds(_ -> false);
@@ -96,13 +138,15 @@ class RingPlacementTest {
   }
 
   @Test
-  void avoidsFullBrokersButIgnoresSmallDifferences() {
+  void avoidsBusyAndFullBrokersButIgnoresSmallDifferences() {
     membership.addMembers(60, 3, 3);
+    membership.setLoad(1, TestBrokers.createLoad(200 << 20, 80));
     membership.setLoad(2, TestBrokers.createLoad(50 << 20, 10));
     membership.setLoad(3, TestBrokers.createLoad(51 << 20, 70));
 
     Map<Integer, Double> shares = computeFollowerShares(placeSegments(1000));
 
+    assertThat(shares.getOrDefault(1, 0.0)).isLessThan(0.5);
     assertThat(shares.getOrDefault(2, 0.0)).isLessThan(0.5);
     assertThat(shares.get(3)).isGreaterThan(0.8);
   }

@@ -2,13 +2,17 @@ package io.seglog.metadata.admin;
 
 import io.seglog.membership.Member;
 import io.seglog.membership.Membership;
+import io.seglog.metadata.operation.OperationValidator;
+import io.seglog.metadata.operation.TopicConfigs;
 import io.seglog.protocol.Hashes;
+import io.seglog.protocol.Result;
+import io.seglog.protocol.message.ConfigEntry;
 import io.seglog.protocol.message.CreateTopic;
 import io.seglog.protocol.message.SelectRunLeadersRequest;
+import io.seglog.protocol.message.SelectRunLeadersResponse;
 import io.seglog.runtime.rpc.Endpoint;
 import io.seglog.runtime.rpc.RpcNode;
 import java.util.ArrayDeque;
-import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
@@ -16,17 +20,15 @@ import java.util.Queue;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Suggests leaders for the topics that one connection creates. Topics that are created together are
- * usually used together, so each run of them starts on four brokers. Scattered over a large
+ * usually used together, so each {@link TopicRun} starts on a few brokers. Scattered over a large
  * cluster, their first traffic could saturate the network before placement has learned who writes
  * them.
  */
 public final class LeaderSuggester {
-  /** About the ranges that one broker leads. */
-  private static final int RUN_RANGE_COUNT = 1200;
-
   /** A topic with more ranges probably needs more brokers than a run has. */
   private static final int MAX_TOPIC_RANGE_COUNT = 16;
 
@@ -35,10 +37,7 @@ public final class LeaderSuggester {
    */
   private static final int MIN_BROKER_COUNT = 13;
 
-  /** Each range's distance from the main leader. The run gathers on the one with most ranges. */
-  private static final List<Integer> LEADER_DISTANCES = List.of(0, 0, 0, 0, 1, 1, 1, 2, 2, 2, 3, 3);
-
-  private static final long TIMEOUT_NANOS = TimeUnit.MILLISECONDS.toNanos(300);
+  private static final long TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(1);
 
   private record Request(CreateTopic creation, Consumer<CreateTopic> callback) {}
 
@@ -47,10 +46,7 @@ public final class LeaderSuggester {
   private final RandomGenerator random;
   private final String datacenter;
   private final Queue<Request> requests = new ArrayDeque<>();
-  private final List<Integer> remainingLeaderIds = new ArrayList<>();
-  private List<Integer> runLeaderIds = List.of();
-  private int remainingRangeCount;
-  private boolean sequencerFailed;
+  private @Nullable TopicRun run;
 
   LeaderSuggester(RpcNode rpc, Membership membership, String datacenter) {
     this.rpc = rpc;
@@ -62,72 +58,90 @@ public final class LeaderSuggester {
   /** Passes {@code creation} to {@code callback}, possibly inline and without a suggestion. */
   public void suggestLeaders(CreateTopic creation, Consumer<CreateTopic> callback) {
     CreateTopic plainCreation = creation.toBuilder().clearSuggestedLeaderIds().build();
-    if (creation.getRangeCount() < 1
-        || creation.getRangeCount() > MAX_TOPIC_RANGE_COUNT
+    int rangeCount = creation.getRangeCount();
+    String group = findPlacementGroup(creation.getConfigOverridesList());
+    if (!group.isEmpty() && rangeCount <= OperationValidator.MAX_RANGE_COUNT) {
+      callback.accept(selectRunByHash(group.hashCode()).addTopic(plainCreation));
+    } else if (rangeCount < 1
+        || rangeCount > MAX_TOPIC_RANGE_COUNT
         || membership.listMembers().size() < MIN_BROKER_COUNT) {
       callback.accept(plainCreation);
-      return;
+    } else {
+      requests.add(new Request(plainCreation, callback));
+      if (requests.size() == 1) {
+        answerRequests();
+      }
     }
-    requests.add(new Request(plainCreation, callback));
-    if (requests.size() == 1) {
-      answerRequests();
-    }
+  }
+
+  /** Returns an empty name also for an invalid configuration, which the shard refuses. */
+  private static String findPlacementGroup(List<ConfigEntry> overrides) {
+    return TopicConfigs.validateEntries(overrides) != null
+        ? ""
+        : TopicConfigs.resolveConfig(
+                TopicConfigs.mergeEntries(List.of(), TopicConfigs.normalizeEntries(overrides)))
+            .getPlacementGroup();
   }
 
   private void answerRequests() {
-    while (!requests.isEmpty() && remainingRangeCount > 0) {
+    while (!requests.isEmpty() && run != null && run.acceptsTopic(requests.element().creation())) {
       Request request = requests.remove();
-      CreateTopic.Builder creation = request.creation().toBuilder();
-      for (int index = 0; index < creation.getRangeCount(); index++) {
-        if (remainingLeaderIds.isEmpty()) {
-          remainingLeaderIds.addAll(runLeaderIds);
-          Collections.shuffle(remainingLeaderIds, random);
-        }
-        creation.addSuggestedLeaderIds(remainingLeaderIds.removeLast());
+      CreateTopic creation = run.addTopic(request.creation());
+      if (run.startReport()) {
+        callSequencer(run.getId(), run.getRangeCount(), _ -> {});
       }
-      remainingRangeCount -= creation.getRangeCount();
-      request.callback().accept(creation.build());
+      request.callback().accept(creation);
     }
     if (!requests.isEmpty()) {
-      requestRun();
+      long runId = random.nextLong();
+      callSequencer(
+          runId,
+          /* rangeCount= */ 0,
+          result -> {
+            run =
+                result.isSuccess() && result.getValue().getLeaderIdsCount() > 0
+                    ? new TopicRun(runId, result.getValue().getLeaderIdsList(), random)
+                    : selectRunByHash(runId);
+            answerRequests();
+          });
     }
   }
 
-  private void requestRun() {
-    List<Member> usable =
-        membership.listMembers().stream().filter(Member::acceptsSegments).toList();
-    List<Member> brokers = usable.isEmpty() ? membership.listMembers() : usable;
-    int randomId = brokers.get(random.nextInt(brokers.size())).getBrokerId();
-    if (sequencerFailed) {
-      rpc.getEnvironment().eventLoop().execute(() -> startRun(brokers, randomId));
-      return;
-    }
+  private void callSequencer(
+      long runId, int rangeCount, Consumer<Result<SelectRunLeadersResponse>> callback) {
     Member sequencer =
         Collections.max(
-            brokers,
+            listCandidates(),
             Comparator.comparing(Member::isUpgraded)
                 .thenComparingLong(member -> Hashes.mixBits(member.getBrokerId())));
     rpc.call(
         Endpoint.ofControlLoop(sequencer.info()),
         RunSequencer.METHOD,
-        SelectRunLeadersRequest.newBuilder().setDatacenter(datacenter).build(),
+        SelectRunLeadersRequest.newBuilder()
+            .setDatacenter(datacenter)
+            .setRunId(runId)
+            .setRangeCount(rangeCount)
+            .build(),
         TIMEOUT_NANOS,
-        result -> {
-          sequencerFailed = result.isFailure();
-          startRun(brokers, sequencerFailed ? randomId : result.getValue().getMainLeaderId());
-        });
+        callback);
   }
 
-  /** {@code brokers} are in id order. */
-  private void startRun(List<Member> brokers, int mainLeaderId) {
-    int mainIndex =
-        (int) brokers.stream().filter(member -> member.getBrokerId() < mainLeaderId).count();
-    runLeaderIds =
-        LEADER_DISTANCES.stream()
-            .map(distance -> brokers.get((mainIndex + distance) % brokers.size()).getBrokerId())
-            .toList();
-    remainingLeaderIds.clear();
-    remainingRangeCount = RUN_RANGE_COUNT;
-    answerRequests();
+  /** Rendezvous hashing gives {@code runId} the same leaders on every broker. */
+  private TopicRun selectRunByHash(long runId) {
+    List<Member> candidates = listCandidates();
+    return new TopicRun(
+        runId,
+        candidates.stream()
+            .map(Member::getBrokerId)
+            .sorted(Comparator.comparingLong(id -> Hashes.mixBits(runId + Hashes.mixBits(id))))
+            .limit(TopicRun.computeLeaderCount(candidates.size()))
+            .toList(),
+        random);
+  }
+
+  private List<Member> listCandidates() {
+    List<Member> usable =
+        membership.listMembers().stream().filter(Member::acceptsSegments).toList();
+    return usable.isEmpty() ? membership.listMembers() : usable;
   }
 }

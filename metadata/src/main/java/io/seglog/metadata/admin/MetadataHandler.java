@@ -28,7 +28,7 @@ public final class MetadataHandler {
       RpcNode rpc, Function<RpcChannel, TopicAdmin> getAdmin, Membership membership) {
     var sequencer = new RunSequencer(membership, rpc.getEnvironment().clock());
     rpc.registerMethod(
-        RunSequencer.METHOD, call -> call.sendResponse(sequencer.selectLeader(call.getRequest())));
+        RunSequencer.METHOD, call -> call.sendResponse(sequencer.handleRequest(call.getRequest())));
     rpc.registerMethod(
         ClientMethods.METADATA,
         call -> handleCall(call, getAdmin.apply(call.getChannel()), membership));

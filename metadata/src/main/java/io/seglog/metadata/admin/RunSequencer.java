@@ -10,12 +10,17 @@ import io.seglog.protocol.message.SelectRunLeadersResponse;
 import io.seglog.runtime.Clock;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
+import java.util.SequencedMap;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.Stream;
 
 /**
- * Gives runs of new topics to the brokers in turn. Independent random choices would give some
- * brokers several runs and others none. The state is only a hint, and any broker can answer.
+ * Gives each {@link TopicRun} the brokers that have received the fewest ranges recently, and those
+ * in turn. Independent random choices would give some brokers several runs and others none. The
+ * state is only a hint, and any broker can answer.
  */
 final class RunSequencer {
   static final RpcMethod<SelectRunLeadersRequest, SelectRunLeadersResponse> METHOD =
@@ -24,41 +29,89 @@ final class RunSequencer {
           SelectRunLeadersRequest.parser(),
           SelectRunLeadersResponse.parser());
 
-  /** After this long without a request, balancing has redistributed the earlier runs. */
-  private static final long BURST_GAP_NANOS = TimeUnit.SECONDS.toNanos(20);
+  /** A run that has reported no size counts against its leaders only for this long. */
+  private static final long UNREPORTED_LIFETIME_NANOS = TimeUnit.SECONDS.toNanos(3);
+
+  /** After this long without a report, balancing has redistributed a run. */
+  private static final long REPORTED_LIFETIME_NANOS = TimeUnit.MINUTES.toNanos(2);
+
+  private static final int MAX_RUN_COUNT = 2048;
+
+  /** Brokers whose ranges differ by less than this rank equally. */
+  private static final int RANGES_PER_WEIGHT = 300;
+
+  /** The first of {@code leaderIds} is the main leader. */
+  private record Run(List<Integer> leaderIds, int weight, long expiryNanos) {}
 
   private final Membership membership;
   private final Clock clock;
-  private final Map<Integer, Integer> burstRunCountsById = new HashMap<>();
-  private final Map<Integer, Long> lastRunIndexesById = new HashMap<>();
+  private final SequencedMap<Long, Run> runsById = new LinkedHashMap<>();
+  private final Map<Integer, Long> lastRunIndexesByBroker = new HashMap<>();
   private long runIndex;
-  private long lastRequestNanos;
 
   RunSequencer(Membership membership, Clock clock) {
     this.membership = membership;
     this.clock = clock;
   }
 
-  SelectRunLeadersResponse selectLeader(SelectRunLeadersRequest request) {
-    if (clock.getNanoTime() - lastRequestNanos > BURST_GAP_NANOS) {
-      burstRunCountsById.clear();
+  SelectRunLeadersResponse handleRequest(SelectRunLeadersRequest request) {
+    long nowNanos = clock.getNanoTime();
+    Run run = runsById.get(request.getRunId());
+    if (request.getRangeCount() == 0) {
+      run =
+          new Run(selectLeaders(request.getDatacenter()), 1, nowNanos + UNREPORTED_LIFETIME_NANOS);
+    } else if (run == null || run.leaderIds().isEmpty()) {
+      return SelectRunLeadersResponse.getDefaultInstance();
+    } else {
+      int weight = request.getRangeCount() / run.leaderIds().size() / RANGES_PER_WEIGHT;
+      run = new Run(run.leaderIds(), Math.max(1, weight), nowNanos + REPORTED_LIFETIME_NANOS);
     }
-    lastRequestNanos = clock.getNanoTime();
-    int leaderId =
+    runsById.putLast(request.getRunId(), run);
+    if (runsById.size() > MAX_RUN_COUNT) {
+      runsById.pollFirstEntry();
+    }
+    return SelectRunLeadersResponse.newBuilder().addAllLeaderIds(run.leaderIds()).build();
+  }
+
+  /** Runs that share leaders get different main leaders, on which they can gather. */
+  private List<Integer> selectLeaders(String datacenter) {
+    var weightsByBroker = new HashMap<Integer, Integer>();
+    var mainWeightsByBroker = new HashMap<Integer, Integer>();
+    for (Run run : runsById.values()) {
+      if (run.expiryNanos() - clock.getNanoTime() > 0 && !run.leaderIds().isEmpty()) {
+        run.leaderIds().forEach(id -> weightsByBroker.merge(id, run.weight(), Integer::sum));
+        mainWeightsByBroker.merge(run.leaderIds().getFirst(), run.weight(), Integer::sum);
+      }
+    }
+    Comparator<Member> byDistance =
+        Comparator.comparing(member -> !member.info().getDatacenter().equals(datacenter));
+    List<Member> candidates =
         membership.listMembers().stream()
             .filter(Member::acceptsSegments)
-            .min(
-                Comparator.<Member>comparingInt(
-                        member -> burstRunCountsById.getOrDefault(member.getBrokerId(), 0))
-                    .thenComparing(
-                        member -> !member.info().getDatacenter().equals(request.getDatacenter()))
-                    .thenComparingLong(
-                        member -> lastRunIndexesById.getOrDefault(member.getBrokerId(), 0L))
+            .sorted(
+                compareByValue(weightsByBroker, 0)
+                    .thenComparing(byDistance)
+                    .thenComparing(compareByValue(lastRunIndexesByBroker, 0L))
                     .thenComparingLong(member -> Hashes.mixBits(member.getBrokerId())))
-            .orElse(membership.getLocalMember())
-            .getBrokerId();
-    burstRunCountsById.merge(leaderId, 1, Integer::sum);
-    lastRunIndexesById.put(leaderId, ++runIndex);
-    return SelectRunLeadersResponse.newBuilder().setMainLeaderId(leaderId).build();
+            .toList();
+    List<Integer> leaderIds =
+        Stream.concat(
+                candidates.stream()
+                    .sorted(compareByValue(mainWeightsByBroker, 0).thenComparing(byDistance))
+                    .limit(1),
+                candidates.stream())
+            .map(Member::getBrokerId)
+            .distinct()
+            .limit(TopicRun.computeLeaderCount(candidates.size()))
+            .toList();
+    runIndex++;
+    leaderIds.forEach(id -> lastRunIndexesByBroker.put(id, runIndex));
+    return leaderIds;
+  }
+
+  private static <T extends Comparable<T>> Comparator<Member> compareByValue(
+      Map<Integer, T> valuesByBroker, T defaultValue) {
+    return Comparator.comparing(
+        member -> valuesByBroker.getOrDefault(member.getBrokerId(), defaultValue));
   }
 }

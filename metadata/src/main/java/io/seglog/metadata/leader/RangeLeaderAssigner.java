@@ -4,15 +4,17 @@ import io.seglog.membership.Member;
 import io.seglog.metadata.operation.OperationClass;
 import io.seglog.metadata.state.Range;
 import io.seglog.metadata.state.Topic;
+import io.seglog.protocol.Hashes;
 import io.seglog.protocol.TopicId;
 import io.seglog.protocol.message.shard.Command;
 import io.seglog.protocol.message.shard.MoveLeaders;
 import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.atomic.LongAdder;
-import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
 
 /**
@@ -20,6 +22,8 @@ import java.util.stream.IntStream;
  * compare-and-set, so a move is always safe.
  */
 final class RangeLeaderAssigner {
+  private static final int MIN_SUCCESSOR_COUNT = 3;
+
   private final ShardContext context;
   private final LeaderFailureCheck failureCheck;
   private final CommandProposer proposer;
@@ -38,14 +42,12 @@ final class RangeLeaderAssigner {
   }
 
   /** Returns broker ids to be used cyclically for {@code rangeCount} ranges; possibly none. */
-  List<Integer> selectLeaders(int rangeCount, List<Integer> unreachableIds) {
-    RandomGenerator random = context.rpc().getEnvironment().random();
+  List<Integer> selectLeaders(int rangeCount) {
     return context
         .placement()
-        .selectRangeLeaders(rangeCount + unreachableIds.size(), random)
+        .selectRangeLeaders(rangeCount, context.rpc().getEnvironment().random())
         .stream()
         .map(Member::getBrokerId)
-        .filter(brokerId -> !unreachableIds.contains(brokerId))
         .toList();
   }
 
@@ -83,13 +85,46 @@ final class RangeLeaderAssigner {
         });
   }
 
+  /**
+   * Prefers the leaders of the topic's other ranges, to which its clients are connected already.
+   * Otherwise all ranges of one failed leader go to the same few brokers.
+   */
+  private List<Integer> selectSuccessors(
+      Topic topic, int[] rangeIndexes, List<Integer> unreachableIds) {
+    var leaderIds = new ArrayList<Integer>();
+    IntStream.range(0, topic.getRangeCount())
+        .map(index -> topic.getRange(index).getLeaderId())
+        .distinct()
+        .filter(brokerId -> isUsable(brokerId, unreachableIds))
+        .forEach(leaderIds::add);
+    int failedId = topic.getRange(rangeIndexes[0]).getLeaderId();
+    if (leaderIds.size() < MIN_SUCCESSOR_COUNT) {
+      context.membership().listMembers().stream()
+          .map(Member::getBrokerId)
+          .filter(brokerId -> !leaderIds.contains(brokerId) && isUsable(brokerId, unreachableIds))
+          .sorted(Comparator.comparingLong(id -> Hashes.mixBits(id + Hashes.mixBits(failedId))))
+          .limit(MIN_SUCCESSOR_COUNT - leaderIds.size())
+          .toList()
+          .forEach(leaderIds::add);
+    }
+    Collections.shuffle(leaderIds, context.rpc().getEnvironment().random());
+    return leaderIds;
+  }
+
+  private boolean isUsable(int brokerId, List<Integer> unreachableIds) {
+    Member member = context.membership().findMember(brokerId);
+    return member != null && member.acceptsSegments() && !unreachableIds.contains(brokerId);
+  }
+
   private MoveLeaders.Builder planMoves(Topic topic, List<Integer> unreachableIds) {
     int[] rangeIndexes =
         IntStream.range(0, topic.getRangeCount())
             .filter(index -> needsLeader(topic.getRange(index), unreachableIds))
             .toArray();
     List<Integer> leaderIds =
-        rangeIndexes.length == 0 ? List.of() : selectLeaders(rangeIndexes.length, unreachableIds);
+        rangeIndexes.length == 0
+            ? List.of()
+            : selectSuccessors(topic, rangeIndexes, unreachableIds);
     var moves = MoveLeaders.newBuilder();
     if (!leaderIds.isEmpty()) {
       for (int rangeIndex : rangeIndexes) {

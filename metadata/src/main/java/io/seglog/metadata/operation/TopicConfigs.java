@@ -125,6 +125,13 @@ public final class TopicConfigs {
           Long.MAX_VALUE,
           "Both limits on timestamps, as Kafka 3 names them.");
 
+  private static final Setting<String> PLACEMENT_GROUP =
+      new Setting<>(
+          "placement.group",
+          "",
+          "Topics with the same value share few leaders. If empty, those with the same writers do.",
+          TopicConfigs::parsePlacementGroup);
+
   /** Every accepted key. Those declared in this list exist for Kafka tools and have no effect. */
   public static final List<Setting<?>> ALL =
       List.of(
@@ -142,6 +149,7 @@ public final class TopicConfigs {
           MAX_BEFORE_MILLIS,
           MAX_AFTER_MILLIS,
           MAX_DIFFERENCE_MILLIS,
+          PLACEMENT_GROUP,
           declareInteger("min.insync.replicas", 2, 1, 2, "An append always needs two replicas."),
           declareInteger("flush.messages", 1, 1, Long.MAX_VALUE, "Every append is fsynced."),
           declareIgnored("flush.ms", "Every append is fsynced."),
@@ -266,6 +274,11 @@ public final class TopicConfigs {
         || config.hasMaxTimestampAfterMillis();
   }
 
+  /** Returns whether {@code config} has a value that release 0.1 would ignore. */
+  public static boolean needsUpgradedBrokers(TopicConfig config) {
+    return hasRecordRules(config) || !config.getPlacementGroup().isEmpty();
+  }
+
   public static boolean isKnownKey(String key) {
     return findSetting(key).isPresent();
   }
@@ -280,6 +293,7 @@ public final class TopicConfigs {
             .setRetentionMillis(deletes ? settings.getValue(RETENTION_MILLIS) : UNLIMITED)
             .setRetentionBytes(deletes ? settings.getValue(RETENTION_BYTES) : UNLIMITED)
             .setMaxBatchBytes(settings.getValue(MAX_BATCH_BYTES).intValue())
+            .setPlacementGroup(settings.getValue(PLACEMENT_GROUP))
             .setLogAppendTime(settings.getValue(TIMESTAMP_TYPE).equals("LogAppendTime"));
     if (policy.contains("compact")) {
       config
@@ -352,6 +366,13 @@ public final class TopicConfigs {
       throw new IllegalArgumentException("expected delete, compact or compact,delete");
     }
     return String.join(",", policies);
+  }
+
+  private static String parsePlacementGroup(String text) {
+    if (!text.matches("[A-Za-z0-9._-]{0,64}")) {
+      throw new IllegalArgumentException("expected at most 64 letters, digits, '.', '_' or '-'");
+    }
+    return text.toLowerCase(Locale.ROOT);
   }
 
   private static double parseRatio(String text) {

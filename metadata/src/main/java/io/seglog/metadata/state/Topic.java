@@ -94,7 +94,7 @@ public final class Topic {
 
   /** Returns whether release 0.1 would misread the topic's snapshot record. */
   boolean needsSnapshotVersion2() {
-    return TopicConfigs.hasRecordRules(config) || ranges.needsSnapshotVersion2();
+    return TopicConfigs.needsUpgradedBrokers(config) || ranges.needsSnapshotVersion2();
   }
 
   public boolean isDeleting() {

@@ -27,6 +27,9 @@ final class RangeSweeper {
   /** Nobody waits for these rolls, and a rotation makes every broker start them at once. */
   private static final int MAX_REGROUP_ROLLS_PER_SECOND = 4;
 
+  /** Limits those rolls to about 5% of the cost of the appends. */
+  private static final int BYTES_PER_REGROUP_ROLL = 1 << 20;
+
   private static final int MAX_SLOWDOWN_FACTOR = 16;
   private static final int MAX_POSTPONEMENT_FACTOR = 3;
   // Placement is checked every second for a while after a change, and otherwise less often.
@@ -58,6 +61,7 @@ final class RangeSweeper {
   private final DecommissionPace decommissionPace = new DecommissionPace();
   private @Nullable RollPass pass;
   private int lastRegroupSeconds;
+  private long lastRegroupBytes;
   private boolean sweepRequested;
   private int unsettledSecondsLeft;
   private long nextGroupTick;
@@ -190,11 +194,18 @@ final class RangeSweeper {
     private void planRegrouping() {
       int elapsedSeconds =
           Math.min(SETTLED_SWEEP_SECONDS, context.getSeconds() - lastRegroupSeconds);
-      if (dueRolls.isEmpty() && elapsedSeconds > 0) {
+      long committedBytes = context.counters().getCommittedBytes();
+      int rollCount =
+          Math.clamp(
+              (committedBytes - lastRegroupBytes) / BYTES_PER_REGROUP_ROLL,
+              elapsedSeconds / SETTLED_SWEEP_SECONDS,
+              elapsedSeconds * MAX_REGROUP_ROLLS_PER_SECOND);
+      if (dueRolls.isEmpty() && rollCount > 0) {
         lastRegroupSeconds = context.getSeconds();
+        lastRegroupBytes = committedBytes;
         regroupedRanges.stream()
             .sorted(Comparator.comparingLong(LedRange::getBytesPerSecond).reversed())
-            .limit((long) elapsedSeconds * MAX_REGROUP_ROLLS_PER_SECOND)
+            .limit(rollCount)
             .forEach(range -> dueRolls.add(new DueRoll(range)));
       }
     }

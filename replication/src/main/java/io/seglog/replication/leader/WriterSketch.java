@@ -33,7 +33,7 @@ final class WriterSketch {
 
   void addBatch(long producerId, AppendListener listener) {
     batchCount++;
-    long writer = Hashes.mixBits(listener.getWriterKey(producerId)) >>> 1 | 1;
+    long writer = hashWriter(listener.getWriterKey(producerId));
     if (writer == lastWriter) {
       return;
     }
@@ -57,6 +57,16 @@ final class WriterSketch {
         && ++minWriterTurnCount == CONFIRMING_TURN_COUNT) {
       confirmedMinWriter = writer;
     }
+  }
+
+  /** Returns a summary in which {@code placementGroup} is the only writer. */
+  WriterSummary createGroupSummary(String placementGroup) {
+    long writer = hashWriter(placementGroup.hashCode());
+    return new WriterSummary(writer, writer, writer, batchCount, /* writerCount= */ 1, nearby);
+  }
+
+  private static long hashWriter(long writerKey) {
+    return Hashes.mixBits(writerKey) >>> 1 | 1;
   }
 
   WriterSummary createSummary() {

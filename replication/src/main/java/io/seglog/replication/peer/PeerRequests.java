@@ -20,6 +20,7 @@ import io.seglog.protocol.message.FenceRequest;
 import io.seglog.protocol.message.FenceResponse;
 import io.seglog.protocol.message.ProbeLeaderRequest;
 import io.seglog.protocol.message.ProbeLeaderResponse;
+import io.seglog.protocol.message.RangeKey;
 import io.seglog.protocol.message.ReadSegmentRequest;
 import io.seglog.protocol.message.RecoverRequest;
 import io.seglog.protocol.message.SealNotice;
@@ -75,6 +76,7 @@ public final class PeerRequests {
   private final DataLoopContext loop;
   private final RequestBatcher<PendingFence> fences;
   private final RequestBatcher<AppliedSeal> seals;
+  private final RequestBatcher<RangeKey> handovers;
   private final RequestBatcher<SegmentDescription> recoveries;
   private final Map<Endpoint, Failure> refusalsByEndpoint = new HashMap<>();
 
@@ -83,6 +85,7 @@ public final class PeerRequests {
     EventLoop eventLoop = loop.environment().eventLoop();
     fences = new RequestBatcher<>(eventLoop, this::sendFences);
     seals = new RequestBatcher<>(eventLoop, this::sendSeals);
+    handovers = new RequestBatcher<>(eventLoop, this::sendHandovers);
     recoveries = new RequestBatcher<>(eventLoop, this::sendRecoveries);
   }
 
@@ -123,6 +126,14 @@ public final class PeerRequests {
     Endpoint endpoint = findEndpoint(brokerId, RangeId.fromKey(seal.getSegment().getRange()));
     if (endpoint != null) {
       seals.addItem(endpoint, seal);
+    }
+  }
+
+  /** Tells a broker that it now leads a written range. Delivery is not guaranteed. */
+  public void announceHandover(int brokerId, RangeId rangeId) {
+    Endpoint endpoint = findEndpoint(brokerId, rangeId);
+    if (endpoint != null) {
+      handovers.addItem(endpoint, rangeId.toKey());
     }
   }
 
@@ -186,6 +197,11 @@ public final class PeerRequests {
   private void sendSeals(Endpoint endpoint, List<AppliedSeal> items) {
     var notice = SealNotice.newBuilder().addAllSeals(items).build();
     callPeer(endpoint, SEAL_NOTICE, notice, _ -> {});
+  }
+
+  private void sendHandovers(Endpoint endpoint, List<RangeKey> items) {
+    callPeer(
+        endpoint, SEAL_NOTICE, SealNotice.newBuilder().addAllHandovers(items).build(), _ -> {});
   }
 
   private void sendRecoveries(Endpoint endpoint, List<SegmentDescription> items) {

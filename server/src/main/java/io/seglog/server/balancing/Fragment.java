@@ -151,6 +151,10 @@ final class Fragment {
     return otherLeaderIds.contains(brokerId);
   }
 
+  List<Integer> listLeaderIds() {
+    return List.copyOf(otherLeaderIds);
+  }
+
   boolean hasOtherLeaders() {
     return status.getLeaderCount() > 1;
   }

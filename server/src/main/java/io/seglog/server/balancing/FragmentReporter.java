@@ -10,6 +10,7 @@ import io.seglog.runtime.Clock;
 import io.seglog.runtime.rpc.Endpoint;
 import io.seglog.server.Broker;
 import io.seglog.server.BrokerSettings;
+import io.seglog.server.DataLoop;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
@@ -59,7 +60,7 @@ final class FragmentReporter {
     double load = (double) MovePlanner.getLoad(membership.getLocalMember(), Role.LEADER);
     if (!areSimilar(load, refreshedLoad)) {
       refreshedLoad = load;
-      membership.refreshPeerLoads();
+      membership.refreshLoads(membership.getPlacement().listPeers());
     }
     double meanLoad = table.computeMeanLoad();
     boolean steady = areSimilar(meanLoad, previousMeanLoad);
@@ -76,6 +77,7 @@ final class FragmentReporter {
         ranges -> {
           table.setRanges(ranges);
           reportFragments();
+          publishGroupLeaders();
           boolean quiet =
               table.getFragments().stream().noneMatch(Fragment::isChanging)
                   && table.getUnlabeledRanges().stream()
@@ -86,6 +88,13 @@ final class FragmentReporter {
                       quiet ? QUIET_SAMPLE_NANOS : 0, ranges.size() * MIN_SAMPLE_NANOS_PER_RANGE);
           scheduleRound();
         });
+  }
+
+  private void publishGroupLeaders() {
+    List<Integer> leaderIds = table.listGroupLeaderIds();
+    for (DataLoop loop : broker.dataLoops()) {
+      loop.getEventLoop().execute(() -> loop.replication().setPreferredSuccessors(leaderIds));
+    }
   }
 
   private boolean areSimilar(double firstLoad, double secondLoad) {

@@ -13,6 +13,7 @@ import io.seglog.replication.RollTarget;
 import io.seglog.runtime.Clock;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -116,6 +117,14 @@ final class FragmentTable {
     return fragmentsByLabel.values();
   }
 
+  /** Returns the brokers that lead the group of the largest fragment, including this one. */
+  List<Integer> listGroupLeaderIds() {
+    return getFragments().stream()
+        .max(Comparator.comparingDouble(Fragment::getShare))
+        .map(Fragment::listLeaderIds)
+        .orElse(List.of());
+  }
+
   List<RangeLoad> getUnlabeledRanges() {
     return unlabeled.getRanges();
   }
@@ -195,7 +204,8 @@ final class FragmentTable {
       fragment
           .getRanges()
           .forEach(range ->
-              mover.addMove(new RangeMover.Move(range.rangeId(), target, range.bytesPerSecond())));
+              mover.addGatheringMove(
+                  new RangeMover.Move(range.rangeId(), target, range.bytesPerSecond())));
       recordMerge(fragment.getShare());
     }
   }

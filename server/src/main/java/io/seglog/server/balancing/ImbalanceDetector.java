@@ -5,7 +5,9 @@ import io.seglog.protocol.message.MoveLoadRequest.Role;
 /** Decides, from one check per second, when a broker's load is far enough from its goal to act. */
 final class ImbalanceDetector {
   private static final long MIN_BYTES_PER_SECOND = 256;
-  private static final double TOLERATED_SHARE = 0.04;
+
+  /** Twice as much is tolerated for followers, whose load mostly follows the leaders'. */
+  private static final double TOLERATED_SHARE = 0.08;
 
   /** Random arrivals of 600-byte batches vary a smoothed rate by about 13 times its square root. */
   private static final double NOISE_FACTOR = 40;
@@ -16,7 +18,7 @@ final class ImbalanceDetector {
   /**
    * The relative deviations of consecutive checks must add up to this, so small ones wait longer.
    */
-  private static final double MIN_DEVIATION_SUM = 0.2;
+  private static final double MIN_DEVIATION_SUM = 0.8;
 
   /** A new leader costs every client a redirect, which only a high rate justifies. */
   private static final double LEADER_NOISE_FACTOR = 2 * NOISE_FACTOR;
@@ -36,7 +38,15 @@ final class ImbalanceDetector {
   static double computeTolerance(Role role, long load) {
     double factor = role == Role.LEADER ? LEADER_NOISE_FACTOR : NOISE_FACTOR;
     double rate = (double) Math.max(0, load);
-    return Math.clamp(factor * Math.sqrt(rate), TOLERATED_SHARE * rate, MAX_TOLERATED_SHARE * rate);
+    return Math.clamp(
+        factor * Math.sqrt(rate),
+        (role == Role.LEADER ? 1 : 2) * TOLERATED_SHARE * rate,
+        MAX_TOLERATED_SHARE * rate);
+  }
+
+  /** Returns whether the last check found a deviation that has not lasted long enough yet. */
+  boolean hasDeviation() {
+    return deviationSum != 0;
   }
 
   /** Delays the next action, which would probably move nothing either. */

@@ -39,7 +39,8 @@ final class LoadMover {
   }
 
   void moveLoad(MoveLoadRequest request, Consumer<Result<MoveLoadResponse>> callback) {
-    if (fragments.isMerging() && !request.getRequesterStarved()) {
+    if (mover.getAvailableMoveCount() == 0
+        || (fragments.isMerging() && request.getChangeBytesPerSecond() > 0)) {
       callback.accept(Result.ofValue(MoveLoadResponse.getDefaultInstance()));
       return;
     }
@@ -52,9 +53,14 @@ final class LoadMover {
                   request.getRole(),
                   _ -> new RecentMoves(broker.controlLoop().environment().clock()));
           List<RangeMover.Move> moves =
-              new MovePlanner(request, listMembers(request, ranges), recentMoves)
+              new MovePlanner(
+                      request,
+                      listMembers(request, ranges),
+                      recentMoves,
+                      mover.getAvailableMoveCount(),
+                      mover.getMaxRangesPerRequest())
                   .planMoves(fragments.getFragments(), fragments.listUngroupedRanges(request));
-          moves.forEach(mover::addMove);
+          moves.forEach(mover::addBalancingMove);
           long change =
               Long.signum(request.getChangeBytesPerSecond())
                   * moves.stream().mapToLong(RangeMover.Move::bytesPerSecond).sum();
@@ -71,6 +77,9 @@ final class LoadMover {
     var brokerIds =
         new TreeSet<>(List.of(request.getRequesterId(), membership.getLocalMember().getBrokerId()));
     membership.getPlacement().listPeers().forEach(peer -> brokerIds.add(peer.getBrokerId()));
+    if (request.getRole() == Role.LEADER && request.getChangeBytesPerSecond() < 0) {
+      brokerIds.addAll(fragments.listGroupLeaderIds());
+    }
     ranges.forEach(range -> brokerIds.addAll(range.route().getFollowerIdsList()));
     List<Member> members =
         new ArrayList<>(

@@ -32,7 +32,6 @@ import org.jspecify.annotations.Nullable;
  */
 final class MovePlanner {
   static final int REPLICA_COUNT = 3;
-  private static final int MAX_MOVE_COUNT = 128;
 
   /** Each roll costs a starved broker CPU time. */
   private static final int MAX_STARVED_MOVE_COUNT = 4;
@@ -56,7 +55,7 @@ final class MovePlanner {
 
   private static final double RANK_SHARE = 0.4;
 
-  /** A range with its fragment, which is null unless it has a label. */
+  /** A range with its fragment, which is null if this broker has none. */
   private record Candidate(RangeLoad range, @Nullable Fragment fragment) {}
 
   private record Substitution(int sourceId, int destinationId) {}
@@ -66,14 +65,26 @@ final class MovePlanner {
   private final Map<Integer, Member> membersById = new LinkedHashMap<>();
   private final Map<Integer, Long> loadsByBroker = new HashMap<>();
   private final double meanLoad;
+  private final int availableMoveCount;
+  private final int maxMoveCount;
   private final Set<Integer> followerIds = new HashSet<>();
   private final Set<RangeId> movedRangeIds = new HashSet<>();
   private final List<RangeMover.Move> moves = new ArrayList<>();
   private long movedRate;
 
   /** {@code members} are the local broker, its peers and the requester, in random order. */
-  MovePlanner(MoveLoadRequest request, List<Member> members, RecentMoves recentMoves) {
+  MovePlanner(
+      MoveLoadRequest request,
+      List<Member> members,
+      RecentMoves recentMoves,
+      int availableMoveCount,
+      int maxRangeCount) {
+    this.availableMoveCount = availableMoveCount;
     this.request = request;
+    maxMoveCount =
+        Math.min(
+            availableMoveCount,
+            request.getRequesterStarved() ? MAX_STARVED_MOVE_COUNT : maxRangeCount);
     this.recentMoves = recentMoves;
     for (Member member : members) {
       membersById.put(member.getBrokerId(), member);
@@ -102,7 +113,10 @@ final class MovePlanner {
 
   List<RangeMover.Move> planMoves(Collection<Fragment> fragments, List<RangeLoad> unlabeledRanges) {
     List<Candidate> candidates = new ArrayList<>();
-    unlabeledRanges.forEach(range -> candidates.add(new Candidate(range, null)));
+    Fragment largest =
+        fragments.stream().max(Comparator.comparingDouble(Fragment::getShare)).orElse(null);
+    // A range without a label most probably belongs to the broker's largest group.
+    unlabeledRanges.forEach(range -> candidates.add(new Candidate(range, largest)));
     for (Fragment fragment :
         fragments.stream()
             .sorted(Comparator.comparingDouble(Fragment::getShare).reversed())
@@ -123,7 +137,7 @@ final class MovePlanner {
           .filter(Objects::nonNull)
           .max(Comparator.comparingDouble(Fragment::getShare))
           .ifPresent(
-              largest -> candidates.removeIf(candidate -> !largest.equals(candidate.fragment())));
+              split -> candidates.removeIf(candidate -> !split.equals(candidate.fragment())));
     }
     moveRanges(candidates, /* mayAddLinks= */ true);
     return moves;
@@ -135,7 +149,7 @@ final class MovePlanner {
     if (request.getRole() != Role.LEADER
         || request.getRequesterStarved()
         || !fragment.isMeasured()
-        || moves.size() >= MAX_MOVE_COUNT
+        || moves.size() + fragment.getRanges().size() > availableMoveCount
         || rate
             <= getRemainingRate()
                 / (fragment.hasOtherLeaders() ? MAX_RATE_RATIO : COLD_RANGES_PER_REQUEST)
@@ -156,7 +170,7 @@ final class MovePlanner {
   }
 
   private void moveRanges(List<Candidate> candidates, boolean mayAddLinks) {
-    int maxMoveCount = request.getRequesterStarved() ? MAX_STARVED_MOVE_COUNT : MAX_MOVE_COUNT;
+
     long minRate =
         request.getRequesterStarved()
             ? 0
@@ -297,7 +311,10 @@ final class MovePlanner {
       return false;
     }
     if (request.getRole() == Role.LEADER) {
-      return true;
+      // Otherwise one linked broker would take all of a slow broker's load, and saturate in turn.
+      return request.getRequesterStarved()
+          || (double) getEstimatedLoad(destination.getBrokerId())
+              <= Shares.MAX_MERGING_LOAD * meanLoad;
     }
     List<BrokerInfo> others =
         Stream.concat(Stream.of(route.getLeaderId()), route.getFollowerIdsList().stream())

@@ -8,28 +8,41 @@ import io.seglog.server.Broker;
 import io.seglog.server.DataLoop;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.SequencedMap;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.LongAdder;
 
-/** Starts planned rolls, hottest range first, at a rate that the shards can absorb. */
+/** Starts planned rolls, hottest range first, within the broker's {@link RollBudget}. */
 final class RangeMover {
-  private static final long STEP_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
-  private static final int MAX_MOVES_PER_STEP = 48;
+  private static final int STEPS_PER_SECOND = 10;
+  private static final long STEP_NANOS = TimeUnit.SECONDS.toNanos(1) / STEPS_PER_SECOND;
+  private static final int MIN_MOVES_PER_STEP = 3;
+  private static final int MIN_RANGES_PER_REQUEST = 10;
 
-  /** Unfinished loads, recoveries and rolls above which no further move starts. */
-  private static final int MAX_TRANSITION_COUNT = 128;
+  /** Unfinished loads, recoveries and rolls above which only one move starts per step. */
+  private static final int MAX_TRANSITION_COUNT = 16;
+
+  /** Gathering leaves this much of the budget to balancing, which G5 depends on. */
+  private static final int BALANCING_ROLL_COUNT = 48;
 
   /** A move that has not happened this long after its start has been abandoned. */
   private static final long MOVE_NANOS = TimeUnit.SECONDS.toNanos(1);
 
+  /** After this long in the queue, a move's destination may no longer have the capacity. */
+  private static final long MAX_QUEUED_NANOS = TimeUnit.SECONDS.toNanos(30);
+
   record Move(RangeId rangeId, RollTarget target, long bytesPerSecond) {}
+
+  /** {@code budgeted} is set if the move has consumed its roll already. */
+  private record QueuedMove(Move move, boolean budgeted, long queuedNanos) {}
 
   private final Broker broker;
   private final Clock clock;
+  private final RollBudget budget;
   private final LongAdder rollCount;
-  private final Map<RangeId, Move> queuedMoves = new LinkedHashMap<>();
+  private final Map<RangeId, QueuedMove> queuedMoves = new LinkedHashMap<>();
   private final SequencedMap<RangeId, Long> startNanosByRange = new LinkedHashMap<>();
   private boolean running;
 
@@ -37,6 +50,16 @@ final class RangeMover {
     this.broker = broker;
     Environment environment = broker.controlLoop().environment();
     clock = environment.clock();
+    budget =
+        new RollBudget(
+            clock,
+            () ->
+                broker
+                    .controlLoop()
+                    .membership()
+                    .getLocalMember()
+                    .load()
+                    .getLeaderBytesPerSecond());
     rollCount =
         environment
             .metrics()
@@ -44,41 +67,74 @@ final class RangeMover {
                 "balancing_rolls", "Segments rolled early to even out load or to gather a group.");
   }
 
-  void addMove(Move move) {
-    queuedMoves.put(move.rangeId(), move);
+  int getAvailableMoveCount() {
+    return budget.getRollCount();
+  }
+
+  /** Returns the limit on single ranges per request, which keeps a plan out of the cold tail. */
+  int getMaxRangesPerRequest() {
+    return Math.max(MIN_RANGES_PER_REQUEST, (int) (2 * budget.getRollsPerSecond()));
+  }
+
+  /** Queues one of {@link #getAvailableMoveCount} moves. */
+  void addBalancingMove(Move move) {
+    budget.consumeRoll();
+    queueMove(move, /* budgeted= */ true);
+  }
+
+  /** Queues a move that waits for the budget. */
+  void addGatheringMove(Move move) {
+    queueMove(move, /* budgeted= */ false);
+  }
+
+  boolean isMoving(RangeId rangeId) {
+    while (!startNanosByRange.isEmpty()
+        && clock.getNanoTime() - startNanosByRange.firstEntry().getValue() > MOVE_NANOS) {
+      startNanosByRange.pollFirstEntry();
+    }
+    return queuedMoves.containsKey(rangeId) || startNanosByRange.containsKey(rangeId);
+  }
+
+  private void queueMove(Move move, boolean budgeted) {
+    queuedMoves.put(move.rangeId(), new QueuedMove(move, budgeted, clock.getNanoTime()));
     if (!running) {
       running = true;
       broker.getEventLoop().execute(this::runStep);
     }
   }
 
-  boolean isMoving(RangeId rangeId) {
-    removeFinishedMoves();
-    return queuedMoves.containsKey(rangeId) || startNanosByRange.containsKey(rangeId);
-  }
-
-  private void removeFinishedMoves() {
-    while (!startNanosByRange.isEmpty()
-        && clock.getNanoTime() - startNanosByRange.firstEntry().getValue() > MOVE_NANOS) {
-      startNanosByRange.pollFirstEntry();
-    }
-  }
-
   private void runStep() {
+    queuedMoves
+        .values()
+        .removeIf(queued -> clock.getNanoTime() - queued.queuedNanos() > MAX_QUEUED_NANOS);
     running = !queuedMoves.isEmpty();
     if (running) {
       broker.<Long>queryDataLoops(
           (loop, done) -> done.accept(loop.replication().countRangesInTransition()),
           counts -> {
-            long transitionCount = counts.stream().mapToLong(Long::longValue).sum();
-            // The minimum of 1 keeps blocked recoveries from stopping all moves.
-            queuedMoves.values().stream()
-                .sorted(Comparator.comparingLong(Move::bytesPerSecond).reversed())
-                .limit(Math.clamp(MAX_TRANSITION_COUNT - transitionCount, 1, MAX_MOVES_PER_STEP))
-                .toList()
-                .forEach(this::startMove);
+            startHottestMoves(counts.stream().mapToLong(Long::longValue).sum());
             broker.getEventLoop().schedule(STEP_NANOS, this::runStep);
           });
+    }
+  }
+
+  /** A saturated loop or shard finishes its transitions slowly, and so gets fewer moves. */
+  private void startHottestMoves(long transitionCount) {
+    int maxMoveCount =
+        Math.max(
+            MIN_MOVES_PER_STEP, (int) Math.ceil(budget.getRollsPerSecond() / STEPS_PER_SECOND));
+    boolean mayGather = budget.getRollCount() > BALANCING_ROLL_COUNT;
+    List<QueuedMove> hottestMoves =
+        queuedMoves.values().stream()
+            .filter(queued -> queued.budgeted() || mayGather)
+            .sorted(Comparator.comparingLong(queued -> -queued.move().bytesPerSecond()))
+            .limit(Math.clamp(MAX_TRANSITION_COUNT - transitionCount, 1, maxMoveCount))
+            .toList();
+    for (QueuedMove queued : hottestMoves) {
+      if (!queued.budgeted()) {
+        budget.consumeRoll();
+      }
+      startMove(queued.move());
     }
   }
 

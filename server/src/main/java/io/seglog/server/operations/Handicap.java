@@ -14,16 +14,15 @@ final class Handicap {
   private static final int SLOW_FACTOR = 3;
   private static final long SLOW_MARGIN_MICROS = 10_000;
 
-  /** Exceeds the imbalance that balancing tolerates. */
   private static final double STEP = 0.3;
 
   private static final double MAX_FRACTION = 0.9;
 
   /** Lets the moves of one step show in the delay before the next. */
-  private static final long STEP_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(6);
+  private static final long STEP_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(3);
 
-  private static final long MIN_SLOW_NANOS = TimeUnit.SECONDS.toNanos(2);
-  private static final double DECAY_PER_SECOND = STEP / 600;
+  private static final long MIN_SLOW_NANOS = TimeUnit.SECONDS.toNanos(1);
+  private static final double DECAY_PER_SECOND = STEP / 120;
 
   /** Below this mean load, a delay is not caused by load. */
   private static final long MIN_BYTES_PER_SECOND = 64 << 10;

@@ -5,6 +5,7 @@ import io.seglog.metadata.MetadataSettings;
 import io.seglog.protocol.message.BrokerLoad;
 import io.seglog.replication.RangeLoad;
 import io.seglog.runtime.Clock;
+import io.seglog.runtime.metrics.Metrics;
 import io.seglog.server.Broker;
 import io.seglog.server.BrokerSettings;
 import io.seglog.storage.SegmentStore;
@@ -41,6 +42,15 @@ final class LoadReporter {
         new StateMemory(
             broker.controlLoop().environment().metrics(),
             broker.context().settings().getValue(BrokerSettings.STATE_BYTES));
+    Metrics metrics = broker.controlLoop().environment().metrics();
+    metrics.registerGauge(
+        "write_delay_microseconds",
+        "Recent time that a write waits for this broker's loops, disk or followers.",
+        () -> getLocalLoad().getWriteDelayMicros());
+    metrics.registerGauge(
+        "declined_bytes_per_second",
+        "Leader load that this broker leaves to its peers, because it is much slower.",
+        () -> getLocalLoad().getHandicapBytesPerSecond());
     starvation =
         new StarvationDetector(
             broker.context().host()::getCpuNanos, broker.controlLoop().environment().metrics());
@@ -64,7 +74,8 @@ final class LoadReporter {
       starvation.reportSlowDisk(nowNanos);
     }
     boolean idle = leaderBytesPerSecond + followerBytesPerSecond == 0;
-    long delayMicros = idle ? 0 : TimeUnit.NANOSECONDS.toMicros(delayProbe.sampleDelayNanos());
+    long delayMicros =
+        idle ? 0 : TimeUnit.NANOSECONDS.toMicros(delayProbe.sampleDelayNanos(leaderBytesPerSecond));
     List<BrokerLoad> peerLoads =
         listPeers().stream()
             .filter(peer -> peer.acceptsSegments() && peer.isUpgraded())
@@ -103,6 +114,10 @@ final class LoadReporter {
                 .setStarved(starvation.isStarved() && !isShortageWidespread())
                 .build());
     scheduleSample();
+  }
+
+  private BrokerLoad getLocalLoad() {
+    return broker.controlLoop().membership().getLocalMember().load();
   }
 
   private List<Member> listPeers() {

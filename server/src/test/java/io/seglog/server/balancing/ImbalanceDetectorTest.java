@@ -13,7 +13,7 @@ class ImbalanceDetectorTest {
   @Test
   void actsOnLargeDeviationSoonerThanOnSmallOne() {
     assertThat(findFirstAction(GOAL_LOAD, _ -> 0)).isEqualTo(1);
-    assertThat(findFirstAction(GOAL_LOAD, _ -> 94_000_000)).isEqualTo(4);
+    assertThat(findFirstAction(GOAL_LOAD, _ -> 87_000_000)).isEqualTo(7);
   }
 
   @Test
@@ -37,7 +37,7 @@ class ImbalanceDetectorTest {
 
   /** Returns the index of the first of 30 checks that acts, or -1. */
   private static int findFirstAction(long goalLoad, IntToLongFunction loadByCheck) {
-    var detector = new ImbalanceDetector(Role.FOLLOWER);
+    var detector = new ImbalanceDetector(Role.LEADER);
     return IntStream.range(0, 30)
         .filter(check -> detector.checkLoad(loadByCheck.applyAsLong(check), goalLoad))
         .findFirst()

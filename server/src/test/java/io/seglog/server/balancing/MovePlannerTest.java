@@ -28,6 +28,7 @@ class MovePlannerTest {
   private final RecentMoves recentMoves =
       new RecentMoves(new Simulator(1).createEnvironment("host").clock());
   private boolean requesterStarved;
+  private int availableMoveCount = 128;
   private List<Integer> followerIds = List.of(1, 2);
 
   @Test
@@ -35,6 +36,14 @@ class MovePlannerTest {
     assertThat(planMoves(Role.LEADER, 3, 300, List.of(1300, 0, 0, 0), 700, 100, 200, 50, 250))
         .extracting(move -> move.bytesPerSecond() / RATE_UNIT)
         .containsExactly(250L, 50L);
+  }
+
+  @Test
+  void spendsSmallBudgetOnHottestRanges() {
+    availableMoveCount = 2;
+    assertThat(planMoves(Role.LEADER, 3, 300, List.of(1300, 0, 0, 0), 60, 70, 80, 50))
+        .extracting(move -> move.bytesPerSecond() / RATE_UNIT)
+        .containsExactly(80L, 70L);
   }
 
   @Test
@@ -96,7 +105,9 @@ class MovePlannerTest {
             IntStream.range(0, loads.size())
                 .mapToObj(id -> createMember(id, RATE_UNIT * loads.get(id)))
                 .toList(),
-            recentMoves)
+            recentMoves,
+            availableMoveCount,
+            /* maxRangeCount= */ 128)
         .planMoves(
             List.of(),
             IntStream.range(0, rangeRates.length)

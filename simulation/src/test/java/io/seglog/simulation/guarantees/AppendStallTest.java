@@ -54,7 +54,7 @@ class AppendStallTest {
   @CsvSource({"true, 500", "false, 1500"})
   void rackLossStallsOnlyRangesThatItLed(boolean killed, long limitMillis) {
     int shardLeaderId = fixture.getShard(0).getLeaderId();
-    List<Route> routes = reopenMovedRanges();
+    List<Route> routes = lookUpRoutes();
     SimulatedBroker victim = fixture.cluster.findBroker(shardLeaderId).orElseThrow();
     List<SimulatedBroker> rack =
         fixture.cluster.listNeighbors(victim, List.of(BrokerSettings.DATACENTER));
@@ -82,7 +82,7 @@ class AppendStallTest {
     List<SimulatedBroker> rack =
         fixture.cluster.listNeighbors(
             fixture.cluster.getBrokers().getFirst(), List.of(BrokerSettings.DATACENTER));
-    List<Route> routes = reopenMovedRanges();
+    List<Route> routes = lookUpRoutes();
     int[] indexes =
         rack.stream()
             .mapToInt(broker ->
@@ -151,27 +151,10 @@ class AppendStallTest {
     assertThat(fixture.appendFailures).isEmpty();
   }
 
-  /**
-   * Returns the routes once every range has an active segment. A range that the balancer has moved
-   * has none until its next append, which needs the shard.
-   */
-  private List<Route> reopenMovedRanges() {
-    for (int attempt = 0; attempt < 10; attempt++) {
-      List<Route> routes =
-          fixture
-              .<TopicInfo>requireSuccess(callback -> fixture.admin.lookupTopic(TOPIC, callback))
-              .getRoutesList();
-      int[] idleIndexes =
-          IntStream.range(0, RANGE_COUNT)
-              .filter(index -> routes.get(index).getFollowerIdsCount() == 0)
-              .toArray();
-      if (idleIndexes.length == 0) {
-        return routes;
-      }
-      Arrays.stream(idleIndexes).forEach(this::sendRecord);
-      fixture.simulator.runFor(STEP.multipliedBy(5));
-    }
-    throw new AssertionError("some ranges still have no active segment after 10 attempts");
+  private List<Route> lookUpRoutes() {
+    return fixture
+        .<TopicInfo>requireSuccess(callback -> fixture.admin.lookupTopic(TOPIC, callback))
+        .getRoutesList();
   }
 
   private long getStallMillis(IntPredicate rangeFilter) {

@@ -76,7 +76,7 @@ final class ClusterFixture {
 
   private static final Duration TIMEOUT = Duration.ofMinutes(5);
 
-  final Simulator simulator = new Simulator(1);
+  final Simulator simulator = new Simulator(Long.getLong("simulation.seed", 1));
   final SimulatedCluster cluster;
   final ClientContext client;
   final AdminCore admin;

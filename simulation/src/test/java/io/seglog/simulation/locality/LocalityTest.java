@@ -12,7 +12,7 @@ class LocalityTest {
   private static final int BROKER_COUNT = 15;
 
   @ParameterizedTest
-  @CsvSource({"PLAIN, 2", "SHARED_TOPIC, 3"})
+  @CsvSource({"PLAIN, 2", "SHARED_TOPIC, 2"})
   void gathersEachTeamNearItsProducers(TeamProfile.Variant variant, int maxMeanLeaderCount) {
     LocalitySimulation simulation = createSimulation(variant);
     assertThat(simulation.runLoad(2).leadersPerTeam().getMax()).isEqualTo(4);
@@ -42,7 +42,7 @@ class LocalityTest {
 
   private static LocalitySimulation createSimulation(TeamProfile.Variant variant) {
     return new LocalitySimulation(
-        /* seed= */ 1,
+        Long.getLong("simulation.seed", 1),
         BROKER_COUNT,
         /* loopCount= */ 1,
         new TeamProfile(

@@ -1,16 +1,20 @@
 package io.seglog.systemtests.scale;
 
+import io.seglog.protocol.message.Route;
 import io.seglog.systemtests.scale.FaultPlan.Action;
 import io.seglog.systemtests.scale.Timeline.Series;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.LongSupplier;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 
 /**
  * Load without a fault, or with a tenth of the brokers starved of CPU. No failover is necessary.
  */
 record SteadyScenario(ScenarioContext context, boolean starved) implements Scenario {
   private static final int STARVED_ID_INTERVAL = 10;
+  private static final int SAMPLED_TOPIC_COUNT = 100;
 
   @Override
   public FaultPlan planFault() {
@@ -39,8 +43,22 @@ record SteadyScenario(ScenarioContext context, boolean starved) implements Scena
                 * 1000.0
                 / (double) (plan.getElapsedMillis() - startMillis)
                 / probe.listBrokers().size()));
+    figures.add(Figure.createInfo("leaders of the first team", countFirstTeamLeaders()));
     figures.add(Figure.createAtMost("brokers declared dead", (double) deaths.getAsLong(), 0));
     return figures;
+  }
+
+  /** Counts over the team's busiest topics. */
+  private double countFirstTeamLeaders() {
+    return IntStream.range(0, Math.min(SAMPLED_TOPIC_COUNT, context.topics.workload().topicCount()))
+        .mapToObj(
+            index -> context.client.getAdmin().lookupTopic(context.topics.getTopicName(index)))
+        .toList()
+        .stream()
+        .flatMap(lookup -> lookup.join().getRoutesList().stream())
+        .map(Route::getLeaderId)
+        .collect(Collectors.toSet())
+        .size();
   }
 
   @Override
