@@ -36,6 +36,7 @@ final class Browser implements AutoCloseable {
             List.of(
                 "chromium",
                 "--headless",
+                "--window-size=1200,700",
                 "--disable-gpu",
                 "--disable-quic",
                 "--no-first-run",
@@ -61,17 +62,45 @@ final class Browser implements AutoCloseable {
     }
   }
 
+  /** Loads the page anew, also if only its fragment differs from the current one. */
   void openPage(String url) {
+    callMethod("Page.navigate", Map.of("url", "about:blank"));
     callMethod("Page.navigate", Map.of("url", url));
   }
 
-  /** Waits until the page's HTML contains all of {@code expectedTexts}, and returns it. */
-  String waitForHtml(String... expectedTexts) {
+  /** Waits until the page shows all of {@code expectedTexts}, and returns its visible text. */
+  String waitForText(String... expectedTexts) {
     Polling.waitUntil(
-        TestCluster.TIMEOUT, () -> Stream.of(expectedTexts).allMatch(readHtml()::contains));
-    String html = readHtml();
-    assertThat(html).contains(expectedTexts);
-    return html;
+        TestCluster.TIMEOUT, () -> Stream.of(expectedTexts).allMatch(readText()::contains));
+    String text = readText();
+    assertThat(text).contains(expectedTexts);
+    return text;
+  }
+
+  void waitForCondition(String expression) {
+    TestCluster.waitUntil(expression, () -> evaluateScript(expression).equals("true"));
+  }
+
+  /** Returns the awaited value of {@code expression} as a string, or the exception's message. */
+  String evaluateScript(String expression) {
+    String script = "(async () => " + expression + ")().then(String, String)";
+    JsonObject response =
+        callMethod("Runtime.evaluate", Map.of("expression", script, "awaitPromise", true));
+    // A navigation ends the evaluation without a result.
+    return response == null ? "" : response.getAsJsonObject("result").get("value").getAsString();
+  }
+
+  void clickButton(String panelId, String label) {
+    waitForCondition(
+        "(button => (button?.click(), !!button))([...document.querySelectorAll('#%s button')].find(button => button.textContent === '%s'))"
+            .formatted(panelId, label));
+  }
+
+  void typeText(String inputName, String text) {
+    waitForCondition(
+        "(input => (input.focus(), input === document.activeElement))(document.getElementsByName('%s')[0])"
+            .formatted(inputName));
+    callMethod("Input.insertText", Map.of("text", text));
   }
 
   @Override
@@ -83,15 +112,11 @@ final class Browser implements AutoCloseable {
     process.onExit().join();
   }
 
-  private String readHtml() {
-    return callMethod(
-            "Runtime.evaluate", Map.of("expression", "document.documentElement?.outerHTML ?? ''"))
-        .getAsJsonObject("result")
-        .get("value")
-        .getAsString();
+  private String readText() {
+    return evaluateScript("document.body.innerText");
   }
 
-  private JsonObject callMethod(String method, Map<String, String> parameters) {
+  private @Nullable JsonObject callMethod(String method, Map<String, Object> parameters) {
     socket
         .sendText(new Gson().toJson(Map.of("id", 1, "method", method, "params", parameters)), true)
         .join();

@@ -5,83 +5,248 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.seglog.protocol.message.ShardInfo;
 import io.seglog.protocol.message.TopicInfo;
 import java.io.IOException;
+import java.time.Instant;
 import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.MethodOrderer;
+import org.junit.jupiter.api.Order;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.TestMethodOrder;
 import org.junit.jupiter.api.extension.RegisterExtension;
 
-/** Watches the console in a real browser while brokers fail. */
+/** Uses the console in a real browser. The last test makes brokers fail. */
+@TestMethodOrder(MethodOrderer.OrderAnnotation.class)
 class ConsoleTest {
-  @RegisterExtension final ClusterExtension cluster = new ClusterExtension(5);
+  @RegisterExtension static final ClusterExtension CLUSTER = new ClusterExtension(5);
+
+  private static final String LONG_NAME = "w".repeat(240);
+  private static final String MARKUP_GROUP = "<hr>";
+
+  @AutoClose private static Browser browser;
 
   /** A topic, and the leader and one follower of its active segment. */
   private record StallPlan(String topic, List<Integer> brokerIds) {}
 
-  @Test
-  void showsNamesAsTextAndNeverPresentsPartialOrStaleStateAsHealthy() throws IOException {
-    try (var browser = new Browser(cluster.getDirectory().resolve("browser"))) {
-      checkHealthyCluster(browser);
-      StallPlan plan = planStall();
-      int consoleBrokerId =
-          cluster.getBrokerIds().stream()
-              .filter(id -> !plan.brokerIds().contains(id))
-              .findFirst()
-              .orElseThrow();
-      browser.openPage(getUrl(consoleBrokerId, "topic=" + plan.topic()));
-      browser.waitForHtml("Active from offset 0, leader");
-
-      cluster.killBrokers(plan.brokerIds());
-      String html =
-          browser.waitForHtml(
-              "The copy on broker " + plan.brokerIds().getFirst() + " is unavailable",
-              "Stalled from offset 0, follower",
-              "Range 0 takes no appends",
-              "The totals omit shards",
-              "<b>at least ");
-      assertThat(html).doesNotContain("Active from offset", "sealed segments have three copies");
-      cluster.runCommand("cluster status").requireFailure(75, "unavailable");
-
-      cluster.pauseBrokers(List.of(consoleBrokerId));
-      browser.waitForHtml(
-          "id=\"health\"><p class=\"error\">The broker at",
-          "id=\"shards\"><p class=\"error\">The broker at");
-    }
+  @BeforeAll
+  static void createTopicsAndGroups() throws IOException {
+    browser = new Browser(CLUSTER.getDirectory().resolve("browser"));
+    IntStream.range(10, 70)
+        .mapToObj(index -> CLUSTER.getAdmin().createTopic("shop.Orders-" + index, 1, Map.of()))
+        .toList()
+        .forEach(CompletableFuture::join);
+    runCommand("topic create clicks --ranges 201");
+    runCommand("topic create " + LONG_NAME + " --ranges 1");
+    CLUSTER.runCommand("produce clicks --range 0", "a\nb\n").requireSuccess();
+    createGroup(MARKUP_GROUP, "clicks");
+    CLUSTER.runCommand("produce clicks --range 0", "c\n").requireSuccess();
+    createGroup("Billing", LONG_NAME);
+    CLUSTER.waitUntilHealthy();
   }
 
-  private void checkHealthyCluster(Browser browser) {
-    cluster.runCommand("topic create clicks --ranges 201").requireSuccess();
-    cluster.runCommand("produce clicks --range 0", "a\nb\n").requireSuccess();
-    cluster.runCommand("group reset <hr> --topic clicks --to-latest").requireSuccess();
-    cluster.runCommand("produce clicks --range 0", "c\n").requireSuccess();
-    browser.openPage(getUrl(0, "topic=clicks&group=%3Chr%3E"));
-    String html =
-        browser.waitForHtml(
-            "&lt;hr&gt;</button>",
-            "<td>clicks</td><td>0</td><td>2</td><td>3</td><td>1</td>",
+  @Test
+  void showsStatusDetailsAndNamesAsVisibleText() {
+    openConsole(0, "topic=clicks&group=%3Chr%3E");
+    browser.clickButton("brokers", "2");
+    browser.clickButton("shards", "0");
+
+    String text =
+        browser.waitForText(
+            "Healthy",
+            "Updated at ",
+            MARKUP_GROUP + ": Empty",
+            "clicks\t0\t2\t3\t1",
             "Total lag: 1.",
             "Showing the 200 of 201 ranges",
             "Later ranges",
-            "title=\"Broker 2 at",
-            "title=\"Shard 0 is",
+            "Broker 2 at",
+            "Shard 0 is healthy",
             "clicks: 201 ranges",
-            "Active from offset 0, leader",
+            "0\t-\t-\tActive",
+            " leader\n",
             "sealed segments have three copies");
-    assertThat(html).doesNotContain("<hr>", "at least");
-    browser.openPage(getUrl(0, "topic=%3Cimg%3E"));
-    assertThat(browser.waitForHtml("&lt;img&gt;")).doesNotContain("<img>");
+    assertThat(text).doesNotContain("at least");
+    openConsole(0, "topic=%3Cimg%3E");
+    browser.waitForText("<img>");
+    assertThat(browser.evaluateScript("document.querySelector('hr, img')")).isEqualTo("null");
+  }
+
+  @Test
+  void searchesAnyPartOfNameInAnyCaseWithPaging() {
+    CLUSTER.getAdmin().createTopic("a.first", 1, Map.of()).join();
+    openConsole(0, "");
+    browser.waitForText("a.first");
+
+    browser.typeText("topicSearch", "oRDERS");
+    waitForLinkCount("topics", 50, "shop.Orders-10");
+    browser.clickButton("topics", "Next");
+    waitForLinkCount("topics", 10, "shop.Orders-60");
+    browser.clickButton("topics", "Previous");
+    waitForLinkCount("topics", 50, "shop.Orders-10");
+    browser.typeText("topicSearch", "-69");
+    waitForLinkCount("topics", 1, "shop.Orders-69");
+    browser.typeText("groupSearch", "LLI");
+    waitForLinkCount("groups", 1, "Billing");
+  }
+
+  @Test
+  void refreshesGroupsAndKeepsScrollFocusAndSelection() {
+    runCommand("topic create views --ranges 60");
+    createGroup("Archive", "views");
+    openConsole(0, "group=Archive");
+    browser.waitForText("Total lag", "Billing", "Updated at ");
+    browser.waitForCondition(
+        """
+        {
+          document.querySelector('#groups [data-key="Billing"]').focus();
+          document.querySelector('#group .scroll').scrollTop = 500;
+          getSelection().selectAllChildren(document.querySelector('#group h3'));
+          return true;
+        }\
+        """);
+    String updateTime = browser.evaluateScript("updated.textContent");
+
+    createGroup("Audit", "views");
+    CLUSTER.runCommand("produce views --range 7", "a\n".repeat(41)).requireSuccess();
+    browser.waitForText("Audit", "views\t7\t0\t41\t41");
+
+    browser.waitForCondition("updated.textContent !== '%s'".formatted(updateTime));
+    assertThat(
+            browser.evaluateScript(
+                "[document.activeElement.textContent, document.querySelector('#group"
+                    + " .scroll').scrollTop > 400, getSelection()]"))
+        .isEqualTo("Billing,true,Archive: Empty, 0 members");
+  }
+
+  @Test
+  void opensSelectionInViewAndKeepsLagBesideLongName() {
+    openConsole(0, "");
+    browser.clickButton("topics", "clicks");
+    waitUntilInView("#topic h3");
+
+    openConsole(0, "");
+    browser.clickButton("groups", "Billing");
+    browser.waitForText(LONG_NAME + "\t0");
+    waitUntilInView("#group td:last-child");
+  }
+
+  @Test
+  void ranksTopicsAndPrefixesByUsage() {
+    for (int index = 10; index < 22; index++) {
+      CLUSTER
+          .runCommand("produce shop.Orders-" + index, "x".repeat(index * 1000) + "\n")
+          .requireSuccess();
+    }
+    openConsole(0, "");
+    browser.clickButton("navigation", "Usage");
+
+    browser.waitForText("shop.Orders-21\t21.1 kB\nshop.Orders-20\t20.1 kB\n", "shop.\t187 kB");
+    browser.waitForCondition("usage.querySelectorAll('.ranking')[2].rows.length === 11");
+    browser.clickButton("usage", "shop.");
+    browser.waitForText("shop.Orders-\t187 kB");
+    browser.clickButton("usage", "shop.Orders-21");
+    waitUntilInView("#topic h3");
+  }
+
+  /** A real broker's last load is 0 unless it dies under traffic, so this renders fixed data. */
+  @Test
+  void scalesLoadByLiveBrokers() {
+    openConsole(0, "");
+
+    assertThat(
+            browser.evaluateScript(
+                """
+                (await import('./cluster.js')).renderBrokers({
+                  brokers: Object.entries({ALIVE: 1000, DEAD: 9000}).map(([liveness, writeBytesPerSecond], brokerId) => ({
+                    info: {brokerId, datacenter: 'a', rack: 'b'},
+                    load: {writeBytesPerSecond, activeReplicaCount: 0, freeDiskBytes: 0},
+                    liveness,
+                    state: 'ACTIVE',
+                  })),
+                }).map(element => element.outerHTML)\
+                """))
+        .contains("up to 1 kB/s", "cell load5");
+  }
+
+  @Test
+  @Order(Integer.MAX_VALUE)
+  void neverPresentsPartialOrStaleStateAsHealthy() {
+    StallPlan plan = planStall();
+    int consoleBrokerId =
+        CLUSTER.getBrokerIds().stream()
+            .filter(id -> !plan.brokerIds().contains(id))
+            .findFirst()
+            .orElseThrow();
+    openConsole(consoleBrokerId, "topic=" + plan.topic());
+    browser.waitForText("\tActive", "Healthy");
+
+    CLUSTER.killBrokers(plan.brokerIds());
+    String text =
+        browser.waitForText(
+            "Partly unavailable",
+            plan.brokerIds().getFirst() + " unavailable",
+            "\tStalled",
+            "Range 0 takes no appends",
+            "The totals omit shards",
+            "at least ");
+    assertThat(text).doesNotContain("\tActive", "Healthy", "sealed segments have three copies");
+    CLUSTER.runCommand("cluster status").requireFailure(75, "unavailable");
+
+    CLUSTER.pauseBrokers(List.of(consoleBrokerId));
+    Instant pauseTime = Instant.now();
+    assertThat(
+            browser.waitForText(
+                "Status unknown",
+                "Health\n\nThe broker at",
+                "Brokers\n\nThe broker at",
+                "Metadata shards\n\nThe broker at"))
+        .doesNotContain("Partly unavailable");
+    assertThat(Instant.parse(browser.evaluateScript("updated.firstElementChild.dateTime")))
+        .isBefore(pauseTime.plusSeconds(5));
+  }
+
+  private static void runCommand(String commandLine) {
+    CLUSTER.runCommand(commandLine).requireSuccess();
+  }
+
+  private static void createGroup(String group, String topic) {
+    runCommand("group reset " + group + " --topic " + topic + " --to-latest");
+  }
+
+  private static void waitForLinkCount(String panelId, int expectedCount, String firstName) {
+    browser.waitForCondition(
+        "(links => links.length === %d && links[0].textContent === '%s')(%s.querySelectorAll('.names button'))"
+            .formatted(expectedCount, firstName, panelId));
+  }
+
+  /** Waits until the element is what the user sees at its own center. */
+  private static void waitUntilInView(String selector) {
+    browser.waitForCondition(
+        """
+        {
+          const element = document.querySelector('%s');
+          const {x, y, width, height} = element.getBoundingClientRect();
+          return document.elementFromPoint(x + width / 2, y + height / 2) === element;
+        }\
+        """
+            .formatted(selector));
   }
 
   /** Finds two brokers without which a range and some shard stall, but not the range's shard. */
-  private StallPlan planStall() {
-    cluster.waitUntilHealthy();
+  private static StallPlan planStall() {
+    CLUSTER.waitUntilHealthy();
     for (int index = 0; index < 100; index++) {
       String name = "stalled-" + index;
-      cluster.runCommand("topic create " + name + " --ranges 1").requireSuccess();
-      cluster.runCommand("produce " + name, "a\n").requireSuccess();
-      TopicInfo topic = cluster.getAdmin().describeTopic(name).join().info();
+      CLUSTER.runCommand("topic create " + name + " --ranges 1").requireSuccess();
+      CLUSTER.runCommand("produce " + name, "a\n").requireSuccess();
+      TopicInfo topic = CLUSTER.getAdmin().describeTopic(name).join().info();
       List<Integer> brokerIds =
           List.of(topic.getRoutes(0).getLeaderId(), topic.getRoutes(0).getFollowerIds(0));
       List<Integer> failingShardIds =
-          cluster.getAdmin().describeCluster().join().getShardsList().stream()
+          CLUSTER.getAdmin().describeCluster().join().getShardsList().stream()
               .filter(shard -> shard.getVoterIdsList().containsAll(brokerIds))
               .map(ShardInfo::getShardId)
               .toList();
@@ -92,7 +257,9 @@ class ConsoleTest {
     throw new AssertionError("every topic would lose its shard together with its replicas");
   }
 
-  private String getUrl(int brokerId, String selection) {
-    return "http://" + cluster.readState().getBroker(brokerId).httpAddress() + "/#" + selection;
+  private static void openConsole(int brokerId, String selection) {
+    browser.openPage(
+        "http://" + CLUSTER.readState().getBroker(brokerId).httpAddress() + "/#" + selection);
+    browser.waitForText("Updated at ");
   }
 }

@@ -110,21 +110,32 @@ public final class TopicAdmin {
       int limit,
       long timeoutNanos,
       Consumer<Result<Listing<TopicSummary>>> callback) {
+    listTopics(
+        ListTopics.newBuilder()
+            .setNamePrefix(namePrefix)
+            .setAfterName(afterName)
+            .setLimit(limit)
+            .build(),
+        timeoutNanos,
+        callback);
+  }
+
+  /** Sends {@code filter} to every shard, and lists as many topics as its positive limit allows. */
+  public void listTopics(
+      ListTopics filter, long timeoutNanos, Consumer<Result<Listing<TopicSummary>>> callback) {
     var query =
         new ShardScan.Query<TopicSummary>(
             (shardId, lastTopic) -> {
-              var request =
-                  ListTopics.newBuilder()
-                      .setShardId(shardId)
-                      .setNamePrefix(namePrefix)
-                      .setAfterName(lastTopic == null ? afterName : lastTopic.getName())
-                      .setLimit(limit);
+              ListTopics.Builder request = filter.toBuilder().setShardId(shardId);
+              if (lastTopic != null) {
+                request.setAfterName(lastTopic.getName());
+              }
               return Operation.newBuilder().setListTopics(request).build();
             },
             result -> result.getTopicPage().getTopicsList(),
             result -> result.getTopicPage().getHasMore(),
             Comparator.comparing(TopicSummary::getName));
-    new ShardScan<>(metadata, query, limit, timeoutNanos, callback)
+    new ShardScan<>(metadata, query, filter.getLimit(), timeoutNanos, callback)
         .scanShards(shardMap.listShards(), environment.eventLoop());
   }
 

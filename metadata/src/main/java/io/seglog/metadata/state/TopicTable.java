@@ -23,6 +23,7 @@ import java.util.Collection;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
@@ -120,12 +121,16 @@ public final class TopicTable {
     String prefix = request.getNamePrefix();
     boolean startsAtPrefix = prefix.compareTo(request.getAfterName()) > 0;
     String firstName = startsAtPrefix ? prefix : request.getAfterName();
+    String substring = request.getNameSubstring().toLowerCase(Locale.ROOT);
     var page = TopicPage.newBuilder();
     int routeLimit = Math.min(request.getRouteLimit(), MAX_PAGE_ROUTE_COUNT);
     int routeCount = 0;
     for (Topic topic : topicsByName.tailMap(firstName, startsAtPrefix).values()) {
       if (!topic.getName().startsWith(prefix)) {
         break;
+      }
+      if (!substring.isEmpty() && !topic.getName().toLowerCase(Locale.ROOT).contains(substring)) {
+        continue;
       }
       if (page.getTopicsCount() == limit || (routeLimit > 0 && routeCount >= routeLimit)) {
         return page.setHasMore(true).build();

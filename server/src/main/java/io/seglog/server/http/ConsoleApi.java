@@ -10,6 +10,7 @@ import io.seglog.protocol.message.DescribeClusterRequest;
 import io.seglog.protocol.message.ErrorCode;
 import io.seglog.protocol.message.Failure;
 import io.seglog.protocol.message.ListSegments;
+import io.seglog.protocol.message.ListTopics;
 import io.seglog.protocol.message.Operation;
 import io.seglog.protocol.message.OperationResult;
 import io.seglog.protocol.message.SegmentPage;
@@ -67,7 +68,15 @@ final class ConsoleApi {
                       .describeCluster(DescribeClusterRequest.getDefaultInstance())));
       case "health" -> new ClusterHealthService(control).getHealth(widenCallback(callback));
       case "topics" ->
-          topicAdmin.listTopics(name, "", MAX_TOPIC_COUNT, TIMEOUT_NANOS, widenCallback(callback));
+          topicAdmin.listTopics(
+              ListTopics.newBuilder()
+                  .setNamePrefix(name)
+                  .setNameSubstring(parameters.getOrDefault("search", ""))
+                  .setAfterName(parameters.getOrDefault("after", ""))
+                  .setLimit(MAX_TOPIC_COUNT)
+                  .build(),
+              TIMEOUT_NANOS,
+              widenCallback(callback));
       case "topic" -> lookupTopic(name, widenCallback(callback));
       case "groups" ->
           control

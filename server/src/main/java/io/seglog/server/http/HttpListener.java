@@ -150,7 +150,14 @@ public final class HttpListener {
                       broker.controlLoop(), principal, UsageMetricsPage.REQUEST, callback),
               UsageMetricsPage::formatResponse);
       case "/" -> readAsset("index.html", "text/html; charset=utf-8");
-      case "/console.js" -> readAsset("console.js", "text/javascript; charset=utf-8");
+      case "/console.js",
+          "/cluster.js",
+          "/dom.js",
+          "/groups.js",
+          "/panels.js",
+          "/topics.js",
+          "/usage.js" ->
+          readAsset(path.substring(1), "text/javascript; charset=utf-8");
       case "/console.css" -> readAsset("console.css", "text/css; charset=utf-8");
       default ->
           path.startsWith(ConsoleApi.PATH_PREFIX)
