@@ -7,6 +7,7 @@ import io.seglog.client.producer.ProducerConfig;
 import io.seglog.protocol.ClientMethods;
 import io.seglog.protocol.record.Compression;
 import io.seglog.security.SecuritySettings;
+import io.seglog.systemtests.driver.Driver;
 import io.seglog.systemtests.fault.FaultCluster;
 import io.seglog.systemtests.fault.ProcessFaultType;
 import java.io.IOException;
@@ -117,24 +118,23 @@ public final class AuditCommand implements Callable<Integer> {
         cluster.getAdmin().createTopic(topic, LogWorkload.RANGES_PER_TOPIC, TOPIC_CONFIG).join());
     var logs = new LogWorkload(recorder);
     var topics = new TopicWorkload(recorder);
-    try (var nativeDriver = new NativeDriver(cluster.createClientConfig(), compression);
+    try (var nativeDriver = AuditDrivers.createNativeDriver(cluster.createClientConfig());
         var kafkaDriver =
-            new KafkaDriver(
-                cluster.readState().kafkaBootstrap(), getSecurityDirectory(), compression);
+            AuditDrivers.createKafkaDriver(
+                cluster.readState().kafkaBootstrap(), getSecurityDirectory());
         var readers = new ClientThreads(recorder)) {
       try (var writers = new ClientThreads(recorder)) {
         for (Driver driver : List.of(nativeDriver, kafkaDriver)) {
-          logs.startWriters(writers, driver, Math.ceilDiv(recordsPerSecond, 2));
+          logs.startWriters(writers, driver, compression, Math.ceilDiv(recordsPerSecond, 2));
           logs.startReaders(readers, driver);
           topics.startAdmins(writers, driver);
         }
         topics.startWriter(
             writers,
-            nativeDriver,
             cluster
                 .getClient()
                 .createProducer(
-                    ProducerConfig.DEFAULT.withDeliveryTimeout(Driver.REQUEST_TIMEOUT)));
+                    ProducerConfig.DEFAULT.withDeliveryTimeout(AuditDrivers.REQUEST_TIMEOUT)));
         new FaultSchedule(cluster, recorder, seed)
             .runFaults(faultTypes, idleBeforeFaults ? List.of(writers, readers) : List.of());
       }

@@ -1,7 +1,6 @@
 package io.seglog.systemtests.audit;
 
 import io.seglog.systemtests.TestCluster;
-import io.seglog.systemtests.audit.Driver.FailureType;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -39,12 +38,12 @@ final class ClientThreads implements AutoCloseable {
   }
 
   /** Repeats {@code step} until closed, and records each failure that is not retryable. */
-  void repeatStep(Driver driver, Runnable step) {
+  void repeatStep(Runnable step) {
     while (running) {
       try {
         step.run();
       } catch (RuntimeException e) {
-        if (driver.classifyFailure(unwrapFailure(e)) != FailureType.RETRYABLE) {
+        if (FailureType.classifyFailure(unwrapFailure(e)) != FailureType.RETRYABLE) {
           recorder.addFailure(Thread.currentThread().getName(), e);
         }
       }

@@ -110,7 +110,7 @@ final class FaultSchedule {
     List<Integer> failedIds = injector.drawShardMajority();
     Runnable faultEnd = injector.killOrPauseBrokers(failedIds);
     // Requests to the failed shard must reach their timeouts.
-    Thread.sleep(Driver.REQUEST_TIMEOUT.multipliedBy(2));
+    Thread.sleep(AuditDrivers.REQUEST_TIMEOUT.multipliedBy(2));
     List<Integer> availableShardIds =
         cluster.getAdmin().describeCluster().join().getShardsList().stream()
             .filter(shard -> hasLiveMajority(shard.getVoterIdsList(), failedIds))

@@ -3,10 +3,13 @@ package io.seglog.systemtests.audit;
 import static java.util.stream.Collectors.groupingBy;
 
 import io.seglog.client.common.TopicRange;
+import io.seglog.client.group.GroupConsumerConfig;
+import io.seglog.protocol.record.Compression;
 import io.seglog.systemtests.TestCluster;
-import io.seglog.systemtests.audit.Driver.Delivery;
-import io.seglog.systemtests.audit.Driver.FailureType;
 import io.seglog.systemtests.audit.Event.Outcome;
+import io.seglog.systemtests.driver.Driver;
+import io.seglog.systemtests.driver.Driver.Delivery;
+import io.seglog.systemtests.driver.Driver.GroupProtocol;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
@@ -35,6 +38,7 @@ final class LogWorkload {
   private static final List<Duration> DELIVERY_TIMEOUTS =
       List.of(Duration.ofSeconds(1), Duration.ofSeconds(3), TestCluster.TIMEOUT);
 
+  private static final Duration POLL_TIMEOUT = Duration.ofMillis(200);
   private static final int POLLS_PER_SEEK = 20;
 
   private final Recorder recorder;
@@ -46,7 +50,8 @@ final class LogWorkload {
     this.recorder = recorder;
   }
 
-  void startWriters(ClientThreads threads, Driver driver, int recordsPerSecond) {
+  void startWriters(
+      ClientThreads threads, Driver driver, Compression compression, int recordsPerSecond) {
     for (Duration timeout : DELIVERY_TIMEOUTS) {
       threads.startClient(
           driver.getName() + "-writer-" + timeout,
@@ -56,14 +61,12 @@ final class LogWorkload {
                 Math.ceilDiv(
                     recordsPerSecond * ClientThreads.STEP_INTERVAL.toMillis(),
                     DELIVERY_TIMEOUTS.size() * 1000L);
-            try (Driver.Writer writer = driver.createWriter(timeout)) {
-              threads.repeatStep(
-                  driver,
-                  () -> {
-                    for (long i = 0; i < recordsPerStep; i++) {
-                      appendRecord(client, driver, writer);
-                    }
-                  });
+            try (Driver.Writer writer = driver.createWriter(timeout, compression)) {
+              threads.repeatStep(() -> {
+                for (long i = 0; i < recordsPerStep; i++) {
+                  appendRecord(client, writer);
+                }
+              });
             }
           });
     }
@@ -77,23 +80,27 @@ final class LogWorkload {
         client -> readAtRandomOffsets(threads, client, driver));
     threads.startClient(
         driver.getName() + "-timestamp-search",
-        client -> threads.repeatStep(driver, () -> searchTimestamp(client, driver)));
+        client -> threads.repeatStep(() -> searchTimestamp(client, driver)));
     for (int index = 0; index < GROUP_TOPICS.size(); index++) {
       String topic = GROUP_TOPICS.get(index);
       boolean classic = index % 2 == 0;
       threads.startClient(
           driver.getName() + "-member-" + topic,
           client -> {
-            try (Driver.Member member = driver.createMember(topic, classic)) {
-              threads.repeatStep(driver, () -> pollAndCommit(client, driver, member));
+            try (Driver.Member member =
+                driver.joinGroup(
+                    GroupConsumerConfig.of(topic, List.of(topic)).withAutoCommit(false),
+                    classic ? GroupProtocol.CLASSIC : GroupProtocol.CONSUMER,
+                    () -> {})) {
+              threads.repeatStep(() -> pollAndCommit(client, member));
             }
           });
       threads.startClient(
           driver.getName() + "-committed-offset-" + topic,
-          client -> threads.repeatStep(driver, () -> fetchCommittedOffset(client, driver, topic)));
+          client -> threads.repeatStep(() -> fetchCommittedOffset(client, driver, topic)));
       threads.startClient(
           driver.getName() + "-end-offset-" + index,
-          client -> threads.repeatStep(driver, () -> fetchEndOffset(client, driver)));
+          client -> threads.repeatStep(() -> fetchEndOffset(client, driver)));
     }
   }
 
@@ -128,12 +135,13 @@ final class LogWorkload {
         (int) Math.pow(RANGES.size() + 1, ThreadLocalRandom.current().nextDouble()) - 1);
   }
 
-  private void appendRecord(String client, Driver driver, Driver.Writer writer) {
+  private void appendRecord(String client, Driver.Writer writer) {
     TopicRange range = drawRange();
     long startTick = recorder.drawTick();
     var _ =
         writer
-            .sendRecord(range, startTick)
+            .sendRecord(
+                range, Payloads.getTimestamp(range, startTick), Payloads.encodeId(startTick))
             .whenComplete((offset, wrappedFailure) -> {
               long endTick = recorder.drawTick();
               recorder.getWriters().countResult(client, wrappedFailure == null);
@@ -150,8 +158,8 @@ final class LogWorkload {
               Throwable failure = ClientThreads.unwrapFailure(wrappedFailure);
               recorder.addEvent(
                   new Event.Append(
-                      client, range, startTick, endTick, driver.getOutcome(failure), -1));
-              if (driver.classifyFailure(failure) != FailureType.RETRYABLE) {
+                      client, range, startTick, endTick, FailureType.getOutcome(failure), -1));
+              if (FailureType.classifyFailure(failure) != FailureType.RETRYABLE) {
                 recorder.addEvent(new Event.UnexpectedFailure(client, range + ": " + failure));
               }
             });
@@ -162,25 +170,22 @@ final class LogWorkload {
     try (Driver.Reader reader = driver.createReader()) {
       Map<TopicRange, Long> positions = assignRanges(reader, _ -> 0);
       // A record's id is the tick of its send, so only a reader that has caught up makes progress.
-      threads.repeatStep(
-          driver,
-          () ->
-              pollRecords(client, reader, positions)
-                  .forEach((range, records) ->
-                      recorder.markProgress(client, range, records.getLast().recordId())));
+      threads.repeatStep(() ->
+          pollRecords(client, reader, positions)
+              .forEach((range, records) ->
+                  recorder.markProgress(
+                      client, range, Payloads.decodeId(records.getLast().value()))));
     }
   }
 
   private void readAtRandomOffsets(ClientThreads threads, String client, Driver driver) {
     try (Driver.Reader reader = driver.createReader()) {
-      threads.repeatStep(
-          driver,
-          () -> {
-            Map<TopicRange, Long> positions = assignRanges(reader, this::drawValidOffset);
-            for (int i = 0; i < POLLS_PER_SEEK; i++) {
-              pollRecords(client, reader, positions);
-            }
-          });
+      threads.repeatStep(() -> {
+        Map<TopicRange, Long> positions = assignRanges(reader, this::drawValidOffset);
+        for (int i = 0; i < POLLS_PER_SEEK; i++) {
+          pollRecords(client, reader, positions);
+        }
+      });
     }
   }
 
@@ -203,7 +208,7 @@ final class LogWorkload {
   private Map<TopicRange, List<Delivery>> pollRecords(
       String client, Driver.Poller poller, Map<TopicRange, Long> positions) {
     Map<TopicRange, List<Delivery>> recordsByRange =
-        poller.pollRecords().stream().collect(groupingBy(Delivery::range));
+        poller.pollRecords(POLL_TIMEOUT).stream().collect(groupingBy(Delivery::range));
     recordsByRange.forEach((range, records) -> {
       recorder.addEvent(
           new Event.Read(
@@ -212,13 +217,13 @@ final class LogWorkload {
               recorder.drawTick(),
               positions.getOrDefault(range, records.getFirst().offset()),
               records.stream().mapToLong(Delivery::offset).toArray(),
-              records.stream().mapToLong(Delivery::recordId).toArray()));
+              records.stream().mapToLong(record -> Payloads.decodeId(record.value())).toArray()));
       positions.put(range, records.getLast().offset() + 1);
     });
     return recordsByRange;
   }
 
-  private void pollAndCommit(String client, Driver driver, Driver.Member member) {
+  private void pollAndCommit(String client, Driver.Member member) {
     var positions = new HashMap<TopicRange, Long>();
     Map<TopicRange, List<Delivery>> recordsByRange = pollRecords(client, member, positions);
     if (positions.isEmpty()) {
@@ -230,7 +235,7 @@ final class LogWorkload {
     try {
       member.commitOffsets(positions);
     } catch (RuntimeException e) {
-      outcome = driver.getOutcome(e);
+      outcome = FailureType.getOutcome(e);
       throw e;
     } finally {
       for (List<Delivery> records : recordsByRange.values()) {

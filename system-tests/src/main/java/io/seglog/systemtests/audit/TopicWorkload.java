@@ -7,6 +7,7 @@ import io.seglog.protocol.RangeId;
 import io.seglog.protocol.message.Failure;
 import io.seglog.systemtests.audit.Event.Outcome;
 import io.seglog.systemtests.audit.Event.TopicResult;
+import io.seglog.systemtests.driver.Driver;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.ThreadLocalRandom;
 
@@ -38,49 +39,45 @@ final class TopicWorkload {
       threads.startClient(
           driver.getName() + "-" + action,
           client ->
-              threads.repeatStep(
-                  driver,
-                  () -> {
-                    String topic = drawTopic();
-                    long startTick = recorder.drawTick();
-                    addAnswer(client, topic, startTick, runAction(driver, action, topic));
-                  }));
+              threads.repeatStep(() -> {
+                String topic = drawTopic();
+                long startTick = recorder.drawTick();
+                addAnswer(client, topic, startTick, runAction(driver, action, topic));
+              }));
     }
   }
 
   /**
    * An acknowledgement names a topic id, so it counts as a lookup: that topic must have existed.
    */
-  void startWriter(ClientThreads threads, Driver driver, Producer producer) {
+  void startWriter(ClientThreads threads, Producer producer) {
     threads.startClient(
         "native-APPEND",
         client ->
-            threads.repeatStep(
-                driver,
-                () -> {
-                  String topic = drawTopic();
-                  long startTick = recorder.drawTick();
-                  var completion = new Semaphore(0);
-                  producer.send(
-                      ProducerRecord.of(topic, Payloads.encodeId(startTick)),
-                      new SendCallback() {
-                        @Override
-                        public void onAcknowledged(RangeId rangeId, long offset) {
-                          addAnswer(
-                              client,
-                              topic,
-                              startTick,
-                              new Answer(TopicResult.PRESENT, rangeId.getTopicId().toString()));
-                          completion.release();
-                        }
+            threads.repeatStep(() -> {
+              String topic = drawTopic();
+              long startTick = recorder.drawTick();
+              var completion = new Semaphore(0);
+              producer.send(
+                  ProducerRecord.of(topic, Payloads.encodeId(startTick)),
+                  new SendCallback() {
+                    @Override
+                    public void onAcknowledged(RangeId rangeId, long offset) {
+                      addAnswer(
+                          client,
+                          topic,
+                          startTick,
+                          new Answer(TopicResult.PRESENT, rangeId.getTopicId().toString()));
+                      completion.release();
+                    }
 
-                        @Override
-                        public void onFailed(Failure failure) {
-                          completion.release();
-                        }
-                      });
-                  completion.acquireUninterruptibly();
-                }));
+                    @Override
+                    public void onFailed(Failure failure) {
+                      completion.release();
+                    }
+                  });
+              completion.acquireUninterruptibly();
+            }));
   }
 
   private void addAnswer(String client, String topic, long startTick, Answer answer) {
@@ -109,21 +106,21 @@ final class TopicWorkload {
                 .orElse(new Answer(TopicResult.ABSENT));
       };
     } catch (RuntimeException e) {
-      return interpretFailure(driver, action, e);
+      return interpretFailure(action, e);
     }
   }
 
   /** Rethrows {@code exception} if it neither reports the topic's state nor permits an effect. */
-  private static Answer interpretFailure(Driver driver, Action action, RuntimeException exception) {
+  private static Answer interpretFailure(Action action, RuntimeException exception) {
     Throwable failure = ClientThreads.unwrapFailure(exception);
-    return switch (driver.classifyFailure(failure)) {
+    return switch (FailureType.classifyFailure(failure)) {
       case TOPIC_EXISTS -> new Answer(TopicResult.PRESENT);
       case UNKNOWN_TOPIC -> new Answer(TopicResult.ABSENT);
       case PERMANENT -> throw exception;
       case RETRYABLE -> {
         if (action == Action.LOOKUP
             || action == Action.LIST
-            || driver.getOutcome(failure) == Outcome.REFUSED) {
+            || FailureType.getOutcome(failure) == Outcome.REFUSED) {
           throw exception;
         }
         yield new Answer(

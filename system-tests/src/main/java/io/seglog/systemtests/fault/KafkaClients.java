@@ -2,13 +2,17 @@ package io.seglog.systemtests.fault;
 
 import static java.util.Objects.requireNonNull;
 
+import io.seglog.client.common.TopicRange;
 import io.seglog.history.AppendStream;
 import io.seglog.history.RangeHistory;
 import io.seglog.history.ReadStream;
 import io.seglog.protocol.TopicId;
+import io.seglog.protocol.record.Compression;
 import io.seglog.simulation.cluster.Sampler;
 import io.seglog.simulation.workload.Payloads;
 import io.seglog.systemtests.TestCluster;
+import io.seglog.systemtests.driver.Driver;
+import io.seglog.systemtests.driver.KafkaDriver;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -22,21 +26,14 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.locks.LockSupport;
-import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.NewTopic;
 import org.apache.kafka.clients.admin.OffsetSpec;
-import org.apache.kafka.clients.consumer.ConsumerRecord;
-import org.apache.kafka.clients.consumer.KafkaConsumer;
-import org.apache.kafka.clients.producer.KafkaProducer;
-import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.errors.OutOfOrderSequenceException;
 import org.apache.kafka.common.errors.RetriableException;
 import org.apache.kafka.common.errors.UnknownServerException;
 import org.apache.kafka.common.errors.UnknownTopicIdException;
 import org.apache.kafka.common.errors.UnknownTopicOrPartitionException;
-import org.apache.kafka.common.serialization.ByteArrayDeserializer;
-import org.apache.kafka.common.serialization.ByteArraySerializer;
 
 /**
  * Kafka's Java clients on permanent topics: two idempotent producers, a consumer that rereads
@@ -53,34 +50,35 @@ final class KafkaClients implements RecordingClients {
 
   /** One producer's appends to one partition. */
   private record Writer(
-      KafkaProducer<byte[], byte[]> producer,
+      Driver.Writer producer,
       boolean shortTimeout,
-      TopicPartition partition,
+      TopicRange partition,
       AppendStream stream,
       AtomicBoolean hasExpiredRecord) {}
 
   private final Recording recording;
-  private final String bootstrap;
+  private final KafkaDriver driver;
   private final Sampler sampler;
-  private final Admin admin;
   private final KafkaTopicChurn topicChurn;
-  private final List<TopicPartition> partitions = new ArrayList<>();
-  private final List<KafkaProducer<byte[], byte[]>> producers = new ArrayList<>();
+  private final List<TopicRange> partitions = new ArrayList<>();
+  private final List<Driver.Writer> producers = new ArrayList<>();
   private final List<Writer> writers = new ArrayList<>();
-  private final Set<TopicPartition> unansweredPartitions = ConcurrentHashMap.newKeySet();
+  private final Set<TopicRange> unansweredPartitions = ConcurrentHashMap.newKeySet();
   private final ExecutorService threads = Executors.newCachedThreadPool();
   private volatile boolean running = true;
   private volatile boolean closed;
 
   KafkaClients(Recording recording, String bootstrap, SuiteOptions options, String topicPrefix) {
     this.recording = recording;
-    this.bootstrap = bootstrap;
+    driver =
+        new KafkaDriver(
+            bootstrap,
+            role -> role == KafkaDriver.Role.ADMIN ? Map.of() : Map.of("request.timeout.ms", 5000));
     sampler = new Sampler(new Random(options.seed()));
-    admin = Admin.create(Map.of("bootstrap.servers", bootstrap));
-    topicChurn = new KafkaTopicChurn(recording, admin, topicPrefix + "kafka-recreated");
+    topicChurn = new KafkaTopicChurn(recording, driver.getAdmin(), topicPrefix + "kafka-recreated");
     for (int i = 0; i < options.workloadCount() * PARTITIONS_PER_TOPIC; i++) {
       partitions.add(
-          new TopicPartition(
+          new TopicRange(
               topicPrefix + "kafka-" + i / PARTITIONS_PER_TOPIC, i % PARTITIONS_PER_TOPIC));
     }
   }
@@ -89,11 +87,11 @@ final class KafkaClients implements RecordingClients {
   public void startOperations() {
     List<NewTopic> topics =
         partitions.stream()
-            .map(TopicPartition::topic)
+            .map(TopicRange::topic)
             .distinct()
             .map(name -> new NewTopic(name, PARTITIONS_PER_TOPIC, (short) 3).configs(TOPIC_CONFIG))
             .toList();
-    KafkaTopicChurn.awaitResult(admin.createTopics(topics).all());
+    KafkaDriver.awaitResult(driver.getAdmin().createTopics(topics).all());
     addProducer(/* shortTimeout= */ false);
     addProducer(/* shortTimeout= */ true);
     startThread(() -> repeatAction(Duration.ofMillis(2), this::sendRecord));
@@ -119,7 +117,7 @@ final class KafkaClients implements RecordingClients {
   public void stopOperations() {
     running = false;
     threads.close();
-    producers.forEach(KafkaProducer::flush);
+    producers.forEach(Driver.Writer::flushRecords);
   }
 
   @Override
@@ -134,20 +132,16 @@ final class KafkaClients implements RecordingClients {
     closed = true;
     running = false;
     threads.close();
-    producers.forEach(producer -> producer.close(Duration.ZERO));
-    admin.close(Duration.ZERO);
+    producers.forEach(Driver.Writer::abortRecords);
+    driver.close();
   }
 
   private void addProducer(boolean shortTimeout) {
-    Map<String, Object> config =
-        Map.of(
-            "bootstrap.servers", bootstrap,
-            "request.timeout.ms", shortTimeout ? 1000 : 5000,
-            "delivery.timeout.ms", shortTimeout ? 2000 : (int) TestCluster.TIMEOUT.toMillis());
-    var producer =
-        new KafkaProducer<>(config, new ByteArraySerializer(), new ByteArraySerializer());
+    Driver.Writer producer =
+        driver.createWriter(
+            shortTimeout ? Duration.ofSeconds(2) : TestCluster.TIMEOUT, Compression.NONE);
     producers.add(producer);
-    for (TopicPartition partition : partitions) {
+    for (TopicRange partition : partitions) {
       AppendStream stream = getHistory(partition).openAppendStream();
 
       writers.add(new Writer(producer, shortTimeout, partition, stream, new AtomicBoolean()));
@@ -156,42 +150,33 @@ final class KafkaClients implements RecordingClients {
 
   private void sendRecord() {
     Writer writer = sampler.drawElement(writers);
-    TopicPartition partition = writer.partition();
+    TopicRange partition = writer.partition();
     long recordId = writer.stream().beginAppend();
-    var record =
-        new ProducerRecord<byte[], byte[]>(
-            partition.topic(),
-            partition.partition(),
-            Payloads.getTimestamp(recordId),
-            null,
-            PAYLOADS.createValue(recordId));
     var _ =
         writer
             .producer()
-            .send(
-                record,
-                (metadata, exception) -> {
-                  recording.countEvent(
-                      exception == null ? "kafka_append_answers" : "kafka_append_failures");
-                  if (exception == null && !metadata.hasOffset()) {
-                    // Brokers remember the offsets of only five batches per producer and partition.
-                    recording.countEvent("kafka_append_answers_without_offset");
-                    writer.stream().recordAcknowledgement(recordId);
-                  } else if (exception == null) {
-                    unansweredPartitions.remove(partition);
-                    writer.stream().recordAcknowledgement(recordId, TOPIC_ID, metadata.offset());
-                  } else if (!closed
-                      && !(writer.shortTimeout() && checkExpiry(writer, exception))) {
-                    recording.recordException(exception);
-                  }
-                });
+            .sendRecord(partition, Payloads.getTimestamp(recordId), PAYLOADS.createValue(recordId))
+            .whenComplete((offset, exception) -> {
+              recording.countEvent(
+                  exception == null ? "kafka_append_answers" : "kafka_append_failures");
+              if (exception == null && offset == Driver.UNKNOWN_OFFSET) {
+                // Brokers remember the offsets of only five batches per producer and partition.
+                recording.countEvent("kafka_append_answers_without_offset");
+                writer.stream().recordAcknowledgement(recordId);
+              } else if (exception == null) {
+                unansweredPartitions.remove(partition);
+                writer.stream().recordAcknowledgement(recordId, TOPIC_ID, offset);
+              } else if (!closed && !(writer.shortTimeout() && checkExpiry(writer, exception))) {
+                recording.recordException(exception);
+              }
+            });
   }
 
   /**
    * An expired batch leaves a sequence gap. Later batches then fail if they have expired too, or if
    * the client renumbers them although they may be stored.
    */
-  private static boolean checkExpiry(Writer writer, Exception exception) {
+  private static boolean checkExpiry(Writer writer, Throwable exception) {
     return switch (exception) {
       case UnknownTopicOrPartitionException _, UnknownTopicIdException _ -> false;
       case RetriableException _ -> {
@@ -207,12 +192,14 @@ final class KafkaClients implements RecordingClients {
   }
 
   private void queryLatestOffset() {
-    TopicPartition partition = sampler.drawElement(partitions);
+    TopicRange partition = sampler.drawElement(partitions);
     var query = getHistory(partition).beginLatestOffsetQuery(TOPIC_ID);
+    var kafkaPartition = new TopicPartition(partition.topic(), partition.index());
     var _ =
-        admin
-            .listOffsets(Map.of(partition, OffsetSpec.latest()))
-            .partitionResult(partition)
+        driver
+            .getAdmin()
+            .listOffsets(Map.of(kafkaPartition, OffsetSpec.latest()))
+            .partitionResult(kafkaPartition)
             .whenComplete((result, exception) -> {
               recording.countEvent(
                   exception == null ? "kafka_find_offset_answers" : "kafka_find_offset_failures");
@@ -224,8 +211,8 @@ final class KafkaClients implements RecordingClients {
             });
   }
 
-  private RangeHistory getHistory(TopicPartition partition) {
-    return recording.getHistory().getTopic(partition.topic()).getRange(partition.partition());
+  private RangeHistory getHistory(TopicRange partition) {
+    return recording.getHistory().getTopic(partition.topic()).getRange(partition.index());
   }
 
   private void repeatAction(Duration interval, Runnable action) {
@@ -247,21 +234,10 @@ final class KafkaClients implements RecordingClients {
 
   /** Reads all partitions from offset 0. An offset out of range or a truncation throws. */
   private final class PartitionReader implements AutoCloseable {
-    private final KafkaConsumer<byte[], byte[]> consumer =
-        new KafkaConsumer<>(
-            Map.<String, Object>of(
-                "bootstrap.servers",
-                bootstrap,
-                "auto.offset.reset",
-                "none",
-                "request.timeout.ms",
-                5000),
-            new ByteArrayDeserializer(),
-            new ByteArrayDeserializer());
-    private final Map<TopicPartition, ReadStream> streamsByPartition = new HashMap<>();
+    private final Driver.Reader consumer = driver.createReader();
+    private final Map<TopicRange, ReadStream> streamsByPartition = new HashMap<>();
 
     PartitionReader() {
-      consumer.assign(partitions);
       partitions.forEach(this::rewindPartition);
     }
 
@@ -294,20 +270,19 @@ final class KafkaClients implements RecordingClients {
       consumer.close();
     }
 
-    private void rewindPartition(TopicPartition partition) {
-      consumer.seek(partition, 0);
+    private void rewindPartition(TopicRange partition) {
+      consumer.assignRanges(Map.of(partition, 0L));
       streamsByPartition.put(partition, getHistory(partition).openReadStream(TOPIC_ID, 0));
     }
 
     private int readRecords() {
-      var records = consumer.poll(Duration.ofMillis(200));
-      for (ConsumerRecord<byte[], byte[]> record : records) {
+      List<Driver.Delivery> records = consumer.pollRecords(Duration.ofMillis(200));
+      for (Driver.Delivery record : records) {
         recording.countEvent("kafka_reads");
-        requireNonNull(
-                streamsByPartition.get(new TopicPartition(record.topic(), record.partition())))
+        requireNonNull(streamsByPartition.get(record.range()))
             .recordRead(record.offset(), PAYLOADS.verifyRecord(record.value(), record.timestamp()));
       }
-      return records.count();
+      return records.size();
     }
   }
 }

@@ -1,5 +1,6 @@
 package io.seglog.systemtests.fault;
 
+import static io.seglog.systemtests.driver.KafkaDriver.awaitResult;
 import static java.util.Objects.requireNonNull;
 
 import io.seglog.groups.statemachine.TopicUuids;
@@ -57,9 +58,5 @@ record KafkaTopicChurn(Recording recording, Admin admin, String topicName) {
     } catch (CompletionException e) {
       recording.countEvent("kafka_topic_change_failures");
     }
-  }
-
-  static <T> T awaitResult(KafkaFuture<T> future) {
-    return future.toCompletionStage().toCompletableFuture().join();
   }
 }

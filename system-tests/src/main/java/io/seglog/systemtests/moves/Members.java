@@ -2,24 +2,20 @@ package io.seglog.systemtests.moves;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import io.seglog.client.SeglogClient;
-import io.seglog.client.common.TopicRange;
-import io.seglog.client.group.GroupConsumer;
+import io.seglog.client.group.GroupConsumerConfig;
 import io.seglog.systemtests.TestCluster;
+import io.seglog.systemtests.driver.Driver;
+import io.seglog.systemtests.driver.Driver.GroupProtocol;
+import io.seglog.systemtests.driver.KafkaDriver;
+import io.seglog.systemtests.driver.NativeDriver;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.Collection;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
-import org.apache.kafka.clients.consumer.ConsumerRebalanceListener;
-import org.apache.kafka.clients.consumer.KafkaConsumer;
-import org.apache.kafka.common.TopicPartition;
-import org.apache.kafka.common.serialization.ByteArrayDeserializer;
 
 /** Runs group members with default settings, as threads or processes. */
 final class Members implements AutoCloseable {
@@ -41,12 +37,27 @@ final class Members implements AutoCloseable {
     String instanceId = "instance-" + tasks.size();
     Runnable member =
         switch (library) {
-          case NATIVE -> () -> runNativeMember(group, deliveries);
-          case JAVA_CLASSIC -> () -> runJavaMember(group, "group.protocol", "classic", deliveries);
-          case JAVA_STATIC ->
-              () -> runJavaMember(group, "group.instance.id", instanceId, deliveries);
-          case JAVA_CONSUMER ->
-              () -> runJavaMember(group, "group.protocol", "consumer", deliveries);
+          case NATIVE ->
+              () ->
+                  runMember(
+                      new NativeDriver(cluster.createClientConfig()),
+                      GroupProtocol.CONSUMER,
+                      group,
+                      deliveries);
+          case JAVA_CLASSIC, JAVA_STATIC, JAVA_CONSUMER ->
+              () ->
+                  runMember(
+                      new KafkaDriver(
+                          cluster.readState().kafkaBootstrap(),
+                          _ ->
+                              library == Library.JAVA_STATIC
+                                  ? Map.of("group.instance.id", instanceId)
+                                  : Map.of()),
+                      library == Library.JAVA_CONSUMER
+                          ? GroupProtocol.CONSUMER
+                          : GroupProtocol.CLASSIC,
+                      group,
+                      deliveries);
           default -> startProcess(library, group, deliveries);
         };
     tasks.add(threads.submit(member));
@@ -69,50 +80,15 @@ final class Members implements AutoCloseable {
     threads.close();
   }
 
-  private void runNativeMember(String group, Deliveries deliveries) {
-    try (SeglogClient client = SeglogClient.connect(cluster.createClientConfig())) {
-      GroupConsumer consumer = client.createGroupConsumer(group, topic);
-      Set<TopicRange> assignment = Set.of();
+  private void runMember(
+      Driver driver, GroupProtocol protocol, String group, Deliveries deliveries) {
+    var config = GroupConsumerConfig.of(group, List.of(topic));
+    try (driver;
+        Driver.Member member = driver.joinGroup(config, protocol, deliveries::addRebalance)) {
       while (!isClosed) {
-        consumer
-            .poll(POLL_TIMEOUT)
+        member
+            .pollRecords(POLL_TIMEOUT)
             .forEach(record -> deliveries.addRecord(record.range().index(), record.offset()));
-        if (!assignment.equals(consumer.getAssignment())) {
-          assignment = consumer.getAssignment();
-          deliveries.addRebalance();
-        }
-      }
-    }
-  }
-
-  private void runJavaMember(String group, String key, String value, Deliveries deliveries) {
-    Map<String, Object> config =
-        Map.of(
-            key,
-            value,
-            "bootstrap.servers",
-            cluster.readState().kafkaBootstrap(),
-            "group.id",
-            group,
-            "auto.offset.reset",
-            "earliest");
-    try (var consumer =
-        new KafkaConsumer<>(config, new ByteArrayDeserializer(), new ByteArrayDeserializer())) {
-      consumer.subscribe(
-          List.of(topic),
-          new ConsumerRebalanceListener() {
-            @Override
-            public void onPartitionsRevoked(Collection<TopicPartition> partitions) {}
-
-            @Override
-            public void onPartitionsAssigned(Collection<TopicPartition> partitions) {
-              deliveries.addRebalance();
-            }
-          });
-      while (!isClosed) {
-        consumer
-            .poll(POLL_TIMEOUT)
-            .forEach(record -> deliveries.addRecord(record.partition(), record.offset()));
       }
     }
   }

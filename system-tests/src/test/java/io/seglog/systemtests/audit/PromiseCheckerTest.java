@@ -11,6 +11,7 @@ import io.seglog.systemtests.audit.Event.Commit;
 import io.seglog.systemtests.audit.Event.CommittedOffset;
 import io.seglog.systemtests.audit.Event.EndOffset;
 import io.seglog.systemtests.audit.Event.Read;
+import io.seglog.systemtests.driver.KafkaDriver;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;

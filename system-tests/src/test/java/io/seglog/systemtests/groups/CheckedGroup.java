@@ -2,10 +2,14 @@ package io.seglog.systemtests.groups;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.seglog.client.common.SeglogException;
 import io.seglog.client.common.TopicRange;
 import io.seglog.client.group.GroupAdmin;
 import io.seglog.client.group.GroupConsumerConfig;
+import io.seglog.protocol.message.ErrorCode;
 import io.seglog.systemtests.TestCluster;
+import io.seglog.systemtests.driver.Driver;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -14,6 +18,8 @@ import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.FutureTask;
 import java.util.function.BooleanSupplier;
+import org.apache.kafka.clients.consumer.CommitFailedException;
+import org.apache.kafka.common.errors.RebalanceInProgressException;
 
 /**
  * Runs the members of one group on their own threads, and records what they read and commit. No
@@ -21,14 +27,16 @@ import java.util.function.BooleanSupplier;
  * member.
  */
 final class CheckedGroup {
+  static final Duration POLL_TIMEOUT = Duration.ofMillis(100);
+
   private final TestCluster cluster;
-  private final MemberDriver.Protocol protocol;
+  private final Protocol protocol;
   private final GroupConsumerConfig config;
   private final List<RunningMember> members = new ArrayList<>();
   private final Map<TopicRange, Set<Long>> receivedOffsets = new ConcurrentHashMap<>();
   private final Map<TopicRange, Long> acknowledgedOffsets = new ConcurrentHashMap<>();
 
-  CheckedGroup(TestCluster cluster, MemberDriver.Protocol protocol, GroupConsumerConfig config) {
+  CheckedGroup(TestCluster cluster, Protocol protocol, GroupConsumerConfig config) {
     this.cluster = cluster;
     this.protocol = protocol;
     this.config = config;
@@ -121,24 +129,42 @@ final class CheckedGroup {
     volatile boolean isStopping;
 
     private void consumeRecords() {
-      try (MemberDriver driver = MemberDriver.joinGroup(cluster, protocol, config)) {
+      try (Driver driver = protocol.createDriver(cluster);
+          Driver.Member member = protocol.joinGroup(driver, config)) {
         while (!isStopping) {
           var positions = new HashMap<TopicRange, Long>();
-          driver.pollRecords((range, offset) -> {
-            receivedOffsets.computeIfAbsent(range, _ -> ConcurrentHashMap.newKeySet()).add(offset);
-            positions.put(range, offset + 1);
-          });
-          assignment = driver.getAssignment();
+          for (Driver.Delivery record : member.pollRecords(POLL_TIMEOUT)) {
+            receivedOffsets
+                .computeIfAbsent(record.range(), _ -> ConcurrentHashMap.newKeySet())
+                .add(record.offset());
+            positions.put(record.range(), record.offset() + 1);
+          }
+          assignment = member.getAssignment();
           if (!config.autoCommit() && !positions.isEmpty()) {
-            commitPositions(driver, positions);
+            commitPositions(member, positions);
           }
         }
       }
     }
 
-    private void commitPositions(MemberDriver driver, Map<TopicRange, Long> positions) {
+    /** Returns whether the commit was acknowledged. */
+    private static boolean tryCommit(Driver.Member member, Map<TopicRange, Long> positions) {
+      try {
+        member.commitOffsets(positions);
+        return true;
+      } catch (CommitFailedException | RebalanceInProgressException e) {
+        return false;
+      } catch (SeglogException e) {
+        if (e.getCode() != ErrorCode.UNKNOWN_MEMBER && !e.isRetryable()) {
+          throw e;
+        }
+        return false;
+      }
+    }
+
+    private void commitPositions(Driver.Member member, Map<TopicRange, Long> positions) {
       Map<TopicRange, Long> earlierOffsets = Map.copyOf(acknowledgedOffsets);
-      if (driver.commitOffsets(positions)) {
+      if (tryCommit(member, positions)) {
         positions.forEach((range, offset) -> {
           assertThat(offset)
               .as("commit of %s", range)

@@ -102,7 +102,7 @@ class GroupFailoverTest {
    */
   private void startGroups(
       List<String> topics, boolean autoCommit, IntPredicate coordinatorFilter) {
-    for (MemberDriver.Protocol protocol : MemberDriver.Protocol.values()) {
+    for (Protocol protocol : Protocol.values()) {
       String name =
           IntStream.range(0, 1000)
               .mapToObj(index -> protocol + "-" + groups.size() + "-" + index)

@@ -6,7 +6,8 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.seglog.client.group.GroupConsumerConfig;
 import io.seglog.systemtests.ClusterExtension;
 import io.seglog.systemtests.TestCluster;
-import io.seglog.systemtests.groups.MemberDriver.Protocol;
+import io.seglog.systemtests.driver.Driver;
+import io.seglog.systemtests.kafka.JavaClients;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -57,13 +58,12 @@ class KafkaGroupsTest {
   @EnumSource(names = {"CLASSIC", "CONSUMER"})
   void describesAndProtectsActiveGroup(Protocol protocol) throws Exception {
     var offsets = Map.of(partition, new OffsetAndMetadata(7, "note"));
-    try (var consumer =
-        MemberDriver.createKafkaConsumer(cluster, protocol, name, /* autoCommit= */ false)) {
+    try (var consumer = new JavaClients(cluster).createGroupConsumer(name, protocol.name())) {
       consumer.subscribe(List.of(name));
       TestCluster.waitUntil(
           "the member has joined",
           () ->
-              consumer.poll(MemberDriver.POLL_TIMEOUT).isEmpty()
+              consumer.poll(CheckedGroup.POLL_TIMEOUT).isEmpty()
                   && consumer.assignment().size() == 3);
       consumer.commitSync(offsets);
 
@@ -112,8 +112,7 @@ class KafkaGroupsTest {
   @Test
   void ordersFetchAfterPipelinedCommitsAndRefusesLargeMetadata() {
     try (var consumer =
-        MemberDriver.createKafkaConsumer(
-            cluster, Protocol.CLASSIC, name, /* autoCommit= */ false)) {
+        new JavaClients(cluster).createGroupConsumer(name, Protocol.CLASSIC.name())) {
       assertThat(consumer.committed(Set.of(partition)).get(partition)).isNull();
       for (long offset = 1; offset <= 50; offset++) {
         consumer.commitAsync(Map.of(partition, new OffsetAndMetadata(offset)), null);
@@ -136,8 +135,7 @@ class KafkaGroupsTest {
         .all()
         .get();
     try (var consumer =
-        MemberDriver.createKafkaConsumer(
-            cluster, Protocol.CLASSIC, name, /* autoCommit= */ false)) {
+        new JavaClients(cluster).createGroupConsumer(name, Protocol.CLASSIC.name())) {
       consumer.assign(List.of(partition));
       assertThat(consumer.poll(TestCluster.TIMEOUT).iterator().next().offset()).isEqualTo(60);
     }
@@ -163,12 +161,12 @@ class KafkaGroupsTest {
   @Test
   void admitsNativeMemberDuringFirstClassicRebalance() {
     var config = GroupConsumerConfig.of(name, List.of(name));
-    try (var classicMember =
-        MemberDriver.joinGroup(cluster, MemberDriver.Protocol.CLASSIC, config)) {
+    try (Driver classicDriver = Protocol.CLASSIC.createDriver(cluster);
+        var classicMember = Protocol.CLASSIC.joinGroup(classicDriver, config)) {
       TestCluster.waitUntil(
           "the classic member has asked to join",
           () -> {
-            classicMember.pollRecords((_, _) -> {});
+            classicMember.pollRecords(CheckedGroup.POLL_TIMEOUT);
             return cluster
                 .getClient()
                 .getGroupAdmin()
@@ -176,13 +174,13 @@ class KafkaGroupsTest {
                 .handle((group, _) -> group != null && group.getMembersCount() > 0)
                 .join();
           });
-      try (var nativeMember =
-          MemberDriver.joinGroup(cluster, MemberDriver.Protocol.NATIVE, config)) {
+      try (Driver nativeDriver = Protocol.NATIVE.createDriver(cluster);
+          var nativeMember = Protocol.NATIVE.joinGroup(nativeDriver, config)) {
         TestCluster.waitUntil(
             "the members share the three ranges",
             () -> {
-              classicMember.pollRecords((_, _) -> {});
-              nativeMember.pollRecords((_, _) -> {});
+              classicMember.pollRecords(CheckedGroup.POLL_TIMEOUT);
+              nativeMember.pollRecords(CheckedGroup.POLL_TIMEOUT);
               return classicMember.getAssignment().size() * nativeMember.getAssignment().size()
                   == 2;
             });

@@ -19,7 +19,7 @@ import org.apache.kafka.common.serialization.StringSerializer;
 /**
  * Creates Kafka's Java clients for a cluster, with default settings unless a test overrides one.
  */
-record JavaClients(TestCluster cluster) {
+public record JavaClients(TestCluster cluster) {
   /** Returns the value of {@code future}, or throws its {@link KafkaException}. */
   static <T> T awaitResult(Future<T> future) {
     try {
@@ -51,15 +51,30 @@ record JavaClients(TestCluster cluster) {
 
   /** Returns a consumer at offset 0 of partition 0. */
   KafkaConsumer<String, String> createConsumer(String topicName, String offsetResetPolicy) {
-    var consumer =
-        new KafkaConsumer<>(
-            createConfig(Map.of("auto.offset.reset", offsetResetPolicy)),
-            new StringDeserializer(),
-            new StringDeserializer());
+    var consumer = createConsumer(Map.of("auto.offset.reset", offsetResetPolicy));
     var partition = new TopicPartition(topicName, 0);
     consumer.assign(List.of(partition));
     consumer.seek(partition, 0);
     return consumer;
+  }
+
+  /** Returns a consumer that starts at the earliest offset, and does not commit by itself. */
+  public KafkaConsumer<String, String> createGroupConsumer(String group, String protocol) {
+    return createConsumer(
+        Map.of(
+            "group.id",
+            group,
+            "group.protocol",
+            protocol,
+            "enable.auto.commit",
+            false,
+            "auto.offset.reset",
+            "earliest"));
+  }
+
+  private KafkaConsumer<String, String> createConsumer(Map<String, Object> overrides) {
+    return new KafkaConsumer<>(
+        createConfig(overrides), new StringDeserializer(), new StringDeserializer());
   }
 
   private Map<String, Object> createConfig(Map<String, Object> overrides) {

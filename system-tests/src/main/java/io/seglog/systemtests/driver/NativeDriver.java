@@ -1,4 +1,4 @@
-package io.seglog.systemtests.audit;
+package io.seglog.systemtests.driver;
 
 import io.seglog.client.SeglogClient;
 import io.seglog.client.admin.TopicListing;
@@ -20,25 +20,22 @@ import io.seglog.protocol.Failures;
 import io.seglog.protocol.TopicId;
 import io.seglog.protocol.message.ErrorCode;
 import io.seglog.protocol.record.Compression;
-import io.seglog.systemtests.audit.Driver.Delivery;
-import io.seglog.systemtests.audit.Driver.FailureType;
-import io.seglog.systemtests.audit.Event.Outcome;
 import java.io.Reader;
 import java.io.Writer;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 
 /** Drives the public Java client. */
-final class NativeDriver implements Driver {
+public final class NativeDriver implements Driver {
   private final SeglogClient client;
-  private final Compression compression;
 
-  NativeDriver(ClientConfig config, Compression compression) {
-    this.compression = compression;
-    client = SeglogClient.connect(config.withTimeout(REQUEST_TIMEOUT).withDatacenter("dc0"));
+  public NativeDriver(ClientConfig config) {
+    client = SeglogClient.connect(config);
   }
 
   @Override
@@ -47,7 +44,7 @@ final class NativeDriver implements Driver {
   }
 
   @Override
-  public Writer createWriter(Duration deliveryTimeout) {
+  public Writer createWriter(Duration deliveryTimeout, Compression compression) {
     Producer producer =
         client.createProducer(
             ProducerConfig.DEFAULT
@@ -55,13 +52,23 @@ final class NativeDriver implements Driver {
                 .withCompression(compression));
     return new Writer() {
       @Override
-      public CompletableFuture<Long> sendRecord(TopicRange range, long recordId) {
+      public CompletableFuture<Long> sendRecord(TopicRange range, long timestamp, byte[] value) {
         return producer
             .send(
-                ProducerRecord.of(range.topic(), Payloads.encodeId(recordId))
+                ProducerRecord.of(range.topic(), value)
                     .withRangeIndex(range.index())
-                    .withTimestamp(Payloads.getTimestamp(range, recordId)))
+                    .withTimestamp(timestamp))
             .thenApply(RecordPosition::offset);
+      }
+
+      @Override
+      public void flushRecords() {
+        producer.flush();
+      }
+
+      @Override
+      public void abortRecords() {
+        producer.abort();
       }
 
       @Override
@@ -82,8 +89,8 @@ final class NativeDriver implements Driver {
       }
 
       @Override
-      public List<Delivery> pollRecords() {
-        return convertRecords(consumer.poll(POLL_TIMEOUT));
+      public List<Delivery> pollRecords(Duration timeout) {
+        return convertRecords(consumer.poll(timeout));
       }
 
       @Override
@@ -94,19 +101,30 @@ final class NativeDriver implements Driver {
   }
 
   @Override
-  public Member createMember(String topic, boolean classic) {
-    GroupConsumer consumer =
-        client.createGroupConsumer(
-            GroupConsumerConfig.of(topic, List.of(topic)).withAutoCommit(false));
+  public Member joinGroup(
+      GroupConsumerConfig config, GroupProtocol protocol, @Nullable Runnable rebalanceListener) {
+    GroupConsumer consumer = client.createGroupConsumer(config);
     return new Member() {
+      private Set<TopicRange> reportedAssignment = Set.of();
+
+      @Override
+      public Set<TopicRange> getAssignment() {
+        return consumer.getAssignment();
+      }
+
       @Override
       public void commitOffsets(Map<TopicRange, Long> offsets) {
         consumer.commit(offsets);
       }
 
       @Override
-      public List<Delivery> pollRecords() {
-        return convertRecords(consumer.poll(POLL_TIMEOUT));
+      public List<Delivery> pollRecords(Duration timeout) {
+        List<Delivery> deliveries = convertRecords(consumer.poll(timeout));
+        if (rebalanceListener != null && !reportedAssignment.equals(getAssignment())) {
+          reportedAssignment = getAssignment();
+          rebalanceListener.run();
+        }
+        return deliveries;
       }
 
       @Override
@@ -166,26 +184,6 @@ final class NativeDriver implements Driver {
   }
 
   @Override
-  public FailureType classifyFailure(Throwable failure) {
-    if (!(failure instanceof SeglogException exception)) {
-      return FailureType.PERMANENT;
-    }
-    return switch (exception.getCode()) {
-      case TOPIC_EXISTS -> FailureType.TOPIC_EXISTS;
-      case UNKNOWN_TOPIC -> FailureType.UNKNOWN_TOPIC;
-      case UNKNOWN_MEMBER -> FailureType.RETRYABLE;
-      default -> exception.isRetryable() ? FailureType.RETRYABLE : FailureType.PERMANENT;
-    };
-  }
-
-  @Override
-  public Outcome getOutcome(Throwable failure) {
-    return failure instanceof SeglogException exception && !exception.isOutcomeUnknown()
-        ? Outcome.REFUSED
-        : Outcome.UNKNOWN;
-  }
-
-  @Override
   public void close() {
     client.close();
   }
@@ -193,7 +191,7 @@ final class NativeDriver implements Driver {
   private static List<Delivery> convertRecords(List<ConsumerRecord> records) {
     return records.stream()
         .map(record ->
-            new Delivery(record.range(), record.offset(), Payloads.decodeId(record.value())))
+            new Delivery(record.range(), record.offset(), record.timestamp(), record.value()))
         .toList();
   }
 }
