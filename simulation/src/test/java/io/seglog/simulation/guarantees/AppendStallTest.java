@@ -111,7 +111,7 @@ class AppendStallTest {
    */
   @Test
   void clientKeepsItsConnectionToSlowFollowerOfFailedLeader() {
-    Route route = reopenMovedRanges().getFirst();
+    Route route = lookUpRoutes().getFirst();
     List<SimulatedBroker> replicas =
         Stream.concat(Stream.of(route.getLeaderId()), route.getFollowerIdsList().stream())
             .map(id -> fixture.cluster.findBroker(id).orElseThrow())
