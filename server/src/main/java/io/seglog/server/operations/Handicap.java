@@ -21,11 +21,17 @@ final class Handicap {
   /** Lets the moves of one step show in the delay before the next. */
   private static final long STEP_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(3);
 
+  /**
+   * A broker must be slow for this long at {@code SEVERE_DELAY_MICROS}, and longer at a lower
+   * delay.
+   */
   private static final long MIN_SLOW_NANOS = TimeUnit.SECONDS.toNanos(1);
+
+  private static final long SEVERE_DELAY_MICROS = 100_000;
   private static final double DECAY_PER_SECOND = STEP / 120;
 
-  /** Below this mean load, a delay is not caused by load. */
-  private static final long MIN_BYTES_PER_SECOND = 64 << 10;
+  /** Below this mean load, less traffic only makes frames smaller, and saves no CPU time. */
+  private static final long MIN_BYTES_PER_SECOND = 1 << 20;
 
   private double fraction;
   private long slowNanos;
@@ -35,7 +41,11 @@ final class Handicap {
     double meanBytesPerSecond =
         peerLoads.stream().mapToLong(BrokerLoad::getLeaderBytesPerSecond).average().orElse(0);
     boolean slow = meanBytesPerSecond >= MIN_BYTES_PER_SECOND && isSlow(delayMicros, peerLoads);
-    slowNanos = slow ? slowNanos + elapsedNanos : Math.min(0, slowNanos + elapsedNanos);
+    slowNanos =
+        slow
+            ? slowNanos
+                + elapsedNanos * Math.min(delayMicros, SEVERE_DELAY_MICROS) / SEVERE_DELAY_MICROS
+            : Math.min(0, slowNanos + elapsedNanos);
     fraction = Math.max(0, fraction - DECAY_PER_SECOND * (double) elapsedNanos / 1e9);
     if (slowNanos >= MIN_SLOW_NANOS) {
       slowNanos = MIN_SLOW_NANOS - STEP_INTERVAL_NANOS;

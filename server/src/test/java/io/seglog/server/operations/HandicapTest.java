@@ -15,11 +15,17 @@ class HandicapTest {
 
   @Test
   void risesWhileBrokerIsSlowAndOutlastsTheDelay() {
-    assertThat(runSeconds(1, 50_000, 2000)).isCloseTo(0.3, within(0.01));
-    assertThat(runSeconds(2, 50_000, 2000)).isCloseTo(0.3, within(0.01));
-    assertThat(runSeconds(1, 50_000, 2000)).isCloseTo(0.6, within(0.01));
+    assertThat(runSeconds(1, 150_000, 2000)).isCloseTo(0.3, within(0.01));
+    assertThat(runSeconds(2, 150_000, 2000)).isCloseTo(0.3, within(0.01));
+    assertThat(runSeconds(1, 150_000, 2000)).isCloseTo(0.6, within(0.01));
     assertThat(runSeconds(30, 2000, 2000)).isGreaterThan(0.5);
     assertThat(runSeconds(240, 2000, 2000)).isZero();
+  }
+
+  @Test
+  void waitsLongerAtModerateDelay() {
+    assertThat(runSeconds(4, 20_000, 2000)).isZero();
+    assertThat(runSeconds(1, 20_000, 2000)).isCloseTo(0.3, within(0.01));
   }
 
   @Test
