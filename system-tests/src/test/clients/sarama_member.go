@@ -31,6 +31,7 @@ func (recordPrinter) ConsumeClaim(session sarama.ConsumerGroupSession, claim sar
 
 func main() {
 	library, bootstrap, groupName, topic := os.Args[1], os.Args[2], os.Args[3], os.Args[4]
+	sarama.Logger = log.New(os.Stderr, "", log.Lmicroseconds)
 	config := sarama.NewConfig()
 	config.Consumer.Offsets.Initial = sarama.OffsetOldest
 	isOldRelease := library != "CURRENT_SARAMA"

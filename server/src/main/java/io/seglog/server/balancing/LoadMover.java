@@ -21,12 +21,15 @@ import java.util.function.Consumer;
 final class LoadMover {
   private final Broker broker;
   private final MembershipService membership;
+  private final RestartedBrokers restartedBrokers;
   private final FragmentTable fragments;
   private final RangeMover mover;
   private final Map<Role, RecentMoves> recentMovesByRole = new EnumMap<>(Role.class);
 
   LoadMover(Broker broker, FragmentTable fragments, RangeMover mover) {
     this.broker = broker;
+    restartedBrokers =
+        new RestartedBrokers(broker.controlLoop().environment(), broker.controlLoop().membership());
     this.fragments = fragments;
     this.mover = mover;
     membership = broker.controlLoop().membership();
@@ -84,6 +87,9 @@ final class LoadMover {
     List<Member> members =
         new ArrayList<>(
             brokerIds.stream().map(membership::findMember).filter(Objects::nonNull).toList());
+    if (request.getRole() == Role.LEADER && !request.getRequesterStarved()) {
+      members.removeIf(restartedBrokers::awaitsReconnects);
+    }
     Collections.shuffle(members, broker.controlLoop().environment().random());
     return members;
   }
