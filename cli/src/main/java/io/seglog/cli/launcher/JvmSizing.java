@@ -16,7 +16,7 @@ record JvmSizing(int hostCoreCount, long hostMemoryBytes) {
 
   private static final long MIB = 1 << 20;
   private static final long MIN_MEMORY_BYTES = 96 * MIB;
-  private static final long MAX_MEMORY_BYTES = 4096 * MIB;
+  private static final long MAX_MEMORY_BYTES_PER_CORE = 1024 * MIB;
   private static final long SMALL_MEMORY_BYTES = 512 * MIB;
   private static final long SMALL_NODE_MEMORY_BYTES = 256 * MIB;
   private static final List<String> SMALL_NODE_OPTIONS =
@@ -30,7 +30,9 @@ record JvmSizing(int hostCoreCount, long hostMemoryBytes) {
           "-XX:TrimNativeHeapInterval=10000");
 
   private static final int YOUNG_MIB_PER_CORE = 24;
-  private static final int MAX_CORE_COUNT = 4;
+
+  /** A broker with fewer cores has the memory limit of this many. */
+  private static final int MIN_SIZED_CORE_COUNT = 4;
   // With more brokers per core, the optimizing compiler uses more CPU and memory than it saves.
   private static final int MAX_OPTIMIZED_BROKERS_PER_CORE = 2;
 
@@ -50,21 +52,25 @@ record JvmSizing(int hostCoreCount, long hostMemoryBytes) {
       return options.memoryBytes();
     }
     boolean oversubscribed = brokerCount > hostCoreCount * MAX_OPTIMIZED_BROKERS_PER_CORE;
+    int sizedCoreCount = Math.max(MIN_SIZED_CORE_COUNT, getCoreShare(options, brokerCount));
     return Math.clamp(
         hostMemoryBytes / 2 / brokerCount,
         MIN_MEMORY_BYTES,
-        oversubscribed ? SMALL_NODE_MEMORY_BYTES : MAX_MEMORY_BYTES);
+        oversubscribed ? SMALL_NODE_MEMORY_BYTES : sizedCoreCount * MAX_MEMORY_BYTES_PER_CORE);
+  }
+
+  private int getCoreShare(ClusterOptions options, int brokerCount) {
+    return options.pinnedCoreCount() > 0
+        ? options.pinnedCoreCount()
+        : Math.max(1, hostCoreCount / 2 / brokerCount);
   }
 
   /** Gives half of the host to the brokers, and leaves half to clients and the page cache. */
   List<String> createJvmOptions(ClusterOptions options, int brokerCount) {
     int coreCount =
-        options.pinnedCoreCount() > 0
-            ? options.pinnedCoreCount()
-            : Math.clamp(
-                hostCoreCount / 2 / brokerCount,
-                1,
-                isSmallNode(options, brokerCount) ? 1 : MAX_CORE_COUNT);
+        options.pinnedCoreCount() == 0 && isSmallNode(options, brokerCount)
+            ? 1
+            : getCoreShare(options, brokerCount);
     long memoryBytes = getMemoryBytes(options, brokerCount);
     long heapMib = memoryBytes / 2 / MIB;
     boolean small = memoryBytes <= SMALL_MEMORY_BYTES;

@@ -131,8 +131,10 @@ class LauncherTest {
 
   @Test
   void sizesJvmFromBrokerCount() {
-    assertThat(SIZING.createJvmOptions(OPTIONS, 3))
-        .contains("-Xmx2048m", "-XX:ActiveProcessorCount=4")
+    assertThat(SIZING.createJvmOptions(OPTIONS, 1))
+        .contains("-Xmx8192m", "-XX:ActiveProcessorCount=16", "-Xmn384m");
+    assertThat(SIZING.createJvmOptions(OPTIONS, 6))
+        .contains("-Xmx2048m", "-XX:ActiveProcessorCount=2")
         .doesNotContain("-XX:TieredStopAtLevel=1");
     assertThat(SIZING.createJvmOptions(OPTIONS, 1000))
         .contains(
