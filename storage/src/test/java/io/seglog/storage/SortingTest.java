@@ -66,6 +66,27 @@ final class SortingTest {
   }
 
   @Test
+  void defersSortingOfLargeChunksOfFewSegments() {
+    var fixture = new StoreFixture(1);
+    fixture.settings =
+        fixture
+            .settings
+            .withValue(StorageSettings.CACHE_BYTES, "32MiB")
+            .withValue(StorageSettings.FILE_BYTES, "4MiB")
+            .withValue(StorageSettings.RESERVED_BYTES, "64MiB");
+    fixture.openStore().appendRounds(1600, 2, 20_000);
+    fixture.simulator.runFor(Duration.ofSeconds(1));
+
+    assertThat((double) fixture.getMetric("written_bytes") / fixture.getMetric("appended_bytes"))
+        .isLessThan(1.2);
+
+    fixture.simulator.runFor(Duration.ofSeconds(20));
+
+    assertThat(fixture.listFiles(".pack")).isNotEmpty();
+    fixture.assertContents(1, 1600);
+  }
+
+  @Test
   void sortsIntactBatchesWhileAppendsEvictTheirPages() {
     StoreFixture fixture = openStore(1);
     fixture.appendRounds(17, SEGMENT_COUNT, VALUE_BYTES);

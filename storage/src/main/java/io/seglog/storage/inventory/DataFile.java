@@ -30,6 +30,9 @@ public final class DataFile {
   public long firstCacheAddress = -1;
   public long lastCacheAddress = -1;
 
+  /** The chunks that this process has written to a log file. */
+  public int chunkCount;
+
   /** The end of the durable frames, or the size of a file that recovery scanned. */
   public int sizeBytes;
 

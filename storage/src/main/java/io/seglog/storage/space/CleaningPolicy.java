@@ -13,7 +13,7 @@ import java.util.function.ToDoubleFunction;
  * Chooses the consecutive files that the next pack file replaces. In this order:
  *
  * <ol>
- *   <li>log files whose batches fill half of the tail cache, which are sorted from there;
+ *   <li>log files whose batches fill half of the tail cache, which are sorted from there, unless they hold large chunks of few segments;
  *   <li>files with garbage that holes cannot free, if it takes too much of the free space, or if a
  *       quarter of the store is garbage;
  *   <li>with the bandwidth that appends and reads leave, log files that are no longer cached, and
@@ -38,6 +38,11 @@ public final class CleaningPolicy {
   static final double CHEAP_GARBAGE_RATIO = 0.75;
   private static final long MIN_SORTED_BYTES_PER_TICK = (32 << 20) / StoreLimits.TICKS_PER_SECOND;
   private static final int SMALL_PACKS_PER_FILE = 8;
+
+  // From these mean sizes on, a segment is read efficiently from a log file. journal/loop-cost.md
+  // has the measurements.
+  private static final int LARGE_CHUNK_BYTES = 8 << 10;
+  private static final int LARGE_EXTENT_BYTES = 1 << 20;
 
   private final StoreLimits limits;
   private final DataFiles files;
@@ -161,9 +166,16 @@ public final class CleaningPolicy {
       index--;
     }
     int fileCount = getSortedFileCount();
-    return endIndex - index >= fileCount && limits.backgroundBytesPerTick() > 0
-        ? List.copyOf(allFiles.subList(index, index + fileCount))
-        : List.of();
+    if (endIndex - index < fileCount || limits.backgroundBytesPerTick() == 0) {
+      return List.of();
+    }
+    List<DataFile> sources = allFiles.subList(index, index + fileCount);
+    return sources.stream().anyMatch(CleaningPolicy::isFragmented) ? List.copyOf(sources) : List.of();
+  }
+
+  private static boolean isFragmented(DataFile logFile) {
+    return logFile.sizeBytes < (long) logFile.chunkCount * LARGE_CHUNK_BYTES
+        || logFile.sizeBytes < (long) logFile.usage.extentCount() * LARGE_EXTENT_BYTES;
   }
 
   private boolean hasUrgentGarbage(DataFile file) {
