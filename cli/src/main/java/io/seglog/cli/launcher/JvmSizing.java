@@ -29,7 +29,7 @@ record JvmSizing(int hostCoreCount, long hostMemoryBytes) {
           "-D" + HeapTrimmer.THRESHOLD_PROPERTY + "=" + 44 * MIB,
           "-XX:TrimNativeHeapInterval=10000");
 
-  private static final int YOUNG_MIB_PER_CORE = 24;
+  private static final int YOUNG_MIB_PER_CORE = 64;
 
   /** A broker with fewer cores has the memory limit of this many. */
   private static final int MIN_SIZED_CORE_COUNT = 4;

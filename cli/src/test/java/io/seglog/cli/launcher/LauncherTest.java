@@ -132,7 +132,7 @@ class LauncherTest {
   @Test
   void sizesJvmFromBrokerCount() {
     assertThat(SIZING.createJvmOptions(OPTIONS, 1))
-        .contains("-Xmx8192m", "-XX:ActiveProcessorCount=16", "-Xmn384m");
+        .contains("-Xmx8192m", "-XX:ActiveProcessorCount=16", "-Xmn1024m");
     assertThat(SIZING.createJvmOptions(OPTIONS, 6))
         .contains("-Xmx2048m", "-XX:ActiveProcessorCount=2")
         .doesNotContain("-XX:TieredStopAtLevel=1");
