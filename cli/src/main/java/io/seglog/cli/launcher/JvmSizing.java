@@ -33,6 +33,7 @@ record JvmSizing(int hostCoreCount, long hostMemoryBytes) {
 
   /** A broker with fewer cores has the memory limit of this many. */
   private static final int MIN_SIZED_CORE_COUNT = 4;
+
   // With more brokers per core, the optimizing compiler uses more CPU and memory than it saves.
   private static final int MAX_OPTIMIZED_BROKERS_PER_CORE = 2;
 

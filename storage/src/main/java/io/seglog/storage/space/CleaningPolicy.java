@@ -13,7 +13,8 @@ import java.util.function.ToDoubleFunction;
  * Chooses the consecutive files that the next pack file replaces. In this order:
  *
  * <ol>
- *   <li>log files whose batches fill half of the tail cache, which are sorted from there, unless they hold large chunks of few segments;
+ *   <li>log files whose batches fill half of the tail cache, which are sorted from there, unless
+ *       they hold large chunks of few segments;
  *   <li>files with garbage that holes cannot free, if it takes too much of the free space, or if a
  *       quarter of the store is garbage;
  *   <li>with the bandwidth that appends and reads leave, log files that are no longer cached, and
@@ -170,7 +171,9 @@ public final class CleaningPolicy {
       return List.of();
     }
     List<DataFile> sources = allFiles.subList(index, index + fileCount);
-    return sources.stream().anyMatch(CleaningPolicy::isFragmented) ? List.copyOf(sources) : List.of();
+    return sources.stream().anyMatch(CleaningPolicy::isFragmented)
+        ? List.copyOf(sources)
+        : List.of();
   }
 
   private static boolean isFragmented(DataFile logFile) {
