@@ -1,8 +1,5 @@
 package io.seglog.server;
 
-import io.seglog.protocol.message.MembershipHints;
-import io.seglog.runtime.system.FileSystemDisk;
-import io.seglog.runtime.AtomicFile;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -15,9 +12,12 @@ import io.seglog.client.group.GroupConsumer;
 import io.seglog.client.producer.Producer;
 import io.seglog.client.producer.ProducerRecord;
 import io.seglog.metadata.hosting.HostingSettings;
+import io.seglog.protocol.message.MembershipHints;
 import io.seglog.replication.ReplicationSettings;
 import io.seglog.replication.compaction.CompactionSettings;
+import io.seglog.runtime.AtomicFile;
 import io.seglog.runtime.config.Settings;
+import io.seglog.runtime.system.FileSystemDisk;
 import io.seglog.server.warmup.EmbeddedCluster;
 import io.seglog.storage.StorageSettings;
 import java.io.IOException;
