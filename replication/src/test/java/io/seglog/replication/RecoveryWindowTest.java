@@ -44,7 +44,7 @@ class RecoveryWindowTest {
     cluster.runForMillis(500);
 
     assertThat(cluster.sumMetric("replication_recoveries"))
-        .isEqualTo(FOLLOWER_COUNT * windowSize)
+        .isEqualTo((long) FOLLOWER_COUNT * windowSize)
         .isLessThan(RANGE_COUNT);
     cluster.setShardAccess(TestShard.Access.NORMAL);
     cluster.runUntil(() -> segmentIds.stream().allMatch(cluster::isSealed));

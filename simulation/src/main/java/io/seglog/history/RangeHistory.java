@@ -23,7 +23,8 @@ public final class RangeHistory {
   private final List<CompactedRead> compactedReads = new ArrayList<>();
   private @Nullable CompactionModel compactionModel;
   private @Nullable RangeLog newestLog;
-  private long maxStartOffset;
+  private long maxTrimOffset;
+  private long maxExpiredCount;
 
   RangeHistory(TopicHistory topic, int index) {
     this.topic = topic;
@@ -112,14 +113,22 @@ public final class RangeHistory {
   /** Allows records below {@code offset} to disappear. Call it before a trim or retention can. */
   public void permitTrim(long offset) {
     synchronized (topic) {
-      maxStartOffset = Math.max(maxStartOffset, offset);
+      maxTrimOffset = Math.max(maxTrimOffset, offset);
+    }
+  }
+
+  /** Allows the first {@code recordCount} records to disappear, whichever offsets they have. */
+  public void permitExpiry(long recordCount) {
+    synchronized (topic) {
+      maxExpiredCount = Math.max(maxExpiredCount, recordCount);
     }
   }
 
   /** Records that the cluster reported {@code startOffset} as the earliest offset. */
   public void recordStartOffset(long startOffset) {
     synchronized (topic) {
-      if (startOffset > skipGapsOfNewestLog(maxStartOffset)) {
+      long maxStartOffset = getMaxStartOffset();
+      if (startOffset > maxStartOffset) {
         addViolation(
             Violation.Kind.LOST_RECORD,
             "startOffset=%d exceeds maxStartOffset=%d".formatted(startOffset, maxStartOffset));
@@ -130,12 +139,11 @@ public final class RangeHistory {
   /** Returns the offset below which records may have been trimmed. */
   public long getMaxStartOffset() {
     synchronized (topic) {
-      return maxStartOffset;
+      return newestLog == null
+          ? Math.max(maxTrimOffset, maxExpiredCount)
+          : Math.max(
+              newestLog.skipGaps(maxTrimOffset), newestLog.findOffsetOfRecord(maxExpiredCount));
     }
-  }
-
-  private long skipGapsOfNewestLog(long offset) {
-    return newestLog == null ? offset : newestLog.skipGaps(offset);
   }
 
   @Nullable RangeLog getNewestLog() {
@@ -194,7 +202,7 @@ public final class RangeHistory {
       compactedReads.forEach(read -> read.checkGaps(unreadRecordIds));
     }
     for (RangeLog log : logsByTopicId.values()) {
-      long unreadOffset = log.skipGaps(Math.max(maxStartOffset, log.getFinalReadEndOffset()));
+      long unreadOffset = log.skipGaps(Math.max(getMaxStartOffset(), log.getFinalReadEndOffset()));
       if (!topic.isDeleted(log.getTopicId()) && unreadOffset < log.getRequiredEndOffset()) {
         addViolation(
             Violation.Kind.LOST_RECORD,

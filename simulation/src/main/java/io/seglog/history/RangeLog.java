@@ -87,6 +87,15 @@ final class RangeLog {
         : skipGaps(startOffset + Segments.MAX_RECORD_COUNT);
   }
 
+  /** Returns the offset that {@code recordCount} records precede. */
+  long findOffsetOfRecord(long recordCount) {
+    long offset = recordCount;
+    for (long startOffset : gapStartOffsets) {
+      offset += startOffset <= offset ? Segments.MAX_RECORD_COUNT : 0;
+    }
+    return offset;
+  }
+
   /** Returns the offsets in [{@code fromOffset}, {@code toOffset}) that are in no gap. */
   LongStream streamOffsets(long fromOffset, long toOffset) {
     return LongStream.iterate(

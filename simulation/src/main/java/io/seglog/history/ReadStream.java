@@ -71,7 +71,7 @@ public final class ReadStream {
   /** Records OFFSET_OUT_OF_RANGE for a stream that did not start beyond the committed end. */
   public void recordOutOfRange() {
     synchronized (range.topic) {
-      if (nextOffset >= log.skipGaps(range.getMaxStartOffset())) {
+      if (nextOffset >= range.getMaxStartOffset()) {
         range.addViolation(
             Violation.Kind.LOST_RECORD,
             "valid offset=" + nextOffset + " was reported out of range");

@@ -52,7 +52,7 @@ public record SealedSegments(TopicTable topics) {
         }
         int index =
             rangeIndex == topicStart.getRangeIndex()
-                ? chain.findIndexByOffset(topicStart.getOffset())
+                ? chain.findResumeIndex(topicStart.getOffset())
                 : 0;
         for (; index < chain.getSegmentCount(); index++) {
           if (matches.size() == limit

@@ -193,6 +193,12 @@ final class SegmentChain {
     return Searches.findFirstIndex(segmentCount, index -> getEndOffset(index) > offset);
   }
 
+  /** As {@link #findIndexByOffset}, but does not skip an empty segment at {@code offset}. */
+  int findResumeIndex(long offset) {
+    return Searches.findFirstIndex(
+        segmentCount, index -> getEndOffset(index) > offset || getBaseOffset(index) >= offset);
+  }
+
   /**
    * Returns the end of the sealed segment with {@code epoch}, also if it was empty or is the last
    * one removed. Returns nothing once a later segment has been removed or compacted.

@@ -2,6 +2,7 @@ package io.seglog.replication.recovery;
 
 import io.seglog.membership.Member;
 import io.seglog.membership.Membership;
+import io.seglog.metadata.state.ReplicaSet;
 import io.seglog.protocol.Hashes;
 import io.seglog.protocol.Result;
 import io.seglog.protocol.SegmentId;
@@ -214,8 +215,23 @@ final class RecoveryAttempt {
   }
 
   private void completeWithEmptySegment() {
-    callback.accept(
-        Result.ofValue(SegmentEnd.createEmpty(state, unclean, context.ticker().getSeconds())));
+    SegmentEnd end = SegmentEnd.createEmpty(state, unclean, context.ticker().getSeconds());
+    Seal.Builder seal = end.seal().toBuilder();
+    BrokerIdentity local = context.loop().identity();
+    if (unclean
+        && quorum.listHolderIndexes().isEmpty()
+        && !runsOnListedDisk(local.getBrokerId())
+        && replicas.size() == ReplicaSet.FULL_SIZE
+        && context.loop().membership().areAllMembersUpgraded()) {
+      // The shard keeps this segment, and repairs only one that has a live replica.
+      int index =
+          IntStream.range(0, replicas.size())
+              .filter(i -> replicas.get(i).getBrokerId() == local.getBrokerId())
+              .findFirst()
+              .orElse(0);
+      seal.setReplacedReplicaIndex(index).setAddedReplica(local.toBuilder().clearIncarnation());
+    }
+    callback.accept(Result.ofValue(new SegmentEnd(seal.build(), end.producers())));
   }
 
   /**

@@ -177,18 +177,18 @@ public final class WorkloadTopic {
     long sentCount = ++sentRecordCounts[rangeIndex];
     RangeHistory range = getHistory().getRange(rangeIndex);
     if (lifecycle == Lifecycle.SIZE_RETENTION) {
-      range.permitTrim(sentCount - retainedRecordCount);
+      range.permitExpiry(sentCount - retainedRecordCount);
     } else if (lifecycle == Lifecycle.TIME_RETENTION) {
       cluster.scheduleTask(
           wallClocksReliable ? retention.minusMillis(1) : Duration.ZERO,
-          () -> range.permitTrim(sentCount));
+          () -> range.permitExpiry(sentCount));
     }
   }
 
   /** Lets retention by time delete every record that has been sent. */
   void permitEarlyExpiry() {
     for (int index = 0; lifecycle == Lifecycle.TIME_RETENTION && index < getRangeCount(); index++) {
-      getHistory().getRange(index).permitTrim(sentRecordCounts[index]);
+      getHistory().getRange(index).permitExpiry(sentRecordCounts[index]);
     }
   }
 }

@@ -7,7 +7,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.seglog.client.common.TopicRange;
 import io.seglog.protocol.Failures;
 import io.seglog.protocol.Result;
+import io.seglog.protocol.message.BrokerIdentity;
 import io.seglog.protocol.message.Empty;
+import io.seglog.protocol.message.ManageBrokerRequest;
+import io.seglog.protocol.message.ManageBrokerResponse;
 import io.seglog.protocol.message.SegmentInfo;
 import io.seglog.simulation.cluster.SimulatedBroker;
 import java.util.List;
@@ -45,8 +48,9 @@ class UncleanSealTest {
   }
 
   @Test
-  void describesTheEmptySegmentOfAnUncleanSealAtOffsetZero() {
+  void describesAndRepairsTheEmptySegmentOfAnUncleanSealAtOffsetZero() {
     fixture.appendRecords(1);
+    List<BrokerIdentity> oldDisks = fixture.listSegments().getLast().getReplicasList();
     for (SimulatedBroker replica : fixture.listActiveReplicas()) {
       replica.wipeDisk();
       replica.startIfStopped();
@@ -59,6 +63,21 @@ class UncleanSealTest {
         .filteredOn(SegmentInfo::getUnclean)
         .extracting(SegmentInfo::getEndOffset)
         .containsExactly(0L);
+    for (BrokerIdentity disk : oldDisks) {
+      var request =
+          ManageBrokerRequest.newBuilder()
+              .setAction(ManageBrokerRequest.Action.DECLARE_LOST)
+              .setBrokerId(disk.getBrokerId())
+              .setStorageId(disk.getStorageId())
+              .build();
+      fixture.waitUntil(() ->
+          fixture
+              .simulator
+              .<Result<ManageBrokerResponse>>awaitResult(
+                  callback -> fixture.admin.manageBroker(request, callback))
+              .isSuccess());
+    }
+    fixture.awaitHealth();
   }
 
   @Test
