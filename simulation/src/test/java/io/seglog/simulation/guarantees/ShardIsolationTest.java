@@ -4,15 +4,22 @@ import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.seglog.client.admin.AdminCore;
+import io.seglog.client.common.TopicRange;
 import io.seglog.metadata.hosting.HostingSettings;
 import io.seglog.protocol.Result;
 import io.seglog.protocol.TopicNames;
+import io.seglog.protocol.message.ClusterSetting;
+import io.seglog.protocol.message.ErrorCode;
+import io.seglog.protocol.message.Failure;
 import io.seglog.protocol.message.Route;
 import io.seglog.protocol.message.TopicInfo;
+import io.seglog.protocol.message.UsageReport;
 import io.seglog.simulation.cluster.SimulatedBroker;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
+import java.util.Set;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
@@ -71,6 +78,45 @@ class ShardIsolationTest {
     fixture.runSeconds(10);
     assertThat(results).hasSize(400);
     assertThat(countClientConnections(pausedIds) - initialCount).isLessThanOrEqualTo(1);
+  }
+
+  @Test
+  void storageQuotaIsSetEnforcedAndFreedWhileEveryVoterOfAnotherShardIsDown() {
+    List<Integer> pausedIds = fixture.getShard(0).getVoterIdsList();
+    String topic =
+        IntStream.range(0, TOPIC_COUNT)
+            .mapToObj(index -> "team." + index)
+            .filter(name -> listVoterIds(name).stream().filter(pausedIds::contains).count() < 3)
+            .findFirst()
+            .orElseThrow();
+    ClusterFixture.setPaused(
+        pausedIds.stream().map(id -> fixture.cluster.findBroker(id).orElseThrow()).toList(), true);
+    fixture.runSeconds(30);
+    fixture.createTopic(topic);
+    fixture.sendRecord(topic);
+    fixture.awaitAppends();
+
+    fixture.<Map<String, String>>requireSuccess(callback ->
+        fixture.admin.changeClusterSettings(
+            ClusterSetting.Kind.STORAGE_QUOTA, Map.of("team.", "1000"), Set.of(), callback));
+    fixture.runSeconds(30);
+    fixture.sendRecord(topic);
+    fixture.awaitAppends();
+    assertThat(fixture.appendFailures)
+        .extracting(Failure::getCode)
+        .containsExactly(ErrorCode.STORAGE_QUOTA_EXCEEDED);
+    assertThat(
+            fixture
+                .<UsageReport>requireSuccess(callback -> fixture.admin.getUsage("", 1, callback))
+                .getMissingShardIdsList())
+        .contains(0);
+
+    fixture.<Long>requireSuccess(
+        callback -> fixture.admin.trimRange(new TopicRange(topic, 0), 1, callback));
+    fixture.runSeconds(5);
+    fixture.sendRecord(topic);
+    fixture.awaitAppends();
+    assertThat(fixture.getRecordIds(topic)).hasSize(2);
   }
 
   private long countClientConnections(List<Integer> pausedIds) {
