@@ -3,6 +3,8 @@ package io.seglog.systemtests.usage;
 import com.google.gson.JsonElement;
 import com.google.gson.JsonObject;
 import io.seglog.cli.CommandRunner;
+import io.seglog.cli.launcher.ClusterOptions;
+import io.seglog.cli.launcher.Ports;
 import io.seglog.cli.output.Json;
 import io.seglog.cli.output.Terminal;
 import io.seglog.client.admin.Admin;
@@ -36,7 +38,6 @@ import picocli.CommandLine.Option;
 public final class UsageCheckCommand implements Callable<Integer> {
   private static final int TEAM_COUNT = 100;
   private static final int ROW_COUNT = 10;
-  private static final int RECORDS_PER_SECOND = 5000;
   private static final int QUERY_COUNT = 5;
   private static final int WIDE_RANGE_COUNT = 12;
   private static final int WINDOW_SIZE = 1000;
@@ -55,6 +56,12 @@ public final class UsageCheckCommand implements Callable<Integer> {
   @Option(names = "--topics", defaultValue = "100000", description = "Default: ${DEFAULT-VALUE}")
   int topicCount;
 
+  @Option(
+      names = "--rate",
+      defaultValue = "5000",
+      description = "Records of 2,000 bytes per second. Default: ${DEFAULT-VALUE}")
+  int recordsPerSecond;
+
   public static void main(String[] arguments) {
     var command = new UsageCheckCommand();
     System.exit(
@@ -67,7 +74,9 @@ public final class UsageCheckCommand implements Callable<Integer> {
         IntStream.range(0, topicCount)
             .mapToObj(index -> "team%d.topic%d".formatted(index % TEAM_COUNT, index))
             .toList();
-    try (var cluster = new TestCluster(brokerCount, Map.of())) {
+    try (var cluster =
+        new TestCluster(
+            brokerCount, ClusterOptions.createDefault(Ports.findFreeBasePort(brokerCount)))) {
       cluster.startCluster();
       runInWindows(index ->
           cluster
@@ -82,7 +91,7 @@ public final class UsageCheckCommand implements Callable<Integer> {
             "Every topic has a record. Console: http://"
                 + cluster.readState().getBroker(0).httpAddress());
         load.selectZipfTopics(0);
-        load.startAppends(RECORDS_PER_SECOND);
+        load.startAppends(recordsPerSecond);
         Thread.sleep(Duration.ofSeconds(60));
         // Other topics become the busiest, so that the two rankings differ.
         load.selectZipfTopics(topicCount / 2);
