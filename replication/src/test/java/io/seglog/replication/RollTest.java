@@ -62,7 +62,7 @@ final class RollTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"1KiB", "1MiB"})
+  @CsvSource({"1", "1KiB", "1MiB"})
   void exceedsTinySizeLimitAfterOneSecondOfBacklog(String leaderRangeBytes) {
     var backloggedCluster =
         new TestCluster(

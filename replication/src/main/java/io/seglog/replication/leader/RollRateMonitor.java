@@ -27,6 +27,9 @@ final class RollRateMonitor {
 
   private long backlogStartNanos;
 
+  /** Whether the queue has been empty since the current segment opened. */
+  private boolean queueEmptied;
+
   void recordFullSegment(long nowNanos) {
     writingNanos += nowNanos - transitionNanos;
     transitionNanos = nowNanos;
@@ -37,16 +40,18 @@ final class RollRateMonitor {
   }
 
   void recordEmptyQueue() {
+    queueEmptied = true;
     backlogSegmentCount = 0;
   }
 
   /** Returns whether the appends that waited for the last segment did not all fit in it. */
   boolean hasBacklog() {
-    return backlogSegmentCount > 1;
+    return full && !queueEmptied;
   }
 
   /** Returns the size that the new segment may reach regardless of {@code segment.bytes}. */
   int recordOpenedSegment(long nowNanos, int producerStateBytes) {
+    queueEmptied = false;
     if (full) {
       full = false;
       rollingNanos += nowNanos - transitionNanos;
