@@ -14,11 +14,14 @@ import io.seglog.protocol.message.CompactionOrder;
 import io.seglog.protocol.message.CompactionRequest;
 import io.seglog.protocol.message.CompactionState;
 import io.seglog.runtime.Backoff;
+import io.seglog.runtime.rpc.Endpoint;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Predicate;
 import java.util.random.RandomGenerator;
 import java.util.stream.Stream;
 
@@ -30,22 +33,24 @@ final class CompactionPlanner {
   private static final int MAX_CHECKS_PER_TICK = 512;
   private static final Backoff ORDER_BACKOFF = Backoff.ofMillis(1000, 30_000);
 
+  /** Gossip can reach a broker that this leader cannot. One failure must not end a long pass. */
+  private static final int FAILURES_BEFORE_AVOIDANCE = 3;
+
+  private static final long FAILURE_EXPIRY_NANOS = TimeUnit.MINUTES.toNanos(5);
+
   private final ShardContext context;
   private final TopicTable topics;
   private final ShardClock clock;
   private final ReplicaBatcher<CompactionOrder> orders;
   private final DueQueue<RangeId> dueRanges = new DueQueue<>();
   private final Map<RangeId, Integer> orderCountsByRange = new HashMap<>();
+  private final Map<Endpoint, Integer> failureCountsByEndpoint = new HashMap<>();
 
   CompactionPlanner(ShardContext context, TopicTable topics, ShardClock clock) {
     this.context = context;
     this.topics = topics;
     this.clock = clock;
-    orders =
-        ReplicaBatcher.ofNotices(
-            context,
-            ReplicaMethods.COMPACT,
-            items -> CompactionRequest.newBuilder().addAllOrders(items).build());
+    orders = new ReplicaBatcher<>(context, this::sendOrders);
     for (Topic topic : topics.listTopics()) {
       for (int index = 0; topic.isCompacted() && index < topic.getRangeCount(); index++) {
         scheduleCheck(topic.getId().getRangeId(index));
@@ -81,7 +86,7 @@ final class CompactionPlanner {
     }
     long dueMillis = schedule.computeOrderMillis();
     if (dueMillis <= nowMillis) {
-      selectCompactor(topic.getValue().getRange(rangeId.index()).getCompaction(), schedule)
+      selectCompactor(rangeId, topic.getValue().getRange(rangeId.index()).getCompaction(), schedule)
           .ifPresent(member ->
               orders.addItem(
                   member.getBrokerId(), rangeId, schedule.createOrder(rangeId, nowMillis)));
@@ -95,18 +100,39 @@ final class CompactionPlanner {
     dueRanges.scheduleKey(rangeId, dueMillis);
   }
 
+  private void sendOrders(Endpoint endpoint, List<CompactionOrder> items) {
+    context.callReplica(
+        endpoint,
+        ReplicaMethods.COMPACT,
+        CompactionRequest.newBuilder().addAllOrders(items).build(),
+        result -> {
+          if (result.isSuccess()) {
+            failureCountsByEndpoint.remove(endpoint);
+          } else if (failureCountsByEndpoint.merge(endpoint, 1, Integer::sum) == 1) {
+            context
+                .getEventLoop()
+                .schedule(FAILURE_EXPIRY_NANOS, () -> failureCountsByEndpoint.remove(endpoint));
+          }
+        });
+  }
+
   /** Prefers the broker of a running pass, which an order to another broker would end. */
-  private Optional<Member> selectCompactor(CompactionState state, CompactionSchedule schedule) {
+  private Optional<Member> selectCompactor(
+      RangeId rangeId, CompactionState state, CompactionSchedule schedule) {
+    Predicate<Member> isReachable =
+        member ->
+            failureCountsByEndpoint.getOrDefault(Endpoint.ofRange(member.info(), rangeId), 0)
+                < FAILURES_BEFORE_AVOIDANCE;
     return Stream.concat(
             state.hasCompactor() ? Stream.of(state.getCompactor()) : Stream.empty(),
             schedule.listDirtyReplicas().stream())
         .flatMap(
             replica -> Stream.ofNullable(context.membership().findMember(replica.getBrokerId())))
-        .filter(Member::mayAcceptSegments)
+        .filter(isReachable.and(Member::mayAcceptSegments))
         .findFirst()
         .or(() ->
             context.membership().listMembers().stream()
-                .filter(Member::acceptsSegments)
+                .filter(isReachable.and(Member::acceptsSegments))
                 .min(
                     Comparator.comparingLong(
                         member -> Hashes.mixBits(state.getCleanOffset() + member.getBrokerId()))));

@@ -335,6 +335,12 @@ final class ClusterFixture {
     machine.killProcess();
   }
 
+  void blockLink(SimulatedBroker source, SimulatedBroker destination) {
+    simulator
+        .getNetwork()
+        .blockLink(source.getMachine().getHostName(), destination.getMachine().getHostName());
+  }
+
   static void setPaused(List<SimulatedBroker> brokers, boolean paused) {
     brokers.forEach(broker -> broker.getMachine().getProcess().setPaused(paused));
   }

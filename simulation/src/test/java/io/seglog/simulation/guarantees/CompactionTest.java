@@ -182,14 +182,24 @@ class CompactionTest {
     assertThat(readRecords()).containsExactly("1:a=2");
   }
 
+  @Test
+  void ordersAnotherBrokerIfShardLeaderCannotReachTheFirst() {
+    startClusterWithOneValue();
+    appendRecords("a", "b=1", FILLER, FILLER);
+    fixture.blockLink(
+        getShardLeader(), fixture.listReplicas(describeRange().segments().getFirst()).getFirst());
+
+    alterTopic("cleanup.policy", "compact");
+    fixture.waitUntil(() -> fixture.sumCounter("compaction_records") > 0);
+  }
+
   /** A follower with a reader keeps its sealed segments. A later reader makes it list them. */
   @ParameterizedTest
   @ValueSource(booleans = {true, false})
   void returnsNoDeletedKeyFromFollowerThatMissedPolicyAndDeletion(boolean readsDuringRolls) {
     startClusterWithOneValue();
     SegmentInfo firstSegment = describeRange().segments().getFirst();
-    SimulatedBroker shardLeader =
-        fixture.cluster.findBroker(fixture.getShard(0).getLeaderId()).orElseThrow();
+    SimulatedBroker shardLeader = getShardLeader();
     SimulatedBroker follower =
         fixture.listReplicas(firstSegment).stream()
             .skip(1)
@@ -210,10 +220,7 @@ class CompactionTest {
     assertThat(fetchKeys(reader, datacenter)).contains("a");
 
     // Of the two deletion notices, the follower gets only that of the tombstone's segment.
-    fixture
-        .simulator
-        .getNetwork()
-        .blockLink(shardLeader.getMachine().getHostName(), follower.getMachine().getHostName());
+    fixture.blockLink(shardLeader, follower);
     switchToCompaction();
     for (var loop : follower.findInstance().orElseThrow().dataLoops()) {
       SegmentStore store = loop.context().store();
@@ -249,6 +256,10 @@ class CompactionTest {
     ClusterFixture.setPaused(List.of(leader), false);
 
     assertThat(fetchKeys(reader, "")).isEmpty();
+  }
+
+  private SimulatedBroker getShardLeader() {
+    return fixture.cluster.findBroker(fixture.getShard(0).getLeaderId()).orElseThrow();
   }
 
   private void startClusterWithOneValue() {

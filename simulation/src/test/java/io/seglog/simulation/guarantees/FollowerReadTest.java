@@ -89,8 +89,8 @@ class FollowerReadTest {
   @Test
   void servesNoBatchThatLeaderHasNotCommitted() {
     startConsumer();
-    blockLink(follower, leader);
-    blockLink(otherFollower, leader);
+    fixture.blockLink(follower, leader);
+    fixture.blockLink(otherFollower, leader);
 
     fixture.sendRecord(TOPIC);
     fixture.simulator.runFor(Duration.ofMillis(300));
@@ -106,8 +106,8 @@ class FollowerReadTest {
     fixture.runSeconds(20);
     for (SimulatedBroker broker : fixture.cluster.getBrokers()) {
       if (!broker.equals(follower)) {
-        blockLink(broker, follower);
-        blockLink(follower, broker);
+        fixture.blockLink(broker, follower);
+        fixture.blockLink(follower, broker);
       }
     }
 
@@ -198,13 +198,6 @@ class FollowerReadTest {
         .findFirst()
         .orElseThrow()
         .getSegmentId();
-  }
-
-  private void blockLink(SimulatedBroker source, SimulatedBroker destination) {
-    fixture
-        .simulator
-        .getNetwork()
-        .blockLink(source.getMachine().getHostName(), destination.getMachine().getHostName());
   }
 
   private SimulatedKafkaClient connectKafkaClient(SimulatedBroker broker) {
