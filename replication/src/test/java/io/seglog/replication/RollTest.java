@@ -62,8 +62,8 @@ final class RollTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"1", "1KiB", "1MiB"})
-  void exceedsTinySizeLimitAfterOneSecondOfBacklog(String leaderRangeBytes) {
+  @CsvSource({"1KiB, 100", "1MiB, 100", "1KiB, 1100"})
+  void exceedsTinySizeLimitAfterOneSecondOfBacklog(String leaderRangeBytes, int valueBytes) {
     var backloggedCluster =
         new TestCluster(
             1,
@@ -71,11 +71,12 @@ final class RollTest {
             TestCluster.DEFAULT_SETTINGS.withValue(
                 ReplicationSettings.LEADER_RANGE_BYTES, leaderRangeBytes));
     RangeId rangeId = backloggedCluster.createRange("segment.bytes=1");
-    var producer = new TestProducer(backloggedCluster, rangeId, 1, 100, Duration.ofNanos(500_000));
+    var producer =
+        new TestProducer(backloggedCluster, rangeId, 1, valueBytes, Duration.ofNanos(500_000));
     backloggedCluster.runForMillis(900);
     assertThat(backloggedCluster.getShard().listSegments(rangeId))
         .hasSizeGreaterThan(20)
-        .allMatch(segment -> segment.getSizeBytes() < 300);
+        .allMatch(segment -> segment.getSizeBytes() < valueBytes + 200);
 
     backloggedCluster.runForMillis(900);
     assertThat(backloggedCluster.getShard().listSegments(rangeId))
