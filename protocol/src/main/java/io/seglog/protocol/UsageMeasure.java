@@ -22,15 +22,16 @@ public enum UsageMeasure {
 
   /** Returns the {@code limit} rows with the greatest positive figure, in descending order. */
   public List<Usage> rankRows(Collection<Usage> rows, int limit) {
+    long minValue = 1;
     Comparator<Usage> order =
         Comparator.comparingLong(this::getValue).reversed().thenComparing(Usage::getName);
     var topRows = new PriorityQueue<>(order.reversed());
     for (Usage row : rows) {
-      if (getValue(row) > 0
+      if (getValue(row) >= minValue
           && (topRows.size() < limit || order.compare(row, topRows.element()) < 0)) {
         topRows.add(row);
         if (topRows.size() > limit) {
-          topRows.remove();
+          minValue = getValue(topRows.remove());
         }
       }
     }

@@ -21,6 +21,7 @@ import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.function.ToIntFunction;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -30,8 +31,18 @@ import org.jspecify.annotations.Nullable;
 final class LocalUsage {
   private static final String SEPARATORS = ".-_";
 
-  /** The ranges whose sizes are read in one unit of a {@link SlicedIteration}. */
-  private static final int RANGES_PER_UNIT = 32;
+  /** Returns the name under which a topic counts, or null if it does not. Thread-safe. */
+  private interface TopicFilter {
+    @Nullable String findRowName(String topicName);
+
+    default void addFigures(
+        UsageSums sums, String topicName, long storedBytes, long appendRate, long readRate) {
+      String rowName = topicName.isEmpty() ? null : findRowName(topicName);
+      if (rowName != null) {
+        sums.addFigures(rowName, storedBytes, appendRate, readRate);
+      }
+    }
+  }
 
   private final Broker broker;
   private final Executor worker;
@@ -45,18 +56,27 @@ final class LocalUsage {
   }
 
   void answerQuery(UsageQuery query, List<Integer> shardIds, Consumer<UsageTables> callback) {
+    UsageTables selection = query.getSelection();
+    Predicate<String> counts =
+        query.hasSelection() && !selection.hasPrefixes() && !selection.hasPrincipals()
+            ? selection.getTopics().getRowsList().stream()
+                    .map(Usage::getName)
+                    .collect(Collectors.toSet())
+                ::contains
+            : name -> name.startsWith(query.getNamePrefix());
     measureTopics(
-        name -> name.startsWith(query.getNamePrefix()),
+        name -> counts.test(name) ? name : null,
         shardIds,
         /* includesTraffic= */ true,
         topics -> createTables(query, topics),
         callback);
   }
 
+  /** Runs periodically, so it allocates nothing per topic. */
   void measureQuotas(List<Integer> shardIds, Consumer<UsageTables> callback) {
     NavigableSet<String> prefixes = listQuotaPrefixes();
     measureTopics(
-        name -> TopicPrefixes.findLongestPrefix(prefixes, name) != null,
+        name -> TopicPrefixes.findLongestPrefix(prefixes, name),
         shardIds,
         /* includesTraffic= */ false,
         this::sumQuotas,
@@ -64,7 +84,7 @@ final class LocalUsage {
   }
 
   /** Returns {@code name} through its first separator from {@code startIndex} on. */
-  static String getGroupPrefix(String name, int startIndex) {
+  private static String getGroupPrefix(String name, int startIndex) {
     // A leading separator, as in __internal, starts a name and does not end a group.
     for (int index = startIndex + 1; index < name.length(); index++) {
       if (SEPARATORS.indexOf(name.charAt(index)) >= 0
@@ -76,7 +96,7 @@ final class LocalUsage {
   }
 
   private void measureTopics(
-      Predicate<String> nameFilter,
+      TopicFilter filter,
       List<Integer> shardIds,
       boolean includesTraffic,
       Function<UsageSums, UsageTables.Builder> summarizer,
@@ -85,89 +105,79 @@ final class LocalUsage {
     List<Integer> missingShardIds =
         shardIds.stream().filter(shardId -> !shards.hasCurrentReplica(shardId)).toList();
     // In this order, a segment that is sealed meanwhile is missed instead of counted twice.
-    sampleShards(
+    measureShards(
         shardIds,
-        nameFilter,
-        sealedSamples ->
-            broker.<List<Usage>>queryDataLoops(
-                (loop, done) -> sampleLoop(loop, nameFilter, includesTraffic, done),
-                loopSamples ->
+        filter,
+        sealedSums ->
+            broker.<UsageSums>queryDataLoops(
+                (loop, done) -> measureLoop(loop, filter, includesTraffic, done),
+                loopSums ->
                     worker.execute(() -> {
-                      var topics = new UsageSums();
-                      sealedSamples.forEach(sample -> topics.addRow(sample.getName(), sample));
-                      loopSamples.stream()
-                          .flatMap(List::stream)
-                          .forEach(sample -> topics.addRow(sample.getName(), sample));
+                      UsageSums topics =
+                          loopSums.stream()
+                              .reduce((sums, other) -> sums.addSums(other, name -> name))
+                              .orElseThrow()
+                              .addSums(sealedSums, name -> name);
                       UsageTables tables =
                           summarizer.apply(topics).addAllMissingShardIds(missingShardIds).build();
                       broker.getEventLoop().execute(() -> callback.accept(tables));
                     })));
   }
 
-  private void sampleShards(
-      List<Integer> shardIds, Predicate<String> nameFilter, Consumer<List<Usage>> callback) {
-    var samples = new ArrayList<Usage>();
+  private void measureShards(
+      List<Integer> shardIds, TopicFilter filter, Consumer<UsageSums> callback) {
+    var sums = new UsageSums();
     var topics = new ArrayList<Topic>();
     shardIds.forEach(
         shardId -> topics.addAll(broker.controlLoop().shardServer().listReplicaTopics(shardId)));
-    SlicedIteration.visitItems(
+    SlicedIteration.visitSmallItems(
         broker.getEventLoop(),
         topics.iterator(),
         topic -> {
-          long sizeBytes = nameFilter.test(topic.getName()) ? topic.sumSealedBytes() : 0;
+          String rowName = filter.findRowName(topic.getName());
+          if (rowName == null) {
+            return 1;
+          }
+          long sizeBytes = topic.sumSealedBytes();
           if (sizeBytes > 0) {
-            samples.add(
-                Usage.newBuilder().setName(topic.getName()).setStoredBytes(sizeBytes).build());
+            sums.addFigures(rowName, sizeBytes, 0, 0);
           }
-          return 1 + topic.getRangeCount() / RANGES_PER_UNIT;
+          return topic.getRangeCount();
         },
-        () -> callback.accept(samples));
+        () -> callback.accept(sums));
   }
 
-  private static void sampleLoop(
-      DataLoop loop,
-      Predicate<String> nameFilter,
-      boolean includesTraffic,
-      Consumer<List<Usage>> callback) {
-    var samples = new ArrayList<Usage>();
-    Runnable finish = () -> callback.accept(samples);
-    loop.replication()
-        .visitActiveSegments(
-            (name, sizeBytes) -> {
-              if (nameFilter.test(name)) {
-                samples.add(Usage.newBuilder().setName(name).setStoredBytes(sizeBytes).build());
-              }
-            },
-            includesTraffic ? () -> sampleTraffic(loop, nameFilter, samples, finish) : finish);
-  }
-
-  private static void sampleTraffic(
-      DataLoop loop, Predicate<String> nameFilter, List<Usage> samples, Runnable callback) {
-    ToIntFunction<TrafficCounter> visitor =
+  private static void measureLoop(
+      DataLoop loop, TopicFilter filter, boolean includesTraffic, Consumer<UsageSums> callback) {
+    var sums = new UsageSums();
+    Runnable finish = () -> callback.accept(sums);
+    ToIntFunction<TrafficCounter> addTraffic =
         counter -> {
-          String name = counter.getTopicName();
-          if (!name.isEmpty() && nameFilter.test(name)) {
-            samples.add(
-                Usage.newBuilder()
-                    .setName(name)
-                    .setAppendBytesPerSecond(counter.getAppendBytesPerSecond())
-                    .setReadBytesPerSecond(counter.getReadBytesPerSecond())
-                    .build());
-          }
+          filter.addFigures(
+              sums,
+              counter.getTopicName(),
+              0,
+              counter.getAppendBytesPerSecond(),
+              counter.getReadBytesPerSecond());
           return 1;
         };
-    loop.context()
-        .traffic()
-        .listCounters(counters ->
-            SlicedIteration.visitItems(
-                loop.getEventLoop(), counters.iterator(), visitor, callback));
+    Runnable measureTraffic =
+        () ->
+            loop.context()
+                .traffic()
+                .listCounters(counters ->
+                    SlicedIteration.visitItems(
+                        loop.getEventLoop(), counters.iterator(), addTraffic, finish));
+    loop.replication()
+        .visitActiveSegments(
+            (name, sizeBytes) -> filter.addFigures(sums, name, sizeBytes, 0, 0),
+            includesTraffic ? measureTraffic : finish);
   }
 
   private UsageTables.Builder createTables(UsageQuery query, UsageSums topics) {
-    var prefixes = new UsageSums();
-    for (Usage topic : topics.listRows()) {
-      prefixes.addRow(getGroupPrefix(topic.getName(), query.getNamePrefix().length()), topic);
-    }
+    UsageSums prefixes =
+        new UsageSums()
+            .addSums(topics, name -> getGroupPrefix(name, query.getNamePrefix().length()));
     UsageSums principalSums =
         principals == null || !query.getNamePrefix().isEmpty()
             ? new UsageSums()
@@ -177,8 +187,7 @@ final class LocalUsage {
         (sums, selectedRows) ->
             query.hasSelection() ? sums.selectRows(selectedRows) : sums.rankRows(query.getLimit());
     return sumQuotas(topics)
-        .setTotal(
-            prefixes.listRows().stream().reduce(Usage.getDefaultInstance(), UsageSums::addFigures))
+        .setTotal(new UsageSums().addSums(prefixes, _ -> "").getRow(""))
         .setTopics(reducer.apply(topics, selection.getTopics()))
         .setPrefixes(reducer.apply(prefixes, selection.getPrefixes()))
         .setPrincipals(reducer.apply(principalSums, selection.getPrincipals()));

@@ -27,7 +27,7 @@ final class PrincipalUsage {
   /** Thread-safe. */
   UsageSums sumUsage(UsageSums topics) {
     var sums = new UsageSums();
-    rates.forEach(row -> sums.addRow(row.getName(), row));
+    rates.forEach(sums::addRow);
     Map<String, List<Grant>> grantsByPrincipal = security.listTopicWriteGrants();
     var prefixes = new TreeSet<String>();
     grantsByPrincipal.values().stream()
@@ -42,7 +42,7 @@ final class PrincipalUsage {
               .mapToLong(grant ->
                   (grant.isPrefix() ? prefixSums : topics).getRow(grant.name()).getStoredBytes())
               .sum();
-      sums.addRow(principal, Usage.newBuilder().setStoredBytes(storedBytes).build());
+      sums.addFigures(principal, storedBytes, 0, 0);
     });
     return sums;
   }

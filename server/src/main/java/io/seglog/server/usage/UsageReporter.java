@@ -16,13 +16,13 @@ import io.seglog.protocol.message.UsageReport;
 import io.seglog.protocol.message.UsageRequest;
 import io.seglog.protocol.message.UsageTable;
 import io.seglog.protocol.message.UsageTables;
+import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.Consumer;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -90,15 +90,40 @@ final class UsageReporter {
 
   private void completeFigures(
       UsageQuery.Builder query, UsageTables candidates, Consumer<UsageTables> callback) {
-    if (Stream.of(candidates.getTopics(), candidates.getPrefixes(), candidates.getPrincipals())
-        .allMatch(table -> table.getOmittedBound().equals(Usage.getDefaultInstance()))) {
-      callback.accept(candidates);
-    } else {
-      collector.collectUsage(
-          CollectUsageRequest.newBuilder().setQuery(query.setSelection(candidates)),
-          candidates.getMissingBrokerIdsList(),
-          callback);
+    UsageTables.Builder selection = query.getSelectionBuilder();
+    var figures = candidates.toBuilder();
+    var updates = new ArrayList<Consumer<UsageTables>>();
+    if (hasOmissions(candidates.getTopics())) {
+      selection.setTopics(candidates.getTopics());
+      updates.add(tables -> figures.setTopics(tables.getTopics()));
     }
+    if (hasOmissions(candidates.getPrefixes())) {
+      selection.setPrefixes(candidates.getPrefixes());
+      updates.add(tables -> figures.setPrefixes(tables.getPrefixes()));
+    }
+    if (hasOmissions(candidates.getPrincipals())) {
+      selection.setPrincipals(candidates.getPrincipals());
+      updates.add(tables -> figures.setPrincipals(tables.getPrincipals()));
+    }
+    if (updates.isEmpty()) {
+      callback.accept(candidates);
+      return;
+    }
+    collector.collectUsage(
+        CollectUsageRequest.newBuilder().setQuery(query),
+        candidates.getMissingBrokerIdsList(),
+        tables -> {
+          updates.forEach(update -> update.accept(tables));
+          callback.accept(
+              figures
+                  .addAllMissingBrokerIds(tables.getMissingBrokerIdsList())
+                  .addAllMissingShardIds(tables.getMissingShardIdsList())
+                  .build());
+        });
+  }
+
+  private static boolean hasOmissions(UsageTable table) {
+    return !table.getOmittedBound().equals(Usage.getDefaultInstance());
   }
 
   private UsageReport createReport(
@@ -131,11 +156,9 @@ final class UsageReporter {
     membership.listMembers().stream()
         .filter(member -> member.isDead() && !membership.isLost(member.identity()))
         .forEach(member -> missingBrokerIds.add(member.getBrokerId()));
-    var missingShardIds = new TreeSet<>(candidates.getMissingShardIdsList());
-    missingShardIds.addAll(figures.getMissingShardIdsList());
     return report
         .addAllMissingBrokerIds(missingBrokerIds)
-        .addAllMissingShardIds(missingShardIds)
+        .addAllMissingShardIds(new TreeSet<>(figures.getMissingShardIdsList()))
         .build();
   }
 

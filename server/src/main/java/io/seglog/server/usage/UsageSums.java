@@ -5,23 +5,43 @@ import io.seglog.protocol.UsageMeasure;
 import io.seglog.protocol.message.Usage;
 import io.seglog.protocol.message.UsageTable;
 import io.seglog.protocol.message.UsageTables;
-import java.util.Collection;
 import java.util.EnumMap;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableSet;
-import java.util.Objects;
 import java.util.function.Function;
+import java.util.function.UnaryOperator;
 
 /** Adds up {@link Usage} rows by name. */
 final class UsageSums {
-  private final Map<String, Usage> rowsByName = new HashMap<>();
+  /** Mutable, because a broker adds one figure for each of its topics and ranges. */
+  private static final class Sum {
+    final String name;
+    long storedBytes;
+    long appendRate;
+    long readRate;
+
+    Sum(String name) {
+      this.name = name;
+    }
+
+    Usage toRow() {
+      return Usage.newBuilder()
+          .setName(name)
+          .setStoredBytes(storedBytes)
+          .setAppendBytesPerSecond(appendRate)
+          .setReadBytesPerSecond(readRate)
+          .build();
+    }
+  }
+
+  private final Map<String, Sum> sumsByName = new HashMap<>();
   private Usage omittedBound = Usage.getDefaultInstance();
 
   /** Returns the sum of the figures, with the name of {@code first}. */
-  static Usage addFigures(Usage first, Usage second) {
+  private static Usage sumRows(Usage first, Usage second) {
     return first.toBuilder()
         .setStoredBytes(first.getStoredBytes() + second.getStoredBytes())
         .setAppendBytesPerSecond(first.getAppendBytesPerSecond() + second.getAppendBytesPerSecond())
@@ -33,7 +53,7 @@ final class UsageSums {
     var merged = UsageTables.newBuilder();
     for (UsageTables part : parts) {
       merged
-          .setTotal(addFigures(merged.getTotal(), part.getTotal()))
+          .setTotal(sumRows(merged.getTotal(), part.getTotal()))
           .addAllMissingBrokerIds(part.getMissingBrokerIdsList())
           .addAllMissingShardIds(part.getMissingShardIdsList());
     }
@@ -46,30 +66,41 @@ final class UsageSums {
         .build();
   }
 
-  void addRow(String name, Usage row) {
-    rowsByName.compute(
-        name,
-        (_, sum) -> {
-          if (sum != null) {
-            return addFigures(sum, row);
-          }
-          return row.getName().equals(name) ? row : row.toBuilder().setName(name).build();
-        });
+  void addFigures(String name, long storedBytes, long appendRate, long readRate) {
+    Sum sum = sumsByName.computeIfAbsent(name, Sum::new);
+    sum.storedBytes += storedBytes;
+    sum.appendRate += appendRate;
+    sum.readRate += readRate;
+  }
+
+  void addRow(Usage row) {
+    addFigures(
+        row.getName(),
+        row.getStoredBytes(),
+        row.getAppendBytesPerSecond(),
+        row.getReadBytesPerSecond());
+  }
+
+  /** Adds each sum of {@code other} under the name that {@code getName} derives from its own. */
+  UsageSums addSums(UsageSums other, UnaryOperator<String> getName) {
+    other.sumsByName.forEach((name, sum) -> addSum(getName.apply(name), sum));
+    return this;
   }
 
   Usage getRow(String name) {
-    return rowsByName.getOrDefault(name, Usage.getDefaultInstance());
+    return sumsByName.getOrDefault(name, new Sum(name)).toRow();
   }
 
-  Collection<Usage> listRows() {
-    return rowsByName.values();
+  List<Usage> listRows() {
+    return sumsByName.values().stream().map(Sum::toRow).toList();
   }
 
   /** Returns the sums of the rows whose names start with each of {@code prefixes}. */
   UsageSums sumByPrefix(NavigableSet<String> prefixes) {
     var sums = new UsageSums();
-    for (Usage row : listRows()) {
-      TopicPrefixes.visitPrefixes(prefixes, row.getName(), prefix -> sums.addRow(prefix, row));
+    if (!prefixes.isEmpty()) {
+      sumsByName.forEach((name, sum) ->
+          TopicPrefixes.visitPrefixes(prefixes, name, prefix -> sums.addSum(prefix, sum)));
     }
     return sums;
   }
@@ -79,18 +110,20 @@ final class UsageSums {
     return UsageTable.newBuilder()
         .addAllRows(
             selection.getRowsList().stream()
-                .map(row -> rowsByName.get(row.getName()))
-                .filter(Objects::nonNull)
+                .map(Usage::getName)
+                .filter(sumsByName::containsKey)
+                .map(this::getRow)
                 .toList())
         .build();
   }
 
   /** Returns the first {@code limit} rows by each figure, and a bound on all others. */
   UsageTable rankRows(int limit) {
+    List<Usage> rows = listRows();
     var keptRows = new LinkedHashSet<Usage>();
     var cutoffs = new EnumMap<UsageMeasure, Long>(UsageMeasure.class);
     for (UsageMeasure measure : UsageMeasure.values()) {
-      List<Usage> ranking = measure.rankRows(listRows(), limit + 1);
+      List<Usage> ranking = measure.rankRows(rows, limit + 1);
       keptRows.addAll(ranking.subList(0, Math.min(limit, ranking.size())));
       cutoffs.put(measure, ranking.size() > limit ? measure.getValue(ranking.getLast()) : 0);
     }
@@ -102,8 +135,12 @@ final class UsageSums {
             .build();
     return UsageTable.newBuilder()
         .addAllRows(keptRows)
-        .setOmittedBound(addFigures(omittedBound, cutoff))
+        .setOmittedBound(sumRows(omittedBound, cutoff))
         .build();
+  }
+
+  private void addSum(String name, Sum sum) {
+    addFigures(name, sum.storedBytes, sum.appendRate, sum.readRate);
   }
 
   private static UsageSums sumTables(
@@ -111,8 +148,8 @@ final class UsageSums {
     var sums = new UsageSums();
     for (UsageTables part : parts) {
       UsageTable table = getTable.apply(part);
-      table.getRowsList().forEach(row -> sums.addRow(row.getName(), row));
-      sums.omittedBound = addFigures(sums.omittedBound, table.getOmittedBound());
+      table.getRowsList().forEach(sums::addRow);
+      sums.omittedBound = sumRows(sums.omittedBound, table.getOmittedBound());
     }
     return sums;
   }
