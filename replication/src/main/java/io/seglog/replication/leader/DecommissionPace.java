@@ -43,6 +43,12 @@ final class DecommissionPace {
         >= Math.floorMod(Hashes.mixBits(rangeId.hashCode()), schedule.durationSeconds());
   }
 
+  /** Returns whether further rolls become due in the next second. */
+  boolean isRunning() {
+    return schedulesByBrokerId.values().stream()
+        .anyMatch(schedule -> nowSeconds - schedule.startSeconds() <= schedule.durationSeconds());
+  }
+
   /** Also forgets the brokers that have left, or have been activated again. */
   void advanceSecond(Membership membership) {
     nowSeconds++;

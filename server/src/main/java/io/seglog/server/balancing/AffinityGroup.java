@@ -140,7 +140,7 @@ final class AffinityGroup {
                   scattered
                       ? Shares.isStray(donor.getShare(), totalShare)
                           && keepsBalance(donor, receiver)
-                      : mayDonate(donor, receiver));
+                      : !donor.fragment().getExceedsBudget() && mayDonate(donor, receiver));
       if (!donors.isEmpty()) {
         return Optional.of(new Merge(receiver, donors));
       }

@@ -116,7 +116,7 @@ final class Fragment {
   }
 
   /** Returns the report to send now. Reports become rarer while the group keeps its leaders. */
-  FragmentReport createReport(boolean gathering) {
+  FragmentReport createReport(boolean gathering, int maxMovableRangeCount) {
     lastReportNanos = clock.getNanoTime();
     reportedShare = getShare();
     reportIntervalNanos =
@@ -127,7 +127,7 @@ final class Fragment {
     return FragmentReport.newBuilder()
         .setLabel(label)
         .setQuietRangeCount(quietRangeCount)
-        .setUnmeasured(!isMeasured())
+        .setExceedsBudget(ranges.size() > maxMovableRangeCount).setUnmeasured(!isMeasured())
         .setStray(gathering && isTransient())
         .setShare((float) reportedShare)
         .setRangeCount(getRangeCount())

@@ -143,7 +143,7 @@ final class FragmentReporter {
                 .setCapacity(capacity)
                 .addAllFragments(
                     fragments.stream()
-                        .map(fragment -> fragment.createReport(table.isGathering()))
+                        .map(fragment -> table.createReport(fragment))
                         .toList())
                 .build(),
             BalancingMethods.TIMEOUT_NANOS,

@@ -1,5 +1,6 @@
 package io.seglog.server.balancing;
 
+import io.seglog.protocol.message.FragmentReport;
 import io.seglog.membership.Member;
 import io.seglog.membership.gossip.MembershipService;
 import io.seglog.protocol.message.LeaderCapacity;
@@ -109,8 +110,12 @@ final class FragmentTable {
    * Returns whether most of this broker's load was recently in scattered groups. Only then does it
    * take load in the place of fragments that have not left yet, because otherwise none could move.
    */
-  boolean isGathering() {
+  private boolean isGathering() {
     return gatheringEndNanos - clock.getNanoTime() > 0;
+  }
+
+  FragmentReport createReport(Fragment fragment) {
+    return fragment.createReport(isGathering(), mover.getMaxFragmentSize());
   }
 
   Collection<Fragment> getFragments() {

@@ -76,6 +76,13 @@ final class RangeMover {
     return Math.max(MIN_RANGES_PER_REQUEST, (int) (2 * budget.getRollsPerSecond()));
   }
 
+  /** Returns the gathering moves that the budget allows before a queued one expires. */
+  int getMaxFragmentSize() {
+    return RollBudget.MAX_ROLL_COUNT
+        - BALANCING_ROLL_COUNT
+        + (int) (budget.getRollsPerSecond() * (double) MAX_QUEUED_NANOS / 1e9);
+  }
+
   /** Queues one of {@link #getAvailableMoveCount} moves. */
   void addBalancingMove(Move move) {
     budget.consumeRoll();

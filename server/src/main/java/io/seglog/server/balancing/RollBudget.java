@@ -13,7 +13,7 @@ final class RollBudget {
 
   private static final double MIN_ROLLS_PER_SECOND = 0.25;
   private static final double MAX_ROLLS_PER_SECOND = 100;
-  private static final double MAX_ROLL_COUNT = 128;
+  static final int MAX_ROLL_COUNT = 128;
 
   private final Clock clock;
   private final LongSupplier leaderBytesPerSecond;
