@@ -32,9 +32,7 @@ public final class LeaderSuggester {
   /** A topic with more ranges probably needs more brokers than a run has. */
   private static final int MAX_TOPIC_RANGE_COUNT = 16;
 
-  /**
-   * A smaller cluster has dense enough links without runs, and one run may need all its brokers.
-   */
+  /** In a smaller cluster, one run may need all brokers. */
   private static final int MIN_BROKER_COUNT = 13;
 
   private static final long TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(1);
@@ -62,9 +60,7 @@ public final class LeaderSuggester {
     String group = findPlacementGroup(creation.getConfigOverridesList());
     if (!group.isEmpty() && rangeCount <= OperationValidator.MAX_RANGE_COUNT) {
       callback.accept(selectRunByHash(group.hashCode()).addTopic(plainCreation));
-    } else if (rangeCount < 1
-        || rangeCount > MAX_TOPIC_RANGE_COUNT
-        || membership.listMembers().size() < MIN_BROKER_COUNT) {
+    } else if (rangeCount < 1 || rangeCount > MAX_TOPIC_RANGE_COUNT || !usesRuns()) {
       callback.accept(plainCreation);
     } else {
       requests.add(new Request(plainCreation, callback));
@@ -72,6 +68,20 @@ public final class LeaderSuggester {
         answerRequests();
       }
     }
+  }
+
+  /**
+   * In a small cluster, a run on one of three data centers still gives all brokers equal writes,
+   * because the other two follow it.
+   */
+  private boolean usesRuns() {
+    List<Member> members = membership.listMembers();
+    if (members.size() >= MIN_BROKER_COUNT) {
+      return true;
+    }
+    long nearbyCount =
+        members.stream().filter(member -> member.info().getDatacenter().equals(datacenter)).count();
+    return nearbyCount >= TopicRun.MIN_LEADER_COUNT && 3 * nearbyCount <= members.size();
   }
 
   /** Returns an empty name also for an invalid configuration, which the shard refuses. */

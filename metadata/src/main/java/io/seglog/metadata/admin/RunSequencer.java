@@ -8,6 +8,8 @@ import io.seglog.protocol.RpcMethod;
 import io.seglog.protocol.message.SelectRunLeadersRequest;
 import io.seglog.protocol.message.SelectRunLeadersResponse;
 import io.seglog.runtime.Clock;
+import java.util.ArrayList;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -15,7 +17,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.SequencedMap;
 import java.util.concurrent.TimeUnit;
-import java.util.stream.Stream;
 
 /**
  * Gives each {@link TopicRun} the brokers that have received the fewest ranges recently, and those
@@ -73,7 +74,10 @@ final class RunSequencer {
     return SelectRunLeadersResponse.newBuilder().addAllLeaderIds(run.leaderIds()).build();
   }
 
-  /** Runs that share leaders get different main leaders, on which they can gather. */
+  /**
+   * Narrow runs that share leaders get different main leaders, on which they can gather. Their
+   * other leaders are in the main leader's data center.
+   */
   private List<Integer> selectLeaders(String datacenter) {
     var weightsByBroker = new HashMap<Integer, Integer>();
     var mainWeightsByBroker = new HashMap<Integer, Integer>();
@@ -83,30 +87,32 @@ final class RunSequencer {
         mainWeightsByBroker.merge(run.leaderIds().getFirst(), run.weight(), Integer::sum);
       }
     }
-    Comparator<Member> byDistance =
-        Comparator.comparing(member -> !member.info().getDatacenter().equals(datacenter));
     List<Member> candidates =
-        membership.listMembers().stream()
-            .filter(Member::acceptsSegments)
-            .sorted(
-                compareByValue(weightsByBroker, 0)
-                    .thenComparing(byDistance)
-                    .thenComparing(compareByValue(lastRunIndexesByBroker, 0L))
-                    .thenComparingLong(member -> Hashes.mixBits(member.getBrokerId())))
-            .toList();
+        new ArrayList<>(membership.listMembers().stream().filter(Member::acceptsSegments).toList());
+    candidates.sort(
+        compareByValue(weightsByBroker, 0)
+            .thenComparing(compareByDistance(datacenter))
+            .thenComparing(compareByValue(lastRunIndexesByBroker, 0L))
+            .thenComparingLong(member -> Hashes.mixBits(member.getBrokerId())));
+    int leaderCount = TopicRun.computeLeaderCount(candidates.size());
+    if (leaderCount <= TopicRun.NARROW_LEADER_COUNT && !candidates.isEmpty()) {
+      Member main =
+          Collections.min(
+              candidates,
+              compareByValue(mainWeightsByBroker, 0).thenComparing(compareByDistance(datacenter)));
+      candidates.remove(main);
+      candidates.sort(compareByDistance(main.info().getDatacenter()));
+      candidates.addFirst(main);
+    }
     List<Integer> leaderIds =
-        Stream.concat(
-                candidates.stream()
-                    .sorted(compareByValue(mainWeightsByBroker, 0).thenComparing(byDistance))
-                    .limit(1),
-                candidates.stream())
-            .map(Member::getBrokerId)
-            .distinct()
-            .limit(TopicRun.computeLeaderCount(candidates.size()))
-            .toList();
+        candidates.stream().limit(leaderCount).map(Member::getBrokerId).toList();
     runIndex++;
     leaderIds.forEach(id -> lastRunIndexesByBroker.put(id, runIndex));
     return leaderIds;
+  }
+
+  private static Comparator<Member> compareByDistance(String datacenter) {
+    return Comparator.comparing(member -> !member.info().getDatacenter().equals(datacenter));
   }
 
   private static <T extends Comparable<T>> Comparator<Member> compareByValue(

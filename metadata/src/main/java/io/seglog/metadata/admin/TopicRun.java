@@ -14,14 +14,18 @@ final class TopicRun {
   /** A run with fewer ranges adds too little load to count against its leaders. */
   static final int MIN_REPORTED_RANGE_COUNT = 256;
 
-  private static final int MIN_LEADER_COUNT = 4;
+  static final int MIN_LEADER_COUNT = 2;
+
+  /** A run with at most this many leaders probably needs only one. */
+  static final int NARROW_LEADER_COUNT = 4;
+
   private static final int MAX_LEADER_COUNT = 10;
   private static final int BROKERS_PER_LEADER = 12;
 
   /** A fifth more than a broker leads at the design point. */
   private static final int MAX_RANGES_PER_LEADER = 1500;
 
-  /** A run of the minimum width usually gathers on one broker, which starts with most ranges. */
+  /** A narrow run usually gathers on one broker, which starts with most ranges. */
   private static final List<Integer> NARROW_LEADER_INDEXES =
       List.of(0, 0, 0, 0, 1, 1, 1, 2, 2, 2, 3, 3);
 
@@ -43,14 +47,17 @@ final class TopicRun {
     this.random = random;
     maxRangeCount = MAX_RANGES_PER_LEADER * leaderIds.size();
     stripeLeaderIds =
-        leaderIds.size() == MIN_LEADER_COUNT
+        leaderIds.size() == NARROW_LEADER_COUNT
             ? NARROW_LEADER_INDEXES.stream().map(leaderIds::get).toList()
             : leaderIds;
   }
 
   /** A run's size is unknown at its start. Larger clusters tend to have larger applications. */
   static int computeLeaderCount(int brokerCount) {
-    return Math.clamp(brokerCount / BROKERS_PER_LEADER, MIN_LEADER_COUNT, MAX_LEADER_COUNT);
+    return Math.clamp(
+        brokerCount / BROKERS_PER_LEADER,
+        Math.clamp(brokerCount / 3, MIN_LEADER_COUNT, NARROW_LEADER_COUNT),
+        MAX_LEADER_COUNT);
   }
 
   long getId() {

@@ -117,7 +117,8 @@ final class RangeSweeper {
       decommissionPace.advanceSecond(context.getLoop().membership());
       unsettledSecondsLeft = Math.max(0, unsettledSecondsLeft - 1);
       sweepRequested |=
-          unsettledSecondsLeft > 0 || decommissionPace.isRunning()
+          unsettledSecondsLeft > 0
+              || decommissionPace.isRunning()
               || context.getSeconds() % SETTLED_SWEEP_SECONDS == 0
               || context.planner().shouldHandOver();
     }

@@ -142,9 +142,7 @@ final class FragmentReporter {
                 .setBrokerId(membership.getLocalMember().getBrokerId())
                 .setCapacity(capacity)
                 .addAllFragments(
-                    fragments.stream()
-                        .map(fragment -> table.createReport(fragment))
-                        .toList())
+                    fragments.stream().map(fragment -> table.createReport(fragment)).toList())
                 .build(),
             BalancingMethods.TIMEOUT_NANOS,
             result -> {

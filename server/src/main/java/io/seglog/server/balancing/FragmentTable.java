@@ -1,8 +1,8 @@
 package io.seglog.server.balancing;
 
-import io.seglog.protocol.message.FragmentReport;
 import io.seglog.membership.Member;
 import io.seglog.membership.gossip.MembershipService;
+import io.seglog.protocol.message.FragmentReport;
 import io.seglog.protocol.message.LeaderCapacity;
 import io.seglog.protocol.message.MoveFragmentRequest;
 import io.seglog.protocol.message.MoveLoadRequest;
