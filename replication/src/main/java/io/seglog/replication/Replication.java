@@ -135,7 +135,7 @@ public final class Replication {
 
   /**
    * Seals a segment of which two or more replicas are lost, at the end of the surviving one. This
-   * may lose acknowledged records and reuse their offsets, so only an operator may ask for it.
+   * may lose acknowledged records, so only an operator may ask for it.
    *
    * <p>Call it on the surviving replica's broker, or on any broker if none survives. It fails while
    * a replica neither responds nor is lost, and it seals cleanly if that is possible.

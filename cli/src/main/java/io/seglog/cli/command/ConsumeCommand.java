@@ -172,8 +172,16 @@ public final class ConsumeCommand implements Callable<Integer> {
             ? TopicRanges.findOffsets(admin, ranges, ClientMethods.LATEST_TIMESTAMP)
             : Collections.nCopies(ranges.size(), Long.MAX_VALUE);
     endOffsetsByRange = new long[topic.getRoutesCount()];
+    var description = TopicRanges.describeLazily(admin, topicName);
     for (int index = 0; index < ranges.size(); index++) {
-      assignRange(consumer, ranges.get(index), startOffsets.get(index), endOffsets.get(index));
+      TopicRange range = ranges.get(index);
+      long startOffset = startOffsets.get(index);
+      long endOffset = endOffsets.get(index);
+      if (untilEnd && startOffset < endOffset) {
+        endOffset =
+            Math.max(startOffset, TopicRanges.findRecordEnd(description, range.index(), endOffset));
+      }
+      assignRange(consumer, range, startOffset, endOffset);
     }
   }
 

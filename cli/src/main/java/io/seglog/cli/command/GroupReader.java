@@ -60,9 +60,11 @@ final class GroupReader {
   }
 
   private void findEndOffsets(List<TopicRange> ranges) {
+    var description = TopicRanges.describeLazily(client.getAdmin(), command.topicName);
     for (TopicRanges.Bounds bounds : TopicRanges.findBounds(client.getAdmin(), ranges)) {
-      if (bounds.startOffset() < bounds.endOffset()) {
-        endOffsets.put(new TopicRange(command.topicName, bounds.range()), bounds.endOffset());
+      long endOffset = TopicRanges.findRecordEnd(description, bounds.range(), bounds.endOffset());
+      if (bounds.startOffset() < endOffset) {
+        endOffsets.put(new TopicRange(command.topicName, bounds.range()), endOffset);
       }
     }
   }

@@ -1,10 +1,14 @@
 package io.seglog.cli.command;
 
 import io.seglog.client.admin.Admin;
+import io.seglog.client.admin.TopicDescription;
 import io.seglog.client.common.TopicRange;
 import io.seglog.protocol.ClientMethods;
+import io.seglog.protocol.Segments;
 import io.seglog.protocol.message.TopicInfo;
+import java.util.HashMap;
 import java.util.List;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
@@ -39,6 +43,30 @@ final class TopicRanges {
     return IntStream.range(0, ranges.size())
         .mapToObj(i -> new Bounds(ranges.get(i).index(), startOffsets.get(i), endOffsets.get(i)))
         .toList();
+  }
+
+  /**
+   * Returns the offset after the last record below {@code endOffset}, or 0 if there is none. It is
+   * lower only if the range ends in the gap of an unclean seal.
+   */
+  static long findRecordEnd(Supplier<TopicDescription> topic, int rangeIndex, long endOffset) {
+    if (endOffset < Segments.MAX_RECORD_COUNT) {
+      return endOffset;
+    }
+    return topic.get().ranges().get(rangeIndex).segments().stream()
+        .mapToLong(segment -> {
+          long segmentEnd =
+              segment.hasEndOffset() ? Math.min(segment.getEndOffset(), endOffset) : endOffset;
+          return segmentEnd > segment.getBaseOffset() ? segmentEnd : 0;
+        })
+        .max()
+        .orElse(0);
+  }
+
+  /** Returns a supplier that describes the topic once, at its first call. */
+  static Supplier<TopicDescription> describeLazily(Admin admin, String topicName) {
+    var descriptions = new HashMap<String, TopicDescription>();
+    return () -> descriptions.computeIfAbsent(topicName, name -> admin.describeTopic(name).join());
   }
 
   /** Finds the offset of {@code timestamp} in all {@code ranges} concurrently. */

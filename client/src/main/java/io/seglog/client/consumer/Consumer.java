@@ -13,7 +13,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * Reads assigned ranges. Thread-safe.
  *
- * <p>Each range is delivered in offset order, without gaps or duplicates, and only committed
+ * <p>Each range is delivered in offset order, without omissions or duplicates, and only committed
  * records with a valid checksum are delivered. The consumer retries through broker failures for as
  * long as a range is assigned. A failure that a retry cannot fix, such as a deleted topic or an
  * offset that retention has removed, ends that assignment; the consumer never skips by itself.

@@ -8,10 +8,10 @@ import io.seglog.protocol.record.RecordCursor;
 /** Receives the records of assigned ranges on the client's event loop, so it must not block. */
 public interface RecordHandler {
   /**
-   * Handles the next record of {@code range}. Offsets increase by exactly one from {@link
-   * #onStart}. {@code record} refers to the receive buffer: it is valid only during the call, and
-   * must not be advanced. An exception ends the assignment through {@link #onFailure}, so no record
-   * is skipped.
+   * Handles the next record of {@code range}. Offsets increase by one from {@link #onStart}, except
+   * across what compaction or an unclean seal has removed. {@code record} refers to the receive
+   * buffer: it is valid only during the call, and must not be advanced. An exception ends the
+   * assignment through {@link #onFailure}, so no record is skipped.
    */
   void onRecord(TopicRange range, RecordCursor record);
 
@@ -19,7 +19,7 @@ public interface RecordHandler {
   void onFailure(TopicRange range, Failure failure);
 
   /**
-   * The first record will have {@code offset}. Called again only if retention passes {@link
+   * No record below {@code offset} will arrive. Called again only if retention passes {@link
    * StartPosition#EARLIEST} before the first record arrives.
    */
   default void onStart(TopicRange range, RangeId rangeId, long offset) {}

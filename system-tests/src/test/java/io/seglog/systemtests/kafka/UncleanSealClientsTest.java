@@ -43,6 +43,13 @@ class UncleanSealClientsTest {
       // The command refuses a range that has kept two replicas.
       cluster.runCommand("topic seal-unclean events --accept-data-loss --range " + index);
     }
+    for (String options : List.of("--range 0", "--group until-gap")) {
+      assertThat(
+              cluster
+                  .runCommand("consume events --from-beginning --until-end " + options)
+                  .requireSuccess())
+          .contains("first");
+    }
     produceToAllRanges(topic, "last");
 
     String bootstrap = cluster.readState().kafkaBootstrap();
