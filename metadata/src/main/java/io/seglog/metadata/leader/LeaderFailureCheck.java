@@ -28,17 +28,28 @@ final class LeaderFailureCheck {
 
   private static final long PROBE_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(1);
 
+  private static final long ROUND_TRIP_MEMORY_NANOS = TimeUnit.SECONDS.toNanos(5);
+
   /** The reports about one broker, and its answers to this shard leader's probes. */
   private static final class Observations {
     @Nullable Long probeNanos;
     @Nullable Long answerNanos;
     @Nullable Long lastReportNanos;
     long firstReportNanos;
+
+    /** When the first of the consecutive unanswered probes was sent. */
+    long silentSinceNanos;
+
+    boolean probeAnswered;
     boolean refused;
   }
 
   private final ShardContext context;
   private final Map<Integer, Observations> observationsByBroker = new HashMap<>();
+
+  // The longest recent round trip of a probe to any broker, and when it ended.
+  private long slowestRoundTripNanos;
+  private @Nullable Long slowestAnswerNanos;
 
   LeaderFailureCheck(ShardContext context) {
     this.context = context;
@@ -54,14 +65,16 @@ final class LeaderFailureCheck {
     if (!isWithin(observations.probeNanos, PROBE_INTERVAL_NANOS)) {
       sendProbe(leader, observations);
     }
-    boolean answers = isWithin(observations.answerNanos, (1 + level) * REFUTATION_NANOS);
+    boolean mayBeAlive =
+        isWithin(observations.answerNanos, (1 + level) * REFUTATION_NANOS)
+            || (!observations.refused && isWithin(observations.silentSinceNanos, getSlowestRoundTripNanos()));
     if (reportedByClient && level == 0) {
-      return recordReport(observations) || !answers;
+      return recordReport(observations) || !mayBeAlive;
     }
     long minSuspectNanos =
         reportedByClient ? level * REPORTED_NANOS : (1 + level) * REFUTATION_NANOS;
     return leader.liveness() != Liveness.ALIVE
-        && !answers
+        && !mayBeAlive
         && (observations.refused || !isWithin(leader.livenessSinceNanos(), minSuspectNanos));
   }
 
@@ -76,8 +89,13 @@ final class LeaderFailureCheck {
 
   /** The result serves later lookups, so that no lookup waits for a failed broker. */
   private void sendProbe(Member leader, Observations observations) {
-    observations.refused &= isWithin(observations.probeNanos, 2 * PROBE_INTERVAL_NANOS);
-    observations.probeNanos = getNanoTime();
+    long startNanos = getNanoTime();
+    if (observations.probeAnswered || !isWithin(observations.probeNanos, ROUND_TRIP_MEMORY_NANOS)) {
+      observations.silentSinceNanos = startNanos;
+      observations.refused = false;
+    }
+    observations.probeAnswered = false;
+    observations.probeNanos = startNanos;
     context.callReplica(
         Endpoint.ofControlLoop(leader.info()),
         ClientMethods.PING,
@@ -85,11 +103,24 @@ final class LeaderFailureCheck {
         result -> {
           observations.refused = result.hasErrorCode(ErrorCode.CONNECTION_REFUSED);
           if (result.isSuccess()) {
+            observations.probeAnswered = true;
             observations.answerNanos = getNanoTime();
+            recordRoundTrip(getNanoTime() - startNanos);
           } else if (observations.refused) {
             observations.answerNanos = null;
           }
         });
+  }
+
+  private void recordRoundTrip(long roundTripNanos) {
+    if (roundTripNanos >= getSlowestRoundTripNanos()) {
+      slowestRoundTripNanos = roundTripNanos;
+      slowestAnswerNanos = getNanoTime();
+    }
+  }
+
+  private long getSlowestRoundTripNanos() {
+    return isWithin(slowestAnswerNanos, ROUND_TRIP_MEMORY_NANOS) ? slowestRoundTripNanos : 0;
   }
 
   private boolean isWithin(@Nullable Long eventNanos, long durationNanos) {
