@@ -75,6 +75,7 @@ final class NettyNetwork implements Network {
   public Cancellable listen(Address address, Function<Connection, ConnectionHandler> acceptor)
       throws IOException {
     Channel listener = Transport.createServerChannel();
+    var queuePolicy = new AcceptQueuePolicy();
     listener.config().setOption(ChannelOption.SO_REUSEADDR, true);
     listener.config().setRecvByteBufAllocator(new BatchAcceptPolicy());
     listener
@@ -83,7 +84,11 @@ final class NettyNetwork implements Network {
             new SimpleChannelInboundHandler<Channel>() {
               @Override
               protected void channelRead0(ChannelHandlerContext context, Channel channel) {
-                eventLoop.runGuarded(() -> acceptChannel(channel, acceptor));
+                if (Transport.shouldDiscard(channel, queuePolicy)) {
+                  channel.unsafe().closeForcibly();
+                } else {
+                  eventLoop.runGuarded(() -> acceptChannel(channel, acceptor));
+                }
               }
 
               @Override

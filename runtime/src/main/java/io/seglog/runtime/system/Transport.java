@@ -1,5 +1,7 @@
 package io.seglog.runtime.system;
 
+import io.netty.channel.epoll.EpollTcpInfo;
+import io.netty.channel.ChannelException;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelOption;
 import io.netty.channel.IoHandlerFactory;
@@ -16,6 +18,7 @@ import io.netty.channel.socket.nio.NioSocketChannel;
 
 /** Selects Netty's epoll transport where its native library loads, and NIO elsewhere. */
 final class Transport {
+  private static final int TCP_ESTABLISHED = 1;
   private static final boolean USES_EPOLL = Epoll.isAvailable();
   private static final int KEEPALIVE_IDLE_SECONDS = 60;
   private static final int KEEPALIVE_INTERVAL_SECONDS = 10;
@@ -48,6 +51,19 @@ final class Transport {
           .config()
           .setTcpKeepIdle(KEEPALIVE_IDLE_SECONDS)
           .setTcpKeepIntvl(KEEPALIVE_INTERVAL_SECONDS);
+    }
+  }
+
+  /** Applies {@code policy} to a channel that was just accepted. Only Linux reports its wait. */
+  static boolean shouldDiscard(Channel channel, AcceptQueuePolicy policy) {
+    if (!(channel instanceof EpollSocketChannel socket)) {
+      return false;
+    }
+    try {
+      EpollTcpInfo info = socket.tcpInfo();
+      return policy.shouldDiscard(info.state() != TCP_ESTABLISHED, info.lastDataRecv(), System.nanoTime());
+    } catch (ChannelException e) {
+      return false; // The first read reports the error.
     }
   }
 }
