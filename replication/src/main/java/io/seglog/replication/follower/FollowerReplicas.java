@@ -115,7 +115,8 @@ public final class FollowerReplicas {
   /** See {@link io.seglog.replication.ActiveReplicas#openFollowedRange}. */
   public void openRange(RangeId rangeId, Consumer<@Nullable ReadableRange> callback) {
     FollowerReplica replica = replicasByRange.get(rangeId);
-    if (replica != null && replica.isFollowing()) {
+    // After a long pause, this broker serves no local replica for a while. The leader can.
+    if (replica != null && replica.isFollowing() && !context.ticker().hasRecentPause()) {
       followedRanges.openRange(replica, callback);
     } else {
       callback.accept(null);

@@ -133,6 +133,22 @@ class FollowerReadTest {
   }
 
   @Test
+  void readsFromLeaderWhileLocalReplicaReturnsFromLongPause() {
+    List<SimulatedBroker> localBrokers = fixture.cluster.listNeighbors(follower, List.of(BrokerSettings.DATACENTER));
+    ClusterFixture.setPaused(localBrokers, true);
+    fixture.runSeconds(6);
+    ClusterFixture.setPaused(localBrokers, false);
+    fixture.waitUntil(() -> {
+      fixture.appendRecords(20);
+      return fixture.listActiveReplicas().stream().anyMatch(localBrokers::contains);
+    });
+
+    ClusterFixture.startConsumer(client, TOPIC, ConsumerConfig.DEFAULT, readIds);
+
+    awaitRecords(Duration.ofMillis(500));
+  }
+
+  @Test
   void redirectsKafkaConsumerToFollowerUnlessItReturnsWithoutProgress() {
     SimulatedKafkaClient leaderClient = connectKafkaClient(leader);
 
