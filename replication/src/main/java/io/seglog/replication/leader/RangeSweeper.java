@@ -146,11 +146,11 @@ final class RangeSweeper {
   private void startDueRolls() {
     // Unfinished recoveries and rolls use up the limit, so slow shards get less optional work.
     long transitionCount = context.table().countRangesInTransition();
-    int windowSize = Math.min(MAX_ROLLS_PER_GROUP, context.peers().computeShardWindowSize());
+    int windowSize = context.peers().computeShardWindowSize();
     long remainingRolls =
         context.planner().shouldHandOver()
             ? MAX_HANDOVERS_PER_GROUP
-            : Math.max(windowSize / MAX_SLOWDOWN_FACTOR, windowSize - transitionCount);
+            : Math.clamp(windowSize - transitionCount, Math.min(windowSize, MAX_ROLLS_PER_GROUP) / MAX_SLOWDOWN_FACTOR, MAX_ROLLS_PER_GROUP);
     while (remainingRolls > 0 && !dueRolls.isEmpty()) {
       DueRoll roll = dueRolls.remove();
       if (roll.range().getEpoch() == roll.epoch() && roll.range().startPlannedRoll(null)) {
