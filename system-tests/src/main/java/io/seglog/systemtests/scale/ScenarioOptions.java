@@ -95,6 +95,12 @@ final class ScenarioOptions {
       description = "Measured load before and after each fault. Default: 10s")
   Duration baseline = Duration.ofSeconds(10);
 
+  @Option(
+      names = "--partition-notice",
+      paramLabel = "DURATION",
+      description = "Further load before datacenter-loss, in which an operator schedules the partition. Default: 0s")
+  Duration partitionNotice = Duration.ZERO;
+
   @Option(names = "--fault-duration", paramLabel = "DURATION", description = "Default: 60s")
   Duration faultDuration = Duration.ofMinutes(1);
 
