@@ -13,21 +13,27 @@ final class AcceptQueuePolicy {
 
   private static final long MEMORY_NANOS = TimeUnit.SECONDS.toNanos(2);
 
+  /** Fewer timeouts in a row are those of a minority, and the other clients are better off waiting. */
+  private static final int COLLAPSE_TIMEOUT_COUNT = 16;
+
+  private int consecutiveTimeoutCount;
   private long maxWaitMillis = Long.MAX_VALUE;
   private long lastTimeoutNanos;
 
   /**
-   * Returns whether to close a connection unread: if its client has timed out, or if others just
+   * Returns whether to close a connection unread: if its client has timed out, or if many others just
    * did and it has waited for half as long.
    */
   boolean shouldDiscard(boolean closedByPeer, long waitMillis, long nowNanos) {
     if (nowNanos - lastTimeoutNanos > MEMORY_NANOS) {
       maxWaitMillis = Long.MAX_VALUE;
     }
-    if (closedByPeer && waitMillis >= MIN_TIMEOUT_MILLIS) {
+    boolean timedOut = closedByPeer && waitMillis >= MIN_TIMEOUT_MILLIS;
+    consecutiveTimeoutCount = timedOut ? consecutiveTimeoutCount + 1 : 0;
+    if (consecutiveTimeoutCount >= COLLAPSE_TIMEOUT_COUNT) {
       maxWaitMillis = Math.min(maxWaitMillis, waitMillis / 2);
       lastTimeoutNanos = nowNanos;
     }
-    return waitMillis > maxWaitMillis;
+    return timedOut || waitMillis > maxWaitMillis;
   }
 }

@@ -15,8 +15,13 @@ class AcceptQueuePolicyTest {
   }
 
   @Test
-  void discardsOldConnectionsOnlyWhileClientsTimeOut() {
+  void discardsOldConnectionsOnlyWhileAllClientsTimeOut() {
     assertThat(policy.shouldDiscard(/* closedByPeer= */ true, 2000, 0)).isTrue();
+    assertThat(policy.shouldDiscard(/* closedByPeer= */ false, 1100, 0)).isFalse();
+
+    for (int count = 0; count < 16; count++) {
+      assertThat(policy.shouldDiscard(/* closedByPeer= */ true, 2000, 0)).isTrue();
+    }
     assertThat(policy.shouldDiscard(/* closedByPeer= */ false, 1100, 0)).isTrue();
     assertThat(policy.shouldDiscard(/* closedByPeer= */ false, 900, 0)).isFalse();
 
