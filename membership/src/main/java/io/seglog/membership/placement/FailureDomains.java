@@ -94,7 +94,7 @@ public final class FailureDomains {
         && usableCounts.getOrDefault(getDomain(brokerId), 0L) < maxPerDomain;
   }
 
-  boolean sharesDomain(int firstId, int secondId) {
+  public boolean sharesDomain(int firstId, int secondId) {
     return getDomain(firstId).equals(getDomain(secondId));
   }
 

@@ -67,7 +67,8 @@ final class LeaderFailureCheck {
     }
     boolean mayBeAlive =
         isWithin(observations.answerNanos, (1 + level) * REFUTATION_NANOS)
-            || (!observations.refused && isWithin(observations.silentSinceNanos, getSlowestRoundTripNanos()));
+            || (!observations.refused
+                && isWithin(observations.silentSinceNanos, getSlowestRoundTripNanos()));
     if (reportedByClient && level == 0) {
       return recordReport(observations) || !mayBeAlive;
     }

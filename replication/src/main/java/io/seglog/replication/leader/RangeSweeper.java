@@ -150,7 +150,10 @@ final class RangeSweeper {
     long remainingRolls =
         context.planner().shouldHandOver()
             ? MAX_HANDOVERS_PER_GROUP
-            : Math.clamp(windowSize - transitionCount, Math.min(windowSize, MAX_ROLLS_PER_GROUP) / MAX_SLOWDOWN_FACTOR, MAX_ROLLS_PER_GROUP);
+            : Math.clamp(
+                windowSize - transitionCount,
+                Math.min(windowSize, MAX_ROLLS_PER_GROUP) / MAX_SLOWDOWN_FACTOR,
+                MAX_ROLLS_PER_GROUP);
     while (remainingRolls > 0 && !dueRolls.isEmpty()) {
       DueRoll roll = dueRolls.remove();
       if (roll.range().getEpoch() == roll.epoch() && roll.range().startPlannedRoll(null)) {

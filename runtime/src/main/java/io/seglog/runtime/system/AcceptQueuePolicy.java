@@ -8,12 +8,16 @@ import java.util.concurrent.TimeUnit;
  * before its answer, and no client succeeds any more.
  */
 final class AcceptQueuePolicy {
-  /** A client that closes earlier has not timed out, and may have sent data that needs no answer. */
+  /**
+   * A client that closes earlier has not timed out, and may have sent data that needs no answer.
+   */
   private static final long MIN_TIMEOUT_MILLIS = 1000;
 
   private static final long MEMORY_NANOS = TimeUnit.SECONDS.toNanos(2);
 
-  /** Fewer timeouts in a row are those of a minority, and the other clients are better off waiting. */
+  /**
+   * Fewer timeouts in a row are those of a minority, and the other clients are better off waiting.
+   */
   private static final int COLLAPSE_TIMEOUT_COUNT = 16;
 
   private int consecutiveTimeoutCount;
@@ -21,8 +25,8 @@ final class AcceptQueuePolicy {
   private long lastTimeoutNanos;
 
   /**
-   * Returns whether to close a connection unread: if its client has timed out, or if many others just
-   * did and it has waited for half as long.
+   * Returns whether to close a connection unread: if its client has timed out, or if many others
+   * just did and it has waited for half as long.
    */
   boolean shouldDiscard(boolean closedByPeer, long waitMillis, long nowNanos) {
     if (nowNanos - lastTimeoutNanos > MEMORY_NANOS) {

@@ -1,8 +1,7 @@
 package io.seglog.runtime.system;
 
-import io.netty.channel.epoll.EpollTcpInfo;
-import io.netty.channel.ChannelException;
 import io.netty.channel.Channel;
+import io.netty.channel.ChannelException;
 import io.netty.channel.ChannelOption;
 import io.netty.channel.IoHandlerFactory;
 import io.netty.channel.ServerChannel;
@@ -11,6 +10,7 @@ import io.netty.channel.epoll.EpollDatagramChannel;
 import io.netty.channel.epoll.EpollIoHandler;
 import io.netty.channel.epoll.EpollServerSocketChannel;
 import io.netty.channel.epoll.EpollSocketChannel;
+import io.netty.channel.epoll.EpollTcpInfo;
 import io.netty.channel.nio.NioIoHandler;
 import io.netty.channel.socket.nio.NioDatagramChannel;
 import io.netty.channel.socket.nio.NioServerSocketChannel;
@@ -61,7 +61,8 @@ final class Transport {
     }
     try {
       EpollTcpInfo info = socket.tcpInfo();
-      return policy.shouldDiscard(info.state() != TCP_ESTABLISHED, info.lastDataRecv(), System.nanoTime());
+      return policy.shouldDiscard(
+          info.state() != TCP_ESTABLISHED, info.lastDataRecv(), System.nanoTime());
     } catch (ChannelException e) {
       return false; // The first read reports the error.
     }

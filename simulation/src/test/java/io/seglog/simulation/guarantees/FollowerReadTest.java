@@ -134,7 +134,8 @@ class FollowerReadTest {
 
   @Test
   void readsFromLeaderWhileLocalReplicaReturnsFromLongPause() {
-    List<SimulatedBroker> localBrokers = fixture.cluster.listNeighbors(follower, List.of(BrokerSettings.DATACENTER));
+    List<SimulatedBroker> localBrokers =
+        fixture.cluster.listNeighbors(follower, List.of(BrokerSettings.DATACENTER));
     ClusterFixture.setPaused(localBrokers, true);
     fixture.runSeconds(6);
     ClusterFixture.setPaused(localBrokers, false);

@@ -21,7 +21,10 @@ class OneWayPartitionTest {
     for (SimulatedBroker other : fixture.cluster.getBrokers()) {
       String host = other.getMachine().getHostName();
       if (!other.equals(leader)) {
-        fixture.simulator.getNetwork().blockLink(inbound ? host : leaderHost, inbound ? leaderHost : host);
+        fixture
+            .simulator
+            .getNetwork()
+            .blockLink(inbound ? host : leaderHost, inbound ? leaderHost : host);
       }
     }
 

@@ -48,7 +48,7 @@ public final class ProcessFaultInjector {
           holdTolerableFault(
               isolateBrokers(sampler.drawElement(List.of(brokerIds, rackIds, datacenterIds))));
       case PARTIAL_PARTITION -> holdFault(blockRandomLinks());
-      case INBOUND_PARTITION -> holdFault(blockLinksTo(rackIds));
+      case INBOUND_PARTITION -> holdTolerableFault(blockLinksTo(rackIds));
       case RACK_LOSS -> holdTolerableFault(killOrPauseBrokers(rackIds));
       case DATACENTER_LOSS -> holdTolerableFault(killOrPauseBrokers(datacenterIds));
       case SHARD_QUORUM_LOSS -> holdFault(killOrPauseBrokers(drawShardMajority()));

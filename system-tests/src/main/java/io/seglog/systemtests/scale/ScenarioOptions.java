@@ -98,7 +98,9 @@ final class ScenarioOptions {
   @Option(
       names = "--partition-notice",
       paramLabel = "DURATION",
-      description = "Further load before datacenter-loss, in which an operator schedules the partition. Default: 0s")
+      description =
+          "Further load before datacenter-loss, in which an operator schedules the partition."
+              + " Default: 0s")
   Duration partitionNotice = Duration.ZERO;
 
   @Option(names = "--fault-duration", paramLabel = "DURATION", description = "Default: 60s")

@@ -69,14 +69,16 @@ final class ScenarioRunner implements AutoCloseable {
     FaultPlan draft = sharePlan(scenario::planFault);
     Predicate<String> isolatedTopics = scenario.preparePart(draft);
     exchange.waitForParts();
-    Duration notice = options.warmUp.plus(options.baseline).plus(draft.action() == Action.ISOLATE ? options.partitionNotice : Duration.ZERO);
+    Duration notice =
+        options
+            .warmUp
+            .plus(options.baseline)
+            .plus(draft.action() == Action.ISOLATE ? options.partitionNotice : Duration.ZERO);
     FaultPlan plan =
         sharePlan(() ->
             scenario
                 .selectBrokers(draft)
-                .withTimes(
-                    System.currentTimeMillis() + notice.toMillis(),
-                    faultDuration));
+                .withTimes(System.currentTimeMillis() + notice.toMillis(), faultDuration));
     terminal.printMessage(plan.formatInstruction());
     Timeline timeline = context.startTimeline(plan, isolatedTopics);
     List<Figure> observations = runUnderLoad(scenario, plan, recordsPerSecond);
