@@ -9,7 +9,6 @@ import io.seglog.metadata.state.Reply;
 import io.seglog.metadata.state.ShardListener;
 import io.seglog.metadata.state.ShardSnapshots;
 import io.seglog.metadata.state.ShardState;
-import io.seglog.metadata.state.Topic;
 import io.seglog.metadata.state.TopicTable;
 import io.seglog.protocol.MalformedDataException;
 import io.seglog.protocol.Result;
@@ -21,7 +20,6 @@ import io.seglog.protocol.message.ShardResponse;
 import io.seglog.protocol.message.TopicInfo;
 import io.seglog.protocol.message.shard.CommandBatch;
 import io.seglog.runtime.rpc.RpcCall;
-import java.util.Collection;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
@@ -99,8 +97,8 @@ final class HostedShard implements ShardApplication<List<Result<Reply>>> {
     return ShardCapacity.estimateStateBytes(state.getTopics()) + state.getOffsetBytes();
   }
 
-  Collection<Topic> listTopics() {
-    return state.getTopics().listTopics();
+  TopicTable getTopics() {
+    return state.getTopics();
   }
 
   boolean hasLeader() {

@@ -7,7 +7,7 @@ import io.seglog.metadata.hosting.ShardGroup;
 import io.seglog.metadata.operation.Operations;
 import io.seglog.metadata.state.Reply;
 import io.seglog.metadata.state.ShardState;
-import io.seglog.metadata.state.Topic;
+import io.seglog.metadata.state.TopicTable;
 import io.seglog.protocol.Result;
 import io.seglog.protocol.TopicNames;
 import io.seglog.protocol.message.LookupTopic;
@@ -17,9 +17,9 @@ import io.seglog.protocol.message.TopicInfo;
 import io.seglog.runtime.config.Settings;
 import io.seglog.runtime.rpc.RpcCall;
 import io.seglog.runtime.rpc.RpcNode;
-import java.util.Collection;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.TreeMap;
 
 /** Creates the broker's shard replicas, and dispatches shard requests to them. */
@@ -61,13 +61,14 @@ public final class ShardServer implements ShardApplication.Factory<List<Result<R
     return ShardState.COMMAND_VERSION;
   }
 
-  /** Returns a view of the topics in the local replica of a shard, or nothing if there is none. */
-  public Collection<Topic> listReplicaTopics(int shardId) {
-    HostedShard shard = shardsById.get(shardId);
-    return shard == null ? List.of() : shard.listTopics();
+  /** Returns the topics in the local replica of a shard, without confirming that it is current. */
+  public Optional<TopicTable> findReplicaTopics(int shardId) {
+    return Optional.ofNullable(shardsById.get(shardId)).map(HostedShard::getTopics);
   }
 
-  /** Returns whether the shard has a local replica that knows a leader, and is so about current. */
+  /**
+   * Returns whether the shard has a local replica that knows a leader, and so receives its entries.
+   */
   public boolean hasCurrentReplica(int shardId) {
     HostedShard shard = shardsById.get(shardId);
     return shard != null && shard.hasLeader();

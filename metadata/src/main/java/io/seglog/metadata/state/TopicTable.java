@@ -105,7 +105,7 @@ public final class TopicTable {
     return OperationResult.newBuilder().setTopic(topic.toInfo(shardId)).build();
   }
 
-  @Nullable Topic findTopic(String name) {
+  public @Nullable Topic findTopic(String name) {
     return topicsByName.get(name);
   }
 

@@ -2,6 +2,7 @@ package io.seglog.server.usage;
 
 import io.seglog.metadata.leader.ShardServer;
 import io.seglog.metadata.state.Topic;
+import io.seglog.metadata.state.TopicTable;
 import io.seglog.protocol.TopicPrefixes;
 import io.seglog.protocol.message.Usage;
 import io.seglog.protocol.message.UsageQuery;
@@ -13,8 +14,11 @@ import io.seglog.security.BrokerSecurity;
 import io.seglog.server.Broker;
 import io.seglog.server.DataLoop;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.List;
 import java.util.NavigableSet;
+import java.util.Objects;
+import java.util.Set;
 import java.util.concurrent.Executor;
 import java.util.function.BiFunction;
 import java.util.function.Consumer;
@@ -34,6 +38,10 @@ final class LocalUsage {
   /** Returns the name under which a topic counts, or null if it does not. Thread-safe. */
   private interface TopicFilter {
     @Nullable String findRowName(String topicName);
+
+    static TopicFilter ofPredicate(Predicate<String> counts) {
+      return name -> counts.test(name) ? name : null;
+    }
 
     default void addFigures(
         UsageSums sums, String topicName, long storedBytes, long appendRate, long readRate) {
@@ -57,18 +65,28 @@ final class LocalUsage {
 
   void answerQuery(UsageQuery query, List<Integer> shardIds, Consumer<UsageTables> callback) {
     UsageTables selection = query.getSelection();
-    Predicate<String> counts =
-        query.hasSelection() && !selection.hasPrefixes() && !selection.hasPrincipals()
-            ? selection.getTopics().getRowsList().stream()
-                    .map(Usage::getName)
-                    .collect(Collectors.toSet())
-                ::contains
-            : name -> name.startsWith(query.getNamePrefix());
+    Predicate<String> counts = name -> name.startsWith(query.getNamePrefix());
+    List<Topic> topics;
+    if (query.hasSelection() && !selection.hasPrefixes() && !selection.hasPrincipals()) {
+      // Lookups instead of a scan also leave little time for a seal to be missed.
+      Set<String> names =
+          selection.getTopics().getRowsList().stream()
+              .map(Usage::getName)
+              .collect(Collectors.toSet());
+      counts = names::contains;
+      topics =
+          listTopics(
+              shardIds,
+              table -> names.stream().map(table::findTopic).filter(Objects::nonNull).toList());
+    } else {
+      topics = listTopics(shardIds, TopicTable::listTopics);
+    }
     measureTopics(
-        name -> counts.test(name) ? name : null,
+        TopicFilter.ofPredicate(counts),
         shardIds,
+        topics,
         /* includesTraffic= */ true,
-        topics -> createTables(query, topics),
+        sums -> createTables(query, sums),
         callback);
   }
 
@@ -78,6 +96,7 @@ final class LocalUsage {
     measureTopics(
         name -> TopicPrefixes.findLongestPrefix(prefixes, name),
         shardIds,
+        listTopics(shardIds, TopicTable::listTopics),
         /* includesTraffic= */ false,
         this::sumQuotas,
         callback);
@@ -98,6 +117,7 @@ final class LocalUsage {
   private void measureTopics(
       TopicFilter filter,
       List<Integer> shardIds,
+      List<Topic> shardTopics,
       boolean includesTraffic,
       Function<UsageSums, UsageTables.Builder> summarizer,
       Consumer<UsageTables> callback) {
@@ -106,7 +126,7 @@ final class LocalUsage {
         shardIds.stream().filter(shardId -> !shards.hasCurrentReplica(shardId)).toList();
     // In this order, a segment that is sealed meanwhile is missed instead of counted twice.
     measureShards(
-        shardIds,
+        shardTopics,
         filter,
         sealedSums ->
             broker.<UsageSums>queryDataLoops(
@@ -124,12 +144,22 @@ final class LocalUsage {
                     })));
   }
 
-  private void measureShards(
-      List<Integer> shardIds, TopicFilter filter, Consumer<UsageSums> callback) {
-    var sums = new UsageSums();
+  private List<Topic> listTopics(
+      List<Integer> shardIds, Function<TopicTable, Collection<Topic>> selector) {
     var topics = new ArrayList<Topic>();
-    shardIds.forEach(
-        shardId -> topics.addAll(broker.controlLoop().shardServer().listReplicaTopics(shardId)));
+    for (int shardId : shardIds) {
+      broker
+          .controlLoop()
+          .shardServer()
+          .findReplicaTopics(shardId)
+          .map(selector)
+          .ifPresent(topics::addAll);
+    }
+    return topics;
+  }
+
+  private void measureShards(List<Topic> topics, TopicFilter filter, Consumer<UsageSums> callback) {
+    var sums = new UsageSums();
     SlicedIteration.visitSmallItems(
         broker.getEventLoop(),
         topics.iterator(),

@@ -119,7 +119,8 @@ final class QuotaMonitor {
         complete ? 0 : Math.min(incompleteCheckCount, MAX_INCOMPLETE_CHECK_COUNT) + 1;
     Map<String, Long> previous = requireNonNullElse(exceededBytesByPrefix, Map.of());
     Map<String, Long> measured = indexStoredBytes(tables.getQuotas());
-    if (!complete && incompleteCheckCount <= MAX_INCOMPLETE_CHECK_COUNT) {
+    boolean keepsResults = !complete && incompleteCheckCount <= MAX_INCOMPLETE_CHECK_COUNT;
+    if (keepsResults) {
       previous.forEach((prefix, storedBytes) -> measured.merge(prefix, storedBytes, Math::max));
     }
     var exceeded = new TreeMap<String, Long>();
@@ -138,10 +139,16 @@ final class QuotaMonitor {
             unconfirmed.add(prefix);
           }
         });
-    unconfirmedPrefixes = unconfirmed;
     if (exceededBytesByPrefix != null || !exceeded.isEmpty() || unconfirmed.isEmpty()) {
       exceededBytesByPrefix = exceeded;
     }
+    // A check that misses a broker does not disprove the previous one.
+    if (keepsResults) {
+      unconfirmedPrefixes.stream()
+          .filter(prefix -> !exceeded.containsKey(prefix))
+          .forEach(unconfirmed::add);
+    }
+    unconfirmedPrefixes = unconfirmed;
     boolean unchanged = unconfirmed.isEmpty() && exceeded.keySet().equals(previous.keySet());
     broker.getEventLoop().schedule(unchanged ? INTERVAL_NANOS : 0, this::checkQuotas);
   }
