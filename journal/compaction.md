@@ -40,7 +40,7 @@ The cost is one shard read per 5 s for a Kafka reader that is behind. While a sh
   instead of 1,980. That is the documented at-least-once delivery, but Kafka's coordinator keeps its members through a failover. The test was first split to allow bounded repeats, which hid a real
   difference. Classic groups now [survive a crash](group-copies.md), and the test requires exact counts.
 - **Gossip would tell which broker can take an order.** With one blocked link, the shard's leader ordered the same live broker for ever, and the range was never compacted. It now avoids
-  a broker for up to 5 minutes after three failed orders. Rotating among brokers was rejected: an order that waits in one broker's queue would end the pass of the next.
+  a broker for up to 5 minutes after three failed orders, and a compactor avoids one for 2 minutes after a failed write. Rotating among brokers was rejected: an order that waits in one broker's queue would end the pass of the next.
 - **Parsing would be the cost.** It is 23 ns per record. With 10 million keys the index took 500 ns, in two dependent cache misses.
 
 ## Speed

@@ -12,20 +12,31 @@ import io.seglog.replication.read.SegmentReader;
 import io.seglog.runtime.EventLoop;
 import io.seglog.runtime.metrics.Metrics;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Consumer;
+import java.util.function.IntPredicate;
 
-/** The collaborators of the passes of one data loop. */
+/**
+ * The collaborators of the passes of one data loop.
+ *
+ * @param avoidedBrokerIds the brokers at which a write of an output has recently failed
+ */
 record CompactionContext(
     DataLoopContext loop,
     SegmentReader reader,
     CompactionResources resources,
+    Set<Integer> avoidedBrokerIds,
     LongAdder indexedRecords,
     LongAdder readBytes,
     LongAdder writtenBytes) {
   static final long TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(10);
+
+  /** Exceeds the longest delay between two orders. */
+  private static final long AVOIDANCE_NANOS = TimeUnit.MINUTES.toNanos(2);
 
   CompactionContext(
       DataLoopContext loop, SegmentReader reader, CompactionResources resources, Metrics metrics) {
@@ -33,6 +44,7 @@ record CompactionContext(
         loop,
         reader,
         resources,
+        new HashSet<>(),
         metrics.registerCounter(
             "compaction_records",
             "Dirty records of the passes of compaction that this broker completed."),
@@ -58,14 +70,10 @@ record CompactionContext(
   /** Selects the replicas of an output, and runs {@code callback} inline. */
   void selectReplicas(Consumer<Result<List<Member>>> callback) {
     Member local = loop.membership().getLocalMember();
+    List<Member> followers = selectFollowers(avoidedBrokerIds::contains);
     var replicas =
         new ArrayList<>(
-            loop.placement()
-                .selectFollowers(
-                    local,
-                    /* pairIndex= */ loop.environment().random().nextInt(),
-                    _ -> false,
-                    loop.environment().random()));
+            followers.size() == ReplicaSet.FULL_SIZE - 1 ? followers : selectFollowers(_ -> false));
     replicas.addFirst(local);
     callback.accept(
         replicas.size() == ReplicaSet.FULL_SIZE && local.mayAcceptSegments()
@@ -73,5 +81,21 @@ record CompactionContext(
             : Result.ofFailure(
                 ErrorCode.REPLICA_UNAVAILABLE,
                 "an output needs three brokers that accept segments"));
+  }
+
+  /** Gossip does not report a broker that only this one cannot reach. */
+  void avoidBroker(int brokerId) {
+    if (avoidedBrokerIds.add(brokerId)) {
+      getEventLoop().schedule(AVOIDANCE_NANOS, () -> avoidedBrokerIds.remove(brokerId));
+    }
+  }
+
+  private List<Member> selectFollowers(IntPredicate isExcluded) {
+    return loop.placement()
+        .selectFollowers(
+            loop.membership().getLocalMember(),
+            /* pairIndex= */ loop.environment().random().nextInt(),
+            isExcluded,
+            loop.environment().random());
   }
 }

@@ -129,7 +129,12 @@ final class OutputSegment implements SegmentScan.Handler {
                     request.setStorageId(replica.identity().getStorageId()).build(),
                     attachment.slice(),
                     CompactionContext.TIMEOUT_NANOS,
-                    (result, _) -> done.accept(result)),
+                    (result, _) -> {
+                      if (result.isFailure()) {
+                        context.avoidBroker(replica.getBrokerId());
+                      }
+                      done.accept(result);
+                    }),
         Result.forwardFailure(
             callback,
             _ -> {

@@ -182,12 +182,21 @@ class CompactionTest {
     assertThat(readRecords()).containsExactly("1:a=2");
   }
 
-  @Test
-  void ordersAnotherBrokerIfShardLeaderCannotReachTheFirst() {
+  /** The first replica gets the order, and writes the output to the others. */
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void compactsAlthoughOneLinkIsBlocked(boolean blocksOrder) {
     startClusterWithOneValue();
     appendRecords("a", "b=1", FILLER, FILLER);
+    List<SimulatedBroker> replicas = fixture.listReplicas(describeRange().segments().getFirst());
+    SimulatedBroker source = blocksOrder ? getShardLeader() : replicas.getFirst();
     fixture.blockLink(
-        getShardLeader(), fixture.listReplicas(describeRange().segments().getFirst()).getFirst());
+        source,
+        replicas.stream()
+            .filter(broker -> !broker.equals(source))
+            .skip(blocksOrder ? 0 : 1)
+            .findFirst()
+            .orElseThrow());
 
     alterTopic("cleanup.policy", "compact");
     fixture.waitUntil(() -> fixture.sumCounter("compaction_records") > 0);
