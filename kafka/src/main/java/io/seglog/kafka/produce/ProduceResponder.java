@@ -108,7 +108,7 @@ final class ProduceResponder {
       if (!produce.isComplete()) {
         return;
       }
-      if (!gainsFromDelay(produce)) {
+      if (!shouldDelayResponse(produce)) {
         sendCompleteResponses();
         return;
       }
@@ -121,7 +121,7 @@ final class ProduceResponder {
    * only slow down a sender that awaits each response, one whose batches are full, and librdkafka,
    * which has one partition per request.
    */
-  private boolean gainsFromDelay(PendingProduce produce) {
+  private boolean shouldDelayResponse(PendingProduce produce) {
     combinesPartitions |= produce.getAppends().size() > 1;
     return combinesPartitions
         && pipelining

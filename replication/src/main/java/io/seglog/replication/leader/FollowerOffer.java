@@ -38,7 +38,7 @@ final class FollowerOffer {
   }
 
   /** Returns whether {@code segment} should roll to replace, add or spread its followers. */
-  boolean hasBetterFollowersFor(ActiveSegment segment) {
+  boolean shouldReplaceFollowers(ActiveSegment segment) {
     if (followerCount == 0) {
       return false;
     }

@@ -234,7 +234,7 @@ final class RangeSweeper {
       }
       return handoverDue
           || isAtAgeLimit(range, segment, nowNanos)
-          || offer.hasBetterFollowersFor(segment);
+          || offer.shouldReplaceFollowers(segment);
     }
   }
 }

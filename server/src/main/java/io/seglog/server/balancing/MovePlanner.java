@@ -194,8 +194,7 @@ final class MovePlanner {
               rate,
               isLinked,
               option ->
-                  isLinked.test(option.destinationId())
-                      || (mayAddLinks && justifiesNewLink(option)));
+                  isLinked.test(option.destinationId()) || (mayAddLinks && shouldOpenLink(option)));
       if (substitution.isPresent()) {
         addLink(candidate, substitution.get().destinationId());
         addMove(range, substitution.get());
@@ -219,7 +218,7 @@ final class MovePlanner {
     }
   }
 
-  private boolean justifiesNewLink(Substitution substitution) {
+  private boolean shouldOpenLink(Substitution substitution) {
     if (request.getRequesterStarved()) {
       return true;
     }
@@ -271,7 +270,7 @@ final class MovePlanner {
                 .map(destinationId -> new Substitution(requesterId, destinationId));
     return candidates
         .filter(candidate ->
-            improvesBalance(candidate, rate)
+            reducesLoadImbalance(candidate, rate)
                 && isWorthwhile.test(candidate)
                 && isAllowed(route, candidate))
         .max(
@@ -292,7 +291,7 @@ final class MovePlanner {
         : (long) ((double) difference / (RANK_SHARE * meanLoad));
   }
 
-  private boolean improvesBalance(Substitution substitution, long rate) {
+  private boolean reducesLoadImbalance(Substitution substitution, long rate) {
     long sourceLoad = getEstimatedLoad(substitution.sourceId());
     double difference = (double) (sourceLoad - getEstimatedLoad(substitution.destinationId()));
     return request.getRequesterStarved()

@@ -36,7 +36,7 @@ public final class CleaningPolicy {
 
   private static final int SPARSE_PACK_DIVISOR = 32;
   private static final double BACKGROUND_GARBAGE_RATIO = 0.5;
-  static final double CHEAP_GARBAGE_RATIO = 0.75;
+  static final double HIGH_GARBAGE_RATIO = 0.75;
   private static final long MIN_SORTED_BYTES_PER_TICK = (32 << 20) / StoreLimits.TICKS_PER_SECOND;
   private static final int SMALL_PACKS_PER_FILE = 8;
 
@@ -123,9 +123,9 @@ public final class CleaningPolicy {
       return sources;
     }
     if (space.isGarbageUrgent()) {
-      sources = selectAroundBestFile(this::hasUrgentGarbage, DataFile::getGarbageRatio);
-    } else if (space.hasMuchGarbage()) {
-      sources = selectGarbageFiles(CHEAP_GARBAGE_RATIO);
+      sources = selectFilesAroundMaxScore(this::hasUrgentGarbage, DataFile::getGarbageRatio);
+    } else if (space.exceedsGarbageThreshold()) {
+      sources = selectGarbageFiles(HIGH_GARBAGE_RATIO);
     }
     if (sources.isEmpty() && backgroundCreditBytes > 0) {
       sources = selectBackgroundWork();
@@ -191,10 +191,10 @@ public final class CleaningPolicy {
 
   private List<DataFile> selectBackgroundWork() {
     List<DataFile> sources =
-        space.hasMuchGarbage() ? selectGarbageFiles(BACKGROUND_GARBAGE_RATIO) : List.of();
+        space.exceedsGarbageThreshold() ? selectGarbageFiles(BACKGROUND_GARBAGE_RATIO) : List.of();
     if (sources.isEmpty()) {
       sources =
-          selectAroundBestFile(
+          selectFilesAroundMaxScore(
               file -> isOld(file) && (file.name.isLog() ? !isCached(file) : isSparse(file)),
               file -> (double) -file.name.number());
     }
@@ -229,13 +229,13 @@ public final class CleaningPolicy {
   }
 
   private List<DataFile> selectGarbageFiles(double minGarbageRatio) {
-    return selectAroundBestFile(
+    return selectFilesAroundMaxScore(
         file ->
             isOld(file) && !file.hasUnpunchedGarbage && file.getGarbageRatio() >= minGarbageRatio,
         DataFile::getGarbageRatio);
   }
 
-  private List<DataFile> selectAroundBestFile(
+  private List<DataFile> selectFilesAroundMaxScore(
       Predicate<DataFile> filter, ToDoubleFunction<DataFile> getScore) {
     List<DataFile> allFiles = cursor.getSlice();
     int bestIndex = -1;

@@ -92,7 +92,7 @@ public final class DiskSpace {
    * Returns whether a quarter of the store is garbage. With a long retention the oldest files
    * always hold some, but the rest of them soon expires.
    */
-  boolean hasMuchGarbage() {
+  boolean exceedsGarbageThreshold() {
     GarbageMeter.Totals totals = garbageMeter.getTotals();
     return totals.garbageBytes() > totals.allocatedBytes() / 4;
   }

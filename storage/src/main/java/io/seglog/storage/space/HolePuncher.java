@@ -83,7 +83,7 @@ public final class HolePuncher {
       return file.getGarbageRatio() >= URGENT_GARBAGE_RATIO;
     }
     return file.getGarbageRatio() >= BACKGROUND_GARBAGE_RATIO
-        && (space.hasMuchGarbage()
+        && (space.exceedsGarbageThreshold()
             || inventory.files.tickCount - file.lastDeleteTick >= MIN_TICKS_SINCE_DELETE);
   }
 

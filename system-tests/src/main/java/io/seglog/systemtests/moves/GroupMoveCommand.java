@@ -185,12 +185,13 @@ public final class GroupMoveCommand implements Callable<Integer> {
         .forEach((library, figures) -> {
           boolean isUndisturbed = figures.rebalanceCount() == 0 && figures.redeliveredCount() == 0;
           long backoffMillis = library == Library.SARAMA ? OLD_SARAMA_BACKOFF_MILLIS : 0;
-          boolean isPrompt = figures.maxPauseMillis() <= MAX_PLANNED_PAUSE_MILLIS + backoffMillis;
+          boolean isWithinPauseLimit =
+              figures.maxPauseMillis() <= MAX_PLANNED_PAUSE_MILLIS + backoffMillis;
           printResult(
               "%-16s %-21s %s".formatted(phase, library, figures),
               figures.skippedCount() == 0
                   && (isPlanned
-                      ? isUndisturbed && isPrompt
+                      ? isUndisturbed && isWithinPauseLimit
                       : figures.maxPauseMillis() <= MAX_CRASH_PAUSE_MILLIS));
         });
     System.out.printf(
