@@ -14,13 +14,19 @@ import io.seglog.protocol.message.Failure;
 import io.seglog.protocol.message.Route;
 import io.seglog.protocol.message.TopicInfo;
 import io.seglog.protocol.message.UsageReport;
+import io.seglog.simulation.SimulatedKafkaClient;
 import io.seglog.simulation.cluster.SimulatedBroker;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.stream.IntStream;
+import org.apache.kafka.common.message.DescribeLogDirsRequestData;
+import org.apache.kafka.common.message.DescribeLogDirsResponseData;
+import org.apache.kafka.common.message.DescribeLogDirsResponseData.DescribeLogDirsResult;
+import org.apache.kafka.common.protocol.Errors;
 import org.junit.jupiter.api.Test;
 
 /** G4 when a majority of one shard's voters fail at the same moment, with all their segments. */
@@ -117,6 +123,47 @@ class ShardIsolationTest {
     fixture.sendRecord(topic);
     fixture.awaitAppends();
     assertThat(fixture.getRecordIds(topic)).hasSize(2);
+  }
+
+  @Test
+  void describesLogDirectoryWithAnErrorAndTheTopicsOfOtherShards() {
+    List<String> topics =
+        IntStream.range(0, TOPIC_COUNT).mapToObj(index -> "topic-" + index).toList();
+    topics.forEach(fixture::createTopic);
+    topics.forEach(fixture::sendRecord);
+    fixture.awaitAppends();
+    List<Integer> pausedIds = fixture.getShard(0).getVoterIdsList().subList(0, 3);
+    List<String> otherTopics = listTopicsWithQuorum(topics, pausedIds);
+    SimulatedBroker broker =
+        fixture.cluster.getBrokers().stream()
+            .filter(candidate -> !pausedIds.contains(candidate.getId()))
+            .max(
+                Comparator.comparingInt(
+                    candidate -> describeLogDirectory(candidate).topics().size()))
+            .orElseThrow();
+    List<String> storedTopics =
+        describeLogDirectory(broker).topics().stream().map(topic -> topic.name()).toList();
+
+    ClusterFixture.setPaused(
+        pausedIds.stream().map(id -> fixture.cluster.findBroker(id).orElseThrow()).toList(), true);
+    fixture.runSeconds(10);
+
+    DescribeLogDirsResult directory = describeLogDirectory(broker);
+    assertThat(directory.errorCode()).isEqualTo(Errors.LEADER_NOT_AVAILABLE.code());
+    assertThat(directory.topics())
+        .map(topic -> topic.name())
+        .isSubsetOf(otherTopics)
+        .containsAll(storedTopics.stream().filter(otherTopics::contains).toList());
+  }
+
+  private DescribeLogDirsResult describeLogDirectory(SimulatedBroker broker) {
+    var client =
+        new SimulatedKafkaClient(
+            fixture.cluster, fixture.client.getEnvironment(), broker, SimulatedKafkaClient.JAVA);
+    return ((DescribeLogDirsResponseData)
+            client.callApi(new DescribeLogDirsRequestData().setTopics(null), 4))
+        .results()
+        .getFirst();
   }
 
   private long countClientConnections(List<Integer> pausedIds) {
