@@ -1,19 +1,25 @@
 package io.seglog.replication.compaction;
 
+import io.seglog.membership.Member;
+import io.seglog.membership.Membership;
+import io.seglog.membership.placement.FailureDomains;
 import io.seglog.metadata.operation.TopicConfigs;
 import io.seglog.protocol.BatchView;
 import io.seglog.protocol.RangeId;
 import io.seglog.protocol.Result;
 import io.seglog.protocol.Searches;
 import io.seglog.protocol.SegmentId;
+import io.seglog.protocol.message.BrokerState;
 import io.seglog.protocol.message.CommitCompaction;
 import io.seglog.protocol.message.CompactionPass;
 import io.seglog.protocol.message.Empty;
+import io.seglog.protocol.message.ErrorCode;
 import io.seglog.protocol.message.Operation;
 import io.seglog.protocol.message.SegmentInfo;
 import io.seglog.protocol.message.TopicConfig;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 
 /**
  * One pass over a range: it indexes the dirty keys, and then replaces the segments in offset order,
@@ -80,7 +86,7 @@ final class RangePass {
       startOutput(index + 1);
       return;
     }
-    context.selectReplicas(
+    selectSpreadReplicas(
         Result.forwardFailure(
             callback,
             replicas ->
@@ -92,6 +98,35 @@ final class RangePass {
                         input,
                         replicas,
                         selector))));
+  }
+
+  /**
+   * A broker whose failure domain is isolated finds followers only there. Nothing moves a sealed
+   * segment, so that domain's next outage would make the output unreadable.
+   */
+  private void selectSpreadReplicas(Consumer<Result<List<Member>>> onSelected) {
+    context.selectReplicas(result ->
+        onSelected.accept(
+            result.flatMap(replicas ->
+                isNeedlesslyColocated(replicas)
+                    ? Result.ofFailure(
+                        ErrorCode.REPLICA_UNAVAILABLE,
+                        "an output needs a live broker in another failure domain")
+                    : result)));
+  }
+
+  private boolean isNeedlesslyColocated(List<Member> replicas) {
+    Membership membership = context.loop().membership();
+    FailureDomains domains = FailureDomains.of(membership);
+    Predicate<Member> isRemote =
+        member -> !domains.sharesDomain(replicas.getFirst().getBrokerId(), member.getBrokerId());
+    return replicas.stream().noneMatch(isRemote)
+        && membership.listMembers().stream()
+            .filter(isRemote)
+            .anyMatch(member ->
+                member.state() == BrokerState.ACTIVE
+                    && !member.load().getRefusesSegments()
+                    && !membership.isLost(member.identity()));
   }
 
   private void copySegment(int index, OutputSegment output) {

@@ -7,12 +7,17 @@ import io.seglog.metadata.hosting.HostingSettings;
 import io.seglog.protocol.message.ManageBrokerRequest;
 import io.seglog.protocol.message.Problem;
 import io.seglog.protocol.message.ShardInfo;
+import io.seglog.protocol.message.TopicInfo;
+import io.seglog.replication.compaction.CompactionSettings;
 import io.seglog.server.BrokerSettings;
 import io.seglog.simulation.cluster.SimulatedBroker;
 import io.seglog.simulation.cluster.SimulatedCluster;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -143,6 +148,41 @@ class DatacenterOutageTest {
     assertThat(fixture.getHealth().getCounts().getColocatedCount()).isZero();
     fixture.runSeconds(5);
     assertThat(fixture.getHealth().getProblemsList()).isEmpty();
+  }
+
+  /**
+   * An isolated compactor finds only its own data center alive, and can commit after the outage.
+   */
+  @Test
+  void keepsOutputOfCompactionInSeveralDatacenters() {
+    var large =
+        new ClusterFixture(
+            9,
+            settings ->
+                settings
+                    .withValue(CompactionSettings.RATE, "32KiB")
+                    .withValue(CompactionSettings.PRODUCER_DELAY, "0s"));
+    large.appendRecords(30);
+    large.awaitHealth();
+    large.<TopicInfo>requireSuccess(callback ->
+        large.admin.alterTopic(TOPIC, 0, Map.of("cleanup.policy", "compact"), Set.of(), callback));
+    Predicate<SimulatedBroker> isCompacting =
+        broker -> ClusterFixture.getMetric(broker, "compaction_read_bytes") > 0;
+    large.simulator.runUntil(
+        () -> large.cluster.getBrokers().stream().anyMatch(isCompacting), Duration.ofMinutes(1));
+    SimulatedBroker compactor =
+        large.cluster.getBrokers().stream().filter(isCompacting).findFirst().orElseThrow();
+    List<SimulatedBroker> datacenter =
+        large.cluster.listNeighbors(compactor, List.of(BrokerSettings.DATACENTER));
+    List<SimulatedBroker> others =
+        large.cluster.getBrokers().stream().filter(broker -> !datacenter.contains(broker)).toList();
+
+    ClusterFixture.setPaused(others, true);
+    large.runSeconds(8);
+    ClusterFixture.setPaused(others, false);
+
+    large.waitUntil(() -> large.listSegments().getFirst().hasFirstEpoch());
+    assertThat(large.listReplicas(large.listSegments().getFirst())).containsAnyElementsOf(others);
   }
 
   private void isolateDatacenter(SimulatedBroker member) {
