@@ -42,6 +42,27 @@ class DelayedRecoveryTest {
         .doesNotContain(follower.getId());
   }
 
+  /** G4: the connection's fetches of other topics wait behind each validation. */
+  @Test
+  void refusesEpochValidationAtOnceWhileShardIsKnownToBeUnavailable() {
+    SimulatedBroker leader = fixture.listActiveReplicas().getFirst();
+    assertThat(fixture.findEpochEnd(leader, 1).errorCode()).isEqualTo(Errors.NONE.code());
+    ClusterFixture.setPaused(
+        fixture.cluster.getBrokers().stream().filter(broker -> !broker.equals(leader)).toList(),
+        true);
+    // Each data loop learns of the outage from a request of its own.
+    for (int i = 0; i < 4; i++) {
+      fixture.findEpochEnd(leader, 1);
+    }
+    long startNanos = fixture.simulator.getNanoTime();
+
+    EpochEndOffset end = fixture.findEpochEnd(leader, 1);
+
+    assertThat(Errors.forCode(end.errorCode())).isEqualTo(Errors.NOT_LEADER_OR_FOLLOWER);
+    assertThat(Duration.ofNanos(fixture.simulator.getNanoTime() - startNanos))
+        .isLessThan(Duration.ofMillis(100));
+  }
+
   /** Responses keep their order, so a waiting validation would stall every fetch behind it. */
   @Test
   void answersEpochValidationOfRangeInRecoveryPromptly() {
