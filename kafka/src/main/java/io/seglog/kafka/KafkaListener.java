@@ -1,5 +1,6 @@
 package io.seglog.kafka;
 
+import io.seglog.groups.statemachine.StateMachineFactory;
 import io.netty.buffer.ByteBuf;
 import io.seglog.kafka.cluster.BrokerServices;
 import io.seglog.kafka.cluster.RangeServices;
@@ -47,9 +48,10 @@ public final class KafkaListener {
     }
   }
 
-  /** Loads the codec's classes, which would otherwise stop a data loop at its first connection. */
-  public static void loadCodec() {
+  /** Loads Kafka's classes, which would otherwise stop a loop at its first connection or group. */
+  public static void loadLibraries() {
     var _ = ApiKeys.clientApis();
+    StateMachineFactory.loadLibrary();
   }
 
   /**

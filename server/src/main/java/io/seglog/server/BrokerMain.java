@@ -49,7 +49,7 @@ public final class BrokerMain {
       Path dataDirectory = Path.of(settings.getValue(BrokerSettings.DATA_DIRECTORY));
       try (var disk = new FileSystemDisk(dataDirectory)) {
         if (Runtime.getRuntime().maxMemory() >= BrokerConfig.MIN_WARM_UP_HEAP_BYTES) {
-          Thread.ofPlatform().daemon().name("kafka-codec").start(KafkaListener::loadCodec);
+          Thread.ofPlatform().daemon().name("kafka-loader").start(KafkaListener::loadLibraries);
         }
         if (BrokerConfig.isWarmUpEnabled(settings, Runtime.getRuntime().maxMemory())) {
           WarmUp.runWarmUp(dataDirectory, WARM_UP_TIMEOUT);

@@ -1,5 +1,8 @@
 package io.seglog.groups.statemachine;
 
+import org.apache.kafka.coordinator.group.GroupMetadataManager;
+import java.lang.invoke.MethodHandles;
+import java.util.List;
 import static org.apache.kafka.coordinator.group.GroupCoordinatorConfig.CONSUMER_GROUP_ASSIGNMENT_INTERVAL_MS_CONFIG;
 import static org.apache.kafka.coordinator.group.GroupCoordinatorConfig.CONSUMER_GROUP_ASSIGNOR_OFFLOAD_ENABLE_CONFIG;
 import static org.apache.kafka.coordinator.group.GroupCoordinatorConfig.CONSUMER_GROUP_HEARTBEAT_INTERVAL_MS_CONFIG;
@@ -70,6 +73,32 @@ public final class StateMachineFactory {
   public StateMachineFactory(
       Clock clock, long sessionTimeoutNanos, long initialRebalanceDelayNanos) {
     this.clock = clock;
+    config = createConfig(sessionTimeoutNanos, initialRebalanceDelayNanos);
+    configManager = new GroupConfigManager(config, ShareGroupConfig.fromProps(Map.of()));
+    metrics = new GroupCoordinatorMetrics(new MetricsRegistry(), new Metrics(createTime(0)));
+  }
+
+  /** Loads most of the library, which would stop the control loop for half a second. Thread-safe. */
+  public static void loadLibrary() {
+    var _ =
+        new GroupConfigManager(
+            createConfig(TimeUnit.MINUTES.toNanos(1), 0), ShareGroupConfig.fromProps(Map.of()));
+    for (Class<?> type :
+        List.of(
+            GroupCoordinatorShard.class,
+            GroupMetadataManager.class,
+            GroupCoordinatorMetrics.class,
+            RecordLog.class)) {
+      try {
+        MethodHandles.lookup().ensureInitialized(type);
+      } catch (IllegalAccessException e) {
+        throw new AssertionError(e);
+      }
+    }
+  }
+
+  private static GroupCoordinatorConfig createConfig(
+      long sessionTimeoutNanos, long initialRebalanceDelayNanos) {
     int sessionTimeoutMillis = toBoundedMillis(sessionTimeoutNanos);
     Map<String, Object> properties =
         Map.of(
@@ -82,11 +111,8 @@ public final class StateMachineFactory {
             CONSUMER_GROUP_ASSIGNOR_OFFLOAD_ENABLE_CONFIG, false,
             CONSUMER_GROUP_REGEX_REFRESH_INTERVAL_MS_CONFIG, PATTERN_REFRESH_INTERVAL_MILLIS,
             GROUP_INITIAL_REBALANCE_DELAY_MS_CONFIG, toBoundedMillis(initialRebalanceDelayNanos));
-    config =
-        new GroupCoordinatorConfig(
-            new AbstractConfig(GroupCoordinatorConfig.CONFIG_DEF, properties, /* doLog= */ false));
-    configManager = new GroupConfigManager(config, ShareGroupConfig.fromProps(Map.of()));
-    metrics = new GroupCoordinatorMetrics(new MetricsRegistry(), new Metrics(createTime(0)));
+    return new GroupCoordinatorConfig(
+        new AbstractConfig(GroupCoordinatorConfig.CONFIG_DEF, properties, /* doLog= */ false));
   }
 
   GroupCoordinatorConfig getConfig() {
