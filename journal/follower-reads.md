@@ -42,3 +42,25 @@ payload from `ss`, per record. The host was shared, with load averages of 50 to 
 A record is 626 bytes to a native reader, and 664 on its producer's connection with the reply. With three readers, 3,010 bytes crossed data centers before and 1,750 after:
 4.8 and 2.8 copies of the former, or 4.5 and 2.6 of the latter. Notices needed 600 to 1,000 frames of their own for 240,000 native records, and up to 7,000 with
 Kafka's burstier producer. `kcat` with librdkafka 2.0.2 read 29,000 of 30,000 records locally across a restart of its only local broker.
+
+## On separate hosts
+
+Six brokers and three client hosts, each with 4 vCPUs, in three sites 2 ms apart. Each site ran `seglog bench --workload teams -w readers=1`, and one more consumer that read the other two
+sites' topics, so every record had a reader in each site. Bytes are TCP payload from `ss`, over 20 s. A record is 621 bytes to a native reader. No run had a violation.
+
+| Client | Records/s | Runs | Local share of the bytes to clients | Bytes between sites per record | Copies | End-to-end p99 |
+|---|---|---|---|---|---|---|
+| Native, no data center | 30,000 | 1 | 33% | 3,061 | 4.9 | 25 ms |
+| Native | 30,000 | 3 | 99.5 to 99.7% | 1,354 to 1,508 | 2.2 to 2.4 | 27 to 29 ms |
+| Kafka | 6,000 | 3 | 94 to 98%, of the extra consumers | 2,360 to 2,586 | 3.8 to 4.2 | 94 to 114 ms |
+| Kafka | 30,000 | 2 | 91 to 96%, of the extra consumers | at least 1,971 | | 161 to 365 ms per site |
+
+The native figure is below 2.7 because leaders gather in their writers' site. Kafka producers name no site, and their responses and Metadata cross sites too. On the connections that were
+examined, most of a Kafka consumer's remote bytes were Metadata responses of 54 or 108 KB. The Kafka clients took 2.5 of their hosts' 4 cores even at the lower rate, and at the higher one the extra
+consumers fell behind.
+
+## The audit
+
+Its readers used followers, but no fault was aimed at a batch that a follower holds and the leader seals away. `inbound_partition` blocks the links to one rack. With two of them, the build
+with `READ_BEFORE_COMMIT_NOTICE` violated `READ_MATCHES_FINAL_LOG`, `APPEND_FOLLOWS_VISIBLE_RECORDS`, `END_OFFSET_IS_CURRENT` and `FAILURES_ARE_TEMPORARY`, and the real one none.
+The fault requires no progress while it lasts. A first version did, and one range then took no append for two minutes; that run had the mutation, and the cause is unknown.

@@ -50,7 +50,7 @@ also immediate once the shard is known to be down, because the member's heartbea
 
 **A librdkafka leader that meets a short outage** assigns the topic as if it had no partitions, and never corrects that. An overloaded host exposed it. With two pauses of 2.8 s
 of a shard's majority, 1 of 60 starting groups stayed idle. The coordinator now makes such a leader join again: in two more runs, 13 of 120 groups
-got the empty assignment, and all recovered. aiokafka has the same fault, but does not refresh its metadata for a rebalance, so this cannot help it.
+got the empty assignment, and all recovered. aiokafka has the same fault, but does not refresh its metadata for a rebalance; see [group-pauses.md](group-pauses.md).
 
 ## On an overloaded host
 
@@ -68,7 +68,7 @@ A later run at a load near 50 repeated one record in a classic librdkafka member
 offsets. When a second leader epoch arrives while an OffsetForLeaderEpoch request is in flight, librdkafka updates the position to validate but sends no new
 request. If the earlier request's end offset is below that position, it silently seeks back. With debug logs, 24 members completed 613 validations and skipped 128, and in 3 of
 those the position had advanced. No record was repeated in that run, so the cause is inferred. Answering with an unlimited end offset would avoid the seek, but was not tried: a
-consumer whose position is really beyond the end would get `OFFSET_OUT_OF_RANGE` instead of moving to the end.
+consumer whose position is really beyond the end would get `OFFSET_OUT_OF_RANGE` instead of moving to the end. [group-pauses.md](group-pauses.md) reproduces and fixes it.
 
 The run that repeated the record also paused all libraries for 1.9 s when two brokers were added. Both had failed to finish their warm-up in time. The next run paused for 0.05 s, and the cause is unknown.
 

@@ -1,7 +1,7 @@
 package io.seglog.kafka;
 
-import io.seglog.groups.statemachine.StateMachineFactory;
 import io.netty.buffer.ByteBuf;
+import io.seglog.groups.statemachine.StateMachineFactory;
 import io.seglog.kafka.cluster.BrokerServices;
 import io.seglog.kafka.cluster.RangeServices;
 import io.seglog.kafka.metadata.TopicCatalog;

@@ -1,8 +1,5 @@
 package io.seglog.groups.statemachine;
 
-import org.apache.kafka.coordinator.group.GroupMetadataManager;
-import java.lang.invoke.MethodHandles;
-import java.util.List;
 import static org.apache.kafka.coordinator.group.GroupCoordinatorConfig.CONSUMER_GROUP_ASSIGNMENT_INTERVAL_MS_CONFIG;
 import static org.apache.kafka.coordinator.group.GroupCoordinatorConfig.CONSUMER_GROUP_ASSIGNOR_OFFLOAD_ENABLE_CONFIG;
 import static org.apache.kafka.coordinator.group.GroupCoordinatorConfig.CONSUMER_GROUP_HEARTBEAT_INTERVAL_MS_CONFIG;
@@ -15,6 +12,8 @@ import static org.apache.kafka.coordinator.group.GroupCoordinatorConfig.GROUP_IN
 
 import com.yammer.metrics.core.MetricsRegistry;
 import io.seglog.runtime.Clock;
+import java.lang.invoke.MethodHandles;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.TimeUnit;
@@ -26,6 +25,7 @@ import org.apache.kafka.common.utils.internals.LogContext;
 import org.apache.kafka.coordinator.group.GroupConfigManager;
 import org.apache.kafka.coordinator.group.GroupCoordinatorConfig;
 import org.apache.kafka.coordinator.group.GroupCoordinatorShard;
+import org.apache.kafka.coordinator.group.GroupMetadataManager;
 import org.apache.kafka.coordinator.group.metrics.GroupCoordinatorMetrics;
 import org.apache.kafka.coordinator.group.modern.share.ShareGroupConfig;
 import org.apache.kafka.timeline.SnapshotRegistry;
@@ -78,7 +78,9 @@ public final class StateMachineFactory {
     metrics = new GroupCoordinatorMetrics(new MetricsRegistry(), new Metrics(createTime(0)));
   }
 
-  /** Loads most of the library, which would stop the control loop for half a second. Thread-safe. */
+  /**
+   * Loads most of the library, which would stop the control loop for half a second. Thread-safe.
+   */
   public static void loadLibrary() {
     var _ =
         new GroupConfigManager(
