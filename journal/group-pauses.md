@@ -39,7 +39,7 @@ Longest pause in a graceful rolling restart of three brokers, with default backo
 | 1.62.0 | 2.2 s | 0.4 to 0.7 s; 1.0 s once on a busy host; see below |
 
 The check therefore allows release 1.22 its two backoffs, and holds it to 1 s with a backoff of 100 ms. No distribution has 1.62; it was built
-from its source, without its compression codecs. In two of six restarts with ten members, one member still paused for 2.4 s. The one that was logged was a race in the client: a
+from its source, without its compression codecs. In two of five restarts with ten members, one member still paused for 2.4 s. The one that was logged was a race in the client: a
 coordinator lookup closed a stale connection just after a partition had chosen it.
 
 ## librdkafka's reconnect backoff

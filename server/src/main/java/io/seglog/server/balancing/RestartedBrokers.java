@@ -15,10 +15,10 @@ final class RestartedBrokers {
   /** The default of librdkafka's {@code reconnect.backoff.max.ms}. */
   private static final long MAX_RECONNECT_DELAY_NANOS = TimeUnit.SECONDS.toNanos(10);
 
-  private record Process(long incarnation, long reachableAtNanos) {}
+  private record KnownProcess(long incarnation, long reachableAtNanos) {}
 
   private final Environment environment;
-  private final Map<Integer, Process> processesByBroker = new HashMap<>();
+  private final Map<Integer, KnownProcess> processesByBroker = new HashMap<>();
 
   RestartedBrokers(Environment environment, Membership membership) {
     this.environment = environment;
@@ -30,14 +30,15 @@ final class RestartedBrokers {
     return environment.clock().getNanoTime() - recordMember(member).reachableAtNanos() < 0;
   }
 
-  private Process recordMember(Member member) {
+  private KnownProcess recordMember(Member member) {
     long incarnation = member.identity().getIncarnation();
     return processesByBroker.merge(
         member.getBrokerId(),
-        new Process(incarnation, environment.clock().getNanoTime()),
+        new KnownProcess(incarnation, environment.clock().getNanoTime()),
         (known, seen) ->
             known.incarnation() == incarnation
                 ? known
-                : new Process(incarnation, seen.reachableAtNanos() + MAX_RECONNECT_DELAY_NANOS));
+                : new KnownProcess(
+                    incarnation, seen.reachableAtNanos() + MAX_RECONNECT_DELAY_NANOS));
   }
 }
