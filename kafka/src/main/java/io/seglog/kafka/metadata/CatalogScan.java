@@ -36,6 +36,13 @@ final class CatalogScan {
   private static final int PAGE_ROUTE_COUNT = 1000;
   private static final int MAX_RUNNING_PAGE_COUNT = 8;
   private static final long MAX_PARTITION_BYTES = 42;
+
+  /**
+   * The share of {@code maxBytes} for partitions once it is known that not all fit. More of them
+   * would leave the listing incomplete too, and make it miss the 5 s for which kcat waits.
+   */
+  private static final int INCOMPLETE_PARTITIONS_DIVISOR = 32;
+
   private static final long PAGE_DELAY_NANOS = TimeUnit.MICROSECONDS.toNanos(300);
 
   private record ReceivedPage(int shardId, TopicPage page) {}
@@ -57,6 +64,12 @@ final class CatalogScan {
 
   /** The partitions of the topics that are being looked up. */
   private long pendingPartitionCount;
+
+  /** The partitions of the shards that have answered. */
+  private long knownPartitionCount;
+
+  /** The partitions that were added since {@code knownPartitionCount} exceeded the limit. */
+  private long incompletePartitionCount;
 
   private boolean truncated;
 
@@ -102,7 +115,14 @@ final class CatalogScan {
 
   private boolean canAddPartitions(int partitionCount) {
     return listing.getSizeBytes() + (pendingPartitionCount + partitionCount) * MAX_PARTITION_BYTES
-        <= maxBytes / 2;
+            <= maxBytes / 2
+        && (!hasTooManyPartitions()
+            || (incompletePartitionCount + partitionCount) * MAX_PARTITION_BYTES
+                <= maxBytes / INCOMPLETE_PARTITIONS_DIVISOR);
+  }
+
+  private boolean hasTooManyPartitions() {
+    return knownPartitionCount * MAX_PARTITION_BYTES > maxBytes / 2;
   }
 
   private void requestPage(Cursor cursor, int topicCount, int routeCount) {
@@ -112,7 +132,7 @@ final class CatalogScan {
             .setShardId(cursor.shardId())
             .setAfterName(cursor.afterName())
             .setLimit(topicCount)
-            .setRouteLimit(canAddPartitions(1) ? routeCount : 0);
+            .setRouteLimit(canAddPartitions(routeCount) ? routeCount : 0);
     context
         .getMetadata()
         .submitOperation(
@@ -146,6 +166,7 @@ final class CatalogScan {
 
   private void addPage(int shardId, TopicPage page) {
     names.addNames(shardId, page.getTopicsList().stream().map(TopicSummary::getName).toList());
+    knownPartitionCount += page.getShardRangeCount();
     var unresolvedTopics = new ArrayList<TopicSummary>();
     for (TopicSummary topic : page.getTopicsList()) {
       if (!canAddPartitions(topic.getRangeCount())) {
@@ -153,7 +174,10 @@ final class CatalogScan {
         listing.addTopic(
             describeUnavailableTopic(topic.getName())
                 .setTopicId(TopicUuids.toUuid(topic.getTopicId())));
-      } else if (!addDescribedTopic(topic)) {
+        continue;
+      }
+      incompletePartitionCount += hasTooManyPartitions() ? topic.getRangeCount() : 0;
+      if (!addDescribedTopic(topic)) {
         unresolvedTopics.add(topic);
         pendingPartitionCount += topic.getRangeCount();
       }

@@ -124,6 +124,9 @@ public final class TopicTable {
     String substring = request.getNameSubstring().toLowerCase(Locale.ROOT);
     var page = TopicPage.newBuilder();
     int routeLimit = Math.min(request.getRouteLimit(), MAX_PAGE_ROUTE_COUNT);
+    if (routeLimit > 0 && request.getAfterName().isEmpty()) {
+      page.setShardRangeCount(getRangeCount());
+    }
     int routeCount = 0;
     for (Topic topic : topicsByName.tailMap(firstName, startsAtPrefix).values()) {
       if (!topic.getName().startsWith(prefix)) {

@@ -348,7 +348,9 @@ class KafkaProtocolTest {
               Errors.forCode(topics.find(name).errorCode())
                   + " "
                   + topics.find(name).partitions().size())
-          .containsOnly("NONE 10000", "LEADER_NOT_AVAILABLE 0");
+          .isSubsetOf("NONE 10000", "LEADER_NOT_AVAILABLE 0")
+          .filteredOn("NONE 10000"::equals)
+          .hasSizeLessThan(2);
       assertThat(describeTopics(connection, names, false).topics())
           .hasSameSizeAs(names)
           .allSatisfy(topic -> assertThat(topic.partitions()).hasSize(10_000));
