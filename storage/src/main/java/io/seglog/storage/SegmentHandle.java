@@ -158,4 +158,6 @@ final class SegmentHandle implements StoredSegment {
     readAddress = address;
     return address;
   }
+
+@Override public long prefetchState() { return replica.endOffset + replica.number + replica.prefetchTail() + store.cache.prefetchEntry(lastAddress) + evictedEndOffset; }
 }

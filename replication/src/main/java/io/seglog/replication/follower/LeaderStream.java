@@ -112,7 +112,8 @@ final class LeaderStream {
       channel.close();
       return;
     }
-    long previousBatchCount = receivedBatchCount;
+    if (io.seglog.protocol.Exp.mode==1 || io.seglog.protocol.Exp.mode==4) prefetchReplicas(payload);
+long previousBatchCount = receivedBatchCount;
     while (payload.isReadable() && channel.isOpen()) {
       handleEntry(payload);
     }
@@ -311,4 +312,27 @@ final class LeaderStream {
     }
     paused = shouldPause;
   }
+
+
+static final boolean PREFETCH = !Boolean.getBoolean("noprefetch");
+private final int[] slots = new int[512]; private final long[] producerIds = new long[512]; long sink;
+private void prefetchReplicas(ByteBuf payload) {
+  int count = 0; int index = payload.readerIndex(); int end = payload.writerIndex();
+  while (count < 512 && index + 13 <= end) {
+    int type = payload.getByte(index); int slot = payload.getInt(index + 1); index += 5;
+    if (slot < 0 || slot >= replicasBySlot.size()) break;
+    if (type == ReplicationFrames.COMMIT) { index += 8; producerIds[count] = -1; }
+    else if (type == ReplicationFrames.BATCH || type == ReplicationFrames.BARE_BATCH) {
+      if (type == ReplicationFrames.BATCH) index += 8;
+      producerIds[count] = payload.getLong(index + 43); index += 12 + payload.getInt(index + 8);
+    } else break;
+    slots[count++] = slot;
+  }
+  long sum = 0;
+  for (int i = 0; i < count; i++) { FollowerReplica r = replicasBySlot.get(slots[i]); if (r != null) sum += r.lastWriteTick + r.slot; }
+  for (int i = 0; i < count; i++) { FollowerReplica r = replicasBySlot.get(slots[i]); if (r != null) sum += r.stored.getEndOffset(); }
+  for (int i = 0; i < count; i++) { FollowerReplica r = replicasBySlot.get(slots[i]); if (r != null) { if (producerIds[i] != -1) sum += r.producers.prefetchEntry(producerIds[i]); else if (r.view != null) sum += r.view.prefetchListeners(); } }
+  for (int i = 0; i < count; i++) { FollowerReplica r = replicasBySlot.get(slots[i]); if (r != null) sum += r.stored.prefetchState(); }
+  sink = sum;
+}
 }
