@@ -18,4 +18,9 @@ public final class Exp {
         }
       } } catch (InterruptedException e) {} });
   }
+
+static final int[][] H = new int[4][2000]; static long next;
+public static void rec(int k, long t0) { long now = System.nanoTime(); H[k][(int) Math.min(1999, (now - t0) / 100000)]++;
+ if (now - next > 0) { next = now + 10_000_000_000L; var s = new StringBuilder("LAT"); String[] names = {"local", "commit", "folack", "folsync"};
+  for (int j = 0; j < 4; j++) { long n = 0; for (int c : H[j]) n += c; s.append(" " + names[j]); for (double q : new double[] {.5, .9, .99}) { long a = 0; int i = 0; while (i < 1999 && (a += H[j][i]) < q * n) i++; s.append("/" + i / 10.0); } java.util.Arrays.fill(H[j], 0); } System.err.println(s); } }
 }

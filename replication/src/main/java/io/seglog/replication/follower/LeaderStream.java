@@ -27,7 +27,7 @@ import org.jspecify.annotations.Nullable;
 /** The follower's end of one connection from a leader. */
 final class LeaderStream {
   /** The first {@code batchCount} batches are durable once {@code writeSequence} is. */
-  private record UnsyncedFrame(long batchCount, long writeSequence) {}
+  private record UnsyncedFrame(long batchCount, long writeSequence, long t0) {}
 
   private final PeerContext context;
   private final FollowerReplicas replicas;
@@ -118,7 +118,7 @@ long previousBatchCount = receivedBatchCount;
       handleEntry(payload);
     }
     if (receivedBatchCount > previousBatchCount) {
-      unsyncedFrames.add(new UnsyncedFrame(receivedBatchCount, lastWriteSequence));
+      unsyncedFrames.add(new UnsyncedFrame(receivedBatchCount, lastWriteSequence, System.nanoTime()));
       onStoreChange();
     }
   }
@@ -134,7 +134,7 @@ long previousBatchCount = receivedBatchCount;
     long previousBatchCount = durableBatchCount;
     while (!unsyncedFrames.isEmpty()
         && unsyncedFrames.element().writeSequence() <= store.getDurableSequence()) {
-      durableBatchCount = unsyncedFrames.remove().batchCount();
+      io.seglog.protocol.Exp.rec(3, unsyncedFrames.element().t0()); durableBatchCount = unsyncedFrames.remove().batchCount();
     }
     if (durableBatchCount > previousBatchCount) {
       sendAcknowledgement();

@@ -43,4 +43,6 @@ final class PendingAppend {
     listener = null;
     return taken;
   }
+
+long t0;
 }
