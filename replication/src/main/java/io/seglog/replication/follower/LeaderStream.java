@@ -112,7 +112,7 @@ final class LeaderStream {
       channel.close();
       return;
     }
-    if (io.seglog.protocol.Exp.mode==1 || io.seglog.protocol.Exp.mode==4) prefetchReplicas(payload);
+    if (false) prefetchReplicas(payload);
 long previousBatchCount = receivedBatchCount;
     while (payload.isReadable() && channel.isOpen()) {
       handleEntry(payload);
