@@ -21,7 +21,13 @@ public final class Exp {
   }
 
 static final int[][] H = new int[4][2000]; static long next;
-public static void rec(int k, long t0) { long now = System.nanoTime(); H[k][(int) Math.min(1999, (now - t0) / 100000)]++;
+public static void rec(int k, long t0) { long now = System.nanoTime(); if (pinned != flags) applyAffinity(); H[k][(int) Math.min(1999, (now - t0) / 100000)]++;
  if (now - next > 0) { next = now + 10_000_000_000L; var s = new StringBuilder("LAT"); String[] names = {"local", "commit", "folack", "folsync"};
   for (int j = 0; j < 4; j++) { long n = 0; for (int c : H[j]) n += c; s.append(" " + names[j]); for (double q : new double[] {.5, .9, .99}) { long a = 0; int i = 0; while (i < 1999 && (a += H[j][i]) < q * n) i++; s.append("/" + i / 10.0); } java.util.Arrays.fill(H[j], 0); } System.err.println(s); } }
+
+static int pinned;
+static final java.lang.foreign.Linker L = java.lang.foreign.Linker.nativeLinker();
+static final java.lang.invoke.MethodHandle SET = L.downcallHandle(L.defaultLookup().findOrThrow("sched_setaffinity"), java.lang.foreign.FunctionDescriptor.of(java.lang.foreign.ValueLayout.JAVA_INT, java.lang.foreign.ValueLayout.JAVA_INT, java.lang.foreign.ValueLayout.JAVA_LONG, java.lang.foreign.ValueLayout.ADDRESS));
+static final java.lang.invoke.MethodHandle GET = L.downcallHandle(L.defaultLookup().findOrThrow("sched_getcpu"), java.lang.foreign.FunctionDescriptor.of(java.lang.foreign.ValueLayout.JAVA_INT));
+static void applyAffinity() { pinned = flags; try (var a = java.lang.foreign.Arena.ofConfined()) { long mask = on(32) ? 1L << (int) GET.invokeExact() : on(64) ? 2 : -1L; int r = (int) SET.invokeExact(0, 8L, a.allocateFrom(java.lang.foreign.ValueLayout.JAVA_LONG, mask)); } catch (Throwable e) { throw new Error(e); } }
 }
