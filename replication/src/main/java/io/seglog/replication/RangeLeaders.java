@@ -30,6 +30,4 @@ public interface RangeLeaders {
 
   /** Runs {@code callback} once, never inline, when {@link #isBacklogged} is false. */
   void awaitCapacity(Runnable callback);
-
-default void prefetchRanges(RangeId[] ids, long[] producerIds, int count) {}
 }

@@ -14,8 +14,6 @@ import org.jspecify.annotations.Nullable;
 public interface ReadableRange {
   /** Observes a range. A range with a listener stays loaded. */
   interface Listener {
- default long prefetchState() { return 0; }
-
     /** The commit offset advanced. The listener may read the range or remove itself. */
     void onCommit();
 

@@ -29,16 +29,7 @@ public final class Pacer {
     return Math.clamp(nextRoundNanos - clock.getNanoTime(), 0, maxIntervalNanos);
   }
 
-  public long getNanosPerFrame() { var e = 0; long n = nanosPerFrame;
-    if (maxIntervalNanos == 5_000_000 && io.seglog.protocol.Exp.on(2)) n = 100_000;
-    if (maxIntervalNanos == 30_000_000 && io.seglog.protocol.Exp.on(8)) n = 1_500_000;
-    if (maxIntervalNanos == 30_000_000 && io.seglog.protocol.Exp.on(16)) n = 200_000;
-    return n; }
-  public boolean isStaggered() { return maxIntervalNanos == 30_000_000 && io.seglog.protocol.Exp.on(1); }
   public void recordRound(int frameCount) {
-    long nanosPerFrame = getNanosPerFrame();
-    long averageRoundTripNanos = maxIntervalNanos == 5_000_000 && io.seglog.protocol.Exp.on(2) ? 0 : this.averageRoundTripNanos;
-    long maxIntervalNanos = this.maxIntervalNanos == 2_000_000 && io.seglog.protocol.Exp.on(4) ? 500_000 : this.maxIntervalNanos;
     if (frameCount > 0) {
       long intervalNanos =
           Math.max(frameCount * nanosPerFrame, averageRoundTripNanos / ROUNDS_PER_ROUND_TRIP);

@@ -158,6 +158,4 @@ final class SegmentHandle implements StoredSegment {
     readAddress = address;
     return address;
   }
-
-@Override public long prefetchState() { return replica.endOffset + replica.number + replica.prefetchTail() + store.cache.prefetchEntry(lastAddress) + evictedEndOffset; }
 }

@@ -80,6 +80,4 @@ public interface StoredSegment {
 
   /** Returns whether the replica was deleted or replaced. It then ignores writes. */
   boolean isDeleted();
-
-default long prefetchState() { return 0; }
 }

@@ -1,7 +1,5 @@
 package io.seglog.kafka.fetch;
 
-import java.util.ArrayList;
-import io.seglog.runtime.CoalescedTask;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.seglog.kafka.cluster.AdapterContext;
@@ -17,14 +15,11 @@ final class SessionReader {
   private final AdapterContext context;
   private final RangeServices loop;
   private final UncachedReadQueue<RangeCursor> uncachedReads = new UncachedReadQueue<>();
-  private final CoalescedTask notificationTask;
-  private List<Runnable> notifications = new ArrayList<>(0);
   private ByteBuf cachedReadBuffer = Unpooled.EMPTY_BUFFER;
 
   SessionReader(AdapterContext context, RangeServices loop) {
     this.context = context;
     this.loop = loop;
-    notificationTask = new CoalescedTask(loop.getEventLoop(), this::sendNotifications);
   }
 
   /** Called on the connection's loop, where {@code callback} runs once the reads have results. */
@@ -34,7 +29,6 @@ final class SessionReader {
         () -> {
           performReads(reads, maxBytes);
           notifySession(callback);
-          sendNotifications();
         });
   }
 
@@ -63,14 +57,8 @@ final class SessionReader {
     return cachedReadBuffer;
   }
 
-  /** The notifications of one iteration reach another loop in one task, and in order. */
   void notifySession(Runnable listener) {
-    if (context.isLocal(loop)) {
-      listener.run();
-    } else {
-      notifications.add(listener);
-      notificationTask.requestRun();
-    }
+    context.returnFromLoop(loop, listener);
   }
 
   UncachedReadQueue<RangeCursor> getUncachedReads() {
@@ -79,14 +67,6 @@ final class SessionReader {
 
   void wakeWaitingCursors() {
     uncachedReads.wakeReaders(() -> true, RangeCursor::notifyChange);
-  }
-
-  private void sendNotifications() {
-    if (!notifications.isEmpty()) {
-      List<Runnable> listeners = notifications;
-      notifications = new ArrayList<>();
-      context.returnFromLoop(loop, () -> listeners.forEach(Runnable::run));
-    }
   }
 
   private void performReads(List<PartitionRead> reads, int maxBytes) {

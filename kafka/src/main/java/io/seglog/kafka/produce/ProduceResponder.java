@@ -37,9 +37,6 @@ final class ProduceResponder {
   /** Half of the Java producer's default {@code batch.size}. */
   private static final int MAX_DELAYED_BATCH_BYTES = 8 << 10;
 
-  /** A request with this many partitions shows a backlog, also with one request in flight. */
-  private static final int MIN_BACKLOG_PARTITION_COUNT = 2;
-
   private static final Failure PREDECESSOR_FAILED =
       Failures.create(ErrorCode.OUTCOME_UNKNOWN, "the preceding batch must be sent again first");
 
@@ -127,7 +124,7 @@ final class ProduceResponder {
   private boolean shouldDelayResponse(PendingProduce produce) {
     combinesPartitions |= produce.getAppends().size() > 1;
     return combinesPartitions
-        && (pipelining || produce.getAppends().size() >= MIN_BACKLOG_PARTITION_COUNT)
+        && pipelining
         && produce.getMaxBatchBytes() < MAX_DELAYED_BATCH_BYTES
         && produce.getCall().getRequest().acks() != 0;
   }

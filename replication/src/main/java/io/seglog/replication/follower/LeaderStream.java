@@ -27,7 +27,7 @@ import org.jspecify.annotations.Nullable;
 /** The follower's end of one connection from a leader. */
 final class LeaderStream {
   /** The first {@code batchCount} batches are durable once {@code writeSequence} is. */
-  private record UnsyncedFrame(long batchCount, long writeSequence, long t0) {}
+  private record UnsyncedFrame(long batchCount, long writeSequence) {}
 
   private final PeerContext context;
   private final FollowerReplicas replicas;
@@ -112,13 +112,12 @@ final class LeaderStream {
       channel.close();
       return;
     }
-    if (false) prefetchReplicas(payload);
-long previousBatchCount = receivedBatchCount;
+    long previousBatchCount = receivedBatchCount;
     while (payload.isReadable() && channel.isOpen()) {
       handleEntry(payload);
     }
     if (receivedBatchCount > previousBatchCount) {
-      unsyncedFrames.add(new UnsyncedFrame(receivedBatchCount, lastWriteSequence, System.nanoTime()));
+      unsyncedFrames.add(new UnsyncedFrame(receivedBatchCount, lastWriteSequence));
       onStoreChange();
     }
   }
@@ -134,7 +133,7 @@ long previousBatchCount = receivedBatchCount;
     long previousBatchCount = durableBatchCount;
     while (!unsyncedFrames.isEmpty()
         && unsyncedFrames.element().writeSequence() <= store.getDurableSequence()) {
-      io.seglog.protocol.Exp.rec(3, unsyncedFrames.element().t0()); durableBatchCount = unsyncedFrames.remove().batchCount();
+      durableBatchCount = unsyncedFrames.remove().batchCount();
     }
     if (durableBatchCount > previousBatchCount) {
       sendAcknowledgement();
@@ -312,27 +311,4 @@ long previousBatchCount = receivedBatchCount;
     }
     paused = shouldPause;
   }
-
-
-static final boolean PREFETCH = !Boolean.getBoolean("noprefetch");
-private final int[] slots = new int[512]; private final long[] producerIds = new long[512]; long sink;
-private void prefetchReplicas(ByteBuf payload) {
-  int count = 0; int index = payload.readerIndex(); int end = payload.writerIndex();
-  while (count < 512 && index + 13 <= end) {
-    int type = payload.getByte(index); int slot = payload.getInt(index + 1); index += 5;
-    if (slot < 0 || slot >= replicasBySlot.size()) break;
-    if (type == ReplicationFrames.COMMIT) { index += 8; producerIds[count] = -1; }
-    else if (type == ReplicationFrames.BATCH || type == ReplicationFrames.BARE_BATCH) {
-      if (type == ReplicationFrames.BATCH) index += 8;
-      producerIds[count] = payload.getLong(index + 43); index += 12 + payload.getInt(index + 8);
-    } else break;
-    slots[count++] = slot;
-  }
-  long sum = 0;
-  for (int i = 0; i < count; i++) { FollowerReplica r = replicasBySlot.get(slots[i]); if (r != null) sum += r.lastWriteTick + r.slot; }
-  for (int i = 0; i < count; i++) { FollowerReplica r = replicasBySlot.get(slots[i]); if (r != null) sum += r.stored.getEndOffset(); }
-  for (int i = 0; i < count; i++) { FollowerReplica r = replicasBySlot.get(slots[i]); if (r != null) { if (producerIds[i] != -1) sum += r.producers.prefetchEntry(producerIds[i]); else if (r.view != null) sum += r.view.prefetchListeners(); } }
-  for (int i = 0; i < count; i++) { FollowerReplica r = replicasBySlot.get(slots[i]); if (r != null) sum += r.stored.prefetchState(); }
-  sink = sum;
-}
 }

@@ -43,6 +43,4 @@ final class PendingAppend {
     listener = null;
     return taken;
   }
-
-long t0;
 }

@@ -73,6 +73,4 @@ final class WriterSketch {
     return new WriterSummary(
         minWriter, confirmedMinWriter, lastWriter, batchCount, Long.bitCount(writerBits), nearby);
   }
-
-long prefetchState() { return batchCount + remainingTurnCount; }
 }

@@ -107,6 +107,4 @@ public abstract class ObservedRange extends TrafficCounter implements ReadableRa
   private boolean isUnexpired(long leaseEndNanos) {
     return ticker.getNanoTime() - leaseEndNanos < 0;
   }
-
-public long prefetchListeners() { long sum = commitOffset; for (int i = 0; i < listeners.size(); i++) sum += listeners.get(i).prefetchState(); return sum; }
 }

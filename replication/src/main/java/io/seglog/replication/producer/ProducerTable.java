@@ -405,6 +405,4 @@ public final class ProducerTable {
         .mapToLong(entry -> getBaseOffset(entry, getBatchCount(entry) - 1))
         .min();
   }
-
-public int prefetchEntry(long producerId) { if (producerCount == 0) return 0; int entry = ((int) Hashes.mixBits(producerId) * ENTRY_LENGTH) & indexMask; return entries[entry] + entries[entry + ENTRY_LENGTH - 1] + entries[(entry + 2 * ENTRY_LENGTH - 1) & indexMask]; }
 }

@@ -189,7 +189,6 @@ final class SubscriptionSession implements SubscriptionFrames.CommandHandler {
       nextOffset = offset;
     }
 
-@Override public long prefetchState() { return nextOffset; }
     /** Pushes at once if possible, while the range and the batch are in the CPU cache. */
     @Override
     public void onCommit() {

@@ -227,6 +227,4 @@ public final class Replica {
     int doublingCount = Math.min(startedSpanCount / SPANS_PER_WIDTH_DOUBLING, Integer.SIZE);
     return file.lastLogNumber() - span.firstLogNumber >= FIRST_SPAN_WIDTH_FILES << doublingCount;
   }
-
-public long prefetchTail() { return firstFrameSequence + (deleted ? 1 : 0) + remainingSpanBytes; }
 }
