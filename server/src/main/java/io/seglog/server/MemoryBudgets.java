@@ -29,7 +29,11 @@ final class MemoryBudgets {
   }
 
   private static final int CACHE_HEAP_DIVISOR = 4;
-  private static final long MAX_DEFAULT_CACHE_BYTES = 4L << 30;
+
+  /** Holds the largest pack file of a loop twice. */
+  private static final long MAX_CACHE_BYTES_PER_LOOP = 1L << 30;
+
+  private static final int MIN_CACHE_LOOP_COUNT = 4;
 
   private static final List<Budget> BUDGETS =
       List.of(
@@ -64,10 +68,13 @@ final class MemoryBudgets {
     }
     if (maxHeapBytes / CACHE_HEAP_DIVISOR > settings.getValue(StorageSettings.CACHE_BYTES)
         && !settings.valuesByKey().containsKey(StorageSettings.CACHE_BYTES.key())) {
+      long maxCacheBytes =
+          MAX_CACHE_BYTES_PER_LOOP
+              * Math.max(MIN_CACHE_LOOP_COUNT, BrokerConfig.getDataLoopCount(settings));
       result =
           result.withValue(
               StorageSettings.CACHE_BYTES,
-              Math.min(maxHeapBytes / CACHE_HEAP_DIVISOR, MAX_DEFAULT_CACHE_BYTES));
+              Math.min(maxHeapBytes / CACHE_HEAP_DIVISOR, maxCacheBytes));
     }
     result = StorageSettings.resolveReservedBytes(result, BrokerConfig.getDataLoopCount(settings));
     result = limitDefault(result, BrokerSettings.STATE_BYTES, maxHeapBytes / 3 * 2);

@@ -32,6 +32,15 @@ class MemoryBudgetsTest {
   }
 
   @Test
+  void raisesTailCacheWithDataLoopCount() {
+    Settings settings =
+        MemoryBudgets.applyDefaults(
+            Settings.DEFAULTS.withValue(BrokerSettings.CORE_COUNT, 32), 64L << 30, Long.MAX_VALUE);
+
+    assertThat(settings.getValue(StorageSettings.CACHE_BYTES)).isEqualTo(8L << 30);
+  }
+
+  @Test
   void dividesPerLoopBudgetsAmongTheDataLoops() {
     Settings settings =
         MemoryBudgets.applyDefaults(
