@@ -53,3 +53,14 @@ Thread CPU time per record, for 40 million records over 10 million keys in one p
 | Copy the survivors | 39, 41 ns | 50, 37 ns |
 
 [docs/compaction.md](../docs/compaction.md#speed) has the runs beside Kafka's cleaner.
+
+All runs of 100 million records with 4-byte values, on two machines with 8 vCPUs. Each cell is the time in seconds, then the append p99 in ms before and during the pass.
+
+| Series | Seglog | Kafka |
+|---|---|---|
+| A, before the read lease | 51 (7.8, 11.4); 54 (40.6, 37.2); 45 (7.7, 9.0) | 151 (22, 26); 141 (76, 40); 132 (13, 16) |
+| A | 43 (4.3, 7.7); 55 (7.5, 10.9); 53 (7.5, 10.1) | 152 (9.6, 21); 154 (29, 21); the third was stopped |
+| B | 44 (4.3, 7.2); 42 (5.1, 7.7); 52 (4.4, 21.6) | 157 (24, 23); 118 (5.2, 9.4); 140 (34, 20) |
+
+Steal time was sampled only in the last two series: at most 5% per minute beside Seglog, except for 11% in B's third round. It was 5% over the whole first series, which probably explains its
+second round. An earlier run on a host at a load average near 100 took 88 s against 378 s, and 5 million records of 100 bytes took 9 to 11 s against 14 to 32 s.
