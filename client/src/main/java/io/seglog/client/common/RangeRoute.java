@@ -44,6 +44,11 @@ public final class RangeRoute {
   /** How many followers were passed over, because requests failed, since the route changed. */
   private int skippedFollowerCount;
 
+  /** A leader that is cut off from its cluster refuses, so one retry asks a follower for the successor. */
+  private boolean leaderRefused;
+
+  private int refusalCount;
+
   private boolean deleted;
 
   RangeRoute(ClientContext context, TopicRoutes topic, RangeId rangeId, Route route) {
@@ -76,6 +81,8 @@ public final class RangeRoute {
     if (newRoute.getEpoch() > epoch) {
       failureCount = 0;
       skippedFollowerCount = 0;
+      refusalCount = 0;
+      leaderRefused = false;
       retries.forEach(retry -> retry.restartTimer(0));
     }
     if (newRoute.getEpoch() >= epoch) {
@@ -90,7 +97,10 @@ public final class RangeRoute {
       return null;
     }
     L leaderLink = findLink(links, route.getLeaderId());
-    if (leaderLink != null && leaderLink.checkAvailable()) {
+    boolean leaderAvailable = leaderLink != null && leaderLink.checkAvailable();
+    boolean skipsLeader = leaderRefused;
+    leaderRefused = false;
+    if (leaderAvailable && !skipsLeader) {
       return leaderLink;
     }
     L link = null;
@@ -100,6 +110,9 @@ public final class RangeRoute {
           Math.floorMod(
               rangeId.getRecovererIndex(followerCount) + skippedFollowerCount + i, followerCount);
       link = findAvailableLink(links, route.getFollowerIds(followerIndex));
+    }
+    if (leaderAvailable) {
+      return link == null ? leaderLink : link;
     }
     if (link != null && leaderLink != null) {
       link.substituteFor(leaderLink);
@@ -161,6 +174,7 @@ public final class RangeRoute {
   }
 
   public void recordSuccess() {
+    refusalCount = 0;
     failureCount = 0;
   }
 
@@ -175,6 +189,7 @@ public final class RangeRoute {
             BACKOFF.computeDelayNanos(
                 failureCount / RETRIES_PER_DOUBLING, failure, context.getEnvironment().random());
       }
+      leaderRefused = failure.getCode() == ErrorCode.RANGE_UNAVAILABLE && refusalCount++ == 0;
       if (isLookupNeeded(failure)) {
         skippedFollowerCount++;
         topic.requestLookup();
