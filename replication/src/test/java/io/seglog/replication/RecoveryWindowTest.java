@@ -9,6 +9,7 @@ import io.seglog.replication.testing.TestCluster;
 import io.seglog.replication.testing.TestProducer;
 import io.seglog.replication.testing.TestShard;
 import java.util.List;
+import java.util.function.LongSupplier;
 import java.util.stream.IntStream;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -20,8 +21,9 @@ class RecoveryWindowTest {
 
   private static final int RANGE_COUNT = 1000;
   private static final int FOLLOWER_COUNT = 2;
+  private static final int MIN_WINDOW_SIZE = 24;
 
-  /** Failed brokers share one budget, so each follower's window shrinks as more of them fail. */
+  /** A window grows as the shard answers, up to a share of the budget of all failed brokers. */
   @ParameterizedTest(name = "brokers={0}, failed={1}, window={2}")
   @CsvSource({"200, 1, 128", "200, 50, 81", "700, 175, 24"})
   void limitsQuietRecoveriesWhileShardIsSlowAndThenCompletesAll(
@@ -44,8 +46,15 @@ class RecoveryWindowTest {
     cluster.runForMillis(500);
 
     assertThat(cluster.sumMetric("replication_recoveries"))
-        .isEqualTo((long) FOLLOWER_COUNT * windowSize)
-        .isLessThan(RANGE_COUNT);
+        .isEqualTo((long) FOLLOWER_COUNT * MIN_WINDOW_SIZE);
+    cluster.setShardAccess(TestShard.Access.NORMAL);
+    LongSupplier countSealed = () -> segmentIds.stream().filter(cluster::isSealed).count();
+    cluster.runUntil(() -> countSealed.getAsLong() >= RANGE_COUNT / 2);
+    cluster.setShardAccess(TestShard.Access.UNREACHABLE);
+    cluster.runForMillis(500);
+    // The first windows have expired, and their proposals still await a timeout.
+    assertThat(cluster.sumMetric("replication_recoveries") - countSealed.getAsLong())
+        .isEqualTo((long) FOLLOWER_COUNT * (MIN_WINDOW_SIZE + windowSize));
     cluster.setShardAccess(TestShard.Access.NORMAL);
     cluster.runUntil(() -> segmentIds.stream().allMatch(cluster::isSealed));
   }

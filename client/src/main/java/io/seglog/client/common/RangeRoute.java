@@ -44,7 +44,10 @@ public final class RangeRoute {
   /** How many followers were passed over, because requests failed, since the route changed. */
   private int skippedFollowerCount;
 
-  /** A leader that is cut off from its cluster refuses, so one retry asks a follower for the successor. */
+  /**
+   * A leader that is cut off from its cluster refuses, so one retry asks a follower for the
+   * successor.
+   */
   private boolean leaderRefused;
 
   private int refusalCount;

@@ -78,6 +78,7 @@ final class SealProposal {
 
   private void onResult(SealAndOpen command, Result<RangeState> result) {
     if (result.isSuccess()) {
+      context.peers().recentSeals().addEvent();
       RangeState state = result.getValue();
       announceAppliedEnd(command, state);
       boolean sameProducers = state.getProducerState().equals(seal.getProducerState());

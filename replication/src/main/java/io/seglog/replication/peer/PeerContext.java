@@ -4,7 +4,9 @@ import io.seglog.membership.Member;
 import io.seglog.protocol.message.Liveness;
 import io.seglog.replication.DataLoopContext;
 import io.seglog.replication.ReplicationSettings;
+import io.seglog.runtime.DecayingCounter;
 import io.seglog.runtime.EventLoop;
+import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.atomic.LongAdder;
 
@@ -14,15 +16,19 @@ public record PeerContext(
     Ticker ticker,
     Timeouts timeouts,
     PeerHealth health,
-    PeerRequests requests) {
+    PeerRequests requests,
+    DecayingCounter recentSeals) {
   private static final int CLUSTER_SHARD_WINDOW_SIZE = 16_384;
   private static final int WORKERS_PER_FAILED_BROKER = 4;
 
   /** An urgent operation that starts later waits behind at most this many. */
   private static final int MAX_SHARD_WINDOW_SIZE = 128;
 
-  /** Applies when a large cluster, whose shard count grows with its size, loses a data center. */
+  /** Applies until shards answer, and when a large cluster loses a data center. */
   private static final int MIN_SHARD_WINDOW_SIZE = 24;
+
+  /** A window of as many operations as were recently answered keeps each near this latency. */
+  private static final Duration SEAL_HALF_LIFE = Duration.ofMillis(300);
 
   public static PeerContext create(DataLoopContext loop) {
     long failureTimeoutNanos = loop.settings().getValue(ReplicationSettings.FAILURE_TIMEOUT);
@@ -31,7 +37,8 @@ public record PeerContext(
         new Ticker(loop.environment().eventLoop(), loop.environment().clock()),
         new Timeouts(Ticker.convertToTicks(failureTimeoutNanos)),
         new PeerHealth(loop.membership(), loop.environment().clock()),
-        new PeerRequests(loop));
+        new PeerRequests(loop),
+        new DecayingCounter(loop.environment().clock(), SEAL_HALF_LIFE));
   }
 
   public EventLoop getEventLoop() {
@@ -49,7 +56,9 @@ public record PeerContext(
     // A leader has one pair of followers, so only a few brokers have work after each failure.
     long workerCount = Math.clamp(WORKERS_PER_FAILED_BROKER * failedCount, 1, members.size());
     return Math.clamp(
-        CLUSTER_SHARD_WINDOW_SIZE / workerCount, MIN_SHARD_WINDOW_SIZE, MAX_SHARD_WINDOW_SIZE);
+        Math.min(CLUSTER_SHARD_WINDOW_SIZE / workerCount, (long) recentSeals.getCount()),
+        MIN_SHARD_WINDOW_SIZE,
+        MAX_SHARD_WINDOW_SIZE);
   }
 
   public boolean isLocalBroker(int brokerId) {
