@@ -1,5 +1,6 @@
 package io.seglog.server.balancing;
 
+import java.util.stream.Collectors;
 import io.seglog.membership.Member;
 import io.seglog.membership.gossip.MembershipService;
 import io.seglog.protocol.message.FragmentReport;
@@ -79,10 +80,11 @@ final class FragmentTable {
     List<RangeLoad> quietRanges = new ArrayList<>();
     Map<Long, Integer> quietCountsByLabel = new HashMap<>();
     rangesByLabel.forEach((label, members) -> {
-      List<RangeLoad> quietMembers = members.stream().filter(this::isQuiet).toList();
+      int memberCount = members.size();
+ List<RangeLoad> quietMembers = selectQuietRanges(members, meanLoad);
       quietRanges.addAll(quietMembers);
       quietCountsByLabel.put(label, quietMembers.size());
-      members.removeIf(this::isQuiet);
+      members.removeIf(range -> quietMembers.size() == memberCount || isQuiet(range));
     });
     quiet.setRanges(quietRanges, /* newQuietRangeCount= */ 0, meanLoad);
     unlabeled.setRanges(
@@ -220,6 +222,22 @@ final class FragmentTable {
     if (share > Shares.computeNegligibleShare(/* fragmentShare= */ 1)) {
       settledNanos = clock.getNanoTime() + SETTLING_NANOS;
     }
+  }
+
+  /**
+   * Among many quiet ranges, a few always exceed the limit by chance. Moving them would remove no
+   * connection, and would never end.
+   */
+  private List<RangeLoad> selectQuietRanges(List<RangeLoad> members, double meanLoad) {
+    Map<Boolean, List<RangeLoad>> rangesByQuietness =
+        members.stream().collect(Collectors.partitioningBy(this::isQuiet));
+    List<RangeLoad> quietMembers = rangesByQuietness.getOrDefault(true, List.of());
+    List<RangeLoad> others = rangesByQuietness.getOrDefault(false, List.of());
+    boolean negligible =
+        others.size() < quietMembers.size()
+            && (double) others.stream().mapToLong(RangeLoad::recentBytesPerSecond).sum()
+                < Shares.computeNegligibleShare(/* fragmentShare= */ 1) * meanLoad;
+    return negligible ? List.copyOf(members) : quietMembers;
   }
 
   /**
