@@ -70,10 +70,7 @@ public final class LeaderSuggester {
     }
   }
 
-  /**
-   * In a small cluster, a run on one of three data centers still gives all brokers equal writes,
-   * because the other two follow it.
-   */
+  /** In a small cluster, only a client that has a data center of its own to prefer gets runs. */
   private boolean usesRuns() {
     List<Member> members = membership.listMembers();
     if (members.size() >= MIN_BROKER_COUNT) {

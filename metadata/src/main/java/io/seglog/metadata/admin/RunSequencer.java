@@ -8,8 +8,6 @@ import io.seglog.protocol.RpcMethod;
 import io.seglog.protocol.message.SelectRunLeadersRequest;
 import io.seglog.protocol.message.SelectRunLeadersResponse;
 import io.seglog.runtime.Clock;
-import java.util.ArrayList;
-import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -17,6 +15,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.SequencedMap;
 import java.util.concurrent.TimeUnit;
+import java.util.function.ToIntFunction;
 
 /**
  * Gives each {@link TopicRun} the brokers that have received the fewest ranges recently, and those
@@ -38,10 +37,12 @@ final class RunSequencer {
 
   private static final int MAX_RUN_COUNT = 2048;
 
-  /** Brokers whose ranges differ by less than this rank equally. */
-  private static final int RANGES_PER_WEIGHT = 300;
+  private static final int RANGES_PER_WEIGHT = 600;
 
-  /** The first of {@code leaderIds} is the main leader. */
+  /** The weight of a broker's usual share, up to which a nearby broker is preferred. */
+  private static final int FULL_WEIGHT = 2;
+
+  /** {@code weight} applies to each leader. */
   private record Run(List<Integer> leaderIds, int weight, long expiryNanos) {}
 
   private final Membership membership;
@@ -59,13 +60,17 @@ final class RunSequencer {
     long nowNanos = clock.getNanoTime();
     Run run = runsById.get(request.getRunId());
     if (request.getRangeCount() == 0) {
-      run =
-          new Run(selectLeaders(request.getDatacenter()), 1, nowNanos + UNREPORTED_LIFETIME_NANOS);
+      List<Integer> leaderIds = selectLeaders(request.getDatacenter());
+      // A wide run is expected to fill its leaders, and a narrow one to share them.
+      int weight = leaderIds.size() > TopicRun.MIN_LEADER_COUNT ? FULL_WEIGHT : 1;
+      run = new Run(leaderIds, weight, nowNanos + UNREPORTED_LIFETIME_NANOS);
     } else if (run == null || run.leaderIds().isEmpty()) {
       return SelectRunLeadersResponse.getDefaultInstance();
     } else {
       int weight = request.getRangeCount() / run.leaderIds().size() / RANGES_PER_WEIGHT;
-      run = new Run(run.leaderIds(), Math.max(1, weight), nowNanos + REPORTED_LIFETIME_NANOS);
+      run =
+          new Run(
+              run.leaderIds(), Math.max(run.weight(), weight), nowNanos + REPORTED_LIFETIME_NANOS);
     }
     runsById.putLast(request.getRunId(), run);
     if (runsById.size() > MAX_RUN_COUNT) {
@@ -74,50 +79,32 @@ final class RunSequencer {
     return SelectRunLeadersResponse.newBuilder().addAllLeaderIds(run.leaderIds()).build();
   }
 
-  /**
-   * Narrow runs that share leaders get different main leaders, on which they can gather. Their
-   * other leaders are in the main leader's data center.
-   */
   private List<Integer> selectLeaders(String datacenter) {
     var weightsByBroker = new HashMap<Integer, Integer>();
-    var mainWeightsByBroker = new HashMap<Integer, Integer>();
     for (Run run : runsById.values()) {
-      if (run.expiryNanos() - clock.getNanoTime() > 0 && !run.leaderIds().isEmpty()) {
+      if (run.expiryNanos() - clock.getNanoTime() > 0) {
         run.leaderIds().forEach(id -> weightsByBroker.merge(id, run.weight(), Integer::sum));
-        mainWeightsByBroker.merge(run.leaderIds().getFirst(), run.weight(), Integer::sum);
       }
     }
+    ToIntFunction<Member> getWeight =
+        member -> weightsByBroker.getOrDefault(member.getBrokerId(), 0);
     List<Member> candidates =
-        new ArrayList<>(membership.listMembers().stream().filter(Member::acceptsSegments).toList());
-    candidates.sort(
-        compareByValue(weightsByBroker, 0)
-            .thenComparing(compareByDistance(datacenter))
-            .thenComparing(compareByValue(lastRunIndexesByBroker, 0L))
-            .thenComparingLong(member -> Hashes.mixBits(member.getBrokerId())));
-    int leaderCount = TopicRun.computeLeaderCount(candidates.size());
-    if (leaderCount <= TopicRun.NARROW_LEADER_COUNT && !candidates.isEmpty()) {
-      Member main =
-          Collections.min(
-              candidates,
-              compareByValue(mainWeightsByBroker, 0).thenComparing(compareByDistance(datacenter)));
-      candidates.remove(main);
-      candidates.sort(compareByDistance(main.info().getDatacenter()));
-      candidates.addFirst(main);
-    }
+        membership.listMembers().stream().filter(Member::acceptsSegments).toList();
     List<Integer> leaderIds =
-        candidates.stream().limit(leaderCount).map(Member::getBrokerId).toList();
+        candidates.stream()
+            .sorted(
+                Comparator.<Member>comparingInt(
+                        member -> getWeight.applyAsInt(member) / FULL_WEIGHT)
+                    .thenComparing(member -> !member.info().getDatacenter().equals(datacenter))
+                    .thenComparingInt(getWeight)
+                    .thenComparingLong(
+                        member -> lastRunIndexesByBroker.getOrDefault(member.getBrokerId(), 0L))
+                    .thenComparingLong(member -> Hashes.mixBits(member.getBrokerId())))
+            .limit(TopicRun.computeLeaderCount(candidates.size()))
+            .map(Member::getBrokerId)
+            .toList();
     runIndex++;
     leaderIds.forEach(id -> lastRunIndexesByBroker.put(id, runIndex));
     return leaderIds;
-  }
-
-  private static Comparator<Member> compareByDistance(String datacenter) {
-    return Comparator.comparing(member -> !member.info().getDatacenter().equals(datacenter));
-  }
-
-  private static <T extends Comparable<T>> Comparator<Member> compareByValue(
-      Map<Integer, T> valuesByBroker, T defaultValue) {
-    return Comparator.comparing(
-        member -> valuesByBroker.getOrDefault(member.getBrokerId(), defaultValue));
   }
 }

@@ -16,25 +16,18 @@ final class TopicRun {
 
   static final int MIN_LEADER_COUNT = 2;
 
-  /** A run with at most this many leaders probably needs only one. */
-  static final int NARROW_LEADER_COUNT = 4;
-
   private static final int MAX_LEADER_COUNT = 10;
-  private static final int BROKERS_PER_LEADER = 12;
+  private static final int BROKERS_PER_LEADER = 10;
 
   /** A fifth more than a broker leads at the design point. */
   private static final int MAX_RANGES_PER_LEADER = 1500;
-
-  /** A narrow run usually gathers on one broker, which starts with most ranges. */
-  private static final List<Integer> NARROW_LEADER_INDEXES =
-      List.of(0, 0, 0, 0, 1, 1, 1, 2, 2, 2, 3, 3);
 
   /** After this many topics with one name prefix, another prefix marks another application. */
   private static final int MIN_PREFIXED_TOPIC_COUNT = 32;
 
   private final long id;
   private final int maxRangeCount;
-  private final List<Integer> stripeLeaderIds;
+  private final List<Integer> leaderIds;
   private final List<Integer> remainingLeaderIds = new ArrayList<>();
   private final RandomGenerator random;
   private int rangeCount;
@@ -46,18 +39,13 @@ final class TopicRun {
     this.id = id;
     this.random = random;
     maxRangeCount = MAX_RANGES_PER_LEADER * leaderIds.size();
-    stripeLeaderIds =
-        leaderIds.size() == NARROW_LEADER_COUNT
-            ? NARROW_LEADER_INDEXES.stream().map(leaderIds::get).toList()
-            : leaderIds;
+    this.leaderIds = leaderIds;
   }
 
   /** A run's size is unknown at its start. Larger clusters tend to have larger applications. */
   static int computeLeaderCount(int brokerCount) {
     return Math.clamp(
-        brokerCount / BROKERS_PER_LEADER,
-        Math.clamp(brokerCount / 3, MIN_LEADER_COUNT, NARROW_LEADER_COUNT),
-        MAX_LEADER_COUNT);
+        brokerCount / BROKERS_PER_LEADER - MIN_LEADER_COUNT, MIN_LEADER_COUNT, MAX_LEADER_COUNT);
   }
 
   long getId() {
@@ -83,7 +71,7 @@ final class TopicRun {
     CreateTopic.Builder suggestion = creation.toBuilder();
     for (int index = 0; index < creation.getRangeCount(); index++) {
       if (remainingLeaderIds.isEmpty()) {
-        remainingLeaderIds.addAll(stripeLeaderIds);
+        remainingLeaderIds.addAll(leaderIds);
         Collections.shuffle(remainingLeaderIds, random);
       }
       suggestion.addSuggestedLeaderIds(remainingLeaderIds.removeLast());

@@ -22,7 +22,7 @@ import java.util.stream.IntStream;
  * compare-and-set, so a move is always safe.
  */
 final class RangeLeaderAssigner {
-  private static final int MIN_SUCCESSOR_COUNT = 3;
+  private static final int MIN_SUCCESSOR_COUNT = 2;
 
   private final ShardContext context;
   private final LeaderFailureCheck failureCheck;

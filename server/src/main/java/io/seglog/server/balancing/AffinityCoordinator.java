@@ -23,7 +23,6 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.LongAdder;
-import java.util.function.IntPredicate;
 
 /**
  * Gathers each of the groups that hash to this broker on few leaders. Its state comes from reports
@@ -35,9 +34,6 @@ final class AffinityCoordinator {
 
   /** A plan waits while the number of known leaders grows faster than this per delay. */
   private static final double MAX_PLANNED_GROWTH = 1.1;
-
-  /** The first plans use only a group's main leader, so that they take no other group's. */
-  private static final int MAIN_LEADER_PLAN_COUNT = 3;
 
   private static final int GATHERING_PLAN_COUNT = 6;
 
@@ -159,18 +155,10 @@ final class AffinityCoordinator {
 
     private void requestNextMerge(
         boolean scattered, Set<Integer> triedIds, Set<Integer> refusingIds) {
-      Optional<AffinityGroup.Leader> mainLeader =
-          scattered && scatteredPlanCount <= MAIN_LEADER_PLAN_COUNT
-              ? group.findMainLeader()
-              : Optional.empty();
-      IntPredicate isPreferred =
-          brokerId -> mainLeader.isEmpty() || mainLeader.get().brokerId() == brokerId;
       Optional<AffinityGroup.Merge> plan =
           expireReports() || triedIds.size() + refusingIds.size() >= MAX_REQUESTS_PER_PLAN
               ? Optional.empty()
-              : group.planMerge(
-                  scattered,
-                  brokerId -> !triedIds.contains(brokerId) && isPreferred.test(brokerId));
+              : group.planMerge(scattered, brokerId -> !triedIds.contains(brokerId));
       planning = plan.isPresent();
       plan.ifPresent(merge -> {
         triedIds.add(merge.receiver().brokerId());

@@ -20,25 +20,16 @@ import java.util.function.Predicate;
 final class AffinityGroup {
   private static final int MAX_LISTED_LEADER_COUNT = 32;
 
-  /** A group is scattered if it has more than this many leaders beyond 1.25 times its need. */
-  private static final int MAX_EXTRA_LEADER_COUNT = 2;
+  /** A group is scattered if it has more than this many leaders beyond twice its need. */
+  private static final int MAX_EXTRA_LEADER_COUNT = 1;
 
   /** Receivers count as equal if the parts of the group that they can take round alike. */
   private static final int CAPACITY_LEVEL_COUNT = 4;
-
-  /**
-   * Creation gives each broker this part of at most one group, so such receivers do not collide.
-   */
-  private static final double MIN_MAIN_RANGE_SHARE = 0.28;
 
   /** The latest report of one broker. */
   record Leader(int brokerId, FragmentReport fragment, LeaderCapacity capacity, long reportNanos) {
     double getShare() {
       return fragment.getShare();
-    }
-
-    int countAllRanges() {
-      return fragment.getRangeCount() + fragment.getQuietRangeCount();
     }
   }
 
@@ -84,8 +75,7 @@ final class AffinityGroup {
   }
 
   boolean isScattered() {
-    int neededCount = computeNeededLeaderCount();
-    return getLeaderCount() > neededCount + neededCount / 4 + MAX_EXTRA_LEADER_COUNT;
+    return getLeaderCount() > 2 * computeNeededLeaderCount() + MAX_EXTRA_LEADER_COUNT;
   }
 
   AffinityGroupStatus createStatus(boolean scattered) {
@@ -114,7 +104,6 @@ final class AffinityGroup {
       receivers.sort(
           Comparator.<Leader>comparingLong(leader -> -computeCapacityLevel(leader, partShare))
               .thenComparing(leader -> !leader.fragment().getNearby()));
-      findMainLeader().ifPresent(receivers::addFirst);
     }
     double strayShare =
         sumShares(
@@ -146,14 +135,6 @@ final class AffinityGroup {
       }
     }
     return Optional.empty();
-  }
-
-  /** Returns the leader that has most ranges, if it has clearly more than a quarter of them. */
-  Optional<Leader> findMainLeader() {
-    int rangeCount = leadersById.values().stream().mapToInt(Leader::countAllRanges).sum();
-    return leadersById.values().stream()
-        .max(Comparator.comparingInt(Leader::countAllRanges))
-        .filter(leader -> leader.countAllRanges() >= MIN_MAIN_RANGE_SHARE * rangeCount);
   }
 
   void updateCapacity(Leader leader, LeaderCapacity capacity) {

@@ -28,7 +28,7 @@ final class Fragment {
   private final long creationNanos;
   private final Set<Integer> otherLeaderIds = new TreeSet<>();
   private List<RangeLoad> ranges = List.of();
-  private int quietRangeCount;
+
   private double measuredShare;
   private double reservedShare;
   private int reservedRangeCount;
@@ -56,8 +56,7 @@ final class Fragment {
     return ranges;
   }
 
-  void setRanges(List<RangeLoad> newRanges, int newQuietRangeCount, double meanBytesPerSecond) {
-    quietRangeCount = newQuietRangeCount;
+  void setRanges(List<RangeLoad> newRanges, double meanBytesPerSecond) {
     if (newRanges.size() > ranges.size() + ranges.size() / 10) {
       lastGrowthNanos = clock.getNanoTime();
     }
@@ -126,7 +125,6 @@ final class Fragment {
     }
     return FragmentReport.newBuilder()
         .setLabel(label)
-        .setQuietRangeCount(quietRangeCount)
         .setExceedsBudget(ranges.size() > maxMovableRangeCount)
         .setUnmeasured(!isMeasured())
         .setStray(gathering && isTransient())

@@ -1,6 +1,5 @@
 package io.seglog.server.balancing;
 
-import java.util.stream.Collectors;
 import io.seglog.membership.Member;
 import io.seglog.membership.gossip.MembershipService;
 import io.seglog.protocol.message.FragmentReport;
@@ -16,12 +15,12 @@ import io.seglog.runtime.Clock;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Comparator;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
 import java.util.function.ToDoubleFunction;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /** The fragments of this broker. It admits and gives up fragments at a coordinator's request. */
@@ -78,29 +77,27 @@ final class FragmentTable {
         resolver.groupRanges(
             ranges.stream().filter(range -> !mover.isMoving(range.rangeId())).toList());
     List<RangeLoad> quietRanges = new ArrayList<>();
-    Map<Long, Integer> quietCountsByLabel = new HashMap<>();
-    rangesByLabel.forEach((label, members) -> {
-      int memberCount = members.size();
- List<RangeLoad> quietMembers = selectQuietRanges(members, meanLoad);
-      quietRanges.addAll(quietMembers);
-      quietCountsByLabel.put(label, quietMembers.size());
-      members.removeIf(range -> quietMembers.size() == memberCount || isQuiet(range));
-    });
-    quiet.setRanges(quietRanges, /* newQuietRangeCount= */ 0, meanLoad);
-    unlabeled.setRanges(
-        rangesByLabel.getOrDefault(LabelResolver.NO_LABEL, List.of()),
-        /* newQuietRangeCount= */ 0,
-        meanLoad);
+
+    rangesByLabel
+        .values()
+        .forEach(members -> {
+          int memberCount = members.size();
+          List<RangeLoad> quietMembers = selectQuietRanges(members, meanLoad);
+          quietRanges.addAll(quietMembers);
+
+          members.removeIf(range -> quietMembers.size() == memberCount || isQuiet(range));
+        });
+    quiet.setRanges(quietRanges, meanLoad);
+    unlabeled.setRanges(rangesByLabel.getOrDefault(LabelResolver.NO_LABEL, List.of()), meanLoad);
+
     rangesByLabel.remove(LabelResolver.NO_LABEL);
     rangesByLabel.values().removeIf(List::isEmpty);
     rangesByLabel
         .keySet()
         .forEach(label -> fragmentsByLabel.computeIfAbsent(label, _ -> new Fragment(label, clock)));
     fragmentsByLabel.forEach((label, fragment) ->
-        fragment.setRanges(
-            rangesByLabel.getOrDefault(label, List.of()),
-            quietCountsByLabel.getOrDefault(label, 0),
-            meanLoad));
+        fragment.setRanges(rangesByLabel.getOrDefault(label, List.of()), meanLoad));
+
     List<Fragment> strays = getFragments().stream().filter(Fragment::isTransient).toList();
     if (strays.size() >= MIN_GATHERING_FRAGMENT_COUNT
         && 2 * sumShares(strays) > sumShares(getFragments())) {

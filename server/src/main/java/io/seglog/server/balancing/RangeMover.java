@@ -50,16 +50,7 @@ final class RangeMover {
     this.broker = broker;
     Environment environment = broker.controlLoop().environment();
     clock = environment.clock();
-    budget =
-        new RollBudget(
-            clock,
-            () ->
-                broker
-                    .controlLoop()
-                    .membership()
-                    .getLocalMember()
-                    .load()
-                    .getLeaderBytesPerSecond());
+    budget = new RollBudget(clock, () -> broker.controlLoop().membership().getLocalMember().load());
     rollCount =
         environment
             .metrics()

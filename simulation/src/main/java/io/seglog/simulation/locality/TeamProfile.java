@@ -13,6 +13,8 @@ public record TeamProfile(
     PLAIN,
     /** One team sends 10 times the rate, and a quarter of the teams twice. */
     SKEWED,
+    /** Each topic is created through another connection, so teams start on many brokers. */
+    SCATTERED,
     /** The hottest topics change every 5 s. */
     SHIFTING,
     /** All teams send a fifth of their records to one topic of 48 ranges. */

@@ -117,7 +117,11 @@ final class TeamTraffic {
     List<String> names = random.longs(profile.topicsPerTeam()).mapToObj(Long::toHexString).toList();
     for (String name : names) {
       pendingCount++;
-      admin.createTopic(
+      AdminCore creator =
+          profile.variant() == TeamProfile.Variant.SCATTERED
+              ? new AdminCore(cluster.addClient(TIMEOUT))
+              : admin;
+      creator.createTopic(
           name,
           RANGES_PER_TOPIC,
           Map.of(),

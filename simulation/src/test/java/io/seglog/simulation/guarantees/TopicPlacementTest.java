@@ -30,8 +30,8 @@ class TopicPlacementTest {
     Set<Integer> firstIds = createTopics(fixture.admin, "orders-", 40, Map.of());
     Set<Integer> secondIds = createTopics(fixture.admin, "clicks-", 40, Map.of());
 
-    assertThat(firstIds).hasSize(4);
-    assertThat(secondIds).hasSize(4).doesNotContainAnyElementsOf(firstIds);
+    assertThat(firstIds).hasSize(2);
+    assertThat(secondIds).hasSize(2).doesNotContainAnyElementsOf(firstIds);
   }
 
   @Test
@@ -42,7 +42,7 @@ class TopicPlacementTest {
       leaderIds.addAll(createTopics(admin, "client" + index + "-", 1, GROUP_CONFIG));
     }
 
-    assertThat(leaderIds).hasSize(4);
+    assertThat(leaderIds).hasSize(2);
   }
 
   @Test
@@ -76,19 +76,21 @@ class TopicPlacementTest {
   }
 
   @Test
-  void movesIdleRangesOfFailedLeaderToOtherLeadersOfTheirTopic() {
-    Set<Integer> leaderIds = new HashSet<>(createTopics(fixture.admin, "orders-", 10, Map.of()));
+  void movesIdleRangesOfFailedLeaderToSameFewBrokers() {
+    Set<Integer> leaderIds = createTopics(fixture.admin, "orders-", 10, Map.of());
     Integer failedId = leaderIds.iterator().next();
     fixture.cluster.findBroker(failedId).orElseThrow().getMachine().killProcess();
-    leaderIds.remove(failedId);
+
     fixture.simulator.runFor(Duration.ofSeconds(30));
 
+    Set<Integer> newLeaderIds = new HashSet<>();
     for (int index = 0; index < 10; index++) {
       String name = "orders-" + index;
       TopicInfo topic =
           fixture.requireSuccess(callback -> fixture.admin.lookupTopic(name, callback));
-      assertThat(topic.getRoutesList()).extracting(Route::getLeaderId).isSubsetOf(leaderIds);
+      topic.getRoutesList().forEach(route -> newLeaderIds.add(route.getLeaderId()));
     }
+    assertThat(newLeaderIds).hasSize(2).doesNotContain(failedId).containsAnyElementsOf(leaderIds);
   }
 
   private long countLabels() {

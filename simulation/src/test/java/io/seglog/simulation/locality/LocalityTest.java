@@ -12,15 +12,17 @@ class LocalityTest {
   private static final int BROKER_COUNT = 15;
 
   @ParameterizedTest
-  @CsvSource({"PLAIN, 2", "SHARED_TOPIC, 2"})
-  void gathersEachTeamNearItsProducers(TeamProfile.Variant variant, int maxMeanLeaderCount) {
+  @CsvSource({"PLAIN, 2, 2", "SHARED_TOPIC, 2, 2", "SCATTERED, 10, 15"})
+  void gathersEachTeamNearItsProducers(
+      TeamProfile.Variant variant, int minStartLeaderCount, int maxStartLeaderCount) {
     LocalitySimulation simulation = createSimulation(variant);
-    assertThat(simulation.runLoad(2).leadersPerTeam().getMax()).isEqualTo(4);
+    assertThat(simulation.runLoad(2).leadersPerTeam().getMax())
+        .isBetween(minStartLeaderCount, maxStartLeaderCount);
     simulation.runLoad(8);
 
     LocalitySample sample = simulation.runLoad(3);
 
-    assertThat(sample.leadersPerTeam().getAverage()).isLessThanOrEqualTo(maxMeanLeaderCount);
+    assertThat(sample.leadersPerTeam().getAverage()).isLessThanOrEqualTo(2);
     assertThat(sample.nearbyShare()).isGreaterThan(0.8);
     assertThat(sample.followerLinksPerBroker()).isLessThan(3);
     assertThat(sample.leaderLoad().getMax()).isLessThan(1.35);
