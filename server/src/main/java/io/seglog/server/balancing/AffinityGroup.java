@@ -129,7 +129,7 @@ final class AffinityGroup {
                   scattered
                       ? Shares.isStray(donor.getShare(), totalShare)
                           && keepsBalance(donor, receiver)
-                      : !donor.fragment().getExceedsBudget() && mayDonate(donor, receiver));
+                      : !donor.fragment().getExceedsBudget() && isNegligible(donor, receiver));
       if (!donors.isEmpty()) {
         return Optional.of(new Merge(receiver, donors));
       }
@@ -181,13 +181,12 @@ final class AffinityGroup {
     return donor.fragment().getStray()
         || receiver.capacity().getTotalShare() + donor.getShare() <= 1
         || donor.capacity().getTotalShare() - donor.getShare() >= Shares.MIN_DONOR_LOAD
-        || mayDonate(donor, receiver);
+        || isNegligible(donor, receiver);
   }
 
-  private static boolean mayDonate(Leader donor, Leader receiver) {
-    return donor.getShare() <= Shares.computeNegligibleShare(receiver.getShare())
-        || (donor.getShare() <= receiver.getShare()
-            && donor.capacity().getTotalShare() - donor.getShare() >= Shares.MIN_DONOR_LOAD);
+  /** Unless a group is scattered, larger merges save few packets and start new imbalances. */
+  private static boolean isNegligible(Leader donor, Leader receiver) {
+    return donor.getShare() <= Shares.computeNegligibleShare(receiver.getShare());
   }
 
   private static long computeCapacityLevel(Leader leader, double partShare) {

@@ -295,8 +295,16 @@ final class MovePlanner {
     long sourceLoad = getEstimatedLoad(substitution.sourceId());
     double difference = (double) (sourceLoad - getEstimatedLoad(substitution.destinationId()));
     return request.getRequesterStarved()
-        || (difference > ImbalanceDetector.computeTolerance(request.getRole(), sourceLoad)
+        || (keepsSourceLoaded(sourceLoad - rate)
+            && difference > ImbalanceDetector.computeTolerance(request.getRole(), sourceLoad)
             && (double) rate <= MAX_SHARE_OF_DIFFERENCE * difference);
+  }
+
+  /** Several new brokers ask the same leader, which would then take load from others in turn. */
+  private boolean keepsSourceLoaded(long remainingLoad) {
+    return request.getRole() != Role.LEADER
+        || request.getChangeBytesPerSecond() < 0
+        || (double) remainingLoad >= Shares.MIN_DONOR_LOAD * meanLoad;
   }
 
   /**

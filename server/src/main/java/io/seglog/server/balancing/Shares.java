@@ -10,7 +10,7 @@ final class Shares {
   /** The load up to which a broker takes the fragments of a scattered group. */
   static final double MAX_GATHERING_LOAD = 1.15;
 
-  // The band in which the other merges leave both brokers.
+  // The band in which a broker that takes or gives load by request should stay.
   static final double MAX_MERGING_LOAD = 1.1;
   static final double MIN_DONOR_LOAD = 0.85;
 

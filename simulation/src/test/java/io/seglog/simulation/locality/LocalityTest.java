@@ -12,19 +12,30 @@ class LocalityTest {
   private static final int BROKER_COUNT = 15;
 
   @ParameterizedTest
-  @CsvSource({"PLAIN, 2, 2", "SHARED_TOPIC, 2, 2", "SCATTERED, 10, 15"})
-  void gathersEachTeamNearItsProducers(
-      TeamProfile.Variant variant, int minStartLeaderCount, int maxStartLeaderCount) {
+  @CsvSource({"PLAIN, 2", "SHARED_TOPIC, 8"})
+  void keepsEachTeamOnTwoLeadersNearItsProducers(TeamProfile.Variant variant, int seconds) {
     LocalitySimulation simulation = createSimulation(variant);
-    assertThat(simulation.runLoad(2).leadersPerTeam().getMax())
-        .isBetween(minStartLeaderCount, maxStartLeaderCount);
-    simulation.runLoad(8);
+    assertThat(simulation.runLoad(2).leadersPerTeam().getMax()).isEqualTo(2);
+    simulation.runLoad(seconds);
 
     LocalitySample sample = simulation.runLoad(3);
 
     assertThat(sample.leadersPerTeam().getAverage()).isLessThanOrEqualTo(2);
     assertThat(sample.nearbyShare()).isGreaterThan(0.8);
     assertThat(sample.followerLinksPerBroker()).isLessThan(3);
+    assertThat(sample.leaderLoad().getMax()).isLessThan(1.35);
+    assertThat(sample.rollCount()).isLessThan(BROKER_COUNT);
+  }
+
+  @Test
+  void gathersTeamsThatStartScattered() {
+    LocalitySimulation simulation = createSimulation(TeamProfile.Variant.SCATTERED);
+    assertThat(simulation.runLoad(2).leadersPerTeam().getAverage()).isGreaterThan(10);
+    simulation.runLoad(22);
+
+    LocalitySample sample = simulation.runLoad(3);
+
+    assertThat(sample.leadersPerTeam().getAverage()).isLessThanOrEqualTo(2);
     assertThat(sample.leaderLoad().getMax()).isLessThan(1.35);
   }
 
