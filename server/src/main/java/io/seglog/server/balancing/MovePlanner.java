@@ -43,9 +43,6 @@ final class MovePlanner {
   private static final long COLD_BYTES_PER_SECOND = 256;
   private static final int COLD_RANGES_PER_REQUEST = 100;
 
-  /** A broker sheds only ranges of which this many full requests would remove its surplus. */
-  private static final int MAX_REQUESTS_PER_SURPLUS = 3;
-
   /** A range that nearly equals the difference of two loads would only swap them. */
   private static final double MAX_SHARE_OF_DIFFERENCE = 0.65;
 
@@ -69,7 +66,6 @@ final class MovePlanner {
   private final Map<Integer, Long> loadsByBroker = new HashMap<>();
   private final double meanLoad;
   private final int availableMoveCount;
-  private final int maxRangeCount;
   private final int maxMoveCount;
   private final Set<Integer> followerIds = new HashSet<>();
   private final Set<RangeId> movedRangeIds = new HashSet<>();
@@ -84,7 +80,6 @@ final class MovePlanner {
       int availableMoveCount,
       int maxRangeCount) {
     this.availableMoveCount = availableMoveCount;
-    this.maxRangeCount = maxRangeCount;
     this.request = request;
     maxMoveCount =
         Math.min(
@@ -176,7 +171,10 @@ final class MovePlanner {
 
   private void moveRanges(List<Candidate> candidates, boolean mayAddLinks) {
 
-    long minRate = computeMinRate();
+    long minRate =
+        request.getRequesterStarved()
+            ? 0
+            : Math.min(COLD_BYTES_PER_SECOND, getRemainingRate() / COLD_RANGES_PER_REQUEST);
     for (Candidate candidate : candidates) {
       RangeLoad range = candidate.range();
       long rate = range.bytesPerSecond();
@@ -203,16 +201,6 @@ final class MovePlanner {
         minRate = Math.max(minRate, rate / MAX_RATE_RATIO);
       }
     }
-  }
-
-  private long computeMinRate() {
-    if (request.getRequesterStarved()) {
-      return 0;
-    }
-    // A surplus in one hot range would otherwise move a few cold ones in every round.
-    return request.getChangeBytesPerSecond() < 0
-        ? getRemainingRate() / (MAX_REQUESTS_PER_SURPLUS * Math.max(1L, maxRangeCount))
-        : Math.min(COLD_BYTES_PER_SECOND, getRemainingRate() / COLD_RANGES_PER_REQUEST);
   }
 
   /** Returns whether the range's traffic can go to {@code brokerId} on connections that exist. */
