@@ -81,6 +81,26 @@ final class RollTest {
     backloggedCluster.runForMillis(900);
     assertThat(backloggedCluster.getShard().listSegments(rangeId))
         .anyMatch(segment -> segment.getSizeBytes() > 200 << 10);
+
+    producer.stopAndVerify();
+  }
+
+  /** A return to tiny segments would delay the appends for another second. */
+  @Test
+  void keepsSegmentsEnlargedWhileTheyFillWithinOneSecond() {
+    RangeId rangeId = cluster.createRange("segment.bytes=1");
+    var producer = new TestProducer(cluster, rangeId, 1, 1000, Duration.ofNanos(500_000));
+    cluster.runForMillis(1500);
+    int segmentCount = cluster.getShard().listSegments(rangeId).size();
+
+    cluster.runForMillis(2000);
+
+    assertThat(
+            cluster.getShard().listSegments(rangeId).stream()
+                .skip(segmentCount)
+                .filter(SegmentInfo::hasEndOffset))
+        .hasSizeGreaterThan(5)
+        .allMatch(segment -> segment.getSizeBytes() > 200 << 10);
     producer.stopAndVerify();
   }
 

@@ -21,6 +21,8 @@ final class RollRateMonitor {
   private long writingNanos;
   private int rollCount;
   private boolean full;
+  private boolean enlarged;
+  private long lastFillNanos;
 
   /** The segments that have filled since the queue of appends was last empty. */
   private int backlogSegmentCount;
@@ -31,7 +33,8 @@ final class RollRateMonitor {
   private boolean queueEmptied;
 
   void recordFullSegment(long nowNanos) {
-    writingNanos += nowNanos - transitionNanos;
+    lastFillNanos = nowNanos - transitionNanos;
+    writingNanos += lastFillNanos;
     transitionNanos = nowNanos;
     full = true;
     if (backlogSegmentCount++ == 0) {
@@ -44,13 +47,28 @@ final class RollRateMonitor {
     backlogSegmentCount = 0;
   }
 
-  /** Returns whether the appends that waited for the last segment did not all fit in it. */
+  /**
+   * Returns whether the appends that waited for the last segment did not all fit in it, or would
+   * not in the next.
+   */
   boolean hasBacklog() {
-    return full && !queueEmptied;
+    return (full && !queueEmptied) || doesLoadPersist();
+  }
+
+  /** The load that filled an enlarged segment this fast would start the next backlog at once. */
+  private boolean doesLoadPersist() {
+    return enlarged && full && lastFillNanos < MAX_BACKLOG_NANOS;
   }
 
   /** Returns the size that the new segment may reach regardless of {@code segment.bytes}. */
   int recordOpenedSegment(long nowNanos, int producerStateBytes) {
+    boolean loadPersists = doesLoadPersist();
+    enlarged = checkRollLimit(nowNanos) || loadPersists;
+    return enlarged ? Math.max(ENLARGED_SEGMENT_BYTES, producerStateBytes) : 0;
+  }
+
+  /** Counts the roll that has just ended, and returns whether rolls limit the range's rate. */
+  private boolean checkRollLimit(long nowNanos) {
     queueEmptied = false;
     if (full) {
       full = false;
@@ -63,16 +81,15 @@ final class RollRateMonitor {
     boolean windowEnded =
         rollCount >= MIN_ROLL_COUNT && rollingNanos + writingNanos >= MIN_DURATION_NANOS;
     if (!backlogExpired && !windowEnded) {
-      return 0;
+      return false;
     }
     boolean limitedByRolls = backlogExpired || rollingNanos > writingNanos;
     rollingNanos = 0;
     writingNanos = 0;
     rollCount = 0;
-    if (!limitedByRolls) {
-      return 0;
+    if (limitedByRolls) {
+      backlogSegmentCount = 0;
     }
-    backlogSegmentCount = 0;
-    return Math.max(ENLARGED_SEGMENT_BYTES, producerStateBytes);
+    return limitedByRolls;
   }
 }
