@@ -199,6 +199,8 @@ public final class ShardHealthScanner {
         .putAllActiveCountsByBroker(activeCounts)
         .putAllSegmentCountsByBroker(segmentCounts)
         .addAllCriticalBrokerIds(criticalBrokerIds)
+        .addAllStorageIds(
+            countsByReplica.keySet().stream().map(ReplicaKey::storageId).distinct().toList())
         .build();
   }
 

@@ -104,6 +104,10 @@ public final class DiskReplacement {
           && control.rpc().getInitialization().getId() == Initialization.NONE
           && nowNanos - lastObstacleNanos >= delayNanos;
     }
+    if (result.getValue().getUnused() && control.membership().isAdmitted()) {
+      // The predecessor is this volume's mount point. Tables that list it ignore this process.
+      return true;
+    }
     String obstacle = result.getValue().getObstacle();
     if (result.getValue().getOtherBrokersDown()) {
       lastOutageNanos = nowNanos;

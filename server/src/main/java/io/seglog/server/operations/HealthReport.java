@@ -36,6 +36,9 @@ final class HealthReport {
   private final Set<String> criticalDomains = new TreeSet<>();
   private final List<StalledRange> stalledRanges = new ArrayList<>();
 
+  private final Set<Long> storageIds = new TreeSet<>();
+  private boolean hasUnknownMembers;
+
   HealthReport(Membership membership) {
     this.membership = membership;
     domains = FailureDomains.of(membership);
@@ -78,6 +81,9 @@ final class HealthReport {
         .forEach((brokerId, count) ->
             health.putActiveCountsByBroker(
                 brokerId, health.getActiveCountsByBrokerOrDefault(brokerId, 0) + count));
+    storageIds.addAll(shardHealth.getStorageIdsList());
+    members.forEach(member -> storageIds.add(member.getMember().getStorageId()));
+    hasUnknownMembers |= members.isEmpty();
     stalledRanges.addAll(shardHealth.getStalledRangesList());
     criticalDomains.addAll(shardHealth.getCriticalDomainsList());
     blockStops(
@@ -157,6 +163,9 @@ final class HealthReport {
         "brokers that refuse new producers at a limit on producer state: ",
         "reuse producers, add ranges to their topic, or raise the heap size; their error names the"
             + " limit");
+    if (unavailableShardIds.isEmpty() && !hasUnknownMembers && membership.areAllMembersUpgraded()) {
+      health.addAllStorageIds(storageIds);
+    }
     return health.addAllUnavailableShardIds(unavailableShardIds).build();
   }
 

@@ -52,6 +52,9 @@ record StorageLossAssessor(
                     StorageLossAssessment.newBuilder()
                         .setObstacle(obstacle)
                         .setOtherBrokersDown(otherBrokersDown)
+                        .setUnused(
+                            health.getStorageIdsCount() > 0
+                                && !health.getStorageIdsList().contains(storage.getStorageId()))
                         .build()));
     if (health.getCounts().getUnreadableCount() > 0) {
       respond.accept("some sealed segments have no copy on a live broker");

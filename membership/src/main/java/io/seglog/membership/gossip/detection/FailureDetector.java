@@ -200,6 +200,11 @@ public final class FailureDetector {
     }
   }
 
+  /** Suspects a member without a probe, because another process answers at its address. */
+  public void suspectMember(MemberEntry entry) {
+    mergeSuspicion(createSuspicion(entry));
+  }
+
   public void handleTick() {
     List.copyOf(probesById.values()).forEach(this::advanceProbe);
     // A late probe costs up to 30 datagrams through its relays, so late probes delay new ones.

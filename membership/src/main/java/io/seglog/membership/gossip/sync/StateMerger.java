@@ -58,6 +58,12 @@ public final class StateMerger {
     mergeRecord(record, /* isRumor= */ true);
     MemberEntry entry = table.findEntry(record.getIdentity().getBrokerId());
     if (entry != null
+        && entry.isAlive()
+        && entry.getBrokerId() != local.getBrokerId()
+        && hasStorageConflict(entry, record)) {
+      // Relays confirm a probe by broker id, so the other process would keep this record alive.
+      detector.suspectMember(entry);
+    } else if (entry != null
         && entry.hasIdentity(record.getIdentity())
         && entry.version() == record.getVersion()
         && !entry.member().load().equals(record.getLoad())) {
