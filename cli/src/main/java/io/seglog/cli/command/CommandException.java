@@ -1,5 +1,6 @@
 package io.seglog.cli.command;
 
+import io.seglog.protocol.message.ErrorCode;
 import io.seglog.protocol.Failures;
 import io.seglog.protocol.message.Failure;
 
@@ -38,6 +39,9 @@ public final class CommandException extends RuntimeException {
   }
 
   private static String getNextStep(Failure failure) {
+    if (failure.getCode() == ErrorCode.DISK_FULL) {
+      return "`seglog cluster status` names the full brokers.";
+    }
     if (Failures.isRetryable(failure)) {
       return "Check the cluster with `seglog cluster status` and that --bootstrap names a native"
           + " port, not a Kafka port, then retry."
