@@ -102,6 +102,10 @@ once it has no task, or after a second. Each page now waits for a timer of 0.3 m
 | Encoded on arrival | 12, 11, 14 | 848, 197, 401 | 5 s |
 | **One per timer** | 17, 9, 9 | 25, 15, 11 | 4.9 to 5.8 s |
 
+On separate hosts, that listing of 88 MB took 7 to 9 s, and kcat gave up at its default of 5 s in all three attempts. Three quarters of it were the partitions of an arbitrary
+third of the topics. Each shard's first page now has its range count, and once the sum cannot fit, partitions get only 4 MiB: kcat takes 2.3 to 2.5 s. A topic is
+now also checked against the limit before it is added, because a few large topics had displaced all small ones that came after them.
+
 ## Other workloads
 
 Single runs, or two where two figures are given. Kafka's tools ran in one cold JVM for 3 to 8 s, so their rates are lower bounds.

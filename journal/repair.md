@@ -64,7 +64,7 @@ A fixed 32 MiB/s needs days for 94 TB, and was also split evenly over the data l
 
 The source has its own limiter, because many destinations can read from one source and none of them sees its appends. Against a model with a hard limit, the
 rate stays between half and all of that limit (`RepairThrottleTest`). The real host was too busy to show that: its append p99 was mostly 10 to 28 ms before any repair, so the
-rate stayed at 41 to 64 MB/s. One run began at 6 ms, and copied 137 MB/s with a p99 of 10 ms. The rate on idle hardware is not measured.
+rate stayed at 41 to 64 MB/s. One run began at 6 ms, and copied 137 MB/s with a p99 of 10 ms. On an idle host it reached 350 MB/s with a p99 of 16 ms, and between idle hosts 195 MB/s with 21 ms.
 
 Two mistakes, both found on real brokers:
 

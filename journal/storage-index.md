@@ -103,6 +103,9 @@ One store with 16 KiB files, to get the file and segment counts of a large one; 
 | 18,976 | 34,126 | 1.2 to 1.4 s |
 | 182,696 | 315,376 | 4.0 to 4.6 s |
 
+A profile with 629,000 segments showed three sorts of all replicas and the growth of three hash maps. With one sort and presized maps, opening took 1.8 s instead of 2.8 s on
+an idle host, and the whole broker's start 6.6 to 7.7 s instead of 9.3 to 9.6 s. A tenth of the files takes 4.6 s. Listing the cold directory takes 0.6 s of that, so it was not overlapped with the catalog.
+
 The periodic searches for files to count, punch or copy scanned the whole list on the data loop. Each now takes 4,096 files per tick.
 
 Two things that a start did implicitly needed replacements. It noticed a missing data file as a gap in the spans; now the catalog lists the file, and its orphaned index names the

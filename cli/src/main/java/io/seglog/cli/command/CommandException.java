@@ -1,7 +1,7 @@
 package io.seglog.cli.command;
 
-import io.seglog.protocol.message.ErrorCode;
 import io.seglog.protocol.Failures;
+import io.seglog.protocol.message.ErrorCode;
 import io.seglog.protocol.message.Failure;
 
 /** Ends a command with a message for the user and an exit status. */
