@@ -118,6 +118,8 @@ public final class AuditCommand implements Callable<Integer> {
         cluster.getAdmin().createTopic(topic, LogWorkload.RANGES_PER_TOPIC, TOPIC_CONFIG).join());
     var logs = new LogWorkload(recorder);
     var topics = new TopicWorkload(recorder);
+    var compactions = new CompactionWorkload(recorder, cluster.getAdmin());
+    var trims = new TrimWorkload(recorder, cluster.getAdmin());
     try (var nativeDriver = AuditDrivers.createNativeDriver(cluster.createClientConfig());
         var kafkaDriver =
             AuditDrivers.createKafkaDriver(
@@ -128,7 +130,11 @@ public final class AuditCommand implements Callable<Integer> {
           logs.startWriters(writers, driver, compression, Math.ceilDiv(recordsPerSecond, 2));
           logs.startReaders(readers, driver);
           topics.startAdmins(writers, driver);
+          compactions.startClients(writers, driver, compression);
+          trims.startWriters(writers, driver, compression);
         }
+        trims.startReaders(readers, nativeDriver, kafkaDriver);
+        trims.startQuotaChanges(writers);
         topics.startWriter(
             writers,
             cluster
@@ -148,6 +154,9 @@ public final class AuditCommand implements Callable<Integer> {
                   .join()
                   .getOffset()));
       logs.awaitGroups(endOffsets);
+      trims.awaitReaders();
+      compactions.scanAllRecords(nativeDriver);
+      compactions.scanAllRecords(kafkaDriver);
       logs.readAllRecords("kafka-final-reader", kafkaDriver, endOffsets);
       logs.readAllRecords(PromiseChecker.FINAL_READER, nativeDriver, endOffsets);
     }
@@ -165,6 +174,7 @@ public final class AuditCommand implements Callable<Integer> {
             case Event.Append append -> "Append " + append.client() + " " + append.outcome();
             case Event.Commit commit -> "Commit " + commit.client() + " " + commit.outcome();
             case Event.TopicOperation operation -> "Topic " + operation.result();
+            case Event.Trim trim -> "Trim " + trim.outcome();
             case Event.Read _ -> "Records read";
             default -> event.getClass().getSimpleName();
           };

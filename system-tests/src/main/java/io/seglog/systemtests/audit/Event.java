@@ -53,6 +53,14 @@ sealed interface Event {
   record EndOffset(String client, TopicRange range, long startTick, long endTick, long offset)
       implements OnRange {}
 
+  /** A request to delete the records below {@code offset}. */
+  record Trim(TopicRange range, long startTick, long endTick, Outcome outcome, long offset)
+      implements OnRange {}
+
+  /** The answer to a request for the earliest offset. */
+  record StartOffset(String client, TopicRange range, long startTick, long endTick, long offset)
+      implements OnRange {}
+
   /** The answer to a search for a timestamp that an acknowledged record had reached. */
   record TimestampSearch(String client, TopicRange range, long timestamp, long offset)
       implements OnRange {}

@@ -4,6 +4,7 @@ import io.seglog.client.common.SeglogException;
 import io.seglog.systemtests.audit.Event.Outcome;
 import org.apache.kafka.clients.consumer.CommitFailedException;
 import org.apache.kafka.common.errors.OutOfOrderSequenceException;
+import org.apache.kafka.common.errors.PolicyViolationException;
 import org.apache.kafka.common.errors.RebalanceInProgressException;
 import org.apache.kafka.common.errors.RetriableException;
 import org.apache.kafka.common.errors.TopicExistsException;
@@ -14,12 +15,14 @@ import org.apache.kafka.common.errors.UnknownTopicOrPartitionException;
 enum FailureType {
   TOPIC_EXISTS,
   UNKNOWN_TOPIC,
+  QUOTA_EXCEEDED,
   RETRYABLE,
   PERMANENT;
 
   static FailureType classifyFailure(Throwable failure) {
     return switch (failure) {
       case SeglogException exception -> classifyNativeFailure(exception);
+      case PolicyViolationException _ -> QUOTA_EXCEEDED;
       case TopicExistsException _ -> TOPIC_EXISTS;
       case UnknownTopicOrPartitionException _ -> UNKNOWN_TOPIC;
       case RetriableException _, CommitFailedException _, RebalanceInProgressException _ ->
@@ -28,9 +31,13 @@ enum FailureType {
     };
   }
 
-  /** Kafka's client reports only the last attempt, so none of its failures excludes an effect. */
+  /**
+   * Kafka's client reports only the last attempt, so its failures exclude no effect. A storage quota
+   * promises more.
+   */
   static Outcome getOutcome(Throwable failure) {
-    if (failure instanceof SeglogException exception && !exception.isOutcomeUnknown()) {
+    if (failure instanceof PolicyViolationException
+        || (failure instanceof SeglogException exception && !exception.isOutcomeUnknown())) {
       return Outcome.REFUSED;
     }
     return isSequenceFailure(failure) ? Outcome.SEQUENCE_GAP : Outcome.UNKNOWN;
@@ -40,6 +47,7 @@ enum FailureType {
     return switch (exception.getCode()) {
       case TOPIC_EXISTS -> TOPIC_EXISTS;
       case UNKNOWN_TOPIC -> UNKNOWN_TOPIC;
+      case STORAGE_QUOTA_EXCEEDED -> QUOTA_EXCEEDED;
       case UNKNOWN_MEMBER -> RETRYABLE;
       default -> exception.isRetryable() ? RETRYABLE : PERMANENT;
     };

@@ -1,7 +1,5 @@
 package io.seglog.systemtests.audit;
 
-import static java.util.stream.Collectors.groupingBy;
-
 import io.seglog.client.common.TopicRange;
 import io.seglog.client.group.GroupConsumerConfig;
 import io.seglog.protocol.record.Compression;
@@ -38,16 +36,17 @@ final class LogWorkload {
   private static final List<Duration> DELIVERY_TIMEOUTS =
       List.of(Duration.ofSeconds(1), Duration.ofSeconds(3), TestCluster.TIMEOUT);
 
-  private static final Duration POLL_TIMEOUT = Duration.ofMillis(200);
   private static final int POLLS_PER_SEEK = 20;
 
   private final Recorder recorder;
+  private final RecordedOperations operations;
   private final Map<TopicRange, Long> acknowledgedEnds = new ConcurrentHashMap<>();
   private final Map<TopicRange, Long> acknowledgedTimestamps = new ConcurrentHashMap<>();
   private final Map<TopicRange, Long> groupPositions = new ConcurrentHashMap<>();
 
   LogWorkload(Recorder recorder) {
     this.recorder = recorder;
+    operations = new RecordedOperations(recorder);
   }
 
   void startWriters(
@@ -123,7 +122,7 @@ final class LogWorkload {
         while (positions.getOrDefault(range, 0L) < endOffset) {
           TestCluster.waitUntil(
               client + " receives records of " + range,
-              () -> !pollRecords(client, reader, positions).isEmpty());
+              () -> !operations.pollRecords(client, reader, positions).isEmpty());
         }
       });
     }
@@ -137,32 +136,20 @@ final class LogWorkload {
 
   private void appendRecord(String client, Driver.Writer writer) {
     TopicRange range = drawRange();
-    long startTick = recorder.drawTick();
-    var _ =
-        writer
-            .sendRecord(
-                range, Payloads.getTimestamp(range, startTick), Payloads.encodeId(startTick))
-            .whenComplete((offset, wrappedFailure) -> {
-              long endTick = recorder.drawTick();
-              recorder.getWriters().countResult(client, wrappedFailure == null);
-              if (wrappedFailure == null) {
-                recorder.addEvent(
-                    new Event.Append(
-                        client, range, startTick, endTick, Outcome.ACKNOWLEDGED, offset));
-                recorder.markProgress(client, range, startTick);
-                acknowledgedEnds.merge(range, offset + 1, Math::max);
-                acknowledgedTimestamps.merge(
-                    range, Payloads.getTimestamp(range, startTick), Math::max);
-                return;
-              }
-              Throwable failure = ClientThreads.unwrapFailure(wrappedFailure);
-              recorder.addEvent(
-                  new Event.Append(
-                      client, range, startTick, endTick, FailureType.getOutcome(failure), -1));
-              if (FailureType.classifyFailure(failure) != FailureType.RETRYABLE) {
-                recorder.addEvent(new Event.UnexpectedFailure(client, range + ": " + failure));
-              }
-            });
+    operations.appendRecord(
+        client,
+        writer,
+        range,
+        append -> {
+          boolean acknowledged = append.outcome() == Outcome.ACKNOWLEDGED;
+          recorder.getWriters().countResult(client, acknowledged);
+          if (acknowledged) {
+            recorder.markProgress(client, range, append.startTick());
+            acknowledgedEnds.merge(range, append.offset() + 1, Math::max);
+            acknowledgedTimestamps.merge(
+                range, Payloads.getTimestamp(range, append.startTick()), Math::max);
+          }
+        });
   }
 
   private void readTail(ClientThreads threads, String client, Driver driver) {
@@ -171,10 +158,10 @@ final class LogWorkload {
       Map<TopicRange, Long> positions = assignRanges(reader, _ -> 0);
       // A record's id is the tick of its send, so only a reader that has caught up makes progress.
       threads.repeatStep(() ->
-          pollRecords(client, reader, positions)
+          operations.pollRecords(client, reader, positions)
               .forEach((range, records) ->
                   recorder.markProgress(
-                      client, range, Payloads.decodeId(records.getLast().value()))));
+                      client, range, Payloads.decodeId(records.getLast()))));
     }
   }
 
@@ -183,7 +170,7 @@ final class LogWorkload {
       threads.repeatStep(() -> {
         Map<TopicRange, Long> positions = assignRanges(reader, this::drawValidOffset);
         for (int i = 0; i < POLLS_PER_SEEK; i++) {
-          pollRecords(client, reader, positions);
+          operations.pollRecords(client, reader, positions);
         }
       });
     }
@@ -204,28 +191,9 @@ final class LogWorkload {
     return positions;
   }
 
-  /** Advances {@code positions}. A range without an entry may start at any offset. */
-  private Map<TopicRange, List<Delivery>> pollRecords(
-      String client, Driver.Poller poller, Map<TopicRange, Long> positions) {
-    Map<TopicRange, List<Delivery>> recordsByRange =
-        poller.pollRecords(POLL_TIMEOUT).stream().collect(groupingBy(Delivery::range));
-    recordsByRange.forEach((range, records) -> {
-      recorder.addEvent(
-          new Event.Read(
-              client,
-              range,
-              recorder.drawTick(),
-              positions.getOrDefault(range, records.getFirst().offset()),
-              records.stream().mapToLong(Delivery::offset).toArray(),
-              records.stream().mapToLong(record -> Payloads.decodeId(record.value())).toArray()));
-      positions.put(range, records.getLast().offset() + 1);
-    });
-    return recordsByRange;
-  }
-
   private void pollAndCommit(String client, Driver.Member member) {
     var positions = new HashMap<TopicRange, Long>();
-    Map<TopicRange, List<Delivery>> recordsByRange = pollRecords(client, member, positions);
+    Map<TopicRange, List<Delivery>> recordsByRange = operations.pollRecords(client, member, positions);
     if (positions.isEmpty()) {
       return;
     }

@@ -6,7 +6,7 @@ import java.util.List;
 
 /** Checks a complete record against every {@link Rule}. */
 final class PromiseChecker {
-  /** The client whose reads, made after the last fault and append, define each range's log. */
+  /** The client whose reads define each range's log. It reads after the last fault and append, or, in a trimmed range, before each trim. */
   static final String FINAL_READER = "final-reader";
 
   private PromiseChecker() {}
@@ -15,8 +15,13 @@ final class PromiseChecker {
     var findings = new Findings();
     selectEvents(events, Event.OnRange.class).stream()
         .collect(groupingBy(Event.OnRange::range))
-        .values()
-        .forEach(rangeEvents -> new RangeChecker(rangeEvents, findings).checkRange());
+        .forEach((range, rangeEvents) -> {
+          if (Payloads.isCompacted(range)) {
+            new CompactedRangeChecker(rangeEvents, findings).checkRange();
+          } else {
+            new RangeChecker(rangeEvents, findings).checkRange();
+          }
+        });
     selectEvents(events, Event.TopicOperation.class).stream()
         .collect(groupingBy(Event.TopicOperation::topic))
         .values()

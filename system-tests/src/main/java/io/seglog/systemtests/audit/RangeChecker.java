@@ -51,6 +51,7 @@ final class RangeChecker {
     reads.forEach(this::checkRead);
     checkRealTimeOrder();
     checkTimestampSearches();
+    checkTrims();
     checkGroup();
   }
 
@@ -149,6 +150,26 @@ final class RangeChecker {
           Rule.SEARCH_FINDS_FIRST_MATCH,
           match != null && match.getValue() == search.offset(),
           search + " instead of " + match);
+    }
+  }
+
+  private void checkTrims() {
+    var acknowledgedStart = new Watermark();
+    var requestedStart = new Watermark();
+    for (Event.Trim trim : selectEvents(events, Event.Trim.class)) {
+      if (trim.outcome() == Outcome.ACKNOWLEDGED) {
+        acknowledgedStart.addObservation(trim.endTick(), trim.offset());
+      }
+      if (trim.outcome() != Outcome.REFUSED) {
+        requestedStart.addObservation(trim.startTick(), trim.offset());
+      }
+    }
+    for (Event.StartOffset start : selectEvents(events, Event.StartOffset.class)) {
+      findings.checkRule(
+          Rule.START_OFFSET_REFLECTS_TRIMS,
+          start.offset() >= acknowledgedStart.getOffsetAt(start.startTick())
+              && start.offset() <= requestedStart.getOffsetAt(start.endTick()),
+          start);
     }
   }
 

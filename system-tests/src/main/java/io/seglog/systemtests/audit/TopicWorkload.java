@@ -116,7 +116,7 @@ final class TopicWorkload {
     return switch (FailureType.classifyFailure(failure)) {
       case TOPIC_EXISTS -> new Answer(TopicResult.PRESENT);
       case UNKNOWN_TOPIC -> new Answer(TopicResult.ABSENT);
-      case PERMANENT -> throw exception;
+      case PERMANENT, QUOTA_EXCEEDED -> throw exception;
       case RETRYABLE -> {
         if (action == Action.LOOKUP
             || action == Action.LIST

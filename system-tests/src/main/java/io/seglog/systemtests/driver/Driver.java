@@ -28,7 +28,8 @@ public interface Driver extends AutoCloseable {
 
   /** A producer. Closing it completes every future. */
   interface Writer extends AutoCloseable {
-    CompletableFuture<Long> sendRecord(TopicRange range, long timestamp, byte[] value);
+    CompletableFuture<Long> sendRecord(
+        TopicRange range, long timestamp, byte @Nullable [] key, byte @Nullable [] value);
 
     void flushRecords();
 
@@ -82,6 +83,11 @@ public interface Driver extends AutoCloseable {
 
   /** Finds the topic in a listing; throws if the listing declares itself incomplete. */
   Optional<String> findListedTopicId(String topic);
+
+  /** Deletes the records below {@code offset}. */
+  void trimRange(TopicRange range, long offset);
+
+  long fetchStartOffset(TopicRange range);
 
   long fetchEndOffset(TopicRange range);
 

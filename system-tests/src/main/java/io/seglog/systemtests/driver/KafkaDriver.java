@@ -25,6 +25,7 @@ import java.util.stream.Collectors;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.NewTopic;
 import org.apache.kafka.clients.admin.OffsetSpec;
+import org.apache.kafka.clients.admin.RecordsToDelete;
 import org.apache.kafka.clients.consumer.ConsumerRebalanceListener;
 import org.apache.kafka.clients.consumer.KafkaConsumer;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
@@ -95,11 +96,11 @@ public final class KafkaDriver implements Driver {
         new KafkaProducer<>(config, new ByteArraySerializer(), new ByteArraySerializer());
     return new Writer() {
       @Override
-      public CompletableFuture<Long> sendRecord(TopicRange range, long timestamp, byte[] value) {
+      public CompletableFuture<Long> sendRecord(TopicRange range, long timestamp, byte @Nullable [] key, byte @Nullable [] value) {
         var offset = new CompletableFuture<Long>();
         var _ =
             producer.send(
-                new ProducerRecord<>(range.topic(), range.index(), timestamp, null, value),
+                new ProducerRecord<>(range.topic(), range.index(), timestamp, key, value),
                 (metadata, failure) -> {
                   if (failure == null) {
                     offset.complete(metadata.hasOffset() ? metadata.offset() : UNKNOWN_OFFSET);
@@ -187,6 +188,19 @@ public final class KafkaDriver implements Driver {
     return Optional.ofNullable(listings.get(topic))
         .map(
             listing -> listing.topicId().equals(Uuid.ZERO_UUID) ? "" : formatId(listing.topicId()));
+  }
+
+  @Override
+  public void trimRange(TopicRange range, long offset) {
+    awaitResult(
+        getAdmin()
+            .deleteRecords(Map.of(toPartition(range), RecordsToDelete.beforeOffset(offset)))
+            .all());
+  }
+
+  @Override
+  public long fetchStartOffset(TopicRange range) {
+    return listOffset(range, OffsetSpec.earliest());
   }
 
   @Override

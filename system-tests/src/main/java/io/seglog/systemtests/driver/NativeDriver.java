@@ -52,10 +52,10 @@ public final class NativeDriver implements Driver {
                 .withCompression(compression));
     return new Writer() {
       @Override
-      public CompletableFuture<Long> sendRecord(TopicRange range, long timestamp, byte[] value) {
+      public CompletableFuture<Long> sendRecord(TopicRange range, long timestamp, byte @Nullable [] key, byte @Nullable [] value) {
         return producer
             .send(
-                ProducerRecord.of(range.topic(), value)
+                ProducerRecord.of(range.topic(), key, value)
                     .withRangeIndex(range.index())
                     .withTimestamp(timestamp))
             .thenApply(RecordPosition::offset);
@@ -162,6 +162,16 @@ public final class NativeDriver implements Driver {
         .filter(summary -> summary.getName().equals(topic))
         .map(summary -> TopicId.fromKey(summary.getTopicId()).toString())
         .findAny();
+  }
+
+  @Override
+  public void trimRange(TopicRange range, long offset) {
+    client.getAdmin().trimRange(range, offset).join();
+  }
+
+  @Override
+  public long fetchStartOffset(TopicRange range) {
+    return findOffset(range, ClientMethods.EARLIEST_TIMESTAMP);
   }
 
   @Override

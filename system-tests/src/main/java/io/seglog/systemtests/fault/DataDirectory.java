@@ -26,6 +26,24 @@ record DataDirectory(Path path) {
     }
   }
 
+  /** Exchanges the directory and its snapshot, which is empty if absent. The broker must be down. */
+  void swapWithSnapshot() throws IOException {
+    Path temporaryPath = Files.move(path, path.resolveSibling(path.getFileName() + "-swap"));
+    Files.move(Files.createDirectories(getSnapshotPath()), path);
+    Files.move(temporaryPath, getSnapshotPath());
+  }
+
+  void deleteSnapshot() {
+    TemporaryCluster.deleteDirectory(getSnapshotPath());
+  }
+
+  /** Overwrites both roots of the first store's catalog. The broker must be stopped. */
+  void damageCatalog() throws IOException {
+    for (String name : List.of("catalog", "catalog-copy")) {
+      Files.writeString(path.resolve("segments-0").resolve(name), "damaged");
+    }
+  }
+
   void restoreSnapshot() throws IOException {
     deleteContents();
     Files.move(getSnapshotPath(), path);

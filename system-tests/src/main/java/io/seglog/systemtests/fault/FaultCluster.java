@@ -1,12 +1,14 @@
 package io.seglog.systemtests.fault;
 
 import io.seglog.cli.launcher.ClusterOptions;
+import io.seglog.cli.launcher.LauncherException;
 import io.seglog.cli.launcher.LocalBroker;
 import io.seglog.cli.launcher.Ports;
 import io.seglog.systemtests.TestCluster;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -22,6 +24,8 @@ import java.util.stream.IntStream;
  */
 public final class FaultCluster extends TestCluster {
   public static final int MAX_BROKER_COUNT = 100;
+
+  static final Duration DISK_REPLACEMENT_DELAY = Duration.ofSeconds(2);
 
   private static final int RACK_COUNT = 6;
   private static final int SHARD_COUNT = 8;
@@ -40,7 +44,7 @@ public final class FaultCluster extends TestCluster {
           "repair.grace.period",
           "4s",
           "disk.replacement.delay",
-          "2s",
+          DISK_REPLACEMENT_DELAY.toSeconds() + "s",
           "scrub.interval",
           "3s",
           "reconcile.interval",
@@ -97,6 +101,24 @@ public final class FaultCluster extends TestCluster {
     runCommand("broker decommission " + brokerId).requireSuccess();
     removedIds.add(brokerId);
     stopBrokers(List.of(brokerId));
+  }
+
+  /** Starts a broker. Returns false if it exits because its data directory was declared lost. */
+  boolean tryRejoin(int brokerId) throws IOException {
+    List<Integer> brokerIds = List.of(brokerId);
+    Path logFile = Path.of(readState().getBroker(brokerId).logFile());
+    int logLength = Files.readString(logFile).length();
+    try {
+      restartBrokers(brokerIds);
+      waitUntilHealthy();
+      return true;
+    } catch (LauncherException | AssertionError e) {
+      if (!Files.readString(logFile).substring(logLength).contains("was declared lost. If")) {
+        throw e;
+      }
+      stopBrokers(brokerIds);
+      return false;
+    }
   }
 
   /** Describes an exception that a broker contained. Unlike metrics, logs survive restarts. */

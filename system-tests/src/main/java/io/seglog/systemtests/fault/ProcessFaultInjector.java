@@ -5,6 +5,7 @@ import io.seglog.cli.launcher.LocalBroker;
 import io.seglog.simulation.cluster.Sampler;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import java.util.function.Predicate;
 import java.util.regex.Pattern;
@@ -62,6 +63,12 @@ public final class ProcessFaultInjector {
       case DISK_ROLLBACK -> rollBackDisk(brokerIds, directory);
       case BIT_FLIPS -> corruptDisk(brokerIds, directory);
       case REPLACEMENT -> replaceBroker();
+      case UNMOUNTED_VOLUME -> unmountVolume(broker.id(), directory);
+      case DAMAGED_STORE -> {
+        cluster.killBrokers(brokerIds);
+        directory.damageCatalog();
+        holdFault(() -> restartDamagedBroker(brokerIds, directory));
+      }
     }
   }
 
@@ -145,12 +152,40 @@ public final class ProcessFaultInjector {
     cluster.restartBrokers(brokerIds);
   }
 
+  /** Only after {@code disk.replacement.delay} may the cluster prefer the mount point. */
+  private void unmountVolume(int brokerId, DataDirectory directory)
+      throws IOException, InterruptedException {
+    List<Integer> brokerIds = List.of(brokerId);
+    cluster.killBrokers(brokerIds);
+    directory.swapWithSnapshot();
+    long startNanos = System.nanoTime();
+    cluster.restartBrokers(brokerIds);
+    Thread.sleep(sampler.drawDuration(100, 5000));
+    cluster.killBrokers(brokerIds);
+    Duration duration = Duration.ofNanos(System.nanoTime() - startNanos);
+    directory.swapWithSnapshot();
+    if (cluster.tryRejoin(brokerId)) {
+      directory.deleteSnapshot();
+    } else if (duration.compareTo(FaultCluster.DISK_REPLACEMENT_DELAY) < 0) {
+      throw new AssertionError(
+          "broker %d refuses its volume after duration=%s".formatted(brokerId, duration));
+    } else {
+      LOG.info("The mount point of broker {} has replaced its volume", brokerId);
+      directory.restoreSnapshot();
+      cluster.restartBrokers(brokerIds);
+    }
+  }
+
   private void corruptDisk(List<Integer> brokerIds, DataDirectory directory)
       throws IOException, InterruptedException {
     Runnable resumption = pauseBrokers(brokerIds);
     directory.flipBits(sampler);
     resumption.run();
     holdTolerableFault(() -> cluster.killBrokers(brokerIds));
+    restartDamagedBroker(brokerIds, directory);
+  }
+
+  private void restartDamagedBroker(List<Integer> brokerIds, DataDirectory directory) {
     try {
       cluster.restartBrokers(brokerIds);
     } catch (LauncherException e) {

@@ -31,7 +31,11 @@ public enum ProcessFaultType {
   /** A broker joins, and another of its data center is decommissioned. */
   REPLACEMENT,
   /** The brokers of a rack hear no other broker, so their followers get uncommitted batches. */
-  INBOUND_PARTITION;
+  INBOUND_PARTITION,
+  /** A broker runs on an empty mount point, and then restarts with its volume. */
+  UNMOUNTED_VOLUME,
+  /** Both catalog roots of a broker's store are damaged, so that the store cannot open. */
+  DAMAGED_STORE;
 
   public boolean needsRelay() {
     return this == PARTITION || this == PARTIAL_PARTITION || this == INBOUND_PARTITION;
