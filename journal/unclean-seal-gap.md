@@ -28,3 +28,14 @@ none can read become empty batches. The store does not know where a damaged batc
 a readable batch only between two damaged ones, if that batch is shorter than an eighth of the damage before it.
 
 Filling the holes after the seal, in repair, was rejected: a sealed segment without any complete replica would be a new state for repair and health.
+
+## A salvage whose seal is never applied
+
+The replacement is published before the shard applies the seal. If its broker crashed in between, it returned with an intact replica, so an ordinary recovery
+reached its quorum and sealed cleanly: a record was gone, with no unclean mark and no gap (`DamagedActiveSegmentTest`). This is the flaw for which padding was rejected above.
+
+| Option | Outcome |
+|---|---|
+| Publish after the seal | A crash in between leaves a sealed segment whose holes no repair can fill. Not built. |
+| Remember the salvage in memory | Does not cover the crash. Not built. |
+| **Mark the replacement as damaged, if the original was or if it has a hole** | Chosen. It needs no new format. After the seal, repair copies the replica once more, from itself where no other can serve. |

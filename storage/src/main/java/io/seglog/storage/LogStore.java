@@ -149,6 +149,11 @@ final class LogStore implements SegmentStore, SharedLog.Listener {
   }
 
   @Override
+  public void markDamaged(StoredSegment segment) {
+    markDamaged(((SegmentHandle) segment).replica);
+  }
+
+  @Override
   public void deleteSegment(StoredSegment segment) {
     changeReplica(((SegmentHandle) segment).replica, SegmentEvent.Type.DELETE, 0);
     publishedSegments.remove(segment.getSegmentId(), segment);

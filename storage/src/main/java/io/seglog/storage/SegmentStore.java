@@ -48,6 +48,9 @@ public interface SegmentStore {
    */
   StoredSegment createReplacement(SegmentId segmentId, long baseOffset);
 
+  /** Durably marks a replica or an unpublished replacement as lacking batches. Reads continue. */
+  void markDamaged(StoredSegment segment);
+
   /** Atomically substitutes {@code replacement} for the replica with its id, if there is one. */
   void publishReplacement(StoredSegment replacement);
 

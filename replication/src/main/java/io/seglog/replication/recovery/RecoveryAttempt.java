@@ -200,8 +200,12 @@ final class RecoveryAttempt {
       store.deleteSegment(salvaged);
       completeWithEmptySegment();
     } else {
+      if (original.isDamaged()) {
+        store.markDamaged(salvaged);
+      }
       store.publishReplacement(salvaged);
       recoveries.followers.discardReplica(segmentId);
+      recoveries.followers.reportUnresolved(segmentId);
       scanReplica(salvaged, describeEnd(salvaged), ProducerCheckpoint.getDefaultInstance());
     }
   }

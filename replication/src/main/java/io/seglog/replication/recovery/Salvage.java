@@ -19,6 +19,9 @@ import java.util.function.Consumer;
 /**
  * Builds an unpublished replacement of the local replica for an unclean seal. It takes each batch
  * from any replica that can read it, and covers the offsets that none can read with empty batches.
+ *
+ * <p>A replacement that may lack records is marked as damaged. Otherwise it would count toward a
+ * clean seal if the unclean one were never applied. Repair removes the mark after the seal.
  */
 final class Salvage {
   /** A replica, which may be damaged anywhere below {@code endOffset}. */
@@ -85,10 +88,12 @@ final class Salvage {
     Frames.readVerifiedBatch(batches, batch);
     long readableOffset = batch.getBaseOffset();
     Runnable onFound =
-        () ->
-            appendBatches(
-                SparseBatchWriter.createEmptyBatches(
-                    target.getEndOffset(), readableOffset, target.getSegmentId().epoch()));
+        () -> {
+          store.markDamaged(target);
+          appendBatches(
+              SparseBatchWriter.createEmptyBatches(
+                  target.getEndOffset(), readableOffset, target.getSegmentId().epoch()));
+        };
     if (readableOffset - 1 <= damagedOffset) {
       onFound.run();
     } else {
