@@ -76,7 +76,10 @@ final class CompactionWorkload {
 
   private void appendRecord(String client, Driver.Writer writer, TopicRange range) {
     operations.appendRecord(
-        client, writer, range, append -> acknowledgedEnds.merge(range, append.offset() + 1, Math::max));
+        client,
+        writer,
+        range,
+        append -> acknowledgedEnds.merge(range, append.offset() + 1, Math::max));
   }
 
   /** Returns a function that polls under a new client name, and tells whether it has caught up. */

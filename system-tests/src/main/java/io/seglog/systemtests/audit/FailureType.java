@@ -32,8 +32,8 @@ enum FailureType {
   }
 
   /**
-   * Kafka's client reports only the last attempt, so its failures exclude no effect. A storage quota
-   * promises more.
+   * Kafka's client reports only the last attempt, so its failures exclude no effect. A storage
+   * quota promises more.
    */
   static Outcome getOutcome(Throwable failure) {
     if (failure instanceof PolicyViolationException

@@ -158,10 +158,10 @@ final class LogWorkload {
       Map<TopicRange, Long> positions = assignRanges(reader, _ -> 0);
       // A record's id is the tick of its send, so only a reader that has caught up makes progress.
       threads.repeatStep(() ->
-          operations.pollRecords(client, reader, positions)
+          operations
+              .pollRecords(client, reader, positions)
               .forEach((range, records) ->
-                  recorder.markProgress(
-                      client, range, Payloads.decodeId(records.getLast()))));
+                  recorder.markProgress(client, range, Payloads.decodeId(records.getLast()))));
     }
   }
 
@@ -193,7 +193,8 @@ final class LogWorkload {
 
   private void pollAndCommit(String client, Driver.Member member) {
     var positions = new HashMap<TopicRange, Long>();
-    Map<TopicRange, List<Delivery>> recordsByRange = operations.pollRecords(client, member, positions);
+    Map<TopicRange, List<Delivery>> recordsByRange =
+        operations.pollRecords(client, member, positions);
     if (positions.isEmpty()) {
       return;
     }

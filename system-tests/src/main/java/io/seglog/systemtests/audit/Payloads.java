@@ -39,7 +39,9 @@ final class Payloads {
   }
 
   static byte @Nullable [] encodeKey(TopicRange range, long recordId) {
-    return isCompacted(range) ? ByteBuffer.allocate(Long.BYTES).putLong(getKey(recordId)).array() : null;
+    return isCompacted(range)
+        ? ByteBuffer.allocate(Long.BYTES).putLong(getKey(recordId)).array()
+        : null;
   }
 
   static byte @Nullable [] encodeValue(TopicRange range, long recordId) {

@@ -6,7 +6,10 @@ import java.util.List;
 
 /** Checks a complete record against every {@link Rule}. */
 final class PromiseChecker {
-  /** The client whose reads define each range's log. It reads after the last fault and append, or, in a trimmed range, before each trim. */
+  /**
+   * The client whose reads define each range's log. It reads after the last fault and append, or,
+   * in a trimmed range, before each trim.
+   */
   static final String FINAL_READER = "final-reader";
 
   private PromiseChecker() {}

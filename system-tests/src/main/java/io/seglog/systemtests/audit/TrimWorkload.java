@@ -34,7 +34,11 @@ final class TrimWorkload {
   private final Admin admin;
   private final RecordedOperations operations;
   private final Map<String, Map<TopicRange, Long>> positionsByReader =
-      Map.of(PromiseChecker.FINAL_READER, createPositions(), "kafka-trimmed-reader", createPositions());
+      Map.of(
+          PromiseChecker.FINAL_READER,
+          createPositions(),
+          "kafka-trimmed-reader",
+          createPositions());
 
   /** Creates the topic. */
   TrimWorkload(Recorder recorder, Admin admin) {
@@ -64,7 +68,8 @@ final class TrimWorkload {
         threads.startClient(
             name,
             client -> {
-              Driver driver = client.equals(PromiseChecker.FINAL_READER) ? nativeDriver : kafkaDriver;
+              Driver driver =
+                  client.equals(PromiseChecker.FINAL_READER) ? nativeDriver : kafkaDriver;
               try (Driver.Reader reader = driver.createReader()) {
                 reader.assignRanges(positions);
                 threads.repeatStep(() -> operations.pollRecords(client, reader, positions));

@@ -96,7 +96,8 @@ public final class KafkaDriver implements Driver {
         new KafkaProducer<>(config, new ByteArraySerializer(), new ByteArraySerializer());
     return new Writer() {
       @Override
-      public CompletableFuture<Long> sendRecord(TopicRange range, long timestamp, byte @Nullable [] key, byte @Nullable [] value) {
+      public CompletableFuture<Long> sendRecord(
+          TopicRange range, long timestamp, byte @Nullable [] key, byte @Nullable [] value) {
         var offset = new CompletableFuture<Long>();
         var _ =
             producer.send(

@@ -52,7 +52,8 @@ public final class NativeDriver implements Driver {
                 .withCompression(compression));
     return new Writer() {
       @Override
-      public CompletableFuture<Long> sendRecord(TopicRange range, long timestamp, byte @Nullable [] key, byte @Nullable [] value) {
+      public CompletableFuture<Long> sendRecord(
+          TopicRange range, long timestamp, byte @Nullable [] key, byte @Nullable [] value) {
         return producer
             .send(
                 ProducerRecord.of(range.topic(), key, value)

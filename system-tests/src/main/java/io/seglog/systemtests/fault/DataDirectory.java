@@ -26,7 +26,9 @@ record DataDirectory(Path path) {
     }
   }
 
-  /** Exchanges the directory and its snapshot, which is empty if absent. The broker must be down. */
+  /**
+   * Exchanges the directory and its snapshot, which is empty if absent. The broker must be down.
+   */
   void swapWithSnapshot() throws IOException {
     Path temporaryPath = Files.move(path, path.resolveSibling(path.getFileName() + "-swap"));
     Files.move(Files.createDirectories(getSnapshotPath()), path);

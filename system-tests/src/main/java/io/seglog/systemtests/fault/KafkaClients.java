@@ -155,7 +155,8 @@ final class KafkaClients implements RecordingClients {
     var _ =
         writer
             .producer()
-            .sendRecord(partition, Payloads.getTimestamp(recordId), null, PAYLOADS.createValue(recordId))
+            .sendRecord(
+                partition, Payloads.getTimestamp(recordId), null, PAYLOADS.createValue(recordId))
             .whenComplete((offset, exception) -> {
               recording.countEvent(
                   exception == null ? "kafka_append_answers" : "kafka_append_failures");

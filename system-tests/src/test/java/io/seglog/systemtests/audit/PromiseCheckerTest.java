@@ -11,6 +11,7 @@ import io.seglog.systemtests.audit.Event.Commit;
 import io.seglog.systemtests.audit.Event.CommittedOffset;
 import io.seglog.systemtests.audit.Event.EndOffset;
 import io.seglog.systemtests.audit.Event.Read;
+import io.seglog.systemtests.driver.Driver.Delivery;
 import io.seglog.systemtests.driver.KafkaDriver;
 import java.util.ArrayList;
 import java.util.List;
@@ -40,6 +41,9 @@ class PromiseCheckerTest {
           new CommittedOffset("a", RANGE, 61, 66, 0),
           new CommittedOffset("a", RANGE, 62, 63, 2),
           new Commit("a", RANGE, 70, 75, REFUSED, 2, 3),
+          new Event.Trim(RANGE, 60, 65, ACKNOWLEDGED, 1),
+          new Event.StartOffset("a", RANGE, 61, 66, 0),
+          new Event.StartOffset("a", RANGE, 62, 63, 1),
           new Event.Join(REPLICAS, REPLICAS),
           new Read(
               PromiseChecker.FINAL_READER,
@@ -75,6 +79,10 @@ class PromiseCheckerTest {
         new Alteration(Rule.READ_MATCHES_FINAL_LOG, createRead("a", 3, 3, 20)),
         new Alteration(Rule.SEARCH_FINDS_FIRST_MATCH, new Event.TimestampSearch("a", RANGE, 0, 1)),
         new Alteration(Rule.SEARCH_FINDS_FIRST_MATCH, new Event.TimestampSearch("a", RANGE, 1, 2)),
+        new Alteration(
+            Rule.START_OFFSET_REFLECTS_TRIMS, new Event.StartOffset("a", RANGE, 80, 85, 0)),
+        new Alteration(
+            Rule.START_OFFSET_REFLECTS_TRIMS, new Event.StartOffset("a", RANGE, 57, 58, 1)),
         new Alteration(Rule.END_OFFSET_IS_CURRENT, new EndOffset("a", RANGE, 57, 58, 2)),
         new Alteration(Rule.END_OFFSET_IS_WITHIN_LOG, new EndOffset("a", RANGE, 57, 58, 4)),
         new Alteration(
@@ -162,9 +170,11 @@ class PromiseCheckerTest {
   @Test
   void detectsAlteredPayload() {
     byte[] value = Payloads.encodeId(7);
-    assertThat(Payloads.decodeId(value)).isEqualTo(7);
+    assertThat(Payloads.decodeId(new Delivery(RANGE, 0, Payloads.getTimestamp(RANGE, 7), value)))
+        .isEqualTo(7);
     value[value.length - 1] ^= 1;
-    assertThat(Payloads.decodeId(value)).isEqualTo(Payloads.CORRUPT_ID);
+    assertThat(Payloads.decodeId(new Delivery(RANGE, 0, Payloads.getTimestamp(RANGE, 7), value)))
+        .isEqualTo(Payloads.CORRUPT_ID);
   }
 
   /** Each operation has the form {@code startTick endTick result [topicId]}. */
