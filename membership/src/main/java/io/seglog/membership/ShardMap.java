@@ -8,12 +8,20 @@ import org.jspecify.annotations.Nullable;
 
 /** The gossiped and persisted hint about where each shard runs. Reads are thread-safe. */
 public interface ShardMap {
+  int NO_SHARD_ID = -1;
+
   /** Returns all shards in id order, or an empty list until their intervals cover every hash. */
   List<ShardInfo> listShards();
 
   @Nullable ShardInfo findShard(int shardId);
 
   @Nullable ShardInfo findShardByHash(int nameHash);
+
+  /** Returns the shard that owns {@code nameHash}, or {@link #NO_SHARD_ID} if it is unknown. */
+  default int getShardId(int nameHash) {
+    ShardInfo shard = findShardByHash(nameHash);
+    return shard == null ? NO_SHARD_ID : shard.getShardId();
+  }
 
   /** Stores and gossips {@code shard} if it is newer than the known value. Control loop only. */
   void mergeShard(ShardInfo shard);

@@ -1,4 +1,5 @@
 package io.seglog.metadata;
+import io.seglog.membership.ShardMap;
 
 import io.seglog.protocol.Result;
 import io.seglog.protocol.TopicId;
@@ -29,5 +30,10 @@ public interface MetadataService {
    */
   default long getNoticeTerm(TopicId topicId) {
     return NO_NOTICE_TERM;
+  }
+
+  /** See {@link ShardMap#getShardId}. */
+  default int getShardId(int nameHash) {
+    return ShardMap.NO_SHARD_ID;
   }
 }

@@ -147,8 +147,7 @@ public final class LogDirectoryHandler {
 
     /** Skips the topics of a shard that has failed once, so that it delays the response once. */
     private void describeTopic(TopicId topicId, Consumer<Boolean> callback) {
-      ShardInfo shard = context.broker().shardMap().findShardByHash(topicId.getNameHash());
-      int shardId = shard == null ? -1 : shard.getShardId();
+      int shardId = context.getMetadata().getShardId(topicId.getNameHash());
       if (failedShardIds.contains(shardId)) {
         callback.accept(false);
         return;

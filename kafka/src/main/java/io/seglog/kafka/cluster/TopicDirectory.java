@@ -1,4 +1,5 @@
 package io.seglog.kafka.cluster;
+import io.seglog.metadata.admin.ShardMonitor;
 
 import io.seglog.kafka.connection.KafkaConnection;
 import io.seglog.protocol.Failures;
@@ -38,7 +39,7 @@ public final class TopicDirectory {
     permission = Permission.DESCRIBE;
     shardMonitor =
         new ShardMonitor(
-            context.getEnvironment(), context.getMetadata(), context.broker().shardMap());
+            context.getEnvironment(), context.getMetadata(), "kafka_shortened_lookups");
     topicsByName =
         new LruCache<>(context.getLoopMemoryBytes(), cached -> estimateHeapBytes(cached.info()));
   }

@@ -3,7 +3,7 @@ package io.seglog.kafka.fetch;
 import io.seglog.kafka.cluster.AdapterContext;
 import io.seglog.kafka.cluster.KafkaErrors;
 import io.seglog.kafka.cluster.RangeServices;
-import io.seglog.kafka.cluster.ShardMonitor;
+import io.seglog.metadata.admin.ShardMonitor;
 import io.seglog.kafka.cluster.TopicDirectory;
 import io.seglog.kafka.cluster.TopicSelector;
 import io.seglog.kafka.connection.ApiRegistry;

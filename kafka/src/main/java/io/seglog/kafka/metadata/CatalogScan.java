@@ -2,7 +2,7 @@ package io.seglog.kafka.metadata;
 
 import io.seglog.groups.statemachine.TopicUuids;
 import io.seglog.kafka.cluster.AdapterContext;
-import io.seglog.kafka.cluster.ShardMonitor;
+import io.seglog.metadata.admin.ShardMonitor;
 import io.seglog.kafka.cluster.TopicSelector;
 import io.seglog.protocol.message.ErrorCode;
 import io.seglog.protocol.message.ListTopics;

@@ -1,6 +1,6 @@
 package io.seglog.kafka.metadata;
 
-import io.seglog.kafka.cluster.ShardMonitor;
+import io.seglog.metadata.admin.ShardMonitor;
 import io.seglog.kafka.cluster.TopicSelector;
 import io.seglog.kafka.connection.KafkaCall;
 import io.seglog.metadata.admin.TopicAdmin;

@@ -3,7 +3,7 @@ package io.seglog.kafka.produce;
 import io.netty.buffer.ByteBuf;
 import io.seglog.kafka.cluster.AdapterContext;
 import io.seglog.kafka.cluster.RangeServices;
-import io.seglog.kafka.cluster.ShardMonitor;
+import io.seglog.metadata.admin.ShardMonitor;
 import io.seglog.kafka.cluster.TopicSelector;
 import io.seglog.kafka.connection.KafkaCall;
 import io.seglog.protocol.Failures;

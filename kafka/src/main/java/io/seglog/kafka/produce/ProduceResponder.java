@@ -5,7 +5,7 @@ import static java.util.Objects.requireNonNull;
 import io.seglog.kafka.cluster.AdapterContext;
 import io.seglog.kafka.cluster.KafkaErrors;
 import io.seglog.kafka.cluster.LeaderHints;
-import io.seglog.kafka.cluster.ShardMonitor;
+import io.seglog.metadata.admin.ShardMonitor;
 import io.seglog.kafka.cluster.TopicDirectory;
 import io.seglog.kafka.connection.ClientLibrary;
 import io.seglog.kafka.connection.KafkaCall;

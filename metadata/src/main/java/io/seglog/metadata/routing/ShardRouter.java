@@ -56,10 +56,7 @@ public final class ShardRouter implements MetadataService {
             rpc.getEnvironment(),
             (lookup, timeoutNanos, callback) ->
                 routeOperation(lookup, /* isRelayed= */ false, timeoutNanos, callback),
-            nameHash -> {
-              ShardInfo shard = shardMap.findShardByHash(nameHash);
-              return shard == null ? -1 : shard.getShardId();
-            },
+            shardMap::getShardId,
             settings.getValue(MetadataSettings.CACHE_BYTES),
             settings.getValue(MetadataSettings.QUEUE_BYTES));
     relaySelector =
@@ -98,7 +95,17 @@ public final class ShardRouter implements MetadataService {
             ? shard.getTerm()
             : NO_NOTICE_TERM;
       }
+
+      @Override
+      public int getShardId(int nameHash) {
+        return shardMap.getShardId(nameHash);
+      }
     };
+  }
+
+  @Override
+  public int getShardId(int nameHash) {
+    return shardMap.getShardId(nameHash);
   }
 
   @Override

@@ -46,7 +46,7 @@ public final class RangeReadService implements RangeReader {
     this.leaders = leaders;
     this.segmentReader = segmentReader;
     traffic = context.traffic();
-    locator = new SegmentLocator(context.metadata(), context.environment().clock());
+    locator = new SegmentLocator(context.environment(), context.metadata());
     offsetFinder = new OffsetFinder(context.environment().eventLoop(), locator, segmentReader);
     context.rpc().registerMethod(ClientMethods.FIND_OFFSET, this::handleFindOffset);
   }

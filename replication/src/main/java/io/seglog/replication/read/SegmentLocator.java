@@ -1,4 +1,6 @@
 package io.seglog.replication.read;
+import io.seglog.runtime.Environment;
+import io.seglog.metadata.admin.ShardMonitor;
 
 import io.seglog.metadata.MetadataService;
 import io.seglog.protocol.RangeId;
@@ -21,20 +23,21 @@ import org.jspecify.annotations.Nullable;
  * one {@linkplain Segments#READ_LEASE_NANOS read lease}.
  */
 final class SegmentLocator {
-  private static final long TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(3);
   private static final int CACHE_SIZE_BYTES = 1 << 20;
   private static final int ENTRY_SIZE_BYTES = 512;
 
   private record CachedSegment(SegmentInfo info, long listedAtNanos) {}
 
-  private final MetadataService metadata;
+  /** A session has few concurrent reads, which must not all wait for an unavailable shard. */
+  private final ShardMonitor shardMonitor;
+
   private final Clock clock;
   private final LruCache<RangeId, CachedSegment> cachedSegments =
       new LruCache<>(CACHE_SIZE_BYTES, _ -> ENTRY_SIZE_BYTES);
 
-  SegmentLocator(MetadataService metadata, Clock clock) {
-    this.clock = clock;
-    this.metadata = metadata;
+  SegmentLocator(Environment environment, MetadataService metadata) {
+    clock = environment.clock();
+    shardMonitor = new ShardMonitor(environment, metadata, "read_shortened_listings");
   }
 
   @Nullable SegmentInfo findCachedSegment(RangeId rangeId, long offset) {
@@ -67,9 +70,8 @@ final class SegmentLocator {
 
   /** Asks the shard for the start offset and the first segment that matches {@code request}. */
   void listFirstSegment(ListSegments.Builder request, Consumer<Result<SegmentPage>> callback) {
-    metadata.submitOperation(
+    shardMonitor.submitRead(
         Operation.newBuilder().setListSegments(request.setLimit(1)).build(),
-        TIMEOUT_NANOS,
         result -> callback.accept(result.map(OperationResult::getSegmentPage)));
   }
 

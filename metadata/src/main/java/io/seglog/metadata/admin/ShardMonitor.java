@@ -1,4 +1,4 @@
-package io.seglog.kafka.cluster;
+package io.seglog.metadata.admin;
 
 import static java.util.Objects.requireNonNull;
 
@@ -25,9 +25,9 @@ import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Consumer;
 
 /**
- * Sends the lookups of one loop, and tracks which shards do not answer. Responses keep request
- * order, so a request that waits for a dead shard delays all topics of its connection. Only the
- * first lookups wait for such a shard. Later ones fail at once, while a probe waits for its return.
+ * Sends shard reads of one loop, and tracks which shards do not answer. A read that waits for a dead
+ * shard delays the requests of other topics that are queued behind it. Only the first reads wait for
+ * such a shard. Later ones fail at once, while a probe waits for its return.
  */
 public final class ShardMonitor {
   /** Covers the election of a shard leader. */
@@ -44,34 +44,30 @@ public final class ShardMonitor {
   /** An outage is forgotten once no client has asked about its shard for this long. */
   private static final long MAX_UNUSED_NANOS = TimeUnit.MINUTES.toNanos(10);
 
-  private static final int NO_SHARD_ID = -1;
-
   private final Environment environment;
   private final MetadataService metadata;
-  private final ShardMap shardMap;
-  private final LongAdder shortenedLookupCount;
+  private final LongAdder shortenedReadCount;
 
   /** The time of the last request for each unavailable shard. */
   private final Map<Integer, Long> useNanosByShard = new HashMap<>();
 
   private final Map<Integer, List<Runnable>> probeListenersByShard = new HashMap<>();
 
-  public ShardMonitor(Environment environment, MetadataService metadata, ShardMap shardMap) {
+  /** The metric {@code counterName} counts the reads that fail without a request. */
+  public ShardMonitor(Environment environment, MetadataService metadata, String counterName) {
     this.environment = environment;
     this.metadata = metadata;
-    this.shardMap = shardMap;
-    shortenedLookupCount =
+    shortenedReadCount =
         environment
             .metrics()
             .registerCounter(
-                "kafka_shortened_lookups",
-                "Lookups that failed early because their shard was unavailable before.");
+                counterName,
+                "Shard reads that failed early because their shard was unavailable before.");
   }
 
   /** Returns the shard that owns {@code nameHash}, or -1 while the shard map is incomplete. */
   public int getShardId(int nameHash) {
-    ShardInfo shard = shardMap.findShardByHash(nameHash);
-    return shard == null ? NO_SHARD_ID : shard.getShardId();
+    return metadata.getShardId(nameHash);
   }
 
   /** Returns whether the shard of {@code nameHash} has not answered since a lookup timed out. */
@@ -91,7 +87,7 @@ public final class ShardMonitor {
   public void submitRead(Operation operation, Consumer<Result<OperationResult>> callback) {
     int nameHash = Operations.getNameHash(operation);
     if (checkUnavailable(nameHash)) {
-      shortenedLookupCount.increment();
+      shortenedReadCount.increment();
       environment.eventLoop().execute(() -> callback.accept(Result.ofFailure(SHARD_UNAVAILABLE)));
       return;
     }
@@ -125,7 +121,7 @@ public final class ShardMonitor {
   }
 
   private void markUnavailable(int shardId, Operation probe) {
-    if (shardId != NO_SHARD_ID
+    if (shardId != ShardMap.NO_SHARD_ID
         && useNanosByShard.put(shardId, environment.clock().getNanoTime()) == null) {
       awaitAnswer(shardId, probe);
     }
