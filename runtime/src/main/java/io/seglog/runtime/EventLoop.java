@@ -16,6 +16,17 @@ public interface EventLoop extends Executor {
   Cancellable schedule(long delayNanos, Runnable task);
 
   /**
+   * As {@link #schedule}, but a {@code delayNanos} of 0 needs no timer, and cannot be cancelled.
+   */
+  default Cancellable executeAfter(long delayNanos, Runnable task) {
+    if (delayNanos > 0) {
+      return schedule(delayNanos, task);
+    }
+    execute(task);
+    return Cancellable.NONE;
+  }
+
+  /**
    * As {@link #schedule}, for one run of a periodic task. The loop may move the run by up to 25 ms,
    * so that periodic tasks share wakeups.
    */

@@ -58,11 +58,7 @@ final class SendScheduler {
     } else if (!roundScheduled) {
       roundScheduled = true;
       long delayNanos = Math.max(lingerNanos, inFlightBatchCount > 0 ? pacer.getDelayNanos() : 0);
-      if (delayNanos == 0) {
-        roundTask.requestRun();
-      } else {
-        lingerTimer = eventLoop.schedule(delayNanos, this::runRound);
-      }
+      lingerTimer = eventLoop.executeAfter(delayNanos, this::runRound);
     }
   }
 
@@ -76,10 +72,10 @@ final class SendScheduler {
     }
   }
 
-  /** Records the end of a batch's attempt. */
+  /** Records the end of a batch's attempt. A refusal or a timeout is no round trip. */
   void recordReply(PendingBatch batch) {
     inFlightBatchCount--;
-    if (batch.startsFrame) {
+    if (batch.startsFrame && batch.isAcknowledged()) {
       pacer.recordRoundTrip(batch.sendNanos);
     }
   }
