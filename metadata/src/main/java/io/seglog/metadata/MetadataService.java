@@ -1,6 +1,6 @@
 package io.seglog.metadata;
-import io.seglog.membership.ShardMap;
 
+import io.seglog.membership.ShardMap;
 import io.seglog.protocol.Result;
 import io.seglog.protocol.TopicId;
 import io.seglog.protocol.message.Operation;

@@ -13,7 +13,6 @@ import io.seglog.protocol.message.Failure;
 import io.seglog.protocol.message.LookupTopic;
 import io.seglog.protocol.message.Operation;
 import io.seglog.protocol.message.OperationResult;
-import io.seglog.protocol.message.ShardInfo;
 import io.seglog.protocol.message.TopicInfo;
 import io.seglog.runtime.Environment;
 import java.util.ArrayList;
@@ -25,9 +24,9 @@ import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Consumer;
 
 /**
- * Sends shard reads of one loop, and tracks which shards do not answer. A read that waits for a dead
- * shard delays the requests of other topics that are queued behind it. Only the first reads wait for
- * such a shard. Later ones fail at once, while a probe waits for its return.
+ * Sends shard reads of one loop, and tracks which shards do not answer. A read that waits for a
+ * dead shard delays the requests of other topics that are queued behind it. Only the first reads
+ * wait for such a shard. Later ones fail at once, while a probe waits for its return.
  */
 public final class ShardMonitor {
   /** Covers the election of a shard leader. */

@@ -4,12 +4,10 @@ import io.seglog.membership.Member;
 import io.seglog.membership.Membership;
 import io.seglog.membership.ShardMap;
 import io.seglog.metadata.MetadataService;
-import io.seglog.metadata.operation.Operations;
 import io.seglog.protocol.ClientMethods;
 import io.seglog.protocol.RangeId;
 import io.seglog.protocol.Result;
 import io.seglog.protocol.TopicId;
-import io.seglog.protocol.message.DeleteTopic;
 import io.seglog.protocol.message.ErrorCode;
 import io.seglog.protocol.message.FindOffsetRequest;
 import io.seglog.protocol.message.FindOffsetResponse;
@@ -20,7 +18,6 @@ import io.seglog.protocol.message.ListTopics;
 import io.seglog.protocol.message.Operation;
 import io.seglog.protocol.message.OperationResult;
 import io.seglog.protocol.message.RangeKey;
-import io.seglog.protocol.message.TopicKey;
 import io.seglog.protocol.message.TopicSummary;
 import io.seglog.protocol.message.TrimRange;
 import io.seglog.runtime.Environment;
@@ -80,27 +77,6 @@ public final class TopicAdmin {
     } else {
       metadata.submitOperation(addIssueTime(operation), timeoutNanos, callback);
     }
-  }
-
-  /** Deletes the topic that now has {@code name}, never a later one, and reports its id. */
-  public void deleteTopicByName(
-      String name, long timeoutNanos, Consumer<Result<TopicId>> callback) {
-    metadata.submitOperation(
-        Operations.createLookup(name),
-        timeoutNanos,
-        Result.forwardFailure(
-            callback,
-            lookup -> {
-              TopicKey topicId = lookup.getTopic().getTopicId();
-              var delete =
-                  DeleteTopic.newBuilder()
-                      .setTopicId(topicId)
-                      .setRequestId(environment.random().nextLong());
-              metadata.submitOperation(
-                  Operation.newBuilder().setDeleteTopic(delete).build(),
-                  timeoutNanos,
-                  result -> callback.accept(result.map(_ -> TopicId.fromKey(topicId))));
-            }));
   }
 
   /** Lists the first {@code limit} topics after {@code afterName}, in name order. */

@@ -62,10 +62,7 @@ public final class Operations {
     return switch (operation.getKindCase()) {
       case CREATE_TOPIC -> getNameHash(operation.getCreateTopic().getTopicId());
       case DELETE_TOPIC -> getNameHash(operation.getDeleteTopic().getTopicId());
-      case LOOKUP_TOPIC ->
-          operation.getLookupTopic().getName().isEmpty()
-              ? getNameHash(operation.getLookupTopic().getTopicId())
-              : TopicNames.hashName(operation.getLookupTopic().getName());
+      case LOOKUP_TOPIC -> getNameHash(operation.getLookupTopic());
       case ALTER_TOPIC -> getNameHash(operation.getAlterTopic().getTopicId());
       case TRIM_RANGE -> getNameHash(operation.getTrimRange().getRange());
       case LIST_SEGMENTS -> getNameHash(operation.getListSegments().getRange());
@@ -121,6 +118,12 @@ public final class Operations {
     return Operation.newBuilder()
         .setLookupTopic(LookupTopic.newBuilder().setTopicId(topicId.toKey()))
         .build();
+  }
+
+  public static int getNameHash(LookupTopic lookup) {
+    return lookup.getName().isEmpty()
+        ? getNameHash(lookup.getTopicId())
+        : TopicNames.hashName(lookup.getName());
   }
 
   private static int getNameHash(TopicKey topic) {

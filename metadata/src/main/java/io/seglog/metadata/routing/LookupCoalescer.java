@@ -110,9 +110,7 @@ final class LookupCoalescer {
       eventLoop.execute(() -> sendNextRequest(key));
     }
     Set<Waiter> waiters = nextWaitersByKey.computeIfAbsent(key, _ -> new LinkedHashSet<>());
-    int shardId =
-        getShardId.applyAsInt(
-            Operations.getNameHash(Operation.newBuilder().setLookupTopic(lookup).build()));
+    int shardId = getShardId.applyAsInt(Operations.getNameHash(lookup));
     if (waiters.size() >= MAX_WAITERS_PER_TOPIC
         || (waiterCount >= maxWaiterCount
             && waiterCountsByShard.getOrDefault(shardId, 0) >= MIN_WAITERS_PER_SHARD)) {

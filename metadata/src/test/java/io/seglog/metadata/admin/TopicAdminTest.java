@@ -93,14 +93,6 @@ class TopicAdminTest {
   }
 
   @Test
-  void deletesTopicByName() {
-    TopicId topicId = cluster.createTopic("t", 1);
-
-    assertThat(deleteByName("t").getValue()).isEqualTo(topicId);
-    assertFailure(deleteByName("t"), ErrorCode.UNKNOWN_TOPIC);
-  }
-
-  @Test
   void mergesPagesOfAllShardsInNameOrder() {
     List<String> names = IntStream.range(10_000, 15_000).mapToObj(index -> "t" + index).toList();
     names.forEach(name ->
@@ -142,11 +134,6 @@ class TopicAdminTest {
 
   private Result<OperationResult> sendAsClient(Operation operation) {
     return cluster.callBroker(broker, ClientMethods.METADATA, operation);
-  }
-
-  private Result<TopicId> deleteByName(String name) {
-    return cluster.simulator.awaitResult(
-        callback -> broker.admin.deleteTopicByName(name, TIMEOUT_NANOS, callback));
   }
 
   private Listing<TopicSummary> listTopics(String afterName, int limit) {
