@@ -11,7 +11,6 @@ import io.seglog.protocol.RangeId;
 import io.seglog.protocol.TopicId;
 import io.seglog.protocol.TopicNames;
 import io.seglog.protocol.message.ErrorCode;
-import io.seglog.protocol.message.ShardInfo;
 import io.seglog.runtime.ConcurrencyLimiter;
 import io.seglog.runtime.FanOut;
 import io.seglog.runtime.SlicedIteration;

@@ -1,7 +1,7 @@
 package io.seglog.kafka.cluster;
-import io.seglog.metadata.admin.ShardMonitor;
 
 import io.seglog.kafka.connection.KafkaConnection;
+import io.seglog.metadata.admin.ShardMonitor;
 import io.seglog.protocol.Failures;
 import io.seglog.protocol.Result;
 import io.seglog.protocol.TopicId;

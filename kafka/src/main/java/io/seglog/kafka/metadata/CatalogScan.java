@@ -2,8 +2,8 @@ package io.seglog.kafka.metadata;
 
 import io.seglog.groups.statemachine.TopicUuids;
 import io.seglog.kafka.cluster.AdapterContext;
-import io.seglog.metadata.admin.ShardMonitor;
 import io.seglog.kafka.cluster.TopicSelector;
+import io.seglog.metadata.admin.ShardMonitor;
 import io.seglog.protocol.message.ErrorCode;
 import io.seglog.protocol.message.ListTopics;
 import io.seglog.protocol.message.LookupTopic;

@@ -1,8 +1,8 @@
 package io.seglog.kafka.metadata;
 
-import io.seglog.metadata.admin.ShardMonitor;
 import io.seglog.kafka.cluster.TopicSelector;
 import io.seglog.kafka.connection.KafkaCall;
+import io.seglog.metadata.admin.ShardMonitor;
 import io.seglog.metadata.admin.TopicAdmin;
 import io.seglog.runtime.FanOut;
 import java.util.List;

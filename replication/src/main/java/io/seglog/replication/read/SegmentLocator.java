@@ -1,8 +1,7 @@
 package io.seglog.replication.read;
-import io.seglog.runtime.Environment;
-import io.seglog.metadata.admin.ShardMonitor;
 
 import io.seglog.metadata.MetadataService;
+import io.seglog.metadata.admin.ShardMonitor;
 import io.seglog.protocol.RangeId;
 import io.seglog.protocol.Result;
 import io.seglog.protocol.Segments;
@@ -13,8 +12,8 @@ import io.seglog.protocol.message.OperationResult;
 import io.seglog.protocol.message.SegmentInfo;
 import io.seglog.protocol.message.SegmentPage;
 import io.seglog.runtime.Clock;
+import io.seglog.runtime.Environment;
 import io.seglog.runtime.LruCache;
-import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 

@@ -6,6 +6,8 @@ import io.seglog.protocol.message.MoveLoadRequest.Role;
 import java.util.function.IntToLongFunction;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class ImbalanceDetectorTest {
   private static final long GOAL_LOAD = 100_000_000;
@@ -19,6 +21,17 @@ class ImbalanceDetectorTest {
   @Test
   void toleratesSmallDeviation() {
     assertThat(findFirstAction(GOAL_LOAD, _ -> 103_000_000)).isEqualTo(-1);
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "LEADER, 93000000, false",
+    "LEADER, 91000000, true",
+    "FOLLOWER, 85000000, false",
+    "FOLLOWER, 83000000, true"
+  })
+  void actsOnlyBeyondToleranceOfRole(Role role, long load, boolean expectsAction) {
+    assertThat(findFirstAction(role, GOAL_LOAD, _ -> load) >= 0).isEqualTo(expectsAction);
   }
 
   @Test
@@ -35,9 +48,13 @@ class ImbalanceDetectorTest {
         .isEqualTo(-1);
   }
 
-  /** Returns the index of the first of 30 checks that acts, or -1. */
   private static int findFirstAction(long goalLoad, IntToLongFunction loadByCheck) {
-    var detector = new ImbalanceDetector(Role.LEADER);
+    return findFirstAction(Role.LEADER, goalLoad, loadByCheck);
+  }
+
+  /** Returns the index of the first of 30 checks that acts, or -1. */
+  private static int findFirstAction(Role role, long goalLoad, IntToLongFunction loadByCheck) {
+    var detector = new ImbalanceDetector(role);
     return IntStream.range(0, 30)
         .filter(check -> detector.checkLoad(loadByCheck.applyAsLong(check), goalLoad))
         .findFirst()

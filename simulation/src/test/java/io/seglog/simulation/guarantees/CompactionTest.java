@@ -78,7 +78,7 @@ class CompactionTest {
   void removesTombstoneAlthoughPassesFollowEachOther() {
     startCluster("0s", "delete.retention.ms=10000");
     appendRecords("a=1", "a");
-    for (int round = 0; round < 15 + MARGIN_SECONDS; round++) {
+    for (int round = 0; round < 15 + Math.ceilDiv(MARGIN_SECONDS, 2); round++) {
       appendRecords("b=" + round);
       fixture.runSeconds(2);
     }

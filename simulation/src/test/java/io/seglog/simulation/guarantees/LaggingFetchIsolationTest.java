@@ -81,7 +81,9 @@ class LaggingFetchIsolationTest {
         }
       }
       assertThat(Duration.ofNanos(fixture.simulator.getNanoTime() - startNanos))
-          .as("time to read %d of %d partitions", readIndexes.size(), healthyFetch.partitions().size())
+          .as(
+              "time to read %d of %d partitions",
+              readIndexes.size(), healthyFetch.partitions().size())
           .isLessThan(Duration.ofSeconds(1));
     }
   }
@@ -94,8 +96,8 @@ class LaggingFetchIsolationTest {
             .filter(candidate -> voterFilter.test(listVoterIds(candidate)))
             .findFirst()
             .orElseThrow();
-    fixture.<TopicInfo>requireSuccess(
-        callback -> fixture.admin.createTopic(name, RANGE_COUNT, Map.of("segment.bytes", "1"), callback));
+    fixture.<TopicInfo>requireSuccess(callback ->
+        fixture.admin.createTopic(name, RANGE_COUNT, Map.of("segment.bytes", "1"), callback));
     var producer = new ProducerCore(fixture.client, ProducerConfig.DEFAULT);
     var counter =
         new SendCallback() {
@@ -136,7 +138,8 @@ class LaggingFetchIsolationTest {
         .setTopicId(TopicUuids.toUuid(topic.getTopicId()))
         .setPartitions(
             listLedPartitions(topic, brokerId).stream()
-                .map(index -> new FetchPartition().setPartition(index).setPartitionMaxBytes(1 << 20))
+                .map(
+                    index -> new FetchPartition().setPartition(index).setPartitionMaxBytes(1 << 20))
                 .toList());
   }
 
