@@ -79,6 +79,7 @@ public class BrokerLink {
   private @Nullable BrokerLink replacedLink;
 
   private long replacedNanos;
+  private boolean servesOtherRanges;
   private boolean probing;
   private int failedProbeCount;
   private long nextProbeNanos;
@@ -208,6 +209,14 @@ public class BrokerLink {
     replacedNanos = getNanoTime();
   }
 
+  /**
+   * Records that a range which can do without this broker uses the connection. Even a substitute is
+   * then left once gossip suspects it.
+   */
+  final void markServingOtherRange() {
+    servesOtherRanges = true;
+  }
+
   final int getPendingCallCount() {
     return pendingCallCount;
   }
@@ -276,10 +285,11 @@ public class BrokerLink {
       silenceLimitTicks = MIN_SILENCE_LIMIT_TICKS;
     }
     lastLongSilenceNanos = getNanoTime();
-    if (silentTicks < SUBSTITUTE_LIMIT_TICKS && isSubstitute()) {
+    boolean substitutes = silentTicks < SUBSTITUTE_LIMIT_TICKS && isSubstitute();
+    if (substitutes && !servesOtherRanges) {
       return;
     }
-    if (silentTicks >= computeLimitTicks()) {
+    if (!substitutes && silentTicks >= computeLimitTicks()) {
       failSilentLink();
     } else if (!probing && (silentTicks - MIN_SILENCE_LIMIT_TICKS) % SUSPICION_CHECK_TICKS == 0) {
       // The limit was extended because the broker may only be slow. Its peers know better.
@@ -385,6 +395,7 @@ public class BrokerLink {
       timer.cancel();
       monitoring = false;
       probing = false;
+      servesOtherRanges = false;
       onDisconnect(cause);
     }
   }

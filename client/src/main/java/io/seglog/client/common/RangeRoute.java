@@ -104,6 +104,7 @@ public final class RangeRoute {
     boolean skipsLeader = leaderRefused;
     leaderRefused = false;
     if (leaderAvailable && !skipsLeader) {
+      leaderLink.markServingOtherRange();
       return leaderLink;
     }
     L link = null;
@@ -115,7 +116,9 @@ public final class RangeRoute {
       link = findAvailableLink(links, route.getFollowerIds(followerIndex));
     }
     if (leaderAvailable) {
-      return link == null ? leaderLink : link;
+      L selectedLink = link == null ? leaderLink : link;
+      selectedLink.markServingOtherRange();
+      return selectedLink;
     }
     if (link != null && leaderLink != null) {
       link.substituteFor(leaderLink);
