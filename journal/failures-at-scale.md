@@ -49,7 +49,18 @@ Three faults turned up on the way:
 Six brokers with a host each, at 14,000 records/s each. A killed one stalled appends for 489, 545 and 492 ms, and a paused one for 918, 1,147 and 815 ms. Twelve, at 8,300 records/s each and on an earlier build, had 401 and 537 ms, and
 823 and 2,097 ms. The last included an election, and is unexplained. Nothing here made a kill faster.
 
-OVERLOAD
+## Overload
+
+The same six brokers, between phases at a quarter of the offered rate. No run recovered a healthy segment.
+
+| Producers | Offered per second | Goodput, including the drain | Failed appends | Backlog drained after | p99 back after |
+|---|---|---|---|---|---|
+| Without `BacklogLimit` | 900,000 for 30 s | 490,000 to 580,000; teams ended at different times | 24,891 | 3 to 9 s | not comparable, because its baseline was 217 ms |
+| With it | 760,000 for 30 s | 480,000 | 0 | 2 s | 4 s |
+| With it | 900,000 for 60 s | 470,000 | 0 | 2 s | 9 s |
+
+In the last run, p99 was normal 2 s after the overload, and then 160 to 650 ms for 6 s. Balancing made almost no roll meanwhile; deferred sorting in the store is the suspect. The limit may cost up to a sixth of the goodput, since a blocked thread also
+delays its other topics. The load generator discards what it could not send by the end of a phase, so an application that keeps its own backlog gains less.
 
 ## What remains
 
