@@ -40,7 +40,7 @@ Longest pause in a graceful rolling restart of three brokers, with default backo
 
 The check therefore allows release 1.22 its two backoffs, and holds it to 1 s with a backoff of 100 ms. No distribution has 1.62; it was built
 from its source, without its compression codecs. In two of five restarts with ten members, one member still paused for 2.4 s. The one that was logged was a race in the client: a
-coordinator lookup closed a stale connection just after a partition had chosen it.
+coordinator lookup closed a stale connection just after a partition had chosen it. The same race failed one of seven full runs, which have four such members.
 
 ## librdkafka's reconnect backoff
 
@@ -53,7 +53,8 @@ restarted broker no leaders for 10 s. New brokers are not delayed, since no clie
 ## Stalls of the writer
 
 The pauses that hit all libraries at once equal the longest append: 0.7 and 0.8 s in two of about ten runs on an idle host, otherwise at most 0.33 s. Both times a broker had just started. Its first group stopped its
-control loop for 430 to 580 ms of class loading. A thread now does most of that at the start, which leaves 140 to 175 ms. That this caused the stalls is a guess.
+control loop for 430 to 580 ms of class loading. A thread now does most of that at the start, which leaves 140 to 175 ms. That was a wrong guess at the cause, or not all of it: the next four runs had
+longest appends of 785, 348, 131 and 36 ms when brokers were added. The last of them also had newer balancing. The cause is unknown.
 
 ## aiokafka after a shard outage
 
