@@ -1,5 +1,7 @@
 # Placement for locality
 
+[move-cost.md](move-cost.md) has the later changes to runs, gathering and shedding.
+
 ## Problem
 
 On separate hosts, a record became dearer with every added broker. With the `teams` workload at 10,000 records/s per broker, the acknowledgement p99

@@ -1,0 +1,80 @@
+# A move must save more than it costs
+
+## Problem
+
+After [the locality work](locality.md), the balancer was the main source of trouble. On 1,000 small brokers, a team started on 44 leaders and balancing made up to 17,000 rolls
+per second. On 48 hosts at 30,000 records/s each, some teams waited for 4 to 30 s. A roll costs about 100 appends, and nothing limited rolls by what they gained.
+
+All runs below used the same 18 virtual machines with 4 vCPUs in three sites, one run per row. Up to a quarter of some hosts' CPU time was stolen, and that changed from run to run,
+so only large differences mean anything. Other work landed between the rows too.
+
+## The waits of many seconds
+
+Nine brokers and nine teams, `bin/scenario steady:10s:90000 steady:40s:270000`. Latencies are over all records, in ms.
+
+| Build | Rolls at 10,000/s per broker | p99 | Rolls at 30,000/s | p99 | Longest | Failed |
+|---|---|---|---|---|---|---|
+| Before | 7,090 | 139 | 280 | A backlog to the end | | 33,216 |
+| With a roll budget, and faster shedding | 2,744 | 77 | about 6,900 | 18,350 | 24,117 | 290 |
+| Commit delay counts as slowness | 2,829 | 65 | 6,165 | 553 | 4,358 | 0 |
+| Teams start on the 3 brokers of their data center | 50 | 30 | 141 | 69 | 434 | 0 |
+| On 2 brokers | 1,833 | 40 | 247 | 183 | 2,900 | 0 |
+| On 2, without merges of groups that are not scattered | 0 | 31 | 38 | 68 | 340 | 0 |
+
+**The guess was wrong:** shedding did not cause the waits. The first row has almost no rolls while a team falls behind. One broker's network was saturated. It paused its producers 480 times
+per second with 7.6 MB uncommitted, while its loop and disk were prompt. Load is measured in committed bytes, so it looked average or light, and in the second row its peers gave it more. The write
+delay now includes uncommitted bytes divided by the commit rate, a new handicap sheds at once, and a slow broker asks for nothing.
+
+Gathering was the other cost. Moving a team from four or nine leaders to one took 900 rolls per broker, and a cluster near its limit is slowest exactly while it is scattered. What it gained was small:
+a producer paces its frames, so 2 and 3 leaders cost the same, and hosts were 55 to 61% busy with one leader per team, 62% with two and 63% with three. A team therefore starts on two leaders and stays there. This removed the main
+leaders of "Start applications on their share of brokers, and budget moves" again, in "Start a run on two brokers unless the cluster is large". One leader was rejected by reasoning, because any larger
+application would start on one broker.
+
+## Many small brokers
+
+114 to 120 brokers, ten per host, and twelve teams with 13,000 ranges and 20 clients each. A run is striped over ten brokers. Its size is unknown when its first and busiest topics are created, so the
+width follows the cluster's size. Growing the width with the run was rejected by calculation: the first four brokers would get 88% of the load.
+
+| Build | Leaders of a team | Balancing rolls per second and broker | Sockets per client host |
+|---|---|---|---|
+| Before, with 1,000 brokers | 44 | 1 to 17 | over 20,000 |
+| Wide runs and the budget | not counted | 1.1 | 3,300 |
+| With fewer client retries | 11 | 0.4 to 0.8 | 1,300 |
+| Shedding only above 1 MiB/s, and later for short delays | 11 or 12 | 0.1 to 0.25 | 1,400 |
+
+In the third row, over a third of the brokers had a handicap from delays of a few milliseconds. Less traffic does not help such a broker, as the next table shows.
+
+| Records/s per broker | Brokers per host | Hosts busy | p50 | p99 |
+|---|---|---|---|---|
+| 0 | 10 | 25 to 38% | | |
+| 20 | 10 | 54% | 9 | 34 |
+| 100 | 10 | 85% | 43 | 338 |
+| 600 | 10 | 91% | 48 | 299 |
+| 1,000 | 10 | 92% | 60 | 504 |
+| 670 | 1 or 2 | 40% | 9 | 21 to 29 |
+
+The remaining limit is the hosts' CPU time. A broker at 100 records/s shares no packet or commit, and takes a fifth of a core; above that, frames grow and the cost stays. Five times longer frame intervals and four times longer commit
+intervals changed nothing (p99 295 ms at 300 records/s in both), and the profile is flat. With one or two brokers per host, the same per-broker load meets 50 ms.
+
+## Adding and removing brokers
+
+A follower pair comes from a broker's rank in a ring, so one new broker changed most pairs, and every leader then rolled 4 ranges per second to its new pair. A leader now keeps its pair. A decommission's rolls
+came in bursts every 10 s after its first 30 s, because the sweeps had slowed down.
+
+| 18 one-core brokers on 12 hosts | Longest append while one joins | While one leaves | New broker's share at 30 s |
+|---|---|---|---|
+| Native clients, 12,000 records/s, 31,000 ranges | 174 ms | 190 ms | 0.80 |
+| Kafka's client, 4,200 records/s, 2,300 ranges | 578 ms | 99 ms | 0.78 |
+| Kafka's client, 6,000 records/s, 15,600 ranges; p99 was 340 ms before the change | 4,522 ms | 1,024 ms | 0.77 |
+
+The last row was not explained.
+
+## What failed
+
+| Attempt | Result |
+|---|---|
+| Merging whenever the receiver has capacity | The donor fell below its share and took load from other groups. Only negligible parts now merge, unless a group is scattered. |
+| Merging only if the donor keeps few quiet ranges | No change in a simulation: those groups counted as scattered, because a few quiet ranges always exceed the limit by chance. |
+| Correcting follower load fully | A new broker went from 0 to 1.7 times the median, and then to 0.7. It now asks for three quarters, and for at most 10 ranges per request at low rates. |
+| "Shed no cold ranges for a surplus that they cannot remove" | `LoadBalancingTest` failed on 39 of 45 seeds. Removed in "Shed cold ranges again". |
+| Blaming decommissioning for false recoveries | The measuring script took a heap histogram of one broker per host during the last scenario. |
