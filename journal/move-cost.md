@@ -42,6 +42,9 @@ width follows the cluster's size. Growing the width with the run was rejected by
 | With fewer client retries | 11 | 0.4 to 0.8 | 1,300 |
 | Shedding only above 1 MiB/s, and later for short delays | 11 or 12 | 0.1 to 0.25 | 1,400 |
 
+The last build started at 600 records/s per broker directly after its cold first writes, and did worse than one that was ramped: p99 1,606 ms, 1.4 rolls per second and broker, and 16 leaders.
+It then had 664 ms at 1,000 records/s. Its budget is three times larger at short write delays, which small brokers have even on a saturated host. That was not isolated.
+
 In the third row, over a third of the brokers had a handicap from delays of a few milliseconds. Less traffic does not help such a broker, as the next table shows.
 
 | Records/s per broker | Brokers per host | Hosts busy | p50 | p99 |
@@ -67,7 +70,8 @@ came in bursts every 10 s after its first 30 s, because the sweeps had slowed do
 | Kafka's client, 4,200 records/s, 2,300 ranges | 578 ms | 99 ms | 0.78 |
 | Kafka's client, 6,000 records/s, 15,600 ranges; p99 was 340 ms before the change | 4,522 ms | 1,024 ms | 0.77 |
 
-The last row was not explained.
+The last row was not explained. With ten brokers per host the limit of 250 ms is missed even at 30 records/s per broker, where appends wait up to 140 to 480 ms without any change: 549 ms while 6 brokers
+joined 114, and 2,015 ms while 6 left, with the busiest host at 96%. A decommission's pace does not adapt to that.
 
 ## What failed
 
@@ -77,4 +81,5 @@ The last row was not explained.
 | Merging only if the donor keeps few quiet ranges | No change in a simulation: those groups counted as scattered, because a few quiet ranges always exceed the limit by chance. |
 | Correcting follower load fully | A new broker went from 0 to 1.7 times the median, and then to 0.7. It now asks for three quarters, and for at most 10 ranges per request at low rates. |
 | "Shed no cold ranges for a surplus that they cannot remove" | `LoadBalancingTest` failed on 39 of 45 seeds. Removed in "Shed cold ranges again". |
+| A new broker first asks the leaders of all its groups | No change: `LocalityTest` ends at 3.0 to 3.1 leaders per team, instead of fewer than 3, on about one seed in eight. Not committed. |
 | Blaming decommissioning for false recoveries | The measuring script took a heap histogram of one broker per host during the last scenario. |
