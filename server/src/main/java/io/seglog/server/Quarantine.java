@@ -26,6 +26,12 @@ final class Quarantine {
   private static final Pattern DIRECTORY_NAME = Pattern.compile(PREFIX + "[0-9a-f]{1,16}");
   private static final Set<String> UNMOVED_ENTRIES =
       Set.of("lock", "lost+found", WarmUp.DIRECTORY_NAME);
+
+  /** The entries that a broker writes. Any other one is the operator's, and has no replica. */
+  private static final Pattern BROKER_ENTRY_NAME =
+      Pattern.compile(
+          "(identity(-copy)?|segments-\\d+|raft|producers-\\d+|membership\\.hints)(\\.tmp)?");
+
   private static final long POLL_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(1);
 
   private Quarantine() {}
@@ -93,7 +99,7 @@ final class Quarantine {
         .createWorker("quarantine")
         .execute(() -> {
           try {
-            deleteTree(context.disk(), directory);
+            deleteBrokerFiles(context.disk(), directory);
           } catch (IOException e) {
             LOG.warn("Cannot delete {}/{}: {}", context.disk(), directory, e.toString());
           }
@@ -118,6 +124,20 @@ final class Quarantine {
     }
     disk.syncDirectory(targetDirectory);
     disk.syncDirectory(sourceDirectory.substring(0, Math.max(0, sourceDirectory.length() - 1)));
+  }
+
+  private static void deleteBrokerFiles(Disk disk, String directory) throws IOException {
+    for (String name : disk.listDirectory(directory)) {
+      if (BROKER_ENTRY_NAME.matcher(name).matches()) {
+        deleteTree(disk, directory + "/" + name);
+      }
+    }
+    List<String> keptNames = disk.listDirectory(directory);
+    if (keptNames.isEmpty()) {
+      disk.deleteFile(directory);
+    } else {
+      LOG.warn("Keeping {} in {}/{}, which the broker did not write", keptNames, disk, directory);
+    }
   }
 
   private static void deleteTree(Disk disk, String path) throws IOException {

@@ -3,6 +3,7 @@ package io.seglog.simulation.guarantees;
 import static io.seglog.simulation.guarantees.ClusterFixture.TOPIC;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.seglog.runtime.Disk;
 import io.seglog.runtime.simulated.SimulatedDisk;
 import io.seglog.simulation.cluster.SimulatedBroker;
 import java.io.IOException;
@@ -37,6 +38,22 @@ class DamagedStoreTest {
     assertThat(fixture.listSealedSegments(broker)).hasSizeGreaterThan(15);
     brokers.getLast().getMachine().cutPower();
     fixture.verifyRecords(TOPIC);
+  }
+
+  @Test
+  void keepsFilesThatBrokerDidNotWrite() throws IOException {
+    SimulatedBroker broker = brokers.getFirst();
+    damageCatalogs(broker);
+    SimulatedDisk disk = getDisk(broker);
+    disk.createDirectory("security");
+    disk.openFile("security/ca.pem", Disk.OpenOption.CREATE).close();
+    disk.openFile("identity.bak", Disk.OpenOption.CREATE).close();
+    broker.startIfStopped();
+
+    fixture.awaitHealth();
+
+    assertThat(listQuarantinedFiles(broker))
+        .containsExactlyInAnyOrder("security/ca.pem", "identity.bak");
   }
 
   /** A defect or a fault that hits most brokers must not make them discard the last copies. */
