@@ -9,8 +9,8 @@ import io.seglog.kafka.connection.ApiRegistry;
 import io.seglog.kafka.connection.KafkaCall;
 import io.seglog.kafka.connection.KafkaSettings;
 import io.seglog.metadata.admin.LeaderSuggester;
+import io.seglog.metadata.operation.ConfigEntries;
 import io.seglog.metadata.operation.OperationValidator;
-import io.seglog.metadata.operation.TopicConfigs;
 import io.seglog.protocol.Failures;
 import io.seglog.protocol.Result;
 import io.seglog.protocol.TopicId;
@@ -189,7 +189,7 @@ public record TopicCreator(AdminOperations operations) {
           .setReplicationFactor(REPLICA_COUNT);
       for (DescribeConfigsResourceResult config :
           ConfigHandler.describeTopicConfig(
-              TopicConfigs.normalizeEntries(creation.getConfigOverridesList()))) {
+              ConfigEntries.normalizeEntries(creation.getConfigOverridesList()))) {
         response
             .configs()
             .add(

@@ -2,6 +2,7 @@ package io.seglog.metadata.admin;
 
 import io.seglog.membership.Member;
 import io.seglog.membership.Membership;
+import io.seglog.metadata.operation.ConfigEntries;
 import io.seglog.metadata.operation.OperationValidator;
 import io.seglog.metadata.operation.TopicConfigs;
 import io.seglog.protocol.Hashes;
@@ -83,10 +84,10 @@ public final class LeaderSuggester {
 
   /** Returns an empty name also for an invalid configuration, which the shard refuses. */
   private static String findPlacementGroup(List<ConfigEntry> overrides) {
-    return TopicConfigs.validateEntries(overrides) != null
+    return ConfigEntries.validateEntries(overrides) != null
         ? ""
         : TopicConfigs.resolveConfig(
-                TopicConfigs.mergeEntries(List.of(), TopicConfigs.normalizeEntries(overrides)))
+                ConfigEntries.mergeEntries(List.of(), ConfigEntries.normalizeEntries(overrides)))
             .getPlacementGroup();
   }
 

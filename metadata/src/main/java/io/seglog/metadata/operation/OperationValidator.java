@@ -85,7 +85,7 @@ public final class OperationValidator {
         validateTopicId(TopicId.fromKey(create.getTopicId()), create.getName()),
         checkBounds("range_count", create.getRangeCount(), 1, MAX_RANGE_COUNT),
         checkNonNegative("issued_at_millis", create.getIssuedAtMillis()),
-        TopicConfigs.validateEntries(create.getConfigOverridesList()));
+        ConfigEntries.validateEntries(create.getConfigOverridesList()));
   }
 
   private static @Nullable Failure validateTopicId(TopicId topicId, String name) {
@@ -101,7 +101,7 @@ public final class OperationValidator {
     return findFirstFailure(
         checkBounds("range_count", alter.getRangeCount(), 0, MAX_RANGE_COUNT),
         checkNonNegative("issued_at_millis", alter.getIssuedAtMillis()),
-        TopicConfigs.validateEntries(alter.getConfigChangesList()));
+        ConfigEntries.validateEntries(alter.getConfigChangesList()));
   }
 
   private static @Nullable Failure validateLookup(LookupTopic lookup) {

@@ -3,8 +3,6 @@ package io.seglog.metadata.operation;
 import io.seglog.protocol.Failures;
 import io.seglog.protocol.Frames;
 import io.seglog.protocol.message.ConfigEntry;
-import io.seglog.protocol.message.ErrorCode;
-import io.seglog.protocol.message.Failure;
 import io.seglog.protocol.message.TopicConfig;
 import io.seglog.runtime.config.Setting;
 import io.seglog.runtime.config.Settings;
@@ -12,11 +10,9 @@ import io.seglog.runtime.config.Units;
 import java.util.List;
 import java.util.Locale;
 import java.util.Optional;
-import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
-import org.jspecify.annotations.Nullable;
 
 /**
  * The topic configuration keys, which follow Kafka's. The state machine applies the defaults, so a
@@ -181,62 +177,6 @@ public final class TopicConfigs {
 
   private TopicConfigs() {}
 
-  /** Returns why {@code entries} are invalid, or null if they are valid. */
-  public static @Nullable Failure validateEntries(List<ConfigEntry> entries) {
-    try {
-      normalizeEntries(entries);
-      return null;
-    } catch (IllegalArgumentException e) {
-      return Failures.create(ErrorCode.INVALID_CONFIG, "topic config " + e.getMessage());
-    }
-  }
-
-  /** Returns {@code entries} in key order, with the canonical spelling of each key and value. */
-  public static List<ConfigEntry> normalizeEntries(List<ConfigEntry> entries) {
-    var entriesByKey = new TreeMap<String, ConfigEntry>();
-    for (ConfigEntry entry : entries) {
-      Setting<?> setting = getSetting(entry.getKey());
-      var normalized = ConfigEntry.newBuilder().setKey(setting.key());
-      if (entry.hasValue()) {
-        normalized.setValue(setting.parseValue(entry.getValue()).toString());
-      }
-      if (entriesByKey.put(setting.key(), normalized.build()) != null) {
-        throw new IllegalArgumentException("key " + setting.key() + " occurs twice");
-      }
-    }
-    return List.copyOf(entriesByKey.values());
-  }
-
-  /** Applies normalized {@code changes} to {@code overrides}. An absent value removes its key. */
-  public static List<ConfigEntry> mergeEntries(
-      List<ConfigEntry> overrides, List<ConfigEntry> changes) {
-    var entriesByKey = new TreeMap<String, ConfigEntry>();
-    overrides.forEach(entry -> entriesByKey.put(entry.getKey(), entry));
-    changes.forEach(entry -> entriesByKey.put(entry.getKey(), entry));
-    entriesByKey.values().removeIf(entry -> !entry.hasValue());
-    return List.copyOf(entriesByKey.values());
-  }
-
-  /** Returns the config of a new topic: {@code overrides}, and {@code defaults} for other keys. */
-  public static List<ConfigEntry> addDefaults(
-      List<ConfigEntry> overrides, List<ConfigEntry> defaults) {
-    return mergeEntries(defaults, resolveResets(normalizeEntries(overrides), defaults));
-  }
-
-  /**
-   * Gives each of the normalized {@code changes} that has no value its entry in {@code defaults}.
-   */
-  public static List<ConfigEntry> resolveResets(
-      List<ConfigEntry> changes, List<ConfigEntry> defaults) {
-    return changes.stream()
-        .map(change ->
-            defaults.stream()
-                .filter(entry -> !change.hasValue() && entry.getKey().equals(change.getKey()))
-                .findFirst()
-                .orElse(change))
-        .toList();
-  }
-
   /** Returns the effective values under normalized {@code overrides}. */
   public static TopicConfig resolveConfig(List<ConfigEntry> overrides) {
     return overrides.isEmpty()
@@ -319,7 +259,7 @@ public final class TopicConfigs {
     return ALL.stream().filter(setting -> setting.key().equalsIgnoreCase(key.strip())).findFirst();
   }
 
-  private static Setting<?> getSetting(String key) {
+  static Setting<?> getSetting(String key) {
     return findSetting(key)
         .orElseThrow(() ->
             new IllegalArgumentException(

@@ -1,5 +1,6 @@
 package io.seglog.metadata.state;
 
+import io.seglog.metadata.operation.ConfigEntries;
 import io.seglog.metadata.operation.TopicConfigs;
 import io.seglog.protocol.Failures;
 import io.seglog.protocol.TopicId;
@@ -142,7 +143,7 @@ public final class Topic {
   }
 
   void changeConfig(List<ConfigEntry> changes) {
-    configOverrides = TopicConfigs.mergeEntries(configOverrides, changes);
+    configOverrides = ConfigEntries.mergeEntries(configOverrides, changes);
     config = TopicConfigs.resolveConfig(configOverrides);
   }
 

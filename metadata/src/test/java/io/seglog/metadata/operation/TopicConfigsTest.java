@@ -28,7 +28,7 @@ class TopicConfigsTest {
   @Test
   void normalizesSpacesAndLetterCase() {
     assertThat(
-            TopicConfigs.normalizeEntries(
+            ConfigEntries.normalizeEntries(
                 parseConfig(
                     " Segment.Bytes = 01\r", "cleanup.policy=DELETE", "min.insync.replicas=2")))
         .isEqualTo(
@@ -54,7 +54,7 @@ class TopicConfigsTest {
         "message.timestamp.type=now|expected CreateTime or LogAppendTime"
       })
   void rejectsEntryAndNamesTheCause(String entry, String expectedText) {
-    Failure failure = Objects.requireNonNull(TopicConfigs.validateEntries(parseConfig(entry)));
+    Failure failure = Objects.requireNonNull(ConfigEntries.validateEntries(parseConfig(entry)));
 
     assertThat(failure.getCode()).isEqualTo(ErrorCode.INVALID_CONFIG);
     assertThat(failure.getMessage()).contains(expectedText);
@@ -62,7 +62,7 @@ class TopicConfigsTest {
 
   @Test
   void rejectsDuplicateKey() {
-    assertThat(TopicConfigs.validateEntries(parseConfig("segment.ms=1", "SEGMENT.MS=2")))
+    assertThat(ConfigEntries.validateEntries(parseConfig("segment.ms=1", "SEGMENT.MS=2")))
         .isNotNull();
   }
 }

@@ -1,8 +1,14 @@
 package io.seglog.replication.leader;
 
+import io.seglog.protocol.RangeId;
+import io.seglog.protocol.message.Route;
+import io.seglog.replication.AppendListener;
 import io.seglog.replication.RangeLoad;
 
-/** The write rate and idle time of one range, sampled about once per second while it is written. */
+/**
+ * The writers, write rate and idle time of one range, sampled about once per second while it is
+ * written.
+ */
 final class RangeActivity {
   /** The weight that older samples keep at each new one, while every sample has a write. */
   private static final float FAST_DECAY = 0.7f;
@@ -13,6 +19,8 @@ final class RangeActivity {
   /** One write predicts no further ones, so a rate needs the weight of more than one. */
   private static final float MIN_WRITTEN_SAMPLE_COUNT = 1.2f;
 
+  private final WriterSketch writers = new WriterSketch();
+  private long committedBytes;
   private long sampleNanos;
   private long sampledBytes;
   private float recentBytesPerSecond;
@@ -27,11 +35,23 @@ final class RangeActivity {
     sampleNanos = nowNanos;
   }
 
-  void addSample(long totalBytes, long nowNanos) {
+  void recordWriter(long producerId, AppendListener listener) {
+    writers.addBatch(producerId, listener);
+  }
+
+  void recordCommit(int sizeBytes) {
+    committedBytes += sizeBytes;
+  }
+
+  long getCommittedBytes() {
+    return committedBytes;
+  }
+
+  void addSample(long nowNanos) {
     long elapsedNanos = nowNanos - sampleNanos;
     sampleNanos = nowNanos;
-    long newBytes = totalBytes - sampledBytes;
-    sampledBytes = totalBytes;
+    long newBytes = committedBytes - sampledBytes;
+    sampledBytes = committedBytes;
     recentBytesPerSecond =
         (recentBytesPerSecond * RangeLoad.SMOOTHING_NANOS + (float) newBytes * 1e9f)
             / (float) (RangeLoad.SMOOTHING_NANOS + elapsedNanos);
@@ -48,12 +68,20 @@ final class RangeActivity {
     return writtenSampleCount < MIN_WRITTEN_SAMPLE_COUNT ? 0 : (long) (recentBytes / recentSeconds);
   }
 
-  long getRecentBytesPerSecond() {
-    return (long) recentBytesPerSecond;
+  /** {@code placementGroup} replaces the writers unless it is empty. */
+  RangeLoad describeLoad(RangeId rangeId, Route route, String placementGroup) {
+    return new RangeLoad(
+        rangeId,
+        route,
+        getBytesPerSecond(),
+        (long) recentBytesPerSecond,
+        placementGroup.isEmpty()
+            ? writers.createSummary()
+            : writers.createGroupSummary(placementGroup));
   }
 
   /** Returns the time since the last commit, or since the range was loaded. */
-  long getIdleNanos(long totalBytes, long nowNanos) {
-    return totalBytes > sampledBytes ? 0 : idleNanos + nowNanos - sampleNanos;
+  long getIdleNanos(long nowNanos) {
+    return committedBytes > sampledBytes ? 0 : idleNanos + nowNanos - sampleNanos;
   }
 }

@@ -1,16 +1,11 @@
 package io.seglog.replication.recovery;
 
-import io.seglog.membership.Member;
-import io.seglog.membership.Membership;
 import io.seglog.metadata.state.ReplicaSet;
-import io.seglog.protocol.Hashes;
 import io.seglog.protocol.Result;
 import io.seglog.protocol.SegmentId;
 import io.seglog.protocol.message.BrokerIdentity;
-import io.seglog.protocol.message.BrokerState;
 import io.seglog.protocol.message.Empty;
 import io.seglog.protocol.message.ErrorCode;
-import io.seglog.protocol.message.Liveness;
 import io.seglog.protocol.message.ProducerCheckpoint;
 import io.seglog.protocol.message.RangeState;
 import io.seglog.protocol.message.Seal;
@@ -22,13 +17,10 @@ import io.seglog.replication.producer.ProducerSnapshots;
 import io.seglog.replication.producer.ProducerTable;
 import io.seglog.storage.SegmentStore;
 import io.seglog.storage.StoredSegment;
-import java.util.ArrayDeque;
 import java.util.Comparator;
 import java.util.List;
-import java.util.Queue;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
-import org.jspecify.annotations.Nullable;
 
 /**
  * One attempt to find the end of an active segment. It fences a quorum, extends the local replica
@@ -224,7 +216,7 @@ final class RecoveryAttempt {
     BrokerIdentity local = context.loop().identity();
     if (unclean
         && quorum.listHolderIndexes().isEmpty()
-        && !runsOnListedDisk(local.getBrokerId())
+        && !SecondCopy.runsOnListedDisk(context, replicas, local.getBrokerId())
         && replicas.size() == ReplicaSet.FULL_SIZE
         && context.loop().membership().areAllMembersUpgraded()) {
       // The shard keeps this segment, and repairs only one that has a live replica.
@@ -287,102 +279,20 @@ final class RecoveryAttempt {
   }
 
   private void ensureSecondCopy(Seal.Builder seal, ProducerTable producers) {
-    if (unclean) {
-      // Any other replica may be damaged, and reports itself once it has checked.
-      markComplete(seal, localIndex);
-      callback.accept(Result.ofValue(new SegmentEnd(seal.build(), producers)));
-      return;
-    }
-    var shortIndexes = new ArrayDeque<Integer>();
-    for (int index : quorum.listHolderIndexes()) {
-      if (index == localIndex || quorum.getReplicaEndOffset(index) >= seal.getEndOffset()) {
-        markComplete(seal, index);
-      } else {
-        shortIndexes.add(index);
-      }
-    }
-    copyToNextReplica(shortIndexes, seal, producers);
-  }
-
-  private void copyToNextReplica(
-      Queue<Integer> shortIndexes, Seal.Builder seal, ProducerTable producers) {
-    if (Integer.bitCount(seal.getCompleteReplicaMask()) >= 2) {
-      callback.accept(Result.ofValue(new SegmentEnd(seal.build(), producers)));
-    } else if (shortIndexes.isEmpty()) {
-      copyToSpareBroker(seal, producers);
-    } else {
-      int index = shortIndexes.remove();
-      copier.pushTail(
-          replicas.get(index),
-          quorum.getReplicaEndOffset(index),
-          seal.getEndOffset(),
-          result -> {
-            if (result.isSuccess()) {
-              markComplete(seal, index);
-            }
-            copyToNextReplica(shortIndexes, seal, producers);
-          });
-    }
-  }
-
-  /** Makes the second copy on another broker, because no listed replica can take it. */
-  private void copyToSpareBroker(Seal.Builder seal, ProducerTable producers) {
-    int index = quorum.selectReplaceableIndex(localIndex);
-    List<Integer> keptIds =
-        IntStream.range(0, replicas.size())
-            .filter(i -> i != index)
-            .mapToObj(i -> replicas.get(i).getBrokerId())
-            .toList();
-    Member target =
-        context
-            .loop()
-            .placement()
-            .selectAdditionalReplica(
-                keptIds,
-                brokerId -> context.health().isExcluded(brokerId) || runsOnListedDisk(brokerId),
-                member -> Hashes.mixBits((long) segmentId.hashCode() + member.getBrokerId()));
-    if (target == null) {
-      target = findDrainingSpare(keptIds);
-    }
-    if (target == null) {
-      failAsBlocked();
-      return;
-    }
-    markComplete(seal, index);
-    if (index < replicas.size()) {
-      seal.setReplacedReplicaIndex(index);
-    }
-    seal.setAddedReplica(target.identity().toBuilder().clearIncarnation());
-    copier.pushTail(
-        target.identity(),
-        state.getSealedEndOffset(),
-        seal.getEndOffset(),
-        result -> callback.accept(result.map(_ -> new SegmentEnd(seal.build(), producers))));
-  }
-
-  /** A draining broker keeps sealed data, and a replaced one joins only after this recovery. */
-  private @Nullable Member findDrainingSpare(List<Integer> keptIds) {
-    Membership membership = context.loop().membership();
-    return membership.listMembers().stream()
-        .filter(member ->
-            member.state() == BrokerState.DRAINING
-                && member.liveness() == Liveness.ALIVE
-                && !member.load().getRefusesSegments())
-        .filter(member ->
-            !keptIds.contains(member.getBrokerId()) && !runsOnListedDisk(member.getBrokerId()))
-        .findFirst()
-        .orElse(null);
-  }
-
-  private boolean runsOnListedDisk(int brokerId) {
-    Member member = context.loop().membership().findMember(brokerId);
-    return member != null
-        && replicas.stream()
-            .anyMatch(replica -> replica.getStorageId() == member.identity().getStorageId());
-  }
-
-  private static void markComplete(Seal.Builder seal, int index) {
-    seal.setCompleteReplicaMask(seal.getCompleteReplicaMask() | (1 << index));
+    new SecondCopy(
+            context,
+            segmentId,
+            state.getSealedEndOffset(),
+            replicas,
+            localIndex,
+            quorum,
+            copier,
+            seal,
+            result ->
+                callback.accept(
+                    result.map(completeSeal -> new SegmentEnd(completeSeal, producers))),
+            this::failAsBlocked)
+        .ensureSecondCopy();
   }
 
   private void failAsBlocked() {

@@ -8,7 +8,6 @@ import org.junit.jupiter.api.Test;
 class RangeActivityTest {
   private final RangeActivity activity = new RangeActivity(0);
   private long nowNanos;
-  private long totalBytes;
 
   @Test
   void reportsFullRateSoonAfterHandover() {
@@ -28,10 +27,10 @@ class RangeActivityTest {
     assertThat(activity.getBytesPerSecond()).isBetween(50L, 80L);
   }
 
-  private void addSamples(int seconds, int writeIntervalSeconds, long writeBytes) {
+  private void addSamples(int seconds, int writeIntervalSeconds, int writeBytes) {
     for (int second = 0; second < seconds; second++) {
-      totalBytes += second % writeIntervalSeconds == 0 ? writeBytes : 0;
-      activity.addSample(totalBytes, nowNanos += TimeUnit.SECONDS.toNanos(1));
+      activity.recordCommit(second % writeIntervalSeconds == 0 ? writeBytes : 0);
+      activity.addSample(nowNanos += TimeUnit.SECONDS.toNanos(1));
     }
   }
 }

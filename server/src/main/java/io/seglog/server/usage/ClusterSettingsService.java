@@ -2,8 +2,8 @@ package io.seglog.server.usage;
 
 import io.seglog.membership.gossip.MembershipService;
 import io.seglog.membership.gossip.table.SettingTable;
+import io.seglog.metadata.operation.ConfigEntries;
 import io.seglog.metadata.operation.Operations;
-import io.seglog.metadata.operation.TopicConfigs;
 import io.seglog.protocol.Failures;
 import io.seglog.protocol.Result;
 import io.seglog.protocol.TopicPrefixes;
@@ -96,8 +96,8 @@ record ClusterSettingsService(MembershipService membership, UsageCollector colle
     List<ConfigEntry> entries =
         List.of(
             (setting.getValue().isEmpty() ? entry : entry.setValue(setting.getValue())).build());
-    return Result.fromRefusal(TopicConfigs.validateEntries(entries))
-        .map(_ -> TopicConfigs.normalizeEntries(entries).getFirst())
+    return Result.fromRefusal(ConfigEntries.validateEntries(entries))
+        .map(_ -> ConfigEntries.normalizeEntries(entries).getFirst())
         .map(normalized ->
             ClusterSetting.newBuilder()
                 .setName(normalized.getKey())
