@@ -53,7 +53,7 @@ class RateSearchTest {
   }
 
   @Test
-  void judgesConfirmationByPercentileOfAllRecords() {
+  void evaluatesConfirmationByPercentileOfAllRecords() {
     assertThat(findRate(phase -> createTimedResult(phase, phase.duration().toSeconds(), 1)))
         .isEmpty();
   }

@@ -130,7 +130,7 @@ public final class Replication {
 
   /** Returns the segments that this loop cannot recover, with the brokers that they wait for. */
   public List<BlockedRecovery> listBlockedRecoveries() {
-    return recoveries.listBlockages();
+    return recoveries.listBlockedRecoveries();
   }
 
   /**

@@ -243,8 +243,9 @@ final class SealSafetyTest extends ActiveSegmentFixture {
     assertThat(cluster.isSealed(segmentId)).isFalse();
     assertThat(first.getReplication().listBlockedRecoveries())
         .singleElement()
-        .matches(blockage ->
-            blockage.awaitedBrokerIds().isEmpty() && blockage.lostBrokerIds().size() > 1);
+        .matches(blockedRecovery ->
+            blockedRecovery.awaitedBrokerIds().isEmpty()
+                && blockedRecovery.lostBrokerIds().size() > 1);
 
     assertThat(sealUncleanly().isSuccess()).isTrue();
     SegmentInfo sealed = cluster.getShard().listSegments(rangeId).getFirst();

@@ -108,7 +108,7 @@ class RingPlacementTest {
   }
 
   @Test
-  void favorsNewBrokersWithoutHerding() {
+  void favorsNewBrokersWithoutOverloadingThem() {
     membership.addMembers(315, 3, 3);
     IntStream.range(300, 315).forEach(id -> membership.setLoad(id, TestBrokers.createLoad(0, 100)));
 

@@ -15,7 +15,7 @@ import java.util.TreeSet;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 
-/** Judges a replica by what gossip says about its broker. Thread-safe. */
+/** Classifies a replica by what gossip says about its broker. Thread-safe. */
 public record ReplicaClassifier(Membership membership, Clock clock, long gracePeriodNanos) {
   public ReplicaClassifier(Membership membership, Clock clock, Settings settings) {
     this(membership, clock, settings.getValue(MetadataSettings.REPAIR_GRACE_PERIOD));

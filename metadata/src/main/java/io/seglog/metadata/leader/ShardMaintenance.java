@@ -26,7 +26,7 @@ final class ShardMaintenance implements ShardListener {
   private final ReplicaBatcher<SegmentKey> deletionNotices;
   private final TopicDeleter deleter;
   private final RetentionScheduler retention;
-  private final RecoveryBackstop backstop;
+  private final FallbackRecoveryScanner fallbackScanner;
   private final RepairPlanner repairPlanner;
   private final ProducerStateEvictor evictor;
   private final CompactionPlanner compactionPlanner;
@@ -42,7 +42,7 @@ final class ShardMaintenance implements ShardListener {
             segments -> DeleteReplicasRequest.newBuilder().addAllSegments(segments).build());
     deleter = new TopicDeleter(context, proposer);
     retention = new RetentionScheduler(context, proposer);
-    backstop = new RecoveryBackstop(context, state.getTopics());
+    fallbackScanner = new FallbackRecoveryScanner(context, state.getTopics());
     repairPlanner = new RepairPlanner(context, state.getTopics());
     evictor = new ProducerStateEvictor(context, state.getTopics(), budget, proposer);
     compactionPlanner = new CompactionPlanner(context, state.getTopics(), proposer.getClock());
@@ -57,7 +57,7 @@ final class ShardMaintenance implements ShardListener {
 
   @Override
   public void onSegmentOpened(BrokerIdentity leader) {
-    backstop.checkLeader(leader);
+    fallbackScanner.checkLeader(leader);
   }
 
   @Override
@@ -105,7 +105,7 @@ final class ShardMaintenance implements ShardListener {
   }
 
   void onMemberChange() {
-    backstop.scheduleScan();
+    fallbackScanner.scheduleScan();
     repairPlanner.scheduleScan();
   }
 
@@ -119,7 +119,7 @@ final class ShardMaintenance implements ShardListener {
     changeNotifier.retryNotices();
     deleter.retryDeletions();
     retention.runTick(TICK_NANOS);
-    backstop.runTick();
+    fallbackScanner.runTick();
     repairPlanner.runTick();
     evictor.runTick();
     compactionPlanner.runTick();

@@ -5,7 +5,9 @@ import java.util.Iterator;
 import java.util.Map;
 import java.util.function.LongPredicate;
 
-/** Counts sealed segments by replica set, so that a scan decodes and judges each set only once. */
+/**
+ * Counts sealed segments by replica set, so that a scan decodes and classifies each set only once.
+ */
 public final class SealedSegmentCounts {
   /** The top bit of a packed replica set is free. */
   private static final long RECENT_FLAG = Long.MIN_VALUE;

@@ -86,10 +86,10 @@ final class KeyTable {
   void prefetchKeys(int[] hashes, int count) {
     long sum = prefetchSum;
     for (int index = 0; index < count; index++) {
-      sum += slots[getHomeIndex(hashes[index])];
+      sum += slots[getInitialSlotIndex(hashes[index])];
     }
     for (int index = 0; index < count; index++) {
-      int slotIndex = getHomeIndex(hashes[index]);
+      int slotIndex = getInitialSlotIndex(hashes[index]);
       while (slots[slotIndex] != 0 && (int) (slots[slotIndex] >>> Integer.SIZE) != hashes[index]) {
         slotIndex = getNextIndex(slotIndex);
       }
@@ -114,7 +114,7 @@ final class KeyTable {
 
   /** Returns the slot of a key, or a free one. */
   private int findSlotIndex(int hash, byte[] bytes, int keyIndex, int keyBytes) {
-    int slotIndex = getHomeIndex(hash);
+    int slotIndex = getInitialSlotIndex(hash);
     for (long slot = slots[slotIndex]; slot != 0; slot = slots[slotIndex]) {
       if ((int) (slot >>> Integer.SIZE) == hash) {
         byte[] page = getPage(slot);
@@ -135,7 +135,7 @@ final class KeyTable {
   }
 
   private void insertSlot(long slot) {
-    int slotIndex = getHomeIndex((int) (slot >>> Integer.SIZE));
+    int slotIndex = getInitialSlotIndex((int) (slot >>> Integer.SIZE));
     while (slots[slotIndex] != 0) {
       slotIndex = getNextIndex(slotIndex);
     }
@@ -180,7 +180,7 @@ final class KeyTable {
     return pageBytes + (long) Long.BYTES * slots.length;
   }
 
-  private int getHomeIndex(int hash) {
+  private int getInitialSlotIndex(int hash) {
     return (int) ((Integer.toUnsignedLong(hash) * slots.length) >>> Integer.SIZE);
   }
 

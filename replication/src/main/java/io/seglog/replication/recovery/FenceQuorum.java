@@ -115,7 +115,7 @@ final class FenceQuorum {
         .toList();
   }
 
-  BlockedRecovery describeBlockage(String topicName, SegmentId segmentId) {
+  BlockedRecovery describeBlockedRecovery(String topicName, SegmentId segmentId) {
     List<Integer> holderIds =
         listHolderIndexes().stream().map(index -> replicas.get(index).getBrokerId()).toList();
     return new BlockedRecovery(

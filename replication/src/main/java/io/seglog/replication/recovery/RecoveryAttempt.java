@@ -296,11 +296,12 @@ final class RecoveryAttempt {
   }
 
   private void failAsBlocked() {
-    BlockedRecovery blockage = quorum.describeBlockage(state.getTopicName(), segmentId);
-    recoveries.recordBlockage(blockage);
+    BlockedRecovery blockedRecovery =
+        quorum.describeBlockedRecovery(state.getTopicName(), segmentId);
+    recoveries.recordBlockedRecovery(blockedRecovery);
     failAttempt(
         "too few replicas are usable: awaitedBrokerIds=%s, lostBrokerIds=%s"
-            .formatted(blockage.awaitedBrokerIds(), blockage.lostBrokerIds()));
+            .formatted(blockedRecovery.awaitedBrokerIds(), blockedRecovery.lostBrokerIds()));
   }
 
   private void failAttempt(String reason) {

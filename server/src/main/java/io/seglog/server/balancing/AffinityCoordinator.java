@@ -70,7 +70,7 @@ final class AffinityCoordinator {
     var response = ReportFragmentsResponse.newBuilder();
     for (FragmentReport fragment : request.getFragmentsList()) {
       LeaderCapacity.Builder capacity = request.getCapacity().toBuilder();
-      if (fragment.getStray()) {
+      if (fragment.getOutlier()) {
         capacity.setSettledShare(capacity.getSettledShare() + fragment.getShare());
       }
       var leader =

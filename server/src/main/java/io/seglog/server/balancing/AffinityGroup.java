@@ -105,10 +105,10 @@ final class AffinityGroup {
           Comparator.<Leader>comparingLong(leader -> -computeCapacityLevel(leader, partShare))
               .thenComparing(leader -> !leader.fragment().getNearby()));
     }
-    double strayShare =
+    double outlierShare =
         sumShares(
             ascending.stream()
-                .filter(leader -> Shares.isStray(leader.getShare(), totalShare))
+                .filter(leader -> Shares.isOutlier(leader.getShare(), totalShare))
                 .toList());
     for (Leader receiver : receivers) {
       if (!isCandidate.test(receiver.brokerId())) {
@@ -116,7 +116,7 @@ final class AffinityGroup {
       }
       double spareShare =
           Shares.computeSpareShare(receiver.capacity(), receiver.getShare(), scattered);
-      if (scattered && strayShare > spareShare + receiver.getShare()) {
+      if (scattered && outlierShare > spareShare + receiver.getShare()) {
         // Equal parts leave no receiver full while the last one is nearly empty.
         spareShare = Math.min(spareShare, partShare - receiver.getShare());
       }
@@ -127,7 +127,7 @@ final class AffinityGroup {
               ascending,
               donor ->
                   scattered
-                      ? Shares.isStray(donor.getShare(), totalShare)
+                      ? Shares.isOutlier(donor.getShare(), totalShare)
                           && keepsBalance(donor, receiver)
                       : !donor.fragment().getExceedsBudget() && isNegligible(donor, receiver));
       if (!donors.isEmpty()) {
@@ -178,7 +178,7 @@ final class AffinityGroup {
 
   /** Returns false if balancing would soon move the fragment back. */
   private static boolean keepsBalance(Leader donor, Leader receiver) {
-    return donor.fragment().getStray()
+    return donor.fragment().getOutlier()
         || receiver.capacity().getTotalShare() + donor.getShare() <= 1
         || donor.capacity().getTotalShare() - donor.getShare() >= Shares.MIN_DONOR_LOAD
         || isNegligible(donor, receiver);

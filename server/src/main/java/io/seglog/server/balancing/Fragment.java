@@ -85,8 +85,8 @@ final class Fragment {
     boolean isNew = clock.getNanoTime() - creationNanos < MEASURING_NANOS;
     return !isReserved()
         && (isNew
-            ? Shares.isStray(measuredShare, Math.max(1, status.getTotalShare()))
-            : status.getScattered() && Shares.isStray(measuredShare, status.getTotalShare()));
+            ? Shares.isOutlier(measuredShare, Math.max(1, status.getTotalShare()))
+            : status.getScattered() && Shares.isOutlier(measuredShare, status.getTotalShare()));
   }
 
   /** Returns false while ranges that have just arrived make the share too low. */
@@ -127,7 +127,7 @@ final class Fragment {
         .setLabel(label)
         .setExceedsBudget(ranges.size() > maxMovableRangeCount)
         .setUnmeasured(!isMeasured())
-        .setStray(gathering && isTransient())
+        .setOutlier(gathering && isTransient())
         .setShare((float) reportedShare)
         .setRangeCount(getRangeCount())
         .setNearby(

@@ -98,9 +98,9 @@ final class FragmentTable {
     fragmentsByLabel.forEach((label, fragment) ->
         fragment.setRanges(rangesByLabel.getOrDefault(label, List.of()), meanLoad));
 
-    List<Fragment> strays = getFragments().stream().filter(Fragment::isTransient).toList();
-    if (strays.size() >= MIN_GATHERING_FRAGMENT_COUNT
-        && 2 * sumShares(strays) > sumShares(getFragments())) {
+    List<Fragment> outliers = getFragments().stream().filter(Fragment::isTransient).toList();
+    if (outliers.size() >= MIN_GATHERING_FRAGMENT_COUNT
+        && 2 * sumShares(outliers) > sumShares(getFragments())) {
       gatheringEndNanos = clock.getNanoTime() + GATHERING_NANOS;
     }
   }
@@ -154,7 +154,7 @@ final class FragmentTable {
   LeaderCapacity computeCapacity(long retainedLabel) {
     Member local = membership.getLocalMember();
     double settledShare =
-        quiet.getShare() + (double) local.load().getHandicapBytesPerSecond() / computeMeanLoad();
+        quiet.getShare() + (double) local.load().getPenaltyBytesPerSecond() / computeMeanLoad();
     double transientShare = 0;
     int settledRangeCount = 0;
     for (Fragment fragment : getFragments()) {

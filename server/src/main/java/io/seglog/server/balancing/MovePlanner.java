@@ -99,12 +99,12 @@ final class MovePlanner {
             .orElse(0);
   }
 
-  /** Includes the broker's handicap, so that equal loads leave a slow broker less traffic. */
+  /** Includes the broker's penalty, so that equal loads leave a slow broker less traffic. */
   static long getLoad(Member member, Role role) {
     BrokerLoad load = member.load();
     return role == Role.LEADER
-        ? load.getLeaderBytesPerSecond() + load.getHandicapBytesPerSecond()
-        : load.getWriteBytesPerSecond() + REPLICA_COUNT * load.getHandicapBytesPerSecond();
+        ? load.getLeaderBytesPerSecond() + load.getPenaltyBytesPerSecond()
+        : load.getWriteBytesPerSecond() + REPLICA_COUNT * load.getPenaltyBytesPerSecond();
   }
 
   static boolean acceptsLoad(Member member) {
@@ -253,7 +253,7 @@ final class MovePlanner {
 
   /** Prefers a linked destination, and then the greatest difference of loads. */
   private Optional<Substitution> selectSubstitution(
-      Route route, long rate, IntPredicate isLinked, Predicate<Substitution> isWorthwhile) {
+      Route route, long rate, IntPredicate isLinked, Predicate<Substitution> improvesBalance) {
     List<Integer> roleHolderIds =
         request.getRole() == Role.LEADER
             ? List.of(route.getLeaderId())
@@ -271,7 +271,7 @@ final class MovePlanner {
     return candidates
         .filter(candidate ->
             reducesLoadImbalance(candidate, rate)
-                && isWorthwhile.test(candidate)
+                && improvesBalance.test(candidate)
                 && isAllowed(route, candidate))
         .max(
             Comparator.<Substitution, Boolean>comparing(

@@ -28,7 +28,7 @@ final class Shares {
   // A large group's links are dense on many brokers, and the capacity to gather it is often
   // missing.
   private static final double MIN_LARGE_GROUP_SHARE = 2.5;
-  private static final double MAX_LARGE_GROUP_STRAY = 0.2;
+  private static final double MAX_LARGE_GROUP_OUTLIER_SHARE = 0.2;
 
   private Shares() {}
 
@@ -49,10 +49,10 @@ final class Shares {
   }
 
   /** Returns whether a fragment of a scattered group is expected to leave its broker. */
-  static boolean isStray(double fragmentShare, double groupShare) {
+  static boolean isOutlier(double fragmentShare, double groupShare) {
     return fragmentShare
         <= (groupShare > MIN_LARGE_GROUP_SHARE
-            ? MAX_LARGE_GROUP_STRAY
+            ? MAX_LARGE_GROUP_OUTLIER_SHARE
             : Math.min(groupShare, 1) / 2);
   }
 }

@@ -36,9 +36,9 @@ public final class DiskReplacement {
   private final BooleanSupplier isDirectoryUnchanged;
   private final long delayNanos;
   private final long extendedDelayNanos;
-  private long lastObstacleNanos;
+  private long lastBlockerNanos;
   private long lastOutageNanos;
-  private String loggedObstacle = "";
+  private String loggedBlocker = "";
 
   /**
    * {@code isDirectoryUnchanged} stops the process if a volume has been mounted over its directory.
@@ -56,8 +56,8 @@ public final class DiskReplacement {
     delayNanos = settings.getValue(MembershipSettings.DISK_REPLACEMENT_DELAY);
     extendedDelayNanos =
         Math.max(delayNanos, settings.getValue(MetadataSettings.REPAIR_GRACE_PERIOD));
-    lastObstacleNanos = getNanoTime();
-    lastOutageNanos = lastObstacleNanos;
+    lastBlockerNanos = getNanoTime();
+    lastOutageNanos = lastBlockerNanos;
   }
 
   public void startWaiting() {
@@ -102,24 +102,24 @@ public final class DiskReplacement {
       // Before the initialization, no directory holds anything.
       return result.getFailure().equals(Operations.SHARD_MAP_INCOMPLETE)
           && control.rpc().getInitialization().getId() == Initialization.NONE
-          && nowNanos - lastObstacleNanos >= delayNanos;
+          && nowNanos - lastBlockerNanos >= delayNanos;
     }
     if (result.getValue().getUnused() && control.membership().isAdmitted()) {
       // The predecessor is this volume's mount point. Tables that list it ignore this process.
       return true;
     }
-    String obstacle = result.getValue().getObstacle();
+    String blocker = result.getValue().getBlocker();
     if (result.getValue().getOtherBrokersDown()) {
       lastOutageNanos = nowNanos;
     }
-    if (obstacle.isEmpty()) {
+    if (blocker.isEmpty()) {
       return (!result.getValue().getOtherBrokersDown() && nowNanos - lastOutageNanos >= delayNanos)
-          || nowNanos - lastObstacleNanos >= extendedDelayNanos;
+          || nowNanos - lastBlockerNanos >= extendedDelayNanos;
     }
-    lastObstacleNanos = nowNanos;
-    if (!obstacle.equals(loggedObstacle)) {
-      loggedObstacle = obstacle;
-      LOG.warn("the previous data directory may still be needed: {}", obstacle);
+    lastBlockerNanos = nowNanos;
+    if (!blocker.equals(loggedBlocker)) {
+      loggedBlocker = blocker;
+      LOG.warn("the previous data directory may still be needed: {}", blocker);
     }
     return false;
   }

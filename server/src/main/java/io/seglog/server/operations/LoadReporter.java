@@ -28,7 +28,7 @@ final class LoadReporter {
   private final StarvationDetector starvation;
   private final StateMemory stateMemory;
   private final WriteDelayProbe delayProbe;
-  private final Handicap handicap = new Handicap();
+  private final LoadPenalty penalty = new LoadPenalty();
   private long lastSampleNanos;
   private long storageDownNanos;
 
@@ -50,7 +50,7 @@ final class LoadReporter {
     metrics.registerGauge(
         "declined_bytes_per_second",
         "Leader load that this broker leaves to its peers, because it is much slower.",
-        () -> getLocalLoad().getHandicapBytesPerSecond());
+        () -> getLocalLoad().getPenaltyBytesPerSecond());
     starvation =
         new StarvationDetector(
             broker.context().host()::getCpuNanos, broker.controlLoop().environment().metrics());
@@ -94,8 +94,8 @@ final class LoadReporter {
                 .setWriteBytesPerSecond(leaderBytesPerSecond + followerBytesPerSecond)
                 .setLeaderBytesPerSecond(leaderBytesPerSecond)
                 .setWriteDelayMicros(Math.clamp(delayMicros, 0, Integer.MAX_VALUE))
-                .setHandicapBytesPerSecond(
-                    handicap.addSample(
+                .setPenaltyBytesPerSecond(
+                    penalty.addSample(
                         delayMicros, peerLoads, Math.min(elapsedNanos, 2 * INTERVAL_NANOS)))
                 .setActiveReplicaCount(LoopStatus.sumActiveReplicas(statuses))
                 .setFreeDiskBytes(

@@ -46,11 +46,11 @@ record StorageLossAssessor(
                     && member.liveness() != Liveness.ALIVE
                     && !membership.isLost(member.identity()));
     Consumer<String> respond =
-        obstacle ->
+        blocker ->
             callback.accept(
                 Result.ofValue(
                     StorageLossAssessment.newBuilder()
-                        .setObstacle(obstacle)
+                        .setBlocker(blocker)
                         .setOtherBrokersDown(otherBrokersDown)
                         .setUnused(
                             health.getStorageIdsCount() > 0

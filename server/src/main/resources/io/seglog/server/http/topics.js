@@ -50,15 +50,15 @@ function describeSegment(segment) {
   return segment.firstEpoch === undefined ? "Sealed" : "Compacted";
 }
 
-/** @type {(segment: Message, index: number) => {state: string, remark: string}} */
+/** @type {(segment: Message, index: number) => {state: string, label: string}} */
 function describeReplica(segment, index) {
-  if (!segment.availability[index]) return { state: "unavailable", remark: "unavailable" };
+  if (!segment.availability[index]) return { state: "unavailable", label: "unavailable" };
   if (segment.endOffset === undefined) {
-    return { state: isStalled(segment) ? "degraded" : "active", remark: index ? "follower" : "leader" };
+    return { state: isStalled(segment) ? "degraded" : "active", label: index ? "follower" : "leader" };
   }
   return segment.completeReplicaMask & (1 << index)
-    ? { state: "healthy", remark: "" }
-    : { state: "degraded", remark: "incomplete" };
+    ? { state: "healthy", label: "" }
+    : { state: "degraded", label: "incomplete" };
 }
 
 /** @type {(segments: Message[]) => HTMLElement} */
@@ -79,8 +79,8 @@ function renderPlacement(segments) {
 /** @type {(segment: Message) => Child[]} */
 function createSegmentRow(segment) {
   const replicas = /** @type {number[]} */ (segment.brokerIds).map((brokerId, index) => {
-    const { state, remark } = describeReplica(segment, index);
-    return createElement("span", { class: `badge ${state}` }, `${brokerId} ${remark}`.trim());
+    const { state, label } = describeReplica(segment, index);
+    return createElement("span", { class: `badge ${state}` }, `${brokerId} ${label}`.trim());
   });
   const isSealed = segment.endOffset !== undefined;
   return [

@@ -21,7 +21,7 @@ final class SimulatedEventLoop extends SimulatedThread implements EventLoop {
   private static final int MAX_NEW_TASKS_PER_ITERATION = 16;
 
   private final Queue<Runnable> networkEvents = new ArrayDeque<>();
-  private boolean awake;
+  private boolean isRunScheduled;
 
   SimulatedEventLoop(Simulator simulator, SimulatedProcess process, String name) {
     super(simulator, process, name);
@@ -43,10 +43,10 @@ final class SimulatedEventLoop extends SimulatedThread implements EventLoop {
 
   @Override
   void requestWakeup() {
-    if (awake || !process.isRunnable() || (tasks.isEmpty() && networkEvents.isEmpty())) {
+    if (isRunScheduled || !process.isRunnable() || (tasks.isEmpty() && networkEvents.isEmpty())) {
       return;
     }
-    awake = true;
+    isRunScheduled = true;
     RandomGenerator random = simulator.getRandom();
     long limitNanos =
         random.nextInt(WAKEUPS_PER_PREEMPTION) == 0 ? MAX_PREEMPTION_NANOS : MAX_WAKEUP_NANOS;
@@ -56,7 +56,7 @@ final class SimulatedEventLoop extends SimulatedThread implements EventLoop {
   private void runIteration() {
     runQueue(networkEvents, networkEvents.size());
     runQueue(tasks, tasks.size() + simulator.getRandom().nextInt(MAX_NEW_TASKS_PER_ITERATION));
-    awake = false;
+    isRunScheduled = false;
     requestWakeup();
   }
 

@@ -8,10 +8,10 @@ import java.util.Collections;
 import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.Test;
 
-class HandicapTest {
+class LoadPenaltyTest {
   private static final long MEAN_BYTES_PER_SECOND = 10_000_000;
 
-  private final Handicap handicap = new Handicap();
+  private final LoadPenalty penalty = new LoadPenalty();
 
   @Test
   void risesWhileBrokerIsSlowAndOutlastsTheDelay() {
@@ -34,7 +34,7 @@ class HandicapTest {
     assertThat(runSeconds(30, 8000, 500)).isZero();
   }
 
-  /** Returns the final handicap relative to the mean load. */
+  /** Returns the final penalty relative to the mean load. */
   private double runSeconds(int seconds, int localDelayMicros, int peerDelayMicros) {
     BrokerLoad peerLoad =
         BrokerLoad.newBuilder()
@@ -44,7 +44,7 @@ class HandicapTest {
     long bytesPerSecond = 0;
     for (int second = 0; second < seconds; second++) {
       bytesPerSecond =
-          handicap.addSample(
+          penalty.addSample(
               localDelayMicros, Collections.nCopies(5, peerLoad), TimeUnit.SECONDS.toNanos(1));
     }
     return (double) bytesPerSecond / MEAN_BYTES_PER_SECOND;

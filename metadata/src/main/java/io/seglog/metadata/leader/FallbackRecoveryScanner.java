@@ -16,7 +16,7 @@ import java.util.concurrent.atomic.LongAdder;
  * Requests the recovery of active segments whose leader is gone and that no follower has recovered.
  * It scans only after a membership change, and then for as long as it finds such segments.
  */
-final class RecoveryBackstop {
+final class FallbackRecoveryScanner {
   /** Lets the followers go first, and lets gossip deliver a new incarnation. */
   private static final int SCAN_DELAY_TICKS = 3;
 
@@ -32,7 +32,7 @@ final class RecoveryBackstop {
   private int scanCount;
   private boolean scanning;
 
-  RecoveryBackstop(ShardContext context, TopicTable topics) {
+  FallbackRecoveryScanner(ShardContext context, TopicTable topics) {
     this.topics = topics;
     eventLoop = context.getEventLoop();
     classifier = context.replicaClassifier();

@@ -7,9 +7,9 @@ import java.util.concurrent.TimeUnit;
 /**
  * The part of its fair share that a broker declines, because its writes wait much longer than its
  * peers'. It rises in steps and decays over minutes: a broker that has shed load looks healthy, and
- * would otherwise take the load back. An overload of most brokers gives none a handicap.
+ * would otherwise take the load back. An overload of most brokers gives none a penalty.
  */
-final class Handicap {
+final class LoadPenalty {
   // A broker is slow if its delay exceeds the median by both the factor and the margin.
   private static final int SLOW_FACTOR = 3;
   private static final long SLOW_MARGIN_MICROS = 10_000;
@@ -36,7 +36,7 @@ final class Handicap {
   private double fraction;
   private long slowNanos;
 
-  /** Returns the handicap in leader bytes per second, given the loads of the usable peers. */
+  /** Returns the penalty in leader bytes per second, given the loads of the usable peers. */
   long addSample(long delayMicros, List<BrokerLoad> peerLoads, long elapsedNanos) {
     double meanBytesPerSecond =
         peerLoads.stream().mapToLong(BrokerLoad::getLeaderBytesPerSecond).average().orElse(0);
