@@ -39,7 +39,7 @@ moved idle range within its group; and a budget of rolls per second that follows
 - **That one limit on a broker's waiting lookups is harmless.** A dead shard's lookups filled it, and other topics waited for 8 to 15 s in 1 of 1,000 seeds. Each shard now has a minimum of its own.
 - **That the client's limit on retries caused those failures.** The failing seeds passed without it, but only because any change shifts a seed's trace: new seeds failed at the same rate. The limit (b61bed1c) stayed
   removed (31504fc4), since it had not saved the run and could delay healthy topics behind a dead shard. The message of 31504fc4 repeats the wrong guess.
-- **That the endurance test fits 8 GiB disks.** The default reserve stops new segments at 74%, which is where the disks stayed. That the timeouts have no other cause is not shown.
+- **That the endurance test fits 8 GiB disks.** The default reserve stops new segments at 74%, which is where the disks stayed. [Later runs](endurance.md) on larger disks had no timeout.
 
 ## Power loss and seeds
 
