@@ -17,7 +17,7 @@ public interface ReadableRange {
     /** The commit offset advanced. The listener may read the range or remove itself. */
     void onCommit();
 
-    /** Called last: the range moved ({@code NOT_LEADER}), was fenced, or was deleted. */
+    /** Called last: the range moved ({@code NOT_LEADER}), lost its quorum, or was deleted. */
     void onRangeEnd(Failure cause);
   }
 

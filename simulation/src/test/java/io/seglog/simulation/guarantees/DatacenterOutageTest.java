@@ -3,6 +3,7 @@ package io.seglog.simulation.guarantees;
 import static io.seglog.simulation.guarantees.ClusterFixture.TOPIC;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.seglog.client.consumer.ConsumerConfig;
 import io.seglog.metadata.hosting.HostingSettings;
 import io.seglog.protocol.message.ManageBrokerRequest;
 import io.seglog.protocol.message.Problem;
@@ -17,6 +18,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -86,6 +88,24 @@ class DatacenterOutageTest {
     assertThat(Duration.ofNanos(fixture.simulator.getNanoTime() - startNanos))
         .isLessThan(Duration.ofSeconds(2));
     fixture.verifyRecords(TOPIC);
+  }
+
+  /** The consumer's own route check would take 10 s. */
+  @Test
+  void consumerLeavesIsolatedLeaderOnceItsFollowersTimeOut() {
+    Map<Long, Long> readIds = new TreeMap<>();
+    ClusterFixture.startConsumer(
+        fixture.cluster.addClient(Duration.ofSeconds(10)), TOPIC, ConsumerConfig.DEFAULT, readIds);
+    fixture.appendRecords(1);
+    fixture.simulator.runUntil(() -> readIds.size() == 1, Duration.ofSeconds(5));
+    isolateDatacenter(fixture.listActiveReplicas().getFirst());
+    long startNanos = fixture.simulator.getNanoTime();
+
+    fixture.appendRecords(1);
+    fixture.simulator.runUntil(() -> readIds.size() == 2, Duration.ofMinutes(1));
+
+    assertThat(Duration.ofNanos(fixture.simulator.getNanoTime() - startNanos))
+        .isLessThan(Duration.ofSeconds(8));
   }
 
   @Test
