@@ -100,12 +100,12 @@ public final class RangeRoute {
       return null;
     }
     L leaderLink = findLink(links, route.getLeaderId());
-    boolean leaderAvailable = leaderLink != null && leaderLink.checkAvailable();
+    L availableLeaderLink = leaderLink != null && leaderLink.checkAvailable() ? leaderLink : null;
     boolean skipsLeader = leaderRefused;
     leaderRefused = false;
-    if (leaderAvailable && !skipsLeader) {
-      leaderLink.markServingOtherRange();
-      return leaderLink;
+    if (availableLeaderLink != null && !skipsLeader) {
+      availableLeaderLink.markServingOtherRange();
+      return availableLeaderLink;
     }
     L link = null;
     int followerCount = route.getFollowerIdsCount();
@@ -115,8 +115,8 @@ public final class RangeRoute {
               rangeId.getRecovererIndex(followerCount) + skippedFollowerCount + i, followerCount);
       link = findAvailableLink(links, route.getFollowerIds(followerIndex));
     }
-    if (leaderAvailable) {
-      L selectedLink = link == null ? leaderLink : link;
+    if (availableLeaderLink != null) {
+      L selectedLink = link == null ? availableLeaderLink : link;
       selectedLink.markServingOtherRange();
       return selectedLink;
     }
