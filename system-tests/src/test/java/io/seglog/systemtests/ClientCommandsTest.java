@@ -65,6 +65,18 @@ class ClientCommandsTest {
   }
 
   @Test
+  void sendsOnlyNullValueTextAsTombstone() {
+    runCommand("topic create tombstones");
+    CLUSTER
+        .runCommand("produce tombstones --key-separator : --null-value NULL", "a:NULL\nb:\nc:NULLS\n")
+        .requireSuccess();
+
+    assertThat(runCommand("consume tombstones --from-beginning --until-end --json"))
+        .containsSubsequence(
+            "\"key\":\"a\",\"value\":null", "\"key\":\"b\",\"value\":\"\"", "\"key\":\"c\",\"value\":\"NULLS\"");
+  }
+
+  @Test
   void printsBinaryValueAsBase64InJson() {
     runCommand("topic create binary");
     CLUSTER.runCommand("produce binary", new byte[] {0, -1, '\n'}).requireSuccess();
@@ -129,6 +141,8 @@ class ClientCommandsTest {
         .contains(CLUSTER.readState().getBroker(2).address(), "dc2");
     assertThat(runJsonCommand("cluster status").get("healthy").getAsBoolean()).isTrue();
     assertThat(runCommand("cluster init")).contains("initialized");
+    assertThat(runCommand("cluster init --shards 16")).contains("initialized");
+    CLUSTER.runCommand("cluster init --shards 32").requireFailure(1, "--shards=32", "16 shards");
   }
 
   @Test

@@ -1,5 +1,6 @@
 package io.seglog.cli.command;
 
+import io.seglog.client.admin.Admin;
 import io.seglog.cli.launcher.ClusterOptions;
 import io.seglog.cli.launcher.ClusterState;
 import io.seglog.cli.launcher.HostShare;
@@ -201,7 +202,7 @@ public final class ClusterCommand {
       name = "init",
       description = {
         "Creates the metadata shards of brokers that were started with `seglog server`.",
-        "Has no effect on an initialized cluster."
+        "Has no effect on an initialized cluster, and fails if --shards differs from its count."
       },
       footer = "  seglog cluster init --bootstrap broker1.example.com:9093 --brokers 6")
   void initializeCluster(
@@ -220,6 +221,14 @@ public final class ClusterCommand {
           int shardCount,
       @Mixin ClientOptions options) {
     options.callAdmin(admin -> admin.initializeCluster(shardCount, brokerCount));
+    // The count is 0 until the broker has learned all shards that this request has created.
+    int actualShardCount = options.callAdmin(Admin::describeCluster).getShardsCount();
+    if (shardCount != 0 && actualShardCount != 0 && actualShardCount != shardCount) {
+      throw new CommandException(
+          CommandException.FAILURE_STATUS,
+          "--shards=%d has no effect: the cluster was initialized with %d shards, which cannot be changed"
+              .formatted(shardCount, actualShardCount));
+    }
     terminal.printResult(options.json, Map.of("initialized", true), "The cluster is initialized.");
   }
 

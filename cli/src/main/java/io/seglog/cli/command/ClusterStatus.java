@@ -130,7 +130,9 @@ record ClusterStatus(
                 shardCount - unavailableShards.size(),
                 shardCount));
     terminal.printRows(false, brokers);
-    terminal.printLine("\nSegments of " + topicCount + " topics:");
+    terminal.printLine(
+        "\nSegments of %d topics%s:"
+            .formatted(topicCount, unavailableShards.isEmpty() ? "" : " in the available shards"));
     terminal.printRows(false, List.of(segments));
     terminal.printLine(
         unsafeToStop.isEmpty()

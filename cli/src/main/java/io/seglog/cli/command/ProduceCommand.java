@@ -56,6 +56,13 @@ public final class ProduceCommand implements Callable<Integer> {
   String keySeparator = "";
 
   @Option(
+      names = "--null-value",
+      paramLabel = "TEXT",
+      description =
+          "Sends a value that equals TEXT as null, which deletes its key in a compacted topic.")
+  @Nullable String nullValueText;
+
+  @Option(
       names = "--header",
       paramLabel = "KEY=VALUE",
       description = "Header of every record. Repeatable.")
@@ -119,6 +126,7 @@ public final class ProduceCommand implements Callable<Integer> {
   private void sendLines(Producer producer, int maxSizeBytes) throws IOException {
     var reader = new LineReader(terminal.input(), maxSizeBytes, raw);
     byte[] separator = keySeparator.getBytes(UTF_8);
+    byte[] nullValue = nullValueText == null ? null : nullValueText.getBytes(UTF_8);
     List<RecordHeader> headers =
         headerValues.entrySet().stream()
             .map(header -> new RecordHeader(header.getKey(), header.getValue().getBytes(UTF_8)))
@@ -143,7 +151,7 @@ public final class ProduceCommand implements Callable<Integer> {
                 ? line
                 : Arrays.copyOfRange(line, keySizeBytes + separator.length, line.length);
         producer.send(
-            ProducerRecord.of(topicName, key, value)
+            ProducerRecord.of(topicName, key, Arrays.equals(value, nullValue) ? null : value)
                 .withRangeIndex(rangeIndex)
                 .withHeaders(headers),
             callback);
