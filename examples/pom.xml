@@ -19,6 +19,11 @@
       <artifactId>seglog-client</artifactId>
       <version>0.1.0</version>
     </dependency>
+    <dependency>
+      <groupId>org.slf4j</groupId>
+      <artifactId>slf4j-simple</artifactId>
+      <version>2.0.20</version>
+    </dependency>
   </dependencies>
 
   <build>

@@ -68,12 +68,15 @@ class ClientCommandsTest {
   void sendsOnlyNullValueTextAsTombstone() {
     runCommand("topic create tombstones");
     CLUSTER
-        .runCommand("produce tombstones --key-separator : --null-value NULL", "a:NULL\nb:\nc:NULLS\n")
+        .runCommand(
+            "produce tombstones --key-separator : --null-value NULL", "a:NULL\nb:\nc:NULLS\n")
         .requireSuccess();
 
     assertThat(runCommand("consume tombstones --from-beginning --until-end --json"))
         .containsSubsequence(
-            "\"key\":\"a\",\"value\":null", "\"key\":\"b\",\"value\":\"\"", "\"key\":\"c\",\"value\":\"NULLS\"");
+            "\"key\":\"a\",\"value\":null",
+            "\"key\":\"b\",\"value\":\"\"",
+            "\"key\":\"c\",\"value\":\"NULLS\"");
   }
 
   @Test

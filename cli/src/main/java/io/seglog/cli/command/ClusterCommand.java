@@ -1,11 +1,11 @@
 package io.seglog.cli.command;
 
-import io.seglog.client.admin.Admin;
 import io.seglog.cli.launcher.ClusterOptions;
 import io.seglog.cli.launcher.ClusterState;
 import io.seglog.cli.launcher.HostShare;
 import io.seglog.cli.launcher.LocalCluster;
 import io.seglog.cli.output.Terminal;
+import io.seglog.client.admin.Admin;
 import io.seglog.security.SecuritySettings;
 import java.io.IOException;
 import java.nio.file.Path;

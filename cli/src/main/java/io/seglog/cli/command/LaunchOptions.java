@@ -55,7 +55,9 @@ public final class LaunchOptions {
       names = "--memory-per-broker",
       paramLabel = "SIZE",
       converter = Converters.MemorySize.class,
-      description = "Heap plus direct memory. Default: a share of half of the host, at most 4GiB, or 1GiB per core if that is more.")
+      description =
+          "Heap plus direct memory. Default: a share of half of the host, at most 4GiB, or 1GiB per"
+              + " core if that is more.")
   @Nullable Long memoryBytes;
 
   @Option(
