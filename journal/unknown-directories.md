@@ -11,6 +11,7 @@ a record for a fact.
 | 9311685 | A copy on a directory that lived for 140 ms counted as healthy, because its broker id was alive and no table had its storage id. | A replica counts only if the member has its storage id. Repair replaces it after the grace period, with no exclusion. | `repairsCopyOnDirectoryThatNoBrokerKnows` |
 | A power loss before the first hint file with shards | The survivor had no shard map, so two empty mount points took the cluster for uninitialized and excluded their volumes. | That shortcut needs the absence of an initialization id, which is durable. A replica also restores its shard's entry from its log. | `protectsVolumesAndHealsWithoutHintFiles` |
 | 14840493 | A new broker had joined three mount points. It kept them alive in its table through relayed probes, became a shard leader, and opened segments on them. | A volume excludes a mount point that nothing names at once, and a datagram from another directory at a member's address makes that member suspect. Excluding at once without the check was rejected: a mount point can be admitted by such a broker. | `excludesUnusedMountPointsThatNewBrokerHasMet` |
+| 21441445 | A voter with a stale log still listed two removed voters, so a replaced disk looked like a third loss and waited for ever. | A replica whose log ends below another's commit index is ignored. | `StorageLossAssessorTest`, and the seed |
 | The test of the unclean seal's gap | A new shard leader that had not heard from a dead voter proposed command version 1, which turned off every newer rule. | Gossip supplies the version of members that are down. | `PositionAfterUncleanSealTest` |
 
 **A wrong guess:** 9311685 looked like a hole in the registration of new directories. Closing holes there cannot be complete, because the one broker that stores a

@@ -17,7 +17,9 @@ import io.seglog.protocol.message.raft.ShardMemberStatus;
 import io.seglog.protocol.message.raft.ShardReplicaStatus;
 import io.seglog.runtime.FanOut;
 import java.util.List;
+import java.util.Map;
 import java.util.function.Consumer;
+import java.util.stream.Collectors;
 
 /** Tells a broker with an empty data directory whether the cluster can do without its old one. */
 record StorageLossAssessor(
@@ -95,9 +97,12 @@ record StorageLossAssessor(
             callback.accept("a voter of a shard without a quorum does not answer");
             return;
           }
-          callback.accept(
+          List<ShardReplicaStatus> replicas =
               result.getValue().stream()
                   .flatMap(response -> response.getReplicasList().stream())
+                  .toList();
+          callback.accept(
+              listCurrentReplicas(replicas).stream()
                   .filter(replica ->
                       unavailableShardIds.contains(replica.getShardId())
                           && isSecondLoss(storage, replica))
@@ -107,6 +112,19 @@ record StorageLossAssessor(
                           .formatted(replica.getShardId()))
                   .orElse(""));
         });
+  }
+
+  /** A replica whose log ends below another's commit index can list voters that have long left. */
+  static List<ShardReplicaStatus> listCurrentReplicas(List<ShardReplicaStatus> replicas) {
+    Map<Integer, Long> commitIndexesByShard =
+        replicas.stream()
+            .collect(
+                Collectors.toMap(
+                    ShardReplicaStatus::getShardId, ShardReplicaStatus::getCommitIndex, Math::max));
+    return replicas.stream()
+        .filter(replica ->
+            replica.getLastIndex() >= commitIndexesByShard.getOrDefault(replica.getShardId(), 0L))
+        .toList();
   }
 
   /** A voter that was removed from the cluster holds no segments, so only its vote is missing. */
