@@ -87,3 +87,14 @@ of 1,420 seeds (3 were traced), and the simulated operator now repeats it.
 | `c983d28` | The same | No wrong answer. Seed 1430856 failed again: shuffling was the wrong fix, because the table of a broker that has not joined can hold only departed members. Every second attempt now goes to the seeds. |
 | `39d6889` | The same | No failure. Of the three membership tests added for these fixes, only the one for the seeds fails on `005a279`; the other two fixes were checked by replaying their seeds. |
 | `39d6889` | 20,000 new seeds, from 3000000 | No wrong answer. 1 failure: in seed 3010150, a lookup during a data center outage succeeded only after 11.3 s, because [a health report was too early](datacenter-outages.md#a-health-report-that-was-too-early). |
+
+## Sweeps for release 0.2
+
+Over 100,000 new seeds from 10,000,000 ran on successive commits. None gave a wrong answer, apart from the checker's own bound on retention, which did not know gaps. These made no progress or were too slow:
+
+| Seeds | Cause | Test |
+|---|---|---|
+| 10428756 | Scans skipped the empty segment of an unclean seal, so it was never repaired. | `UncleanSealTest` |
+| 10421161, 14851430, 20822605 | With tiny segments, rolls limited a range's rate. Each handover by size restarted the measurement, and one enlarged segment per second was too little. The first fix looked only at the leader's queue, and missed a backlog that waits in the producer. | `RollTest` |
+| 12420638 | An isolated compactor put all three replicas in its own data center. | `DatacenterOutageTest` |
+| 14840493, 15452519, 21441445 | See [unknown-directories.md](unknown-directories.md). | |

@@ -85,6 +85,29 @@ final class RollTest {
     producer.stopAndVerify();
   }
 
+  /** The producer's five batches fit in a segment, so its backlog never shows in the queue. */
+  @Test
+  void keepsFastRollingRangeUntilItsRollRateIsKnown() {
+    var limitedCluster =
+        new TestCluster(
+            1,
+            6,
+            TestCluster.DEFAULT_SETTINGS.withValue(ReplicationSettings.LEADER_RANGE_BYTES, "1KiB"));
+    RangeId rangeId = limitedCluster.createRange("segment.bytes=1500");
+    var producer = new TestProducer(limitedCluster, rangeId, 1, 100, Duration.ofNanos(500_000));
+
+    limitedCluster.runForMillis(4000);
+    assertThat(limitedCluster.sumMetric("replication_handovers")).isZero();
+    limitedCluster.runForMillis(2000);
+
+    assertThat(
+            limitedCluster.sumMetric("replication_handovers") > 0
+                || limitedCluster.getShard().listSegments(rangeId).stream()
+                    .anyMatch(segment -> segment.getSizeBytes() > 200 << 10))
+        .isTrue();
+    producer.stopAndVerify();
+  }
+
   /** A return to tiny segments would delay the appends for another second. */
   @Test
   void keepsSegmentsEnlargedWhileTheyFillWithinOneSecond() {

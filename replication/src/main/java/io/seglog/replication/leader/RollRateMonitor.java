@@ -22,6 +22,10 @@ final class RollRateMonitor {
   private int rollCount;
   private boolean full;
   private boolean enlarged;
+
+  /** Whether the last measurement found that rolls do not limit the rate. */
+  private boolean sufficient;
+
   private long lastFillNanos;
 
   /** The segments that have filled since the queue of appends was last empty. */
@@ -47,12 +51,11 @@ final class RollRateMonitor {
     backlogSegmentCount = 0;
   }
 
-  /**
-   * Returns whether the appends that waited for the last segment did not all fit in it, or would
-   * not in the next.
-   */
-  boolean hasBacklog() {
-    return (full && !queueEmptied) || doesLoadPersist();
+  /** Returns whether appends may be waiting for rolls, here or in their producers. */
+  boolean hasBacklog(long segmentBytes) {
+    boolean mayBeLimited =
+        segmentBytes < ENLARGED_SEGMENT_BYTES && !sufficient && lastFillNanos < MAX_BACKLOG_NANOS;
+    return full && (!queueEmptied || mayBeLimited);
   }
 
   /** The load that filled an enlarged segment this fast would start the next backlog at once. */
@@ -84,6 +87,7 @@ final class RollRateMonitor {
       return false;
     }
     boolean limitedByRolls = backlogExpired || rollingNanos > writingNanos;
+    sufficient = !limitedByRolls && !enlarged;
     rollingNanos = 0;
     writingNanos = 0;
     rollCount = 0;
