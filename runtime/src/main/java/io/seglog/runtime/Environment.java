@@ -1,7 +1,10 @@
 package io.seglog.runtime;
 
 import io.netty.buffer.ByteBufAllocator;
+import io.seglog.runtime.loop.Clock;
+import io.seglog.runtime.loop.EventLoop;
 import io.seglog.runtime.metrics.Metrics;
+import io.seglog.runtime.network.Network;
 import java.util.random.RandomGenerator;
 
 /** What code on one event loop uses to reach the outside. All loops of a process share metrics. */

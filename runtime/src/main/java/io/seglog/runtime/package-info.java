@@ -1,6 +1,7 @@
 /**
- * The interfaces through which all other code gets time, randomness, threads, network and disk, so
- * that it runs unchanged in the simulator. May depend only on {@code io.seglog.protocol}. Unless a
- * type says otherwise, it is confined to one event loop.
+ * The {@link io.seglog.runtime.Environment} through which all other code gets time, randomness,
+ * threads and the network, so that it runs unchanged in the simulator. The interfaces themselves
+ * are in the subpackages {@code loop}, {@code network} and {@code disk}. Client programs import the
+ * types of this package. The module may depend only on {@code io.seglog.protocol}.
  */
 package io.seglog.runtime;

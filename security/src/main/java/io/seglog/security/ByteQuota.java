@@ -1,7 +1,7 @@
 package io.seglog.security;
 
 import io.seglog.runtime.Environment;
-import io.seglog.runtime.RateLimiter;
+import io.seglog.runtime.limits.RateLimiter;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Supplier;

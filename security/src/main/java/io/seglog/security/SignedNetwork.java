@@ -2,11 +2,11 @@ package io.seglog.security;
 
 import io.netty.buffer.ByteBuf;
 import io.seglog.runtime.Address;
-import io.seglog.runtime.Cancellable;
-import io.seglog.runtime.Connection;
-import io.seglog.runtime.ConnectionHandler;
-import io.seglog.runtime.DatagramSocket;
-import io.seglog.runtime.Network;
+import io.seglog.runtime.loop.Cancellable;
+import io.seglog.runtime.network.Connection;
+import io.seglog.runtime.network.ConnectionHandler;
+import io.seglog.runtime.network.DatagramSocket;
+import io.seglog.runtime.network.Network;
 import io.seglog.security.policy.GossipKeys;
 import java.io.IOException;
 import java.util.function.BiConsumer;

@@ -6,7 +6,7 @@ import io.seglog.metadata.MetadataService;
 import io.seglog.metadata.operation.Operations;
 import io.seglog.protocol.Result;
 import io.seglog.protocol.TopicId;
-import io.seglog.runtime.LruCache;
+import io.seglog.runtime.limits.LruCache;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;

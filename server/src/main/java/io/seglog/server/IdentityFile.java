@@ -2,9 +2,9 @@ package io.seglog.server;
 
 import io.seglog.protocol.MalformedDataException;
 import io.seglog.protocol.message.StorageIdentity;
-import io.seglog.runtime.Disk;
-import io.seglog.runtime.MirroredFile;
 import io.seglog.runtime.config.Settings;
+import io.seglog.runtime.disk.Disk;
+import io.seglog.runtime.disk.MirroredFile;
 import java.io.IOException;
 import java.util.List;
 import java.util.Optional;

@@ -1,7 +1,7 @@
 package io.seglog.server;
 
 import io.seglog.protocol.message.BrokerIdentity;
-import io.seglog.runtime.Disk;
+import io.seglog.runtime.disk.Disk;
 import io.seglog.server.warmup.WarmUp;
 import java.io.IOException;
 import java.util.List;

@@ -1,6 +1,6 @@
 package io.seglog.storage;
 
-import static io.seglog.runtime.Disk.BLOCK_SIZE_BYTES;
+import static io.seglog.runtime.disk.Disk.BLOCK_SIZE_BYTES;
 import static io.seglog.storage.StoreFixture.TIMEOUT;
 import static org.assertj.core.api.Assertions.assertThat;
 

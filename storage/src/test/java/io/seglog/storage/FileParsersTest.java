@@ -4,9 +4,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.code_intelligence.jazzer.junit.FuzzTest;
 import io.seglog.protocol.MalformedDataException;
-import io.seglog.runtime.AtomicFile;
-import io.seglog.runtime.Disk;
-import io.seglog.runtime.DiskFile;
+import io.seglog.runtime.disk.AtomicFile;
+import io.seglog.runtime.disk.Disk;
+import io.seglog.runtime.disk.DiskFile;
 import io.seglog.storage.context.DiskWorker;
 import io.seglog.storage.format.Catalog;
 import io.seglog.storage.format.CatalogFiles;

@@ -8,7 +8,7 @@ import io.seglog.protocol.message.Operation;
 import io.seglog.protocol.message.SegmentInfo;
 import io.seglog.protocol.message.SegmentPage;
 import io.seglog.protocol.message.TopicInfo;
-import io.seglog.runtime.FanOut;
+import io.seglog.runtime.loop.FanOut;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;

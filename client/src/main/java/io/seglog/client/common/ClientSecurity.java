@@ -4,12 +4,12 @@ import static java.util.Objects.requireNonNull;
 
 import io.netty.handler.ssl.SslContext;
 import io.seglog.runtime.Address;
-import io.seglog.runtime.Connection;
-import io.seglog.runtime.ConnectionHandler;
-import io.seglog.runtime.Network;
 import io.seglog.runtime.config.Setting;
 import io.seglog.runtime.config.Settings;
 import io.seglog.runtime.config.SettingsFile;
+import io.seglog.runtime.network.Connection;
+import io.seglog.runtime.network.ConnectionHandler;
+import io.seglog.runtime.network.Network;
 import io.seglog.runtime.tls.Certificates;
 import io.seglog.runtime.tls.TlsIdentity;
 import java.io.IOException;

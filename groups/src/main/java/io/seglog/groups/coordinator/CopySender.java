@@ -5,7 +5,7 @@ import io.seglog.metadata.offsets.OffsetSession;
 import io.seglog.protocol.message.BrokerState;
 import io.seglog.protocol.message.GroupCopy;
 import io.seglog.protocol.message.GroupSnapshot;
-import io.seglog.runtime.CoalescedTask;
+import io.seglog.runtime.loop.CoalescedTask;
 import io.seglog.runtime.rpc.Endpoint;
 import io.seglog.runtime.rpc.RpcNode;
 import java.util.LinkedHashSet;

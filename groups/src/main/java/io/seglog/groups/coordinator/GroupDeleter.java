@@ -7,7 +7,7 @@ import io.seglog.protocol.message.Empty;
 import io.seglog.protocol.message.ErrorCode;
 import io.seglog.protocol.message.Failure;
 import io.seglog.protocol.message.GroupTopicSummary;
-import io.seglog.runtime.FanOut;
+import io.seglog.runtime.loop.FanOut;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;

@@ -13,7 +13,7 @@ import io.seglog.protocol.message.Operation;
 import io.seglog.protocol.message.OperationResult;
 import io.seglog.protocol.message.TopicInfo;
 import io.seglog.protocol.message.TrimRange;
-import io.seglog.runtime.FanOut;
+import io.seglog.runtime.loop.FanOut;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.function.Consumer;

@@ -20,7 +20,7 @@ import io.seglog.protocol.message.ErrorCode;
 import io.seglog.protocol.message.Operation;
 import io.seglog.protocol.message.OperationResult;
 import io.seglog.protocol.message.TopicInfo;
-import io.seglog.runtime.FanOut;
+import io.seglog.runtime.loop.FanOut;
 import java.util.List;
 import java.util.function.Consumer;
 import org.apache.kafka.common.message.CreatePartitionsRequestData;

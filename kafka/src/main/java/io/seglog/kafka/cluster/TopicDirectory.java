@@ -10,7 +10,7 @@ import io.seglog.protocol.message.ErrorCode;
 import io.seglog.protocol.message.Failure;
 import io.seglog.protocol.message.LookupTopic;
 import io.seglog.protocol.message.TopicInfo;
-import io.seglog.runtime.LruCache;
+import io.seglog.runtime.limits.LruCache;
 import io.seglog.security.TopicAuthorizer;
 import io.seglog.security.policy.Permission;
 import io.seglog.security.policy.ResourceKind;

@@ -1,7 +1,7 @@
 package io.seglog.kafka.connection;
 
 import io.netty.buffer.ByteBuf;
-import io.seglog.runtime.Connection;
+import io.seglog.runtime.network.Connection;
 import java.util.ArrayDeque;
 import org.jspecify.annotations.Nullable;
 

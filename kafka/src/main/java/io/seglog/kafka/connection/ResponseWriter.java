@@ -1,7 +1,7 @@
 package io.seglog.kafka.connection;
 
 import io.netty.buffer.ByteBuf;
-import io.seglog.runtime.Connection;
+import io.seglog.runtime.network.Connection;
 import org.apache.kafka.common.message.ResponseHeaderData;
 import org.apache.kafka.common.protocol.ApiKeys;
 import org.apache.kafka.common.protocol.ApiMessage;

@@ -6,7 +6,7 @@ import io.seglog.kafka.cluster.TopicSelector;
 import io.seglog.kafka.connection.KafkaCall;
 import io.seglog.kafka.connection.KafkaConnection;
 import io.seglog.protocol.RangeId;
-import io.seglog.runtime.CoalescedTask;
+import io.seglog.runtime.loop.CoalescedTask;
 import io.seglog.security.ByteQuota;
 import io.seglog.security.TopicAuthorizer;
 import io.seglog.security.policy.Permission;

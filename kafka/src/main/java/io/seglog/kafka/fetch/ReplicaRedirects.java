@@ -5,7 +5,7 @@ import io.seglog.membership.Member;
 import io.seglog.protocol.RangeId;
 import io.seglog.protocol.message.Liveness;
 import io.seglog.protocol.message.Route;
-import io.seglog.runtime.LruCache;
+import io.seglog.runtime.limits.LruCache;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.LongAdder;
 import org.jspecify.annotations.Nullable;

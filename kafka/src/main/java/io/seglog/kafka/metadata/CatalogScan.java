@@ -12,7 +12,7 @@ import io.seglog.protocol.message.ShardInfo;
 import io.seglog.protocol.message.TopicInfo;
 import io.seglog.protocol.message.TopicPage;
 import io.seglog.protocol.message.TopicSummary;
-import io.seglog.runtime.FanOut;
+import io.seglog.runtime.loop.FanOut;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;

@@ -4,7 +4,7 @@ import io.seglog.kafka.cluster.TopicSelector;
 import io.seglog.kafka.connection.KafkaCall;
 import io.seglog.metadata.admin.ShardMonitor;
 import io.seglog.metadata.admin.TopicAdmin;
-import io.seglog.runtime.FanOut;
+import io.seglog.runtime.loop.FanOut;
 import java.util.List;
 import java.util.SortedSet;
 import java.util.TreeSet;

@@ -7,7 +7,7 @@ import io.seglog.protocol.RangeId;
 import io.seglog.protocol.RpcMethod;
 import io.seglog.protocol.message.Empty;
 import io.seglog.protocol.message.RedirectedBatch;
-import io.seglog.runtime.LruCache;
+import io.seglog.runtime.limits.LruCache;
 import io.seglog.runtime.rpc.Endpoint;
 import java.util.concurrent.TimeUnit;
 

@@ -24,7 +24,7 @@ import io.seglog.protocol.message.MemberRecord;
 import io.seglog.protocol.message.MemberSuspicion;
 import io.seglog.protocol.message.ShardInfo;
 import io.seglog.runtime.Address;
-import io.seglog.runtime.DatagramSocket;
+import io.seglog.runtime.network.DatagramSocket;
 import io.seglog.runtime.rpc.Endpoint;
 import java.io.IOException;
 import java.time.Duration;

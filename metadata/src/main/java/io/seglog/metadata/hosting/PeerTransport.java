@@ -8,7 +8,7 @@ import io.seglog.protocol.message.Failure;
 import io.seglog.protocol.message.raft.MemberId;
 import io.seglog.protocol.message.raft.ShardMessage;
 import io.seglog.protocol.message.raft.ShardMessageBatch;
-import io.seglog.runtime.CoalescedTask;
+import io.seglog.runtime.loop.CoalescedTask;
 import io.seglog.runtime.rpc.Endpoint;
 import io.seglog.runtime.rpc.RpcChannel;
 import io.seglog.runtime.rpc.RpcNode;

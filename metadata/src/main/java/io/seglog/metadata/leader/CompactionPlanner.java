@@ -13,7 +13,7 @@ import io.seglog.protocol.Result;
 import io.seglog.protocol.message.CompactionOrder;
 import io.seglog.protocol.message.CompactionRequest;
 import io.seglog.protocol.message.CompactionState;
-import io.seglog.runtime.Backoff;
+import io.seglog.runtime.limits.Backoff;
 import io.seglog.runtime.rpc.Endpoint;
 import java.util.Comparator;
 import java.util.HashMap;

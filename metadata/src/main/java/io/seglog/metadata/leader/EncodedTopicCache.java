@@ -4,7 +4,7 @@ import com.google.protobuf.ByteString;
 import io.seglog.metadata.state.Topic;
 import io.seglog.metadata.state.TopicTable;
 import io.seglog.protocol.TopicId;
-import io.seglog.runtime.LruCache;
+import io.seglog.runtime.limits.LruCache;
 
 /** Encodes the answer to a lookup once per topic version. */
 final class EncodedTopicCache {

@@ -13,7 +13,7 @@ import io.seglog.protocol.message.Empty;
 import io.seglog.protocol.message.SegmentInfo;
 import io.seglog.protocol.message.WriteCompactedRequest;
 import io.seglog.protocol.record.SparseBatchWriter;
-import io.seglog.runtime.FanOut;
+import io.seglog.runtime.loop.FanOut;
 import io.seglog.runtime.rpc.Endpoint;
 import java.util.List;
 import java.util.OptionalLong;

@@ -13,7 +13,7 @@ import io.seglog.protocol.message.OpenReplica;
 import io.seglog.protocol.message.SegmentInfo;
 import io.seglog.replication.peer.PeerContext;
 import io.seglog.replication.peer.ReplicationFrames;
-import io.seglog.runtime.CoalescedTask;
+import io.seglog.runtime.loop.CoalescedTask;
 import io.seglog.runtime.rpc.RpcChannel;
 import io.seglog.storage.SegmentStore;
 import java.util.ArrayDeque;

@@ -4,7 +4,7 @@ import io.seglog.protocol.message.ProducerCheckpoint;
 import io.seglog.replication.ReplicationSettings;
 import io.seglog.replication.peer.Ticker;
 import io.seglog.replication.recovery.ProducerCheckpoints;
-import io.seglog.runtime.SlicedIteration;
+import io.seglog.runtime.loop.SlicedIteration;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;

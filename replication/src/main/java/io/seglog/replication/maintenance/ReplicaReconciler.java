@@ -14,7 +14,7 @@ import io.seglog.protocol.message.UpdateReplica;
 import io.seglog.replication.ActiveReplicas;
 import io.seglog.replication.DataLoopContext;
 import io.seglog.replication.read.ReplicaChecker;
-import io.seglog.runtime.ConcurrencyLimiter;
+import io.seglog.runtime.limits.ConcurrencyLimiter;
 import io.seglog.runtime.metrics.Metrics;
 import io.seglog.storage.SegmentStore;
 import io.seglog.storage.StoredSegment;

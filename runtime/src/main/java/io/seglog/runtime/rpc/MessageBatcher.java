@@ -2,7 +2,7 @@ package io.seglog.runtime.rpc;
 
 import io.netty.buffer.ByteBuf;
 import io.seglog.protocol.MessageType;
-import io.seglog.runtime.CoalescedTask;
+import io.seglog.runtime.loop.CoalescedTask;
 import java.util.concurrent.Executor;
 import org.jspecify.annotations.Nullable;
 

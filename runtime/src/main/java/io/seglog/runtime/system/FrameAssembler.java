@@ -1,11 +1,11 @@
 package io.seglog.runtime.system;
 
-import static io.seglog.runtime.Connection.LENGTH_PREFIX_BYTES;
+import static io.seglog.runtime.network.Connection.LENGTH_PREFIX_BYTES;
 
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufAllocator;
 import io.seglog.protocol.MalformedDataException;
-import io.seglog.runtime.ConnectionHandler;
+import io.seglog.runtime.network.ConnectionHandler;
 import java.util.ArrayDeque;
 
 /**

@@ -1,6 +1,6 @@
 package io.seglog.runtime.system;
 
-import io.seglog.runtime.Clock;
+import io.seglog.runtime.loop.Clock;
 
 /** The operating system's clocks. */
 final class SystemClock implements Clock {

@@ -2,8 +2,8 @@ package io.seglog.runtime.system;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.seglog.runtime.Disk;
-import io.seglog.runtime.DiskFile;
+import io.seglog.runtime.disk.Disk;
+import io.seglog.runtime.disk.DiskFile;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;

@@ -2,7 +2,7 @@ package io.seglog.server.balancing;
 
 import io.seglog.replication.RangeLoad;
 import io.seglog.replication.WriterSummary;
-import io.seglog.runtime.LruCache;
+import io.seglog.runtime.limits.LruCache;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;

@@ -3,7 +3,7 @@ package io.seglog.server.listener;
 import io.seglog.protocol.Result;
 import io.seglog.protocol.message.Hello;
 import io.seglog.protocol.message.SaslMessage;
-import io.seglog.runtime.Connection;
+import io.seglog.runtime.network.Connection;
 import io.seglog.runtime.rpc.PeerAuthenticator;
 import io.seglog.runtime.rpc.RpcChannel;
 import io.seglog.security.Authenticator;

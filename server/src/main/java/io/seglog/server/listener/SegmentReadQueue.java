@@ -1,7 +1,7 @@
 package io.seglog.server.listener;
 
 import io.seglog.protocol.Failures;
-import io.seglog.runtime.CoalescedTask;
+import io.seglog.runtime.loop.CoalescedTask;
 import io.seglog.runtime.rpc.ChannelGuard;
 import io.seglog.runtime.rpc.RpcCall;
 import io.seglog.runtime.rpc.RpcChannel;

@@ -1,6 +1,6 @@
 package io.seglog.server.listener;
 
-import io.seglog.runtime.CoalescedTask;
+import io.seglog.runtime.loop.CoalescedTask;
 import io.seglog.runtime.rpc.MessageBatcher;
 import java.util.concurrent.Executor;
 

@@ -7,7 +7,7 @@ import io.seglog.protocol.message.GetShardHealth;
 import io.seglog.protocol.message.Operation;
 import io.seglog.protocol.message.ShardHealth;
 import io.seglog.protocol.message.ShardInfo;
-import io.seglog.runtime.FanOut;
+import io.seglog.runtime.loop.FanOut;
 import io.seglog.server.ControlLoop;
 import java.util.ArrayList;
 import java.util.List;

@@ -15,7 +15,7 @@ import io.seglog.protocol.message.StorageLossAssessment;
 import io.seglog.protocol.message.raft.DescribeShardReplicasResponse;
 import io.seglog.protocol.message.raft.ShardMemberStatus;
 import io.seglog.protocol.message.raft.ShardReplicaStatus;
-import io.seglog.runtime.FanOut;
+import io.seglog.runtime.loop.FanOut;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;

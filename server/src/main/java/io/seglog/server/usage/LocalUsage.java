@@ -9,7 +9,7 @@ import io.seglog.protocol.message.UsageQuery;
 import io.seglog.protocol.message.UsageTable;
 import io.seglog.protocol.message.UsageTables;
 import io.seglog.replication.TrafficCounter;
-import io.seglog.runtime.SlicedIteration;
+import io.seglog.runtime.loop.SlicedIteration;
 import io.seglog.security.BrokerSecurity;
 import io.seglog.server.Broker;
 import io.seglog.server.DataLoop;

@@ -7,7 +7,7 @@ import io.seglog.protocol.message.CollectUsageRequest;
 import io.seglog.protocol.message.ShardInfo;
 import io.seglog.protocol.message.UsageSource;
 import io.seglog.protocol.message.UsageTables;
-import io.seglog.runtime.FanOut;
+import io.seglog.runtime.loop.FanOut;
 import io.seglog.runtime.rpc.Endpoint;
 import io.seglog.server.ControlLoop;
 import java.util.Comparator;

@@ -1,6 +1,6 @@
 package io.seglog.runtime.simulated;
 
-import static io.seglog.runtime.Disk.BLOCK_SIZE_BYTES;
+import static io.seglog.runtime.disk.Disk.BLOCK_SIZE_BYTES;
 
 import java.nio.ByteBuffer;
 import java.util.ArrayList;

@@ -3,7 +3,7 @@ package io.seglog.runtime.simulated;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import io.seglog.runtime.Address;
-import io.seglog.runtime.DatagramSocket;
+import io.seglog.runtime.network.DatagramSocket;
 import java.util.function.BiConsumer;
 
 /** A UDP socket with a bounded receive buffer, which fills while its process is paused. */

@@ -2,8 +2,8 @@ package io.seglog.runtime.simulated;
 
 import static java.util.Objects.requireNonNull;
 
-import io.seglog.runtime.Disk;
-import io.seglog.runtime.DiskFile;
+import io.seglog.runtime.disk.Disk;
+import io.seglog.runtime.disk.DiskFile;
 import java.io.IOException;
 import java.nio.file.DirectoryNotEmptyException;
 import java.nio.file.FileAlreadyExistsException;

@@ -1,9 +1,9 @@
 package io.seglog.runtime.simulated;
 
-import static io.seglog.runtime.Disk.BLOCK_SIZE_BYTES;
+import static io.seglog.runtime.disk.Disk.BLOCK_SIZE_BYTES;
 
-import io.seglog.runtime.Disk;
-import io.seglog.runtime.DiskFile;
+import io.seglog.runtime.disk.Disk;
+import io.seglog.runtime.disk.DiskFile;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.ClosedChannelException;

@@ -1,7 +1,7 @@
 package io.seglog.runtime.simulated;
 
-import io.seglog.runtime.Connection;
-import io.seglog.runtime.ConnectionHandler;
+import io.seglog.runtime.network.Connection;
+import io.seglog.runtime.network.ConnectionHandler;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.Map;

@@ -2,7 +2,7 @@ package io.seglog.runtime.simulated;
 
 import io.seglog.protocol.message.ErrorCode;
 import io.seglog.runtime.Address;
-import io.seglog.runtime.Network;
+import io.seglog.runtime.network.Network;
 import java.time.Duration;
 import java.util.concurrent.TimeUnit;
 

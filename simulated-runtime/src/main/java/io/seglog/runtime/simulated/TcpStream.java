@@ -1,6 +1,6 @@
 package io.seglog.runtime.simulated;
 
-import io.seglog.runtime.Connection;
+import io.seglog.runtime.network.Connection;
 import java.util.ArrayDeque;
 import java.util.Queue;
 import java.util.concurrent.TimeUnit;

@@ -3,8 +3,8 @@ package io.seglog.runtime.simulated;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import io.seglog.runtime.AtomicFile;
-import io.seglog.runtime.MirroredFile;
+import io.seglog.runtime.disk.AtomicFile;
+import io.seglog.runtime.disk.MirroredFile;
 import java.io.IOException;
 import org.junit.jupiter.api.Test;
 

@@ -1,13 +1,13 @@
 package io.seglog.runtime.simulated;
 
-import static io.seglog.runtime.Disk.OpenOption.CREATE;
-import static io.seglog.runtime.Disk.OpenOption.DIRECT;
+import static io.seglog.runtime.disk.Disk.OpenOption.CREATE;
+import static io.seglog.runtime.disk.Disk.OpenOption.DIRECT;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import io.seglog.runtime.AtomicFile;
-import io.seglog.runtime.DiskFile;
+import io.seglog.runtime.disk.AtomicFile;
+import io.seglog.runtime.disk.DiskFile;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;

@@ -3,7 +3,7 @@ package io.seglog.simulation.guarantees;
 import static io.seglog.simulation.guarantees.ClusterFixture.TOPIC;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.seglog.runtime.Disk;
+import io.seglog.runtime.disk.Disk;
 import io.seglog.runtime.simulated.SimulatedDisk;
 import io.seglog.simulation.cluster.SimulatedBroker;
 import java.io.IOException;

@@ -3,7 +3,7 @@ package io.seglog.storage.context;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufAllocator;
 import io.netty.buffer.Unpooled;
-import io.seglog.runtime.Disk;
+import io.seglog.runtime.disk.Disk;
 import io.seglog.storage.format.Frame;
 import java.nio.ByteBuffer;
 

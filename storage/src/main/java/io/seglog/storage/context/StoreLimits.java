@@ -1,6 +1,6 @@
 package io.seglog.storage.context;
 
-import io.seglog.runtime.Disk;
+import io.seglog.runtime.disk.Disk;
 
 /**
  * The sizes and timeouts of one store, derived from the broker settings.

@@ -4,7 +4,7 @@ import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.seglog.protocol.BatchView;
 import io.seglog.protocol.MalformedDataException;
-import io.seglog.runtime.Disk;
+import io.seglog.runtime.disk.Disk;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;

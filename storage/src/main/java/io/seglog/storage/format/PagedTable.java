@@ -4,7 +4,7 @@ import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
 import io.seglog.protocol.MalformedDataException;
-import io.seglog.runtime.MirroredFile;
+import io.seglog.runtime.disk.MirroredFile;
 import io.seglog.storage.format.StoreDirectory.FileType;
 import java.io.IOException;
 import java.util.Comparator;

@@ -1,8 +1,8 @@
 package io.seglog.storage.format;
 
-import io.seglog.runtime.BadSectorMaskingFile;
-import io.seglog.runtime.Disk;
-import io.seglog.runtime.DiskFile;
+import io.seglog.runtime.disk.BadSectorMaskingFile;
+import io.seglog.runtime.disk.Disk;
+import io.seglog.runtime.disk.DiskFile;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.HashMap;

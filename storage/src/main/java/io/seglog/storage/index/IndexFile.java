@@ -4,7 +4,7 @@ import io.seglog.protocol.BatchView;
 import io.seglog.protocol.Hashes;
 import io.seglog.protocol.MalformedDataException;
 import io.seglog.protocol.Searches;
-import io.seglog.runtime.DiskFile;
+import io.seglog.runtime.disk.DiskFile;
 import io.seglog.storage.format.Checksums;
 import java.io.IOException;
 import java.nio.ByteBuffer;

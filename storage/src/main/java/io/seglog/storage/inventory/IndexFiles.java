@@ -2,8 +2,8 @@ package io.seglog.storage.inventory;
 
 import io.netty.buffer.ByteBufAllocator;
 import io.seglog.protocol.MalformedDataException;
-import io.seglog.runtime.Disk;
-import io.seglog.runtime.DiskFile;
+import io.seglog.runtime.disk.Disk;
+import io.seglog.runtime.disk.DiskFile;
 import io.seglog.storage.context.AlignedBuffer;
 import io.seglog.storage.context.StoreMetrics;
 import io.seglog.storage.format.Frame;

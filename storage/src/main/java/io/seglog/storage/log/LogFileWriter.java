@@ -1,7 +1,7 @@
 package io.seglog.storage.log;
 
-import io.seglog.runtime.Disk.OpenOption;
-import io.seglog.runtime.DiskFile;
+import io.seglog.runtime.disk.Disk.OpenOption;
+import io.seglog.runtime.disk.DiskFile;
 import io.seglog.storage.context.AlignedBuffer;
 import io.seglog.storage.context.StoreContext;
 import java.io.Closeable;

@@ -1,6 +1,6 @@
 package io.seglog.storage.log;
 
-import io.seglog.runtime.Disk;
+import io.seglog.runtime.disk.Disk;
 import io.seglog.storage.context.StoreContext;
 import io.seglog.storage.format.StoreDirectory;
 import io.seglog.storage.format.StoreDirectory.FileType;

@@ -1,7 +1,7 @@
 package io.seglog.storage.log;
 
 import io.seglog.protocol.BatchView;
-import io.seglog.runtime.DiskFile;
+import io.seglog.runtime.disk.DiskFile;
 import io.seglog.storage.context.AlignedBuffer;
 import io.seglog.storage.format.Frame;
 import io.seglog.storage.format.FrameEncoder;

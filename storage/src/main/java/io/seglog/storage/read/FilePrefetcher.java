@@ -1,6 +1,6 @@
 package io.seglog.storage.read;
 
-import io.seglog.runtime.DiskFile;
+import io.seglog.runtime.disk.DiskFile;
 import io.seglog.storage.context.DiskWorker;
 import io.seglog.storage.context.StoreContext;
 import io.seglog.storage.context.StoreLimits;

@@ -1,8 +1,8 @@
 package io.seglog.storage.space;
 
-import static io.seglog.runtime.Disk.BLOCK_SIZE_BYTES;
+import static io.seglog.runtime.disk.Disk.BLOCK_SIZE_BYTES;
 
-import io.seglog.runtime.DiskFile.Region;
+import io.seglog.runtime.disk.DiskFile.Region;
 import io.seglog.storage.format.Frame;
 import io.seglog.storage.index.ChunkTable;
 import io.seglog.storage.index.Extent;

@@ -1,8 +1,8 @@
 package io.seglog.storage.space;
 
 import io.seglog.protocol.BatchView;
-import io.seglog.runtime.Disk.OpenOption;
-import io.seglog.runtime.DiskFile;
+import io.seglog.runtime.disk.Disk.OpenOption;
+import io.seglog.runtime.disk.DiskFile;
 import io.seglog.storage.context.AlignedBuffer;
 import io.seglog.storage.context.StoreContext;
 import io.seglog.storage.format.StoreDirectory;

@@ -1,10 +1,10 @@
 package io.seglog.storage.space;
 
-import static io.seglog.runtime.Disk.BLOCK_SIZE_BYTES;
+import static io.seglog.runtime.disk.Disk.BLOCK_SIZE_BYTES;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.netty.buffer.UnpooledByteBufAllocator;
-import io.seglog.runtime.DiskFile.Region;
+import io.seglog.runtime.disk.DiskFile.Region;
 import io.seglog.storage.format.Frame;
 import io.seglog.storage.index.IndexBuilder;
 import java.io.IOException;

@@ -1,9 +1,9 @@
 package io.seglog.metadata.hosting.store;
 
 import com.google.protobuf.ByteString;
-import io.seglog.runtime.BadSectorMaskingFile;
-import io.seglog.runtime.Disk;
-import io.seglog.runtime.DiskFile;
+import io.seglog.runtime.disk.BadSectorMaskingFile;
+import io.seglog.runtime.disk.Disk;
+import io.seglog.runtime.disk.DiskFile;
 import java.io.Closeable;
 import java.io.IOException;
 import java.nio.ByteBuffer;

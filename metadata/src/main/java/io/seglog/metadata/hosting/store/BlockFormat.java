@@ -4,7 +4,7 @@ import static io.seglog.protocol.Hashes.computeChecksum;
 
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
-import io.seglog.runtime.Disk;
+import io.seglog.runtime.disk.Disk;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;

@@ -10,7 +10,7 @@ import io.seglog.protocol.message.raft.SnapshotHeader;
 import io.seglog.raft.RaftSnapshot;
 import io.seglog.raft.RecordReplay;
 import io.seglog.raft.StoredState;
-import io.seglog.runtime.Disk;
+import io.seglog.runtime.disk.Disk;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;

@@ -4,8 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.protobuf.ByteString;
-import io.seglog.runtime.Disk;
-import io.seglog.runtime.DiskFile;
+import io.seglog.runtime.disk.Disk;
+import io.seglog.runtime.disk.DiskFile;
 import io.seglog.runtime.simulated.Simulator;
 import java.io.IOException;
 import java.nio.ByteBuffer;

@@ -1,5 +1,6 @@
-package io.seglog.runtime;
+package io.seglog.runtime.limits;
 
+import io.seglog.runtime.loop.EventLoop;
 import java.util.ArrayDeque;
 import java.util.Queue;
 import java.util.function.Consumer;

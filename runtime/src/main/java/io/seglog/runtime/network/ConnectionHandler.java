@@ -1,4 +1,4 @@
-package io.seglog.runtime;
+package io.seglog.runtime.network;
 
 import io.netty.buffer.ByteBuf;
 import io.seglog.protocol.message.Failure;

@@ -1,4 +1,4 @@
-package io.seglog.runtime;
+package io.seglog.runtime.limits;
 
 import java.util.LinkedHashMap;
 import java.util.function.ToLongFunction;

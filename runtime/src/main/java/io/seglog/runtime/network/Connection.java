@@ -1,6 +1,8 @@
-package io.seglog.runtime;
+package io.seglog.runtime.network;
 
 import io.netty.buffer.ByteBuf;
+import io.seglog.runtime.Address;
+import io.seglog.runtime.loop.EventLoop;
 import java.security.cert.X509Certificate;
 import java.util.List;
 import java.util.function.Function;

@@ -1,6 +1,7 @@
-package io.seglog.runtime;
+package io.seglog.runtime.network;
 
 import io.netty.buffer.ByteBuf;
+import io.seglog.runtime.Address;
 
 /** A UDP socket. Datagrams may be lost, duplicated or reordered. */
 public interface DatagramSocket {

@@ -1,4 +1,4 @@
-package io.seglog.runtime;
+package io.seglog.runtime.network;
 
 import io.seglog.protocol.Failures;
 import io.seglog.protocol.message.Failure;

@@ -1,4 +1,4 @@
-package io.seglog.runtime;
+package io.seglog.runtime.disk;
 
 import io.seglog.protocol.MalformedDataException;
 import java.io.IOException;

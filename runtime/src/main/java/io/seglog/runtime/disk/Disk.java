@@ -1,12 +1,13 @@
-package io.seglog.runtime;
+package io.seglog.runtime.disk;
 
 import java.io.IOException;
 import java.util.List;
 
 /**
  * A broker's data directory. Paths are relative and separated by '/'; the root is "". Thread-safe.
- * Every call blocks, so after startup it belongs on a {@linkplain Host#createWorker worker}.
- * Creations, renames and deletions are durable only after {@link #syncDirectory} of the parent.
+ * Every call blocks, so after startup it belongs on a {@linkplain
+ * io.seglog.runtime.Host#createWorker worker}. Creations, renames and deletions are durable only
+ * after {@link #syncDirectory} of the parent.
  */
 public interface Disk {
   /** Alignment of the position, length and buffer address of each direct read and write. */

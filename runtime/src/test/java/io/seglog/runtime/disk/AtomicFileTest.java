@@ -1,4 +1,4 @@
-package io.seglog.runtime;
+package io.seglog.runtime.disk;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;

@@ -1,5 +1,6 @@
-package io.seglog.runtime;
+package io.seglog.runtime.limits;
 
+import io.seglog.runtime.loop.Clock;
 import java.time.Duration;
 
 /** Counts recent events. The weight of an event halves with each half-life. Not thread-safe. */

@@ -1,4 +1,4 @@
-package io.seglog.runtime;
+package io.seglog.runtime.disk;
 
 import java.io.Closeable;
 import java.io.IOException;

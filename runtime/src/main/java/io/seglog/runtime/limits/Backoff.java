@@ -1,4 +1,4 @@
-package io.seglog.runtime;
+package io.seglog.runtime.limits;
 
 import io.seglog.protocol.message.Failure;
 import java.util.concurrent.TimeUnit;

@@ -1,4 +1,4 @@
-package io.seglog.runtime;
+package io.seglog.runtime.disk;
 
 import static io.seglog.protocol.Hashes.computeChecksum;
 

@@ -1,4 +1,4 @@
-package io.seglog.runtime;
+package io.seglog.runtime.loop;
 
 /** A source of time. Thread-safe. */
 public interface Clock {

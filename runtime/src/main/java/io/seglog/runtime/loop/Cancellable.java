@@ -1,4 +1,4 @@
-package io.seglog.runtime;
+package io.seglog.runtime.loop;
 
 /** A timer or registration that its owner can end. Cancelling twice has no effect. */
 @FunctionalInterface

@@ -1,7 +1,8 @@
-package io.seglog.runtime;
+package io.seglog.runtime.limits;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.seglog.runtime.loop.Clock;
 import org.junit.jupiter.api.Test;
 
 class PacerTest implements Clock {

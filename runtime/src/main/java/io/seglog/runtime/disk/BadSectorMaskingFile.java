@@ -1,6 +1,6 @@
-package io.seglog.runtime;
+package io.seglog.runtime.disk;
 
-import static io.seglog.runtime.Disk.BLOCK_SIZE_BYTES;
+import static io.seglog.runtime.disk.Disk.BLOCK_SIZE_BYTES;
 
 import java.io.IOException;
 import java.nio.ByteBuffer;

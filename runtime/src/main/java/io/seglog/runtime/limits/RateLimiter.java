@@ -1,5 +1,6 @@
-package io.seglog.runtime;
+package io.seglog.runtime.limits;
 
+import io.seglog.runtime.loop.Clock;
 import java.util.concurrent.TimeUnit;
 
 /** A token bucket that lets its user overdraw, and then wait. Thread-safe. */

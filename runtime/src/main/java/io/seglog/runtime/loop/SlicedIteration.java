@@ -1,4 +1,4 @@
-package io.seglog.runtime;
+package io.seglog.runtime.loop;
 
 import java.util.Iterator;
 import java.util.concurrent.TimeUnit;

@@ -1,4 +1,4 @@
-package io.seglog.runtime;
+package io.seglog.runtime.loop;
 
 import io.seglog.protocol.Result;
 import java.util.List;
