@@ -11,7 +11,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicInteger;
-import java.util.function.BooleanSupplier;
 import java.util.stream.IntStream;
 
 /** Writes values and tombstones to a compacted topic, and scans it from offset 0 repeatedly. */
@@ -58,9 +57,9 @@ final class CompactionWorkload {
           try (Driver.Reader reader = driver.createReader()) {
             threads.repeatStep(() -> {
               long deadlineNanos = System.nanoTime() + MAX_SCAN_DURATION.toNanos();
-              BooleanSupplier poll = startScan(driver, reader);
+              var scan = new Scan(driver, reader);
               while (System.nanoTime() - deadlineNanos < 0) {
-                poll.getAsBoolean();
+                scan.pollRecords();
               }
             });
           }
@@ -70,7 +69,13 @@ final class CompactionWorkload {
   /** Scans up to the last acknowledged records. Call it after the writers have stopped. */
   void scanAllRecords(Driver driver) {
     try (Driver.Reader reader = driver.createReader()) {
-      TestCluster.waitUntil(driver.getName() + " has scanned " + TOPIC, startScan(driver, reader));
+      var scan = new Scan(driver, reader);
+      TestCluster.waitUntil(
+          scan.client + " is at the end",
+          () -> {
+            scan.pollRecords();
+            return scan.positions.equals(acknowledgedEnds);
+          });
     }
   }
 
@@ -82,15 +87,21 @@ final class CompactionWorkload {
         append -> acknowledgedEnds.merge(range, append.offset() + 1, Math::max));
   }
 
-  /** Returns a function that polls under a new client name, and tells whether it has caught up. */
-  private BooleanSupplier startScan(Driver driver, Driver.Reader reader) {
-    String client = driver.getName() + "-scan-" + scanCount.incrementAndGet();
-    var positions = new HashMap<TopicRange, Long>();
-    RANGES.forEach(range -> positions.put(range, 0L));
-    reader.assignRanges(positions);
-    return () -> {
+  /** One read from offset 0, under a client name of its own. */
+  private final class Scan {
+    final String client;
+    final Map<TopicRange, Long> positions = new HashMap<>();
+    private final Driver.Reader reader;
+
+    Scan(Driver driver, Driver.Reader reader) {
+      this.reader = reader;
+      client = driver.getName() + "-scan-" + scanCount.incrementAndGet();
+      RANGES.forEach(range -> positions.put(range, 0L));
+      reader.assignRanges(positions);
+    }
+
+    void pollRecords() {
       operations.pollRecords(client, reader, positions);
-      return positions.equals(acknowledgedEnds);
-    };
+    }
   }
 }
