@@ -9,6 +9,9 @@ import java.util.function.Consumer;
 public interface LeaderRange extends ReadableRange {
   String getTopicName();
 
+  /** Returns whether this broker has recovered a segment of the range in the last few seconds. */
+  boolean isRecentlyRecovered();
+
   /**
    * Reports a commit offset that covers every append acknowledged before this call, by any broker.
    * Confirms leadership with a follower, or with the shard if no segment is active.

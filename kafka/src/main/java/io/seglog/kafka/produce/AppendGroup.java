@@ -70,10 +70,14 @@ final class AppendGroup implements AppendListener {
     return appends.get(tag).getOrder();
   }
 
+  /**
+   * A leader hint spares the Java producer its backoff, but makes it rebuild and reload the metadata
+   * of all its partitions. That is the lower cost only after a failure, which has raised the backoff.
+   */
   @Override
   public void onResendRequired(int tag, LeaderRange range) {
-    Route route = range.getRoute();
-    addReport(() -> appends.get(tag).reportResendRequest(route));
+    Route hintedRoute = range.isRecentlyRecovered() ? range.getRoute() : null;
+    addReport(() -> appends.get(tag).reportResendRequest(hintedRoute));
   }
 
   @Override

@@ -85,7 +85,12 @@ final class PartitionAppend {
     return order;
   }
 
-  /** Returns the range's route if its leader must receive the batch again, and otherwise null. */
+  /** Returns whether the range's leader must receive the batch again. */
+  boolean isResendRequested() {
+    return RESEND_REQUEST.equals(failure);
+  }
+
+  /** Returns the route that a resend request should name as a leader hint, or null. */
   @Nullable Route getResendRoute() {
     return resendRoute;
   }
@@ -156,9 +161,9 @@ final class PartitionAppend {
     }
   }
 
-  void reportResendRequest(Route route) {
+  void reportResendRequest(@Nullable Route hintedRoute) {
     if (!reported) {
-      resendRoute = route;
+      resendRoute = hintedRoute;
       reportFailure(RESEND_REQUEST);
     }
   }

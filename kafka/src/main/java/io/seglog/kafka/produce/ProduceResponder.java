@@ -201,11 +201,11 @@ final class ProduceResponder {
           ? PREDECESSOR_FAILED
           : null;
     }
-    Route resendRoute = append.getResendRoute();
-    if (resendRoute != null) {
+    if (append.isResendRequested()) {
+      Route resendRoute = append.getResendRoute();
       resendRequestCount.increment();
       append.getTracker().recordResendRequest(requireNonNull(sequence));
-      return connection.getClientLibrary() == ClientLibrary.JAVA && hints.isEnabled()
+      return resendRoute != null && connection.getClientLibrary() == ClientLibrary.JAVA && hints.isEnabled()
           ? failure.toBuilder().setCode(ErrorCode.NOT_LEADER).setRoute(resendRoute).build()
           : failure;
     }

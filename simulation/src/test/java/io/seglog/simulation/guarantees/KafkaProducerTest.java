@@ -58,9 +58,23 @@ class KafkaProducerTest {
     assertThat(countAppendedRecords()).isEqualTo(10);
   }
 
+  /** NOT_LEADER_OR_FOLLOWER would make the client reload the metadata of all its topics. */
   @Test
-  void raisesHintedEpochSoThatResendSkipsBackoff() {
+  void requestsResendWithoutMetadataRefresh() {
     produceValues(connectToLeader(), 0, 0, "first");
+    SimulatedKafkaClient connection = connectToLeader();
+    sendValues(connection, 0, 1, "second");
+    PartitionProduceResponse refusal = awaitResults(connection).getFirst();
+    assertThat(Errors.forCode(refusal.errorCode())).isEqualTo(Errors.NOT_ENOUGH_REPLICAS);
+    assertThat(refusal.currentLeader().leaderId()).isEqualTo(-1);
+    assertThat(produceValues(connection, 0, 1, "second")).isEqualTo(Errors.NONE);
+  }
+
+  @Test
+  void raisesHintedEpochAfterRecoverySoThatResendSkipsBackoff() {
+    produceValues(connectToLeader(), 0, 0, "first");
+    fixture.listActiveReplicas().getFirst().getMachine().killProcess();
+    fixture.runSeconds(2);
     SimulatedKafkaClient connection = connectToLeader();
     sendValues(connection, 0, 1, "second");
     PartitionProduceResponse refusal = awaitResults(connection).getFirst();
