@@ -29,9 +29,10 @@ record GrowthScenario(ScenarioContext context) implements Scenario {
 
   @Override
   public List<Figure> observeCluster(FaultPlan plan) {
-    LongSupplier movedSegments = context.probe.trackMetric(_ -> true, "repair_replacements");
     long endMillis = Math.min(FAIR_SHARE_LIMIT_MILLIS, plan.getDurationMillis());
     plan.sleepUntil(0);
+    // The repairs of the previous scenario can continue during the warm-up.
+    LongSupplier movedSegments = context.probe.trackMetric(_ -> true, "repair_replacements");
     boolean allWriting =
         Polling.waitUntil(
             Duration.ofMillis(WriteShares.getSampleStartMillis(endMillis)),
