@@ -71,8 +71,9 @@ final class AppendGroup implements AppendListener {
   }
 
   /**
-   * A leader hint spares the Java producer its backoff, but makes it rebuild and reload the metadata
-   * of all its partitions. That is the lower cost only after a failure, which has raised the backoff.
+   * A leader hint spares the Java producer its backoff, but makes it rebuild and reload the
+   * metadata of all its partitions. That is the lower cost only after a failure, which has raised
+   * the backoff.
    */
   @Override
   public void onResendRequired(int tag, LeaderRange range) {

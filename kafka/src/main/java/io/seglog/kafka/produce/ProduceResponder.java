@@ -205,7 +205,9 @@ final class ProduceResponder {
       Route resendRoute = append.getResendRoute();
       resendRequestCount.increment();
       append.getTracker().recordResendRequest(requireNonNull(sequence));
-      return resendRoute != null && connection.getClientLibrary() == ClientLibrary.JAVA && hints.isEnabled()
+      return resendRoute != null
+              && connection.getClientLibrary() == ClientLibrary.JAVA
+              && hints.isEnabled()
           ? failure.toBuilder().setCode(ErrorCode.NOT_LEADER).setRoute(resendRoute).build()
           : failure;
     }

@@ -5,13 +5,17 @@ import io.seglog.membership.Membership;
 import io.seglog.protocol.Hashes;
 import io.seglog.protocol.RangeId;
 import io.seglog.protocol.message.BrokerState;
+import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
+import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Spreads the rolls away from a decommissioning broker over time. Nobody waits for them, and at
- * full speed they would saturate that broker and the shard leaders.
+ * Spreads the rolls away from a decommissioning broker over time, and further while appends or
+ * rolls are slow. Nobody waits for them, and at full speed they would saturate that broker and the
+ * shard leaders.
  */
 final class DecommissionPace {
   /** The rate at which all leaders together move one broker's active replicas. */
@@ -19,10 +23,22 @@ final class DecommissionPace {
 
   private static final int MAX_DURATION_SECONDS = 60;
 
-  private record Schedule(int startSeconds, int durationSeconds) {}
+  private static final long MAX_APPEND_LATENCY_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
+
+  /** A roll takes a read and a commit of its shard, whose leader is usually on another host. */
+  private static final int MAX_ROLL_TICKS = 3;
+
+  /** A second with a slow append or roll counts as this fraction, so a decommission always ends. */
+  private static final double SLOW_SECOND_PROGRESS = 0.125;
+
+  private record Schedule(double startSeconds, int durationSeconds) {}
+
+  private record StartedRoll(LedRange range, long startTick) {}
 
   private final Map<Integer, Schedule> schedulesByBrokerId = new HashMap<>();
-  private int nowSeconds;
+  private final List<StartedRoll> startedRolls = new ArrayList<>();
+  private double progressSeconds;
+  private boolean slow;
 
   /** Returns whether the range's roll away from {@code broker}, which is leaving, should start. */
   boolean isRollDue(Member broker, RangeId rangeId) {
@@ -34,24 +50,46 @@ final class DecommissionPace {
             broker.getBrokerId(),
             _ ->
                 new Schedule(
-                    nowSeconds,
+                    progressSeconds,
                     Math.clamp(
                         broker.load().getActiveReplicaCount() / REPLICAS_PER_SECOND,
                         1,
                         MAX_DURATION_SECONDS)));
-    return nowSeconds - schedule.startSeconds()
-        >= Math.floorMod(Hashes.mixBits(rangeId.hashCode()), schedule.durationSeconds());
+    double fraction = (double) (Hashes.mixBits(rangeId.hashCode()) & 0xffff) / 0x10000;
+    return progressSeconds - schedule.startSeconds() >= fraction * schedule.durationSeconds();
   }
 
   /** Returns whether further rolls become due in the next second. */
   boolean isRunning() {
     return schedulesByBrokerId.values().stream()
-        .anyMatch(schedule -> nowSeconds - schedule.startSeconds() <= schedule.durationSeconds());
+        .anyMatch(schedule ->
+            progressSeconds - schedule.startSeconds() <= schedule.durationSeconds() + 1);
+  }
+
+  void recordRollStart(LedRange range, long tick) {
+    if (!schedulesByBrokerId.isEmpty()) {
+      startedRolls.add(new StartedRoll(range, tick));
+    }
+  }
+
+  /** Runs at each tick. */
+  void sampleLatency(WritePipeline pipeline, long tick) {
+    if (schedulesByBrokerId.isEmpty()) {
+      startedRolls.clear();
+      return;
+    }
+    startedRolls.removeIf(
+        roll -> roll.range().getPhase() == LedRange.Phase.ENDED || !roll.range().isInTransition());
+    slow |=
+        pipeline.getRecentLatencyNanos() >= MAX_APPEND_LATENCY_NANOS
+            || (!startedRolls.isEmpty()
+                && tick - startedRolls.getFirst().startTick() >= MAX_ROLL_TICKS);
   }
 
   /** Also forgets the brokers that have left, or have been activated again. */
   void advanceSecond(Membership membership) {
-    nowSeconds++;
+    progressSeconds += slow ? SLOW_SECOND_PROGRESS : 1;
+    slow = false;
     schedulesByBrokerId.keySet().removeIf(brokerId -> !isPaced(membership.findMember(brokerId)));
   }
 

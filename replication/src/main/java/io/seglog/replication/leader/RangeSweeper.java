@@ -112,6 +112,7 @@ final class RangeSweeper {
 
   void onTick(Collection<LedRange> loadedRanges) {
     boolean newSecond = context.getTick() % Ticker.TICKS_PER_SECOND == 0;
+    decommissionPace.sampleLatency(context.pipeline(), context.getTick());
     if (newSecond) {
 
       decommissionPace.advanceSecond(context.getLoop().membership());
@@ -157,6 +158,7 @@ final class RangeSweeper {
     while (remainingRolls > 0 && !dueRolls.isEmpty()) {
       DueRoll roll = dueRolls.remove();
       if (roll.range().getEpoch() == roll.epoch() && roll.range().startPlannedRoll(null)) {
+        decommissionPace.recordRollStart(roll.range(), context.getTick());
         remainingRolls--;
       }
     }

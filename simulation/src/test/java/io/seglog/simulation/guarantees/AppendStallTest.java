@@ -53,8 +53,8 @@ class AppendStallTest {
   @ParameterizedTest(name = "killed={0}")
   @CsvSource({"true, 500", "false, 1500"})
   void rackLossStallsOnlyRangesThatItLed(boolean killed, long limitMillis) {
+    List<Route> routes = updateProducerRoutes();
     int shardLeaderId = fixture.getShard(0).getLeaderId();
-    List<Route> routes = lookUpRoutes();
     SimulatedBroker victim = fixture.cluster.findBroker(shardLeaderId).orElseThrow();
     List<SimulatedBroker> rack =
         fixture.cluster.listNeighbors(victim, List.of(BrokerSettings.DATACENTER));
@@ -151,10 +151,54 @@ class AppendStallTest {
     assertThat(fixture.appendFailures).isEmpty();
   }
 
+  @ParameterizedTest(name = "latencyMillis={0}")
+  @CsvSource({"1, 0, 0", "30, 50, 95"})
+  void decommissionSlowsDownWhileAppendsAreSlow(int latencyMillis, int minPercent, int maxPercent) {
+    int leavingId = fixture.cluster.getBrokers().get(3).getId();
+    long replicaCount = countActiveReplicas(leavingId);
+    Duration latency = Duration.ofMillis(latencyMillis);
+    fixture
+        .simulator
+        .getNetwork()
+        .setLatency(latency.dividedBy(2).plus(latency.dividedBy(3)), latency);
+
+    fixture.admin.manageBroker(leavingId, ManageBrokerRequest.Action.DECOMMISSION, _ -> {});
+    runLoad(8);
+
+    assertThat(100.0 * (double) countActiveReplicas(leavingId) / (double) replicaCount)
+        .isBetween((double) minPercent, (double) maxPercent);
+    runLoad(latencyMillis > 1 ? 40 : 0);
+    assertThat(countActiveReplicas(leavingId)).isZero();
+    assertThat(fixture.appendFailures).isEmpty();
+  }
+
+  private long countActiveReplicas(int brokerId) {
+    return lookUpRoutes().stream()
+        .filter(route ->
+            route.getLeaderId() == brokerId || route.getFollowerIdsList().contains(brokerId))
+        .count();
+  }
+
   private List<Route> lookUpRoutes() {
     return fixture
         .<TopicInfo>requireSuccess(callback -> fixture.admin.lookupTopic(TOPIC, callback))
         .getRoutesList();
+  }
+
+  /**
+   * A producer learns of a move only with its next append, and until then depends on the previous
+   * leader too. Returns routes that the producer and the shard agree on.
+   */
+  private List<Route> updateProducerRoutes() {
+    List<Route> previousRoutes;
+    List<Route> routes = lookUpRoutes();
+    do {
+      previousRoutes = routes;
+      IntStream.range(0, RANGE_COUNT).forEach(this::sendRecord);
+      fixture.simulator.runFor(Duration.ofMillis(100));
+      routes = lookUpRoutes();
+    } while (!routes.equals(previousRoutes));
+    return routes;
   }
 
   private long getStallMillis(IntPredicate rangeFilter) {
