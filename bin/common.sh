@@ -70,7 +70,7 @@ prepare_java() {
   class_path="$SEGLOG_HOME/lib/*"
   if [[ -e "$SEGLOG_HOME/pom.xml" ]]; then
     build_module "$1"
-    class_path="$SEGLOG_HOME/$1/target/*:$SEGLOG_HOME/$1/target/lib/*"
+    class_path="$SEGLOG_HOME/$1/target/seglog-$1.jar:$SEGLOG_HOME/$1/target/lib/*"
   fi
 }
 

@@ -3,7 +3,7 @@
   <modelVersion>4.0.0</modelVersion>
   <groupId>io.seglog</groupId>
   <artifactId>seglog-ecosystem-kafka</artifactId>
-  <version>0.1.0</version>
+  <version>0.2.0</version>
   <packaging>pom</packaging>
   <description>The class path of the Kafka programs that bin/ecosystem-suite runs.</description>
 
