@@ -40,7 +40,8 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /** Checks what Kafka clients see across leader-changing rolls, broker faults and a dead shard. */
 class KafkaFailoverTest {
-  private static final Map<String, String> SMALL_SEGMENTS = Map.of("segment.bytes", "32768");
+  // A leader keeps a range with smaller segments until it has measured its roll rate.
+  private static final Map<String, String> SMALL_SEGMENTS = Map.of("segment.bytes", "262144");
 
   @RegisterExtension
   static final ClusterExtension CLUSTER =
@@ -60,7 +61,9 @@ class KafkaFailoverTest {
   void deliversEachRecordOnceAndInOrderToJavaClients(String codec) {
     WireTopic topic = WireTopic.createTopic(CLUSTER, 1, SMALL_SEGMENTS);
     List<String> values =
-        Stream.generate(() -> UUID.randomUUID() + "/" + UUID.randomUUID()).limit(4000).toList();
+        Stream.generate(() -> Stream.generate(UUID::randomUUID).limit(16).toList().toString())
+            .limit(4000)
+            .toList();
     try (var producer = clients.createProducer(Map.of("compression.type", codec));
         var tailConsumer = clients.createConsumer(topic.name(), "none");
         var lateConsumer = clients.createConsumer(topic.name(), "none")) {
@@ -88,7 +91,7 @@ class KafkaFailoverTest {
   @Test
   void storesEveryUnacknowledgedRecordAcrossPlannedMoves() throws InterruptedException {
     WireTopic topic = WireTopic.createTopic(CLUSTER, 1, SMALL_SEGMENTS);
-    List<String> values = IntStream.range(0, 3000).mapToObj("%0100d"::formatted).toList();
+    List<String> values = IntStream.range(0, 3000).mapToObj("%01300d"::formatted).toList();
     CompletableFuture<Void> stop = CompletableFuture.completedFuture(null);
     try (var producer = clients.createProducer(Map.of("acks", "0", "linger.ms", 0))) {
       for (int index = 0; index < values.size(); index++) {
@@ -112,7 +115,7 @@ class KafkaFailoverTest {
     WireTopic topic = WireTopic.createTopic(CLUSTER, 1, SMALL_SEGMENTS);
     int oldLeaderId = topic.findLeaderId(0);
     topic.produceWithRetries(0, createBatch(1, 0, 10));
-    topic.produceWithRetries(0, createBatch(1, 1, 40_000));
+    topic.produceWithRetries(0, createBatch(1, 1, 300_000));
     topic.produceWithRetries(0, createBatch(1, 2, 10));
     TestCluster.waitUntil(
         "the roll changes the leader", () -> topic.findLeaderId(0) != oldLeaderId);
@@ -120,7 +123,7 @@ class KafkaFailoverTest {
     try (var oldLeader = new WireClient(CLUSTER, oldLeaderId)) {
       var response =
           (ProduceResponseData)
-              oldLeader.callApi(topic.createProduce(0, createBatch(1, 1, 40_000)), 13);
+              oldLeader.callApi(topic.createProduce(0, createBatch(1, 1, 300_000)), 13);
       int hintedId = WireTopic.getProduceResult(response).currentLeader().leaderId();
       var endpoint = response.nodeEndpoints().find(hintedId);
       assertThat(hintedId).isEqualTo(topic.findLeaderId(0));
@@ -134,7 +137,7 @@ class KafkaFailoverTest {
           .isEqualTo(hintedId);
     }
     try (WireClient newLeader = topic.connectToLeader(0)) {
-      assertThat(topic.produceBatch(newLeader, 0, createBatch(1, 1, 40_000)).baseOffset())
+      assertThat(topic.produceBatch(newLeader, 0, createBatch(1, 1, 300_000)).baseOffset())
           .isEqualTo(1);
     }
   }
