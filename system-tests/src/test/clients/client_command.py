@@ -6,7 +6,7 @@ from collections.abc import Callable, Iterable, Iterator
 from typing import Protocol
 
 PARTITION_COUNT = 4
-TOPIC_CONFIG = {"segment.bytes": "16384"}
+TOPIC_CONFIG = {"segment.bytes": "262144"}
 SEND_INTERVAL_SECONDS = 0.005
 
 

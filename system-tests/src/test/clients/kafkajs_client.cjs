@@ -25,7 +25,7 @@ async function runAdminAction(action) {
  * @returns {Promise<void>}
  */
 async function createTopic(admin) {
-  const configEntries = [{ name: "segment.bytes", value: "16384" }];
+  const configEntries = [{ name: "segment.bytes", value: "262144" }];
   await admin.createTopics({ topics: [{ topic, numPartitions: PARTITION_COUNT, configEntries }] });
   const { resources } = await admin.describeConfigs({
     includeSynonyms: false,

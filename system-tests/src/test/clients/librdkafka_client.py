@@ -36,7 +36,7 @@ class LibrdkafkaClient:
 
     def produce_values(self, partition: int, codec: str, values: Iterable[bytes]) -> None:
         # batch.size is below segment.bytes, so that a backlog still spans several segments.
-        options = {"compression.type": codec, "enable.idempotence": True, "batch.size": 8192}
+        options = {"compression.type": codec, "enable.idempotence": True, "batch.size": 131072}
         producer = Producer(self.config | options)
         for value in values:
             producer.produce(self.topic, value, partition=partition, on_delivery=check_delivery)

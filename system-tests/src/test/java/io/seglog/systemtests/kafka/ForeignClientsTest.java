@@ -63,7 +63,7 @@ class ForeignClientsTest {
   @ParameterizedTest
   @EnumSource
   void producesConsumesAndAdministers(Client client) {
-    assertThat(client.startCommand("", "create").join()).isEqualTo("16384\n");
+    assertThat(client.startCommand("", "create").join()).isEqualTo("262144\n");
     var topic = new WireTopic(CLUSTER, client.name());
     List<String> codecs = client.getCodecs();
 
@@ -116,13 +116,13 @@ class ForeignClientsTest {
   }
 
   /**
-   * The random bytes of all values fill at least five 16 KiB segments with any codec and batching.
+   * The random bytes of all values fill at least five 256 KiB segments with any codec and batching.
    * The padding is compressible, because clients send a batch uncompressed if that is smaller.
    */
   private static String createValue(int index) {
-    byte[] randomBytes = new byte[150];
+    byte[] randomBytes = new byte[2800];
     new Random(index).nextBytes(randomBytes);
-    return index + "-" + Base64.getEncoder().encodeToString(randomBytes) + "x".repeat(100);
+    return index + "-" + Base64.getEncoder().encodeToString(randomBytes) + "x".repeat(1600);
   }
 
   /** A member's last commit fails if its coordinator has just moved, as it would on Kafka. */
