@@ -9,7 +9,7 @@ import io.seglog.kafka.produce.AppendForwarder;
 import io.seglog.kafka.produce.RedirectedBatches;
 import io.seglog.protocol.Frames;
 import io.seglog.protocol.message.Failure;
-import io.seglog.runtime.loop.Cancellable;
+import io.seglog.runtime.Cancellable;
 import io.seglog.runtime.loop.FanOut;
 import io.seglog.runtime.network.Connection;
 import io.seglog.runtime.network.ConnectionHandler;

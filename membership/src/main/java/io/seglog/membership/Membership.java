@@ -3,7 +3,7 @@ package io.seglog.membership;
 import io.seglog.protocol.message.BrokerIdentity;
 import io.seglog.protocol.message.BrokerLoad;
 import io.seglog.protocol.message.BrokerState;
-import io.seglog.runtime.loop.EventLoop;
+import io.seglog.runtime.EventLoop;
 import java.util.HashMap;
 import java.util.List;
 import java.util.function.Consumer;

@@ -1,7 +1,7 @@
 package io.seglog.membership;
 
 import io.seglog.protocol.message.ShardInfo;
-import io.seglog.runtime.loop.EventLoop;
+import io.seglog.runtime.EventLoop;
 import java.util.List;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;

@@ -4,8 +4,8 @@ import io.netty.buffer.ByteBuf;
 import io.seglog.protocol.Failures;
 import io.seglog.protocol.message.Failure;
 import io.seglog.protocol.record.BatchValidator;
+import io.seglog.runtime.Clock;
 import io.seglog.runtime.limits.RateLimiter;
-import io.seglog.runtime.loop.Clock;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 

@@ -1,7 +1,7 @@
 package io.seglog.replication;
 
+import io.seglog.runtime.Clock;
 import io.seglog.runtime.limits.RateLimiter;
-import io.seglog.runtime.loop.Clock;
 import java.util.concurrent.TimeUnit;
 
 /**

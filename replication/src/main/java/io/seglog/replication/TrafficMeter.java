@@ -3,7 +3,7 @@ package io.seglog.replication;
 import io.seglog.metadata.MetadataService;
 import io.seglog.metadata.operation.Operations;
 import io.seglog.protocol.TopicId;
-import io.seglog.runtime.loop.EventLoop;
+import io.seglog.runtime.EventLoop;
 import io.seglog.runtime.loop.FanOut;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;

@@ -1,8 +1,6 @@
 package io.seglog.runtime;
 
 import io.netty.buffer.ByteBufAllocator;
-import io.seglog.runtime.loop.Clock;
-import io.seglog.runtime.loop.EventLoop;
 import io.seglog.runtime.metrics.Metrics;
 import io.seglog.runtime.network.Network;
 import java.util.random.RandomGenerator;

@@ -1,7 +1,6 @@
 package io.seglog.runtime;
 
 import io.seglog.runtime.disk.Disk;
-import io.seglog.runtime.loop.EventLoop;
 import java.util.concurrent.Executor;
 
 /** Creates the threads of one real or simulated process. Thread-safe. */

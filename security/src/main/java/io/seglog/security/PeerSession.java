@@ -1,6 +1,6 @@
 package io.seglog.security;
 
-import io.seglog.runtime.loop.EventLoop;
+import io.seglog.runtime.EventLoop;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;

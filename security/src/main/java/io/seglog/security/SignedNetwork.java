@@ -2,7 +2,7 @@ package io.seglog.security;
 
 import io.netty.buffer.ByteBuf;
 import io.seglog.runtime.Address;
-import io.seglog.runtime.loop.Cancellable;
+import io.seglog.runtime.Cancellable;
 import io.seglog.runtime.network.Connection;
 import io.seglog.runtime.network.ConnectionHandler;
 import io.seglog.runtime.network.DatagramSocket;

@@ -2,10 +2,10 @@ package io.seglog.server;
 
 import io.seglog.kafka.KafkaListener;
 import io.seglog.protocol.Result;
+import io.seglog.runtime.EventLoop;
 import io.seglog.runtime.Host;
 import io.seglog.runtime.config.Settings;
 import io.seglog.runtime.disk.Disk;
-import io.seglog.runtime.loop.EventLoop;
 import io.seglog.runtime.loop.FanOut;
 import java.util.List;
 import java.util.function.BiConsumer;

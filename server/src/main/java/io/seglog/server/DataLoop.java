@@ -11,7 +11,7 @@ import io.seglog.replication.read.RangeReadService;
 import io.seglog.replication.read.ReplicaChecker;
 import io.seglog.replication.read.SegmentReader;
 import io.seglog.runtime.Environment;
-import io.seglog.runtime.loop.EventLoop;
+import io.seglog.runtime.EventLoop;
 import io.seglog.server.listener.NativeDataService;
 import io.seglog.storage.SegmentStores;
 import java.util.function.Consumer;

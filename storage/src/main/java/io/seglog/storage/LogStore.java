@@ -3,7 +3,7 @@ package io.seglog.storage;
 import io.seglog.protocol.Result;
 import io.seglog.protocol.SegmentId;
 import io.seglog.protocol.message.Empty;
-import io.seglog.runtime.loop.Cancellable;
+import io.seglog.runtime.Cancellable;
 import io.seglog.runtime.metrics.Metrics;
 import io.seglog.storage.context.DiskWorker;
 import io.seglog.storage.context.StoreContext;

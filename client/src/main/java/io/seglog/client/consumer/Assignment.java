@@ -15,7 +15,7 @@ import io.seglog.protocol.message.Failure;
 import io.seglog.protocol.message.Route;
 import io.seglog.protocol.record.CodecUnavailableException;
 import io.seglog.protocol.record.RecordCursor;
-import io.seglog.runtime.loop.Cancellable;
+import io.seglog.runtime.Cancellable;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;

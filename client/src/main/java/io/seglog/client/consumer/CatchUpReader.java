@@ -19,7 +19,7 @@ import io.seglog.protocol.message.OperationResult;
 import io.seglog.protocol.message.ReadSegmentRequest;
 import io.seglog.protocol.message.SegmentInfo;
 import io.seglog.protocol.message.SegmentPage;
-import io.seglog.runtime.loop.Cancellable;
+import io.seglog.runtime.Cancellable;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collections;

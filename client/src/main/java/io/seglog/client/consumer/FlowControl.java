@@ -1,7 +1,7 @@
 package io.seglog.client.consumer;
 
+import io.seglog.runtime.EventLoop;
 import io.seglog.runtime.loop.CoalescedTask;
-import io.seglog.runtime.loop.EventLoop;
 import java.util.LinkedHashSet;
 import java.util.Set;
 

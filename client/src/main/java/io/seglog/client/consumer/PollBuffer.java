@@ -5,7 +5,7 @@ import static java.util.Objects.requireNonNull;
 import io.seglog.client.common.TopicRange;
 import io.seglog.protocol.message.Failure;
 import io.seglog.protocol.record.RecordCursor;
-import io.seglog.runtime.loop.Clock;
+import io.seglog.runtime.Clock;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.HashMap;

@@ -2,9 +2,9 @@ package io.seglog.client.consumer;
 
 import io.seglog.client.common.RangeRoute;
 import io.seglog.protocol.message.Failure;
+import io.seglog.runtime.Cancellable;
 import io.seglog.runtime.Environment;
 import io.seglog.runtime.limits.Backoff;
-import io.seglog.runtime.loop.Cancellable;
 import org.jspecify.annotations.Nullable;
 
 /**

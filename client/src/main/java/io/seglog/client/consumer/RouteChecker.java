@@ -1,7 +1,7 @@
 package io.seglog.client.consumer;
 
-import io.seglog.runtime.loop.Cancellable;
-import io.seglog.runtime.loop.EventLoop;
+import io.seglog.runtime.Cancellable;
+import io.seglog.runtime.EventLoop;
 import java.util.ArrayDeque;
 import java.util.HashMap;
 import java.util.Map;

@@ -1,7 +1,7 @@
 package io.seglog.client.consumer;
 
+import io.seglog.runtime.Cancellable;
 import io.seglog.runtime.Environment;
-import io.seglog.runtime.loop.Cancellable;
 import java.util.ArrayDeque;
 import java.util.HashMap;
 import java.util.Map;

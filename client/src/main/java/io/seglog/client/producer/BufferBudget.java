@@ -4,7 +4,7 @@ import io.seglog.protocol.BatchView;
 import io.seglog.protocol.Failures;
 import io.seglog.protocol.message.ErrorCode;
 import io.seglog.protocol.message.Failure;
-import io.seglog.runtime.loop.Clock;
+import io.seglog.runtime.Clock;
 import java.util.ArrayDeque;
 import java.util.HashMap;
 import java.util.List;

@@ -4,8 +4,8 @@ import static java.util.Objects.requireNonNull;
 
 import io.seglog.protocol.RangeId;
 import io.seglog.protocol.message.Failure;
+import io.seglog.runtime.Clock;
 import io.seglog.runtime.Environment;
-import io.seglog.runtime.loop.Clock;
 import io.seglog.runtime.loop.CoalescedTask;
 import java.util.ArrayDeque;
 import org.jspecify.annotations.Nullable;

@@ -3,7 +3,7 @@ package io.seglog.client.producer;
 import io.seglog.protocol.record.BatchBuilder;
 import io.seglog.protocol.record.KeyPartitioner;
 import io.seglog.protocol.record.RecordContent;
-import io.seglog.runtime.loop.Clock;
+import io.seglog.runtime.Clock;
 import org.jspecify.annotations.Nullable;
 
 /**

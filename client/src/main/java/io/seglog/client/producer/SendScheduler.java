@@ -1,11 +1,11 @@
 package io.seglog.client.producer;
 
+import io.seglog.runtime.Cancellable;
+import io.seglog.runtime.Clock;
 import io.seglog.runtime.Environment;
+import io.seglog.runtime.EventLoop;
 import io.seglog.runtime.limits.Pacer;
-import io.seglog.runtime.loop.Cancellable;
-import io.seglog.runtime.loop.Clock;
 import io.seglog.runtime.loop.CoalescedTask;
-import io.seglog.runtime.loop.EventLoop;
 import java.util.ArrayDeque;
 import java.util.concurrent.TimeUnit;
 

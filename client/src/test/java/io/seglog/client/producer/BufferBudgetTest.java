@@ -2,7 +2,7 @@ package io.seglog.client.producer;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.seglog.runtime.loop.Clock;
+import io.seglog.runtime.Clock;
 import io.seglog.runtime.system.SystemHost;
 import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.Test;

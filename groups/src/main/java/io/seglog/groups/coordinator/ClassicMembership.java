@@ -7,7 +7,7 @@ import io.seglog.groups.statemachine.MemberClient;
 import io.seglog.protocol.message.ClassicHeartbeatRequest;
 import io.seglog.protocol.message.ClassicHeartbeatResponse;
 import io.seglog.protocol.message.CommittingMember;
-import io.seglog.runtime.loop.EventLoop;
+import io.seglog.runtime.EventLoop;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.Set;

@@ -6,7 +6,7 @@ import io.seglog.protocol.RpcMethod;
 import io.seglog.protocol.message.Empty;
 import io.seglog.protocol.message.GroupCopy;
 import io.seglog.protocol.message.GroupSnapshot;
-import io.seglog.runtime.loop.Cancellable;
+import io.seglog.runtime.Cancellable;
 import io.seglog.runtime.rpc.RpcNode;
 import java.util.HashMap;
 import java.util.Map;

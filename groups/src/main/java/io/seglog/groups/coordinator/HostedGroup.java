@@ -9,7 +9,7 @@ import io.seglog.protocol.message.Failure;
 import io.seglog.protocol.message.GroupSnapshot;
 import io.seglog.protocol.message.StateMachineSnapshot;
 import io.seglog.protocol.message.TopicSnapshot;
-import io.seglog.runtime.loop.Cancellable;
+import io.seglog.runtime.Cancellable;
 import io.seglog.runtime.loop.CoalescedTask;
 import io.seglog.runtime.rpc.RpcNode;
 import java.util.Set;

@@ -2,7 +2,7 @@ package io.seglog.groups.coordinator;
 
 import static java.util.Objects.requireNonNullElse;
 
-import io.seglog.runtime.loop.Cancellable;
+import io.seglog.runtime.Cancellable;
 import org.jspecify.annotations.Nullable;
 
 /** Runs while the members of a failed coordinator may still join this one. */

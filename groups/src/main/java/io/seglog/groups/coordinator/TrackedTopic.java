@@ -18,7 +18,7 @@ import io.seglog.protocol.message.Operation;
 import io.seglog.protocol.message.OperationResult;
 import io.seglog.protocol.message.TopicInfo;
 import io.seglog.protocol.message.TopicSnapshot;
-import io.seglog.runtime.loop.Cancellable;
+import io.seglog.runtime.Cancellable;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.TimeUnit;

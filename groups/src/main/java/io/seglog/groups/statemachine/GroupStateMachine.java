@@ -4,7 +4,7 @@ import io.seglog.protocol.GroupMethods;
 import io.seglog.protocol.message.CommittedOffset;
 import io.seglog.protocol.message.CommittingMember;
 import io.seglog.protocol.message.StateMachineSnapshot;
-import io.seglog.runtime.loop.EventLoop;
+import io.seglog.runtime.EventLoop;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;

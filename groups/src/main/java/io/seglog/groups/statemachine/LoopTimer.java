@@ -2,8 +2,8 @@ package io.seglog.groups.statemachine;
 
 import static java.util.Objects.requireNonNullElse;
 
-import io.seglog.runtime.loop.Cancellable;
-import io.seglog.runtime.loop.EventLoop;
+import io.seglog.runtime.Cancellable;
+import io.seglog.runtime.EventLoop;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;

@@ -11,7 +11,7 @@ import static org.apache.kafka.coordinator.group.GroupCoordinatorConfig.CONSUMER
 import static org.apache.kafka.coordinator.group.GroupCoordinatorConfig.GROUP_INITIAL_REBALANCE_DELAY_MS_CONFIG;
 
 import com.yammer.metrics.core.MetricsRegistry;
-import io.seglog.runtime.loop.Clock;
+import io.seglog.runtime.Clock;
 import java.lang.invoke.MethodHandles;
 import java.util.List;
 import java.util.Map;

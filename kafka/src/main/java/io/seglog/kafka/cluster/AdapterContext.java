@@ -6,10 +6,10 @@ import io.seglog.metadata.MetadataService;
 import io.seglog.metadata.admin.TopicAdmin;
 import io.seglog.protocol.RangeId;
 import io.seglog.runtime.Environment;
+import io.seglog.runtime.EventLoop;
 import io.seglog.runtime.config.Settings;
 import io.seglog.runtime.limits.PacedExecutor;
 import io.seglog.runtime.limits.Pacer;
-import io.seglog.runtime.loop.EventLoop;
 import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.LongAdder;
 

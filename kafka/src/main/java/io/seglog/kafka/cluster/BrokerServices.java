@@ -2,7 +2,7 @@ package io.seglog.kafka.cluster;
 
 import io.seglog.groups.GroupService;
 import io.seglog.membership.ShardMap;
-import io.seglog.runtime.loop.EventLoop;
+import io.seglog.runtime.EventLoop;
 import io.seglog.security.BrokerSecurity;
 import java.util.List;
 import org.jspecify.annotations.Nullable;

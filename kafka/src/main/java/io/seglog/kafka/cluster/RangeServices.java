@@ -3,7 +3,7 @@ package io.seglog.kafka.cluster;
 import io.seglog.replication.DataLoopContext;
 import io.seglog.replication.RangeLeaders;
 import io.seglog.replication.RangeReader;
-import io.seglog.runtime.loop.EventLoop;
+import io.seglog.runtime.EventLoop;
 
 /** The services of one data loop, which only that loop may call. */
 public record RangeServices(DataLoopContext context, RangeLeaders leaders, RangeReader reader) {

@@ -6,7 +6,7 @@ import io.seglog.kafka.cluster.TopicSelector;
 import io.seglog.kafka.connection.ClientLibrary;
 import io.seglog.kafka.connection.KafkaCall;
 import io.seglog.protocol.message.BrokerInfo;
-import io.seglog.runtime.loop.Cancellable;
+import io.seglog.runtime.Cancellable;
 import io.seglog.security.ByteQuota;
 import java.util.Collection;
 import java.util.HashMap;

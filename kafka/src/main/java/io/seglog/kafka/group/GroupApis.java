@@ -11,7 +11,7 @@ import io.seglog.kafka.connection.KafkaCall;
 import io.seglog.kafka.connection.KafkaConnection;
 import io.seglog.protocol.Result;
 import io.seglog.protocol.message.CommitTicket;
-import io.seglog.runtime.loop.EventLoop;
+import io.seglog.runtime.EventLoop;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.Function;

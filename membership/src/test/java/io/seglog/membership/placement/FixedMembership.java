@@ -8,7 +8,7 @@ import io.seglog.protocol.message.BrokerInfo;
 import io.seglog.protocol.message.BrokerLoad;
 import io.seglog.protocol.message.BrokerState;
 import io.seglog.protocol.message.Liveness;
-import io.seglog.runtime.loop.EventLoop;
+import io.seglog.runtime.EventLoop;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;

@@ -7,7 +7,7 @@ import io.seglog.protocol.MessageType;
 import io.seglog.protocol.RpcMethod;
 import io.seglog.protocol.message.SelectRunLeadersRequest;
 import io.seglog.protocol.message.SelectRunLeadersResponse;
-import io.seglog.runtime.loop.Clock;
+import io.seglog.runtime.Clock;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.LinkedHashMap;

@@ -6,7 +6,7 @@ import io.seglog.protocol.Result;
 import io.seglog.protocol.message.Operation;
 import io.seglog.protocol.message.OperationResult;
 import io.seglog.protocol.message.ShardInfo;
-import io.seglog.runtime.loop.EventLoop;
+import io.seglog.runtime.EventLoop;
 import java.util.Comparator;
 import java.util.List;
 import java.util.NavigableSet;

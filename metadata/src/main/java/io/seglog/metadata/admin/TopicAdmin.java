@@ -21,7 +21,7 @@ import io.seglog.protocol.message.RangeKey;
 import io.seglog.protocol.message.TopicSummary;
 import io.seglog.protocol.message.TrimRange;
 import io.seglog.runtime.Environment;
-import io.seglog.runtime.loop.EventLoop;
+import io.seglog.runtime.EventLoop;
 import io.seglog.runtime.rpc.Endpoint;
 import io.seglog.runtime.rpc.RpcNode;
 import java.util.Comparator;

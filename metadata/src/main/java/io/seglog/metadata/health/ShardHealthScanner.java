@@ -10,7 +10,7 @@ import io.seglog.protocol.message.SegmentCounts;
 import io.seglog.protocol.message.SegmentDescription;
 import io.seglog.protocol.message.ShardHealth;
 import io.seglog.protocol.message.StalledRange;
-import io.seglog.runtime.loop.EventLoop;
+import io.seglog.runtime.EventLoop;
 import io.seglog.runtime.loop.SlicedIteration;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;

@@ -2,8 +2,8 @@ package io.seglog.metadata.leader;
 
 import io.seglog.metadata.operation.OperationClass;
 import io.seglog.metadata.operation.OperationValidator;
+import io.seglog.runtime.EventLoop;
 import io.seglog.runtime.loop.CoalescedTask;
-import io.seglog.runtime.loop.EventLoop;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.EnumMap;

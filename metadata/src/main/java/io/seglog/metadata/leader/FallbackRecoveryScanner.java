@@ -7,7 +7,7 @@ import io.seglog.protocol.ReplicaMethods;
 import io.seglog.protocol.message.BrokerIdentity;
 import io.seglog.protocol.message.RecoverRequest;
 import io.seglog.protocol.message.SegmentDescription;
-import io.seglog.runtime.loop.EventLoop;
+import io.seglog.runtime.EventLoop;
 import io.seglog.runtime.loop.SlicedIteration;
 import java.util.List;
 import java.util.concurrent.atomic.LongAdder;

@@ -12,7 +12,7 @@ import io.seglog.protocol.SegmentId;
 import io.seglog.protocol.message.RepairOrder;
 import io.seglog.protocol.message.RepairRequest;
 import io.seglog.protocol.message.SegmentCursor;
-import io.seglog.runtime.loop.Cancellable;
+import io.seglog.runtime.Cancellable;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;

@@ -4,7 +4,7 @@ import io.seglog.metadata.operation.OperationClass;
 import io.seglog.protocol.Failures;
 import io.seglog.protocol.TopicId;
 import io.seglog.protocol.message.shard.Command;
-import io.seglog.runtime.loop.Cancellable;
+import io.seglog.runtime.Cancellable;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.LongAdder;
 

@@ -12,7 +12,7 @@ import io.seglog.protocol.message.BrokerIdentity;
 import io.seglog.protocol.message.DeleteReplicasRequest;
 import io.seglog.protocol.message.SegmentInfo;
 import io.seglog.protocol.message.SegmentKey;
-import io.seglog.runtime.loop.Cancellable;
+import io.seglog.runtime.Cancellable;
 import java.util.concurrent.TimeUnit;
 
 /**

@@ -8,7 +8,7 @@ import io.seglog.protocol.message.ErrorCode;
 import io.seglog.protocol.message.Failure;
 import io.seglog.protocol.message.Operation;
 import io.seglog.protocol.message.OperationResult;
-import io.seglog.runtime.loop.Cancellable;
+import io.seglog.runtime.Cancellable;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 

@@ -1,7 +1,7 @@
 package io.seglog.metadata.routing;
 
+import io.seglog.runtime.Clock;
 import io.seglog.runtime.limits.RateLimiter;
-import io.seglog.runtime.loop.Clock;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;

@@ -8,7 +8,7 @@ import io.seglog.protocol.message.Empty;
 import io.seglog.protocol.message.Operation;
 import io.seglog.protocol.message.ShardRequest;
 import io.seglog.protocol.message.ShardResponse;
-import io.seglog.runtime.loop.Clock;
+import io.seglog.runtime.Clock;
 import io.seglog.runtime.rpc.Endpoint;
 import io.seglog.runtime.rpc.RpcNode;
 import java.util.List;

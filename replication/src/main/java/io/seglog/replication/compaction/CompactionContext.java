@@ -9,7 +9,7 @@ import io.seglog.protocol.message.Operation;
 import io.seglog.protocol.message.OperationResult;
 import io.seglog.replication.DataLoopContext;
 import io.seglog.replication.read.SegmentReader;
-import io.seglog.runtime.loop.EventLoop;
+import io.seglog.runtime.EventLoop;
 import io.seglog.runtime.metrics.Metrics;
 import java.util.ArrayList;
 import java.util.HashSet;

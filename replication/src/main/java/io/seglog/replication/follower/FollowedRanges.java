@@ -5,7 +5,7 @@ import io.seglog.protocol.message.AppliedSeal;
 import io.seglog.replication.ReadableRange;
 import io.seglog.replication.peer.PeerContext;
 import io.seglog.replication.peer.Ticker;
-import io.seglog.runtime.loop.EventLoop;
+import io.seglog.runtime.EventLoop;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.concurrent.atomic.LongAdder;

@@ -1,6 +1,6 @@
 package io.seglog.replication.leader;
 
-import io.seglog.runtime.loop.Clock;
+import io.seglog.runtime.Clock;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 

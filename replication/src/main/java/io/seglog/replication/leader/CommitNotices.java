@@ -3,7 +3,7 @@ package io.seglog.replication.leader;
 import io.netty.buffer.ByteBuf;
 import io.seglog.replication.peer.PeerContext;
 import io.seglog.replication.peer.ReplicationFrames;
-import io.seglog.runtime.loop.EventLoop;
+import io.seglog.runtime.EventLoop;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.TimeUnit;

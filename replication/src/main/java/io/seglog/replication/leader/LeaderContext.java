@@ -4,8 +4,8 @@ import io.seglog.replication.DataLoopContext;
 import io.seglog.replication.follower.FollowerReplicas;
 import io.seglog.replication.peer.PeerContext;
 import io.seglog.replication.recovery.Recoveries;
+import io.seglog.runtime.Cancellable;
 import io.seglog.runtime.limits.Backoff;
-import io.seglog.runtime.loop.Cancellable;
 
 /** The collaborators that the led ranges of one data loop share. */
 record LeaderContext(

@@ -13,7 +13,7 @@ import io.seglog.protocol.message.Route;
 import io.seglog.protocol.message.SegmentInfo;
 import io.seglog.replication.peer.Routes;
 import io.seglog.replication.recovery.SegmentEnd;
-import io.seglog.runtime.loop.Cancellable;
+import io.seglog.runtime.Cancellable;
 import org.jspecify.annotations.Nullable;
 
 /**

@@ -8,7 +8,7 @@ import io.seglog.protocol.message.Failure;
 import io.seglog.protocol.message.TopicConfig;
 import io.seglog.protocol.record.RecordCursor;
 import io.seglog.replication.AppendListener;
-import io.seglog.runtime.loop.Clock;
+import io.seglog.runtime.Clock;
 import org.jspecify.annotations.Nullable;
 
 /** What a topic's config requires of keys and timestamps. Most topics have no instance. */

@@ -9,7 +9,7 @@ import io.seglog.protocol.message.SegmentKey;
 import io.seglog.protocol.message.ShardInfo;
 import io.seglog.replication.DataLoopContext;
 import io.seglog.replication.maintenance.LoopInventory.Summary;
-import io.seglog.runtime.loop.EventLoop;
+import io.seglog.runtime.EventLoop;
 import io.seglog.runtime.loop.FanOut;
 import java.util.ArrayDeque;
 import java.util.ArrayList;

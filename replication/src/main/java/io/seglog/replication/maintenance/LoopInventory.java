@@ -4,7 +4,7 @@ import io.seglog.membership.ShardMap;
 import io.seglog.protocol.SegmentId;
 import io.seglog.protocol.message.ShardInfo;
 import io.seglog.replication.DataLoopContext;
-import io.seglog.runtime.loop.EventLoop;
+import io.seglog.runtime.EventLoop;
 import io.seglog.runtime.loop.SlicedIteration;
 import io.seglog.storage.StoredSegment;
 import java.util.ArrayList;

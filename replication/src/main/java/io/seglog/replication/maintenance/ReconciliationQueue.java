@@ -2,10 +2,10 @@ package io.seglog.replication.maintenance;
 
 import io.seglog.protocol.SegmentId;
 import io.seglog.protocol.message.RepairOrder;
+import io.seglog.runtime.Cancellable;
 import io.seglog.runtime.Environment;
+import io.seglog.runtime.EventLoop;
 import io.seglog.runtime.limits.Backoff;
-import io.seglog.runtime.loop.Cancellable;
-import io.seglog.runtime.loop.EventLoop;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.random.RandomGenerator;

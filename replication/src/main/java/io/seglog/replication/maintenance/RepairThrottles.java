@@ -1,8 +1,8 @@
 package io.seglog.replication.maintenance;
 
 import io.seglog.replication.RepairThrottle;
+import io.seglog.runtime.Clock;
 import io.seglog.runtime.config.Settings;
-import io.seglog.runtime.loop.Clock;
 
 /** The limits that all data loops of a broker share, because they share its disk and network. */
 public record RepairThrottles(RepairThrottle inbound, RepairThrottle outbound) {

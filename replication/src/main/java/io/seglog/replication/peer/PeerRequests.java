@@ -28,7 +28,7 @@ import io.seglog.protocol.message.SegmentDescription;
 import io.seglog.protocol.message.SegmentInfo;
 import io.seglog.protocol.message.WriteTailRequest;
 import io.seglog.replication.DataLoopContext;
-import io.seglog.runtime.loop.EventLoop;
+import io.seglog.runtime.EventLoop;
 import io.seglog.runtime.rpc.Endpoint;
 import io.seglog.runtime.rpc.RequestBatcher;
 import java.util.HashMap;

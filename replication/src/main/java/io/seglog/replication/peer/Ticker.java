@@ -1,8 +1,8 @@
 package io.seglog.replication.peer;
 
 import io.seglog.protocol.Segments;
-import io.seglog.runtime.loop.Clock;
-import io.seglog.runtime.loop.EventLoop;
+import io.seglog.runtime.Clock;
+import io.seglog.runtime.EventLoop;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.TimeUnit;

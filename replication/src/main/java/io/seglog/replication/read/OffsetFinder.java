@@ -14,7 +14,7 @@ import io.seglog.protocol.message.SegmentInfo;
 import io.seglog.protocol.message.SegmentPage;
 import io.seglog.protocol.record.RecordCursor;
 import io.seglog.replication.LeaderRange;
-import io.seglog.runtime.loop.EventLoop;
+import io.seglog.runtime.EventLoop;
 import java.util.function.Consumer;
 
 /** Finds the start offset, the commit offset, or the first record at or after a timestamp. */

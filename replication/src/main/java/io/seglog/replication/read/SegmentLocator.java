@@ -11,9 +11,9 @@ import io.seglog.protocol.message.Operation;
 import io.seglog.protocol.message.OperationResult;
 import io.seglog.protocol.message.SegmentInfo;
 import io.seglog.protocol.message.SegmentPage;
+import io.seglog.runtime.Clock;
 import io.seglog.runtime.Environment;
 import io.seglog.runtime.limits.LruCache;
-import io.seglog.runtime.loop.Clock;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 

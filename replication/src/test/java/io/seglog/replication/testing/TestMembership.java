@@ -5,7 +5,7 @@ import io.seglog.membership.Membership;
 import io.seglog.protocol.message.BrokerIdentity;
 import io.seglog.protocol.message.BrokerLoad;
 import io.seglog.protocol.message.BrokerState;
-import io.seglog.runtime.loop.EventLoop;
+import io.seglog.runtime.EventLoop;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.Consumer;

@@ -20,7 +20,7 @@ import io.seglog.protocol.message.RangeState;
 import io.seglog.protocol.message.SegmentInfo;
 import io.seglog.protocol.message.shard.Command;
 import io.seglog.protocol.message.shard.CommandBatch;
-import io.seglog.runtime.loop.EventLoop;
+import io.seglog.runtime.EventLoop;
 import io.seglog.runtime.simulated.Simulator;
 import java.time.Duration;
 import java.util.HashMap;

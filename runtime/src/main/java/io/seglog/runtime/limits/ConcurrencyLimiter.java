@@ -1,6 +1,6 @@
 package io.seglog.runtime.limits;
 
-import io.seglog.runtime.loop.EventLoop;
+import io.seglog.runtime.EventLoop;
 import java.util.ArrayDeque;
 import java.util.Queue;
 import java.util.function.Consumer;

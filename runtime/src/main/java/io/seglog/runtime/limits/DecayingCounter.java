@@ -1,6 +1,6 @@
 package io.seglog.runtime.limits;
 
-import io.seglog.runtime.loop.Clock;
+import io.seglog.runtime.Clock;
 import java.time.Duration;
 
 /** Counts recent events. The weight of an event halves with each half-life. Not thread-safe. */

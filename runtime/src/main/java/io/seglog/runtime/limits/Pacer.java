@@ -1,6 +1,6 @@
 package io.seglog.runtime.limits;
 
-import io.seglog.runtime.loop.Clock;
+import io.seglog.runtime.Clock;
 
 /**
  * Spaces the rounds in which a loop sends its frames, so that frames grow with the load and with

@@ -1,6 +1,6 @@
 package io.seglog.runtime.limits;
 
-import io.seglog.runtime.loop.Clock;
+import io.seglog.runtime.Clock;
 import java.util.concurrent.TimeUnit;
 
 /** A token bucket that lets its user overdraw, and then wait. Thread-safe. */

@@ -1,5 +1,6 @@
 package io.seglog.runtime.loop;
 
+import io.seglog.runtime.EventLoop;
 import java.util.Iterator;
 import java.util.concurrent.TimeUnit;
 import java.util.function.ToIntFunction;

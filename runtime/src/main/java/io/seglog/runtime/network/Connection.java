@@ -2,7 +2,7 @@ package io.seglog.runtime.network;
 
 import io.netty.buffer.ByteBuf;
 import io.seglog.runtime.Address;
-import io.seglog.runtime.loop.EventLoop;
+import io.seglog.runtime.EventLoop;
 import java.security.cert.X509Certificate;
 import java.util.List;
 import java.util.function.Function;

@@ -2,7 +2,7 @@ package io.seglog.runtime.network;
 
 import io.netty.buffer.ByteBuf;
 import io.seglog.runtime.Address;
-import io.seglog.runtime.loop.Cancellable;
+import io.seglog.runtime.Cancellable;
 import io.seglog.runtime.tls.TlsPolicy;
 import java.io.IOException;
 import java.util.function.BiConsumer;

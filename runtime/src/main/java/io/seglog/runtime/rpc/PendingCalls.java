@@ -7,7 +7,7 @@ import io.seglog.protocol.Frames;
 import io.seglog.protocol.Result;
 import io.seglog.protocol.RpcMethod;
 import io.seglog.protocol.message.Failure;
-import io.seglog.runtime.loop.Cancellable;
+import io.seglog.runtime.Cancellable;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;

@@ -1,7 +1,7 @@
 package io.seglog.runtime.rpc;
 
+import io.seglog.runtime.EventLoop;
 import io.seglog.runtime.loop.CoalescedTask;
-import io.seglog.runtime.loop.EventLoop;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;

@@ -2,7 +2,7 @@ package io.seglog.runtime.system;
 
 import io.netty.util.NetUtil;
 import io.seglog.runtime.Address;
-import io.seglog.runtime.loop.Clock;
+import io.seglog.runtime.Clock;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.UnknownHostException;

@@ -18,7 +18,7 @@ import io.seglog.protocol.Frames;
 import io.seglog.protocol.MalformedDataException;
 import io.seglog.protocol.message.ErrorCode;
 import io.seglog.runtime.Address;
-import io.seglog.runtime.loop.EventLoop;
+import io.seglog.runtime.EventLoop;
 import io.seglog.runtime.network.Connection;
 import io.seglog.runtime.network.ConnectionHandler;
 import java.io.IOException;

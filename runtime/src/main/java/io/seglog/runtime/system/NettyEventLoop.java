@@ -2,8 +2,8 @@ package io.seglog.runtime.system;
 
 import io.netty.channel.IoEventLoop;
 import io.netty.channel.MultiThreadIoEventLoopGroup;
-import io.seglog.runtime.loop.Cancellable;
-import io.seglog.runtime.loop.EventLoop;
+import io.seglog.runtime.Cancellable;
+import io.seglog.runtime.EventLoop;
 import java.util.concurrent.Future;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.ThreadFactory;

@@ -1,6 +1,6 @@
 package io.seglog.runtime.system;
 
-import io.seglog.runtime.loop.Clock;
+import io.seglog.runtime.Clock;
 
 /** The operating system's clocks. */
 final class SystemClock implements Clock {

@@ -2,7 +2,7 @@ package io.seglog.runtime.limits;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.seglog.runtime.loop.Clock;
+import io.seglog.runtime.Clock;
 import org.junit.jupiter.api.Test;
 
 class PacerTest implements Clock {

@@ -3,7 +3,7 @@ package io.seglog.runtime.system;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.seglog.runtime.Address;
-import io.seglog.runtime.loop.Clock;
+import io.seglog.runtime.Clock;
 import java.net.InetAddress;
 import java.net.UnknownHostException;
 import java.util.ArrayDeque;

@@ -3,7 +3,7 @@ package io.seglog.server.balancing;
 import io.seglog.protocol.message.AffinityGroupStatus;
 import io.seglog.protocol.message.FragmentReport;
 import io.seglog.replication.RangeLoad;
-import io.seglog.runtime.loop.Clock;
+import io.seglog.runtime.Clock;
 import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;

@@ -6,7 +6,7 @@ import io.seglog.protocol.Hashes;
 import io.seglog.protocol.message.LeaderCapacity;
 import io.seglog.protocol.message.MoveLoadRequest.Role;
 import io.seglog.protocol.message.ReportFragmentsRequest;
-import io.seglog.runtime.loop.Clock;
+import io.seglog.runtime.Clock;
 import io.seglog.runtime.rpc.Endpoint;
 import io.seglog.server.Broker;
 import io.seglog.server.BrokerSettings;

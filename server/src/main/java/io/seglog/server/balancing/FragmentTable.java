@@ -11,7 +11,7 @@ import io.seglog.protocol.message.ReserveCapacityRequest;
 import io.seglog.protocol.message.ReserveCapacityResponse;
 import io.seglog.replication.RangeLoad;
 import io.seglog.replication.RollTarget;
-import io.seglog.runtime.loop.Clock;
+import io.seglog.runtime.Clock;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Comparator;

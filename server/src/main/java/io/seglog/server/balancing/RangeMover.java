@@ -2,8 +2,8 @@ package io.seglog.server.balancing;
 
 import io.seglog.protocol.RangeId;
 import io.seglog.replication.RollTarget;
+import io.seglog.runtime.Clock;
 import io.seglog.runtime.Environment;
-import io.seglog.runtime.loop.Clock;
 import io.seglog.server.Broker;
 import io.seglog.server.DataLoop;
 import java.util.Comparator;

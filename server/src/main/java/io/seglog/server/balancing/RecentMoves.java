@@ -1,8 +1,8 @@
 package io.seglog.server.balancing;
 
 import io.seglog.protocol.RangeId;
+import io.seglog.runtime.Clock;
 import io.seglog.runtime.limits.DecayingCounter;
-import io.seglog.runtime.loop.Clock;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.LinkedHashMap;

@@ -1,7 +1,7 @@
 package io.seglog.server.balancing;
 
 import io.seglog.protocol.message.BrokerLoad;
-import io.seglog.runtime.loop.Clock;
+import io.seglog.runtime.Clock;
 import java.util.function.Supplier;
 
 /**

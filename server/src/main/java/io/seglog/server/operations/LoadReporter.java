@@ -4,7 +4,7 @@ import io.seglog.membership.Member;
 import io.seglog.metadata.MetadataSettings;
 import io.seglog.protocol.message.BrokerLoad;
 import io.seglog.replication.RangeLoad;
-import io.seglog.runtime.loop.Clock;
+import io.seglog.runtime.Clock;
 import io.seglog.runtime.metrics.Metrics;
 import io.seglog.server.Broker;
 import io.seglog.server.BrokerSettings;

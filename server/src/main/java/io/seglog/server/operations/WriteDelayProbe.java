@@ -1,6 +1,6 @@
 package io.seglog.server.operations;
 
-import io.seglog.runtime.loop.Clock;
+import io.seglog.runtime.Clock;
 import io.seglog.server.Broker;
 import java.util.Arrays;
 

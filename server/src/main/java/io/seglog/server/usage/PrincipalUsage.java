@@ -2,7 +2,7 @@ package io.seglog.server.usage;
 
 import io.seglog.protocol.message.Usage;
 import io.seglog.replication.TrafficMeter;
-import io.seglog.runtime.loop.EventLoop;
+import io.seglog.runtime.EventLoop;
 import io.seglog.security.BrokerSecurity;
 import io.seglog.security.policy.Grant;
 import java.util.List;

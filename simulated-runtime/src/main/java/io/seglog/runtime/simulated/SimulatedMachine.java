@@ -2,7 +2,7 @@ package io.seglog.runtime.simulated;
 
 import static java.util.Objects.requireNonNull;
 
-import io.seglog.runtime.loop.Clock;
+import io.seglog.runtime.Clock;
 import java.time.Duration;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;

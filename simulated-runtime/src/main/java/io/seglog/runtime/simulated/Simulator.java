@@ -1,7 +1,7 @@
 package io.seglog.runtime.simulated;
 
+import io.seglog.runtime.Cancellable;
 import io.seglog.runtime.Environment;
-import io.seglog.runtime.loop.Cancellable;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;

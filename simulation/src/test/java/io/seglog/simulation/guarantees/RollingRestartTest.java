@@ -6,7 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.seglog.protocol.Result;
 import io.seglog.protocol.message.Empty;
 import io.seglog.protocol.message.SegmentInfo;
-import io.seglog.runtime.loop.Cancellable;
+import io.seglog.runtime.Cancellable;
 import io.seglog.server.Broker;
 import io.seglog.server.operations.GracefulShutdown;
 import io.seglog.simulation.cluster.SimulatedBroker;

@@ -1,6 +1,6 @@
 package io.seglog.storage.context;
 
-import io.seglog.runtime.loop.EventLoop;
+import io.seglog.runtime.EventLoop;
 import java.io.IOException;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;

@@ -1,7 +1,7 @@
 package io.seglog.membership.gossip.detection;
 
+import io.seglog.runtime.Clock;
 import io.seglog.runtime.limits.DecayingCounter;
-import io.seglog.runtime.loop.Clock;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.Map;

@@ -4,7 +4,7 @@ import io.seglog.membership.ClusterSettings;
 import io.seglog.membership.VersionedCache;
 import io.seglog.protocol.Hashes;
 import io.seglog.protocol.message.ClusterSetting;
-import io.seglog.runtime.loop.EventLoop;
+import io.seglog.runtime.EventLoop;
 import java.util.Collection;
 import java.util.Collections;
 import java.util.Comparator;

@@ -4,7 +4,7 @@ import io.seglog.membership.ShardMap;
 import io.seglog.membership.VersionedCache;
 import io.seglog.protocol.Hashes;
 import io.seglog.protocol.message.ShardInfo;
-import io.seglog.runtime.loop.EventLoop;
+import io.seglog.runtime.EventLoop;
 import java.util.Collection;
 import java.util.Comparator;
 import java.util.List;

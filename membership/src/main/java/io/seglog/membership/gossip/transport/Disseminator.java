@@ -10,8 +10,8 @@ import io.seglog.protocol.message.MemberRecord;
 import io.seglog.protocol.message.MemberSuspicion;
 import io.seglog.protocol.message.ShardInfo;
 import io.seglog.runtime.Environment;
+import io.seglog.runtime.EventLoop;
 import io.seglog.runtime.loop.CoalescedTask;
-import io.seglog.runtime.loop.EventLoop;
 import java.util.concurrent.TimeUnit;
 import java.util.random.RandomGenerator;
 

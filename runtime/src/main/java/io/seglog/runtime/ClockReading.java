@@ -1,4 +1,4 @@
-package io.seglog.runtime.loop;
+package io.seglog.runtime;
 
 import java.util.concurrent.TimeUnit;
 

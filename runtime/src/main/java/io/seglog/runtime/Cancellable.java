@@ -1,4 +1,4 @@
-package io.seglog.runtime.loop;
+package io.seglog.runtime;
 
 /** A timer or registration that its owner can end. Cancelling twice has no effect. */
 @FunctionalInterface

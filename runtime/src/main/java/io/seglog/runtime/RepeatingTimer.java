@@ -1,4 +1,4 @@
-package io.seglog.runtime.loop;
+package io.seglog.runtime;
 
 /** Implements {@link EventLoop#scheduleRepeating} with one-shot timers. */
 final class RepeatingTimer implements Cancellable {

@@ -1,4 +1,4 @@
-package io.seglog.runtime.loop;
+package io.seglog.runtime;
 
 /** A source of time. Thread-safe. */
 public interface Clock {
