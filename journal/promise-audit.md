@@ -154,3 +154,61 @@ omit the partitions.
 No run lost, duplicated, reordered or altered a record. Nothing in `39d6889` fixes the consumer's race, so it can fail a later run. Seeds 31 to 33
 also checked 5,670 searches by time, 32,561 latest offsets, 39,593 topic operations, 154,033 range commits and 3,485 sealed segments across a join.
 With seed 15, only the producers with the one-second timeout had failures. Whether the maintenance or the overloaded host caused them was not examined.
+
+## Third audit: release 0.2
+
+### Coverage
+
+The promises were listed again from G1 to G6, the README and `docs/`. Those that are new since 0.1, or that had no rule:
+
+| Promise | Before | Now |
+|---|---|---|
+| Followers serve only committed records | Readers name a data center, and `inbound_partition` leaves uncommitted batches | The same |
+| Groups survive a handover or a coordinator's crash | The four group rules under `stop`, `replacement` and `kill` | The same. `bin/check-group-moves` measures the pauses. |
+| Compaction keeps each key's latest value, and tombstones for a scan | Not checked | Two rules, over a log that is assembled from all acknowledgements and reads |
+| A trim removes only earlier records, also if the seal deletes the segment | Not checked | Both libraries trim to their readers' position, while segments roll every second |
+| A record refused at a storage quota is not stored | Not checked | The quota is set and removed every 4 s. Kafka's `POLICY_VIOLATION` counts as a definite refusal. |
+| A store that cannot open repairs itself | Only if `bit_flips` hit both catalogs | The fault `damaged_store` |
+| A volume that is mounted again in time is accepted | Not checked | The fault `unmounted_volume`. Runs reached both outcomes. |
+| No offset is reused after an unclean seal | Not checked | Still not: a double loss would break G1 for every other range. `UncleanSealClientsTest` uses real clients, without load. |
+| Retention's margin, access rules, rate quotas | Not checked | Still not |
+
+The new rules were shown to fire only on altered records (`PromiseCheckerTest`, `CompactedRangeCheckerTest`), not on a broker with a planted bug.
+
+### Findings
+
+The first two came from reading the changes to seals, disk replacement, read leases, group copies and handovers. Each change has a test that failed before it.
+
+| Symptom | Cause | Change |
+|---|---|---|
+| An acknowledged record disappeared in a seal that was not marked unclean and left no gap. | A broker crashed between salvaging a replica and the unclean seal, and its replica then counted as intact. | The replica [stays marked as damaged](unclean-seal-gap.md#a-salvage-whose-seal-is-never-applied) until the seal. |
+| Keys and backups inside `data.dir` were deleted when a damaged store repaired itself. | The quarantine deleted every entry that it had moved. | It deletes only what a broker writes (`DamagedStoreTest`). |
+| A native reader got nothing on six ranges for over 20 s of a partition (seed 8212). | An isolated leader refused producers once it had lost its quorum, but kept its subscriptions. In the simulator, the reader's route check took 10 s. | That leader also ends its subscriptions: 1.6 to 1.8 s with four seeds, and 5.5 s with one (`DatacenterOutageTest`). |
+| Kafka producers made no progress on some ranges for 20 to 27 s in two of eight partitions (seed 8102). They recovered without a wrong result. | Unknown. Java's client asks its least loaded connection for metadata, which may keep being an isolated broker. | **None.** |
+
+**Wrong guesses.** The first version of the salvage test failed with and without the fix, because the simulated network delivered the stalled proposal after the
+partition. It now resets those connections. The Kafka stall was first blamed on the time that an isolated broker needs to consider its peers dead, after
+which it closes a Metadata connection. For a rack or a data center, that takes under 4 s in the simulator. A broker that is isolated alone needs 26 s, but it was not involved.
+
+An earlier run had a range without appends for two minutes during `inbound_partition`. "Keep fallback followers out of the leader's failure domain" had fixed that,
+and the fault requires progress. Seed 8102 injected it six times.
+
+### Runs
+
+The first seven runs had a virtual machine with 8 vCPUs each. The others shared a 32-core host at a load of 20 to 100. The rate is 10,000 records/s unless
+stated. "Forced" means relays and two data loops. Four further runs were stopped early to change the build or release a machine, and were not checked.
+
+| Seed | Commit | Faults and options | Acknowledged | Refused | Unknown | Records read | Result |
+|---|---|---|---|---|---|---|---|
+| 8101 | `096bbd6e` | The earlier audit, 15 faults | 2,010,244 | 12,672 | 53,311 | 14,915,320 | No violation |
+| 8102 | `096bbd6e` | The earlier audit, 10 partitions | 1,602,296 | 747 | 17,278 | 11,963,478 | No violation |
+| 8201 | `096bbd6e` | The earlier audit, 14 disk faults and restarts | 1,583,897 | 3,654 | 12,557 | 12,701,023 | No violation |
+| 8211 | `096bbd6e` | 6 faults | 631,921 | 22,726 | 22,660 | 4,550,023 | No violation |
+| 8212 | `096bbd6e` | All 17 | 2,629,521 | 37,382 | 53,739 | 18,822,916 | No violation |
+| 8213 | `096bbd6e` | All 17, two data loops | 2,434,243 | 43,198 | 68,417 | 16,274,194 | No violation |
+| 8111 | `0b83fd27` | All 17, forced, idle, LZ4 | 2,284,159 | 35,177 | 61,037 | 14,683,610 | No violation |
+| 8301 | `096bbd6e` | The two new faults, 2,000 records/s | 151,898 | 3,141 | 338 | 1,470,283 | No violation |
+| 8302 | `0b83fd27` | 6 partitions, 3,000 records/s | 382,076 | 8,306 | 1,216 | 4,331,746 | No violation |
+| 8303 | `7506d4a0` | All 17 | 1,731,349 | 31,276 | 24,349 | 14,282,467 | No violation |
+| 8304 | Just before `ad1fd3da` | 10 faults, TLS, 5,000 records/s | 967,606 | 32,393 | 20,804 | 8,108,062 | No violation |
+| 8305 | `4a09e450` | All 17 | 1,931,498 | 31,411 | 42,722 | 14,409,399 | No violation |
