@@ -118,13 +118,44 @@ final class RollTest {
 
     cluster.runForMillis(2000);
 
-    assertThat(
-            cluster.getShard().listSegments(rangeId).stream()
-                .skip(segmentCount)
-                .filter(SegmentInfo::hasEndOffset))
+    assertThat(listSealedSegments(rangeId, segmentCount))
         .hasSizeGreaterThan(5)
         .allMatch(segment -> segment.getSizeBytes() > 200 << 10);
     producer.stopAndVerify();
+  }
+
+  /** The producer's window limits its rate, so each roll costs it throughput. */
+  @Test
+  void keepsSegmentsEnlargedAcrossRollsByAgeUntilTheLoadFalls() {
+    cluster.getShard().setExtraLatency(Duration.ofMillis(20));
+    RangeId rangeId = cluster.createRange("segment.bytes=3000", "segment.ms=2000");
+    var producer = new TestProducer(cluster, rangeId, 1, 100, Duration.ofMillis(30));
+    cluster.runForMillis(6000);
+    int segmentCount = cluster.getShard().listSegments(rangeId).size();
+
+    cluster.runForMillis(10_000);
+
+    assertThat(listSealedSegments(rangeId, segmentCount))
+        .hasSizeBetween(3, 6)
+        .allMatch(segment -> segment.getSizeBytes() > 30_000);
+
+    producer.stopAndVerify();
+    var slowProducer = new TestProducer(cluster, rangeId, 2, 100, Duration.ofMillis(400));
+    cluster.runForMillis(5000);
+    segmentCount = cluster.getShard().listSegments(rangeId).size();
+    cluster.runForMillis(10_000);
+
+    assertThat(listSealedSegments(rangeId, segmentCount))
+        .isNotEmpty()
+        .allMatch(segment -> segment.getSizeBytes() <= 3000);
+    slowProducer.stopAndVerify();
+  }
+
+  private List<SegmentInfo> listSealedSegments(RangeId rangeId, int skippedCount) {
+    return cluster.getShard().listSegments(rangeId).stream()
+        .skip(skippedCount)
+        .filter(SegmentInfo::hasEndOffset)
+        .toList();
   }
 
   @Test

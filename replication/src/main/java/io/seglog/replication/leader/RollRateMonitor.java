@@ -3,8 +3,8 @@ package io.seglog.replication.leader;
 import java.util.concurrent.TimeUnit;
 
 /**
- * Detects a range whose segments fill faster than they open. It takes only {@code segment.bytes}
- * per Raft commit, so with a tiny value its producers would fall behind until their records expire.
+ * Detects a range that spends much of its time on rolls. It takes only {@code segment.bytes} per
+ * Raft commit, so with a tiny value its producers would fall behind until their records expire.
  */
 final class RollRateMonitor {
   private static final int ENLARGED_SEGMENT_BYTES = 256 << 10;
@@ -13,8 +13,16 @@ final class RollRateMonitor {
   /** Appends wait for up to the duration of a backlog, so this limit bounds their latency. */
   private static final long MAX_BACKLOG_NANOS = TimeUnit.SECONDS.toNanos(1);
 
+  private static final int ROLL_SMOOTHING_DIVISOR = 4;
+
   /** Excludes a single long roll, as during a shard outage. */
   private static final int MIN_ROLL_COUNT = 8;
+
+  /**
+   * Rolls limit a range that writes for less than this multiple of their duration. A producer has
+   * five batches in flight, so it cannot make up for a roll, and its backlog does not show here.
+   */
+  private static final int MIN_WRITING_FACTOR = 4;
 
   private long transitionNanos;
   private long rollingNanos;
@@ -27,6 +35,12 @@ final class RollRateMonitor {
   private boolean sufficient;
 
   private long lastFillNanos;
+
+  /** The rolls that the last segment would have needed at {@code segment.bytes}; 0 if unknown. */
+  private long nominalRollCount;
+
+  private long rollStartNanos;
+  private long meanRollNanos;
 
   /** The segments that have filled since the queue of appends was last empty. */
   private int backlogSegmentCount;
@@ -46,6 +60,20 @@ final class RollRateMonitor {
     }
   }
 
+  /** Records the start of a roll for any reason, also by age. */
+  void recordRollStart(long nowNanos, long nominalRollCount) {
+    this.nominalRollCount = nominalRollCount;
+    rollStartNanos = nowNanos;
+    if (!full) {
+      lastFillNanos = nowNanos - transitionNanos;
+    }
+  }
+
+  /** Records that a roll has opened no segment, so that the idle time does not count as a roll. */
+  void recordIdleRange() {
+    nominalRollCount = 0;
+  }
+
   void recordEmptyQueue() {
     queueEmptied = true;
     backlogSegmentCount = 0;
@@ -58,14 +86,24 @@ final class RollRateMonitor {
     return full && (!queueEmptied || mayBeLimited);
   }
 
-  /** The load that filled an enlarged segment this fast would start the next backlog at once. */
+  /** Returns whether the load of an enlarged segment would start the next backlog at once. */
   private boolean doesLoadPersist() {
-    return enlarged && full && lastFillNanos < MAX_BACKLOG_NANOS;
+    return enlarged
+        && ((full && lastFillNanos < MAX_BACKLOG_NANOS)
+            || isLimitedByRolls(nominalRollCount * meanRollNanos, lastFillNanos));
+  }
+
+  private static boolean isLimitedByRolls(long rollingNanos, long writingNanos) {
+    return rollingNanos * MIN_WRITING_FACTOR > writingNanos;
   }
 
   /** Returns the size that the new segment may reach regardless of {@code segment.bytes}. */
   int recordOpenedSegment(long nowNanos, int producerStateBytes) {
+    if (nominalRollCount > 0) {
+      meanRollNanos += (nowNanos - rollStartNanos - meanRollNanos) / ROLL_SMOOTHING_DIVISOR;
+    }
     boolean loadPersists = doesLoadPersist();
+    nominalRollCount = 0;
     enlarged = checkRollLimit(nowNanos) || loadPersists;
     return enlarged ? Math.max(ENLARGED_SEGMENT_BYTES, producerStateBytes) : 0;
   }
@@ -86,7 +124,7 @@ final class RollRateMonitor {
     if (!backlogExpired && !windowEnded) {
       return false;
     }
-    boolean limitedByRolls = backlogExpired || rollingNanos > writingNanos;
+    boolean limitedByRolls = backlogExpired || isLimitedByRolls(rollingNanos, writingNanos);
     sufficient = !limitedByRolls && !enlarged;
     rollingNanos = 0;
     writingNanos = 0;

@@ -43,6 +43,7 @@ public final class TestShard {
   private final Map<Integer, Access> accessByBrokerId = new HashMap<>();
   private int maxProducerStateBytes = Integer.MAX_VALUE;
   private ErrorCode sealRefusalCode = ErrorCode.INVALID_REQUEST;
+  private Duration extraLatency = Duration.ZERO;
   private int refusedSealCount;
   private int commandVersion = ShardState.COMMAND_VERSION;
 
@@ -152,8 +153,13 @@ public final class TestShard {
             });
   }
 
+  /** Delays each request and each reply by {@code extraLatency}. */
+  public void setExtraLatency(Duration extraLatency) {
+    this.extraLatency = extraLatency;
+  }
+
   private long drawLatencyNanos() {
-    return simulator.getRandom().nextLong(100_000, 2_000_000);
+    return extraLatency.toNanos() + simulator.getRandom().nextLong(100_000, 2_000_000);
   }
 
   private Result<OperationResult> execute(Operation operation) {
