@@ -164,7 +164,7 @@
           <artifactId>maven-clean-plugin</artifactId>
           <version>3.5.0</version>
           <executions>
-            <!-- Removes former dependencies, and other versions of the current ones, from target/lib. -->
+            <!-- Removes former dependencies, and the jars and archives of other versions. -->
             <execution>
               <id>clean-dependencies</id>
               <phase>prepare-package</phase>
@@ -175,7 +175,11 @@
                 <excludeDefaultDirectories>true</excludeDefaultDirectories>
                 <filesets>
                   <fileset>
-                    <directory>${project.build.directory}/lib</directory>
+                    <directory>${project.build.directory}</directory>
+                    <includes>
+                      <include>lib/*</include>
+                      <include>*.tar.gz</include>
+                    </includes>
                   </fileset>
                 </filesets>
               </configuration>
