@@ -65,6 +65,26 @@ class ClientCommandsTest {
   }
 
   @Test
+  void followsRangeThatIsAddedWhileItWaits() {
+    runCommand("topic create growing");
+    CLUSTER.runCommand("produce growing", "a\n").requireSuccess();
+    String script =
+        """
+        timeout 60 "$0" consume growing --from-beginning --max-records 2 | {
+          read -r first_line
+          "$0" topic alter growing --ranges 2 >/dev/null
+          echo b | "$0" produce growing --range 1
+          cat
+        }
+        """;
+    var builder =
+        new ProcessBuilder("bash", "-c", script, Programs.HOME.resolve("bin/seglog").toString());
+    builder.environment().put("SEGLOG_CLUSTER_DIR", CLUSTER.getDirectory().toString());
+
+    assertThat(Programs.runProgram(builder, "").requireSuccess()).isEqualTo("b\n");
+  }
+
+  @Test
   void sendsOnlyNullValueTextAsTombstone() {
     runCommand("topic create tombstones");
     CLUSTER

@@ -15,6 +15,7 @@ import java.io.BufferedOutputStream;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
 import java.util.Objects;
@@ -149,9 +150,15 @@ public final class ConsumeCommand implements Callable<Integer> {
   private void printRanges(OutputStream output) throws IOException {
     try (SeglogClient client = options.connectClient();
         Consumer consumer = client.createConsumer()) {
-      assignRanges(client.getAdmin(), consumer);
+      TopicInfo topic = client.getAdmin().lookupTopic(topicName).join();
+      assignRanges(topic, client.getAdmin(), consumer);
+      var watcher = new AddedRangeWatcher(client.getAdmin(), topic);
       while (unfinishedRangeCount > 0 && printedCount < maxRecordCount) {
-        List<ConsumerRecord> records = consumer.poll(options.timeout);
+        if (!untilEnd && rangeIndexes.isEmpty()) {
+          watcher.pollAddedRanges().forEach(range -> assignAddedRange(consumer, range));
+        }
+        List<ConsumerRecord> records =
+            consumer.poll(untilEnd ? options.timeout : AddedRangeWatcher.LOOKUP_INTERVAL);
         if (records.isEmpty() && untilEnd) {
           throw createIncompleteOutputException(unfinishedRangeCount);
         }
@@ -163,8 +170,7 @@ public final class ConsumeCommand implements Callable<Integer> {
     }
   }
 
-  private void assignRanges(Admin admin, Consumer consumer) {
-    TopicInfo topic = admin.lookupTopic(topicName).join();
+  private void assignRanges(TopicInfo topic, Admin admin, Consumer consumer) {
     List<TopicRange> ranges = TopicRanges.selectRanges(topic, rangeIndexes);
     List<Long> startOffsets = findStartOffsets(admin, ranges);
     List<Long> endOffsets =
@@ -215,6 +221,13 @@ public final class ConsumeCommand implements Callable<Integer> {
           range,
           start.fromBeginning ? StartPosition.EARLIEST : StartPosition.ofOffset(startOffset));
     }
+  }
+
+  private void assignAddedRange(Consumer consumer, TopicRange range) {
+    endOffsetsByRange = Arrays.copyOf(endOffsetsByRange, range.index() + 1);
+    endOffsetsByRange[range.index()] = Long.MAX_VALUE;
+    unfinishedRangeCount++;
+    consumer.assign(range, StartPosition.EARLIEST);
   }
 
   private void printRecord(ConsumerRecord record, Consumer consumer, OutputStream output)

@@ -19,7 +19,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
-import org.jspecify.annotations.Nullable;
+import java.util.function.Function;
 
 /**
  * Reads a member's ranges from their committed offsets, and tracks its progress. Not thread-safe.
@@ -29,6 +29,7 @@ final class AssignedRanges {
   private final Admin admin;
   private final GroupAdmin groupAdmin;
   private final GroupConsumerConfig config;
+  private final InitialPositions initialPositions;
 
   /** Each topic starts by itself, so an unavailable shard delays no other topic. */
   private final Map<TopicRange, CompletableFuture<StartPosition>> pendingStarts =
@@ -43,6 +44,7 @@ final class AssignedRanges {
     loop.removeResource(consumer); // The group consumer closes it, after its own last use.
     admin = new Admin(loop);
     groupAdmin = new GroupAdmin(loop);
+    initialPositions = new InitialPositions(admin, groupAdmin, config);
   }
 
   Map<TopicRange, Long> getPositions() {
@@ -50,14 +52,14 @@ final class AssignedRanges {
   }
 
   void addRanges(List<TopicRange> ranges) {
-    var fetchesByTopic = new HashMap<String, CompletableFuture<Map<TopicRange, Long>>>();
+    var fetchesByTopic =
+        new HashMap<String, CompletableFuture<Function<TopicRange, StartPosition>>>();
     for (TopicRange range : ranges) {
       pendingStarts.put(
           range,
           fetchesByTopic
-              .computeIfAbsent(
-                  range.topic(), topic -> groupAdmin.fetchOffsets(config.group(), topic))
-              .thenCompose(offsets -> findStart(range, offsets.get(range))));
+              .computeIfAbsent(range.topic(), this::fetchStartPositions)
+              .thenCompose(starts -> resolvePosition(range, starts.apply(range))));
     }
   }
 
@@ -93,15 +95,23 @@ final class AssignedRanges {
     consumer.close();
   }
 
+  private CompletableFuture<Function<TopicRange, StartPosition>> fetchStartPositions(String topic) {
+    return groupAdmin
+        .fetchOffsets(config.group(), topic)
+        .thenCombine(
+            initialPositions.findPositions(topic),
+            (offsets, initial) ->
+                range -> {
+                  Long offset = offsets.get(range);
+                  return offset == null ? initial.apply(range) : StartPosition.ofOffset(offset);
+                });
+  }
+
   /**
    * Resolves a time to an offset, which is then committed: the next owner would find a later one.
    */
-  private CompletableFuture<StartPosition> findStart(
-      TopicRange range, @Nullable Long committedOffset) {
-    StartPosition position =
-        committedOffset == null
-            ? config.initialPosition()
-            : StartPosition.ofOffset(committedOffset);
+  private CompletableFuture<StartPosition> resolvePosition(
+      TopicRange range, StartPosition position) {
     return position instanceof StartPosition.AtTimestamp(long timestamp)
             && !position.equals(StartPosition.EARLIEST)
         ? admin

@@ -13,7 +13,7 @@ import java.util.TreeSet;
  * Settings of a group consumer.
  *
  * @param initialPosition where a range without a committed offset starts; the earliest record by
- *     default
+ *     default. {@code LATEST} does not apply to a range that is added later.
  * @param autoCommit whether each poll counts the records of the earlier polls as processed, and
  *     commits them about once a second; true by default
  * @param maxPollInterval the time without a poll after which the member gives up its ranges; 5

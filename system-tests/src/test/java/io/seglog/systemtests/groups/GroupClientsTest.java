@@ -2,19 +2,26 @@ package io.seglog.systemtests.groups;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.tuple;
 
 import io.seglog.client.common.TopicRange;
+import io.seglog.client.consumer.ConsumerRecord;
+import io.seglog.client.consumer.StartPosition;
 import io.seglog.client.group.GroupConsumer;
+import io.seglog.client.group.GroupConsumerConfig;
 import io.seglog.protocol.ClientMethods;
 import io.seglog.systemtests.ClusterExtension;
 import io.seglog.systemtests.CommandResult;
 import io.seglog.systemtests.TestCluster;
 import java.time.Duration;
+import java.util.List;
 import java.util.Map;
 import java.util.UUID;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The group commands and the clients' group APIs, on a secured cluster without faults. */
 class GroupClientsTest {
@@ -62,6 +69,34 @@ class GroupClientsTest {
   }
 
   @Test
+  void readsRangeThatWasAddedWhileGroupWasStopped() {
+    assertThat(runCommand("consume NAME --group NAME --until-end").requireSuccess()).isEmpty();
+    appendToAddedRange();
+
+    assertThat(runCommand("consume NAME --group NAME --until-end").requireSuccess())
+        .isEqualTo("e\n");
+  }
+
+  @ParameterizedTest(name = "autoCommit={0}")
+  @ValueSource(booleans = {true, false})
+  void startsAtLatestOnlyInRangesThatExistedAtStart(boolean autoCommit) {
+    GroupConsumerConfig config =
+        GroupConsumerConfig.of(name, List.of(name))
+            .withInitialPosition(StartPosition.LATEST)
+            .withAutoCommit(autoCommit);
+    try (GroupConsumer consumer = cluster.getClient().createGroupConsumer(config)) {
+      while (consumer.getAssignment().isEmpty()) {
+        assertThat(consumer.poll(Duration.ofMillis(100))).isEmpty();
+      }
+      appendToAddedRange();
+
+      assertThat(consumer.poll(TestCluster.TIMEOUT))
+          .extracting(ConsumerRecord::range, ConsumerRecord::offset)
+          .containsExactly(tuple(new TopicRange(name, 1), 0L));
+    }
+  }
+
+  @Test
   void resetsAndDeletesOffsets() {
     runCommand("group reset NAME --topic NAME --to-offset 5").requireFailure(2, "[0, 4]");
     runCommand("group reset NAME --topic NAME --to-offset 3").requireSuccess();
@@ -105,6 +140,11 @@ class GroupClientsTest {
           .hasMessageContaining("OFFSET_OUT_OF_RANGE");
       assertThat(consumer.poll(TestCluster.TIMEOUT).getFirst().offset()).isEqualTo(3);
     }
+  }
+
+  private void appendToAddedRange() {
+    runCommand("topic alter NAME --ranges 2").requireSuccess();
+    cluster.runCommand("produce " + name + " --range 1", "e\n").requireSuccess();
   }
 
   private Map<TopicRange, Long> fetchOffsets() {
