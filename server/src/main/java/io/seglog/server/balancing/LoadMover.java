@@ -2,6 +2,7 @@ package io.seglog.server.balancing;
 
 import io.seglog.membership.Member;
 import io.seglog.membership.gossip.MembershipService;
+import io.seglog.protocol.RangeId;
 import io.seglog.protocol.Result;
 import io.seglog.protocol.message.MoveLoadRequest;
 import io.seglog.protocol.message.MoveLoadRequest.Role;
@@ -14,8 +15,10 @@ import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.Consumer;
+import java.util.stream.Collectors;
 
 /** Answers a {@link MoveLoadRequest} by rolling segments that this broker leads. */
 final class LoadMover {
@@ -51,6 +54,9 @@ final class LoadMover {
         broker,
         ranges -> {
           fragments.setRanges(ranges);
+          fragments.getFragments().stream()
+              .filter(fragment -> request.getLedLabelsList().contains(fragment.getLabel()))
+              .forEach(fragment -> fragment.addLeader(request.getRequesterId()));
           RecentMoves recentMoves =
               recentMovesByRole.computeIfAbsent(
                   request.getRole(),
@@ -64,13 +70,28 @@ final class LoadMover {
                       mover.getMaxRangesPerRequest())
                   .planMoves(fragments.getFragments(), fragments.listUngroupedRanges(request));
           moves.forEach(mover::addBalancingMove);
-          long change =
-              Long.signum(request.getChangeBytesPerSecond())
-                  * moves.stream().mapToLong(RangeMover.Move::bytesPerSecond).sum();
-          callback.accept(
-              Result.ofValue(
-                  MoveLoadResponse.newBuilder().setChangeBytesPerSecond(change).build()));
+          callback.accept(Result.ofValue(createResponse(request, moves)));
         });
+  }
+
+  private MoveLoadResponse createResponse(MoveLoadRequest request, List<RangeMover.Move> moves) {
+    var response =
+        MoveLoadResponse.newBuilder()
+            .setChangeBytesPerSecond(
+                Long.signum(request.getChangeBytesPerSecond())
+                    * moves.stream().mapToLong(RangeMover.Move::bytesPerSecond).sum());
+    if (request.getRole() == Role.LEADER && request.getChangeBytesPerSecond() > 0) {
+      Set<RangeId> movedIds =
+          moves.stream().map(RangeMover.Move::rangeId).collect(Collectors.toSet());
+      for (Fragment fragment : fragments.getFragments()) {
+        if (fragment.getRanges().stream().anyMatch(range -> movedIds.contains(range.rangeId()))) {
+          response
+              .addMovedLabels(fragment.getLabel())
+              .addAllGroupLeaderIds(fragment.listLeaderIds());
+        }
+      }
+    }
+    return response.build();
   }
 
   /**

@@ -55,6 +55,9 @@ final class MovePlanner {
 
   private static final double RANK_SHARE = 0.4;
 
+  /** A fragment below this part of the broker's largest one is not given away on request. */
+  private static final double MAX_REMAINDER_SHARE = 0.1;
+
   /** A range with its fragment, which is null if this broker has none. */
   private record Candidate(RangeLoad range, @Nullable Fragment fragment) {}
 
@@ -121,7 +124,13 @@ final class MovePlanner {
         fragments.stream()
             .sorted(Comparator.comparingDouble(Fragment::getShare).reversed())
             .toList()) {
-      if (!tryMoveFragment(fragment)) {
+      // Quiet ranges have seen few of their group's writers, and so form fragments with other
+      // labels.
+      boolean mayBeRemainder =
+          largest != null
+              && request.getChangeBytesPerSecond() > 0
+              && fragment.getShare() < MAX_REMAINDER_SHARE * largest.getShare();
+      if (mayBeRemainder || !tryMoveFragment(fragment)) {
         fragment.getRanges().forEach(range -> candidates.add(new Candidate(range, fragment)));
       }
     }
@@ -222,8 +231,14 @@ final class MovePlanner {
     if (request.getRequesterStarved()) {
       return true;
     }
+    // A busy leader asks for itself if its surplus lasts. After growth, many are briefly above the
+    // band.
+    boolean mayRelieveSource =
+        request.getRole() != Role.LEADER || request.getChangeBytesPerSecond() < 0;
     boolean isOutsideBand =
-        (double) getEstimatedLoad(substitution.sourceId()) > Shares.MIN_SPLITTING_LOAD * meanLoad
+        (mayRelieveSource
+                && (double) getEstimatedLoad(substitution.sourceId())
+                    > Shares.MIN_SPLITTING_LOAD * meanLoad)
             || (double) getEstimatedLoad(substitution.destinationId())
                 < Shares.MAX_UNDERLOAD * meanLoad;
     return isOutsideBand
