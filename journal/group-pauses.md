@@ -54,7 +54,7 @@ restarted broker no leaders for 10 s. New brokers are not delayed, since no clie
 
 The pauses that hit all libraries at once equal the longest append: 0.7 and 0.8 s in two of about ten runs on an idle host, otherwise at most 0.33 s. Both times a broker had just started. Its first group stopped its
 control loop for 430 to 580 ms of class loading. A thread now does most of that at the start, which leaves 140 to 175 ms. That was a wrong guess at the cause, or not all of it: the next four runs had
-longest appends of 785, 348, 131 and 36 ms when brokers were added. The last of them also had newer balancing. The cause is unknown.
+longest appends of 785, 348, 131 and 36 ms when brokers were added. The last of them also had newer balancing. The cause is [the first range that a cold broker leads](move-cost.md#the-first-range-of-a-new-broker).
 
 ## aiokafka after a shard outage
 

@@ -70,8 +70,73 @@ came in bursts every 10 s after its first 30 s, because the sweeps had slowed do
 | Kafka's client, 4,200 records/s, 2,300 ranges | 578 ms | 99 ms | 0.78 |
 | Kafka's client, 6,000 records/s, 15,600 ranges; p99 was 340 ms before the change | 4,522 ms | 1,024 ms | 0.77 |
 
-The last row was not explained. With ten brokers per host the limit of 250 ms is missed even at 30 records/s per broker, where appends wait up to 140 to 480 ms without any change: 549 ms while 6 brokers
-joined 114, and 2,015 ms while 6 left, with the busiest host at 96%. A decommission's pace does not adapt to that.
+The last row is [explained below](#kafkas-java-producer). With ten brokers per host the limit of 250 ms is missed even at 30 records/s per broker, where appends wait up to 140 to 480 ms without any change: 549 ms while 6 brokers
+joined 114, and 2,015 ms while 6 left, with the busiest host at 96%. A decommission's pace did not adapt to that.
+
+The following runs shared a 32-core host with other jobs, at load averages of 20 to 120. Their timelines show causes, but their latencies are not comparable, and no variant has three alternating runs.
+A temporary build printed each slow append, each failed attempt and each Metadata request.
+
+### Kafka's Java producer
+
+Nine one-core brokers, one team with 15,600 ranges, and 2,000 records/s. After a move, each producer's first batch for that range gets a [resend request](kafka-producer-epochs.md), even minutes later.
+That request was a `NOT_LEADER_OR_FOLLOWER` with a leader hint, which makes the client rebuild its table of all partitions, and then reload all 1,200 topics. The reload took the brokers 70 to 500 ms, and the
+connection's Produce responses waited behind it. In the first run, with eight producers, 853 of 1,292 errors were resend requests. They are now a plain retriable error, which costs one batch 100 ms. For 5 s after a recovery
+they keep the hint, because a failover has raised the backoff.
+
+| Resend request | Producers | Load average | Baseline p99 | Longest append while adding | While removing |
+|---|---|---|---|---|---|
+| With a hint | 8, at 3,000 records/s | 25 to 40 | 247 | 1,548 | 5,407 |
+| With a hint | 4 | 50 to 75 | not kept | 1,095 | 17,593 |
+| With a hint | 3 | 20 to 60 | 137 | 1,057 | 2,818 |
+| Plain | 4 | 30 | not kept | not run | 929 |
+| Plain, and the new pace | 3 | 20 | 154 | 1,819 | 807 |
+| Plain, and the new pace | 3 | 60 to 100 | 492 | 1,925 | 2,474 |
+| Plain | 4 | 65 to 120 | 305 | 1,982 | 1,057 |
+
+Two further runs, one of each kind, were overloaded before their decommission, and had appends of over 20 s. With three producers and about 1,300 rolls, shard reads fell from 75,000 to 52,000.
+
+**Adding a broker did not improve, and still misses 1 s.** It moves the hottest ranges, so every producer gets real redirects, and the client has no redirect without a reload. Its sender thread is already saturated: in a profile of that phase,
+about 90% of its samples scan all partitions, and in the seconds with moves 10 to 25% handle hints and Metadata. A range with several batches in flight needs several such slow iterations. With 2,300 ranges the same change took 578 ms.
+Not built: forwarding batches to the new leader, which must keep their order across two connections, and answering Metadata from a cache, which would hide deleted topics.
+
+### The first range of a new broker
+
+`bin/check-group-moves` has six ranges, so a new broker rarely gets one. In five runs, the longest append was 25 to 51 ms without such a move, and 400 ms with it. With 24 ranges every run moved some. One timeline after the handover: 40 ms until the
+range is loaded, 150 ms for the first shard read, 65 ms to open the segment, and 85 ms for the first commit. The broker loads 200 classes meanwhile, 75 of them lambdas. It had neither the warm-up, which is off with one core or with security,
+nor the class cache, which the launcher creates from 8 brokers on.
+
+| Variant, run at the same time | Longest append, ms |
+|---|---|
+| Unchanged | 1,255, 486, 286 |
+| No leaders for the first 4 s | 851, 347, 281 |
+| A warm-up with one topic | 432, 118, 93 |
+
+Waiting does not help, because the cost is in the first use. The small warm-up took 4 s or more of every start on that host, and timed out once, so it was not made the default. **This stall remains** for such brokers.
+
+### A decommission follows the latency
+
+Each leader counts a second as an eighth if one of its appends took 50 ms, or one of its rolls 150 ms. The gossiped write delay was not used, because small brokers have a short one even on a saturated host. With twelve brokers
+on four shared cores, 18 s had 281 rolls instead of 1,080. The longest append was 1.2 s against 5.9 s, but the baseline p99 was 0.4 s against 4.3 s, so the effect on latency is not measured.
+
+### Two moved segments
+
+That growth run began directly after a stampede, whose paused brokers had caused 110 repairs. The scenario counted from the start of its warm-up. A second count of the same metric, from one second before the brokers started, was 0.
+The scenario now counts from their start.
+
+### Leaders per team after growth
+
+`LocalityTest` requires fewer than 3 after 15 brokers have become 18. A trace of the moves showed that a donor often gave parts of both its teams: quiet ranges have seen few writers, and so form small fragments with other labels, which moved whole.
+
+| Change | Mean; highest of 16 seeds | Failed |
+|---|---|---|
+| Before (12 seeds) | not recorded; 3.13 | 3 |
+| A donor names the other leaders of the group that it split, and they are asked next | 2.83; 3.07 | 3 |
+| And a request for load splits a group only while the requester is below 0.75 | 2.83; 3.00 | 1 |
+| **And fragments below a tenth of the donor's largest one stay** | 2.59; 2.67 | 0 |
+| Only the last two | 2.69; 2.87 | 0 |
+
+`AppendStallTest` failed on seed 2 because balancing had moved three ranges out of the rack just before it was paused. The producer had not written to them since, and waited for the old leader's timeout. The test took the shard's routes
+for the producer's, and now brings those up to date first. Telling producers of a move would close that window, and was not built.
 
 ## What failed
 

@@ -87,7 +87,7 @@ final class PartitionAppend {
 
   /** Returns whether the range's leader must receive the batch again. */
   boolean isResendRequested() {
-    return RESEND_REQUEST.equals(failure);
+    return failure != null && failure.equals(RESEND_REQUEST);
   }
 
   /** Returns the route that a resend request should name as a leader hint, or null. */

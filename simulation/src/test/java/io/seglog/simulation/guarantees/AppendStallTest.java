@@ -151,8 +151,9 @@ class AppendStallTest {
     assertThat(fixture.appendFailures).isEmpty();
   }
 
+  /** The schedule takes 2 or 3 s at full speed, so 8 slow seconds move a third to a half. */
   @ParameterizedTest(name = "latencyMillis={0}")
-  @CsvSource({"1, 0, 0", "30, 50, 95"})
+  @CsvSource({"1, 0, 0", "30, 30, 90"})
   void decommissionSlowsDownWhileAppendsAreSlow(int latencyMillis, int minPercent, int maxPercent) {
     int leavingId = fixture.cluster.getBrokers().get(3).getId();
     long replicaCount = countActiveReplicas(leavingId);
