@@ -328,13 +328,21 @@ class SecurityTest extends SecuredClusterTest {
     cluster
         .runCommand("produce alice.usage" + asAlice, "x")
         .requireFailure(1, "STORAGE_QUOTA_EXCEEDED");
+    long recordCount =
+        cluster
+            .getAdmin()
+            .findOffset(new TopicRange("alice.usage", 0), ClientMethods.LATEST_TIMESTAMP)
+            .join()
+            .getOffset();
+    // The first batch has 100,072 bytes, and each that was appended before the refusal has 69.
+    long expectedStoredBytes = 100_072 + 69 * (recordCount - 1);
     LocalBroker broker = cluster.readState().getBroker(0);
     assertThat(
             files
                 .requestPage(broker, "/metrics/usage", "--cert", files.getFile("admin.pem"))
                 .output())
         .contains(
-            "seglog_usage_topic_stored_bytes{topic=\"alice.usage\"} 100",
+            "seglog_usage_topic_stored_bytes{topic=\"alice.usage\"} %d.0".formatted(expectedStoredBytes),
             "seglog_storage_quota_limit_bytes{prefix=\"alice.usage\"} 65536.0");
     assertThat(
             files
