@@ -342,7 +342,8 @@ class SecurityTest extends SecuredClusterTest {
                 .requestPage(broker, "/metrics/usage", "--cert", files.getFile("admin.pem"))
                 .output())
         .contains(
-            "seglog_usage_topic_stored_bytes{topic=\"alice.usage\"} %d.0".formatted(expectedStoredBytes),
+            "seglog_usage_topic_stored_bytes{topic=\"alice.usage\"} %d.0"
+                .formatted(expectedStoredBytes),
             "seglog_storage_quota_limit_bytes{prefix=\"alice.usage\"} 65536.0");
     assertThat(
             files
