@@ -131,7 +131,7 @@ The scenario now counts from their start.
 |---|---|---|
 | Before (12 seeds) | not recorded; 3.13 | 3 |
 | A donor names the other leaders of the group that it split, and they are asked next | 2.83; 3.07 | 3 |
-| And a request for load splits a group only while the requester is below 0.75 | 2.83; 3.00 | 1 |
+| And a request for load splits a group only while the requester is below 0.75 | 2.82; 3.00 | 1 |
 | **And fragments below a tenth of the donor's largest one stay** | 2.59; 2.67 | 0 |
 | Only the last two | 2.69; 2.87 | 0 |
 

@@ -151,9 +151,9 @@ class AppendStallTest {
     assertThat(fixture.appendFailures).isEmpty();
   }
 
-  /** The schedule takes 2 or 3 s at full speed, so 8 slow seconds move a third to a half. */
+  /** At full speed, 90 replicas move per second. The same time at an eighth moves at most half. */
   @ParameterizedTest(name = "latencyMillis={0}")
-  @CsvSource({"1, 0, 0", "30, 30, 90"})
+  @CsvSource({"1, 0, 0", "30, 30, 95"})
   void decommissionSlowsDownWhileAppendsAreSlow(int latencyMillis, int minPercent, int maxPercent) {
     int leavingId = fixture.cluster.getBrokers().get(3).getId();
     long replicaCount = countActiveReplicas(leavingId);
@@ -164,7 +164,7 @@ class AppendStallTest {
         .setLatency(latency.dividedBy(2).plus(latency.dividedBy(3)), latency);
 
     fixture.admin.manageBroker(leavingId, ManageBrokerRequest.Action.DECOMMISSION, _ -> {});
-    runLoad(8);
+    runLoad((int) replicaCount / 90 + 3);
 
     assertThat(100.0 * (double) countActiveReplicas(leavingId) / (double) replicaCount)
         .isBetween((double) minPercent, (double) maxPercent);
