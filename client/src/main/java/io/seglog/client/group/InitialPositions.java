@@ -32,7 +32,7 @@ final class InitialPositions {
     this.groupAdmin = groupAdmin;
     this.config = config;
     if (startsAtLatest()) {
-      config.topics().forEach(this::getInitialTopic);
+      config.topics().forEach(topic -> initialTopics.put(topic, fetchInitialTopic(topic)));
     }
   }
 
