@@ -184,7 +184,8 @@ The first two came from reading the changes to seals, disk replacement, read lea
 | An acknowledged record disappeared in a seal that was not marked unclean and left no gap. | A broker crashed between salvaging a replica and the unclean seal, and its replica then counted as intact. | The replica [stays marked as damaged](unclean-seal-gap.md#a-salvage-whose-seal-is-never-applied) until the seal. |
 | Keys and backups inside `data.dir` were deleted when a damaged store repaired itself. | The quarantine deleted every entry that it had moved. | It deletes only what a broker writes (`DamagedStoreTest`). |
 | A native reader got nothing on six ranges for over 20 s of a partition (seed 8212). | An isolated leader refused producers once it had lost its quorum, but kept its subscriptions. In the simulator, the reader's route check took 10 s. | That leader also ends its subscriptions: 1.6 to 1.8 s with four seeds, and 5.5 s with one (`DatacenterOutageTest`). |
-| Kafka producers made no progress on some ranges for 20 to 27 s in two of eight partitions (seed 8102). They recovered without a wrong result. | Unknown. Java's client asks its least loaded connection for metadata, which may keep being an isolated broker. | **None.** |
+| Kafka producers made no progress on some ranges for 20 to 27 s in two of eight partitions (seed 8102), and on 82 ranges for about 45 s while a data center was isolated (seed 8306). They recovered during the fault, without a wrong result. | Unknown. Java's client asks its least loaded connection for metadata, which may keep being an isolated broker. | **None.** |
+| 20 s after all brokers had restarted, the Kafka producer with the one-second timeout still failed 318 of 2,883 appends in a window (seed 8306). That violates `WRITERS_RECOVER`. | Not established. The run shared 16 cores on a host at a load of about 60. In eight more such restarts of that build, all writers recovered after 2 to 10 s. | **None.** |
 
 **Wrong guesses.** The first version of the salvage test failed with and without the fix, because the simulated network delivered the stalled proposal after the
 partition. It now resets those connections. The Kafka stall was first blamed on the time that an isolated broker needs to consider its peers dead, after
@@ -212,3 +213,9 @@ stated. "Forced" means relays and two data loops. Four further runs were stopped
 | 8303 | `7506d4a0` | All 17 | 1,731,349 | 31,276 | 24,349 | 14,282,467 | No violation |
 | 8304 | Just before `ad1fd3da` | 10 faults, TLS, 5,000 records/s | 967,606 | 32,393 | 20,804 | 8,108,062 | No violation |
 | 8305 | `4a09e450` | All 17 | 1,931,498 | 31,411 | 42,722 | 14,409,399 | No violation |
+| 8306 | `3f1c2673` | All 17 | 2,705,222 | 46,203 | 48,964 | 19,705,756 | **1 violation of `WRITERS_RECOVER`** |
+| 8307 | `3f1c2673` | Four `kill_all` | 477,593 | 60,762 | 33,514 | 3,197,874 | No violation |
+| 8308 | `3f1c2673` | Four `kill_all` | 374,605 | 20,774 | 39,113 | 2,534,369 | No violation |
+
+No run lost, duplicated, reordered or altered a record. Seed 8306 also checked 4,245,801 records and 67,245 tombstones that scans skipped, 21,247 refusals at the
+quota, 794 trims, 23,459 latest offsets, 24,122 topic operations and 84,114 range commits. A full run is `bin/audit-promises --rate 10000 --seed N`.
