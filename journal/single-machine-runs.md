@@ -3,6 +3,61 @@
 [docs/performance.md](../docs/performance.md) has the current figures and their commands. This file has the runs behind them, including
 the discarded ones, and the tables of release 0.1 (`901cf7b`), which were not measured again.
 
+## Release 0.1 against 0.2
+
+Three series, each on a fresh 32-vCPU virtual machine, alternated `901cf7b` with the commit named below. Figures are in run order, and latencies in ms.
+No run had a violation or a failed append, and none was discarded.
+
+| Run and commit | Figure | `901cf7b` | That commit |
+|---|---|---|---|
+| `main`, `49c21017` | p50 | 3.15, 3.15, 3.41 | 4.67, 4.74, 4.96 |
+| | p99 | 9.54, 8.77, 9.22 | 8.26, 8.38, 9.34 |
+| | Broker cores | 7.78, 7.72, 7.70 | 4.55, 4.60, 5.03 |
+| | Steal time, cores | 0.18, 0.18, 0.17 | 0.01, 0.01, 0.02 |
+| `many-topics` saturated, `49c21017` | Thousand records/s | 542, 878, 547 | 614, 580, 575 |
+| | Broker µs per record | 7.2, 6.9, 8.7 | 8.7, 7.3, 8.7 |
+| | Steal time | 0.01, 0.05, 0.02 | 0.04, 0.01, 0.01 |
+| `few-topics` saturated, `49c21017` | Thousand records/s | 492, 490, 373 | 370, 1,528, 475 |
+| | Broker µs per record | 3.8, 4.1, 4.5 | 4.5, 3.4, 4.5 |
+| | Steal time | 0.01, 0.02, 0.01 | 0.01, 0.03, 0.01 |
+| The same with 2 s of retention, `1fb67702` | Thousand records/s | 1,230, 964, 1,456 | 1,157, 983, 1,096 |
+| | Broker µs per record | 3.8, 4.0, 4.4 | 3.8, 3.4, 3.5 |
+| | Steal time | 0.02, 0.01, 0.05 | 0.01, 0, 0 |
+| Rack killed, `1fb67702` | Stall, leader lost | 293, 315, 336 | 295, 280, 229 |
+| | Stall, leader kept | 120, 122, 190 | 167, 76, 109 |
+| | Steal time | 0.03, 0.05, 0.03 | 0, 0, 0.01 |
+| Rack paused, `1fb67702` | Stall, leader lost | 908, 824, 799 | 831, 775, 821 |
+| | Stall, leader kept | 224, 139, 116 | 807, 559, 118 |
+| | Steal time | 0.06, 0.03, 0.04 | 0.01, 0, 0 |
+| `many-topics` at 50,000, `1fb67702` | p99 | 7.14, 7.33, 7.58 | 10.18, 8.90, 10.11 |
+| | Broker cores | 6.81, 6.89, 6.87 | 4.32, 4.31, 4.65 |
+| | Steal time | 0.02, 0.02, 0.02 | 0, 0.01, 0.01 |
+| The same with Kafka's client, `1fb67702` | p99 | 19.2, 22.3, 18.9 | 13.5, 18.8, 15.4 |
+| | Broker cores | 3.82, 3.60, 3.65 | 3.85, 4.06, 3.82 |
+| | Steal time | 0.02, 0.01, 0.02 | 0.01, 0.24, 0.01 |
+| Command line, 10 lines, `e56fbaf0` | `produce`; `consume`, s | 0.54, 0.54, 0.52; 0.62, 0.61, 0.55 | 0.65, 0.55, 0.60; 0.69, 0.65, 0.68 |
+| Command line, 1 GB, `e56fbaf0` | `produce`; `consume`, s | 6.3, 5.6, 5.6; 3.5, 2.8, 2.6 | 6.4, 6.2, 6.1; 3.8, 3.5, 3.0 |
+
+The two regressions of the earlier series, below, are gone: `few-topics` costs no more per record than in release 0.1, and Kafka's client about 5% more after 60 s of warm-up.
+[The cost of a record](loop-cost.md#the-two-regressions-on-one-machine) has their causes. The saturation rate of `few-topics` varies fourfold within one commit, with about 2 of 12 broker cores busy in the slow runs.
+
+### 5,000 creations under load
+
+The first series showed a much longer stall of the other traffic. The second repeated it with safepoint logs, and with the gathering of ranges switched off.
+
+| Build | Creations, ms | Other traffic's p99 | Its longest stall | Longest safepoint | Steal time, cores |
+|---|---|---|---|---|---|
+| `901cf7b`, first series | 773, 745, 762 | 17.5, 17.9, 21.3 | 82, 71, 47 | | 0.07, 0.08, 0.92 |
+| `49c21017` | 980, 924, 1,065 | 18.4, 19.5, 22.9 | 506, 211, 338 | | 0.02, 0.02, 0.02 |
+| `901cf7b`, second series | 863, 678, 718 | 15.9, 21.8, 19.7 | 40, 66, 93 | 20, 21, 22 | 0.17, 0.10, 0.18 |
+| `e56fbaf0` | 1,013, 961, 816 | 22.8, 23.7, 21.6 | 446, 309, 422 | 26, 31, 22 | 0.03, 0.05, 0.02 |
+| `e56fbaf0`, `affinity.min.rate=1GiB` | 1,092, 910, 926 | 35.6, 18.7, 15.4 | 93, 69, 48 | 36, 30, 22 | 0.01, 0.01, 0.01 |
+
+So collections do not cause the stall, and the gathering does. It occurs in the second of the creations, when the brokers use 10 to 11 of their 12 cores, and p99.9 stays below 55 ms.
+An untested explanation: a range that changes its leader needs the control loops, which run at the lowest thread priority and are busy with the creations. Seals already have the most urgent queue of a shard.
+
+Not isolated: the slower creations, the slower command line, and the stall of other ranges when a rack pauses. That stall may also come from a move to the paused rack: the benchmark looks up the leaders once, just before the signal.
+
 ## Release 0.1 against locality and link pacing
 
 The question was what the work for many hosts costs on one. The commits alternated on a dedicated 32-vCPU virtual machine. No run had a violation or a failed append.
@@ -24,7 +79,7 @@ The first series was repeated because of its steal time. An earlier one lost its
 | `many-topics` saturation, thousand records/s | 514, 612, 549 | 704, 777, 640 |
 | `few-topics` saturation, thousand records/s | 874, 459, 876 | 460, 591, 516 |
 
-The rack faults and the run with Kafka's client used `24c0ad8c`. Two results are unexplained:
+The rack faults and the run with Kafka's client used `24c0ad8c`. Two results were unexplained then:
 
 - `few-topics` saturates lower. CPU per record is about 4 µs in both, and the brokers use about 2 of 12 cores in every slow run, so
   they wait for something. The disk is the likely cause, since release 0.1 had one equally slow run; a run on tmpfs would decide it.
