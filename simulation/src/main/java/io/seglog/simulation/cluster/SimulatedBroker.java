@@ -16,8 +16,10 @@ import io.seglog.server.Broker;
 import io.seglog.server.BrokerSettings;
 import io.seglog.storage.StoredSegment;
 import java.time.Duration;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -35,6 +37,7 @@ public final class SimulatedBroker {
   private final SimulatedMachine machine;
   private final Settings settings;
   private final int id;
+  private final Set<Long> mountPointStorageIds = new HashSet<>();
   private @Nullable Broker broker;
   private boolean diskFailing;
   private boolean diskCorrupted;
@@ -174,6 +177,11 @@ public final class SimulatedBroker {
     return unmounted;
   }
 
+  /** Returns whether a process of this broker created {@code storageId} on a mount point. */
+  boolean isMountPoint(long storageId) {
+    return mountPointStorageIds.contains(storageId);
+  }
+
   void expectRemoval() {
     removalExpected = true;
   }
@@ -188,6 +196,9 @@ public final class SimulatedBroker {
   private void handleStartup(Result<Broker> result) {
     if (result.isSuccess()) {
       broker = result.getValue();
+      if (unmounted) {
+        mountPointStorageIds.add(broker.context().identity().getStorageId());
+      }
       return;
     }
     LOG.info("startup failed: {}", result);
