@@ -216,6 +216,8 @@ stated. "Forced" means relays and two data loops. Four further runs were stopped
 | 8306 | `3f1c2673` | All 17 | 2,705,222 | 46,203 | 48,964 | 19,705,756 | **1 violation of `WRITERS_RECOVER`** |
 | 8307 | `3f1c2673` | Four `kill_all` | 477,593 | 60,762 | 33,514 | 3,197,874 | No violation |
 | 8308 | `3f1c2673` | Four `kill_all` | 374,605 | 20,774 | 39,113 | 2,534,369 | No violation |
+| 8400 | `f439189a` | All 17, quiet host | 1,664,771 checks | | | | **1 violation of `FAILURES_ARE_TEMPORARY`**: the race in Kafka's KIP-848 consumer |
+| 8401 | `9253d175`, the final code | All 17, quiet host | 1,794,261 checks | | | | No violation |
 
 No run lost, duplicated, reordered or altered a record. Seed 8306 also checked 4,245,801 records and 67,245 tombstones that scans skipped, 21,247 refusals at the
 quota, 794 trims, 23,459 latest offsets, 24,122 topic operations and 84,114 range commits. A full run is `bin/audit-promises --rate 10000 --seed N`.

@@ -35,8 +35,8 @@ failure detector's messages priority over them. The runs at 100,000 and 1 millio
 
 | Commit | Check | Result |
 |---|---|---|
-| 528edc73 | New seeds from 30,000,000 | 19,176 passed. Seed 30138009 made no progress; see [simulator.md](simulator.md). |
-| f439189a | `bin/audit-promises --rate 10000 --seed 8400` | 1.66 million acknowledged records. One violation: the [race in Kafka's KIP-848 consumer](promise-audit.md). |
+| 528edc73 | New seeds from 30,000,000 | 19,176 passed, and about 1,000 were stopped early. Seed 30138009 made no progress; see [simulator.md](simulator.md). |
+| 61a4b564, which changes only the simulated operator and the native group consumer | 3,000 new seeds from 31,000,000 | All passed. |
 
 ## The series before, on 31504fc4 and 0d4a0ec8
 
