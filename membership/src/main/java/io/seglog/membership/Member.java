@@ -19,7 +19,9 @@ public record Member(
     BrokerState state,
     BrokerLoad load) {
   /** The {@code BrokerInfo.peer_protocol_version} of this release. */
-  public static final int PEER_PROTOCOL_VERSION = 2;
+  public static final int PEER_PROTOCOL_VERSION = 3;
+
+  private static final int RELEASE_0_2_PEER_PROTOCOL_VERSION = 2;
 
   /** Compares the parts of two loads whose changes every broker must learn at once. */
   public static boolean hasSameDiskState(BrokerLoad first, BrokerLoad second) {
@@ -40,8 +42,13 @@ public record Member(
     return identity.getBrokerId();
   }
 
-  /** Returns whether the broker understands every message of this release. */
+  /** Returns whether the broker understands every message of release 0.2. */
   public boolean isUpgraded() {
+    return info.getPeerProtocolVersion() >= RELEASE_0_2_PEER_PROTOCOL_VERSION;
+  }
+
+  /** Returns whether the broker understands every message of this release. */
+  public boolean hasCurrentProtocol() {
     return info.getPeerProtocolVersion() >= PEER_PROTOCOL_VERSION;
   }
 
