@@ -147,6 +147,13 @@
       <version>3.27.7</version>
       <scope>test</scope>
     </dependency>
+    <!-- @ExpectedToFail marks the test of each known issue in the README. -->
+    <dependency>
+      <groupId>org.junit-pioneer</groupId>
+      <artifactId>junit-pioneer</artifactId>
+      <version>2.3.0</version>
+      <scope>test</scope>
+    </dependency>
     <dependency>
       <groupId>net.jqwik</groupId>
       <artifactId>jqwik</artifactId>
