@@ -5,6 +5,7 @@ import static io.seglog.metadata.TestOperations.buildSealAndOpen;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.MessageLite;
+import io.seglog.membership.Member;
 import io.seglog.metadata.hosting.HostingSettings;
 import io.seglog.metadata.operation.Operations;
 import io.seglog.protocol.ClientMethods;
@@ -46,6 +47,12 @@ public final class MetadataCluster {
   }
 
   public MetadataCluster(long seed, int brokerCount, int shardCount, Settings overrides) {
+    this(seed, brokerCount, shardCount, overrides, Member.PEER_PROTOCOL_VERSION);
+  }
+
+  /** The last broker announces {@code lastPeerProtocolVersion}, until it restarts. */
+  public MetadataCluster(
+      long seed, int brokerCount, int shardCount, Settings overrides, int lastPeerProtocolVersion) {
     simulator = new Simulator(seed);
     settings =
         overrides
@@ -53,7 +60,10 @@ public final class MetadataCluster {
             .withValue(HostingSettings.REPLACEMENT_DELAY, "1d");
     client = new RpcNode(simulator.createEnvironment("client"), Hello.getDefaultInstance());
     for (int brokerId = 0; brokerId < brokerCount; brokerId++) {
-      brokers.add(new TestBroker(brokerId, simulator.addMachine("b" + brokerId), settings));
+      int version =
+          brokerId == brokerCount - 1 ? lastPeerProtocolVersion : Member.PEER_PROTOCOL_VERSION;
+      brokers.add(
+          new TestBroker(brokerId, simulator.addMachine("b" + brokerId), settings, version));
     }
     runForSeconds(3);
     var request =
@@ -136,7 +146,9 @@ public final class MetadataCluster {
   public void restartBroker(TestBroker broker) {
     broker.machine.killProcess();
     brokers.set(
-        broker.getBrokerId(), new TestBroker(broker.getBrokerId(), broker.machine, settings));
+        broker.getBrokerId(),
+        new TestBroker(
+            broker.getBrokerId(), broker.machine, settings, Member.PEER_PROTOCOL_VERSION));
   }
 
   public long sumMetric(String name) {

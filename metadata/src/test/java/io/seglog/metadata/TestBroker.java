@@ -64,7 +64,7 @@ public final class TestBroker {
   /** Makes the member table throw, for the shard leaders only. */
   public boolean failsMemberQueries;
 
-  TestBroker(int brokerId, SimulatedMachine machine, Settings settings) {
+  TestBroker(int brokerId, SimulatedMachine machine, Settings settings, int peerProtocolVersion) {
     this.machine = machine;
     Host host = machine.startProcess();
     environment = host.createEnvironment("control");
@@ -82,6 +82,7 @@ public final class TestBroker {
             .setDatacenter("dc" + brokerId % 3)
             .setRack("r" + brokerId)
             .setDataLoopCount(1)
+            .setPeerProtocolVersion(peerProtocolVersion)
             .build();
     Hello hello = Hello.newBuilder().setClusterId(CLUSTER_ID).setBroker(identity).build();
     var control = new RpcNode(environment, hello);

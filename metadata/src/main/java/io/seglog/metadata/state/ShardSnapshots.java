@@ -21,9 +21,11 @@ import java.util.function.Supplier;
 public final class ShardSnapshots {
   /**
    * Version 2 adds compaction, timestamp rules and gaps. A state without them is written as version
-   * 1.
+   * 1. Version 3 is written once the shard has applied {@link #VERSION_3_COMMAND_VERSION}.
    */
-  private static final int MAX_VERSION = 2;
+  private static final int MAX_VERSION = 3;
+
+  private static final int VERSION_3_COMMAND_VERSION = 4;
 
   private static final int CHUNK_SIZE_BYTES = 1 << 20;
 
@@ -36,8 +38,7 @@ public final class ShardSnapshots {
   public static Supplier<List<ByteString>> captureState(ShardState state) {
     var records = new ArrayList<Supplier<? extends MessageLite>>();
     Supplier<ShardRecord.Builder> header = state.captureHeader();
-    int version =
-        state.getTopics().listTopics().stream().anyMatch(Topic::needsSnapshotVersion2) ? 2 : 1;
+    int version = selectVersion(state);
     records.add(() -> header.get().setVersion(version).build());
     for (Topic topic : state.getTopics().listTopics()) {
       records.add(new Topic(topic)::toRecord);
@@ -47,6 +48,18 @@ public final class ShardSnapshots {
       records.add(() -> record);
     }
     return () -> encodeRecords(records);
+  }
+
+  /** Returns the command version that a shard with the snapshot {@code header} has reached. */
+  static int getMinCommandVersion(ShardRecord header) {
+    return header.getVersion() >= 3 ? VERSION_3_COMMAND_VERSION : 1;
+  }
+
+  private static int selectVersion(ShardState state) {
+    if (state.getAppliedCommandVersion() >= VERSION_3_COMMAND_VERSION) {
+      return 3;
+    }
+    return state.getTopics().listTopics().stream().anyMatch(Topic::needsSnapshotVersion2) ? 2 : 1;
   }
 
   private static List<ByteString> encodeRecords(List<Supplier<? extends MessageLite>> records) {

@@ -35,7 +35,7 @@ import java.util.function.Supplier;
 /** The replicated state of one shard. Equal sequences of commands give equal snapshots. */
 public final class ShardState {
   /** The highest version of {@link CommandBatch} that this release applies. */
-  public static final int COMMAND_VERSION = 3;
+  public static final int COMMAND_VERSION = 4;
 
   /** The first version with {@code EvictProducerState}. */
   public static final int EVICTION_COMMAND_VERSION = 2;
@@ -54,6 +54,7 @@ public final class ShardState {
   private final TopicTable topics;
   private final OffsetTable offsets;
   private final TopicCommands topicCommands;
+  private int appliedCommandVersion;
 
   public ShardState(int shardId) {
     this(shardId, ShardRecord.getDefaultInstance());
@@ -63,6 +64,12 @@ public final class ShardState {
     topics = new TopicTable(shardId, record);
     offsets = new OffsetTable(record);
     topicCommands = new TopicCommands(topics, offsets, record);
+    appliedCommandVersion = ShardSnapshots.getMinCommandVersion(record);
+  }
+
+  /** Returns the highest version of the applied batches, as far as the last snapshot implies it. */
+  public int getAppliedCommandVersion() {
+    return appliedCommandVersion;
   }
 
   public TopicTable getTopics() {
@@ -79,6 +86,7 @@ public final class ShardState {
       throw new MalformedDataException(
           "command version=%d must be in [1, %d]".formatted(batch.getVersion(), COMMAND_VERSION));
     }
+    appliedCommandVersion = Math.max(appliedCommandVersion, batch.getVersion());
     var context =
         new CommandContext(
             batch.getVersion(),

@@ -103,8 +103,11 @@ class ShardLeaderTest {
 
   @Test
   void refusesCompactionWhileSomeBrokerHasRelease01() {
+    var mixedCluster =
+        new MetadataCluster(1, 4, 1, Settings.DEFAULTS, /* lastPeerProtocolVersion= */ 0);
     Result<OperationResult> result =
-        cluster.executeOperation(buildAlter(topicId, 1, 0, "cleanup.policy=compact"));
+        mixedCluster.executeOperation(
+            buildAlter(mixedCluster.createTopic("t", 1), 1, 0, "cleanup.policy=compact"));
     assertFailure(result, ErrorCode.INVALID_CONFIG);
     assertThat(result.getFailure().getMessage()).contains("upgrade brokerId=");
   }

@@ -94,8 +94,13 @@ class CompactionCommandsTest {
 
   @Test
   void writesSnapshotThatRelease01RefusesOnlyIfItHasCompaction() throws IOException {
-    assertThat(readSnapshotVersion(shard)).isEqualTo(2);
+    assertThat(readSnapshotVersion(shard)).isEqualTo(3);
+    var compactedShard = new TestShard();
+    compactedShard.commandVersion = ShardState.COMPACTION_COMMAND_VERSION;
+    compactedShard.createRange(1, "cleanup.policy=compact");
+    assertThat(readSnapshotVersion(compactedShard)).isEqualTo(2);
     var plainShard = new TestShard();
+    plainShard.commandVersion = ShardState.COMPACTION_COMMAND_VERSION;
     plainShard.createRange(1);
     assertThat(readSnapshotVersion(plainShard)).isOne();
   }

@@ -44,6 +44,7 @@ final class TestShard implements ShardListener {
   long maxRangeCount = Long.MAX_VALUE;
   long maxOffsetBytes = Long.MAX_VALUE;
   long maxHistoryEntryCount;
+  int commandVersion = ShardState.COMMAND_VERSION;
 
   private final SplittableRandom random = new SplittableRandom(1);
 
@@ -71,7 +72,7 @@ final class TestShard implements ShardListener {
   Result<OperationResult> applyCommand(Command.Builder command) {
     CommandBatch batch =
         CommandBatch.newBuilder()
-            .setVersion(ShardState.COMMAND_VERSION)
+            .setVersion(commandVersion)
             .setTimeMillis(timeMillis)
             .setMaxRangeCount(maxRangeCount)
             .setMaxHistoryEntryCount(maxHistoryEntryCount)
