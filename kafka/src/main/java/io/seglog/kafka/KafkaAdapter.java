@@ -25,6 +25,7 @@ import io.seglog.kafka.produce.ProduceHandler;
 import io.seglog.kafka.produce.RedirectedBatches;
 import io.seglog.kafka.security.KafkaAuthenticator;
 import io.seglog.runtime.Environment;
+import io.seglog.runtime.limits.MemoryBudget;
 import io.seglog.runtime.network.Connection;
 import io.seglog.runtime.network.ConnectionHandler;
 import io.seglog.security.BrokerSecurity;
@@ -49,6 +50,7 @@ final class KafkaAdapter {
   private final Set<KafkaConnection> connections = new LinkedHashSet<>();
   private final ApiRegistry registry = new ApiRegistry();
   private final long memoryBytes;
+  private final MemoryBudget requestMemory;
   private final TopicCatalog catalog;
   private final EpochGuard epochGuard;
   private final Environment environment;
@@ -63,6 +65,7 @@ final class KafkaAdapter {
     var context = new AdapterContext(broker, localLoop);
     new GroupApis(registry, context.getEventLoop(), broker.groups()).registerApis();
     memoryBytes = context.getSettings().getValue(KafkaSettings.MEMORY_BYTES);
+    requestMemory = broker.requestMemory();
     var directory = new TopicDirectory(context);
     var operations = new AdminOperations(context, directory, context.createTopicAdmin());
     var metadata =
@@ -106,7 +109,8 @@ final class KafkaAdapter {
   /** Starts serving {@code connection}, and releases {@code firstFrame}. */
   ConnectionHandler adoptConnection(
       Connection connection, ByteBuf firstFrame, Runnable closeListener) {
-    var handler = new KafkaConnection(environment, connection, registry, memoryBytes);
+    var handler =
+        new KafkaConnection(environment, connection, registry, memoryBytes, requestMemory);
     connections.add(handler);
     handler.setFinishListener(() -> connections.remove(handler));
     handler.addCloseListener(closeListener);

@@ -58,14 +58,19 @@ public final class Frames {
 
   /** Reads a length-prefixed message. The result does not refer to {@code frame}. */
   public static <M> M readMessage(ByteBuf frame, Parser<M> parser) {
-    requireReadable(frame, Integer.BYTES, "message length");
-    int sizeBytes = frame.readInt();
-    requireReadable(frame, sizeBytes, "message");
     try {
-      return parser.parseFrom(ByteBufUtil.getBytes(frame.readSlice(sizeBytes)));
+      return parser.parseFrom(ByteBufUtil.getBytes(sliceMessage(frame)));
     } catch (InvalidProtocolBufferException e) {
       throw new MalformedDataException("message is not valid protobuf: " + e.getMessage(), e);
     }
+  }
+
+  /** Returns the bytes of a length-prefixed message, and skips them. */
+  public static ByteBuf sliceMessage(ByteBuf frame) {
+    requireReadable(frame, Integer.BYTES, "message length");
+    int sizeBytes = frame.readInt();
+    requireReadable(frame, sizeBytes, "message");
+    return frame.readSlice(sizeBytes);
   }
 
   /** Wraps {@code batch} around the next batch and skips it. Checks only the batch's size. */

@@ -9,6 +9,7 @@ import io.seglog.runtime.Environment;
 import io.seglog.runtime.Host;
 import io.seglog.runtime.config.Settings;
 import io.seglog.runtime.disk.Disk;
+import io.seglog.runtime.limits.MemoryBudget;
 import io.seglog.runtime.rpc.Initialization;
 import io.seglog.runtime.rpc.RpcNode;
 import io.seglog.security.BrokerSecurity;
@@ -30,6 +31,7 @@ public record BrokerContext(
     BrokerInfo info,
     boolean isNewStorage,
     RepairThrottles repairThrottles,
+    MemoryBudget requestMemory,
     @Nullable BrokerSecurity security) {
 
   /** Opens or formats the data directory, which blocks, and starts a new incarnation. */
@@ -58,6 +60,13 @@ public record BrokerContext(
             .setStorageId(storage.getStorageId())
             .setIncarnation(random.nextLong(1, Long.MAX_VALUE))
             .build();
+    var requestMemory = new MemoryBudget(settings.getValue(BrokerSettings.REQUEST_MEMORY_BYTES));
+    environment
+        .metrics()
+        .registerGauge(
+            "request_memory_bytes",
+            "Estimated memory that counts toward request.memory.bytes.",
+            requestMemory::getReservedBytes);
     return new BrokerContext(
         host,
         disk,
@@ -73,15 +82,19 @@ public record BrokerContext(
         BrokerConfig.createBrokerInfo(settings, storage.getDataLoopCount()),
         storage.getStorageId() == newStorageId,
         RepairThrottles.fromSettings(settings, environment.clock()),
+        requestMemory,
         security);
   }
 
   RpcNode createRpcNode(Environment environment) {
-    return new RpcNode(
-        environment,
-        Hello.newBuilder().setClusterId(clusterId).setBroker(identity).build(),
-        environment.network()::connect,
-        initialization);
+    var node =
+        new RpcNode(
+            environment,
+            Hello.newBuilder().setClusterId(clusterId).setBroker(identity).build(),
+            environment.network()::connect,
+            initialization);
+    node.setRequestMemory(requestMemory);
+    return node;
   }
 
   Environment secureEnvironment(Environment environment) {

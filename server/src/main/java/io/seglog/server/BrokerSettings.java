@@ -84,6 +84,13 @@ public final class BrokerSettings {
           Integer.MAX_VALUE,
           "Client connections of both protocols. The default is lowered to fit the heap and three"
               + " quarters of the file descriptor limit.");
+  public static final Setting<Long> REQUEST_MEMORY_BYTES =
+      Setting.ofBytes(
+          "request.memory.bytes",
+          "1GiB",
+          "1MiB",
+          "Memory for the unanswered client requests of both protocols, and for what their"
+              + " responses are built from. The default is lowered to a quarter of the heap.");
   public static final Setting<Integer> MAX_SUBSCRIPTIONS =
       Setting.ofInteger(
           "subscriptions.max",
@@ -120,6 +127,7 @@ public final class BrokerSettings {
           MIN_GROUP_RATE,
           STATE_BYTES,
           MAX_CONNECTIONS,
+          REQUEST_MEMORY_BYTES,
           MAX_SUBSCRIPTIONS,
           WARM_UP);
 

@@ -209,6 +209,7 @@ final class BrokerStartup {
             control.membership().getShardMap(),
             control.environment().eventLoop(),
             control.groups(),
+            context.requestMemory(),
             context.security()),
         limiter);
   }

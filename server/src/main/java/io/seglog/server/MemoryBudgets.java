@@ -45,6 +45,7 @@ final class MemoryBudgets {
           new Budget(MetadataSettings.STATE_BYTES, 3, Kind.STATE),
           new Budget(GroupSettings.MEMORY_BYTES, 8, Kind.STATE),
           new Budget(KafkaSettings.MEMORY_BYTES, 8, Kind.BUFFERS),
+          new Budget(BrokerSettings.REQUEST_MEMORY_BYTES, 4, Kind.STATE),
           new Budget(CompactionSettings.INDEX_BYTES, 6, Kind.STATE),
           new Budget(MetadataSettings.QUEUE_BYTES, 32, Kind.BUFFERS),
           new Budget(MetadataSettings.CACHE_BYTES, 64, Kind.BUFFERS));

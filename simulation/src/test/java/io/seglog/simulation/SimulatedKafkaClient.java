@@ -43,6 +43,7 @@ public final class SimulatedKafkaClient implements ConnectionHandler {
   private final Queue<ApiMessage> responses = new ArrayDeque<>();
   private int nextCorrelationId;
   private boolean closed;
+  private boolean decodingEnabled = true;
 
   public SimulatedKafkaClient(
       SimulatedCluster cluster,
@@ -102,6 +103,11 @@ public final class SimulatedKafkaClient implements ConnectionHandler {
     return Optional.ofNullable(responses.poll());
   }
 
+  /** Reports each later response as an empty message of its type. */
+  public void disableDecoding() {
+    decodingEnabled = false;
+  }
+
   public boolean hasResponse() {
     return !responses.isEmpty();
   }
@@ -112,6 +118,10 @@ public final class SimulatedKafkaClient implements ConnectionHandler {
 
   @Override
   public void onFrame(ByteBuf frame) {
+    if (!decodingEnabled) {
+      responses.add(pendingHeaders.remove().apiKey().messageType.newResponse());
+      return;
+    }
     ByteBuffer bytes = ByteBuffer.wrap(ByteBufUtil.getBytes(frame));
     responses.add(AbstractResponse.parseResponse(bytes, pendingHeaders.remove()).data());
     assertThat(bytes.remaining()).as("bytes after the response").isZero();

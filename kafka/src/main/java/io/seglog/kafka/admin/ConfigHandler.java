@@ -42,6 +42,9 @@ import org.jspecify.annotations.Nullable;
 
 /** Serves DescribeConfigs, IncrementalAlterConfigs and AlterConfigs. Only topics can be changed. */
 public record ConfigHandler(AdminOperations operations) {
+  /** An entry of a response, while it is built and encoded. */
+  private static final int HEAP_BYTES_PER_CONFIG = 256;
+
   private static final ApiError RESOURCE_REFUSED =
       new ApiError(
           Errors.INVALID_REQUEST, "only topics can be configured through the Kafka protocol");
@@ -80,10 +83,31 @@ public record ConfigHandler(AdminOperations operations) {
   }
 
   private void describeConfigs(KafkaCall<DescribeConfigsRequest> call) {
-    FanOut.collectValues(
+    FanOut.<DescribeConfigsResource, DescribeConfigsResult>collectValues(
         call.getRequest().data().resources().stream().distinct().toList(),
-        this::describeResource,
+        (resource, done) ->
+            describeResource(resource, result -> done.accept(reserveMemory(call, result))),
         results -> call.sendResponse(new DescribeConfigsResponseData().setResults(results)));
+  }
+
+  /** Counts {@code result} until the response is sent, or turns it into a retriable error. */
+  private static DescribeConfigsResult reserveMemory(
+      KafkaCall<DescribeConfigsRequest> call, DescribeConfigsResult result) {
+    long heapBytes = 0;
+    for (DescribeConfigsResourceResult config : result.configs()) {
+      if (!call.getRequest().data().includeDocumentation()) {
+        config.setDocumentation(null);
+      }
+      heapBytes +=
+          HEAP_BYTES_PER_CONFIG + 2L * requireNonNullElse(config.documentation(), "").length();
+    }
+    return heapBytes == 0 || call.getReservation().tryGrow(heapBytes)
+        ? result
+        : result
+            .setConfigs(List.of())
+            .setErrorCode(Errors.REQUEST_TIMED_OUT.code())
+            .setErrorMessage(
+                "request.memory.bytes is exhausted; describe fewer resources at a time");
   }
 
   private void describeResource(

@@ -34,6 +34,17 @@ import org.apache.kafka.common.requests.DeleteTopicsRequest;
 
 /** Serves DeleteTopics and DeleteRecords. */
 public record DeletionHandler(AdminOperations operations) {
+  /**
+   * Kafka's collection of results hashes the name, which is the same for all topics that are
+   * deleted by id, and takes cubic time for equal hashes.
+   */
+  private static final class UnkeyedTopicResult extends DeletableTopicResult {
+    @Override
+    public int hashCode() {
+      return System.identityHashCode(this);
+    }
+  }
+
   public void registerApis(ApiRegistry registry) {
     registry.registerApi(ApiKeys.DELETE_TOPICS, 6, DeleteTopicsRequest.class, this::deleteTopics);
     registry.registerApi(
@@ -62,7 +73,7 @@ public record DeletionHandler(AdminOperations operations) {
         result -> {
           ApiError error = KafkaErrors.toAdminError(result, topic);
           callback.accept(
-              new DeletableTopicResult()
+              new UnkeyedTopicResult()
                   .setName(topic.name())
                   .setTopicId(topic.id())
                   .setErrorCode(error.error().code())

@@ -3,6 +3,7 @@ package io.seglog.kafka.cluster;
 import io.seglog.groups.GroupService;
 import io.seglog.membership.ShardMap;
 import io.seglog.runtime.EventLoop;
+import io.seglog.runtime.limits.MemoryBudget;
 import io.seglog.security.BrokerSecurity;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -19,4 +20,5 @@ public record BrokerServices(
     ShardMap shardMap,
     EventLoop controlLoop,
     GroupService groups,
+    MemoryBudget requestMemory,
     @Nullable BrokerSecurity security) {}

@@ -1,6 +1,7 @@
 package io.seglog.kafka.connection;
 
 import io.netty.buffer.ByteBuf;
+import io.seglog.runtime.limits.MemoryBudget;
 import org.apache.kafka.common.errors.ApiException;
 import org.apache.kafka.common.protocol.ApiMessage;
 import org.apache.kafka.common.requests.AbstractRequest;
@@ -35,6 +36,24 @@ public final class KafkaCall<R extends AbstractRequest> {
 
   public KafkaConnection getConnection() {
     return connection;
+  }
+
+  /** Returns the call's part of {@code request.memory.bytes}, which it holds until it completes. */
+  public MemoryBudget.Reservation getReservation() {
+    return slot.getReservation();
+  }
+
+  /**
+   * Runs {@code task}, possibly inline, once all earlier responses are sent and the client reads
+   * them, or the connection is closed. A large response should not be built earlier.
+   */
+  public void runWhenWritable(Runnable task) {
+    connection.runWhenWritable(slot, task);
+  }
+
+  /** Returns whether the connection is closed, so that a response would be discarded. */
+  public boolean isAbandoned() {
+    return connection.isClosed();
   }
 
   /** Encodes {@code response} now, and sends it after the responses to all earlier requests. */

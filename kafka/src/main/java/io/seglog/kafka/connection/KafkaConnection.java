@@ -10,6 +10,7 @@ import io.seglog.protocol.MalformedDataException;
 import io.seglog.protocol.message.Failure;
 import io.seglog.runtime.Address;
 import io.seglog.runtime.Environment;
+import io.seglog.runtime.limits.MemoryBudget;
 import io.seglog.runtime.network.Connection;
 import io.seglog.runtime.network.ConnectionHandler;
 import io.seglog.security.AppendGate;
@@ -49,6 +50,7 @@ public final class KafkaConnection implements ConnectionHandler, AppendGate.Sour
   private final Connection connection;
   private ApiRegistry registry;
   private final long maxRequestHeapBytes;
+  private final MemoryBudget requestMemory;
   private final ResponseQueue responses;
   private final Map<Class<?>, Object> statesByClass = new LinkedHashMap<>(4);
   private final List<Runnable> closeListeners = new ArrayList<>(0);
@@ -69,12 +71,14 @@ public final class KafkaConnection implements ConnectionHandler, AppendGate.Sour
       Environment environment,
       Connection connection,
       ApiRegistry registry,
-      long maxRequestHeapBytes) {
+      long maxRequestHeapBytes,
+      MemoryBudget requestMemory) {
+    this.requestMemory = requestMemory;
     this.connection = connection;
     this.registry = registry;
     this.maxRequestHeapBytes = maxRequestHeapBytes;
     startNanos = environment.clock().getNanoTime();
-    responses = new ResponseQueue(connection);
+    responses = new ResponseQueue(connection, requestMemory);
     this.environment = environment;
     // A producer with acks=0 closes as soon as its socket has taken the last request.
     connection.enableDrainOnPeerClose();
@@ -212,7 +216,9 @@ public final class KafkaConnection implements ConnectionHandler, AppendGate.Sour
     short keyId = buffer.getShort(0);
     short version = buffer.getShort(Short.BYTES);
     if (ApiKeys.hasId(keyId) && registry.isSupported(ApiKeys.forId(keyId), version)) {
-      handleRequest(buffer);
+      if (guard.admitApi(ApiKeys.forId(keyId))) {
+        handleRequest(buffer);
+      }
     } else if (keyId == ApiKeys.API_VERSIONS.id) {
       // A newer client reads this refusal as version 0, and retries with a listed version.
       ApiMessage refusal = registry.listVersions(Errors.UNSUPPORTED_VERSION);
@@ -227,6 +233,7 @@ public final class KafkaConnection implements ConnectionHandler, AppendGate.Sour
 
   @Override
   public void onWritable() {
+    responses.startDeferredTask();
     updateReading();
   }
 
@@ -238,6 +245,7 @@ public final class KafkaConnection implements ConnectionHandler, AppendGate.Sour
     }
     closed = true;
     closeListeners.forEach(Runnable::run);
+    responses.close();
     reportIfFinished();
   }
 
@@ -258,6 +266,14 @@ public final class KafkaConnection implements ConnectionHandler, AppendGate.Sour
     }
   }
 
+  void runWhenWritable(ResponseQueue.Slot slot, Runnable task) {
+    responses.deferTask(slot, task);
+  }
+
+  boolean isClosed() {
+    return closed;
+  }
+
   void completeCall(ResponseQueue.Slot slot, @Nullable ByteBuf frame) {
     responses.completeSlot(slot, frame);
     updateReading();
@@ -274,22 +290,42 @@ public final class KafkaConnection implements ConnectionHandler, AppendGate.Sour
     var reader = new RequestReader(buffer, maxRequestHeapBytes);
     RequestHeader header;
     AbstractRequest request;
+    long handlerBytes;
     try {
       short headerVersion =
           ApiKeys.forId(buffer.getShort(0)).requestHeaderVersion(buffer.getShort(Short.BYTES));
       header = new RequestHeader(new RequestHeaderData(reader, headerVersion), headerVersion);
       header.data().setClientId(requireNonNullElse(header.clientId(), ""));
+      handlerBytes =
+          RequestScanner.estimateHandlerBytes(
+              header.apiKey(), header.apiVersion(), buffer, requestMemory.getLimitBytes());
       request = AbstractRequest.parseRequest(header.apiKey(), header.apiVersion(), reader).request;
     } catch (RuntimeException e) {
       throw new MalformedDataException(
           RequestNames.describeFrame(buffer) + " is malformed: " + Failures.quoteText(e.toString()),
           e);
     }
-    var call =
-        new KafkaCall<>(
-            this, header, request, responses.reserveSlot(buffer.limit() + reader.getHeapBytes()));
+    ResponseQueue.Slot slot = responses.reserveSlot(buffer.limit() + reader.getHeapBytes());
+    var call = new KafkaCall<>(this, header, request, slot);
+    long heapBytes = reader.getHeapBytes() + handlerBytes;
+    if (!responses.tryReserveHeap(slot, heapBytes, header.apiKey() == ApiKeys.PRODUCE)) {
+      logRefusal(
+          header,
+          new ApiException(
+              "it needs heapBytes=%d, and reservedBytes=%d of request.memory.bytes=%d are in use"
+                  .formatted(
+                      heapBytes, requestMemory.getReservedBytes(), requestMemory.getLimitBytes())));
+      // Clients repeat a request after a disconnect, but many APIs have no retriable error.
+      call.closeConnection();
+      return;
+    }
     // The guard may replace the registry, so the field is read only when the handler runs.
-    guard.admitCall(call, () -> registry.dispatchCall(call));
+    try {
+      guard.admitCall(call, () -> registry.dispatchCall(call));
+    } catch (RuntimeException e) {
+      slot.getReservation().release();
+      throw e;
+    }
     usedApis.add(header.apiKey());
   }
 

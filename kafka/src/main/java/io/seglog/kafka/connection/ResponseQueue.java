@@ -1,6 +1,7 @@
 package io.seglog.kafka.connection;
 
 import io.netty.buffer.ByteBuf;
+import io.seglog.runtime.limits.MemoryBudget;
 import io.seglog.runtime.network.Connection;
 import java.util.ArrayDeque;
 import org.jspecify.annotations.Nullable;
@@ -10,26 +11,78 @@ final class ResponseQueue {
   private static final int MAX_CALL_COUNT = 64;
   private static final int MAX_SIZE_BYTES = 8 << 20;
 
+  /** What a connection may hold while others have exhausted the budget. */
+  private static final int GUARANTEED_HEAP_BYTES = 8 << 10;
+
+  /** The same for Produce, which may have no retry, and which the write pipeline throttles. */
+  private static final int GUARANTEED_PRODUCE_HEAP_BYTES = 256 << 10;
+
   /** The position of one response. Its size is that of the request, then that of the response. */
   static final class Slot {
+    private final MemoryBudget.Reservation reservation;
     private int sizeBytes;
+    private long requestHeapBytes;
     private boolean complete;
     private @Nullable ByteBuf frame;
+    private @Nullable Runnable deferredTask;
+
+    private Slot(MemoryBudget.Reservation reservation) {
+      this.reservation = reservation;
+    }
+
+    MemoryBudget.Reservation getReservation() {
+      return reservation;
+    }
   }
 
   private final Connection connection;
   private final ArrayDeque<Slot> slots = new ArrayDeque<>(2);
+  private final MemoryBudget memory;
   private long sizeBytes;
+  private long requestHeapBytes;
+  private boolean closed;
 
-  ResponseQueue(Connection connection) {
+  ResponseQueue(Connection connection, MemoryBudget memory) {
+    this.memory = memory;
     this.connection = connection;
   }
 
   Slot reserveSlot(int requestSizeBytes) {
-    var slot = new Slot();
+    var slot = new Slot(memory.openReservation());
     resizeSlot(slot, requestSizeBytes);
     slots.add(slot);
     return slot;
+  }
+
+  /** Reserves the heap of a request until its response is sent, or returns false. */
+  boolean tryReserveHeap(Slot slot, long heapBytes, boolean isProduce) {
+    slot.requestHeapBytes = heapBytes;
+    requestHeapBytes += heapBytes;
+    if (requestHeapBytes > (isProduce ? GUARANTEED_PRODUCE_HEAP_BYTES : GUARANTEED_HEAP_BYTES)) {
+      return slot.reservation.tryGrow(heapBytes);
+    }
+    slot.reservation.resize(heapBytes);
+    return true;
+  }
+
+  /** Runs {@code task} once a response in {@code slot} would be sent or discarded at once. */
+  void deferTask(Slot slot, Runnable task) {
+    slot.deferredTask = task;
+    startDeferredTask();
+  }
+
+  void startDeferredTask() {
+    Slot first = slots.peekFirst();
+    if (first != null && first.deferredTask != null && (closed || connection.isWritable())) {
+      Runnable task = first.deferredTask;
+      first.deferredTask = null;
+      task.run();
+    }
+  }
+
+  void close() {
+    closed = true;
+    startDeferredTask();
   }
 
   /** Takes ownership of {@code frame}, and sends each response that no longer follows a gap. */
@@ -41,13 +94,17 @@ final class ResponseQueue {
     slot.complete = true;
     slot.frame = frame;
     resizeSlot(slot, frame == null ? 0 : frame.readableBytes());
+    requestHeapBytes -= slot.requestHeapBytes;
+    slot.reservation.resize(slot.sizeBytes);
     while (!slots.isEmpty() && slots.getFirst().complete) {
       Slot first = slots.removeFirst();
       resizeSlot(first, 0);
+      first.reservation.release();
       if (first.frame != null) {
         connection.sendFrame(first.frame);
       }
     }
+    startDeferredTask();
   }
 
   boolean isEmpty() {

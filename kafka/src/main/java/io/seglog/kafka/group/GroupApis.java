@@ -74,7 +74,8 @@ public record GroupApis(ApiRegistry registry, EventLoop connectionLoop, GroupSer
         call ->
             dispatchCall(
                 call,
-                new OffsetFetchHandler(groups, call.getConnection().getClientLibrary())
+                new OffsetFetchHandler(
+                        groups, call.getConnection().getClientLibrary(), call.getReservation())
                     ::fetchOffsets));
     var admin = new GroupAdminHandler(groups);
     registerApi(

@@ -6,12 +6,16 @@ import io.seglog.kafka.connection.ClientLibrary;
 import io.seglog.protocol.Failures;
 import io.seglog.protocol.Result;
 import io.seglog.protocol.message.CommittedOffset;
+import io.seglog.protocol.message.ErrorCode;
 import io.seglog.protocol.message.Failure;
 import io.seglog.protocol.message.GroupFetchRequest;
 import io.seglog.protocol.message.GroupOffsetsResponse;
 import io.seglog.protocol.message.TopicOffsets;
+import io.seglog.runtime.limits.MemoryBudget;
+import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
@@ -27,7 +31,14 @@ import org.apache.kafka.common.requests.OffsetFetchResponse;
 import org.jspecify.annotations.Nullable;
 
 /** OffsetFetch. */
-record OffsetFetchHandler(GroupService groups, ClientLibrary library) {
+record OffsetFetchHandler(
+    GroupService groups, ClientLibrary library, MemoryBudget.Reservation reservation) {
+  /** A partition of the response, while it is built and encoded. */
+  private static final int HEAP_BYTES_PER_PARTITION = 128;
+
+  /** The reservation of a request's entry covers this much. */
+  private static final int MAX_UNCOUNTED_GROUP_BYTES = 512;
+
   /** The first version whose clients know {@code UNSTABLE_OFFSET_COMMIT}. */
   private static final int FIRST_VERSION_WITH_UNSTABLE_OFFSETS = 7;
 
@@ -37,10 +48,38 @@ record OffsetFetchHandler(GroupService groups, ClientLibrary library) {
   void fetchOffsets(OffsetFetchRequest request, Consumer<Result<ApiMessage>> callback) {
     GroupBatches.<OffsetFetchRequestGroup, OffsetFetchResponseGroup>collectResponses(
         groups,
-        request.groups(),
+        mergeEntries(request.groups()),
         (group, done) -> fetchGroup(group, request.version(), done),
         responses -> new OffsetFetchResponse.Builder(responses).build(request.version()).data(),
         callback);
+  }
+
+  /** Returns one entry per group, because each entry reads all offsets of its topics. */
+  private static List<OffsetFetchRequestGroup> mergeEntries(List<OffsetFetchRequestGroup> entries) {
+    var entriesByGroup = new LinkedHashMap<String, OffsetFetchRequestGroup>();
+    for (OffsetFetchRequestGroup entry : entries) {
+      OffsetFetchRequestGroup merged =
+          entriesByGroup.computeIfAbsent(
+              entry.groupId(),
+              name -> new OffsetFetchRequestGroup().setGroupId(name).setTopics(new ArrayList<>()));
+      if (entry.topics() == null) {
+        merged.setTopics(null);
+      } else if (merged.topics() != null) {
+        merged.topics().addAll(entry.topics());
+      }
+    }
+    return List.copyOf(entriesByGroup.values());
+  }
+
+  /** Counts the offsets of a group until the response is sent, or fails the group retryably. */
+  private Result<GroupOffsetsResponse> reserveMemory(GroupOffsetsResponse offsets) {
+    long heapBytes =
+        2L * offsets.getSerializedSize()
+            + HEAP_BYTES_PER_PARTITION
+                * offsets.getTopicsList().stream().mapToLong(TopicOffsets::getOffsetsCount).sum();
+    return heapBytes <= MAX_UNCOUNTED_GROUP_BYTES || reservation.tryGrow(heapBytes)
+        ? Result.ofValue(offsets)
+        : Result.ofFailure(ErrorCode.OVERLOADED, "request.memory.bytes is exhausted");
   }
 
   private void fetchGroup(
@@ -64,7 +103,8 @@ record OffsetFetchHandler(GroupService groups, ClientLibrary library) {
             .setGroup(group.groupId())
             .addAllTopics(partitionsByTopic.keySet())
             .build(),
-        result -> {
+        fetched -> {
+          Result<GroupOffsetsResponse> result = fetched.flatMap(this::reserveMemory);
           boolean failsByPartition =
               library == ClientLibrary.LIBRDKAFKA
                   && version >= FIRST_VERSION_WITH_UNSTABLE_OFFSETS

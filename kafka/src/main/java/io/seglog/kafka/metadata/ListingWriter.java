@@ -53,6 +53,20 @@ final class ListingWriter {
         });
   }
 
+  /** Sends a listing that was made for this call, without a filter or a pause. */
+  void sendAllEntries(MetadataResponseData response) {
+    for (int chunkIndex = 0; chunkIndex < listing.getChunkCount(); chunkIndex++) {
+      addEntries(listing.selectEntries(chunkIndex, null));
+    }
+    addEnvelope(response);
+    call.sendFrame(frame);
+  }
+
+  private void addEntries(EncodedListing.Selection selection) {
+    frame.addComponent(true, selection.entries());
+    topicCount += selection.topicCount();
+  }
+
   private void addChunks(int chunkIndex, Runnable callback) {
     if (chunkIndex == listing.getChunkCount()) {
       callback.run();
@@ -60,8 +74,7 @@ final class ListingWriter {
     }
     EncodedListing.Selection selection = listing.selectEntries(chunkIndex, filter);
     long delayNanos = STEP_NANOS_PER_BYTE * selection.entries().readableBytes();
-    frame.addComponent(true, selection.entries());
-    topicCount += selection.topicCount();
+    addEntries(selection);
     context.getEventLoop().schedule(delayNanos, () -> addChunks(chunkIndex + 1, callback));
   }
 

@@ -12,12 +12,13 @@ import org.apache.kafka.common.message.DescribeTopicPartitionsRequestData;
 import org.apache.kafka.common.message.DescribeTopicPartitionsResponseData;
 import org.apache.kafka.common.message.DescribeTopicPartitionsResponseData.DescribeTopicPartitionsResponsePartition;
 import org.apache.kafka.common.message.DescribeTopicPartitionsResponseData.DescribeTopicPartitionsResponseTopic;
+import org.apache.kafka.common.message.DescribeTopicPartitionsResponseData.DescribeTopicPartitionsResponseTopicCollection;
 import org.apache.kafka.common.message.MetadataResponseData.MetadataResponsePartition;
 import org.apache.kafka.common.message.MetadataResponseData.MetadataResponseTopic;
 import org.apache.kafka.common.requests.DescribeTopicPartitionsRequest;
 
 /** Serves DescribeTopicPartitions, which pages through partitions in order of topic name. */
-record PartitionPager(TopicDescriber describer, TopicAdmin admin) {
+record PartitionPager(TopicDescriber describer, TopicAdmin admin, PendingDescriptions pending) {
   private static final int MAX_PARTITION_COUNT = 2000;
   private static final int MAX_TOPIC_COUNT = 500;
 
@@ -50,17 +51,26 @@ record PartitionPager(TopicDescriber describer, TopicAdmin admin) {
 
   private void describeTopics(
       KafkaCall<DescribeTopicPartitionsRequest> call, SortedSet<String> names) {
-    FanOut.collectValues(
+    FanOut.<TopicSelector, TopicLookup>collectValues(
         names.stream().limit(MAX_TOPIC_COUNT + 1).map(TopicSelector::ofName).toList(),
-        describer::describeTopic,
-        topics -> call.sendResponse(createPage(call.getRequest().data(), topics)));
+        (topic, done) ->
+            describer.lookUpTopic(topic, lookup -> done.accept(pending.retainLookup(lookup))),
+        lookups ->
+            pending.scheduleResponse(
+                call,
+                lookups,
+                () -> call.sendResponse(createPage(call.getRequest().data(), lookups))));
   }
 
-  private static DescribeTopicPartitionsResponseData createPage(
-      DescribeTopicPartitionsRequestData request, List<MetadataResponseTopic> topics) {
-    var page = new DescribeTopicPartitionsResponseData();
+  private DescribeTopicPartitionsResponseData createPage(
+      DescribeTopicPartitionsRequestData request, List<TopicLookup> lookups) {
+    // Growing this collection would take cubic time for names with colliding hashes.
+    var page =
+        new DescribeTopicPartitionsResponseData()
+            .setTopics(new DescribeTopicPartitionsResponseTopicCollection(lookups.size() + 1));
     int remainingCount = Math.clamp(request.responsePartitionLimit(), 1, MAX_PARTITION_COUNT);
-    for (MetadataResponseTopic topic : topics) {
+    for (TopicLookup lookup : lookups) {
+      MetadataResponseTopic topic = describer.describeResult(lookup.topic(), lookup.result());
       if (remainingCount == 0 || page.topics().size() == MAX_TOPIC_COUNT) {
         return setNextCursor(page, topic, 0);
       }

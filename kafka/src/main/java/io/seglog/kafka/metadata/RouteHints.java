@@ -14,8 +14,11 @@ import io.seglog.runtime.limits.LruCache;
 import io.seglog.runtime.loop.FanOut;
 import io.seglog.runtime.rpc.Endpoint;
 import io.seglog.runtime.rpc.RpcNode;
+import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.LongAdder;
@@ -40,6 +43,7 @@ final class RouteHints {
   private final TopicDirectory directory;
   private final LruCache<String, Hint> hintsByName;
   private final LongAdder hintCount;
+  private final Map<String, List<Consumer<Optional<TopicInfo>>>> waitersByName = new HashMap<>();
 
   RouteHints(AdapterContext context, TopicDirectory directory) {
     this.context = context;
@@ -100,7 +104,14 @@ final class RouteHints {
         .max(Comparator.comparingLong(TopicInfo::getVersion));
   }
 
+  /** Requests share a running query, because each reply is a copy of all the topic's routes. */
   private void queryReplicas(String name, Consumer<Optional<TopicInfo>> callback) {
+    List<Consumer<Optional<TopicInfo>>> waiters =
+        waitersByName.computeIfAbsent(name, _ -> new ArrayList<>());
+    waiters.add(callback);
+    if (waiters.size() > 1) {
+      return;
+    }
     LookupTopic lookup = LookupTopic.newBuilder().setName(name).build();
     List<Member> voters =
         Stream.ofNullable(context.broker().shardMap().findShardByHash(TopicNames.hashName(name)))
@@ -121,7 +132,8 @@ final class RouteHints {
         replies -> {
           Optional<TopicInfo> topic = selectRoutes(replies, directory.findCachedTopic(name));
           storeHint(name, topic);
-          callback.accept(topic);
+          waitersByName.remove(name);
+          waiters.forEach(waiter -> waiter.accept(topic));
         });
   }
 

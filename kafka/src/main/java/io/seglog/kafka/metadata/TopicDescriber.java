@@ -27,12 +27,12 @@ record TopicDescriber(AdapterContext context, TopicDirectory directory, TopicCre
   private static final long FAILOVER_RETRY_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
   private static final long FAILOVER_TIMEOUT_NANOS = TimeUnit.MILLISECONDS.toNanos(1500);
 
-  /** Reports an error or a description, never inline. */
-  void describeTopic(TopicSelector topic, Consumer<MetadataResponseTopic> callback) {
+  /** Reports never inline. */
+  void lookUpTopic(TopicSelector topic, Consumer<TopicLookup> callback) {
     lookUpLeaders(
         topic,
         context.getNanoTime() + FAILOVER_TIMEOUT_NANOS,
-        result -> callback.accept(describeResult(topic, result)));
+        result -> callback.accept(new TopicLookup(topic, result)));
   }
 
   MetadataResponseTopic describeResult(TopicSelector topic, Result<TopicInfo> result) {
@@ -41,14 +41,14 @@ record TopicDescriber(AdapterContext context, TopicDirectory directory, TopicCre
         : describeError(topic, KafkaErrors.toLookupError(result.getFailure(), topic));
   }
 
-  void describeOrCreateTopic(TopicSelector topic, Consumer<MetadataResponseTopic> callback) {
-    describeTopic(
+  void lookUpOrCreateTopic(TopicSelector topic, Consumer<TopicLookup> callback) {
+    lookUpTopic(
         topic,
-        description -> {
-          if (description.errorCode() == Errors.UNKNOWN_TOPIC_OR_PARTITION.code()) {
-            creator.createDefaultTopic(topic.name(), () -> describeTopic(topic, callback));
+        lookup -> {
+          if (lookup.getError() == Errors.UNKNOWN_TOPIC_OR_PARTITION) {
+            creator.createDefaultTopic(topic.name(), () -> lookUpTopic(topic, callback));
           } else {
-            callback.accept(description);
+            callback.accept(lookup);
           }
         });
   }

@@ -75,6 +75,15 @@ public final class KafkaAuthenticator implements CallGuard {
         call -> refuseConnection(call, Errors.ILLEGAL_SASL_STATE.exception()));
   }
 
+  /** Any other request than a login's needs a certificate, which replaces this guard. */
+  @Override
+  public boolean admitApi(ApiKeys key) {
+    return key == ApiKeys.API_VERSIONS
+        || key == ApiKeys.SASL_HANDSHAKE
+        || key == ApiKeys.SASL_AUTHENTICATE
+        || openSession(authenticator.authenticateCertificate()) != null;
+  }
+
   @Override
   public void admitCall(KafkaCall<?> call, Runnable handler) {
     switch (call.getRequest()) {

@@ -8,6 +8,7 @@ import io.seglog.protocol.Frames;
 import io.seglog.protocol.Result;
 import io.seglog.protocol.message.ErrorCode;
 import io.seglog.protocol.message.Failure;
+import io.seglog.runtime.limits.MemoryBudget;
 
 /** A received request. The handler must answer it exactly once, now or later, on the same loop. */
 public final class RpcCall<Q extends MessageLite, R extends MessageLite> {
@@ -15,9 +16,16 @@ public final class RpcCall<Q extends MessageLite, R extends MessageLite> {
   private final Frames.Header header;
   private final Q request;
   private final ByteBuf attachment;
+  private final MemoryBudget.Reservation reservation;
   private boolean answered;
 
-  RpcCall(RpcChannel channel, Frames.Header header, Q request, ByteBuf attachment) {
+  RpcCall(
+      RpcChannel channel,
+      Frames.Header header,
+      Q request,
+      ByteBuf attachment,
+      MemoryBudget.Reservation reservation) {
+    this.reservation = reservation;
     this.channel = channel;
     this.header = header;
     this.request = request;
@@ -67,6 +75,7 @@ public final class RpcCall<Q extends MessageLite, R extends MessageLite> {
       throw new IllegalStateException("call " + header + " is answered twice");
     }
     answered = true;
+    reservation.release();
     channel.sendAnswer(header, kind, message, answerAttachment);
   }
 }

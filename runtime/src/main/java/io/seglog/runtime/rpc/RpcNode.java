@@ -2,17 +2,20 @@ package io.seglog.runtime.rpc;
 
 import com.google.protobuf.MessageLite;
 import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
 import io.seglog.protocol.ClientMethods;
 import io.seglog.protocol.Frames;
 import io.seglog.protocol.MessageType;
 import io.seglog.protocol.Result;
 import io.seglog.protocol.RpcMethod;
 import io.seglog.protocol.message.Empty;
+import io.seglog.protocol.message.Failure;
 import io.seglog.protocol.message.Hello;
 import io.seglog.protocol.message.PingResponse;
 import io.seglog.runtime.Address;
 import io.seglog.runtime.Cancellable;
 import io.seglog.runtime.Environment;
+import io.seglog.runtime.limits.MemoryBudget;
 import io.seglog.runtime.network.Connection;
 import io.seglog.runtime.network.ConnectionHandler;
 import java.util.EnumMap;
@@ -51,6 +54,7 @@ public final class RpcNode {
       new EnumMap<>(MessageType.class);
   private final Map<Endpoint, RpcChannel> pool = new LinkedHashMap<>(16, 0.75f, true);
   private final Set<RpcChannel> openChannels = new LinkedHashSet<>();
+  private MemoryBudget requestMemory = new MemoryBudget(Long.MAX_VALUE);
 
   /** Creates a node that introduces itself with {@code localHello}, which is empty for a client. */
   public RpcNode(Environment environment, Hello localHello) {
@@ -93,6 +97,11 @@ public final class RpcNode {
     }
   }
 
+  /** Counts the unanswered requests of clients toward {@code requestMemory}. */
+  public void setRequestMemory(MemoryBudget requestMemory) {
+    this.requestMemory = requestMemory;
+  }
+
   public Initialization getInitialization() {
     return initialization;
   }
@@ -107,13 +116,28 @@ public final class RpcNode {
         dispatchers,
         method.type(),
         (channel, header, payload) -> {
-          Q request = Frames.readMessage(payload, method.requestParser());
-          var call = new RpcCall<Q, R>(channel, header, request, payload);
-          ChannelGuard guard = channel.getGuard();
-          if (guard == null) {
-            handler.accept(call);
-          } else {
-            guard.admitCall(method.type(), call, () -> handler.accept(call));
+          MemoryBudget.Reservation reservation = requestMemory.openReservation();
+          Failure refusal =
+              channel.getPeerBroker() == null
+                  ? RequestAdmission.reserveHeap(
+                      requestMemory, reservation, payload, method.requestParser())
+                  : null;
+          if (refusal != null) {
+            channel.sendAnswer(header, Frames.KIND_FAILURE, refusal, Unpooled.EMPTY_BUFFER);
+            return;
+          }
+          try {
+            Q request = Frames.readMessage(payload, method.requestParser());
+            var call = new RpcCall<Q, R>(channel, header, request, payload, reservation);
+            ChannelGuard guard = channel.getGuard();
+            if (guard == null) {
+              handler.accept(call);
+            } else {
+              guard.admitCall(method.type(), call, () -> handler.accept(call));
+            }
+          } catch (RuntimeException e) {
+            reservation.release();
+            throw e;
           }
         });
   }

@@ -1,0 +1,167 @@
+package io.seglog.simulation.guarantees;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.tuple;
+
+import com.sun.management.ThreadMXBean;
+import io.seglog.protocol.message.TopicInfo;
+import io.seglog.server.BrokerSettings;
+import io.seglog.simulation.SimulatedKafkaClient;
+import io.seglog.simulation.cluster.SimulatedBroker;
+import java.lang.management.ManagementFactory;
+import java.time.Duration;
+import java.util.Collections;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.stream.Stream;
+import org.apache.kafka.common.message.FetchRequestData;
+import org.apache.kafka.common.message.FetchRequestData.FetchPartition;
+import org.apache.kafka.common.message.FetchRequestData.FetchTopic;
+import org.apache.kafka.common.message.MetadataRequestData;
+import org.apache.kafka.common.message.MetadataRequestData.MetadataRequestTopic;
+import org.apache.kafka.common.message.MetadataResponseData;
+import org.apache.kafka.common.message.OffsetCommitRequestData;
+import org.apache.kafka.common.message.OffsetCommitRequestData.OffsetCommitRequestPartition;
+import org.apache.kafka.common.message.OffsetCommitRequestData.OffsetCommitRequestTopic;
+import org.apache.kafka.common.message.OffsetCommitResponseData;
+import org.apache.kafka.common.message.OffsetFetchRequestData;
+import org.apache.kafka.common.message.OffsetFetchRequestData.OffsetFetchRequestGroup;
+import org.apache.kafka.common.message.OffsetFetchResponseData;
+import org.apache.kafka.common.protocol.Errors;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** Requests whose responses are far larger than they are. */
+class ResponseMemoryTest {
+  private static final String WIDE_TOPIC = "wide";
+  private static final int RANGE_COUNT = 2000;
+  private static final int METADATA_VERSION = 12;
+
+  private final ClusterFixture fixture =
+      new ClusterFixture(
+          3, settings -> settings.withValue(BrokerSettings.REQUEST_MEMORY_BYTES, "3MiB"));
+  private final ThreadMXBean threads = (ThreadMXBean) ManagementFactory.getThreadMXBean();
+
+  @BeforeEach
+  void createWideTopic() {
+    fixture.<TopicInfo>requireSuccess(
+        done -> fixture.admin.createTopic(WIDE_TOPIC, RANGE_COUNT, Map.of(), done));
+  }
+
+  @Test
+  void buildsOneMetadataResponsePerTask() {
+    SimulatedBroker broker = fixture.cluster.getBrokers().getFirst();
+    List<SimulatedKafkaClient> clients =
+        Stream.generate(() -> openConnection(broker)).limit(200).toList();
+    var request =
+        new MetadataRequestData()
+            .setTopics(
+                List.of(
+                    new MetadataRequestTopic().setName(WIDE_TOPIC),
+                    new MetadataRequestTopic().setName(ClusterFixture.TOPIC)));
+    clients.forEach(client -> client.sendRequest(request, METADATA_VERSION));
+
+    var lastBytes = new AtomicLong(threads.getCurrentThreadAllocatedBytes());
+    var maxTaskBytes = new AtomicLong();
+    fixture.simulator.runUntil(
+        () -> {
+          long allocatedBytes = threads.getCurrentThreadAllocatedBytes();
+          maxTaskBytes.accumulateAndGet(
+              allocatedBytes - lastBytes.getAndSet(allocatedBytes), Math::max);
+          return clients.stream().allMatch(SimulatedKafkaClient::hasResponse);
+        },
+        Duration.ofSeconds(30));
+
+    assertThat(maxTaskBytes).hasValueLessThan(32 << 20);
+    for (SimulatedKafkaClient client : clients) {
+      var response = (MetadataResponseData) client.awaitResponse().orElseThrow();
+      assertThat(response.topics().find(WIDE_TOPIC).partitions()).hasSize(RANGE_COUNT);
+    }
+    assertThat(ClusterFixture.getMetric(broker, "request_memory_bytes")).isZero();
+  }
+
+  @Test
+  void answersRepeatedGroupOnce() {
+    var request = new OffsetFetchRequestData();
+    for (int index = 0; index < 100; index++) {
+      request
+          .groups()
+          .add(
+              new OffsetFetchRequestGroup()
+                  .setGroupId("group")
+                  .setMemberId("member-" + index)
+                  .setTopics(null));
+    }
+
+    var response =
+        (OffsetFetchResponseData)
+            openConnection(fixture.cluster.getBrokers().getFirst()).callApi(request, 9);
+
+    assertThat(response.groups()).hasSize(1);
+  }
+
+  @Test
+  void refusesGroupsBeyondBudgetRetriably() {
+    var request = new OffsetFetchRequestData();
+    SimulatedKafkaClient client = openConnection(fixture.cluster.getBrokers().getFirst());
+    for (int index = 0; index < 16; index++) {
+      String group = "group-" + index;
+      commitOffsets(group);
+      request.groups().add(new OffsetFetchRequestGroup().setGroupId(group).setTopics(null));
+    }
+
+    var response = (OffsetFetchResponseData) client.callApi(request, 9);
+
+    assertThat(response.groups())
+        .extracting(group -> tuple(Errors.forCode(group.errorCode()), group.topics().size()))
+        .containsOnly(tuple(Errors.NONE, 1), tuple(Errors.COORDINATOR_LOAD_IN_PROGRESS, 0));
+  }
+
+  @Test
+  void servesSmallRequestsWhileWaitingOnesFillBudget() {
+    var fetch = new FetchRequestData().setMinBytes(1).setMaxWaitMs(20_000);
+    fetch
+        .topics()
+        .add(
+            new FetchTopic()
+                .setTopic(ClusterFixture.TOPIC)
+                .setPartitions(Collections.nCopies(150, new FetchPartition().setFetchOffset(1))));
+    fixture.appendRecords(1);
+
+    SimulatedBroker leader = fixture.listActiveReplicas().getFirst();
+    for (int index = 0; index < 200; index++) {
+      openConnection(leader).sendRequest(fetch, 12);
+    }
+    fixture.runSeconds(1);
+
+    assertThat(ClusterFixture.getMetric(leader, "request_memory_bytes"))
+        .isBetween(2L << 20, 3L << 20);
+    assertThat(
+            openConnection(leader)
+                .fetchPartition(ClusterFixture.TOPIC, "", 0)
+                .records()
+                .sizeInBytes())
+        .isPositive();
+    fixture.appendRecords(1);
+  }
+
+  private void commitOffsets(String group) {
+    var topic = new OffsetCommitRequestTopic().setName(WIDE_TOPIC);
+    for (int index = 0; index < RANGE_COUNT; index++) {
+      topic.partitions().add(new OffsetCommitRequestPartition().setPartitionIndex(index));
+    }
+    var request = new OffsetCommitRequestData().setGroupId(group).setTopics(List.of(topic));
+    fixture.waitUntil(() ->
+        fixture.cluster.getBrokers().stream()
+            .map(broker -> (OffsetCommitResponseData) openConnection(broker).callApi(request, 8))
+            .anyMatch(response ->
+                response.topics().getFirst().partitions().getFirst().errorCode()
+                    == Errors.NONE.code()));
+  }
+
+  private SimulatedKafkaClient openConnection(SimulatedBroker broker) {
+    return new SimulatedKafkaClient(
+        fixture.cluster, fixture.client.getEnvironment(), broker, SimulatedKafkaClient.JAVA);
+  }
+}
