@@ -57,7 +57,7 @@ final class DecodedSize {
       if (!input.skipField(tag)) {
         throw new IOException("tag=" + tag + " ends no group");
       }
-      long fieldBytes = input.getTotalBytesRead() - startIndex;
+      long fieldBytes = (long) input.getTotalBytesRead() - startIndex;
       if (wireType == WireFormat.WIRETYPE_START_GROUP) {
         heapBytes += fieldBytes * UNKNOWN_FIELD_BYTES;
       } else if (field != null && field.isPackable()) {
