@@ -30,6 +30,15 @@ public final class ReplicationSettings {
           "Limit, per data loop, on the unsent bytes for one follower and on the appends that wait"
               + " for a segment. Backpressure starts when an eighth of it is unacknowledged.");
 
+  public static final Setting<Long> MAX_BATCH_BYTES =
+      Setting.ofBytes(
+          "replication.max.batch.bytes",
+          "8MiB",
+          "1KiB",
+          "Largest batch that this broker accepts as a leader, whatever the topic allows."
+              + " Replication needs several copies of a batch, so the default is lowered to a"
+              + " fifteenth of the heap.");
+
   public static final Setting<Long> LEADER_RANGE_BYTES =
       Setting.ofBytes(
           "replication.leader.range.bytes",
@@ -82,6 +91,7 @@ public final class ReplicationSettings {
           FAILURE_TIMEOUT,
           FRAME_INTERVAL,
           BUFFER_BYTES,
+          MAX_BATCH_BYTES,
           LEADER_RANGE_BYTES,
           FOLLOWER_ROTATION,
           PRODUCER_EXPIRY,

@@ -41,6 +41,7 @@ final class MemoryBudgets {
           new Budget(StorageSettings.FILE_BYTES, 8, Kind.BUFFERS_PER_LOOP),
           new Budget(ReplicationSettings.BUFFER_BYTES, 8, Kind.BUFFERS_PER_LOOP),
           new Budget(ReplicationSettings.PRODUCER_STATE_BYTES, 8, Kind.BUFFERS_PER_LOOP),
+          new Budget(ReplicationSettings.MAX_BATCH_BYTES, 15, Kind.STATE),
           new Budget(ReplicationSettings.RANGE_STATE_BYTES, 2, Kind.STATE),
           new Budget(MetadataSettings.STATE_BYTES, 3, Kind.STATE),
           new Budget(GroupSettings.MEMORY_BYTES, 8, Kind.STATE),

@@ -16,8 +16,8 @@ import io.seglog.protocol.message.TopicInfo;
 import io.seglog.protocol.message.TopicOffsets;
 import io.seglog.runtime.limits.ConcurrencyLimiter;
 import io.seglog.runtime.loop.FanOut;
+import java.util.HashSet;
 import java.util.List;
-import java.util.Set;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 
@@ -45,7 +45,7 @@ public record OffsetReader(
     Failure invalidName = OperationValidator.validateGroup(group);
     if (invalidName != null) {
       callback.accept(Result.ofFailure(invalidName));
-    } else if (Set.copyOf(request.getTopicsList()).size() < request.getTopicsCount()) {
+    } else if (new HashSet<>(request.getTopicsList()).size() < request.getTopicsCount()) {
       callback.accept(Result.ofFailure(ErrorCode.INVALID_REQUEST, "topics must not repeat a name"));
     } else if (request.getTopicsCount() > 0) {
       fetchTopics(group, request.getTopicsList(), respond);

@@ -173,7 +173,7 @@ public final class LogDirectoryHandler {
       var requestedTopics = call.getRequest().data().topics();
       if (requestedTopics != null) {
         var requested = requestedTopics.find(name);
-        Set<Integer> indexes = requested == null ? Set.of() : Set.copyOf(requested.partitions());
+        Set<Integer> indexes = requested == null ? Set.of() : new HashSet<>(requested.partitions());
         partitions.removeIf(partition -> !indexes.contains(partition.partitionIndex()));
       }
       TopicAuthorizer authorizer = call.getConnection().getAuthorizer();

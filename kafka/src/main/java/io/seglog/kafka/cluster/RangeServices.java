@@ -1,12 +1,23 @@
 package io.seglog.kafka.cluster;
 
+import io.seglog.kafka.connection.KafkaSettings;
 import io.seglog.replication.DataLoopContext;
 import io.seglog.replication.RangeLeaders;
 import io.seglog.replication.RangeReader;
 import io.seglog.runtime.EventLoop;
 
 /** The services of one data loop, which only that loop may call. */
-public record RangeServices(DataLoopContext context, RangeLeaders leaders, RangeReader reader) {
+public record RangeServices(
+    DataLoopContext context, RangeLeaders leaders, RangeReader reader, ReadMemory readMemory) {
+  public RangeServices(DataLoopContext context, RangeLeaders leaders, RangeReader reader) {
+    this(
+        context,
+        leaders,
+        reader,
+        new ReadMemory(
+            context.settings().getValue(KafkaSettings.MEMORY_BYTES) / context.loopCount()));
+  }
+
   public EventLoop getEventLoop() {
     return context.environment().eventLoop();
   }

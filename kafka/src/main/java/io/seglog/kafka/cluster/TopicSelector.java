@@ -5,8 +5,11 @@ import io.seglog.protocol.TopicId;
 import org.apache.kafka.common.Uuid;
 import org.jspecify.annotations.Nullable;
 
-/** A topic as a request names it: by name or, in newer versions, by id with an empty name. */
-public record TopicSelector(String name, Uuid id) {
+/**
+ * A topic as a request names it: by name or, in newer versions, by id with an empty name. It is
+ * comparable so that a hash map stays fast when a client chooses colliding names or ids.
+ */
+public record TopicSelector(String name, Uuid id) implements Comparable<TopicSelector> {
   public static TopicSelector ofName(String name) {
     return new TopicSelector(name, Uuid.ZERO_UUID);
   }
@@ -14,6 +17,11 @@ public record TopicSelector(String name, Uuid id) {
   /** Prefers the name if a request has both. */
   public static TopicSelector of(@Nullable String name, Uuid id) {
     return name == null || name.isEmpty() ? new TopicSelector("", id) : ofName(name);
+  }
+
+  @Override
+  public int compareTo(TopicSelector other) {
+    return name.equals(other.name) ? id.compareTo(other.id) : name.compareTo(other.name);
   }
 
   public boolean hasId() {

@@ -23,8 +23,8 @@ public final class KafkaSettings {
           "kafka.memory.bytes",
           "128MiB",
           "1MiB",
-          "Memory for each of: one decoded Kafka request, the fetch sessions, and the listing of"
-              + " all topics.");
+          "Memory for each of: one decoded Kafka request, the fetch sessions, the batches read"
+              + " ahead for them, and the listing of all topics.");
 
   public static final List<Setting<?>> ALL =
       List.of(AUTO_CREATE_TOPICS, DEFAULT_PARTITION_COUNT, MEMORY_BYTES);

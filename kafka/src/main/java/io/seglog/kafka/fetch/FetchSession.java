@@ -102,8 +102,10 @@ final class FetchSession {
   }
 
   void handleFetch(KafkaCall<FetchRequest> call) {
-    waitingCalls.add(call);
-    advanceTask.requestRun();
+    call.runWhenWritable(() -> {
+      waitingCalls.add(call);
+      advanceTask.requestRun();
+    });
   }
 
   void close() {
@@ -306,8 +308,9 @@ final class FetchSession {
       fetch.cancel();
       fetch = null;
     }
-    waitingCalls.forEach(KafkaCall::skipResponse);
-    waitingCalls.clear();
+    while (!waitingCalls.isEmpty()) {
+      waitingCalls.remove().skipResponse();
+    }
     List.copyOf(partitionsByKey.keySet()).forEach(this::removePartition);
   }
 }

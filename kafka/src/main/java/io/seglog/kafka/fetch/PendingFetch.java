@@ -93,7 +93,9 @@ final class PendingFetch {
   void addChange(SessionPartition partition, int addedBytes, boolean urgent) {
     changedPartitions.add(partition);
     sizeBytes += addedBytes;
-    due |= urgent;
+    // Batches wait for more only while the broker has memory for them.
+    due |=
+        urgent || (addedBytes > 0 && !isComplete() && !call.getReservation().tryGrow(addedBytes));
   }
 
   void sendResponse(int sessionId, Collection<SessionPartition> allPartitions) {

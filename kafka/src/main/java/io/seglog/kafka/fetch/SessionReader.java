@@ -12,6 +12,9 @@ import java.util.List;
 final class SessionReader {
   private static final int EXPECTED_READ_BYTES = 2 << 10;
 
+  /** Smaller results are not worth the task that reports their arrival. */
+  private static final int MIN_COUNTED_TRANSFER_BYTES = 16 << 10;
+
   private final AdapterContext context;
   private final RangeServices loop;
   private final UncachedReadQueue<RangeCursor> uncachedReads = new UncachedReadQueue<>();
@@ -27,9 +30,26 @@ final class SessionReader {
     context.runOnLoop(
         loop,
         () -> {
-          performReads(reads, maxBytes);
-          notifySession(callback);
+          if (context.isLocal(loop)) {
+            performReads(reads, maxBytes);
+            callback.run();
+          } else {
+            loop.readMemory()
+                .submitReads(() -> transferResults(performReads(reads, maxBytes), callback));
+          }
         });
+  }
+
+  private void transferResults(int sizeBytes, Runnable callback) {
+    if (sizeBytes < MIN_COUNTED_TRANSFER_BYTES) {
+      notifySession(callback);
+      return;
+    }
+    loop.readMemory().beginTransfer(sizeBytes);
+    notifySession(() -> {
+      callback.run();
+      loop.getEventLoop().execute(() -> loop.readMemory().endTransfer(sizeBytes));
+    });
   }
 
   /** Called on the connection's loop. */
@@ -65,11 +85,16 @@ final class SessionReader {
     return uncachedReads;
   }
 
-  void wakeWaitingCursors() {
-    uncachedReads.wakeReaders(() -> true, RangeCursor::notifyChange);
+  boolean mayStartUncachedRead() {
+    return !uncachedReads.hasReservedReads() || !loop.readMemory().isUnderPressure();
   }
 
-  private void performReads(List<PartitionRead> reads, int maxBytes) {
+  void wakeWaitingCursors() {
+    uncachedReads.wakeReaders(this::mayStartUncachedRead, RangeCursor::notifyChange);
+  }
+
+  /** Returns the size of all results. */
+  private int performReads(List<PartitionRead> reads, int maxBytes) {
     int remainingBytes = maxBytes;
     int servedCount = 0;
     cachedReadBuffer =
@@ -87,5 +112,6 @@ final class SessionReader {
     // Partitions become ready again in this order, so those beyond maxBytes are served first.
     Collections.rotate(reads, -servedCount);
     wakeWaitingCursors();
+    return maxBytes - remainingBytes;
   }
 }

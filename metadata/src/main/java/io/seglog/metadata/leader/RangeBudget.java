@@ -4,12 +4,17 @@ import io.seglog.metadata.state.Range;
 import io.seglog.metadata.state.RangeMemory;
 import io.seglog.metadata.state.Topic;
 import io.seglog.metadata.state.TopicTable;
+import io.seglog.protocol.Failures;
 import io.seglog.protocol.Result;
+import io.seglog.protocol.message.ConfigEntry;
 import io.seglog.protocol.message.ErrorCode;
+import io.seglog.protocol.message.Failure;
 import io.seglog.protocol.message.Operation;
 import io.seglog.protocol.message.OperationResult;
 import io.seglog.protocol.message.RangeKey;
 import io.seglog.protocol.message.SealAndOpen;
+import io.seglog.protocol.message.TopicKey;
+import java.util.List;
 import java.util.concurrent.atomic.LongAdder;
 import org.jspecify.annotations.Nullable;
 
@@ -78,6 +83,24 @@ final class RangeBudget {
             .setIdleLeaderId(request.getSuccessorReplicas(0).getBrokerId())
             .clearSuccessorReplicas()
             .build());
+  }
+
+  /**
+   * Returns why a topic's config may not grow. The refusal is retryable, because an earlier attempt
+   * may still apply.
+   */
+  @Nullable Failure checkConfigChange(TopicKey topicKey, List<ConfigEntry> changes) {
+    Result<Topic> topic = topics.resolveTopic(topicKey);
+    if (topic.isFailure()
+        || capacity.admitsConfigGrowth(topics)
+        || topic.getValue().estimateHeapBytes(changes)
+            <= topic.getValue().estimateHeapBytes(List.of())) {
+      return null;
+    }
+    return Failures.create(
+        ErrorCode.RANGE_UNAVAILABLE,
+        "the topic's shard holds topicBytes=%d, and metadata.state.bytes leaves no memory for more configs"
+            .formatted(topics.getTopicBytes()));
   }
 
   /** Adds the current restrictions to the result of {@code operation}, if it is a range's state. */

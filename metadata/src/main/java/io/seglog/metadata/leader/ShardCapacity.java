@@ -10,7 +10,7 @@ import java.util.function.IntSupplier;
  * shard that outgrew the heap would stop all of them, again at each restart.
  */
 final class ShardCapacity {
-  private static final long TOPIC_SIZE_BYTES = 512;
+
   private static final long RANGE_SIZE_BYTES = 96;
   private static final long HISTORY_ENTRY_SIZE_BYTES = 64;
 
@@ -31,14 +31,14 @@ final class ShardCapacity {
 
   /** Returns the heap of the topics with their ranges, segments and producer state. */
   static long estimateStateBytes(TopicTable topics) {
-    return computeTopicBytes(topics)
+    return topics.getTopicBytes()
         + topics.getRangeCount() * RANGE_SIZE_BYTES
         + topics.getRangeMemory().getTotalBytes();
   }
 
   long computeMaxRangeCount(TopicTable topics) {
     long freeBytes =
-        computeShareBytes() - computeTopicBytes(topics) - topics.getRangeMemory().getSegmentBytes();
+        computeShareBytes() - topics.getTopicBytes() - topics.getRangeMemory().getSegmentBytes();
     return Math.clamp(freeBytes / RANGE_SIZE_BYTES, 0, maxRangeCount);
   }
 
@@ -52,6 +52,15 @@ final class ShardCapacity {
     return shareBytes / 4 + Math.max(0, shareBytes - usedBytes);
   }
 
+  /**
+   * Returns whether existing topics may get more configs. They may exceed the share by an eighth,
+   * so that an operator can still set retention on a full shard.
+   */
+  boolean admitsConfigGrowth(TopicTable topics) {
+    return topics.getTopicBytes() + topics.getRangeCount() * RANGE_SIZE_BYTES
+        < computeShareBytes() / 8 * 9;
+  }
+
   long computeMaxOffsetBytes() {
     return Math.min(computeShareBytes() / OFFSET_SHARE_DIVISOR, maxOffsetBytes);
   }
@@ -59,10 +68,6 @@ final class ShardCapacity {
   /** Lets the three request histories together take a quarter of the share. */
   long computeMaxHistoryEntryCount() {
     return Math.max(1, computeShareBytes() / 4 / (3 * HISTORY_ENTRY_SIZE_BYTES));
-  }
-
-  private static long computeTopicBytes(TopicTable topics) {
-    return topics.listTopics().size() * TOPIC_SIZE_BYTES;
   }
 
   private long computeShareBytes() {

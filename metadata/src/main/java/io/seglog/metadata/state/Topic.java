@@ -23,6 +23,16 @@ import org.jspecify.annotations.Nullable;
 
 /** The state of one creation of a topic. */
 public final class Topic {
+  /**
+   * A topic without config overrides, whose name has at most {@link #BASE_NAME_LENGTH} characters.
+   */
+  private static final int BASE_SIZE_BYTES = 512;
+
+  private static final int BASE_NAME_LENGTH = 48;
+
+  /** An override with its two strings, without their characters. */
+  private static final int CONFIG_ENTRY_SIZE_BYTES = 136;
+
   private final String name;
   private final TopicId id;
   private final long issuedAtMillis;
@@ -140,6 +150,19 @@ public final class Topic {
 
   void incrementVersion() {
     version++;
+  }
+
+  /** Returns the heap of the topic without its ranges, after {@code configChanges}. */
+  public long estimateHeapBytes(List<ConfigEntry> configChanges) {
+    long heapBytes = (long) BASE_SIZE_BYTES + Math.max(0, name.length() - BASE_NAME_LENGTH);
+    for (ConfigEntry entry :
+        configChanges.isEmpty()
+            ? configOverrides
+            : ConfigEntries.mergeEntries(configOverrides, configChanges)) {
+      heapBytes +=
+          (long) CONFIG_ENTRY_SIZE_BYTES + entry.getKey().length() + entry.getValue().length();
+    }
+    return heapBytes;
   }
 
   void changeConfig(List<ConfigEntry> changes) {

@@ -169,7 +169,7 @@ final class TopicCommands {
   }
 
   private void changeTopic(Topic topic, int rangeCount, Command command) {
-    topic.changeConfig(command.getConfigChangesList());
+    topics.changeConfig(topic, command.getConfigChangesList());
     topics.growTopic(topic, rangeCount, command.getLeaderIdsList());
     topic.incrementVersion();
   }

@@ -5,6 +5,7 @@ import io.seglog.protocol.RangeId;
 import io.seglog.protocol.Result;
 import io.seglog.protocol.SegmentId;
 import io.seglog.protocol.TopicId;
+import io.seglog.protocol.message.ConfigEntry;
 import io.seglog.protocol.message.CreateTopic;
 import io.seglog.protocol.message.ErrorCode;
 import io.seglog.protocol.message.Failure;
@@ -46,6 +47,7 @@ public final class TopicTable {
   private final StorageTable storages;
   private final RangeMemory rangeMemory = new RangeMemory();
   private long rangeCount;
+  private long topicBytes;
 
   TopicTable(int shardId, ShardRecord record) {
     this.shardId = shardId;
@@ -67,6 +69,11 @@ public final class TopicTable {
 
   public long getRangeCount() {
     return rangeCount;
+  }
+
+  /** Returns the estimated heap of the topics, with their names and configs but no ranges. */
+  public long getTopicBytes() {
+    return topicBytes;
   }
 
   public RangeMemory getRangeMemory() {
@@ -92,7 +99,7 @@ public final class TopicTable {
         });
   }
 
-  Result<Topic> resolveTopic(TopicKey topicKey) {
+  public Result<Topic> resolveTopic(TopicKey topicKey) {
     return resolveTopic(TopicId.fromKey(topicKey));
   }
 
@@ -160,11 +167,18 @@ public final class TopicTable {
     topicsByName.put(topic.getName(), topic);
     topicsById.put(topic.getId(), topic);
     rangeCount += topic.getRangeCount();
+    topicBytes += topic.estimateHeapBytes(List.of());
     for (int index = 0; index < topic.getRangeCount(); index++) {
       rangeMemory.addRange(topic.getRange(index));
       addDigests(topic, index);
     }
     return topic;
+  }
+
+  void changeConfig(Topic topic, List<ConfigEntry> changes) {
+    topicBytes -= topic.estimateHeapBytes(List.of());
+    topic.changeConfig(changes);
+    topicBytes += topic.estimateHeapBytes(List.of());
   }
 
   void growTopic(Topic topic, int newRangeCount, List<Integer> leaderIds) {
@@ -176,6 +190,7 @@ public final class TopicTable {
     topicsByName.remove(topic.getName());
     topicsById.remove(topic.getId());
     rangeCount -= topic.getRangeCount();
+    topicBytes -= topic.estimateHeapBytes(List.of());
     int floorIndex = getFloorIndex(topic.getId());
     for (int index = 0; index < topic.getRangeCount(); index++) {
       rangeMemory.removeRange(topic.getRange(index));

@@ -33,9 +33,12 @@ final class AppendAdmission {
   /** A broker at {@code state.bytes} still admits this fraction of its ranges and producers. */
   private static final int RESERVE_DIVISOR = 16;
 
+  private static final int SPARE_MEMORY_DIVISOR = 4;
+
   private final Membership membership;
   private final SegmentStore store;
   private final WritePipeline pipeline;
+  private final long brokerMaxBatchBytes;
   private final long maxRangeCount;
   private final long maxProducerCount;
   private final LongAdder overloadCount;
@@ -61,6 +64,7 @@ final class AppendAdmission {
         context.loop().settings().getValue(ReplicationSettings.RANGE_STATE_BYTES)
             / context.loop().loopCount()
             / HeapEstimates.REPLICATED_RANGE_BYTES;
+    brokerMaxBatchBytes = context.loop().settings().getValue(ReplicationSettings.MAX_BATCH_BYTES);
     maxProducerCount =
         context.loop().settings().getValue(ReplicationSettings.PRODUCER_STATE_BYTES)
             / HeapEstimates.PRODUCER_BYTES;
@@ -94,6 +98,12 @@ final class AppendAdmission {
           "batch has sizeBytes=%d, above max.message.bytes=%d"
               .formatted(batch.getSizeBytes(), maxBatchBytes));
     }
+    if (batch.getSizeBytes() > brokerMaxBatchBytes) {
+      return Failures.create(
+          ErrorCode.BATCH_TOO_LARGE,
+          "batch has sizeBytes=%d, above the leader's replication.max.batch.bytes=%d, which follows from its memory"
+              .formatted(batch.getSizeBytes(), brokerMaxBatchBytes));
+    }
     Failure quotaRefusal = findQuotaRefusal(range);
     if (quotaRefusal != null) {
       quotaRefusalCount.increment();
@@ -117,9 +127,23 @@ final class AppendAdmission {
     return null;
   }
 
+  /** Returns whether {@code rangeCount} loaded ranges leave no memory for more. */
+  boolean isAtLoadLimit(int rangeCount) {
+    return isAtLimit(rangeCount, maxRangeCount);
+  }
+
+  /**
+   * Returns whether memory remains for segments that nobody has asked for. A failure rolls or
+   * recovers most segments at once, and each successor keeps its range loaded and adds three stored
+   * replicas.
+   */
+  boolean hasSpareMemory(int rangeCount) {
+    return rangeCount <= maxRangeCount / SPARE_MEMORY_DIVISOR && !membership.isMemoryExhausted();
+  }
+
   /** Returns why a client may not add a range to {@code rangeCount} loaded ones, or null. */
   @Nullable Failure admitRange(int rangeCount) {
-    if (!isAtLimit(rangeCount, maxRangeCount)) {
+    if (!isAtLoadLimit(rangeCount)) {
       return null;
     }
     overloadCount.increment();

@@ -4,6 +4,7 @@ import io.seglog.protocol.RangeId;
 import io.seglog.protocol.message.Route;
 import io.seglog.replication.AppendListener;
 import io.seglog.replication.RangeLoad;
+import java.util.concurrent.TimeUnit;
 
 /**
  * The writers, write rate and idle time of one range, sampled about once per second while it is
@@ -18,6 +19,8 @@ final class RangeActivity {
 
   /** One write predicts no further ones, so a rate needs the weight of more than one. */
   private static final float MIN_WRITTEN_SAMPLE_COUNT = 1.2f;
+
+  private static final long RECENT_WRITE_NANOS = TimeUnit.SECONDS.toNanos(5);
 
   private final WriterSketch writers = new WriterSketch();
   private long committedBytes;
@@ -78,6 +81,10 @@ final class RangeActivity {
         placementGroup.isEmpty()
             ? writers.createSummary()
             : writers.createGroupSummary(placementGroup));
+  }
+
+  boolean wasRecentlyWritten(long nowNanos) {
+    return committedBytes > 0 && getIdleNanos(nowNanos) < RECENT_WRITE_NANOS;
   }
 
   /** Returns the time since the last commit, or since the range was loaded. */

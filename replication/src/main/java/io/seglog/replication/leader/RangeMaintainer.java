@@ -115,7 +115,10 @@ final class RangeMaintainer {
 
   private void visitRange(Visit visit) {
     LedRange range = visit.range;
-    if (range.getPhase() == LedRange.Phase.IDLE && range.getUnusedSeconds() >= UNLOAD_SECONDS) {
+    // Recoveries load ranges regardless of the limit.
+    int unloadSeconds =
+        context.admission().isAtLoadLimit(context.table().countLoadedRanges()) ? 1 : UNLOAD_SECONDS;
+    if (range.getPhase() == LedRange.Phase.IDLE && range.getUnusedSeconds() >= unloadSeconds) {
       range.endLeadership(
           Failures.create(ErrorCode.RANGE_UNAVAILABLE, "the idle range was unloaded"));
       return;

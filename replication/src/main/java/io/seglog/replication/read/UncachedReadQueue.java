@@ -42,6 +42,10 @@ public final class UncachedReadQueue<R> {
     }
   }
 
+  public boolean hasReservedReads() {
+    return reservedReadCount > 0;
+  }
+
   public void releaseRead() {
     reservedReadCount--;
   }

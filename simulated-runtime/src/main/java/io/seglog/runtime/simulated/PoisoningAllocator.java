@@ -14,7 +14,12 @@ final class PoisoningAllocator extends AbstractByteBufAllocator {
 
   private static final byte POISON = (byte) 0xdb;
 
-  private PoisoningAllocator() {}
+  private long usedBytes;
+
+  /** Returns the capacity of the buffers that are not released. */
+  long getUsedBytes() {
+    return usedBytes;
+  }
 
   static void poisonBytes(byte[] bytes) {
     Arrays.fill(bytes, POISON);
@@ -29,7 +34,14 @@ final class PoisoningAllocator extends AbstractByteBufAllocator {
   protected ByteBuf newHeapBuffer(int initialCapacity, int maxCapacity) {
     return new UnpooledHeapByteBuf(this, initialCapacity, maxCapacity) {
       @Override
+      protected byte[] allocateArray(int sizeBytes) {
+        usedBytes += sizeBytes;
+        return new byte[sizeBytes];
+      }
+
+      @Override
       protected void freeArray(byte[] array) {
+        usedBytes -= array.length;
         poisonBytes(array);
       }
     };

@@ -12,6 +12,7 @@ import java.util.function.Consumer;
 public final class SimulatedProcess implements Host {
   private final Simulator simulator;
   private final SimulatedMachine machine;
+  private final PoisoningAllocator allocator = new PoisoningAllocator();
   private final Metrics metrics = new Metrics();
   private final List<SimulatedThread> threads = new ArrayList<>();
   private final SocketTable sockets = new SocketTable();
@@ -37,7 +38,7 @@ public final class SimulatedProcess implements Host {
         machine.getClock(),
         simulator.splitRandom(),
         new EventLoopNetwork(eventLoop),
-        PoisoningAllocator.INSTANCE,
+        allocator,
         metrics);
   }
 
@@ -67,6 +68,11 @@ public final class SimulatedProcess implements Host {
    */
   public void setFailureHandler(Consumer<Throwable> handler) {
     failureHandler = handler;
+  }
+
+  /** Returns the bytes of the unreleased buffers of its environments, without frames. */
+  public long getBufferBytes() {
+    return allocator.getUsedBytes();
   }
 
   public Metrics getMetrics() {

@@ -1,0 +1,63 @@
+package io.seglog.simulation.guarantees;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.seglog.protocol.message.ErrorCode;
+import io.seglog.protocol.message.Failure;
+import io.seglog.protocol.message.TopicInfo;
+import io.seglog.replication.ReplicationSettings;
+import io.seglog.server.BrokerSettings;
+import io.seglog.simulation.cluster.SimulatedBroker;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+
+/** The memory that a leader needs after it has admitted a range or a batch. */
+class LeaderMemoryTest {
+  private static final String TOPIC = "wide";
+
+  @Test
+  void recoversDatacenterWithinTheMemoryInUseBeforeItsLoss() {
+    int rangeCount = 1200;
+    var fixture =
+        new ClusterFixture(
+            6, 2, settings -> settings.withValue(ReplicationSettings.RANGE_STATE_BYTES, "1MiB"));
+    fixture.<TopicInfo>requireSuccess(
+        done -> fixture.admin.createTopic(TOPIC, rangeCount, Map.of(), done));
+    RangeAppender.appendToEachRange(fixture, TOPIC, rangeCount, 10);
+    fixture.runSeconds(30);
+    List<SimulatedBroker> lost =
+        fixture.cluster.listNeighbors(
+            fixture.cluster.getBrokers().getFirst(), List.of(BrokerSettings.DATACENTER));
+    List<SimulatedBroker> survivors =
+        fixture.cluster.getBrokers().stream().filter(broker -> !lost.contains(broker)).toList();
+    long initialBytes = sumMetric(survivors, "state_bytes");
+
+    lost.forEach(broker -> broker.getMachine().killProcess());
+
+    for (int second = 0; second < 60; second++) {
+      fixture.runSeconds(1);
+      assertThat(sumMetric(survivors, "state_bytes")).isLessThan(initialBytes * 9 / 8);
+    }
+    assertThat(survivors)
+        .hasSize(4)
+        .allMatch(broker -> ClusterFixture.getMetric(broker, "replication_loaded_ranges") <= 256);
+    RangeAppender.appendToEachRange(fixture, TOPIC, rangeCount / 3, 10);
+  }
+
+  @Test
+  void refusesBatchThatTheLeaderCannotReplicate() {
+    var fixture =
+        new ClusterFixture(
+            3, settings -> settings.withValue(ReplicationSettings.MAX_BATCH_BYTES, "100KiB"));
+
+    assertThat(RangeAppender.tryAppendToEachRange(fixture, ClusterFixture.TOPIC, 1, 200_000))
+        .map(Failure::getCode)
+        .containsExactly(ErrorCode.BATCH_TOO_LARGE);
+    RangeAppender.appendToEachRange(fixture, ClusterFixture.TOPIC, 1, 90_000);
+  }
+
+  private static long sumMetric(List<SimulatedBroker> brokers, String name) {
+    return brokers.stream().mapToLong(broker -> ClusterFixture.getMetric(broker, name)).sum();
+  }
+}
