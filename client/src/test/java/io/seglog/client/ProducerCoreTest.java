@@ -67,6 +67,23 @@ class ProducerCoreTest {
   }
 
   @Test
+  void splitsBatchesAfterMaxMessageBytesIsLowered() throws IOException {
+    startProducer(1, ProducerConfig.DEFAULT.withBatchBytes(32 << 10));
+    sendAndAwait();
+    cluster.maxBatchBytes = 2000;
+    for (int i = 1; i < 3000; i++) {
+      sendRecord(ScriptedCluster.TOPIC, i == 100 ? 2500 : 100);
+    }
+    awaitResults();
+
+    assertThat(cluster.readTimestamps())
+        .isEqualTo(LongStream.range(0, 3000).filter(id -> id != 100).boxed().toList());
+    assertThat(resultsById.remove(100L).getFailure().getCode())
+        .isEqualTo(ErrorCode.BATCH_TOO_LARGE);
+    assertThat(resultsById.values()).allMatch(Result::isSuccess);
+  }
+
+  @Test
   void keepsAtMostFiveBatchesInFlight() throws IOException {
     startProducer(1, ProducerConfig.DEFAULT.withBatchBytes(1));
     List<ScriptedCluster.Append> appends = new ArrayList<>();

@@ -69,6 +69,9 @@ final class ScriptedCluster {
 
     /** Applies the rules of an idempotent append. */
     Result<Long> storeBatch() {
+      if (batch.getSizeBytes() > maxBatchBytes) {
+        return Result.ofFailure(ErrorCode.BATCH_TOO_LARGE, "too large");
+      }
       BatchView last = batches.isEmpty() ? null : batches.getLast();
       int epochOrder = last == null ? 1 : batch.getProducerEpoch() - last.getProducerEpoch();
       if (epochOrder < 0) {
@@ -114,6 +117,7 @@ final class ScriptedCluster {
   BiConsumer<Integer, ByteBuf> readScript = (_, _) -> {};
 
   int lookupCount;
+  int maxBatchBytes = 1 << 20;
 
   private final List<BatchView> batches = new ArrayList<>();
   private final List<BrokerInfo> brokers = new ArrayList<>();
@@ -210,7 +214,7 @@ final class ScriptedCluster {
     result
         .getTopicBuilder()
         .setTopicId(new TopicId(1, 2).toKey())
-        .setConfig(TopicConfig.newBuilder().setMaxBatchBytes(1 << 20))
+        .setConfig(TopicConfig.newBuilder().setMaxBatchBytes(maxBatchBytes))
         .addRoutes(Route.newBuilder().setEpoch(1).addFollowerIds(1).addFollowerIds(2));
     return Result.ofValue(result.build());
   }

@@ -14,6 +14,7 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutionException;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -23,14 +24,21 @@ import org.slf4j.LoggerFactory;
 /** Lets the thread-safe facades run operations on the event loop of their cores. */
 public final class ClientLoop implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(ClientLoop.class);
+  private static final String CLOSED_MESSAGE = "the client is closed";
+
+  /** Bounds the wait for a shared event loop that its owner has already stopped. */
+  private static final long DRAIN_TIMEOUT_SECONDS = 10;
 
   /** A facade that must end with its client. */
   public interface Resource extends AutoCloseable {
     @Override
     void close();
 
-    /** Runs on the event loop after an exception there, which may have corrupted any state. */
-    default void handleInternalError(Failure failure) {}
+    /**
+     * Runs on the event loop after an exception there, which may have corrupted any state, or
+     * before the loop stops if {@link #close} has thrown. It must wake every waiting caller.
+     */
+    void handleInternalError(Failure failure);
   }
 
   private final ClientConfig config;
@@ -77,7 +85,7 @@ public final class ClientLoop implements AutoCloseable {
     var future = new CompletableFuture<T>();
     pendingFutures.add(future);
     if (closed) {
-      failPendingFutures("the client is closed");
+      failPendingFutures(CLOSED_MESSAGE);
     } else {
       execute(() -> {
         try {
@@ -127,7 +135,7 @@ public final class ClientLoop implements AutoCloseable {
     resources.add(resource);
     if (closing.get()) {
       resources.remove(resource);
-      throw new IllegalStateException("the client is closed");
+      throw new IllegalStateException(CLOSED_MESSAGE);
     }
   }
 
@@ -135,22 +143,51 @@ public final class ClientLoop implements AutoCloseable {
     resources.remove(resource);
   }
 
+  /** A concurrent call returns only after the first one. */
   @Override
   public void close() {
     requireOtherThread();
-    if (closing.getAndSet(true)) {
-      return;
-    }
-    try {
-      resources.forEach(Resource::close);
-    } finally {
-      closed = true;
-      execute(() -> getContext().close());
-      if (ownedHost != null) {
-        ownedHost.close();
+    synchronized (closing) {
+      if (closing.getAndSet(true)) {
+        return;
       }
-      failPendingFutures("the client is closed");
+      try {
+        closeResources();
+      } finally {
+        stopLoop();
+      }
     }
+  }
+
+  /** Closes every resource, and then throws the first exception, if any. */
+  private void closeResources() {
+    RuntimeException firstException = null;
+    for (Resource resource : resources) {
+      try {
+        resource.close();
+      } catch (RuntimeException e) {
+        firstException = firstException == null ? e : firstException;
+      }
+    }
+    if (firstException != null) {
+      throw firstException;
+    }
+  }
+
+  private void stopLoop() {
+    closed = true;
+    if (!resources.isEmpty()) {
+      failResources(CLOSED_MESSAGE);
+      // The loop drops queued tasks when it stops. Unlike get, join ignores an interruption.
+      var drained = new CompletableFuture<Void>();
+      execute(() -> drained.complete(null));
+      drained.completeOnTimeout(null, DRAIN_TIMEOUT_SECONDS, TimeUnit.SECONDS).join();
+    }
+    execute(() -> getContext().close());
+    if (ownedHost != null) {
+      ownedHost.close();
+    }
+    failPendingFutures(CLOSED_MESSAGE);
   }
 
   @SuppressWarnings("UndefinedEquals") // Futures are compared by identity.
@@ -168,6 +205,10 @@ public final class ClientLoop implements AutoCloseable {
     LOG.error("unexpected exception on the client's event loop", cause);
     String message = "the client failed with " + cause;
     failPendingFutures(message);
+    failResources(message);
+  }
+
+  private void failResources(String message) {
     Failure failure = Failures.create(ErrorCode.OUTCOME_UNKNOWN, message);
     resources.forEach(resource -> execute(() -> resource.handleInternalError(failure)));
   }

@@ -175,14 +175,20 @@ final class Assignment {
       nextOffset = UNRESOLVED_OFFSET;
     }
     if (context.client().isClosed() || !(startWasTrimmed || Failures.isRetryable(failure))) {
-      topic.removeAssignment(range.index());
-      notifyHandler(() -> handler.onFailure(range, failure));
+      endWithFailure(failure);
     } else if (route == null) {
       startNextStep(); // The lookup has already backed off.
     } else if (leavesLocalReplica && failure.hasRoute()) {
       startNextStep(); // A follower's redirect says nothing against the leader.
     } else {
       currentStep = route.scheduleRetry(failure, this::startNextStep);
+    }
+  }
+
+  void endWithFailure(Failure failure) {
+    if (!stopped) {
+      topic.removeAssignment(range.index());
+      notifyHandler(() -> handler.onFailure(range, failure));
     }
   }
 
@@ -229,6 +235,18 @@ final class Assignment {
     if (!batch.hasValidChecksum()) {
       throw new MalformedDataException("batch at baseOffset=" + baseOffset + " fails its checksum");
     }
+    if (!(handler instanceof BatchHandler batchHandler)) {
+      deliverRecords(batch, cursor);
+    } else if (!batchHandler.addBatch(batch, nextOffset)) {
+      topic.removeAssignment(range.index());
+    }
+    if (!stopped) {
+      nextOffset = batch.getEndOffset();
+    }
+    getRoute().recordSuccess();
+  }
+
+  private void deliverRecords(BatchView batch, RecordCursor cursor) {
     cursor.openBatch(batch);
     while (!stopped && cursor.nextRecord()) {
       if (cursor.getOffset() >= nextOffset) {
@@ -237,10 +255,6 @@ final class Assignment {
         nextOffset++;
       }
     }
-    if (!stopped) {
-      nextOffset = batch.getEndOffset();
-    }
-    getRoute().recordSuccess();
   }
 
   private void handleLookup(Result<RangeRoute> result) {

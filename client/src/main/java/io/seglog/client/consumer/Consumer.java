@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import io.seglog.client.common.ClientLoop;
 import io.seglog.client.common.SeglogException;
 import io.seglog.client.common.TopicRange;
+import io.seglog.protocol.message.Failure;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
@@ -94,6 +95,16 @@ public final class Consumer implements ClientLoop.Resource {
     });
   }
 
+  /** Ends every assignment with {@code failure}. The consumer takes new assignments afterwards. */
+  @Override
+  public void handleInternalError(Failure failure) {
+    ConsumerCore failedCore = core;
+    core = null;
+    if (failedCore != null) {
+      failedCore.closeAfterError(failure);
+    }
+  }
+
   private void startAssignment(TopicRange range, StartPosition position, RecordHandler handler) {
     requireNonNull(range, "range");
     requireNonNull(position, "position");
@@ -103,16 +114,17 @@ public final class Consumer implements ClientLoop.Resource {
     loop.execute(() -> {
       if (core == null) {
         core = new ConsumerCore(loop.getContext(), config, handler);
+        applyBackpressure();
       }
       core.assign(range, position, handler);
     });
   }
 
   private void applyBackpressure() {
-    if (buffer.isFull()) {
-      requireNonNull(core).pause();
-    } else {
-      requireNonNull(core).resume();
+    if (core != null && buffer.isFull()) {
+      core.pause();
+    } else if (core != null) {
+      core.resume();
     }
   }
 }

@@ -4,9 +4,11 @@ import io.seglog.client.common.ClientContext;
 import io.seglog.client.common.LinkPool;
 import io.seglog.client.common.TopicRange;
 import io.seglog.protocol.BatchView;
+import io.seglog.protocol.message.Failure;
 import io.seglog.protocol.record.RecordCursor;
 import io.seglog.runtime.Environment;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 
 /**
@@ -83,6 +85,12 @@ public final class ConsumerCore implements AutoCloseable {
   public void resume() {
     context.flowControl().setPaused(false);
     context.links().getLinks().forEach(SubscriptionLink::grantCredit);
+  }
+
+  /** Closes the consumer after an exception, which may have left an assignment without a step. */
+  void closeAfterError(Failure failure) {
+    List.copyOf(topicsByName.values()).forEach(topic -> topic.failAllAssignments(failure));
+    close();
   }
 
   @Override

@@ -2,8 +2,15 @@ package io.seglog.client.consumer;
 
 import static java.util.Objects.requireNonNull;
 
+import io.netty.buffer.ByteBufUtil;
+import io.netty.buffer.Unpooled;
 import io.seglog.client.common.TopicRange;
+import io.seglog.protocol.BatchView;
+import io.seglog.protocol.Failures;
+import io.seglog.protocol.MalformedDataException;
+import io.seglog.protocol.message.ErrorCode;
 import io.seglog.protocol.message.Failure;
+import io.seglog.protocol.record.CodecUnavailableException;
 import io.seglog.protocol.record.RecordCursor;
 import io.seglog.runtime.Clock;
 import java.util.ArrayDeque;
@@ -14,14 +21,26 @@ import java.util.Map;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
-/** The records and failures that wait for {@link Consumer#poll}. Thread-safe. */
+/**
+ * The batches and failures that wait for {@link Consumer#poll}. Batches stay as they arrived until
+ * a poll decodes them, because their records can take many times as much memory. Thread-safe.
+ */
 final class PollBuffer {
-  private static final int RECORD_OVERHEAD_BYTES = 128;
+  private static final int OBJECT_OVERHEAD_BYTES = 128;
   private static final int MAX_POLL_RECORD_COUNT = 4096;
 
-  /** Holds either a record or a failure. */
+  /** Holds either a batch, whose records from {@code firstOffset} are new, or a failure. */
   private record Entry(
-      Source source, int sizeBytes, @Nullable ConsumerRecord record, @Nullable Failure failure) {}
+      Source source, @Nullable BatchView batch, long firstOffset, @Nullable Failure failure) {
+    int getSizeBytes() {
+      return OBJECT_OVERHEAD_BYTES + (batch == null ? 0 : batch.getSizeBytes());
+    }
+  }
+
+  /** The position in the first entry's batch, while {@code isCursorOpen}. */
+  private final RecordCursor cursor = new RecordCursor();
+
+  private boolean isCursorOpen;
 
   private final int capacityBytes;
   private final Clock clock;
@@ -61,6 +80,7 @@ final class PollBuffer {
   synchronized void close() {
     closed = true;
     entries.clear();
+    cursor.close();
     notifyAll();
   }
 
@@ -79,21 +99,75 @@ final class PollBuffer {
 
   private List<ConsumerRecord> removeRecords() {
     List<ConsumerRecord> records = new ArrayList<>();
-    while (!entries.isEmpty() && records.size() < MAX_POLL_RECORD_COUNT) {
-      if (entries.getFirst().failure() != null && !records.isEmpty()) {
+    long decodedBytes = 0;
+    while (!entries.isEmpty()
+        && records.size() < MAX_POLL_RECORD_COUNT
+        && decodedBytes < capacityBytes) {
+      Entry entry = entries.getFirst();
+      if (!entry.source().open) {
+        removeFirstEntry();
+      } else if (entry.failure() == null) {
+        decodedBytes += decodeNextRecord(entry, records);
+      } else if (records.isEmpty()) {
+        removeFirstEntry();
+        closeSource(entry.source().range);
+        throw new AssignmentException(entry.source().range, entry.failure());
+      } else {
         break; // The next poll throws the failure, so that these records are not lost.
-      }
-      Entry entry = entries.remove();
-      addBufferedBytes(-entry.sizeBytes());
-      if (entry.source().open) {
-        if (entry.failure() != null) {
-          closeSource(entry.source().range);
-          throw new AssignmentException(entry.source().range, entry.failure());
-        }
-        records.add(requireNonNull(entry.record()));
       }
     }
     return records;
+  }
+
+  /** Adds at most one record of the first entry to {@code records}, and returns its size. */
+  private long decodeNextRecord(Entry entry, List<ConsumerRecord> records) {
+    try {
+      if (!isCursorOpen) {
+        cursor.openBatch(requireNonNull(entry.batch()));
+        isCursorOpen = true;
+      }
+      if (!cursor.nextRecord()) {
+        removeFirstEntry();
+      } else if (cursor.getOffset() >= entry.firstOffset()) {
+        records.add(
+            new ConsumerRecord(
+                entry.source().range,
+                cursor.getOffset(),
+                cursor.getTimestamp(),
+                cursor.copyKey(),
+                cursor.copyValue(),
+                cursor.copyHeaders()));
+        return cursor.getContentBytes()
+            + OBJECT_OVERHEAD_BYTES * (1L + records.getLast().headers().size());
+      }
+    } catch (MalformedDataException e) {
+      failFirstEntry(ErrorCode.DATA_DAMAGED, e);
+    } catch (CodecUnavailableException e) {
+      failFirstEntry(ErrorCode.UNSUPPORTED, e);
+    } catch (OutOfMemoryError e) {
+      // Throwing would discard the records that this poll has decoded, and the next would skip
+      // them.
+      failFirstEntry(ErrorCode.OVERLOADED, e);
+    }
+    return 0;
+  }
+
+  /** The batch has passed its checksum, so another replica would give the same result. */
+  private void failFirstEntry(ErrorCode code, Throwable cause) {
+    Source source = removeFirstEntry().source();
+    source.failed = true;
+    var entry =
+        new Entry(source, null, 0, Failures.create(code, String.valueOf(cause.getMessage())));
+    entries.addFirst(entry);
+    addBufferedBytes(entry.getSizeBytes());
+  }
+
+  private Entry removeFirstEntry() {
+    cursor.close();
+    isCursorOpen = false;
+    Entry entry = entries.remove();
+    addBufferedBytes(-entry.getSizeBytes());
+    return entry;
   }
 
   private synchronized void addEntry(Entry entry) {
@@ -101,7 +175,7 @@ final class PollBuffer {
       notifyAll();
     }
     entries.add(entry);
-    addBufferedBytes(entry.sizeBytes());
+    addBufferedBytes(entry.getSizeBytes());
   }
 
   private void addBufferedBytes(int sizeBytes) {
@@ -112,30 +186,29 @@ final class PollBuffer {
     }
   }
 
-  private final class Source implements RecordHandler {
+  private final class Source implements BatchHandler {
     final TopicRange range;
     boolean open = true;
+    volatile boolean failed;
 
     Source(TopicRange range) {
       this.range = range;
     }
 
     @Override
-    public void onRecord(TopicRange recordRange, RecordCursor cursor) {
-      var record =
-          new ConsumerRecord(
-              recordRange,
-              cursor.getOffset(),
-              cursor.getTimestamp(),
-              cursor.copyKey(),
-              cursor.copyValue(),
-              cursor.copyHeaders());
-      addEntry(new Entry(this, cursor.getContentBytes() + RECORD_OVERHEAD_BYTES, record, null));
+    public boolean addBatch(BatchView batch, long firstOffset) {
+      var copy = new BatchView();
+      copy.wrapBuffer(
+          Unpooled.wrappedBuffer(
+              ByteBufUtil.getBytes(batch.getBuffer(), batch.getStartIndex(), batch.getSizeBytes())),
+          0);
+      addEntry(new Entry(this, copy, firstOffset, null));
+      return !failed;
     }
 
     @Override
     public void onFailure(TopicRange failedRange, Failure failure) {
-      addEntry(new Entry(this, RECORD_OVERHEAD_BYTES, null, failure));
+      addEntry(new Entry(this, null, 0, failure));
     }
   }
 }

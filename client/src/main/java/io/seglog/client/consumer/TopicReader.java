@@ -3,6 +3,7 @@ package io.seglog.client.consumer;
 import io.seglog.client.common.ClientContext;
 import io.seglog.client.common.TopicRoutes;
 import io.seglog.protocol.Result;
+import io.seglog.protocol.message.Failure;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -55,6 +56,11 @@ final class TopicReader {
     if (assignment != null) {
       assignment.stop();
     }
+  }
+
+  void failAllAssignments(Failure failure) {
+    List.copyOf(assignmentsByIndex.values())
+        .forEach(assignment -> assignment.endWithFailure(failure));
   }
 
   void removeAllAssignments() {

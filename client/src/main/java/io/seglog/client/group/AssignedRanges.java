@@ -10,7 +10,9 @@ import io.seglog.client.consumer.AssignmentException;
 import io.seglog.client.consumer.Consumer;
 import io.seglog.client.consumer.ConsumerRecord;
 import io.seglog.client.consumer.StartPosition;
+import io.seglog.protocol.ClientMethods;
 import io.seglog.protocol.message.ErrorCode;
+import io.seglog.protocol.message.Failure;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -25,6 +27,18 @@ import java.util.function.Function;
  * Reads a member's ranges from their committed offsets, and tracks its progress. Not thread-safe.
  */
 final class AssignedRanges {
+  private enum StartState {
+    /** The offset may be committed as the member's position. */
+    VALID,
+    /** The offset must be committed before any record is read: a later lookup could skip some. */
+    UNCOMMITTED,
+    /** The position is no offset, or one that the range does not have. It is never committed. */
+    UNRESOLVED
+  }
+
+  private record Start(StartPosition position, StartState state) {}
+
+  private final Function<Map<TopicRange, Long>, CompletableFuture<?>> committer;
   private final Consumer consumer;
   private final Admin admin;
   private final GroupAdmin groupAdmin;
@@ -32,13 +46,16 @@ final class AssignedRanges {
   private final InitialPositions initialPositions;
 
   /** Each topic starts by itself, so an unavailable shard delays no other topic. */
-  private final Map<TopicRange, CompletableFuture<StartPosition>> pendingStarts =
-      new LinkedHashMap<>();
+  private final Map<TopicRange, CompletableFuture<Start>> pendingStarts = new LinkedHashMap<>();
 
   /** The offset after the last record that a poll returned, or else the start offset. */
   private final Map<TopicRange, Long> positions = new LinkedHashMap<>();
 
-  AssignedRanges(ClientLoop loop, GroupConsumerConfig config) {
+  AssignedRanges(
+      ClientLoop loop,
+      GroupConsumerConfig config,
+      Function<Map<TopicRange, Long>, CompletableFuture<?>> committer) {
+    this.committer = committer;
     this.config = config;
     consumer = new Consumer(loop, config.consumer());
     loop.removeResource(consumer); // The group consumer closes it, after its own last use.
@@ -53,13 +70,13 @@ final class AssignedRanges {
 
   void addRanges(List<TopicRange> ranges) {
     var fetchesByTopic =
-        new HashMap<String, CompletableFuture<Function<TopicRange, StartPosition>>>();
+        new HashMap<String, CompletableFuture<Function<TopicRange, CompletableFuture<Start>>>>();
     for (TopicRange range : ranges) {
       pendingStarts.put(
           range,
           fetchesByTopic
               .computeIfAbsent(range.topic(), this::fetchStartPositions)
-              .thenCompose(starts -> resolvePosition(range, starts.apply(range))));
+              .thenCompose(starts -> starts.apply(range)));
     }
   }
 
@@ -95,7 +112,13 @@ final class AssignedRanges {
     consumer.close();
   }
 
-  private CompletableFuture<Function<TopicRange, StartPosition>> fetchStartPositions(String topic) {
+  /** Unlike the other methods, this runs on the event loop. */
+  void handleInternalError(Failure failure) {
+    consumer.handleInternalError(failure);
+  }
+
+  private CompletableFuture<Function<TopicRange, CompletableFuture<Start>>> fetchStartPositions(
+      String topic) {
     return groupAdmin
         .fetchOffsets(config.group(), topic)
         .thenCombine(
@@ -103,50 +126,81 @@ final class AssignedRanges {
             (offsets, initial) ->
                 range -> {
                   Long offset = offsets.get(range);
-                  return offset == null ? initial.apply(range) : StartPosition.ofOffset(offset);
+                  return offset == null
+                      ? resolvePosition(range, initial.apply(range))
+                      : CompletableFuture.completedFuture(createStart(offset, StartState.VALID));
                 });
   }
 
-  /**
-   * Resolves a time to an offset, which is then committed: the next owner would find a later one.
-   */
-  private CompletableFuture<StartPosition> resolvePosition(
-      TopicRange range, StartPosition position) {
-    return position instanceof StartPosition.AtTimestamp(long timestamp)
-            && !position.equals(StartPosition.EARLIEST)
-        ? admin
-            .findOffset(range, timestamp)
-            .thenApply(found -> StartPosition.ofOffset(found.getOffset()))
-        : CompletableFuture.completedFuture(position);
+  private CompletableFuture<Start> resolvePosition(TopicRange range, StartPosition position) {
+    if (position.equals(StartPosition.EARLIEST)) {
+      return CompletableFuture.completedFuture(new Start(position, StartState.UNRESOLVED));
+    }
+    return switch (position) {
+      case StartPosition.AtTimestamp(long timestamp) ->
+          admin
+              .findOffset(range, timestamp)
+              .thenApply(found -> createStart(found.getOffset(), StartState.UNCOMMITTED));
+      case StartPosition.AtOffset(long offset) ->
+          admin
+              .findOffset(range, ClientMethods.EARLIEST_TIMESTAMP)
+              .thenCombine(
+                  admin.findOffset(range, ClientMethods.LATEST_TIMESTAMP),
+                  (start, end) -> start.getOffset() <= offset && offset <= end.getOffset())
+              .thenApply(isValid ->
+                  createStart(offset, isValid ? StartState.VALID : StartState.UNRESOLVED));
+    };
+  }
+
+  private static Start createStart(long offset, StartState state) {
+    return new Start(StartPosition.ofOffset(offset), state);
   }
 
   private void startReadyRanges() {
     var failedRanges = new ArrayList<TopicRange>();
+    var uncommittedOffsetsByTopic = new HashMap<String, Map<TopicRange, Long>>();
     SeglogException refusal = null;
     for (TopicRange range : List.copyOf(pendingStarts.keySet())) {
-      CompletableFuture<StartPosition> start = requireNonNull(pendingStarts.get(range));
+      CompletableFuture<Start> start = requireNonNull(pendingStarts.get(range));
       if (start.isCompletedExceptionally()) {
         failedRanges.add(range);
         if (start.exceptionNow() instanceof SeglogException e
             && !e.isRetryable()
-            && e.getCode() != ErrorCode.UNKNOWN_TOPIC) {
+            && e.getCode() != ErrorCode.UNKNOWN_TOPIC
+            && e.getCode() != ErrorCode.UNKNOWN_MEMBER) {
           refusal = e;
         }
       } else if (start.state() == Future.State.SUCCESS) {
-        startRange(range, start.resultNow());
+        if (start.resultNow()
+                instanceof Start(StartPosition.AtOffset(long offset), StartState state)
+            && state == StartState.UNCOMMITTED) {
+          uncommittedOffsetsByTopic
+              .computeIfAbsent(range.topic(), _ -> new LinkedHashMap<>())
+              .put(range, offset);
+        } else {
+          startRange(range, start.resultNow());
+        }
       }
     }
+    uncommittedOffsetsByTopic.values().forEach(this::commitStartOffsets);
     addRanges(failedRanges);
     if (refusal != null) {
       throw refusal;
     }
   }
 
-  private void startRange(TopicRange range, StartPosition position) {
+  private void commitStartOffsets(Map<TopicRange, Long> offsets) {
+    CompletableFuture<?> commit = committer.apply(offsets);
+    offsets.forEach((range, offset) ->
+        pendingStarts.put(range, commit.thenApply(_ -> createStart(offset, StartState.VALID))));
+  }
+
+  private void startRange(TopicRange range, Start start) {
     pendingStarts.keySet().remove(range);
-    if (position instanceof StartPosition.AtOffset(long offset)) {
+    if (start.state() == StartState.VALID
+        && start.position() instanceof StartPosition.AtOffset(long offset)) {
       positions.put(range, offset);
     }
-    consumer.assign(range, position);
+    consumer.assign(range, start.position());
   }
 }

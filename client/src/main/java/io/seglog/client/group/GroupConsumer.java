@@ -56,6 +56,7 @@ public final class GroupConsumer implements ClientLoop.Resource {
       CompletableFuture.completedFuture(Map.of());
 
   private long lastAutoCommitNanos;
+  private boolean hasLeftGroup;
 
   /** Confined to the event loop. */
   private @Nullable GroupSession session;
@@ -64,7 +65,8 @@ public final class GroupConsumer implements ClientLoop.Resource {
   public GroupConsumer(ClientLoop loop, GroupConsumerConfig config) {
     this.loop = loop;
     this.config = config;
-    ranges = new AssignedRanges(loop, config);
+    ranges =
+        new AssignedRanges(loop, config, offsets -> submitCommit(offsets, /* isRetried= */ false));
     lastPollNanos = getNanoTime();
     lastAutoCommitNanos = lastPollNanos;
     loop.addResource(this);
@@ -146,11 +148,12 @@ public final class GroupConsumer implements ClientLoop.Resource {
   @Override
   public void close() {
     loop.requireOtherThread();
-    boolean wasClosed = closed.getAndSet(true);
+    closed.set(true);
     synchronized (this) {
-      if (wasClosed) {
+      if (hasLeftGroup) {
         return;
       }
+      hasLeftGroup = true;
       try {
         completeAutoCommit();
       } finally {
@@ -159,6 +162,11 @@ public final class GroupConsumer implements ClientLoop.Resource {
         loop.removeResource(this);
       }
     }
+  }
+
+  @Override
+  public void handleInternalError(Failure failure) {
+    ranges.handleInternalError(failure);
   }
 
   private void applyAssignment(Assignment next) {

@@ -68,13 +68,17 @@ final class PendingBatch {
     return recordCount;
   }
 
+  int getUncompressedBytes() {
+    return BatchView.HEADER_SIZE_BYTES + recordBytes;
+  }
+
   long getDeadlineNanos() {
     return lastRecord.deadlineNanos;
   }
 
   boolean canAppend(PendingRecord record, int maxBatchBytes) {
     return !closed
-        && BatchView.HEADER_SIZE_BYTES + recordBytes + record.encodedBytes <= maxBatchBytes
+        && getUncompressedBytes() + record.encodedBytes <= maxBatchBytes
         && record.deadlineNanos - firstRecord.deadlineNanos <= MAX_DEADLINE_SPREAD_NANOS;
   }
 

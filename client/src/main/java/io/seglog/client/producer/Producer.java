@@ -44,6 +44,9 @@ public final class Producer implements ClientLoop.Resource {
   private final BufferBudget budget;
   private @Nullable ProducerCore core;
 
+  /** Completes once the producer is closed and every record has its result. */
+  private final CompletableFuture<Void> termination = new CompletableFuture<>();
+
   /** The records that the event loop has taken from the queue, but not yet given to the core. */
   private Iterator<PendingRecord> transferredRecords = Collections.emptyIterator();
 
@@ -104,30 +107,43 @@ public final class Producer implements ClientLoop.Resource {
     loop.awaitOperation(this::flushCore);
   }
 
-  /** Refuses further records, waits for the earlier ones, and closes the producer's connections. */
+  /**
+   * Refuses further records, waits for the earlier ones, and closes the producer's connections.
+   * Every call waits, also if another one came first.
+   */
   @Override
   public void close() {
-    loop.requireOtherThread();
-    if (markClosed()) {
-      loop.awaitOperation(completion -> flushCore(() -> closeCore(completion)));
-    }
+    awaitTermination(() -> flushCore(this::closeCore));
   }
 
-  /** Closes the producer without waiting for brokers. Unacknowledged records fail. */
+  /**
+   * Closes the producer without waiting for brokers. Unacknowledged records fail, also those for
+   * which {@link #close} is waiting.
+   */
   public void abort() {
-    loop.requireOtherThread();
-    if (markClosed()) {
-      loop.awaitOperation(this::closeCore);
-    }
+    awaitTermination(this::closeCore);
   }
 
   @Override
   public void handleInternalError(Failure failure) {
     markClosed();
     loop.removeResource(this);
-    transferredRecords.forEachRemaining(record -> refuseRecord(record, failure));
-    takeQueuedRecords().forEach(record -> refuseRecord(record, failure));
-    getCore().closeAfterError(failure);
+    try {
+      transferredRecords.forEachRemaining(record -> refuseRecord(record, failure));
+      takeQueuedRecords().forEach(record -> refuseRecord(record, failure));
+      getCore().closeAfterError(failure);
+    } finally {
+      termination.complete(null);
+    }
+  }
+
+  private void awaitTermination(Runnable closeTask) {
+    loop.requireOtherThread();
+    markClosed();
+    if (!termination.isDone()) {
+      loop.execute(closeTask);
+      loop.awaitFuture(termination);
+    }
   }
 
   private void refuseRecord(PendingRecord record, Failure failure) {
@@ -135,11 +151,9 @@ public final class Producer implements ClientLoop.Resource {
     DeliveryTracker.reportRefusal(record.callback, failure);
   }
 
-  private boolean markClosed() {
+  private void markClosed() {
     synchronized (queueLock) {
-      boolean wasOpen = !closed;
       closed = true;
-      return wasOpen;
     }
   }
 
@@ -196,9 +210,11 @@ public final class Producer implements ClientLoop.Resource {
     getCore().flush(completion);
   }
 
-  private void closeCore(Runnable completion) {
-    loop.removeResource(this);
+  private void closeCore() {
     getCore().close();
-    flushCore(completion);
+    flushCore(() -> {
+      loop.removeResource(this);
+      termination.complete(null);
+    });
   }
 }

@@ -6,6 +6,7 @@ import io.seglog.protocol.message.ErrorCode;
 import io.seglog.protocol.message.Failure;
 import io.seglog.protocol.message.Route;
 import io.seglog.runtime.Cancellable;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
@@ -250,6 +251,13 @@ final class RangeWriter extends BatchQueue {
         failBatchesIfDiskStaysFull(failure);
         scheduleRetry(failure);
       }
+      case BATCH_TOO_LARGE -> {
+        if (canSplitFirstBatch()) {
+          splitBatches(failure);
+        } else {
+          discardFirstBatch(failure);
+        }
+      }
       default -> {
         if (Failures.isRetryable(failure)) {
           scheduleRetry(failure);
@@ -274,6 +282,22 @@ final class RangeWriter extends BatchQueue {
         }
       }
     }
+  }
+
+  private boolean canSplitFirstBatch() {
+    return getFirstBatch().getRecordCount() > 1
+        && !getFirstBatch().possiblyStored
+        && streamBatches().noneMatch(PendingBatch::isAcknowledged);
+  }
+
+  /** Puts the records in smaller batches, because {@code max.message.bytes} has been lowered. */
+  private void splitBatches(Failure failure) {
+    int maxBatchBytes = topic.lowerBatchLimit(getFirstBatch().getUncompressedBytes() / 2);
+    restartSequence(failure);
+    List<PendingRecord> records = new ArrayList<>();
+    removeBatches(failure, records);
+    records.forEach(record -> appendRecord(record, maxBatchBytes));
+    resumeSending();
   }
 
   private void discardFirstBatch(Failure failure) {

@@ -69,6 +69,15 @@ final class TopicWriter extends ExpiryMonitor.RecordQueue {
     return idleSweepCount - 1;
   }
 
+  /**
+   * Limits batches to {@code sizeBytes} until a lookup gives the topic's limit. Returns the limit.
+   */
+  int lowerBatchLimit(int sizeBytes) {
+    maxBatchBytes = Math.min(maxBatchBytes, sizeBytes);
+    startLookup();
+    return maxBatchBytes;
+  }
+
   void handleDeletedTopic() {
     ranges.forEach(RangeWriter::stopSending);
     drainingRangeCount = 1 + (int) ranges.stream().filter(RangeWriter::hasBatchesInFlight).count();
