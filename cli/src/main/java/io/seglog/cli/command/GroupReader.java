@@ -28,6 +28,10 @@ final class GroupReader {
   private final Map<TopicRange, Long> endOffsets = new HashMap<>();
 
   private Map<TopicRange, Long> committedOffsets = Map.of();
+
+  /** Whether the start depends on the time, so that a later run would skip to another one. */
+  private boolean requiresCommit;
+
   private long lastProgressNanos = System.nanoTime();
   private long remainingRecordCount;
 
@@ -43,6 +47,9 @@ final class GroupReader {
     if (command.untilEnd) {
       findEndOffsets(TopicRanges.selectRanges(topic, List.of()));
     }
+    requiresCommit =
+        initialPosition instanceof StartPosition.AtTimestamp
+            && !initialPosition.equals(StartPosition.EARLIEST);
     var config =
         GroupConsumerConfig.of(group, List.of(topic.getName()))
             .withInitialPosition(initialPosition);
@@ -104,10 +111,10 @@ final class GroupReader {
       lastProgressNanos = System.nanoTime();
     }
     endOffsets.entrySet().removeIf(end -> offsets.getOrDefault(end.getKey(), 0L) >= end.getValue());
-    if (!endOffsets.isEmpty()
-        && System.nanoTime() - lastProgressNanos > command.options.timeout.toNanos()) {
-      throw ConsumeCommand.createIncompleteOutputException(endOffsets.size());
+    boolean isFinished = endOffsets.isEmpty() && !(requiresCommit && offsets.isEmpty());
+    if (!isFinished && System.nanoTime() - lastProgressNanos > command.options.timeout.toNanos()) {
+      throw ConsumeCommand.createIncompleteOutputException(Math.max(1, endOffsets.size()));
     }
-    return endOffsets.isEmpty();
+    return isFinished;
   }
 }

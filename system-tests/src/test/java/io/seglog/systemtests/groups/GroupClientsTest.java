@@ -17,6 +17,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
@@ -64,6 +65,26 @@ class GroupClientsTest {
   void commitsInitialPositionSoThatLaterRecordsAreNotSkipped() {
     assertThat(runCommand("consume NAME --group NAME --until-end").requireSuccess()).isEmpty();
     cluster.runCommand("produce " + name, "e\n").requireSuccess();
+    assertThat(runCommand("consume NAME --group NAME --until-end").requireSuccess())
+        .isEqualTo("e\n");
+  }
+
+  /** The start offset is late, because the other member owns the range until it is closed. */
+  @Test
+  void commitsInitialPositionInTopicWithoutRecords() {
+    cluster.getAdmin().trimRange(range, 4).join();
+    CompletableFuture<CommandResult> firstRun;
+    try (GroupConsumer owner = cluster.getClient().createGroupConsumer(name, name)) {
+      while (owner.getAssignment().isEmpty()) {
+        assertThat(owner.poll(Duration.ofMillis(100))).isEmpty();
+      }
+      firstRun =
+          CompletableFuture.supplyAsync(() -> runCommand("consume NAME --group NAME --until-end"));
+      assertThat(owner.poll(Duration.ofSeconds(3))).isEmpty();
+    }
+    assertThat(firstRun.join().requireSuccess()).isEmpty();
+    cluster.runCommand("produce " + name, "e\n").requireSuccess();
+
     assertThat(runCommand("consume NAME --group NAME --until-end").requireSuccess())
         .isEqualTo("e\n");
   }
