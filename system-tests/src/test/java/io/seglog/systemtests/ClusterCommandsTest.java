@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import com.google.gson.JsonObject;
 import com.google.gson.JsonParser;
 import io.seglog.cli.launcher.BrokerProcesses;
+import io.seglog.cli.launcher.ClusterState;
 import io.seglog.cli.launcher.LocalBroker;
 import io.seglog.runtime.Address;
 import java.io.IOException;
@@ -18,6 +19,7 @@ import java.util.Map;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
+import org.junit.jupiter.api.io.TempDir;
 
 class ClusterCommandsTest {
   @RegisterExtension final ClusterExtension cluster = new ClusterExtension(3);
@@ -59,6 +61,17 @@ class ClusterCommandsTest {
     cluster.runCommand("cluster start").requireSuccess();
     assertThat(findProcesses()).hasSize(4);
     assertRecordIsReadable();
+  }
+
+  @Test
+  void usesOnlyTheFilesAndProcessesOfACopiedDirectory(@TempDir Path copy) throws IOException {
+    Files.copy(cluster.getDirectory().resolve("cluster.json"), copy.resolve("cluster.json"));
+
+    CommandResult.runCommand(new byte[0], "cluster stop", "--dir", copy).requireSuccess();
+
+    assertThat(findProcesses()).hasSize(3);
+    assertThat(ClusterState.readFrom(copy).getBroker(0).dataDir())
+        .isEqualTo(copy.toRealPath().resolve("broker-0").toString());
   }
 
   @Test

@@ -63,7 +63,12 @@ public record ClusterState(
           || Stream.of(state.bootstrap, state.options, state.brokers).anyMatch(Objects::isNull)) {
         throw new LauncherException(file + " is not a cluster file of version " + VERSION);
       }
-      return state;
+      Path realDirectory = directory.toRealPath();
+      return state.withBrokers(
+          state.brokers.stream()
+              .map(broker ->
+                  wasMovedWhileRunning(broker) ? broker : broker.withDirectory(realDirectory))
+              .toList());
     } catch (IOException | JsonParseException e) {
       throw new LauncherException("cannot read " + file, e);
     }
@@ -98,6 +103,12 @@ public record ClusterState(
         StandardOpenOption.TRUNCATE_EXISTING,
         StandardOpenOption.DSYNC);
     Files.move(temporaryFile, directory.resolve(FILE_NAME), StandardCopyOption.ATOMIC_MOVE);
+  }
+
+  /** Such a process still belongs to this directory, and is known only by its former path. */
+  private static boolean wasMovedWhileRunning(LocalBroker broker) {
+    return Files.notExists(Path.of(broker.configFile()))
+        && BrokerProcesses.findProcess(broker).isPresent();
   }
 
   private static String joinAddresses(

@@ -1,6 +1,7 @@
 package io.seglog.cli.launcher;
 
 import java.nio.file.Path;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -39,6 +40,23 @@ public record LocalBroker(
         host + ":" + Ports.getNativePort(options, id),
         host + ":" + firstPort,
         host + ":" + (firstPort + 2));
+  }
+
+  /** Returns this entry with its files in {@code clusterDirectory}, which may be a copy. */
+  LocalBroker withDirectory(Path clusterDirectory) {
+    UnaryOperator<String> resolveFile =
+        path -> clusterDirectory.resolve(Path.of(path).getFileName()).toString();
+    return new LocalBroker(
+        id,
+        pid,
+        datacenter,
+        rack,
+        resolveFile.apply(dataDir),
+        resolveFile.apply(configFile),
+        resolveFile.apply(logFile),
+        address,
+        kafkaAddress,
+        httpAddress);
   }
 
   LocalBroker withPid(@Nullable Long newPid) {
