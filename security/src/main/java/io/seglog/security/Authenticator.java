@@ -30,10 +30,7 @@ public final class Authenticator {
   /** Succeeds if the peer's certificate is that of a broker of this cluster. */
   public Result<Login> authenticateBroker() {
     return checkLogin(
-        new Login(
-            "",
-            () ->
-                isChainTrusted() && directory.certificates().getValue().isBroker(chain.getFirst())),
+        new Login("", () -> directory.certificates().getValue().isTrustedBroker(chain)),
         "the peer has no certificate with the common name of this cluster's brokers");
   }
 

@@ -76,6 +76,10 @@ record BrokerCertificates(
     return getCommonName(certificate).equals(brokerName);
   }
 
+  boolean isTrustedBroker(List<X509Certificate> chain) {
+    return !chain.isEmpty() && isTrusted(chain) && isBroker(chain.getFirst());
+  }
+
   boolean isTrusted(List<X509Certificate> chain) {
     try {
       trustManager.checkClientTrusted(chain.toArray(X509Certificate[]::new), ANY_KEY_EXCHANGE);

@@ -5,6 +5,7 @@ import io.seglog.protocol.Failures;
 import io.seglog.protocol.Result;
 import io.seglog.protocol.message.Failure;
 import io.seglog.runtime.Address;
+import io.seglog.runtime.Cancellable;
 import io.seglog.runtime.Clock;
 import io.seglog.runtime.Environment;
 import io.seglog.runtime.EventLoop;
@@ -123,6 +124,15 @@ public final class BrokerSecurity implements TlsPolicy {
         ? null
         : "its common name %s is not that of this cluster's brokers"
             .formatted(Failures.quoteText(BrokerCertificates.getCommonName(certificate)));
+  }
+
+  @Override
+  public Cancellable watchServer(List<X509Certificate> chain, Runnable closeConnection) {
+    PeerSession session =
+        openBrokerSession(
+            new Login("", () -> directory.certificates().getValue().isTrustedBroker(chain)));
+    session.runWhenRevoked(closeConnection);
+    return session::close;
   }
 
   @Override

@@ -25,7 +25,11 @@ public final class PeerSession {
 
   /** Runs {@code closeConnection} on {@code eventLoop} once the session is revoked. */
   public void runWhenRevoked(EventLoop eventLoop, Runnable closeConnection) {
-    var _ = revocation.thenRun(() -> eventLoop.execute(closeConnection));
+    runWhenRevoked(() -> eventLoop.execute(closeConnection));
+  }
+
+  void runWhenRevoked(Runnable task) {
+    var _ = revocation.thenRun(task);
   }
 
   /** Call this once, when the connection has closed. */

@@ -118,22 +118,32 @@ public final class RpcAcceptor {
             ErrorCode.UNREACHABLE,
             "service=%d is outside [0, %d)".formatted(hello.getService(), nodesByService.size()));
       } else {
-        Result<Consumer<RpcChannel>> admission = peer.admitPeer(hello);
-        if (admission.isSuccess()) {
-          openChannel(hello, admission.getValue());
-        } else {
-          refuseConnection(admission.getFailure());
-        }
+        admitPeer(peer, hello);
       }
     }
 
-    private void openChannel(Hello hello, Consumer<RpcChannel> initializer) {
-      endHandshake();
+    /**
+     * The limiter goes first, because only a channel's closure ends the session of {@code peer}.
+     */
+    private void admitPeer(PeerAuthenticator peer, Hello hello) {
       Failure refusal = hello.hasBroker() ? null : limiter.admitClient();
       if (refusal != null) {
         refuseConnection(refusal);
         return;
       }
+      Result<Consumer<RpcChannel>> admission = peer.admitPeer(hello);
+      if (admission.isSuccess()) {
+        openChannel(hello, admission.getValue());
+        return;
+      }
+      if (!hello.hasBroker()) {
+        limiter.releaseClient();
+      }
+      refuseConnection(admission.getFailure());
+    }
+
+    private void openChannel(Hello hello, Consumer<RpcChannel> initializer) {
+      endHandshake();
       RpcNode node = nodesByService.get(hello.getService());
       connection.setMaxFrameBytes(Frames.MAX_SIZE_BYTES);
       connection.transferTo(

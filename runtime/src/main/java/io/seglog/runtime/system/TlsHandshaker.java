@@ -12,6 +12,7 @@ import io.seglog.protocol.Failures;
 import io.seglog.protocol.message.ErrorCode;
 import io.seglog.protocol.message.Failure;
 import io.seglog.runtime.Address;
+import io.seglog.runtime.Cancellable;
 import io.seglog.runtime.tls.Certificates;
 import io.seglog.runtime.tls.TlsPolicy;
 import java.security.cert.CertificateException;
@@ -63,6 +64,8 @@ record TlsHandshaker(TlsPolicy policy, Executor worker) {
               handshake.isSuccess() ? checkServer(handler) : classifyFailure(handshake.cause());
           if (failure == null) {
             channel.pipeline().remove(exceptionFilter);
+            Cancellable watch = policy.watchServer(getPeerChain(channel), channel::close);
+            channel.closeFuture().addListener(_ -> watch.cancel());
             connection.attachChannel(channel);
           } else {
             channel.close();
