@@ -46,4 +46,4 @@ tenant's median from under 3 ms to 7.5 ms and a limited one left it at about 3 m
 ## Open risk
 
 Clients choose topic ids. Once a shard has forgotten a deleted topic's id, a tenant who knows that id could reuse it under a colliding name, and read replicas that a
-long-absent broker has not yet deleted. Brokers could close this by binding the id to a cryptographic hash of the name.
+long-absent broker has not yet deleted. Brokers now [derive the id](bugs/topic-reused-id-reads-deleted-records.md) with a cryptographic hash.

@@ -1,11 +1,14 @@
 package io.seglog.metadata;
 
+import com.google.protobuf.ByteString;
 import com.google.protobuf.MessageLite;
 import io.seglog.membership.Membership;
 import io.seglog.membership.ShardMap;
 import io.seglog.membership.gossip.MembershipService;
 import io.seglog.metadata.admin.MetadataHandler;
 import io.seglog.metadata.admin.TopicAdmin;
+import io.seglog.metadata.hosting.ShardApplication;
+import io.seglog.metadata.hosting.ShardGroup;
 import io.seglog.metadata.hosting.ShardHost;
 import io.seglog.metadata.leader.ShardServer;
 import io.seglog.metadata.routing.ShardRouter;
@@ -27,17 +30,20 @@ import io.seglog.runtime.Address;
 import io.seglog.runtime.Environment;
 import io.seglog.runtime.Host;
 import io.seglog.runtime.config.Settings;
+import io.seglog.runtime.rpc.ChannelGuard;
 import io.seglog.runtime.rpc.RpcAcceptor;
 import io.seglog.runtime.rpc.RpcCall;
 import io.seglog.runtime.rpc.RpcNode;
 import io.seglog.runtime.simulated.SimulatedMachine;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.lang.reflect.InvocationTargetException;
 import java.lang.reflect.Proxy;
 import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /** One process with real gossip, Raft and shards, and a data loop that only records requests. */
 public final class TestBroker {
@@ -60,6 +66,12 @@ public final class TestBroker {
   public final Set<RangeId> changedRanges = new TreeSet<>();
   public final Set<RangeId> recoveredRanges = new TreeSet<>();
   public boolean refusesFences;
+
+  /** The last command that any shard replica of this broker has applied. */
+  public ByteString lastCommand = ByteString.EMPTY;
+
+  /** Is installed on each channel that sends a metadata request. */
+  public @Nullable ChannelGuard clientGuard;
 
   /** Makes the member table throw, for the shard leaders only. */
   public boolean failsMemberQueries;
@@ -103,7 +115,15 @@ public final class TestBroker {
     router = new ShardRouter(control, membership, shardMap, settings);
     dataLoopService = router.createLoopService(data.getEnvironment().eventLoop());
     admin = new TopicAdmin(control, router, membership, shardMap);
-    MetadataHandler.register(control, _ -> admin, membership);
+    MetadataHandler.register(
+        control,
+        channel -> {
+          if (clientGuard != null) {
+            channel.setGuard(clientGuard);
+          }
+          return admin;
+        },
+        membership);
     registerDataMethods(data);
     var shards = new ShardServer(control, wrapMembership(), membership.getPlacement(), settings);
     var acceptor = new RpcAcceptor(environment.eventLoop(), CLUSTER_ID, List.of(control, data));
@@ -111,7 +131,8 @@ public final class TestBroker {
     try {
       environment.network().listen(address, acceptor::acceptConnection);
       membership.startGossip(address, (_, exclusion) -> exclusion.run());
-      ShardHost.start(host, control, machine.getDisk(), settings, membership, shardMap, shards);
+      ShardHost.start(
+          host, control, machine.getDisk(), settings, membership, shardMap, recordCommands(shards));
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
@@ -119,6 +140,35 @@ public final class TestBroker {
 
   public int getBrokerId() {
     return identity.getBrokerId();
+  }
+
+  private <R> ShardApplication.Factory<R> recordCommands(ShardApplication.Factory<R> factory) {
+    return new ShardApplication.Factory<>() {
+      @Override
+      @SuppressWarnings("unchecked") // The proxy implements the interface of its delegate.
+      public ShardApplication<R> createApplication(ShardGroup<R> group) {
+        ShardApplication<R> application = factory.createApplication(group);
+        return (ShardApplication<R>)
+            Proxy.newProxyInstance(
+                getClass().getClassLoader(),
+                new Class<?>[] {ShardApplication.class},
+                (_, method, arguments) -> {
+                  if (method.getName().equals("applyCommand")) {
+                    lastCommand = (ByteString) arguments[0];
+                  }
+                  try {
+                    return method.invoke(application, arguments);
+                  } catch (InvocationTargetException e) {
+                    throw e.getCause();
+                  }
+                });
+      }
+
+      @Override
+      public int getMaxCommandVersion() {
+        return factory.getMaxCommandVersion();
+      }
+    };
   }
 
   private Membership wrapMembership() {

@@ -21,6 +21,8 @@ import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.BooleanSupplier;
 import org.apache.kafka.clients.admin.Admin;
+import org.apache.kafka.clients.admin.CreatePartitionsOptions;
+import org.apache.kafka.clients.admin.CreateTopicsOptions;
 import org.apache.kafka.clients.admin.ListConsumerGroupOffsetsSpec;
 import org.apache.kafka.clients.admin.NewPartitions;
 import org.apache.kafka.clients.admin.NewTopic;
@@ -140,6 +142,26 @@ class KafkaSecurityTest extends SecuredClusterTest {
                   .join()
                   .getOffset())
           .isEqualTo(storedCount.get());
+    }
+  }
+
+  @Test
+  void validatesChangeOnlyWithItsPermission() throws Exception {
+    try (var admin = Admin.create(createSaslConfig("alice", PASSWORD))) {
+      var options = new CreateTopicsOptions().validateOnly(true);
+      admin.createTopics(List.of(new NewTopic("alice.valid", 1, (short) 3)), options).all().get();
+      assertThatThrownBy(
+              admin.createTopics(List.of(new NewTopic("visible", 1, (short) 3)), options).all()
+                  ::get)
+          .hasCauseInstanceOf(TopicAuthorizationException.class);
+      assertThatThrownBy(
+              admin
+                      .createPartitions(
+                          Map.of("visible", NewPartitions.increaseTo(2)),
+                          new CreatePartitionsOptions().validateOnly(true))
+                      .all()
+                  ::get)
+          .hasCauseInstanceOf(TopicAuthorizationException.class);
     }
   }
 

@@ -56,8 +56,12 @@ public record ConfigHandler(AdminOperations operations) {
         ApiKeys.INCREMENTAL_ALTER_CONFIGS,
         1,
         IncrementalAlterConfigsRequest.class,
-        this::updateConfigs);
-    registry.registerApi(ApiKeys.ALTER_CONFIGS, 2, AlterConfigsRequest.class, this::replaceConfigs);
+        operations.fenceHandler((fenced, call) -> new ConfigHandler(fenced).updateConfigs(call)));
+    registry.registerApi(
+        ApiKeys.ALTER_CONFIGS,
+        2,
+        AlterConfigsRequest.class,
+        operations.fenceHandler((fenced, call) -> new ConfigHandler(fenced).replaceConfigs(call)));
   }
 
   static ConfigEntry createEntry(String key, @Nullable String value) {
@@ -231,13 +235,23 @@ public record ConfigHandler(AdminOperations operations) {
             call.sendResponse(new AlterConfigsResponseData().setResponses(results)));
   }
 
-  /** AlterConfigs restores the default of every key that the request omits. */
-  private static List<ConfigEntry> planReplacement(
+  /**
+   * AlterConfigs restores the default of every key that the request omits. The shard skips the keys
+   * without an override, so a reset of all keys replaces the config atomically.
+   */
+  private List<ConfigEntry> planReplacement(
       AlterConfigsRequestData.AlterConfigsResource resource, TopicInfo topic) {
     var entriesByKey = new TreeMap<String, ConfigEntry>();
+    if (operations.context().getMembership().haveAllMembersCurrentProtocol()) {
+      TopicConfigs.ALL.forEach(
+          setting -> entriesByKey.put(setting.key(), createEntry(setting.key(), null)));
+    }
     topic
         .getConfigOverridesList()
         .forEach(entry -> entriesByKey.put(entry.getKey(), createEntry(entry.getKey(), null)));
+    resource
+        .configs()
+        .forEach(config -> entriesByKey.remove(TopicConfigs.normalizeKey(config.name())));
     resource
         .configs()
         .forEach(

@@ -46,9 +46,16 @@ public record DeletionHandler(AdminOperations operations) {
   }
 
   public void registerApis(ApiRegistry registry) {
-    registry.registerApi(ApiKeys.DELETE_TOPICS, 6, DeleteTopicsRequest.class, this::deleteTopics);
     registry.registerApi(
-        ApiKeys.DELETE_RECORDS, 2, DeleteRecordsRequest.class, this::deleteRecords);
+        ApiKeys.DELETE_TOPICS,
+        6,
+        DeleteTopicsRequest.class,
+        operations.fenceHandler((fenced, call) -> new DeletionHandler(fenced).deleteTopics(call)));
+    registry.registerApi(
+        ApiKeys.DELETE_RECORDS,
+        2,
+        DeleteRecordsRequest.class,
+        operations.fenceHandler((fenced, call) -> new DeletionHandler(fenced).deleteRecords(call)));
   }
 
   private void deleteTopics(KafkaCall<DeleteTopicsRequest> call) {
@@ -71,7 +78,7 @@ public record DeletionHandler(AdminOperations operations) {
       TopicSelector topic, Options options, Consumer<DeletableTopicResult> callback) {
     Consumer<Result<OperationResult>> done =
         result -> {
-          ApiError error = KafkaErrors.toAdminError(result, topic);
+          ApiError error = options.toError(result, topic);
           callback.accept(
               new UnkeyedTopicResult()
                   .setName(topic.name())

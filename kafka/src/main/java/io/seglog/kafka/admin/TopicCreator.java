@@ -3,7 +3,6 @@ package io.seglog.kafka.admin;
 import io.seglog.groups.statemachine.TopicUuids;
 import io.seglog.kafka.admin.AdminOperations.Options;
 import io.seglog.kafka.cluster.AdapterContext;
-import io.seglog.kafka.cluster.KafkaErrors;
 import io.seglog.kafka.cluster.TopicSelector;
 import io.seglog.kafka.connection.ApiRegistry;
 import io.seglog.kafka.connection.KafkaCall;
@@ -15,6 +14,7 @@ import io.seglog.protocol.Failures;
 import io.seglog.protocol.Result;
 import io.seglog.protocol.TopicId;
 import io.seglog.protocol.message.AlterTopic;
+import io.seglog.protocol.message.ConfigEntry;
 import io.seglog.protocol.message.CreateTopic;
 import io.seglog.protocol.message.ErrorCode;
 import io.seglog.protocol.message.Operation;
@@ -49,9 +49,16 @@ public record TopicCreator(AdminOperations operations) {
           "replica assignments are not supported: brokers are chosen for each segment");
 
   public void registerApis(ApiRegistry registry) {
-    registry.registerApi(ApiKeys.CREATE_TOPICS, 7, CreateTopicsRequest.class, this::createTopics);
     registry.registerApi(
-        ApiKeys.CREATE_PARTITIONS, 3, CreatePartitionsRequest.class, this::createPartitions);
+        ApiKeys.CREATE_TOPICS,
+        7,
+        CreateTopicsRequest.class,
+        operations.fenceHandler((fenced, call) -> new TopicCreator(fenced).createTopics(call)));
+    registry.registerApi(
+        ApiKeys.CREATE_PARTITIONS,
+        3,
+        CreatePartitionsRequest.class,
+        operations.fenceHandler((fenced, call) -> new TopicCreator(fenced).createPartitions(call)));
   }
 
   /** Tries to create a topic with the default settings, then runs {@code callback}. */
@@ -109,7 +116,7 @@ public record TopicCreator(AdminOperations operations) {
   private void submitCreation(
       CreateTopic creation, Options options, Consumer<CreatableTopicResult> callback) {
     Consumer<Result<OperationResult>> done =
-        result -> callback.accept(describeCreation(creation, result));
+        result -> callback.accept(describeCreation(creation, options, result));
     operations.executeOperation(
         Operation.newBuilder().setCreateTopic(creation).build(),
         options,
@@ -175,21 +182,25 @@ public record TopicCreator(AdminOperations operations) {
                                 "topic " + Failures.quoteText(name) + " already exists"))));
   }
 
-  private static CreatableTopicResult describeCreation(
-      CreateTopic creation, Result<OperationResult> result) {
+  private CreatableTopicResult describeCreation(
+      CreateTopic creation, Options options, Result<OperationResult> result) {
     CreatableTopicResult response =
         describeOutcome(
-            creation.getName(),
-            KafkaErrors.toAdminError(result, TopicSelector.ofName(creation.getName())));
+            creation.getName(), options.toError(result, TopicSelector.ofName(creation.getName())));
     if (result.isSuccess()) {
       TopicInfo topic = result.getValue().getTopic();
       response
           .setTopicId(TopicUuids.toUuid(topic.getTopicId()))
           .setNumPartitions(creation.getRangeCount())
           .setReplicationFactor(REPLICA_COUNT);
-      for (DescribeConfigsResourceResult config :
-          ConfigHandler.describeTopicConfig(
-              ConfigEntries.normalizeEntries(creation.getConfigOverridesList()))) {
+      // The result has no topic after a validation, and no routes if the topic is already deleted.
+      List<ConfigEntry> overrides =
+          topic.getRoutesCount() > 0
+              ? topic.getConfigOverridesList()
+              : ConfigEntries.addDefaults(
+                  creation.getConfigOverridesList(),
+                  operations.context().getMembership().getClusterSettings().topicDefaults());
+      for (DescribeConfigsResourceResult config : ConfigHandler.describeTopicConfig(overrides)) {
         response
             .configs()
             .add(
@@ -237,6 +248,6 @@ public record TopicCreator(AdminOperations operations) {
     if (refusal.isFailure()) {
       throw refusal.exception();
     }
-    return AlterTopic.newBuilder().setRangeCount(request.count());
+    return AlterTopic.newBuilder().setRangeCount(request.count()).setRequiresNewRanges(true);
   }
 }

@@ -2,7 +2,11 @@ package io.seglog.metadata.admin;
 
 import io.seglog.membership.Member;
 import io.seglog.membership.Membership;
+import io.seglog.metadata.MetadataService;
 import io.seglog.protocol.ClientMethods;
+import io.seglog.protocol.Result;
+import io.seglog.protocol.TopicId;
+import io.seglog.protocol.message.CreateTopic;
 import io.seglog.protocol.message.Operation;
 import io.seglog.protocol.message.OperationResult;
 import io.seglog.protocol.message.Route;
@@ -10,6 +14,7 @@ import io.seglog.protocol.message.SegmentInfo;
 import io.seglog.runtime.rpc.RpcCall;
 import io.seglog.runtime.rpc.RpcChannel;
 import io.seglog.runtime.rpc.RpcNode;
+import io.seglog.runtime.rpc.SenderCheck;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
@@ -36,23 +41,55 @@ public final class MetadataHandler {
 
   private static void handleCall(
       RpcCall<Operation, OperationResult> call, TopicAdmin admin, Membership membership) {
+    TopicAdmin checkedAdmin =
+        call.getRequest().hasTrimRange()
+            ? admin.wrapMetadata((metadata, _) -> confirmTrims(metadata, call.getChannel()))
+            : admin;
     Consumer<Operation> executor =
         operation ->
-            admin.executeOperation(
-                operation,
+            checkedAdmin.executeOperation(
+                operation.hasOrigin() ? operation.toBuilder().clearOrigin().build() : operation,
                 TIMEOUT_NANOS,
                 result -> call.sendResult(result.map(value -> addBrokers(value, membership))));
     if (call.getRequest().hasCreateTopic()) {
+      // While a broker of an earlier release runs, all attempts must keep the requested id.
+      boolean derivesId =
+          call.getChannel().getGuard() != null && membership.haveAllMembersCurrentProtocol();
+      CreateTopic request = call.getRequest().getCreateTopic();
       call.getChannel()
           .getState(
               LeaderSuggester.class,
               channel -> admin.createLeaderSuggester(channel.getPeerHello().getDatacenter()))
           .suggestLeaders(
-              call.getRequest().getCreateTopic(),
+              derivesId ? deriveTopicId(request) : request,
               creation -> executor.accept(Operation.newBuilder().setCreateTopic(creation).build()));
     } else {
       executor.accept(call.getRequest());
     }
+  }
+
+  /**
+   * Returns a service that submits a trim, whose offset is then final, only if its sender waits.
+   */
+  private static MetadataService confirmTrims(MetadataService metadata, RpcChannel channel) {
+    return (operation, timeoutNanos, callback) -> {
+      if (operation.hasTrimRange()) {
+        SenderCheck.confirmSender(
+            channel,
+            Result.forwardFailure(
+                callback, _ -> metadata.submitOperation(operation, timeoutNanos, callback)));
+      } else {
+        metadata.submitOperation(operation, timeoutNanos, callback);
+      }
+    };
+  }
+
+  /** Access is granted by name and exercised by id, so a principal must not choose an id. */
+  private static CreateTopic deriveTopicId(CreateTopic request) {
+    TopicId topicId =
+        TopicId.fromKey(request.getTopicId())
+            .derive(request.getName(), request.getIssuedAtMillis());
+    return request.toBuilder().setTopicId(topicId.toKey()).build();
   }
 
   private static OperationResult addBrokers(OperationResult result, Membership membership) {

@@ -33,6 +33,7 @@ final class HostedShard implements ShardApplication<List<Result<Reply>>> {
   private final ShardGroup<List<Result<Reply>>> group;
   private final Consumer<HostedShard> closeListener;
   private ShardState state;
+  private ChangeFence fence;
   private @Nullable ShardLeader leader;
 
   HostedShard(
@@ -43,15 +44,21 @@ final class HostedShard implements ShardApplication<List<Result<Reply>>> {
     this.group = group;
     this.closeListener = closeListener;
     state = new ShardState(group.getShardInfo().getShardId());
+    fence = new ChangeFence(context);
   }
 
   @Override
   public List<Result<Reply>> applyCommand(ByteString command) {
 
     try {
-      return state.applyBatch(
-          CommandBatch.parseFrom(command),
-          leader == null ? ShardListener.NONE : leader.getListener());
+      CommandBatch batch = CommandBatch.parseFrom(command);
+      List<Result<Reply>> results =
+          state.applyBatch(batch, leader == null ? ShardListener.NONE : leader.getListener());
+      for (int index = 0; index < results.size(); index++) {
+        fence.recordOperation(
+            batch.getCommands(index).getOperation(), results.get(index).isSuccess());
+      }
+      return results;
     } catch (InvalidProtocolBufferException e) {
       throw new MalformedDataException("command is not a CommandBatch", e);
     }
@@ -66,13 +73,14 @@ final class HostedShard implements ShardApplication<List<Result<Reply>>> {
   public void restoreSnapshot(List<ByteString> chunks) {
     stopLeading();
     state = ShardSnapshots.decodeState(group.getShardInfo().getShardId(), chunks);
+    fence = new ChangeFence(context);
   }
 
   @Override
   public void onLeadershipChange(boolean isLeader) {
     stopLeading();
     if (isLeader) {
-      leader = new ShardLeader(context, group, state);
+      leader = new ShardLeader(context, group, state, fence);
     }
   }
 

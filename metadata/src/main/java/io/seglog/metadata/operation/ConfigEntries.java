@@ -52,7 +52,16 @@ public final class ConfigEntries {
   /** Returns the config of a new topic: {@code overrides}, and {@code defaults} for other keys. */
   public static List<ConfigEntry> addDefaults(
       List<ConfigEntry> overrides, List<ConfigEntry> defaults) {
-    return mergeEntries(defaults, resolveResets(normalizeEntries(overrides), defaults));
+    return mergeEntries(List.of(), resolveResets(addResets(overrides, defaults), defaults));
+  }
+
+  /** Returns the normalized {@code entries}, and a reset for each other key of {@code others}. */
+  public static List<ConfigEntry> addResets(List<ConfigEntry> entries, List<ConfigEntry> others) {
+    var entriesByKey = new TreeMap<String, ConfigEntry>();
+    others.forEach(
+        entry -> entriesByKey.put(entry.getKey(), entry.toBuilder().clearValue().build()));
+    normalizeEntries(entries).forEach(entry -> entriesByKey.put(entry.getKey(), entry));
+    return List.copyOf(entriesByKey.values());
   }
 
   /**

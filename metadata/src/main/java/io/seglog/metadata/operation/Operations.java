@@ -64,6 +64,7 @@ public final class Operations {
       case DELETE_TOPIC -> getNameHash(operation.getDeleteTopic().getTopicId());
       case LOOKUP_TOPIC -> getNameHash(operation.getLookupTopic());
       case ALTER_TOPIC -> getNameHash(operation.getAlterTopic().getTopicId());
+      case CHECK_CHANGE -> operation.getCheckChange().getNameHash();
       case TRIM_RANGE -> getNameHash(operation.getTrimRange().getRange());
       case LIST_SEGMENTS -> getNameHash(operation.getListSegments().getRange());
       case GET_RANGE -> getNameHash(operation.getGetRange().getRange());

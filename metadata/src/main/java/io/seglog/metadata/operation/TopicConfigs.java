@@ -219,6 +219,11 @@ public final class TopicConfigs {
     return hasRecordRules(config) || !config.getPlacementGroup().isEmpty();
   }
 
+  /** Returns the canonical spelling of {@code key}, or an unknown key unchanged. */
+  public static String normalizeKey(String key) {
+    return findSetting(key).map(Setting::key).orElse(key);
+  }
+
   public static boolean isKnownKey(String key) {
     return findSetting(key).isPresent();
   }

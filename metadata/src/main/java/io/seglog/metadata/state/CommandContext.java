@@ -8,12 +8,17 @@ import java.util.function.Consumer;
 record CommandContext(
     int version,
     long timeMillis,
+    long earliestMillis,
     long maxRangeCount,
     long maxOffsetBytes,
     long maxHistoryEntryCount,
     RangeMemory rangeMemory,
     StorageTable storages,
     ShardListener listener) {
+  boolean hasTopicRules() {
+    return version >= ShardState.TOPIC_RULES_COMMAND_VERSION;
+  }
+
   Consumer<SegmentInfo> createDeletionReporter(RangeId rangeId) {
     return segment -> {
       storages.toggleDigests(rangeId, segment);

@@ -19,7 +19,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * The outcomes of past requests, in bounded memory. Eviction follows the issue time, which is equal
  * in every attempt of a request, and raises a horizon. A request is therefore new if it is absent
- * and above the horizon, whatever the clocks show.
+ * and above the horizon. From command version 4, an issue time in the future is stored as the
+ * shard's time, so that no client and no single clock can raise the horizon above other requests.
  */
 final class RequestHistory {
   static final ErrorCode SUCCESS = ErrorCode.ERROR_CODE_UNSPECIFIED;
@@ -29,6 +30,9 @@ final class RequestHistory {
 
   private static final int MAX_ENTRY_COUNT = 65_536;
   private static final long MAX_AGE_MILLIS = TimeUnit.MINUTES.toMillis(10);
+
+  /** How far a stored time may be ahead of the shard's time. */
+  private static final long MAX_SKEW_MILLIS = TimeUnit.SECONDS.toMillis(5);
 
   private record Entry(long issuedAtMillis, long key, ErrorCode code) {}
 
@@ -40,6 +44,9 @@ final class RequestHistory {
 
   /** Every evicted entry was issued before this time. */
   private long horizonMillis;
+
+  /** No entry has a later time. */
+  private long maxIssuedAtMillis;
 
   RequestHistory(HistoryRecord record) {
     horizonMillis = record.getHorizonMillis();
@@ -63,29 +70,36 @@ final class RequestHistory {
 
   /**
    * Returns a failure if an absent request with this issue time may have been evicted. A history
-   * that is half full also refuses issue times in the future, because evicting one would raise the
-   * horizon above the requests of every other client.
+   * that is half full, or that evicts recent entries, also refuses issue times in the future: the
+   * horizon would not cover such a request after its eviction.
    */
   @Nullable Failure checkIssueTime(long issuedAtMillis, CommandContext context) {
-    long maxMillis =
-        evictionQueue.size() < getMaxEntryCount(context) / 2
-            ? Long.MAX_VALUE
-            : context.timeMillis() + MAX_AGE_MILLIS;
+    removeFutureTimes(context);
+    long maxMillis = Long.MAX_VALUE;
+    if (context.hasTopicRules() && horizonMillis > context.timeMillis() - MAX_AGE_MILLIS) {
+      maxMillis = context.timeMillis() + MAX_SKEW_MILLIS;
+    } else if (evictionQueue.size() >= getMaxEntryCount(context) / 2) {
+      maxMillis = context.timeMillis() + MAX_AGE_MILLIS;
+    }
     return issuedAtMillis >= horizonMillis && issuedAtMillis <= maxMillis
         ? null
         : Failures.create(
             ErrorCode.OUTCOME_UNKNOWN,
-            "issued_at_millis=%d is outside [%d, %d], the span of the shard's request history; check the brokers' clocks"
+            "issued_at_millis=%d is outside [%d, %d], the span of the shard's request history; check the clocks of the client and the brokers"
                 .formatted(issuedAtMillis, horizonMillis, maxMillis));
   }
 
   void recordOutcome(long key, long issuedAtMillis, ErrorCode code, CommandContext context) {
+    removeFutureTimes(context);
     if (!entriesByKey.containsKey(key)) {
-      addEntry(new Entry(issuedAtMillis, key, code));
+      addEntry(new Entry(limitTime(issuedAtMillis, context), key, code));
     }
+    long expiryMillis =
+        (context.hasTopicRules() ? context.earliestMillis() : context.timeMillis())
+            - MAX_AGE_MILLIS;
     while (evictionQueue.size() > getMaxEntryCount(context)
         || (evictionQueue.size() > MIN_ENTRY_COUNT
-            && evictionQueue.element().issuedAtMillis() < context.timeMillis() - MAX_AGE_MILLIS)) {
+            && evictionQueue.element().issuedAtMillis() < expiryMillis)) {
       Entry evicted = evictionQueue.remove();
       entriesByKey.remove(evicted.key());
       horizonMillis =
@@ -117,7 +131,32 @@ final class RequestHistory {
     return limit == 0 ? MAX_ENTRY_COUNT : Math.clamp(limit, 4 * MIN_ENTRY_COUNT, MAX_ENTRY_COUNT);
   }
 
+  /** Repairs the times that an earlier command version, or a wrong upper bound, has admitted. */
+  private void removeFutureTimes(CommandContext context) {
+    // The horizon is one more than the time of an entry.
+    if (isInFuture(horizonMillis - 1, context)) {
+      horizonMillis = context.timeMillis() - MAX_AGE_MILLIS;
+    }
+    if (isInFuture(maxIssuedAtMillis, context)) {
+      List<Entry> entries = List.copyOf(evictionQueue);
+      evictionQueue.clear();
+      maxIssuedAtMillis = 0;
+      entries.forEach(entry ->
+          addEntry(
+              new Entry(limitTime(entry.issuedAtMillis(), context), entry.key(), entry.code())));
+    }
+  }
+
+  private static long limitTime(long timeMillis, CommandContext context) {
+    return isInFuture(timeMillis, context) ? context.timeMillis() : timeMillis;
+  }
+
+  private static boolean isInFuture(long timeMillis, CommandContext context) {
+    return context.hasTopicRules() && timeMillis > context.timeMillis() + MAX_SKEW_MILLIS;
+  }
+
   private void addEntry(Entry entry) {
+    maxIssuedAtMillis = Math.max(maxIssuedAtMillis, entry.issuedAtMillis());
     entriesByKey.put(entry.key(), entry);
     evictionQueue.add(entry);
   }

@@ -43,6 +43,9 @@ public final class ShardState {
   /** The first version with compaction and timestamp rules. */
   public static final int COMPACTION_COMMAND_VERSION = 3;
 
+  /** The first version with inherited config keys, bounded issue times and conditional growth. */
+  public static final int TOPIC_RULES_COMMAND_VERSION = 4;
+
   /** The answer to a delete until its topic is removed. The requester retries. */
   public static final Failure DELETE_PENDING =
       Failures.create(
@@ -91,6 +94,7 @@ public final class ShardState {
         new CommandContext(
             batch.getVersion(),
             batch.getTimeMillis(),
+            batch.getTimeMillis() - batch.getTimeUncertaintyMillis(),
             batch.getMaxRangeCount(),
             batch.getMaxOffsetBytes(),
             batch.getMaxHistoryEntryCount(),

@@ -39,6 +39,10 @@ public final class Topic {
   private final RangeList ranges;
   private long version;
   private List<ConfigEntry> configOverrides;
+
+  /** The keys of {@code configOverrides} that were copied from the cluster's defaults. */
+  private List<String> inheritedKeys;
+
   private TopicConfig config;
   private @Nullable Long deleteRequestId;
 
@@ -48,6 +52,7 @@ public final class Topic {
     issuedAtMillis = record.getIssuedAtMillis();
     version = record.getVersion();
     configOverrides = List.copyOf(record.getConfigOverridesList());
+    inheritedKeys = List.copyOf(record.getInheritedKeysList());
     config = TopicConfigs.resolveConfig(configOverrides);
     deleteRequestId = record.hasDeleteRequestId() ? record.getDeleteRequestId() : null;
     ranges = new RangeList(storages, record.getFirstEpoch(), record.getRangesList());
@@ -60,6 +65,7 @@ public final class Topic {
     issuedAtMillis = source.issuedAtMillis;
     version = source.version;
     configOverrides = source.configOverrides;
+    inheritedKeys = source.inheritedKeys;
     config = source.config;
     deleteRequestId = source.deleteRequestId;
     ranges = new RangeList(source.ranges);
@@ -165,8 +171,23 @@ public final class Topic {
     return heapBytes;
   }
 
-  void changeConfig(List<ConfigEntry> changes) {
+  /** Returns whether a request has set {@code key} and none has reset it since. */
+  public boolean hasOverride(String key) {
+    return !inheritedKeys.contains(key)
+        && configOverrides.stream().anyMatch(entry -> entry.getKey().equals(key));
+  }
+
+  /** {@code defaultKeys} are the keys of {@code changes} that have the cluster's default. */
+  void changeConfig(List<ConfigEntry> changes, List<String> defaultKeys) {
+    List<String> changedKeys = changes.stream().map(ConfigEntry::getKey).toList();
     configOverrides = ConfigEntries.mergeEntries(configOverrides, changes);
+    inheritedKeys =
+        List.copyOf(
+            configOverrides.stream()
+                .map(ConfigEntry::getKey)
+                .filter(
+                    key -> (changedKeys.contains(key) ? defaultKeys : inheritedKeys).contains(key))
+                .toList());
     config = TopicConfigs.resolveConfig(configOverrides);
   }
 
@@ -229,7 +250,8 @@ public final class Topic {
             .setIssuedAtMillis(issuedAtMillis)
             .setFirstEpoch(ranges.getFirstEpoch())
             .setVersion(version)
-            .addAllConfigOverrides(configOverrides);
+            .addAllConfigOverrides(configOverrides)
+            .addAllInheritedKeys(inheritedKeys);
     if (deleteRequestId != null) {
       record.setDeleteRequestId(deleteRequestId);
     }

@@ -4,6 +4,7 @@ import io.seglog.protocol.Failures;
 import io.seglog.protocol.Result;
 import io.seglog.protocol.TopicId;
 import io.seglog.protocol.message.AlterTopic;
+import io.seglog.protocol.message.ConfigEntry;
 import io.seglog.protocol.message.CreateTopic;
 import io.seglog.protocol.message.DeleteTopic;
 import io.seglog.protocol.message.ErrorCode;
@@ -15,6 +16,7 @@ import io.seglog.protocol.message.TopicInfo;
 import io.seglog.protocol.message.shard.Command;
 import io.seglog.protocol.message.shard.HistoryRecord;
 import io.seglog.protocol.message.shard.ShardRecord;
+import java.util.List;
 import java.util.function.Supplier;
 
 /** Creates, alters and deletes topics. Each request takes effect at most once. */
@@ -72,7 +74,7 @@ final class TopicCommands {
       return repeatCreateOutcome(create, refusal, context);
     }
     Topic topic = topics.createTopic(create);
-    changeTopic(topic, create.getRangeCount(), command);
+    changeTopic(topic, create.getRangeCount(), command.getConfigChangesList(), command, context);
     return createReply(topic);
   }
 
@@ -150,6 +152,11 @@ final class TopicCommands {
           "range_count=%d must be at least the current count, %d"
               .formatted(newRangeCount, oldRangeCount));
     }
+    if (newRangeCount == oldRangeCount && alter.getRequiresNewRanges() && context.hasTopicRules()) {
+      return Result.ofFailure(
+          ErrorCode.INVALID_REQUEST,
+          "range_count=%d is the current count".formatted(newRangeCount));
+    }
     boolean hasCapacity = hasCapacity(newRangeCount - oldRangeCount, context);
     ErrorCode outcome = hasCapacity ? RequestHistory.SUCCESS : ErrorCode.INVALID_REQUEST;
     alters.recordOutcome(key, alter.getIssuedAtMillis(), outcome, context);
@@ -157,7 +164,7 @@ final class TopicCommands {
       return createCapacityFailure(context);
     }
     TopicConfig oldConfig = topic.getConfig();
-    changeTopic(topic, newRangeCount, command);
+    changeTopic(topic, newRangeCount, listConfigChanges(topic, command, context), command, context);
     if (!topic.getConfig().equals(oldConfig)) {
       for (int index = 0; index < oldRangeCount; index++) {
         CompactionCommands.endPass(topic.getRange(index));
@@ -168,8 +175,25 @@ final class TopicCommands {
     return createReply(topic);
   }
 
-  private void changeTopic(Topic topic, int rangeCount, Command command) {
-    topics.changeConfig(topic, command.getConfigChangesList());
+  /** Omits the resets of keys without an override, which must not pick up a newer default. */
+  private static List<ConfigEntry> listConfigChanges(
+      Topic topic, Command command, CommandContext context) {
+    return command.getConfigChangesList().stream()
+        .filter(change ->
+            !context.hasTopicRules()
+                || !command.getInheritedKeysList().contains(change.getKey())
+                || topic.hasOverride(change.getKey()))
+        .toList();
+  }
+
+  private void changeTopic(
+      Topic topic,
+      int rangeCount,
+      List<ConfigEntry> changes,
+      Command command,
+      CommandContext context) {
+    topics.changeConfig(
+        topic, changes, context.hasTopicRules() ? command.getInheritedKeysList() : List.of());
     topics.growTopic(topic, rangeCount, command.getLeaderIdsList());
     topic.incrementVersion();
   }

@@ -175,9 +175,9 @@ public final class TopicTable {
     return topic;
   }
 
-  void changeConfig(Topic topic, List<ConfigEntry> changes) {
+  void changeConfig(Topic topic, List<ConfigEntry> changes, List<String> defaultKeys) {
     topicBytes -= topic.estimateHeapBytes(List.of());
-    topic.changeConfig(changes);
+    topic.changeConfig(changes, defaultKeys);
     topicBytes += topic.estimateHeapBytes(List.of());
   }
 

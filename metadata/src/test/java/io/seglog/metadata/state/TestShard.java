@@ -44,6 +44,7 @@ final class TestShard implements ShardListener {
   long maxRangeCount = Long.MAX_VALUE;
   long maxOffsetBytes = Long.MAX_VALUE;
   long maxHistoryEntryCount;
+  long timeUncertaintyMillis;
   int commandVersion = ShardState.COMMAND_VERSION;
 
   private final SplittableRandom random = new SplittableRandom(1);
@@ -74,6 +75,7 @@ final class TestShard implements ShardListener {
         CommandBatch.newBuilder()
             .setVersion(commandVersion)
             .setTimeMillis(timeMillis)
+            .setTimeUncertaintyMillis(timeUncertaintyMillis)
             .setMaxRangeCount(maxRangeCount)
             .setMaxHistoryEntryCount(maxHistoryEntryCount)
             .setMaxOffsetBytes(maxOffsetBytes)

@@ -15,6 +15,8 @@ import io.seglog.protocol.message.Empty;
 import io.seglog.protocol.message.ErrorCode;
 import io.seglog.runtime.Clock;
 import io.seglog.runtime.config.Units;
+import io.seglog.runtime.rpc.RpcChannel;
+import io.seglog.runtime.rpc.SenderCheck;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
@@ -35,19 +37,31 @@ record ClusterSettingsService(MembershipService membership, UsageCollector colle
         .build();
   }
 
-  /** Succeeds once the change is on two disks, and every broker that answers has it. */
-  void changeSettings(ClusterSettingList request, Consumer<Result<ClusterSettingList>> callback) {
+  /**
+   * Succeeds once the change is on two disks, and every broker that answers has it. The versions
+   * are assigned before {@code sender} is confirmed, so its next change has higher ones.
+   */
+  void changeSettings(
+      ClusterSettingList request,
+      RpcChannel sender,
+      Consumer<Result<ClusterSettingList>> callback) {
     Result<List<ClusterSetting>> changes =
         checkBrokers().flatMap(_ -> prepareChanges(request.getSettingsList()));
     if (changes.isFailure()) {
       callback.accept(Result.ofFailure(changes.getFailure()));
       return;
     }
+    SenderCheck.confirmSender(
+        sender, Result.forwardFailure(callback, _ -> publishChanges(changes.getValue(), callback)));
+  }
+
+  private void publishChanges(
+      List<ClusterSetting> changes, Consumer<Result<ClusterSettingList>> callback) {
     var broadcast =
         CollectUsageRequest.newBuilder()
-            .setChangedSettings(ClusterSettingList.newBuilder().addAllSettings(changes.getValue()));
+            .setChangedSettings(ClusterSettingList.newBuilder().addAllSettings(changes));
     membership.publishSettings(
-        changes.getValue(),
+        changes,
         Result.forwardFailure(
             callback,
             _ ->

@@ -82,7 +82,7 @@ public final class UsageServices {
                     : Result.ofFailure(Operations.SHARD_MAP_INCOMPLETE)));
     rpc.registerMethod(
         OperatorMethods.CHANGE_CLUSTER_SETTINGS,
-        call -> settings.changeSettings(call.getRequest(), call::sendResult));
+        call -> settings.changeSettings(call.getRequest(), call.getChannel(), call::sendResult));
     rpc.registerMethod(UsageCollector.COLLECT_USAGE, this::answerCollection);
     membership
         .getSettingTable()

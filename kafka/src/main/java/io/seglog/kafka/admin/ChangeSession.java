@@ -1,0 +1,38 @@
+package io.seglog.kafka.admin;
+
+import io.seglog.kafka.cluster.AdapterContext;
+import io.seglog.kafka.connection.ClientLibrary;
+import io.seglog.kafka.connection.KafkaConnection;
+import io.seglog.protocol.message.ChangeOrigin;
+
+/** What the topic changes of one connection share. */
+final class ChangeSession {
+  private final long sessionId;
+
+  /** Java's admin client has one request in flight, and repeats it if the connection closes. */
+  private final boolean clientRetries;
+
+  private long notBeforeNanos;
+
+  ChangeSession(AdapterContext context, KafkaConnection connection) {
+    sessionId = context.getEnvironment().random().nextLong() | 1;
+    clientRetries = connection.getClientLibrary() == ClientLibrary.JAVA;
+    notBeforeNanos = connection.getStartNanos();
+  }
+
+  ChangeOrigin.Builder createOrigin() {
+    return ChangeOrigin.newBuilder().setSessionId(sessionId).setClientRetries(clientRetries);
+  }
+
+  /** Returns a time before the client sent the request that it sends next. */
+  long getNotBeforeNanos() {
+    return notBeforeNanos;
+  }
+
+  /** Records that a request is admitted at {@code nowNanos}, and not yet answered. */
+  void recordAdmission(long nowNanos) {
+    if (clientRetries) {
+      notBeforeNanos = nowNanos;
+    }
+  }
+}

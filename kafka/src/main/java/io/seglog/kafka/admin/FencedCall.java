@@ -1,0 +1,202 @@
+package io.seglog.kafka.admin;
+
+import io.seglog.kafka.cluster.AdapterContext;
+import io.seglog.kafka.connection.KafkaCall;
+import io.seglog.metadata.MetadataService;
+import io.seglog.metadata.operation.OperationClass;
+import io.seglog.metadata.operation.Operations;
+import io.seglog.protocol.Failures;
+import io.seglog.protocol.Hashes;
+import io.seglog.protocol.Result;
+import io.seglog.protocol.TopicNames;
+import io.seglog.protocol.message.ChangeOrigin;
+import io.seglog.protocol.message.ChangeTimes;
+import io.seglog.protocol.message.ErrorCode;
+import io.seglog.protocol.message.Failure;
+import io.seglog.protocol.message.Operation;
+import io.seglog.protocol.message.OperationResult;
+import io.seglog.runtime.loop.FanOut;
+import io.seglog.security.TopicAuthorizer;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.function.Consumer;
+
+/**
+ * Keeps a late copy of one Kafka request from undoing later changes. Such a request has no id, but
+ * it was sent after a known time of its connection. Each shard compares that time with the topic's
+ * changes: for all topics before any is changed, and again when it orders each change.
+ */
+final class FencedCall {
+  /** One topic, or one partition of a trim. {@code contentHash} is equal in all copies. */
+  record Change(String topicName, int partitionIndex, int contentHash) {
+    Change(String topicName, int contentHash) {
+      this(topicName, 0, contentHash);
+    }
+  }
+
+  private record Target(int nameHash, int partitionIndex) {}
+
+  private static final int MAX_ATTEMPT_COUNT = 3;
+  private static final Failure POSSIBLY_LATE =
+      Failures.create(
+          ErrorCode.OUTCOME_UNKNOWN,
+          "the topic was changed concurrently, and the request may be a late copy; repeat it");
+
+  private final AdapterContext context;
+  private final KafkaCall<?> call;
+  private final ChangeOrigin.Kind kind;
+  private final ChangeSession session;
+  private final long notBeforeNanos;
+  private final Map<Target, Result<ChangeOrigin>> originsByTarget = new HashMap<>();
+  private final Map<Integer, Long> shardMillisByNameHash = new HashMap<>();
+  private boolean isLate;
+
+  FencedCall(AdapterContext context, KafkaCall<?> call, ChangeOrigin.Kind kind) {
+    this.context = context;
+    this.call = call;
+    this.kind = kind;
+    session =
+        call.getConnection()
+            .getState(ChangeSession.class, connection -> new ChangeSession(context, connection));
+    notBeforeNanos = session.getNotBeforeNanos();
+  }
+
+  /**
+   * Runs {@code handler}, or closes the connection if the request may be late. Only a client that
+   * still waits repeats the request, on a connection that is newer than the conflicting change.
+   */
+  void admitChanges(List<Change> changes, long timeoutNanos, Runnable handler) {
+    FanOut.<Change, Change>collectValues(
+        changes,
+        (change, done) ->
+            checkChange(
+                createOrigin(change),
+                timeoutNanos,
+                origin -> {
+                  originsByTarget.put(
+                      new Target(TopicNames.hashName(change.topicName()), change.partitionIndex()),
+                      origin);
+                  done.accept(change);
+                }),
+        _ -> {
+          if (isLate) {
+            call.closeConnection();
+          } else {
+            session.recordAdmission(context.getNanoTime());
+            handler.run();
+          }
+        });
+  }
+
+  /** Returns a service that adds its origin to each admitted change. */
+  MetadataService wrapMetadata(MetadataService metadata) {
+    return (operation, timeoutNanos, callback) -> {
+      Result<ChangeOrigin> origin =
+          originsByTarget.get(
+              new Target(
+                  Operations.getNameHash(operation),
+                  operation.getTrimRange().getRange().getIndex()));
+      if (origin == null || !OperationClass.classifyOperation(operation).isWrite()) {
+        metadata.submitOperation(operation, timeoutNanos, callback);
+      } else {
+        submitChange(
+            metadata, addIssueTime(operation), origin, MAX_ATTEMPT_COUNT, timeoutNanos, callback);
+      }
+    };
+  }
+
+  /** Replaces this broker's time, with which a wrong clock would be refused, by the shard's. */
+  private Operation addIssueTime(Operation operation) {
+    Long timeMillis = shardMillisByNameHash.get(Operations.getNameHash(operation));
+    Operation.Builder builder = operation.toBuilder();
+    if (timeMillis != null && operation.hasCreateTopic()) {
+      builder.setCreateTopic(operation.getCreateTopic().toBuilder().setIssuedAtMillis(timeMillis));
+    } else if (timeMillis != null && operation.hasAlterTopic()) {
+      builder.setAlterTopic(operation.getAlterTopic().toBuilder().setIssuedAtMillis(timeMillis));
+    }
+    return builder.build();
+  }
+
+  private void submitChange(
+      MetadataService metadata,
+      Operation operation,
+      Result<ChangeOrigin> origin,
+      int attemptCount,
+      long timeoutNanos,
+      Consumer<Result<OperationResult>> callback) {
+    if (origin.hasErrorCode(ErrorCode.UNSUPPORTED)) {
+      // The shard's leader runs an earlier release.
+      metadata.submitOperation(operation, timeoutNanos, callback);
+    } else if (origin.isFailure() || attemptCount == 0) {
+      if (isLate && isRepeatable()) {
+        call.getConnection().close();
+      }
+      Failure failure = origin.isFailure() ? origin.getFailure() : POSSIBLY_LATE;
+      context.getEventLoop().execute(() -> callback.accept(Result.ofFailure(failure)));
+    } else {
+      metadata.submitOperation(
+          operation.toBuilder().setOrigin(origin.getValue()).build(),
+          timeoutNanos,
+          result -> {
+            if (result.hasErrorCode(ErrorCode.STALE_EPOCH)) {
+              // A new leader has another clock.
+              checkChange(
+                  origin.getValue(),
+                  timeoutNanos,
+                  next ->
+                      submitChange(
+                          metadata, operation, next, attemptCount - 1, timeoutNanos, callback));
+            } else {
+              callback.accept(result);
+            }
+          });
+    }
+  }
+
+  /** Returns whether a repetition would give the right answer for the topics that were changed. */
+  private boolean isRepeatable() {
+    return originsByTarget.size() == 1
+        || kind == ChangeOrigin.Kind.CONFIGURE
+        || kind == ChangeOrigin.Kind.TRIM;
+  }
+
+  private ChangeOrigin createOrigin(Change change) {
+    ChangeOrigin.Builder origin =
+        session.createOrigin().setKind(kind).setNameHash(TopicNames.hashName(change.topicName()));
+    TopicAuthorizer authorizer = call.getConnection().getAuthorizer();
+    // Java numbers its instances in the client id, and an application may repeat a call on another.
+    int senderHash =
+        Objects.hash(
+            kind.getNumber(),
+            authorizer == null ? "" : authorizer.getPrincipal().getName(),
+            origin.getClientRetries() ? "" : call.getHeader().clientId());
+    long contentBits = ((long) origin.getNameHash() << Integer.SIZE) + change.contentHash();
+    return origin.setFingerprint(Hashes.mixBits(contentBits) + senderHash).build();
+  }
+
+  /** Reports {@code origin} with the request's earliest time on the clock of the shard's leader. */
+  private void checkChange(
+      ChangeOrigin origin, long timeoutNanos, Consumer<Result<ChangeOrigin>> callback) {
+    context
+        .getMetadata()
+        .submitOperation(
+            Operation.newBuilder().setCheckChange(origin).build(),
+            timeoutNanos,
+            result ->
+                callback.accept(result.flatMap(value -> addTime(origin, value.getChangeTimes()))));
+  }
+
+  private Result<ChangeOrigin> addTime(ChangeOrigin origin, ChangeTimes times) {
+    shardMillisByNameHash.putIfAbsent(origin.getNameHash(), times.getEpochMillis());
+    // The leader read its clock before now, so a delayed response only makes the result earlier.
+    long leaderNanos = times.getNowNanos() - (context.getNanoTime() - notBeforeNanos);
+    if (times.hasConflictNanos() && times.getConflictNanos() >= leaderNanos) {
+      isLate = true;
+      return Result.ofFailure(POSSIBLY_LATE);
+    }
+    return Result.ofValue(
+        origin.toBuilder().setClockId(times.getClockId()).setNotBeforeNanos(leaderNanos).build());
+  }
+}

@@ -1,0 +1,177 @@
+package io.seglog.simulation.guarantees;
+
+import static io.seglog.simulation.guarantees.ClusterFixture.TOPIC;
+import static io.seglog.simulation.guarantees.KafkaAdminRequests.buildCreate;
+import static io.seglog.simulation.guarantees.KafkaAdminRequests.buildDelete;
+import static io.seglog.simulation.guarantees.KafkaAdminRequests.buildExpansion;
+import static io.seglog.simulation.guarantees.KafkaAdminRequests.buildReplacement;
+import static io.seglog.simulation.guarantees.KafkaAdminRequests.buildUpdate;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.seglog.client.admin.AdminCore;
+import io.seglog.protocol.Result;
+import io.seglog.protocol.message.ClusterSetting;
+import io.seglog.protocol.message.TopicInfo;
+import io.seglog.simulation.SimulatedKafkaClient;
+import io.seglog.simulation.cluster.SimulatedBroker;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.TimeUnit;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.apache.kafka.common.message.CreatePartitionsResponseData;
+import org.apache.kafka.common.message.CreateTopicsResponseData;
+import org.apache.kafka.common.message.DeleteTopicsResponseData;
+import org.apache.kafka.common.protocol.ApiMessage;
+import org.apache.kafka.common.protocol.Errors;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
+
+/** Kafka's topic changes are atomic, and their responses tell what happened. */
+class KafkaTopicChangeTest {
+  private static final String LIBRDKAFKA = "librdkafka";
+  private static final String RETENTION = "retention.ms";
+
+  private final ClusterFixture fixture = new ClusterFixture(3, settings -> settings);
+  private final SimulatedKafkaClient client = connectClient(0, LIBRDKAFKA);
+
+  @Test
+  void appliesNewerDefaultOnlyToResetOverride() {
+    setDefaultRetention("3600000");
+    fixture.createTopic("inherited");
+    fixture.createTopic("overridden");
+    client.callApi(buildUpdate("overridden", RETENTION, "5000"), 1);
+
+    for (String defaultMillis : List.of("2000", "1000")) {
+      setDefaultRetention(defaultMillis);
+      for (String name : List.of(TOPIC, "inherited", "overridden")) {
+        client.callApi(buildUpdate(name, RETENTION, null), 1);
+        client.callApi(buildReplacement(name, "segment.ms", "60000"), 2);
+      }
+    }
+
+    assertThat(Stream.of(TOPIC, "inherited", "overridden"))
+        .extracting(name -> lookUpTopic(name).getValue().getConfig().getRetentionMillis())
+        .containsExactly(TimeUnit.DAYS.toMillis(7), 3_600_000L, 2000L);
+  }
+
+  @Test
+  void replacesConfigAtomically() {
+    SimulatedKafkaClient otherClient = connectClient(1, LIBRDKAFKA);
+
+    client.sendRequest(buildReplacement(TOPIC, "cleanup.policy", "compact"), 2);
+    otherClient.sendRequest(buildReplacement(TOPIC, " Retention.ms", "60000"), 2);
+
+    assertThat(client.awaitResponse()).isPresent();
+    assertThat(otherClient.awaitResponse()).isPresent();
+    assertThat(lookUpTopic(TOPIC).getValue().getConfigOverridesList())
+        .singleElement()
+        .matches(entry -> !entry.getKey().equals("segment.bytes"));
+  }
+
+  @Test
+  void acceptsOneOfTwoEqualExpansions() {
+    List<SimulatedKafkaClient> clients = List.of(client, connectClient(1, LIBRDKAFKA));
+
+    clients.forEach(sender -> sender.sendRequest(buildExpansion(TOPIC, 3), 3));
+
+    assertThat(clients)
+        .extracting(sender -> getError(sender.awaitResponse().orElseThrow()))
+        .containsExactlyInAnyOrder(Errors.NONE, Errors.INVALID_PARTITIONS);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void reportsClusterDefaultsOfCreatedTopic(boolean validateOnly) {
+    setDefaultRetention("3600000");
+
+    var response =
+        (CreateTopicsResponseData)
+            client.callApi(buildCreate("new").setValidateOnly(validateOnly), 7);
+
+    assertThat(response.topics().find("new").configs())
+        .anyMatch(config -> config.name().equals(RETENTION) && config.value().equals("3600000"));
+  }
+
+  @Test
+  void avoidsErrorThatLibrdkafkaIgnoresWithoutTimeout() {
+    ClusterFixture.setPaused(fixture.cluster.getBrokers().subList(1, 3), true);
+
+    assertThat(
+            List.of(
+                client.callApi(buildCreate("new"), 7),
+                client.callApi(buildDelete(TOPIC), 5),
+                client.callApi(buildExpansion(TOPIC, 2), 3)))
+        .extracting(KafkaTopicChangeTest::getError)
+        .containsOnly(Errors.LEADER_NOT_AVAILABLE);
+  }
+
+  @Test
+  void createsThroughBrokerWithLaggingClock() {
+    startEvictionOfHistory();
+    fixture.cluster.getBrokers().getFirst().getMachine().shiftWallClock(Duration.ofDays(-1));
+
+    assertThat(getError(connectClient(0, LIBRDKAFKA).callApi(buildCreate("new"), 7)))
+        .isEqualTo(Errors.NONE);
+  }
+
+  @Test
+  @ExpectedToFail(withExceptions = AssertionError.class)
+  void createsNativelyWhicheverBrokerHasLaggingClock() {
+    startEvictionOfHistory();
+    for (SimulatedBroker broker : fixture.cluster.getBrokers()) {
+      broker.getMachine().shiftWallClock(Duration.ofDays(-1));
+      var admin = new AdminCore(fixture.client);
+      fixture.<TopicInfo>requireSuccess(
+          callback -> admin.createTopic("new" + broker.getId(), 1, Map.of(), callback));
+      broker.getMachine().shiftWallClock(Duration.ofDays(1));
+    }
+  }
+
+  /** Makes the shard forget the oldest of its refused creates. */
+  private void startEvictionOfHistory() {
+    String[] names = IntStream.range(0, 1100).mapToObj(index -> "t" + index).toArray(String[]::new);
+    client.callApi(buildCreate(names), 7);
+    client.callApi(buildCreate(names), 7);
+    fixture
+        .cluster
+        .getBrokers()
+        .forEach(broker -> broker.getMachine().shiftWallClock(Duration.ofMinutes(11)));
+    // The shard samples the clocks once a minute, when it has a command.
+    fixture.runSeconds(61);
+    client.callApi(buildCreate(TOPIC), 7);
+    client.callApi(buildCreate(TOPIC), 7);
+  }
+
+  private static Errors getError(ApiMessage message) {
+    return Errors.forCode(
+        switch (message) {
+          case CreateTopicsResponseData response -> response.topics().iterator().next().errorCode();
+          case DeleteTopicsResponseData response ->
+              response.responses().iterator().next().errorCode();
+          default -> ((CreatePartitionsResponseData) message).results().getFirst().errorCode();
+        });
+  }
+
+  private void setDefaultRetention(String millis) {
+    fixture.<Map<String, String>>requireSuccess(callback ->
+        fixture.admin.changeClusterSettings(
+            ClusterSetting.Kind.TOPIC_DEFAULT, Map.of(RETENTION, millis), Set.of(), callback));
+  }
+
+  private SimulatedKafkaClient connectClient(int brokerIndex, String softwareName) {
+    return new SimulatedKafkaClient(
+        fixture.cluster,
+        fixture.client.getEnvironment(),
+        fixture.cluster.getBrokers().get(brokerIndex),
+        softwareName);
+  }
+
+  private Result<TopicInfo> lookUpTopic(String name) {
+    return fixture.simulator.awaitResult(callback -> fixture.admin.lookupTopic(name, callback));
+  }
+}

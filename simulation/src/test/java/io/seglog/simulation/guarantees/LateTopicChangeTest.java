@@ -1,0 +1,267 @@
+package io.seglog.simulation.guarantees;
+
+import static io.seglog.simulation.guarantees.ClusterFixture.TOPIC;
+import static io.seglog.simulation.guarantees.KafkaAdminRequests.buildCreate;
+import static io.seglog.simulation.guarantees.KafkaAdminRequests.buildDelete;
+import static io.seglog.simulation.guarantees.KafkaAdminRequests.buildExpansion;
+import static io.seglog.simulation.guarantees.KafkaAdminRequests.buildTrim;
+import static io.seglog.simulation.guarantees.KafkaAdminRequests.buildUpdate;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.protobuf.MessageLite;
+import io.seglog.client.common.TopicRange;
+import io.seglog.protocol.ClientMethods;
+import io.seglog.protocol.OperatorMethods;
+import io.seglog.protocol.Result;
+import io.seglog.protocol.RpcMethod;
+import io.seglog.protocol.TopicId;
+import io.seglog.protocol.message.ClusterSetting;
+import io.seglog.protocol.message.ClusterSettingList;
+import io.seglog.protocol.message.Empty;
+import io.seglog.protocol.message.ErrorCode;
+import io.seglog.protocol.message.Hello;
+import io.seglog.protocol.message.Operation;
+import io.seglog.protocol.message.TopicInfo;
+import io.seglog.protocol.message.TrimRange;
+import io.seglog.runtime.rpc.Endpoint;
+import io.seglog.runtime.rpc.RpcNode;
+import io.seglog.simulation.SimulatedKafkaClient;
+import io.seglog.simulation.cluster.SimulatedBroker;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.TimeUnit;
+import org.apache.kafka.common.message.DeleteTopicsResponseData;
+import org.apache.kafka.common.protocol.ApiMessage;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/**
+ * A copy of a request arrives after the client has repeated it elsewhere and made other changes. A
+ * Kafka copy is sent on a connection that was opened before, and that is never closed.
+ */
+class LateTopicChangeTest {
+  private static final String LIBRDKAFKA = "librdkafka";
+
+  private final ClusterFixture fixture = new ClusterFixture(3, settings -> settings);
+  private final RpcNode rpc =
+      new RpcNode(fixture.simulator.createEnvironment("late"), Hello.getDefaultInstance());
+
+  @ParameterizedTest
+  @ValueSource(strings = {SimulatedKafkaClient.JAVA, LIBRDKAFKA})
+  void keepsRecreatedTopic(String library) {
+    SimulatedKafkaClient lateClient = connectClient(0, library);
+    connectClient(1, library).callApi(buildDelete(TOPIC), 5);
+    fixture.createTopic(TOPIC);
+    fixture.appendRecords(10);
+
+    deliverCopy(lateClient, buildDelete(TOPIC), 5);
+
+    fixture.verifyRecords(TOPIC);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {SimulatedKafkaClient.JAVA, LIBRDKAFKA})
+  void keepsTopicCreatedAfterRefusedDelete(String library) {
+    SimulatedKafkaClient lateClient = connectClient(0, library);
+    connectClient(1, library).callApi(buildDelete("new"), 5);
+    fixture.createTopic("new");
+
+    deliverCopy(lateClient, buildDelete("new"), 5);
+
+    assertThat(lookUpTopic("new")).matches(Result::isSuccess);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {SimulatedKafkaClient.JAVA, LIBRDKAFKA})
+  void keepsTopicDeleted(String library) {
+    SimulatedKafkaClient lateClient = connectClient(0, library);
+    SimulatedKafkaClient client = connectClient(1, library);
+    client.callApi(buildCreate("new"), 7);
+    client.callApi(buildDelete("new"), 5);
+
+    deliverCopy(lateClient, buildCreate("new"), 7);
+
+    assertThat(lookUpTopic("new").hasErrorCode(ErrorCode.UNKNOWN_TOPIC)).isTrue();
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {SimulatedKafkaClient.JAVA, LIBRDKAFKA})
+  void keepsLaterConfigAcrossChangeOfShardLeader(String library) {
+    int leaderId = fixture.getShard(0).getLeaderId();
+    List<SimulatedBroker> leader =
+        fixture.cluster.getBrokers().stream().filter(broker -> broker.getId() == leaderId).toList();
+    SimulatedKafkaClient lateClient = connectClient(0, library);
+    SimulatedKafkaClient client = connectClient(1, library);
+    client.callApi(buildUpdate(TOPIC, "retention.ms", "1000"), 1);
+    client.callApi(buildUpdate(TOPIC, "retention.ms", "-1"), 1);
+    ClusterFixture.setPaused(leader, true);
+    fixture.runSeconds(5);
+    ClusterFixture.setPaused(leader, false);
+
+    deliverCopy(lateClient, buildUpdate(TOPIC, "retention.ms", "1000"), 1);
+
+    assertThat(lookUpTopic(TOPIC).getValue().getConfig().getRetentionMillis()).isEqualTo(-1);
+  }
+
+  /** A trim to offset 15 is refused when its call is made, because the topic has 10 records. */
+  @ParameterizedTest
+  @ValueSource(longs = {-1, 15})
+  void keepsRecordsAppendedAfterKafkaTrim(long offset) {
+    fixture.appendRecords(10);
+    SimulatedKafkaClient lateClient = connectClient(0, SimulatedKafkaClient.JAVA);
+    connectClient(1, SimulatedKafkaClient.JAVA).callApi(buildTrim(TOPIC, offset), 2);
+    fixture.appendRecords(10);
+
+    deliverCopy(lateClient, buildTrim(TOPIC, offset), 2);
+
+    assertThat(findStartOffset()).isEqualTo(offset == -1 ? 10 : 0);
+  }
+
+  @Test
+  void keepsRecreatedTopicAfterCallsThatTimedOut() {
+    SimulatedKafkaClient trimmer = connectClient(0, SimulatedKafkaClient.JAVA);
+    SimulatedKafkaClient expander = connectClient(0, SimulatedKafkaClient.JAVA);
+    recreateTopic();
+    fixture.appendRecords(10);
+
+    deliverCopy(trimmer, buildTrim(TOPIC, 5), 2);
+    deliverCopy(expander, buildExpansion(TOPIC, 5), 3);
+
+    assertThat(findStartOffset()).isZero();
+    assertThat(lookUpTopic(TOPIC).getValue().getRoutesCount()).isOne();
+  }
+
+  @Test
+  void changesNoTopicOfRefusedRequestAndAcceptsItsRetry() {
+    SimulatedKafkaClient client = connectClient(0, SimulatedKafkaClient.JAVA);
+    fixture.createTopic("new");
+
+    client.sendRequest(buildDelete(TOPIC, "new"), 5);
+    assertThat(client.awaitResponse()).isEmpty();
+    fixture.runSeconds(1);
+    var response =
+        (DeleteTopicsResponseData)
+            connectClient(0, SimulatedKafkaClient.JAVA).callApi(buildDelete(TOPIC, "new"), 5);
+
+    assertThat(response.responses()).hasSize(2).allMatch(topic -> topic.errorCode() == 0);
+  }
+
+  @Test
+  void servesOldConnectionOfClientThatDoesNotRetry() {
+    SimulatedKafkaClient client = connectClient(0, LIBRDKAFKA);
+    for (int round = 0; round < 3; round++) {
+      recreateTopic();
+      client.callApi(buildUpdate(TOPIC, "retention.ms", "1000"), 1);
+      assertThat(lookUpTopic(TOPIC).getValue().getConfig().getRetentionMillis()).isEqualTo(1000);
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {-1, 15})
+  void keepsRecordsAppendedAfterNativeTrim(long offset) {
+    fixture.appendRecords(10);
+    var trim =
+        TrimRange.newBuilder()
+            .setRange(
+                TopicId.fromKey(lookUpTopic(TOPIC).getValue().getTopicId()).getRangeId(0).toKey())
+            .setStartOffset(offset);
+
+    runWhileCopyWaits(
+        ClientMethods.METADATA,
+        Operation.newBuilder().setTrimRange(trim).build(),
+        () -> {
+          Result<Long> result =
+              fixture.simulator.awaitResult(
+                  callback -> fixture.admin.trimRange(new TopicRange(TOPIC, 0), offset, callback));
+          assertThat(result.isSuccess()).isEqualTo(offset == -1);
+          fixture.appendRecords(10);
+        });
+
+    assertThat(findStartOffset()).isEqualTo(offset == -1 ? 10 : 0);
+  }
+
+  @Test
+  void keepsLaterStorageQuota() {
+    Endpoint otherBroker = getEndpoint(fixture.cluster.getBrokers().getLast());
+
+    runWhileCopyWaits(
+        OperatorMethods.CHANGE_CLUSTER_SETTINGS,
+        createQuota("1"),
+        () ->
+            fixture.<ClusterSettingList>requireSuccess(callback ->
+                rpc.call(
+                    otherBroker,
+                    OperatorMethods.CHANGE_CLUSTER_SETTINGS,
+                    createQuota("1000000"),
+                    TimeUnit.SECONDS.toNanos(30),
+                    callback)));
+
+    Map<String, String> quotas =
+        fixture.requireSuccess(callback ->
+            fixture.admin.listClusterSettings(ClusterSetting.Kind.STORAGE_QUOTA, callback));
+    assertThat(quotas).isEqualTo(Map.of("team.", "1000000"));
+  }
+
+  private static ClusterSettingList createQuota(String bytes) {
+    return ClusterSettingList.newBuilder()
+        .addSettings(
+            ClusterSetting.newBuilder()
+                .setKind(ClusterSetting.Kind.STORAGE_QUOTA)
+                .setName("team.")
+                .setValue(bytes))
+        .build();
+  }
+
+  private static Endpoint getEndpoint(SimulatedBroker broker) {
+    return Endpoint.ofControlLoop(broker.findInstance().orElseThrow().context().info());
+  }
+
+  /** Sends {@code request} to a paused broker, which resumes after {@code laterCalls}. */
+  private <Q extends MessageLite, R extends MessageLite> void runWhileCopyWaits(
+      RpcMethod<Q, R> method, Q request, Runnable laterCalls) {
+    SimulatedBroker broker = fixture.cluster.getBrokers().getFirst();
+    Endpoint endpoint = getEndpoint(broker);
+    long timeoutNanos = TimeUnit.SECONDS.toNanos(4);
+    rpc.call(endpoint, ClientMethods.PING, Empty.getDefaultInstance(), timeoutNanos, _ -> {});
+    fixture.runSeconds(1);
+    ClusterFixture.setPaused(List.of(broker), true);
+    Result<R> result =
+        fixture.simulator.awaitResult(
+            callback -> rpc.call(endpoint, method, request, timeoutNanos, callback));
+    assertThat(result).matches(Result::isFailure);
+    laterCalls.run();
+    fixture.runSeconds(2);
+    ClusterFixture.setPaused(List.of(broker), false);
+    fixture.runSeconds(10);
+  }
+
+  private void deliverCopy(SimulatedKafkaClient client, ApiMessage request, int version) {
+    fixture.runSeconds(5);
+    client.sendRequest(request, version);
+    fixture.runSeconds(5);
+  }
+
+  private void recreateTopic() {
+    fixture.<Empty>requireSuccess(callback -> fixture.admin.deleteTopic(TOPIC, callback));
+    fixture.createTopic(TOPIC);
+  }
+
+  /** A trim to offset 0 changes nothing, and reports the start offset. */
+  private long findStartOffset() {
+    return fixture.<Long>requireSuccess(
+        callback -> fixture.admin.trimRange(new TopicRange(TOPIC, 0), 0, callback));
+  }
+
+  private SimulatedKafkaClient connectClient(int brokerIndex, String softwareName) {
+    return new SimulatedKafkaClient(
+        fixture.cluster,
+        fixture.client.getEnvironment(),
+        fixture.cluster.getBrokers().get(brokerIndex),
+        softwareName);
+  }
+
+  private Result<TopicInfo> lookUpTopic(String name) {
+    return fixture.simulator.awaitResult(callback -> fixture.admin.lookupTopic(name, callback));
+  }
+}
