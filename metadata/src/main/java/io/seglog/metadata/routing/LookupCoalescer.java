@@ -16,6 +16,7 @@ import io.seglog.runtime.Cancellable;
 import io.seglog.runtime.Environment;
 import io.seglog.runtime.EventLoop;
 import io.seglog.runtime.limits.LruCache;
+import io.seglog.runtime.loop.SharedCallbacks;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.Map;
@@ -188,7 +189,8 @@ final class LookupCoalescer {
   private void completeWaiter(Waiter waiter, Result<OperationResult> result) {
     countWaiters(waiter, -1);
     waiter.timeoutTimer.cancel();
-    waiter.callback.accept(
+    SharedCallbacks.completeCaller(
+        waiter.callback,
         result.map(value -> {
           TopicInfo topic = value.getTopic();
           boolean isKnown =

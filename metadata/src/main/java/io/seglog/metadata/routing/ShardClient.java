@@ -17,6 +17,7 @@ import io.seglog.runtime.Cancellable;
 import io.seglog.runtime.Environment;
 import io.seglog.runtime.limits.Backoff;
 import io.seglog.runtime.loop.CoalescedTask;
+import io.seglog.runtime.loop.SharedCallbacks;
 import io.seglog.runtime.rpc.RpcNode;
 import java.util.ArrayList;
 import java.util.EnumMap;
@@ -282,7 +283,7 @@ final class ShardClient {
     if (--pendingCount == 0) {
       tickTimer.cancel();
     }
-    pending.callback.accept(result);
+    SharedCallbacks.completeCaller(pending.callback, result);
   }
 
   private static Result<OperationResult> decodeOutcome(ShardResponse response, int index) {
