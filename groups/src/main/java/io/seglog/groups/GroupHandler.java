@@ -1,7 +1,13 @@
 package io.seglog.groups;
 
 import io.seglog.protocol.GroupMethods;
+import io.seglog.protocol.Result;
+import io.seglog.protocol.message.Empty;
+import io.seglog.protocol.message.ErrorCode;
+import io.seglog.protocol.message.GroupName;
+import io.seglog.runtime.rpc.RpcCall;
 import io.seglog.runtime.rpc.RpcNode;
+import java.util.function.Consumer;
 
 /** Serves {@link GroupMethods} to native clients. */
 public final class GroupHandler {
@@ -24,9 +30,29 @@ public final class GroupHandler {
     rpc.registerMethod(
         GroupMethods.DESCRIBE_GROUP,
         call -> groups.describeGroup(call.getRequest().getGroup(), call::sendResult));
-    rpc.registerMethod(
-        GroupMethods.DELETE_GROUP,
-        call -> groups.deleteGroup(call.getRequest().getGroup(), call::sendResult));
+    rpc.registerMethod(GroupMethods.DELETE_GROUP, call -> deleteGroup(groups, call));
     rpc.registerMethod(GroupMethods.LIST_GROUPS, call -> groups.listGroups(call::sendResult));
+  }
+
+  /** Clients before release 0.3 send no ticket. They repeat the request after a disconnect. */
+  private static void deleteGroup(GroupService groups, RpcCall<GroupName, Empty> call) {
+    GroupName request = call.getRequest();
+    if (request.hasTicket()) {
+      groups.deleteGroup(request, call::sendResult);
+      return;
+    }
+    Consumer<Result<Empty>> respond =
+        result -> {
+          if (result.hasErrorCode(ErrorCode.STALE_EPOCH)) {
+            call.getChannel().close();
+          }
+          call.sendResult(result);
+        };
+    groups.fetchTicket(
+        request.getGroup(),
+        call.getChannel().getStartNanos(),
+        Result.forwardFailure(
+            respond,
+            ticket -> groups.deleteGroup(request.toBuilder().setTicket(ticket).build(), respond)));
   }
 }

@@ -15,6 +15,7 @@ import io.seglog.protocol.Result;
 import io.seglog.protocol.RpcMethod;
 import io.seglog.protocol.message.ClassicHeartbeatRequest;
 import io.seglog.protocol.message.ClassicHeartbeatResponse;
+import io.seglog.protocol.message.CommitTicket;
 import io.seglog.protocol.message.Empty;
 import io.seglog.protocol.message.ErrorCode;
 import io.seglog.protocol.message.GroupCommitRequest;
@@ -103,7 +104,11 @@ public final class GroupService {
         registerMethod(
             MessageType.COORDINATOR_DELETE,
             GroupMethods.DELETE_GROUP,
-            (request, callback) -> coordinator.deleteGroup(request.getGroup(), callback));
+            (request, callback) ->
+                coordinator.deleteGroup(
+                    request.getGroup(),
+                    request.hasTicket() ? request.getTicket() : coordinator.createCurrentTicket(),
+                    callback));
   }
 
   /** Returns the control loop. Thread-safe. */
@@ -171,8 +176,38 @@ public final class GroupService {
     new GroupLister(shards).findStoredGroup(group, callback);
   }
 
-  public void deleteGroup(String group, Consumer<Result<Empty>> callback) {
-    deleteMethod.callCoordinator(group, GroupName.newBuilder().setGroup(group).build(), callback);
+  /** Fails with {@code UNKNOWN_GROUP} if a group of this coordinator has no members or offsets. */
+  public void checkGroupExists(String group, Consumer<Result<Empty>> callback) {
+    coordinator.findGroup(
+        group,
+        Result.forwardFailure(
+            callback,
+            hosted -> {
+              if (hosted.flatMap(local -> local.getStateMachine().findListing()).isPresent()) {
+                callback.accept(Result.DONE);
+              } else {
+                findStoredGroup(group, result -> callback.accept(result.flatMap(_ -> Result.DONE)));
+              }
+            }));
+  }
+
+  /** Fails with {@code STALE_EPOCH} if the offsets may have changed after the request's ticket. */
+  public void deleteGroup(GroupName request, Consumer<Result<Empty>> callback) {
+    deleteMethod.callCoordinator(request.getGroup(), request, callback);
+  }
+
+  /** Converts {@code nanoTime} on this broker's clock to a ticket of the group's coordinator. */
+  void fetchTicket(String group, long nanoTime, Consumer<Result<CommitTicket>> callback) {
+    commitOffsets(
+        GroupCommitRequest.newBuilder().setGroup(group).build(),
+        result -> {
+          long ageNanos = shards.environment().clock().getNanoTime() - nanoTime;
+          callback.accept(
+              result
+                  .map(GroupOffsetsResponse::getTicket)
+                  .map(
+                      ticket -> ticket.toBuilder().setNanos(ticket.getNanos() - ageNanos).build()));
+        });
   }
 
   /** Lists the groups of the whole cluster that have members or committed offsets. */
@@ -189,23 +224,28 @@ public final class GroupService {
         callback);
   }
 
-  /** As {@link #listGroups}, for the groups that this broker coordinates. */
+  /** Lists all groups that this broker holds or coordinates, or fails if any may be missing. */
   public void listLocalGroups(Consumer<Result<List<GroupSummary>>> callback) {
-    listingLimiter.<Result<GroupListing>>submitTask(
-        done -> new GroupLister(shards).addStoredGroups(List.of(coordinator.listGroups()), done),
-        result -> callback.accept(result.map(this::selectLocalGroups)));
+    // Without a complete member table, this broker would select no group.
+    if (!locator.isJoined().getAsBoolean()) {
+      callback.accept(
+          Result.ofFailure(ErrorCode.COORDINATOR_LOADING, "the broker is joining the cluster"));
+      return;
+    }
+    listingLimiter.submitTask(
+        done ->
+            new GroupLister(shards)
+                .listSelectedGroups(
+                    coordinator.listGroups(),
+                    name -> locator.checkLocalCoordinator(name).isSuccess(),
+                    done),
+        callback);
   }
 
   private <Q extends MessageLite, R extends MessageLite> CoordinatorMethod<Q, R> registerMethod(
       MessageType type, RpcMethod<Q, R> clientMethod, BiConsumer<Q, Consumer<Result<R>>> handler) {
     return new CoordinatorMethod<>(
         rpc, locator, coordinator::holdsGroup, type, clientMethod, handler);
-  }
-
-  private List<GroupSummary> selectLocalGroups(GroupListing listing) {
-    return listing.getGroupsList().stream()
-        .filter(group -> locator.checkLocalCoordinator(group.getGroup()).isSuccess())
-        .toList();
   }
 
   private void listGroupsOfBroker(Member broker, Consumer<GroupListing> callback) {

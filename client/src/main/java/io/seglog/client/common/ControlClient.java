@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNullElse;
 import com.google.protobuf.MessageLite;
 import io.seglog.protocol.ClientMethods;
 import io.seglog.protocol.Failures;
+import io.seglog.protocol.MessageType;
 import io.seglog.protocol.Result;
 import io.seglog.protocol.RpcMethod;
 import io.seglog.protocol.message.DescribeClusterRequest;
@@ -304,7 +305,10 @@ public final class ControlClient {
       }
       if (outcomeUnknown
           && result.isFailure()
-          && ADMISSION_ERRORS.contains(result.getFailure().getCode())) {
+          && (ADMISSION_ERRORS.contains(result.getFailure().getCode())
+              // An earlier attempt may have deleted the group.
+              || (method.type() == MessageType.DELETE_GROUP
+                  && result.hasErrorCode(ErrorCode.UNKNOWN_GROUP)))) {
         reportFailure(result.getFailure());
         return;
       }

@@ -46,8 +46,8 @@ public final class GroupAdmin {
 
   /** Deletes a group's offsets, or fails with {@code GROUP_NOT_EMPTY} or {@code UNKNOWN_GROUP}. */
   public CompletableFuture<Empty> deleteGroup(String group) {
-    return callMethod(
-        GroupMethods.DELETE_GROUP, GroupName.newBuilder().setGroup(group).build(), Result::ofValue);
+    return loop.submitOperation(
+        callback -> new GroupDeletion(loop.getContext(), group, callback).startAttempt());
   }
 
   /** Returns the committed offsets in one topic, reflecting every commit acknowledged before. */

@@ -7,10 +7,14 @@ import io.seglog.protocol.message.CommittedOffset;
 import io.seglog.protocol.message.MemberSnapshot;
 import io.seglog.protocol.message.TopicAssignment;
 import java.util.BitSet;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
+import java.util.stream.Collectors;
 import org.apache.kafka.common.Uuid;
+import org.apache.kafka.common.message.ConsumerGroupHeartbeatRequestData;
 import org.apache.kafka.common.message.ConsumerGroupHeartbeatResponseData;
 import org.apache.kafka.common.protocol.Errors;
 
@@ -24,37 +28,66 @@ final class AssignmentHistory {
   private final GroupStateMachine stateMachine;
   private final Map<Uuid, BitSet> rangesByTopicId = new TreeMap<>();
 
+  /** The id under which each topic was last assigned. */
+  private final Map<String, Uuid> topicIdsByName = new TreeMap<>();
+
   AssignmentHistory(GroupStateMachine stateMachine) {
     this.stateMachine = stateMachine;
   }
 
   void addAssignment(ConsumerGroupHeartbeatResponseData.Assignment assignment) {
-    rangesByTopicId.keySet().removeIf(topicId -> stateMachine.findTopicName(topicId).isEmpty());
     for (var topic : assignment.topicPartitions()) {
-      addRanges(topic.topicId(), topic.partitions());
+      addRanges(
+          topic.topicId(),
+          stateMachine.findTopicName(topic.topicId()).orElse(""),
+          topic.partitions());
     }
+  }
+
+  /** Forgets the deleted and withheld topics that the member has given up. */
+  void removeReleasedTopics(List<ConsumerGroupHeartbeatRequestData.TopicPartitions> ownedRanges) {
+    Set<Uuid> ownedIds =
+        ownedRanges.stream().map(topic -> topic.topicId()).collect(Collectors.toSet());
+    rangesByTopicId
+        .keySet()
+        .removeIf(topicId ->
+            !ownedIds.contains(topicId) && stateMachine.findTopicName(topicId).isEmpty());
+    topicIdsByName.values().retainAll(rangesByTopicId.keySet());
   }
 
   MemberSnapshot.History takeSnapshot() {
     var history = MemberSnapshot.History.newBuilder();
+    var namesByTopicId = new HashMap<Uuid, String>();
+    topicIdsByName.forEach((name, topicId) -> namesByTopicId.put(topicId, name));
     rangesByTopicId.forEach((topicId, ranges) ->
         history.addTopics(
-            GroupDescriptions.createAssignment("", topicId, ranges.stream().boxed().toList())));
+            GroupDescriptions.createAssignment(
+                namesByTopicId.getOrDefault(topicId, ""),
+                topicId,
+                ranges.stream().boxed().toList())));
     return history.build();
   }
 
   void restoreSnapshot(MemberSnapshot.History history) {
     for (TopicAssignment topic : history.getTopicsList()) {
-      addRanges(TopicUuids.toUuid(topic.getTopicId()), topic.getRangeIndexesList());
+      addRanges(
+          TopicUuids.toUuid(topic.getTopicId()), topic.getTopic(), topic.getRangeIndexesList());
     }
   }
 
-  private void addRanges(Uuid topicId, List<Integer> rangeIndexes) {
+  private void addRanges(Uuid topicId, String name, List<Integer> rangeIndexes) {
+    topicIdsByName.put(name, topicId);
     rangeIndexes.forEach(rangesByTopicId.computeIfAbsent(topicId, _ -> new BitSet())::set);
   }
 
   void checkAssigned(AssignableTopic topic, List<CommittedOffset> offsets) {
     BitSet ranges = rangesByTopicId.get(topic.id());
+    // A Java member commits before it releases a range, and would repeat any other error for
+    // minutes.
+    if (!topicIdsByName.getOrDefault(topic.name(), topic.id()).equals(topic.id())) {
+      throw Errors.UNKNOWN_TOPIC_OR_PARTITION.exception(
+          "topic " + topic.name() + " has been deleted and created again");
+    }
     for (CommittedOffset offset : offsets) {
       int index = offset.getRangeIndex();
       if (ranges == null || index < 0 || !ranges.get(index)) {

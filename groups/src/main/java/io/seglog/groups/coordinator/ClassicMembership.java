@@ -8,7 +8,9 @@ import io.seglog.protocol.message.ClassicHeartbeatRequest;
 import io.seglog.protocol.message.ClassicHeartbeatResponse;
 import io.seglog.protocol.message.CommittingMember;
 import io.seglog.runtime.EventLoop;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
@@ -17,10 +19,13 @@ import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import org.apache.kafka.clients.consumer.internals.ConsumerProtocol;
+import org.apache.kafka.common.GroupState;
 import org.apache.kafka.common.errors.ApiException;
 import org.apache.kafka.common.message.HeartbeatRequestData;
 import org.apache.kafka.common.message.JoinGroupRequestData;
 import org.apache.kafka.common.message.JoinGroupResponseData;
+import org.apache.kafka.common.message.LeaveGroupRequestData;
+import org.apache.kafka.common.message.LeaveGroupResponseData;
 import org.apache.kafka.common.message.SyncGroupRequestData;
 import org.apache.kafka.common.message.SyncGroupResponseData;
 import org.apache.kafka.common.protocol.Errors;
@@ -107,6 +112,7 @@ public final class ClassicMembership {
     long assignmentBytes =
         request.assignments().stream().mapToLong(part -> part.assignment().length).sum();
     checkPayloadSize(assignmentBytes);
+    request.assignments().forEach(part -> ClassicPayloads.checkAssignment(part.assignment()));
     group.checkCapacity(assignmentBytes - assignmentMemory.getTotalBytes());
     var future = new CompletableFuture<SyncGroupResponseData>();
     String groupType = getGroupType();
@@ -127,6 +133,15 @@ public final class ClassicMembership {
             callback.accept(response);
           }
         });
+  }
+
+  /** Responds once the shards know that a copy of the group, which has the member, is outdated. */
+  public void leaveGroup(
+      MemberClient client,
+      LeaveGroupRequestData request,
+      Consumer<LeaveGroupResponseData> callback) {
+    LeaveGroupResponseData response = group.getStateMachine().applyClassicLeave(client, request);
+    group.getTopics().flushAvailableSessions(() -> callback.accept(response));
   }
 
   /** Reports a refusal in the response. */
@@ -186,13 +201,42 @@ public final class ClassicMembership {
   private void checkAssignment(String memberId, ClassicHeartbeatResponse.Builder response) {
     GroupMembers.MemberState member = group.getMembers().getMember(memberId);
     Set<String> withheldTopics = selectWithheldTopics(memberId);
-    if (!withheldTopics.equals(member.withheldTopics)) {
+    if (!withheldTopics.equals(member.withheldTopics) || !member.deletedTopics.isEmpty()) {
       response.setKafkaErrorCode(Errors.REBALANCE_IN_PROGRESS.code());
     } else if (!withheldTopics.containsAll(member.unassignedTopics)
         && member.omissionReportCount < MAX_OMISSION_REPORT_COUNT) {
       member.omissionReportCount++;
       response.setHasOmittedTopic(true);
+    } else if (group.getStateMachine().isClassicLeader(memberId)) {
+      response.setHasOmittedRange(checkAddedRanges());
     }
+  }
+
+  /** Returns whether the assignment lacks a range that was added to a subscribed topic. */
+  private boolean checkAddedRanges() {
+    List<TrackedTopic> grownTopics = group.getTopics().listGrownTopics();
+    if (grownTopics.isEmpty()) {
+      return false;
+    }
+    var classicGroup = group.getStateMachine().describeClassicGroup();
+    if (!classicGroup.groupState().equals(GroupState.STABLE.toString())) {
+      return false;
+    }
+    var rangeCountsByTopic = new HashMap<String, Integer>();
+    for (var member : classicGroup.members()) {
+      for (var topic :
+          ClassicPayloads.readAssignment(classicGroup.protocolType(), member.memberAssignment())) {
+        topic
+            .getRangeIndexesList()
+            .forEach(index -> rangeCountsByTopic.merge(topic.getTopic(), index + 1, Math::max));
+      }
+    }
+    boolean hasOmittedRange = false;
+    for (TrackedTopic topic : grownTopics) {
+      int assignedCount = rangeCountsByTopic.getOrDefault(topic.getName(), topic.getRangeCount());
+      hasOmittedRange |= topic.recordGrowthCheck(assignedCount >= topic.getRangeCount());
+    }
+    return hasOmittedRange;
   }
 
   private void releaseAssignment(
@@ -202,7 +246,7 @@ public final class ClassicMembership {
       Consumer<SyncGroupResponseData> callback) {
     group
         .getTopics()
-        .awaitTopics(
+        .awaitLookups(
             group.getMembers().getSubscription(memberId).topics(),
             () -> {
               if (group.isDiscarded()) {
@@ -214,8 +258,13 @@ public final class ClassicMembership {
                 callback.accept(
                     new SyncGroupResponseData().setErrorCode(Errors.REBALANCE_IN_PROGRESS.code()));
               } else {
-                Set<String> withheldTopics = selectWithheldTopics(memberId);
-                group.getMembers().getMember(memberId).withheldTopics = withheldTopics;
+                GroupMembers.MemberState member = group.getMembers().getMember(memberId);
+                var withheldTopics = new TreeSet<>(selectWithheldTopics(memberId));
+                // A cooperative member keeps its position unless one assignment omits the range.
+                withheldTopics.addAll(member.deletedTopics);
+                member.deletedTopics.clear();
+                member.withheldTopics = withheldTopics;
+                member.hasClassicAssignment = true;
                 callback.accept(
                     response.setAssignment(
                         ClassicPayloads.removeTopics(response.assignment(), withheldTopics)));

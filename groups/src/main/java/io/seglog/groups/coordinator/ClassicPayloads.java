@@ -1,5 +1,6 @@
 package io.seglog.groups.coordinator;
 
+import io.seglog.groups.statemachine.RequestChecks;
 import io.seglog.protocol.message.TopicAssignment;
 import java.nio.ByteBuffer;
 import java.util.List;
@@ -10,6 +11,7 @@ import java.util.function.Function;
 import java.util.stream.Stream;
 import org.apache.kafka.clients.consumer.internals.ConsumerProtocol;
 import org.apache.kafka.common.message.ConsumerProtocolAssignment;
+import org.apache.kafka.common.message.ConsumerProtocolSubscription;
 import org.apache.kafka.common.message.JoinGroupRequestData;
 import org.apache.kafka.common.protocol.types.SchemaException;
 import org.apache.kafka.common.utils.Utils;
@@ -21,15 +23,32 @@ import org.apache.kafka.common.utils.Utils;
 public final class ClassicPayloads {
   private ClassicPayloads() {}
 
+  /**
+   * Returns no topic unless every subscription of the request parses. Throws an {@code
+   * ApiException} for a string that the coordinator could not store.
+   */
   static Set<String> readSubscribedTopics(JoinGroupRequestData request) {
     var topics = new TreeSet<String>();
     if (isConsumerProtocol(request.protocolType())) {
       for (var protocol : request.protocols()) {
-        parsePayload(protocol.metadata(), ConsumerProtocol::deserializeConsumerProtocolSubscription)
-            .ifPresent(subscription -> topics.addAll(subscription.topics()));
+        ConsumerProtocolSubscription subscription =
+            parseSubscription(protocol.metadata()).orElse(null);
+        if (subscription == null) {
+          return Set.of();
+        }
+        RequestChecks.checkEncodable("the rack id", subscription.rackId());
+        subscription.topics().forEach(name -> RequestChecks.checkEncodable("a topic name", name));
+        topics.addAll(subscription.topics());
       }
     }
     return topics;
+  }
+
+  /** Throws an {@code ApiException} if {@link #removeTopics} could not encode {@code payload}. */
+  static void checkAssignment(byte[] payload) {
+    parseAssignment(payload).stream()
+        .flatMap(assignment -> assignment.assignedPartitions().stream())
+        .forEach(topic -> RequestChecks.checkEncodable("a topic name", topic.topic()));
   }
 
   static List<TopicAssignment> readAssignment(String protocolType, byte[] payload) {
@@ -58,9 +77,7 @@ public final class ClassicPayloads {
   public static List<String> listTopics(
       String protocolType, byte[] subscription, byte[] assignment) {
     return Stream.concat(
-            parsePayload(subscription, ConsumerProtocol::deserializeConsumerProtocolSubscription)
-                .filter(_ -> isConsumerProtocol(protocolType))
-                .stream()
+            parseSubscription(subscription).filter(_ -> isConsumerProtocol(protocolType)).stream()
                 .flatMap(parsed -> parsed.topics().stream()),
             readAssignment(protocolType, assignment).stream().map(TopicAssignment::getTopic))
         .toList();
@@ -68,6 +85,19 @@ public final class ClassicPayloads {
 
   private static boolean isConsumerProtocol(String protocolType) {
     return protocolType.equals(ConsumerProtocol.PROTOCOL_TYPE);
+  }
+
+  /** Every version begins with the fields of version 0. Some clients omit the later ones. */
+  private static Optional<ConsumerProtocolSubscription> parseSubscription(byte[] payload) {
+    return parsePayload(payload, ConsumerProtocol::deserializeConsumerProtocolSubscription)
+        .or(() ->
+            parsePayload(
+                payload,
+                buffer -> {
+                  ConsumerProtocol.deserializeVersion(buffer);
+                  return ConsumerProtocol.deserializeConsumerProtocolSubscription(
+                      buffer, (short) 0);
+                }));
   }
 
   private static Optional<ConsumerProtocolAssignment> parseAssignment(byte[] payload) {

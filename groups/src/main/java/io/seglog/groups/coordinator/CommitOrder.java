@@ -1,7 +1,10 @@
 package io.seglog.groups.coordinator;
 
+import io.seglog.protocol.Failures;
 import io.seglog.protocol.message.CommitTicket;
 import io.seglog.protocol.message.CommittedOffset;
+import io.seglog.protocol.message.ErrorCode;
+import io.seglog.protocol.message.Failure;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -9,15 +12,19 @@ import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Keeps a delayed commit from outside a group from overwriting a later one, in one topic. Such a
- * commit has no member to fence. Its ticket is a time on the coordinator's monotonic clock at which
- * it had not been sent yet.
+ * Keeps a delayed commit or deletion from outside a group from undoing a later change, in one
+ * topic. Such a request has no member to fence. Its ticket is a time on the coordinator's monotonic
+ * clock at which it had not been sent yet.
  */
 final class CommitOrder {
+  static final Failure OVERTAKEN =
+      Failures.create(
+          ErrorCode.STALE_EPOCH, "a later change of the offsets may have overtaken this request");
+
   /**
-   * A change from another coordinator, whose tickets are not comparable.
+   * The end of the changes whose tickets are unknown, such as those of another coordinator.
    *
-   * @param nanos a time after that coordinator's last write
+   * @param nanos a time after their last write
    * @param idleMillis how long before {@code nanos} that write was, on the shard's clock
    */
   record Takeover(long nanos, long idleMillis) {
@@ -28,24 +35,75 @@ final class CommitOrder {
     }
   }
 
-  private final Map<Integer, Long> ticketNanosByRange = new HashMap<>();
+  /** An admitted change. Changes with equal {@code ticketNanos} are from one sender, in order. */
+  private record Write(long ticketNanos, long admittedNanos) {
+    /**
+     * A client that repeats no request would fail whenever it uses an old connection, so only a
+     * newer ticket counts against it.
+     */
+    boolean mayOvertake(CommitTicket ticket) {
+      long boundNanos = ticket.getUsesShardClock() ? ticketNanos : admittedNanos;
+      return ticket.getNanos() != ticketNanos && ticket.getNanos() - boundNanos < 0;
+    }
+  }
+
+  private static final int BASE_SIZE_BYTES = 256;
+  private static final int WRITE_SIZE_BYTES = 96;
+
+  private final Map<Integer, Write> writesByRange = new HashMap<>();
   private final @Nullable Takeover takeover;
+  private @Nullable Write deletion;
+  private @Nullable Long recreationNanos;
+  private @Nullable Long memberCommitNanos;
 
   CommitOrder(@Nullable Takeover takeover) {
     this.takeover = takeover;
   }
 
-  /** Records a commit, or returns false if a later one may have written one of its ranges. */
-  boolean admitCommit(CommitTicket ticket, List<CommittedOffset> offsets) {
-    long ticketNanos = ticket.getNanos();
-    if ((takeover != null && takeover.mayOvertake(ticket))
+  /** Records a commit, or returns false if a later change may have written one of its ranges. */
+  boolean admitCommit(CommitTicket ticket, List<CommittedOffset> offsets, long nowNanos) {
+    if (isTopicChangedAfter(ticket)
         || offsets.stream()
-            .anyMatch(offset ->
-                ticketNanos - ticketNanosByRange.getOrDefault(offset.getRangeIndex(), ticketNanos)
-                    < 0)) {
+            .map(offset -> writesByRange.get(offset.getRangeIndex()))
+            .anyMatch(write -> write != null && write.mayOvertake(ticket))) {
       return false;
     }
-    offsets.forEach(offset -> ticketNanosByRange.put(offset.getRangeIndex(), ticketNanos));
+    var write = new Write(ticket.getNanos(), nowNanos);
+    offsets.forEach(offset -> writesByRange.put(offset.getRangeIndex(), write));
     return true;
+  }
+
+  /** Returns whether no later change may have written a range. */
+  boolean allowsDeletion(CommitTicket ticket) {
+    return !isTopicChangedAfter(ticket)
+        && (ticket.getUsesShardClock()
+            || writesByRange.values().stream().noneMatch(write -> write.mayOvertake(ticket)));
+  }
+
+  void recordDeletion(CommitTicket ticket, long nowNanos) {
+    deletion = new Write(ticket.getNanos(), nowNanos);
+  }
+
+  void recordRecreation(long nowNanos) {
+    recreationNanos = nowNanos;
+  }
+
+  void recordMemberCommit(long nowNanos) {
+    memberCommitNanos = nowNanos;
+  }
+
+  long estimateSizeBytes() {
+    return BASE_SIZE_BYTES + (long) WRITE_SIZE_BYTES * writesByRange.size();
+  }
+
+  private boolean isTopicChangedAfter(CommitTicket ticket) {
+    return (takeover != null && takeover.mayOvertake(ticket))
+        || (recreationNanos != null
+            && !ticket.getIsOfConnection()
+            && ticket.getNanos() - recreationNanos < 0)
+        || (deletion != null && deletion.mayOvertake(ticket))
+        || (memberCommitNanos != null
+            && !ticket.getUsesShardClock()
+            && ticket.getNanos() - memberCommitNanos < 0);
   }
 }

@@ -1,5 +1,6 @@
 package io.seglog.groups.coordinator;
 
+import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
 import io.seglog.groups.coordinator.GroupMembers.Subscription;
@@ -7,6 +8,7 @@ import io.seglog.groups.statemachine.GroupErrors;
 import io.seglog.groups.statemachine.GroupStateMachine;
 import io.seglog.groups.statemachine.MemberClient;
 import io.seglog.groups.statemachine.TopicUuids;
+import io.seglog.protocol.Failures;
 import io.seglog.protocol.GroupMethods;
 import io.seglog.protocol.Result;
 import io.seglog.protocol.TopicNames;
@@ -16,6 +18,7 @@ import io.seglog.protocol.message.GroupHeartbeatResponse;
 import org.apache.kafka.common.errors.ApiException;
 import org.apache.kafka.common.message.ConsumerGroupHeartbeatRequestData;
 import org.apache.kafka.common.message.ConsumerGroupHeartbeatResponseData;
+import org.apache.kafka.common.protocol.Errors;
 
 /**
  * The KIP-848 protocol for one group, in which the coordinator assigns. Native members use it too.
@@ -32,12 +35,21 @@ public record ConsumerMembership(HostedGroup group) {
   public ConsumerGroupHeartbeatResponseData handleHeartbeat(
       MemberClient client, ConsumerGroupHeartbeatRequestData request) {
     ConsumerGroupHeartbeatResponseData response = applyHeartbeat(client, request);
+    if (request.topicPartitions() != null
+        && group.getMembers().usesKafkaConsumerProtocol(request.memberId())) {
+      requireNonNull(group.getMembers().getMember(request.memberId()).assignmentHistory)
+          .removeReleasedTopics(request.topicPartitions());
+    }
     if (response.assignment() != null) {
       GroupMembers.MemberState member = group.getMembers().getMember(response.memberId());
       if (member.assignmentHistory == null || request.memberEpoch() == GroupMethods.JOIN_EPOCH) {
         member.assignmentHistory = new AssignmentHistory(group.getStateMachine());
       }
       member.assignmentHistory.addAssignment(response.assignment());
+      if (client.ticket() != null && request.memberEpoch() == GroupMethods.JOIN_EPOCH) {
+        // The member may get the epoch that a delayed commit from before its removal has.
+        member.commitOrder.recordTicket(client.ticket());
+      }
     }
     return response;
   }
@@ -57,6 +69,11 @@ public record ConsumerMembership(HostedGroup group) {
             requireNonNullElse(request.subscribedTopicNames(), previous.topics()),
             requireNonNullElse(request.subscribedTopicRegex(), previous.pattern()),
             client.clientId().length());
+    if (group.getTopics().isOversizedPattern(subscription.pattern())) {
+      throw Errors.GROUP_MAX_SIZE_REACHED.exception(
+          "the topics that match pattern %s exceed the coordinator's group.memory.bytes"
+              .formatted(Failures.quoteText(subscription.pattern())));
+    }
     group.getMembers().checkCapacity(request.memberId(), subscription);
     ConsumerGroupHeartbeatResponseData response =
         group.getStateMachine().applyHeartbeat(client, request);

@@ -25,6 +25,7 @@ record CoordinatorContext(
     long retentionMillis,
     long rejoinTimeoutNanos,
     MemoryAccount memory,
+    CommitOrderCache commitOrders,
     LongAdder committedOffsetCount,
     LongAdder refusedCommitCount,
     LongAdder fencedGroupCount,
@@ -44,6 +45,7 @@ record CoordinatorContext(
         // By default 45 s, the session timeout of a classic Kafka consumer.
         settings.getValue(GroupSettings.SESSION_TIMEOUT) / 2 * 3,
         memory,
+        new CommitOrderCache(memory.getLimitBytes() / 16),
         metrics.registerCounter(
             "group_committed_offsets", "Range offsets in acknowledged commits."),
         metrics.registerCounter(
@@ -72,6 +74,13 @@ record CoordinatorContext(
             locator.membership().getLocalMember().identity().getIncarnation())
         .setNanos(nanoTime)
         .build();
+  }
+
+  /** Returns whether {@code ticket} is a past time on this process's clock. */
+  boolean isLocalTicket(CommitTicket ticket) {
+    CommitTicket now = createTicket(getNanoTime());
+    return ticket.getCoordinatorIncarnation() == now.getCoordinatorIncarnation()
+        && now.getNanos() - ticket.getNanos() >= 0;
   }
 
   OffsetSession resumeSession(OffsetSessionSnapshot snapshot) {

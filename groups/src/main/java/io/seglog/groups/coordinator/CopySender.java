@@ -88,11 +88,19 @@ final class CopySender {
   }
 
   private void sendSnapshot(Member successor, Set<String> topics) {
-    GroupSnapshot.Builder snapshot = group.captureMembers();
+    GroupSnapshot.Builder snapshot = group.captureMembers().orElse(null);
+    if (snapshot == null) {
+      return;
+    }
     for (String name : topics) {
-      OffsetSession session = group.getTopics().trackTopic(name).findSession().orElseThrow();
+      TrackedTopic topic = group.getTopics().trackTopic(name);
+      OffsetSession session = topic.findSession().orElseThrow();
       copiedSessions.add(session);
-      snapshot.addTopicsBuilder().setName(name).setSession(session.takeSnapshot());
+      snapshot
+          .addTopicsBuilder()
+          .setName(name)
+          .setRangeCount(topic.getRangeCount())
+          .setSession(session.takeSnapshot());
     }
     resendAtNanos = context.getNanoTime() + CopyStore.EXPIRY_NANOS / 2;
     if (snapshot.build().getSerializedSize() <= GroupTable.MAX_SNAPSHOT_BYTES) {

@@ -1,5 +1,6 @@
 package io.seglog.groups.coordinator;
 
+import io.seglog.groups.query.GroupLister;
 import io.seglog.groups.query.OffsetReader;
 import io.seglog.groups.query.ShardAccess;
 import io.seglog.protocol.Failures;
@@ -30,6 +31,7 @@ public final class GroupCoordinator {
   private final GroupHandover handover;
   private final GroupTable table;
   private final GroupDeleter deleter;
+  private final MemberConnections memberConnections;
 
   public GroupCoordinator(
       RpcNode rpc, ShardAccess shards, CoordinatorLocator locator, Settings settings) {
@@ -37,6 +39,11 @@ public final class GroupCoordinator {
     handover = new GroupHandover(context, settings, rpc);
     table = handover.getTable();
     deleter = new GroupDeleter(context, this);
+    memberConnections = new MemberConnections(context.memory().getLimitBytes() / 16);
+  }
+
+  public MemberConnections getMemberConnections() {
+    return memberConnections;
   }
 
   public GroupHandover getHandover() {
@@ -87,6 +94,16 @@ public final class GroupCoordinator {
 
   public void commitOffsets(
       GroupCommitRequest request, Consumer<Result<GroupOffsetsResponse>> callback) {
+    if (!request.hasMember() && request.getTopicsCount() == 0) {
+      // A deletion needs its ticket also when there is no memory for the group.
+      findGroup(
+          request.getGroup(),
+          result ->
+              callback.accept(
+                  result.map(_ ->
+                      GroupOffsetsResponse.newBuilder().setTicket(createCurrentTicket()).build())));
+      return;
+    }
     Consumer<Result<HostedGroup>> commit =
         Result.forwardFailure(
             callback, group -> new OffsetCommit(context, group, request).commitOffsets(callback));
@@ -131,20 +148,34 @@ public final class GroupCoordinator {
     return context.createTicket(nanoTime);
   }
 
+  /** Returns the ticket of requests that have not been sent yet. Thread-safe. */
+  public CommitTicket createCurrentTicket() {
+    return context.createTicket(context.getNanoTime());
+  }
+
   /** Describes the members. The result has no summary if the group is not in memory. */
   public void describeMembers(String name, Consumer<Result<GroupDescription>> callback) {
-    int brokerId = context.locator().membership().getLocalMember().getBrokerId();
     findGroup(
         name,
-        result ->
-            callback.accept(
-                result.map(hosted ->
-                    hosted
-                        .map(GroupDescriptions::describeGroup)
-                        .orElse(GroupDescription.getDefaultInstance())
-                        .toBuilder()
-                        .setCoordinatorId(brokerId)
-                        .build())));
+        Result.forwardFailure(
+            callback,
+            hosted -> {
+              GroupDescription.Builder description =
+                  hosted
+                      .map(GroupDescriptions::describeGroup)
+                      .orElse(GroupDescription.getDefaultInstance())
+                      .toBuilder()
+                      .setCoordinatorId(
+                          context.locator().membership().getLocalMember().getBrokerId());
+              checkAwaitsMembers(
+                  name,
+                  awaitsMembers -> {
+                    if (awaitsMembers) {
+                      description.setSummary(GroupLister.createRebalancingSummary(name));
+                    }
+                    callback.accept(Result.ofValue(description.build()));
+                  });
+            }));
   }
 
   public GroupListing listGroups() {
@@ -156,8 +187,21 @@ public final class GroupCoordinator {
   }
 
   /** As {@link GroupDeleter#deleteGroup}. */
-  public void deleteGroup(String name, Consumer<Result<Empty>> callback) {
-    deleter.deleteGroup(name, callback);
+  public void deleteGroup(String name, CommitTicket ticket, Consumer<Result<Empty>> callback) {
+    deleter.deleteGroup(name, ticket, callback);
+  }
+
+  /**
+   * Reports whether the group has no members here, but those of a failed coordinator may still
+   * join. It is then rebalancing, and not empty.
+   */
+  public void checkAwaitsMembers(String name, Consumer<Boolean> callback) {
+    if (table.findLocalGroup(name).filter(HostedGroup::hasMembers).isPresent()) {
+      callback.accept(false);
+    } else {
+      deleter.checkEarlierMembers(
+          name, result -> callback.accept(result.hasErrorCode(ErrorCode.COORDINATOR_LOADING)));
+    }
   }
 
   private Result<HostedGroup> useGroup(String name) {

@@ -1,13 +1,16 @@
 package io.seglog.groups.coordinator;
 
 import io.seglog.groups.query.GroupLister;
+import io.seglog.metadata.offsets.OffsetSession;
 import io.seglog.protocol.Failures;
 import io.seglog.protocol.Result;
+import io.seglog.protocol.message.CommitTicket;
 import io.seglog.protocol.message.Empty;
 import io.seglog.protocol.message.ErrorCode;
 import io.seglog.protocol.message.Failure;
 import io.seglog.protocol.message.GroupTopicSummary;
 import io.seglog.runtime.loop.FanOut;
+import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
@@ -16,6 +19,8 @@ import java.util.function.Consumer;
 
 /** Deletes groups, and knows which ones must take no request meanwhile. */
 final class GroupDeleter {
+  private record OpenEntry(String topic, OffsetSession session, CommitOrder order) {}
+
   private final CoordinatorContext context;
   private final GroupCoordinator coordinator;
   private final Set<String> deletingNames = new HashSet<>();
@@ -31,8 +36,9 @@ final class GroupDeleter {
 
   /**
    * Deletes the offsets of a group without members. It needs every shard, since any may hold some.
+   * Fails with {@code STALE_EPOCH} if they may have changed after {@code ticket}.
    */
-  void deleteGroup(String name, Consumer<Result<Empty>> callback) {
+  void deleteGroup(String name, CommitTicket ticket, Consumer<Result<Empty>> callback) {
     findEmptyGroup(
         name,
         callback,
@@ -43,7 +49,9 @@ final class GroupDeleter {
                     callback,
                     _ ->
                         findEmptyGroup(
-                            name, callback, hosted -> deleteEmptyGroup(name, hosted, callback)))));
+                            name,
+                            callback,
+                            hosted -> deleteEmptyGroup(name, ticket, hosted, callback)))));
   }
 
   private void findEmptyGroup(
@@ -64,7 +72,7 @@ final class GroupDeleter {
   }
 
   /** Fails while members of an earlier coordinator may still join. */
-  private void checkEarlierMembers(String name, Consumer<Result<Empty>> callback) {
+  void checkEarlierMembers(String name, Consumer<Result<Empty>> callback) {
     context
         .shards()
         .listAllEntries(
@@ -90,17 +98,21 @@ final class GroupDeleter {
   }
 
   private void deleteEmptyGroup(
-      String name, Optional<HostedGroup> hosted, Consumer<Result<Empty>> callback) {
+      String name,
+      CommitTicket ticket,
+      Optional<HostedGroup> hosted,
+      Consumer<Result<Empty>> callback) {
     boolean wasListed = hosted.flatMap(GroupDescriptions::summarizeGroup).isPresent();
     deletingNames.add(name);
     hosted.ifPresent(HostedGroup::discardGroup);
     deleteEntries(
         name,
+        ticket,
         result -> {
           deletingNames.remove(name);
           callback.accept(
-              result.flatMap(offsetCounts ->
-                  wasListed || offsetCounts.stream().anyMatch(count -> count > 0)
+              result.flatMap(hadOffsets ->
+                  wasListed || hadOffsets
                       ? Result.DONE
                       : GroupLister.createUnknownGroupResult(name)));
         });
@@ -112,23 +124,72 @@ final class GroupDeleter {
         "group " + Failures.quoteText(name) + " has members; stop them first");
   }
 
-  /** Reports the number of offsets in each deleted entry. */
-  private void deleteEntries(String name, Consumer<Result<List<Integer>>> callback) {
+  /** Reports whether there were offsets. */
+  private void deleteEntries(String name, CommitTicket ticket, Consumer<Result<Boolean>> callback) {
     context
         .shards()
         .listAllEntries(
             name,
             Result.forwardFailure(
-                callback, entries -> FanOut.collectResults(entries, this::deleteEntry, callback)));
+                callback,
+                entries -> {
+                  var openEntries = new ArrayList<OpenEntry>();
+                  boolean hasOffsets =
+                      entries.stream().anyMatch(entry -> entry.getOffsetCount() > 0);
+                  Consumer<Result<Empty>> finish =
+                      result -> {
+                        openEntries.forEach(this::closeEntry);
+                        callback.accept(result.map(_ -> hasOffsets));
+                      };
+                  FanOut.<GroupTopicSummary, Empty>collectResults(
+                      entries,
+                      (entry, done) -> openEntry(entry, openEntries, done),
+                      Result.forwardFailure(
+                          finish, _ -> deleteOffsets(openEntries, hasOffsets, ticket, finish)));
+                }));
   }
 
-  private void deleteEntry(GroupTopicSummary entry, Consumer<Result<Integer>> callback) {
+  private void openEntry(
+      GroupTopicSummary entry, List<OpenEntry> openEntries, Consumer<Result<Empty>> callback) {
     context.openSession(
         entry.getKey(),
         Result.forwardFailure(
             callback,
-            session ->
-                session.deleteOffsets(
-                    result -> callback.accept(result.map(_ -> entry.getOffsetCount())))));
+            session -> {
+              openEntries.add(
+                  new OpenEntry(
+                      entry.getTopicName(),
+                      session,
+                      context
+                          .commitOrders()
+                          .takeOrder(entry.getTopicName(), session, context.getNanoTime())));
+              callback.accept(Result.DONE);
+            }));
+  }
+
+  private void deleteOffsets(
+      List<OpenEntry> entries,
+      boolean hasOffsets,
+      CommitTicket ticket,
+      Consumer<Result<Empty>> callback) {
+    boolean isCurrent =
+        context.isLocalTicket(ticket)
+            && entries.stream().allMatch(entry -> entry.order().allowsDeletion(ticket));
+    if (!isCurrent) {
+      callback.accept(hasOffsets ? Result.ofFailure(CommitOrder.OVERTAKEN) : Result.DONE);
+      return;
+    }
+    FanOut.<OpenEntry, Empty>collectResults(
+        entries,
+        (entry, done) -> {
+          entry.order().recordDeletion(ticket, context.getNanoTime());
+          entry.session().deleteOffsets(done);
+        },
+        result -> callback.accept(result.flatMap(_ -> Result.DONE)));
+  }
+
+  private void closeEntry(OpenEntry entry) {
+    entry.session().close();
+    context.commitOrders().storeOrder(entry.topic(), entry.session(), entry.order());
   }
 }

@@ -47,6 +47,15 @@ final class GroupMembers {
     /** The subscribed topics that a classic member's last assignment had to omit. */
     Set<String> withheldTopics = Set.of();
 
+    /**
+     * The topics that were deleted since a classic member's last assignment. The member knows them
+     * only by name, so it would use its positions in a new topic of that name.
+     */
+    final Set<String> deletedTopics = new TreeSet<>();
+
+    /** Whether the member has received an assignment in the classic protocol. */
+    boolean hasClassicAssignment;
+
     /** The subscribed topics of which a classic leader has assigned no range. */
     Set<String> unassignedTopics = Set.of();
 
@@ -57,6 +66,7 @@ final class GroupMembers {
     @Nullable AssignmentHistory assignmentHistory;
 
     long lastCommitSequence;
+    final MemberCommitOrder commitOrder = new MemberCommitOrder();
 
     private MemberState(MemoryAccount memory) {
       this.memory = memory;
@@ -101,6 +111,16 @@ final class GroupMembers {
     subscription.topics().forEach(group.getTopics()::trackTopic);
   }
 
+  void recordDeletedTopic(String name) {
+    for (MemberState member : membersById.values()) {
+      if (member.hasClassicAssignment
+          && member.subscription.topics().contains(name)
+          && !member.withheldTopics.contains(name)) {
+        member.deletedTopics.add(name);
+      }
+    }
+  }
+
   void retainMembers(Set<String> memberIds) {
     for (String memberId : List.copyOf(membersById.keySet())) {
       if (!memberIds.contains(memberId)) {
@@ -109,7 +129,7 @@ final class GroupMembers {
     }
   }
 
-  List<MemberSnapshot> takeSnapshots() {
+  List<MemberSnapshot> takeSnapshots(long nowNanos) {
     var snapshots = new ArrayList<MemberSnapshot>();
     membersById.forEach((memberId, member) -> {
       var snapshot =
@@ -120,7 +140,9 @@ final class GroupMembers {
               .setSizeBytes(member.subscription.sizeBytes())
               .addAllWithheldTopics(member.withheldTopics)
               .addAllUnassignedTopics(member.unassignedTopics)
-              .setLastCommitSequence(member.lastCommitSequence);
+              .addAllDeletedTopics(member.deletedTopics)
+              .setLastCommitSequence(member.lastCommitSequence)
+              .setCommitAgeNanos(member.commitOrder.computeCommitAgeNanos(nowNanos));
       if (member.assignmentHistory != null) {
         snapshot.setHistory(member.assignmentHistory.takeSnapshot());
       }
@@ -129,7 +151,7 @@ final class GroupMembers {
     return snapshots;
   }
 
-  void restoreSnapshot(MemberSnapshot snapshot) {
+  void restoreSnapshot(MemberSnapshot snapshot, boolean isClassic, long nowNanos) {
     setSubscription(
         snapshot.getMemberId(),
         new Subscription(
@@ -139,7 +161,10 @@ final class GroupMembers {
     MemberState member = getMember(snapshot.getMemberId());
     member.withheldTopics = new TreeSet<>(snapshot.getWithheldTopicsList());
     member.unassignedTopics = new TreeSet<>(snapshot.getUnassignedTopicsList());
+    member.deletedTopics.addAll(snapshot.getDeletedTopicsList());
+    member.hasClassicAssignment = isClassic;
     member.lastCommitSequence = snapshot.getLastCommitSequence();
+    member.commitOrder.restoreCommitAge(snapshot.getCommitAgeNanos(), nowNanos);
     if (snapshot.hasHistory()) {
       member.assignmentHistory = new AssignmentHistory(group.getStateMachine());
       member.assignmentHistory.restoreSnapshot(snapshot.getHistory());

@@ -13,6 +13,7 @@ import io.seglog.protocol.message.GroupRelease;
 import io.seglog.protocol.message.GroupSnapshot;
 import io.seglog.protocol.message.StateMachineSnapshot;
 import io.seglog.runtime.config.Settings;
+import io.seglog.runtime.loop.SharedCallbacks;
 import io.seglog.runtime.metrics.Metrics;
 import io.seglog.runtime.rpc.RpcNode;
 import java.util.ArrayList;
@@ -119,7 +120,7 @@ final class GroupTable {
     Optional<HostedGroup> hosted = findLocalGroup(name);
     hosted
         .filter(HostedGroup::isActive)
-        .map(HostedGroup::releaseGroup)
+        .flatMap(HostedGroup::releaseGroup)
         .filter(snapshot -> snapshot.getSerializedSize() <= MAX_SNAPSHOT_BYTES)
         .ifPresent(release::setSnapshot);
     hosted.ifPresent(HostedGroup::discardGroup);
@@ -231,7 +232,7 @@ final class GroupTable {
   /** A waiter may suspend the requests again, and the later ones then keep waiting. */
   private void resumeRequests(String name, Result<Empty> result) {
     for (Consumer<Result<Empty>> waiter : requireNonNull(waitersByName.remove(name))) {
-      awaitGroup(name, next -> waiter.accept(result.flatMap(_ -> next)));
+      awaitGroup(name, next -> SharedCallbacks.completeCaller(waiter, result.flatMap(_ -> next)));
     }
   }
 }

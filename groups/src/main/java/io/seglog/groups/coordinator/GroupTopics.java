@@ -8,10 +8,12 @@ import io.seglog.protocol.message.TopicSnapshot;
 import io.seglog.protocol.message.TopicSummary;
 import io.seglog.runtime.loop.FanOut;
 import java.util.Collection;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
@@ -24,6 +26,12 @@ final class GroupTopics {
   private final HostedGroup group;
   private final Map<String, TrackedTopic> topicsByName = new LinkedHashMap<>();
   private Set<String> matchingNames = Set.of();
+
+  /** The subscribed patterns whose topics did not fit in memory at the last listing. */
+  private final Set<String> oversizedPatterns = new HashSet<>();
+
+  /** Whether the topics with offsets are being tracked for an unknown subscription. */
+  private boolean tracksStoredTopics;
 
   GroupTopics(CoordinatorContext context, HostedGroup group) {
     this.context = context;
@@ -57,6 +65,14 @@ final class GroupTopics {
         _ -> callback.run());
   }
 
+  /** As {@link #awaitTopics}, but each result reflects every earlier change of its topic. */
+  void awaitLookups(Collection<String> names, Runnable callback) {
+    FanOut.<String, String>collectValues(
+        List.copyOf(names),
+        (name, done) -> trackTopic(name).awaitLookup(() -> done.accept(name)),
+        _ -> callback.run());
+  }
+
   /** As {@link TrackedTopic#awaitCommits}, for a topic that may not be tracked. */
   void awaitCommits(String name, Consumer<Result<Empty>> callback) {
     TrackedTopic topic = topicsByName.get(name);
@@ -79,7 +95,20 @@ final class GroupTopics {
 
   /** Tracks the topics of the cluster that match a member's pattern. */
   void loadMatchingTopics(Runnable callback) {
-    listMatchingTopics("", new TreeSet<>(), callback);
+    listMatchingTopics("", new LinkedHashMap<>(), callback);
+  }
+
+  boolean matchesPattern(String name) {
+    return matchingNames.contains(name);
+  }
+
+  boolean isOversizedPattern(String pattern) {
+    return oversizedPatterns.contains(pattern);
+  }
+
+  /** Returns the topics whose added ranges the leader of a classic group may not know. */
+  List<TrackedTopic> listGrownTopics() {
+    return topicsByName.values().stream().filter(TrackedTopic::hasUnassignedRanges).toList();
   }
 
   /** Refreshes the topics in use, and closes the others, whose offsets then begin to expire. */
@@ -87,9 +116,17 @@ final class GroupTopics {
     if (group.getMembers().listPatterns().isEmpty()) {
       matchingNames = Set.of();
     }
+    oversizedPatterns.retainAll(group.getMembers().listPatterns());
+    boolean usesAllTopics = group.hasUnknownSubscription();
+    if (!usesAllTopics) {
+      tracksStoredTopics = false;
+    } else if (!tracksStoredTopics) {
+      trackStoredTopics();
+    }
     for (String name : List.copyOf(topicsByName.keySet())) {
       TrackedTopic topic = trackTopic(name);
-      if (topic.countUnusedTicks(subscribedNames.contains(name) || matchingNames.contains(name))
+      if (topic.countUnusedTicks(
+              usesAllTopics || subscribedNames.contains(name) || matchingNames.contains(name))
           < HostedGroup.MAX_IDLE_TICKS) {
         topic.refreshTopic();
       } else {
@@ -118,10 +155,18 @@ final class GroupTopics {
 
   /** As {@link TrackedTopic#flushSession}, for every topic. */
   void flushSessions(Runnable callback) {
+    flushSessions(List.copyOf(topicsByName.values()), callback);
+  }
+
+  private static void flushSessions(List<TrackedTopic> topics, Runnable callback) {
     FanOut.<TrackedTopic, TrackedTopic>collectValues(
-        List.copyOf(topicsByName.values()),
-        (topic, done) -> topic.flushSession(() -> done.accept(topic)),
-        _ -> callback.run());
+        topics, (topic, done) -> topic.flushSession(() -> done.accept(topic)), _ -> callback.run());
+  }
+
+  /** As {@link #flushSessions}, but does not wait for a shard that is known to be unavailable. */
+  void flushAvailableSessions(Runnable callback) {
+    flushSessions(
+        topicsByName.values().stream().filter(TrackedTopic::isAvailable).toList(), callback);
   }
 
   List<TopicSnapshot> releaseTopics() {
@@ -142,8 +187,35 @@ final class GroupTopics {
     List.copyOf(topicsByName.values()).forEach(TrackedTopic::close);
   }
 
+  /**
+   * Keeps all offsets of the group from expiring. After an incomplete pass, the next tick repeats
+   * it.
+   */
+  private void trackStoredTopics() {
+    tracksStoredTopics = true;
+    context
+        .shards()
+        .listEntries(
+            group.getName(),
+            result -> {
+              List<String> names =
+                  result.isSuccess()
+                      ? ShardAccess.selectTopicNames(result.getValue().items())
+                      : List.of();
+              boolean hasCapacity = group.getMemory().hasCapacity(estimateGrowthBytes(names));
+              if (hasCapacity) {
+                names.forEach(this::trackTopic);
+              }
+              tracksStoredTopics =
+                  hasCapacity
+                      && result.isSuccess()
+                      && result.getValue().unavailableShardIds().isEmpty();
+            });
+  }
+
   /** A listing that lacks a shard is used as it is: the next one adds the missing topics. */
-  private void listMatchingTopics(String afterName, Set<String> matches, Runnable callback) {
+  private void listMatchingTopics(
+      String afterName, Map<String, Map<String, Integer>> matchesByPattern, Runnable callback) {
     context
         .shards()
         .topicAdmin()
@@ -154,27 +226,50 @@ final class GroupTopics {
             ShardAccess.TIMEOUT_NANOS,
             result -> {
               List<TopicSummary> page = result.isSuccess() ? result.getValue().items() : List.of();
-              group
-                  .getMembers()
-                  .listPatterns()
-                  .forEach(pattern -> addMatches(Pattern.compile(pattern), page, matches));
+              for (String pattern : group.getMembers().listPatterns()) {
+                addMatches(
+                    Pattern.compile(pattern),
+                    page,
+                    matchesByPattern.computeIfAbsent(pattern, _ -> new TreeMap<>()));
+              }
               if (result.isSuccess() && result.getValue().hasMore()) {
-                listMatchingTopics(page.getLast().getName(), matches, callback);
+                listMatchingTopics(page.getLast().getName(), matchesByPattern, callback);
               } else {
-                matchingNames = matches;
-                awaitTopics(matches, callback);
+                var names = new TreeSet<String>();
+                matchesByPattern.forEach(
+                    (pattern, matches) -> trackMatches(pattern, matches, names));
+                matchingNames = names;
+                awaitTopics(names, callback);
               }
             });
   }
 
-  private void addMatches(Pattern pattern, List<TopicSummary> page, Set<String> matches) {
+  /** Stops at a count that cannot fit in memory, which {@link #trackMatches} then refuses. */
+  private void addMatches(
+      Pattern pattern, List<TopicSummary> page, Map<String, Integer> rangeCountsByName) {
+    long maxCount = group.getMemory().getLimitBytes() / TrackedTopic.BASE_SIZE_BYTES + 1;
     for (TopicSummary topic : page) {
-      String name = topic.getName();
-      if (pattern.matches(name)
-          && group.getMemory().hasCapacity(estimateGrowthBytes(List.of(name)))) {
-        matches.add(name);
-        trackTopic(name);
+      if (rangeCountsByName.size() < maxCount && pattern.matches(topic.getName())) {
+        rangeCountsByName.put(topic.getName(), topic.getRangeCount());
       }
     }
+  }
+
+  /**
+   * Tracks either all new topics of {@code pattern} or none, and adds the tracked ones to {@code
+   * names}.
+   */
+  private void trackMatches(
+      String pattern, Map<String, Integer> rangeCountsByName, Set<String> names) {
+    var newTopics = new TreeMap<>(rangeCountsByName);
+    newTopics.keySet().removeIf(topicsByName::containsKey);
+    long growthBytes = newTopics.values().stream().mapToLong(TrackedTopic::estimateSizeBytes).sum();
+    if (group.getMemory().hasCapacity(growthBytes)) {
+      oversizedPatterns.remove(pattern);
+      newTopics.forEach((name, rangeCount) -> trackTopic(name).reserveMemory(rangeCount));
+    } else {
+      oversizedPatterns.add(pattern);
+    }
+    rangeCountsByName.keySet().stream().filter(topicsByName::containsKey).forEach(names::add);
   }
 }

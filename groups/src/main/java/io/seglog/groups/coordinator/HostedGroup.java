@@ -3,15 +3,19 @@ package io.seglog.groups.coordinator;
 import io.seglog.groups.statemachine.GroupErrors;
 import io.seglog.groups.statemachine.GroupStateMachine;
 import io.seglog.groups.statemachine.StateMachineFactory;
+import io.seglog.metadata.offsets.OffsetSession;
 import io.seglog.protocol.Failures;
 import io.seglog.protocol.message.ErrorCode;
 import io.seglog.protocol.message.Failure;
 import io.seglog.protocol.message.GroupSnapshot;
+import io.seglog.protocol.message.MemberSnapshot;
 import io.seglog.protocol.message.StateMachineSnapshot;
 import io.seglog.protocol.message.TopicSnapshot;
 import io.seglog.runtime.Cancellable;
 import io.seglog.runtime.loop.CoalescedTask;
 import io.seglog.runtime.rpc.RpcNode;
+import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import org.slf4j.Logger;
@@ -154,27 +158,49 @@ public final class HostedGroup implements GroupStateMachine.Owner {
     return members.listSubscribedTopics();
   }
 
+  /**
+   * Returns whether a classic member's subscription names no topic that the coordinator can read.
+   * The member may then use any topic.
+   */
+  boolean hasUnknownSubscription() {
+    return stateMachine.describeClassicGroup().members().stream()
+        .anyMatch(member -> members.getSubscription(member.memberId()).topics().isEmpty());
+  }
+
   /** Returns whether the offset sessions were opened by another broker. */
   boolean isInherited() {
     return isInherited;
   }
 
-  /** Discards the group, and returns the state with which exactly one broker may continue it. */
-  GroupSnapshot releaseGroup() {
+  /**
+   * Discards the group, and returns the state with which exactly one broker may continue it, unless
+   * that cannot be encoded.
+   */
+  Optional<GroupSnapshot> releaseGroup() {
     copySender.revokeCopy();
-    GroupSnapshot snapshot = captureMembers().addAllTopics(topics.releaseTopics()).build();
+    Optional<GroupSnapshot> snapshot =
+        captureMembers().map(captured -> captured.addAllTopics(topics.releaseTopics()).build());
     discardGroup();
     return snapshot;
   }
 
-  /** Returns a snapshot without topics. See {@link GroupStateMachine#takeSnapshot}. */
-  GroupSnapshot.Builder captureMembers() {
-    members.retainMembers(GroupDescriptions.listMemberIds(stateMachine));
-    return GroupSnapshot.newBuilder()
-        .setVersion(SNAPSHOT_VERSION)
-        .setStateMachine(stateMachine.takeSnapshot())
-        .addAllMembers(members.takeSnapshots())
-        .setClassicAssignmentBytes(classicMembership.getAssignmentMemory().getTotalBytes());
+  /**
+   * Returns a snapshot without topics, or discards the group if the library cannot encode it. See
+   * {@link GroupStateMachine#takeSnapshot}.
+   */
+  Optional<GroupSnapshot.Builder> captureMembers() {
+    try {
+      members.retainMembers(GroupDescriptions.listMemberIds(stateMachine));
+      return Optional.of(
+          GroupSnapshot.newBuilder()
+              .setVersion(SNAPSHOT_VERSION)
+              .setStateMachine(stateMachine.takeSnapshot())
+              .addAllMembers(members.takeSnapshots(context.getNanoTime()))
+              .setClassicAssignmentBytes(classicMembership.getAssignmentMemory().getTotalBytes()));
+    } catch (RuntimeException e) {
+      onUnexpectedException(e);
+      return Optional.empty();
+    }
   }
 
   /**
@@ -186,7 +212,13 @@ public final class HostedGroup implements GroupStateMachine.Owner {
         copy.getTopicsList().stream().map(TopicSnapshot::getName).toList(),
         () -> {
           if (!isDiscarded && copy.getTopicsList().stream().allMatch(this::hasSuccessorSession)) {
-            restoreSnapshot(copy.toBuilder().clearTopics().build());
+            GroupSnapshot.Builder snapshot = copy.toBuilder().clearTopics();
+            long idleNanos = computeIdleNanos(copy.getTopicsList());
+            snapshot.getMembersBuilderList().forEach(member -> member.setCommitAgeNanos(idleNanos));
+            restoreSnapshot(snapshot.build());
+            copy.getTopicsList()
+                .forEach(topic ->
+                    topics.trackTopic(topic.getName()).detectAddedRanges(topic.getRangeCount()));
             topics.storeMemberPresence();
           }
           callback.run();
@@ -204,7 +236,11 @@ public final class HostedGroup implements GroupStateMachine.Owner {
     try {
       snapshot.getTopicsList().forEach(topics::restoreSnapshot);
       stateMachine.restoreSnapshot(snapshot.getStateMachine());
-      snapshot.getMembersList().forEach(members::restoreSnapshot);
+      Set<String> classicIds = stateMachine.listClassicMemberIds();
+      for (MemberSnapshot member : snapshot.getMembersList()) {
+        members.restoreSnapshot(
+            member, classicIds.contains(member.getMemberId()), context.getNanoTime());
+      }
       classicMembership.getAssignmentMemory().setSizeBytes(snapshot.getClassicAssignmentBytes());
     } catch (RuntimeException e) {
       onUnexpectedException(e);
@@ -229,6 +265,16 @@ public final class HostedGroup implements GroupStateMachine.Owner {
         .findSession()
         .filter(session -> session.isSuccessorOf(topic.getSession()))
         .isPresent();
+  }
+
+  /** Returns the time without a write in {@code copiedTopics}. A copy lacks the later commits. */
+  private long computeIdleNanos(List<TopicSnapshot> copiedTopics) {
+    return TimeUnit.MILLISECONDS.toNanos(
+        copiedTopics.stream()
+            .flatMap(topic -> topics.trackTopic(topic.getName()).findSession().stream())
+            .mapToLong(OffsetSession::getIdleMillis)
+            .min()
+            .orElse(0));
   }
 
   private void checkActivity() {

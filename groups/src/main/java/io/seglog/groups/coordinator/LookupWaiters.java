@@ -2,6 +2,7 @@ package io.seglog.groups.coordinator;
 
 import io.seglog.protocol.Result;
 import io.seglog.protocol.message.ErrorCode;
+import io.seglog.runtime.loop.SharedCallbacks;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Queue;
@@ -36,7 +37,7 @@ final class LookupWaiters {
             || acceptsEarlierLookup(waiters.element(), result))) {
       dueWaiters.add(waiters.remove());
     }
-    dueWaiters.forEach(waiter -> waiter.callback().run());
+    dueWaiters.forEach(waiter -> SharedCallbacks.completeCaller(Runnable::run, waiter.callback()));
   }
 
   /** An unknown topic may have been created after the lookup and before the waiter arrived. */

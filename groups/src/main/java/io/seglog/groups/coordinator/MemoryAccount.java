@@ -9,6 +9,8 @@ final class MemoryAccount {
   static final Failure EXHAUSTED =
       Failures.createOverloaded("the coordinator's groups would exceed group.memory.bytes", 1000);
 
+  private static final long MIN_LARGE_GROUP_BYTES = 64 << 10;
+
   private final @Nullable MemoryAccount parent;
   private final long limitBytes;
   private long ownBytes;
@@ -30,10 +32,19 @@ final class MemoryAccount {
     return child;
   }
 
+  /**
+   * The last quarter of the limit is only for small children of the root, so that a few large
+   * groups cannot keep all others out.
+   */
   boolean hasCapacity(long growthBytes) {
-    return parent == null
-        ? growthBytes <= Math.max(0, limitBytes - totalBytes)
-        : parent.hasCapacity(growthBytes);
+    if (parent == null) {
+      return growthBytes <= Math.max(0, limitBytes - totalBytes);
+    }
+    boolean isLargeGroup =
+        parent.parent == null
+            && growthBytes > 0
+            && totalBytes + growthBytes > Math.max(MIN_LARGE_GROUP_BYTES, limitBytes / 64);
+    return parent.hasCapacity(growthBytes + (isLargeGroup ? limitBytes / 4 : 0));
   }
 
   long getLimitBytes() {

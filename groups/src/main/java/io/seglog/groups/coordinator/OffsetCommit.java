@@ -23,7 +23,7 @@ import org.apache.kafka.common.protocol.Errors;
 record OffsetCommit(CoordinatorContext context, HostedGroup group, GroupCommitRequest request) {
   void commitOffsets(Consumer<Result<GroupOffsetsResponse>> callback) {
     // Checked before any session opens, so that a removed member cannot fence another coordinator.
-    Result<Empty> admission = runCheck(this::checkRequest);
+    Result<Empty> admission = runCheck(this::checkRequest).flatMap(_ -> admitMemberTicket());
     if (admission.isFailure()) {
       callback.accept(Result.ofFailure(admission.getFailure()));
       return;
@@ -60,6 +60,20 @@ record OffsetCommit(CoordinatorContext context, HostedGroup group, GroupCommitRe
                 request.getTopicsList().stream().map(TopicOffsets::getTopic).toList()));
   }
 
+  private Result<Empty> admitMemberTicket() {
+    if (!request.hasMember()
+        || !request.hasTicket()
+        || group
+            .getMembers()
+            .getMember(request.getMember().getMemberId())
+            .commitOrder
+            .admitCommit(request.getTicket(), context.getNanoTime())) {
+      return Result.DONE;
+    }
+    context.refusedCommitCount().increment();
+    return Result.ofFailure(CommitOrder.OVERTAKEN);
+  }
+
   /** Reports the topic's range count. The coordinator's view of a topic may be seconds old. */
   private void startTopic(TopicOffsets offsets, Consumer<Result<Integer>> callback) {
     TrackedTopic topic = group.getTopics().trackTopic(offsets.getTopic());
@@ -94,6 +108,9 @@ record OffsetCommit(CoordinatorContext context, HostedGroup group, GroupCommitRe
     Result<List<CommittedOffset>> result =
         open.flatMap(current -> admitOffsets(topic, commitNumber, current.topic(), offsets));
     if (result.isSuccess()) {
+      if (request.hasMember()) {
+        topic.getCommitOrder().recordMemberCommit(context.getNanoTime());
+      }
       topic.commitOffsets(
           open.getValue().session(),
           result.getValue(),
@@ -144,16 +161,15 @@ record OffsetCommit(CoordinatorContext context, HostedGroup group, GroupCommitRe
     if (topic.awaitsEarlierMembers()) {
       return Result.ofFailure(HostedGroup.AWAITING_MEMBERS);
     }
-    CommitTicket now = context.createTicket(context.getNanoTime());
-    CommitTicket ticket = request.hasTicket() ? request.getTicket() : now;
-
-    if (ticket.getCoordinatorIncarnation() == now.getCoordinatorIncarnation()
-        && now.getNanos() - ticket.getNanos() >= 0
-        && topic.getCommitOrder().admitCommit(ticket, offsets)) {
+    long nowNanos = context.getNanoTime();
+    CommitTicket ticket =
+        request.hasTicket() ? request.getTicket() : context.createTicket(nowNanos);
+    if (context.isLocalTicket(ticket)
+        && topic.getCommitOrder().admitCommit(ticket, offsets, nowNanos)) {
       return Result.DONE;
     }
     context.refusedCommitCount().increment();
-    return Result.ofFailure(ErrorCode.STALE_EPOCH, "a later commit may have overtaken this one");
+    return Result.ofFailure(CommitOrder.OVERTAKEN);
   }
 
   /** Kafka's KIP-848 consumer treats {@code REBALANCE_IN_PROGRESS} as a fatal error of a commit. */
@@ -170,11 +186,13 @@ record OffsetCommit(CoordinatorContext context, HostedGroup group, GroupCommitRe
     }
     if (request.hasMember()) {
       group.getStateMachine().checkCommit(request.getMember(), topic, offsets.getOffsetsList());
-      if (group
-          .getMembers()
-          .getMember(request.getMember().getMemberId())
-          .withheldTopics
-          .contains(topic.name())) {
+      GroupMembers.MemberState member =
+          group.getMembers().getMember(request.getMember().getMemberId());
+      if (member.deletedTopics.contains(topic.name())) {
+        throw Errors.REBALANCE_IN_PROGRESS.exception(
+            "topic " + topic.name() + " has been deleted since the member's last assignment");
+      }
+      if (member.withheldTopics.contains(topic.name())) {
         throw Errors.REBALANCE_IN_PROGRESS.exception(
             "topic " + topic.name() + " was withheld from the member's last assignment");
       }
@@ -183,7 +201,9 @@ record OffsetCommit(CoordinatorContext context, HostedGroup group, GroupCommitRe
       if (offsets.getOffsetsList().stream().anyMatch(CommittedOffset::hasOffset)) {
         throw GroupErrors.toException(GroupDeleter.createNotEmptyFailure(group.getName()));
       }
-      if (group.listSubscribedTopics().contains(topic.name())) {
+      if (group.listSubscribedTopics().contains(topic.name())
+          || group.getTopics().matchesPattern(topic.name())
+          || group.hasUnknownSubscription()) {
         throw Errors.GROUP_SUBSCRIBED_TO_TOPIC.exception();
       }
     }

@@ -44,6 +44,10 @@ final class TrackedTopic {
   private static final Logger LOG = LoggerFactory.getLogger(TrackedTopic.class);
   private static final int RANGE_SIZE_BYTES = 384;
   private static final int FAILURES_BEFORE_WITHHOLDING = 2;
+
+  /** A report can be lost, but an assignor may also omit a range on purpose. */
+  private static final int MAX_GROWTH_REPORT_COUNT = 5;
+
   private static final long RETRY_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
 
   /** One creation of the topic. */
@@ -70,8 +74,13 @@ final class TrackedTopic {
 
   private int failedRefreshCount;
   private int unusedTickCount;
+
+  /** How often a classic leader may still be told that it has not assigned an added range. */
+  private int growthReportCount;
+
   private boolean isRefreshing;
   private boolean isClosed;
+  private boolean isReleased;
 
   TrackedTopic(CoordinatorContext context, HostedGroup group, String name) {
     this.context = context;
@@ -83,6 +92,41 @@ final class TrackedTopic {
 
   boolean isAssignable() {
     return openTopic != null && failedRefreshCount < FAILURES_BEFORE_WITHHOLDING;
+  }
+
+  boolean isAvailable() {
+    return openTopic != null && failure == null;
+  }
+
+  String getName() {
+    return name;
+  }
+
+  /** Returns 0 unless the topic is open. */
+  int getRangeCount() {
+    return openTopic == null ? 0 : openTopic.topic().partitionCount();
+  }
+
+  /** Counts the ranges before the first lookup completes. */
+  void reserveMemory(int rangeCount) {
+    memory.setSizeBytes(estimateSizeBytes(rangeCount));
+  }
+
+  /** {@code previousRangeCount} is 0 if it is unknown. */
+  void detectAddedRanges(int previousRangeCount) {
+    if (previousRangeCount > 0 && getRangeCount() > previousRangeCount) {
+      growthReportCount = MAX_GROWTH_REPORT_COUNT;
+    }
+  }
+
+  boolean hasUnassignedRanges() {
+    return growthReportCount > 0 && isAssignable();
+  }
+
+  /** Returns whether the leader needs another report of the added ranges. */
+  boolean recordGrowthCheck(boolean isLastRangeAssigned) {
+    growthReportCount = isLastRangeAssigned ? 0 : growthReportCount - 1;
+    return !isLastRangeAssigned;
   }
 
   boolean isLoading() {
@@ -221,8 +265,12 @@ final class TrackedTopic {
 
   /** Gives the session up. Call this only just before {@link #close}. */
   TopicSnapshot releaseTopic() {
+    isReleased = true;
     var snapshot =
-        TopicSnapshot.newBuilder().setName(name).setFailedRefreshCount(failedRefreshCount);
+        TopicSnapshot.newBuilder()
+            .setName(name)
+            .setFailedRefreshCount(failedRefreshCount)
+            .setGrowthReportCount(growthReportCount);
     if (openTopic != null) {
       snapshot
           .setSession(openTopic.session().releaseSession())
@@ -244,9 +292,11 @@ final class TrackedTopic {
     if (snapshot.hasSession()) {
       TopicId topicId = TopicId.fromKey(snapshot.getSession().getWriter().getKey().getTopicId());
       var topic = new AssignableTopic(name, topicId, snapshot.getRangeCount());
-      memory.setSizeBytes(estimateSizeBytes(topic));
+      reserveMemory(topic.partitionCount());
+      growthReportCount = snapshot.getGrowthReportCount();
       openTopic =
           new OpenTopic(topic, snapshot.getVersion(), context.resumeSession(snapshot.getSession()));
+      commitOrder = new CommitOrder(new CommitOrder.Takeover(context.getNanoTime(), 0));
     }
     if (snapshot.hasRejoinTimeoutNanos()) {
       rejoinTimer.start(snapshot.getRejoinTimeoutNanos());
@@ -285,7 +335,7 @@ final class TrackedTopic {
     TopicInfo info = lookup.getTopic();
     var topic =
         new AssignableTopic(name, TopicId.fromKey(info.getTopicId()), info.getRoutesCount());
-    long sizeBytes = estimateSizeBytes(topic);
+    long sizeBytes = estimateSizeBytes(topic.partitionCount());
     if (!memory.hasCapacity(sizeBytes - memory.getTotalBytes())) {
       callback.accept(Result.ofFailure(MemoryAccount.EXHAUSTED));
       return;
@@ -301,8 +351,8 @@ final class TrackedTopic {
     }
   }
 
-  private static long estimateSizeBytes(AssignableTopic topic) {
-    return BASE_SIZE_BYTES + (long) RANGE_SIZE_BYTES * topic.partitionCount();
+  static long estimateSizeBytes(int rangeCount) {
+    return BASE_SIZE_BYTES + (long) RANGE_SIZE_BYTES * rangeCount;
   }
 
   private void confirmSession(OpenTopic topic, Consumer<Result<OpenTopic>> callback) {
@@ -337,21 +387,19 @@ final class TrackedTopic {
 
   private void recordSuccess(OpenTopic current) {
     if (openTopic == null || !openTopic.session().equals(current.session())) {
-      closeSession();
+      closeDeletedTopic();
       adoptSession(current.session());
     }
+    int previousRangeCount = getRangeCount();
     openTopic = current;
+    detectAddedRanges(previousRangeCount);
     failure = null;
     failedRefreshCount = 0;
     storeMemberPresence();
   }
 
   private void adoptSession(OffsetSession session) {
-    commitOrder =
-        new CommitOrder(
-            session.hasCoordinatorChanged()
-                ? new CommitOrder.Takeover(context.getNanoTime(), session.getIdleMillis())
-                : null);
+    commitOrder = context.commitOrders().takeOrder(name, session, context.getNanoTime());
     lastSubmittedNumber = 0;
     if (session.hasMembers()) {
       rejoinTimer.start(context.rejoinTimeoutNanos());
@@ -361,7 +409,7 @@ final class TrackedTopic {
   private void recordFailure(Failure cause) {
     failure = cause;
     if (cause.getCode() == ErrorCode.UNKNOWN_TOPIC) {
-      closeSession();
+      closeDeletedTopic();
       return;
     }
     if (Failures.isRetryable(cause)) {
@@ -377,9 +425,19 @@ final class TrackedTopic {
     }
   }
 
+  private void closeDeletedTopic() {
+    if (openTopic != null) {
+      group.getMembers().recordDeletedTopic(name);
+    }
+    closeSession();
+  }
+
   private void closeSession() {
     rejoinTimer.cancel();
     if (openTopic != null) {
+      if (!isReleased) {
+        context.commitOrders().storeOrder(name, openTopic.session(), commitOrder);
+      }
       openTopic.session().close();
       openTopic = null;
     }

@@ -10,6 +10,7 @@ import io.seglog.protocol.message.GroupTopicSummary;
 import java.util.List;
 import java.util.TreeMap;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 
 /** Finds the groups that exist only as committed offsets in the shards. */
 public record GroupLister(ShardAccess shards) {
@@ -26,6 +27,23 @@ public record GroupLister(ShardAccess shards) {
         "",
         result ->
             callback.accept(result.map(entries -> mergeListings(coordinatorListings, entries))));
+  }
+
+  /** Lists all groups that {@code isSelected} accepts, or fails if any may be missing. */
+  public void listSelectedGroups(
+      GroupListing hosted,
+      Predicate<String> isSelected,
+      Consumer<Result<List<GroupSummary>>> callback) {
+    var groupsByName = new TreeMap<String, GroupSummary>();
+    hosted.getGroupsList().forEach(group -> groupsByName.put(group.getGroup(), group));
+    shards.scanStoredGroups(
+        null,
+        name -> {
+          if (isSelected.test(name)) {
+            groupsByName.computeIfAbsent(name, GroupLister::createEmptySummary);
+          }
+        },
+        result -> callback.accept(result.map(_ -> List.copyOf(groupsByName.values()))));
   }
 
   /** Describes a group that its coordinator does not know. */
@@ -61,6 +79,11 @@ public record GroupLister(ShardAccess shards) {
       }
     }
     return merged.addAllGroups(groupsByName.values()).build();
+  }
+
+  /** Describes a group whose members have yet to join the successor of a failed coordinator. */
+  public static GroupSummary createRebalancingSummary(String group) {
+    return createEmptySummary(group).toBuilder().setState("PreparingRebalance").build();
   }
 
   private static GroupSummary createEmptySummary(String group) {

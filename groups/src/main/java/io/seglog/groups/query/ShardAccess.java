@@ -4,13 +4,16 @@ import io.seglog.metadata.MetadataService;
 import io.seglog.metadata.admin.Listing;
 import io.seglog.metadata.admin.TopicAdmin;
 import io.seglog.protocol.Result;
+import io.seglog.protocol.message.Empty;
 import io.seglog.protocol.message.ErrorCode;
+import io.seglog.protocol.message.GroupTopic;
 import io.seglog.protocol.message.GroupTopicSummary;
 import io.seglog.runtime.Environment;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /** How the group services reach the shards. */
 public record ShardAccess(
@@ -22,7 +25,7 @@ public record ShardAccess(
   static final int MAX_LISTED_ENTRY_COUNT = 50_000;
 
   /** Lists the offset entries of {@code group}, or of all groups if it is empty. */
-  void listEntries(String group, Consumer<Result<Listing<GroupTopicSummary>>> callback) {
+  public void listEntries(String group, Consumer<Result<Listing<GroupTopicSummary>>> callback) {
     topicAdmin.listGroupTopics(group, MAX_LISTED_ENTRY_COUNT, TIMEOUT_NANOS, callback);
   }
 
@@ -43,6 +46,39 @@ public record ShardAccess(
             }));
   }
 
+  /**
+   * Passes each group that has offsets to {@code visitor}, possibly more than once, and fails if
+   * any may be missing.
+   */
+  void scanStoredGroups(
+      @Nullable GroupTopic after, Consumer<String> visitor, Consumer<Result<Empty>> callback) {
+    topicAdmin.listGroupTopics(
+        "",
+        after,
+        MAX_LISTED_ENTRY_COUNT,
+        TIMEOUT_NANOS,
+        Result.forwardFailure(
+            callback,
+            listing -> {
+              if (!listing.unavailableShardIds().isEmpty()) {
+                callback.accept(
+                    Result.ofFailure(
+                        ErrorCode.SHARD_UNAVAILABLE, describeGaps(listing).getFirst()));
+                return;
+              }
+              listing.items().stream()
+                  .filter(entry -> entry.getOffsetCount() > 0)
+                  .map(entry -> entry.getKey().getGroup())
+                  .distinct()
+                  .forEach(visitor);
+              if (listing.hasMore()) {
+                scanStoredGroups(listing.items().getLast().getKey(), visitor, callback);
+              } else {
+                callback.accept(Result.DONE);
+              }
+            }));
+  }
+
   static List<String> describeGaps(Listing<?> listing) {
     var problems = new ArrayList<String>();
     if (!listing.unavailableShardIds().isEmpty()) {
@@ -56,7 +92,7 @@ public record ShardAccess(
   }
 
   /** Returns the topics in which an offset is committed; other entries hold only an epoch. */
-  static List<String> selectTopicNames(List<GroupTopicSummary> entries) {
+  public static List<String> selectTopicNames(List<GroupTopicSummary> entries) {
     return entries.stream()
         .filter(entry -> entry.getOffsetCount() > 0)
         .map(GroupTopicSummary::getTopicName)

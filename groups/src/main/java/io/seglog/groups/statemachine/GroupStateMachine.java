@@ -8,9 +8,11 @@ import io.seglog.runtime.EventLoop;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.apache.kafka.common.Uuid;
 import org.apache.kafka.common.errors.ApiException;
 import org.apache.kafka.common.errors.GroupIdNotFoundException;
@@ -59,6 +61,8 @@ public final class GroupStateMachine {
   /** The first version of DescribeGroups that reports an unknown group as an error. */
   private static final MemberClient DESCRIBE_CLIENT = new MemberClient("", "", 6);
 
+  private static final byte CLASSIC_MEMBER_TYPE = 0;
+
   /** The timers of a load that concern a whole broker, and not a member. */
   private static final List<String> BROKER_TIMER_KEYS =
       List.of("expire-group-metadata", "group-size-counter");
@@ -85,6 +89,7 @@ public final class GroupStateMachine {
   private final Time time;
   private final TopicImage image;
   private final RecordLog log = new RecordLog();
+  private String lastState = "";
   private int lastGeneration;
   private long recordCount;
   private boolean isClosed;
@@ -164,6 +169,7 @@ public final class GroupStateMachine {
 
   public ConsumerGroupHeartbeatResponseData applyHeartbeat(
       MemberClient client, ConsumerGroupHeartbeatRequestData request) {
+    RequestChecks.checkEncodable("the client id", client.clientId());
     RequestChecks.checkHeartbeat(request, client.requestVersion(), config);
     if (request.memberEpoch() == GroupMethods.JOIN_EPOCH && isAwaitingClassicJoins()) {
       // This join converts the group, for which the library needs the members' chosen protocol.
@@ -180,6 +186,7 @@ public final class GroupStateMachine {
       MemberClient client,
       JoinGroupRequestData request,
       CompletableFuture<JoinGroupResponseData> response) {
+    RequestChecks.checkEncodable("the client id", client.clientId());
     RequestChecks.checkJoin(request, config);
     var _ =
         response.thenAccept(joined -> {
@@ -240,6 +247,21 @@ public final class GroupStateMachine {
   /** The result has an error code and no members unless the group is of the consumer type. */
   public ConsumerGroupDescribeResponseData.DescribedGroup describeConsumerGroup() {
     return shard.consumerGroupDescribe(List.of(group), SnapshotRegistry.LATEST_EPOCH).getFirst();
+  }
+
+  /** Returns the members that use the classic protocol, in a group of either type. */
+  public Set<String> listClassicMemberIds() {
+    return Stream.concat(
+            describeClassicGroup().members().stream().map(member -> member.memberId()),
+            describeConsumerGroup().members().stream()
+                .filter(member -> member.memberType() == CLASSIC_MEMBER_TYPE)
+                .map(member -> member.memberId()))
+        .collect(Collectors.toSet());
+  }
+
+  /** Returns whether {@code memberId} computed the last assignment of a classic group. */
+  public boolean isClassicLeader(String memberId) {
+    return memberId.equals(log.findLeader(group));
   }
 
   public int getSessionTimeoutMillis() {
@@ -324,7 +346,10 @@ public final class GroupStateMachine {
     if (result.appendFuture() != null) {
       result.appendFuture().complete(null);
     }
-    if (!result.records().isEmpty()) {
+    // The start of a classic rebalance has no record.
+    String previousState = lastState;
+    lastState = findListing().map(listing -> listing.groupState()).orElse("");
+    if (!result.records().isEmpty() || !lastState.equals(previousState)) {
       owner.onStateChange();
     }
     return result.response();

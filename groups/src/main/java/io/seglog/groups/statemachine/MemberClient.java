@@ -1,19 +1,27 @@
 package io.seglog.groups.statemachine;
 
 import io.netty.util.NetUtil;
+import io.seglog.protocol.message.CommitTicket;
 import java.net.InetAddress;
 import org.apache.kafka.common.security.auth.KafkaPrincipal;
 import org.apache.kafka.common.security.auth.SecurityProtocol;
 import org.apache.kafka.server.authorizer.AuthorizableRequestContext;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The sender of a membership request.
  *
  * @param host an IP address, or any other text if it is unknown
  * @param requestVersion the version of the Kafka request
+ * @param ticket the start of the Kafka connection
  */
-public record MemberClient(String clientId, String host, int requestVersion)
+public record MemberClient(
+    String clientId, String host, int requestVersion, @Nullable CommitTicket ticket)
     implements AuthorizableRequestContext {
+  public MemberClient(String clientId, String host, int requestVersion) {
+    this(clientId, host, requestVersion, null);
+  }
+
   @Override
   public InetAddress clientAddress() {
     return InetAddress.ofLiteral(

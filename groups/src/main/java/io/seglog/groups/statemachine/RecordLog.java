@@ -13,6 +13,7 @@ import org.apache.kafka.coordinator.common.runtime.CoordinatorRecord;
 import org.apache.kafka.coordinator.group.GroupCoordinatorRecordSerde;
 import org.apache.kafka.coordinator.group.generated.GroupMetadataKey;
 import org.apache.kafka.coordinator.group.generated.GroupMetadataValue;
+import org.jspecify.annotations.Nullable;
 
 /** The library's records of one group, compacted as in Kafka's log. Replaying them restores it. */
 final class RecordLog {
@@ -62,6 +63,11 @@ final class RecordLog {
         .setGeneration(Math.max(generation, value.generation()))
         .setLeader(null);
     return !members.isEmpty();
+  }
+
+  @Nullable String findLeader(String group) {
+    CoordinatorRecord record = recordsByKey.get(new GroupMetadataKey().setGroup(group));
+    return record == null ? null : ((GroupMetadataValue) record.value().message()).leader();
   }
 
   List<StateMachineSnapshot.Record> encodeRecords() {

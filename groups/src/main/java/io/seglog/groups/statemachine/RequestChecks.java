@@ -10,10 +10,15 @@ import org.apache.kafka.common.message.ConsumerGroupHeartbeatRequestData;
 import org.apache.kafka.common.message.JoinGroupRequestData;
 import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.common.requests.ConsumerGroupHeartbeatRequest;
+import org.apache.kafka.common.utils.Utils;
 import org.apache.kafka.coordinator.group.GroupCoordinatorConfig;
+import org.jspecify.annotations.Nullable;
 
 /** The preconditions of the library's state machine. Each check throws an {@link ApiException}. */
-final class RequestChecks {
+public final class RequestChecks {
+  /** Kafka's strings have at most 32,767 bytes, and a member id is a client id with a suffix. */
+  private static final int MAX_STRING_BYTES = 32_000;
+
   private static final int MAX_ID_LENGTH = 255;
   private static final int MAX_EXPANDED_PATTERN_LENGTH = 20_000;
   private static final int MAX_EXPANDED_OPERATOR_COUNT = 500;
@@ -23,7 +28,24 @@ final class RequestChecks {
 
   private RequestChecks() {}
 
+  /**
+   * Refuses a string that the coordinator could not encode again. Each invalid byte of a request's
+   * UTF-8 becomes a character of three bytes.
+   */
+  public static void checkEncodable(String field, @Nullable String value) {
+    int sizeBytes = value == null ? 0 : Utils.utf8Length(value);
+    if (sizeBytes > MAX_STRING_BYTES) {
+      throw Errors.INVALID_REQUEST.exception(
+          "%s has sizeBytes=%d as valid UTF-8, which must be at most %d"
+              .formatted(field, sizeBytes, MAX_STRING_BYTES));
+    }
+  }
+
   static void checkJoin(JoinGroupRequestData request, GroupCoordinatorConfig config) {
+    checkEncodable("the member id", request.memberId());
+    checkEncodable("the instance id", request.groupInstanceId());
+    checkEncodable("the protocol type", request.protocolType());
+    request.protocols().forEach(protocol -> checkEncodable("a protocol name", protocol.name()));
     if (request.sessionTimeoutMs() < config.classicGroupMinSessionTimeoutMs()
         || request.sessionTimeoutMs() > config.classicGroupMaxSessionTimeoutMs()) {
       throw Errors.INVALID_SESSION_TIMEOUT.exception();
@@ -56,7 +78,11 @@ final class RequestChecks {
           request.subscribedTopicNames() != null || request.subscribedTopicRegex() != null,
           "a join must have topic names or a pattern");
     }
+    if (request.subscribedTopicNames() != null) {
+      request.subscribedTopicNames().forEach(name -> checkEncodable("a topic name", name));
+    }
     if (request.subscribedTopicRegex() != null) {
+      checkEncodable("the pattern", request.subscribedTopicRegex());
       checkPatternSize(request.subscribedTopicRegex());
     }
     if (request.serverAssignor() != null) {

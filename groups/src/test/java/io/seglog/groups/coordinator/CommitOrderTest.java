@@ -12,17 +12,17 @@ class CommitOrderTest {
   @Test
   void refusesOlderTicketOnlyForRangesThatNewerOneWrote() {
     var order = new CommitOrder(null);
-    assertThat(order.admitCommit(createTicket(20), createOffsets(0))).isTrue();
-    assertThat(order.admitCommit(createTicket(20), createOffsets(0))).isTrue();
-    assertThat(order.admitCommit(createTicket(15), createOffsets(0, 1))).isFalse();
-    assertThat(order.admitCommit(createTicket(10), createOffsets(1))).isTrue();
+    assertThat(order.admitCommit(createTicket(20), createOffsets(0), 30)).isTrue();
+    assertThat(order.admitCommit(createTicket(20), createOffsets(0), 30)).isTrue();
+    assertThat(order.admitCommit(createTicket(15), createOffsets(0, 1), 30)).isFalse();
+    assertThat(order.admitCommit(createTicket(10), createOffsets(1), 30)).isTrue();
   }
 
   @Test
   void refusesTicketFromBeforeTakeoverAcrossClockOverflow() {
     var order = new CommitOrder(new CommitOrder.Takeover(Long.MAX_VALUE, 1000));
-    assertThat(order.admitCommit(createTicket(Long.MAX_VALUE - 1), createOffsets(0))).isFalse();
-    assertThat(order.admitCommit(createTicket(Long.MIN_VALUE), createOffsets(0))).isTrue();
+    assertThat(order.admitCommit(createTicket(Long.MAX_VALUE - 1), createOffsets(0), 30)).isFalse();
+    assertThat(order.admitCommit(createTicket(Long.MIN_VALUE), createOffsets(0), 30)).isTrue();
   }
 
   private static CommitTicket createTicket(long nanos) {

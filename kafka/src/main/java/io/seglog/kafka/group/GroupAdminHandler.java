@@ -8,6 +8,8 @@ import io.seglog.groups.statemachine.GroupStateMachine;
 import io.seglog.protocol.Result;
 import io.seglog.protocol.message.ErrorCode;
 import io.seglog.protocol.message.Failure;
+import io.seglog.protocol.message.GroupSummary;
+import java.util.HashSet;
 import java.util.List;
 import java.util.function.Consumer;
 import org.apache.kafka.common.GroupState;
@@ -93,7 +95,13 @@ record GroupAdminHandler(GroupService groups) {
                             .toList()))));
   }
 
-  void deleteGroups(DeleteGroupsRequest request, Consumer<Result<ApiMessage>> callback) {
+  /**
+   * A deletion that a later change may have overtaken gets a retriable error. The connection closes
+   * only after the response, because a repeated request would not find the groups that are deleted.
+   */
+  void deleteGroups(
+      CommitSession session, DeleteGroupsRequest request, Consumer<Result<ApiMessage>> callback) {
+    var overtakenNames = new HashSet<String>();
     GroupBatches.<String, DeletableGroupResult>collectResponses(
         groups,
         request.data().groupsNames(),
@@ -102,31 +110,61 @@ record GroupAdminHandler(GroupService groups) {
                 .getLocalCoordinator()
                 .deleteGroup(
                     name,
-                    result ->
-                        done.accept(
-                            new DeletableGroupResult()
-                                .setGroupId(name)
-                                .setErrorCode(getErrorCode(result)))),
+                    session.getTicket(),
+                    result -> {
+                      short errorCode = getErrorCode(result);
+                      if (result.hasErrorCode(ErrorCode.STALE_EPOCH)) {
+                        overtakenNames.add(name);
+                        errorCode = Errors.COORDINATOR_LOAD_IN_PROGRESS.code();
+                      }
+                      done.accept(
+                          new DeletableGroupResult().setGroupId(name).setErrorCode(errorCode));
+                    }),
         results -> {
           var response = new DeleteGroupsResponseData();
           response.results().addAll(results);
           return response;
         },
-        callback);
+        result -> {
+          callback.accept(result);
+          if (!overtakenNames.isEmpty()) {
+            session.closeConnection();
+          }
+        });
   }
 
   private void describeClassicGroup(
       String name, Result<GroupStateMachine> group, Consumer<Result<DescribedGroup>> callback) {
+    if (group.isFailure() && !group.hasErrorCode(ErrorCode.UNKNOWN_GROUP)) {
+      callback.accept(Result.ofFailure(group.getFailure()));
+      return;
+    }
+    groups
+        .getLocalCoordinator()
+        .checkAwaitsMembers(
+            name,
+            awaitsMembers -> {
+              if (awaitsMembers) {
+                callback.accept(
+                    Result.ofValue(describeSummary(GroupLister.createRebalancingSummary(name))));
+              } else {
+                describeSettledGroup(name, group, callback);
+              }
+            });
+  }
+
+  private static DescribedGroup describeSummary(GroupSummary summary) {
+    return new DescribedGroup()
+        .setGroupId(summary.getGroup())
+        .setGroupState(summary.getState())
+        .setProtocolType(summary.getProtocolType());
+  }
+
+  private void describeSettledGroup(
+      String name, Result<GroupStateMachine> group, Consumer<Result<DescribedGroup>> callback) {
     if (group.hasErrorCode(ErrorCode.UNKNOWN_GROUP)) {
       groups.findStoredGroup(
-          name,
-          result ->
-              callback.accept(
-                  result.map(summary ->
-                      new DescribedGroup()
-                          .setGroupId(name)
-                          .setGroupState(summary.getState())
-                          .setProtocolType(summary.getProtocolType()))));
+          name, result -> callback.accept(result.map(GroupAdminHandler::describeSummary)));
     } else {
       // As in Kafka, a group of another type is unknown to this API.
       callback.accept(

@@ -11,12 +11,14 @@ import io.seglog.kafka.connection.KafkaCall;
 import io.seglog.kafka.connection.KafkaConnection;
 import io.seglog.protocol.Result;
 import io.seglog.protocol.message.CommitTicket;
+import io.seglog.protocol.message.ErrorCode;
 import io.seglog.runtime.EventLoop;
+import java.util.List;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.stream.Stream;
 import org.apache.kafka.common.errors.ApiException;
-import org.apache.kafka.common.message.LeaveGroupResponseData;
 import org.apache.kafka.common.protocol.ApiKeys;
 import org.apache.kafka.common.protocol.ApiMessage;
 import org.apache.kafka.common.requests.AbstractRequest;
@@ -38,6 +40,7 @@ import org.apache.kafka.common.requests.SyncGroupRequest;
 
 /** Registers the group APIs, and runs their handlers on the control loop. */
 public record GroupApis(ApiRegistry registry, EventLoop connectionLoop, GroupService groups) {
+
   /** May throw an {@link ApiException} instead of responding. */
   private interface MembershipHandler<R> {
     void handleRequest(
@@ -86,23 +89,38 @@ public record GroupApis(ApiRegistry registry, EventLoop connectionLoop, GroupSer
         ConsumerGroupDescribeRequest.class,
         admin::describeConsumerGroups);
     registerApi(ApiKeys.LIST_GROUPS, 5, ListGroupsRequest.class, admin::listGroups);
-    registerApi(ApiKeys.DELETE_GROUPS, 3, DeleteGroupsRequest.class, admin::deleteGroups);
+    registry.registerApi(
+        ApiKeys.DELETE_GROUPS,
+        3,
+        DeleteGroupsRequest.class,
+        call -> {
+          CommitSession session = getCommitSession(call);
+          dispatchCall(call, (request, callback) -> admin.deleteGroups(session, request, callback));
+        });
   }
 
   private OffsetCommitHandler getCommitHandler(KafkaCall<?> call) {
-    return call.getConnection().getState(OffsetCommitHandler.class, this::createCommitHandler);
+    return new OffsetCommitHandler(
+        groups, getCommitSession(call), call.getConnection().getClientLibrary());
   }
 
-  private OffsetCommitHandler createCommitHandler(KafkaConnection connection) {
+  private CommitSession getCommitSession(KafkaCall<?> call) {
+    return call.getConnection().getState(CommitSession.class, this::createCommitSession);
+  }
+
+  private CommitSession createCommitSession(KafkaConnection connection) {
     // librdkafka's admin client does not repeat a commit after a disconnect.
     GroupCoordinator coordinator = groups.getLocalCoordinator();
-    CommitTicket ticket =
+    CommitTicket.Builder ticket =
         coordinator.createTicket(connection.getStartNanos()).toBuilder()
-            .setUsesShardClock(connection.getClientLibrary() != ClientLibrary.JAVA)
-            .build();
-    return new OffsetCommitHandler(
-        new CommitSession(coordinator, ticket, () -> connectionLoop.execute(connection::close)),
-        connection.getClientLibrary());
+            .setIsOfConnection(true)
+            .setUsesShardClock(connection.getClientLibrary() != ClientLibrary.JAVA);
+    if (!connection.getClientLibrary().handlesAllRetries()) {
+      // The others share a connection with their fetches, so it predates a move of the group.
+      ticket.setFirstCommitNanos(coordinator.createCurrentTicket().getNanos());
+    }
+    return new CommitSession(
+        coordinator, ticket.build(), () -> connectionLoop.execute(connection::close));
   }
 
   private void registerMembershipApis() {
@@ -143,11 +161,15 @@ public record GroupApis(ApiRegistry registry, EventLoop connectionLoop, GroupSer
         5,
         LeaveGroupRequest.class,
         request -> request.data().groupId(),
-        (group, client, request, respond) -> {
-          LeaveGroupResponseData response =
-              group.getStateMachine().applyClassicLeave(client, request.normalizedData());
-          respond.accept(new LeaveGroupResponse(response, request.version()).data());
-        });
+        (group, client, request, respond) ->
+            group
+                .getClassicMembership()
+                .leaveGroup(
+                    client,
+                    request.normalizedData(),
+                    response ->
+                        respond.accept(
+                            new LeaveGroupResponse(response, request.version()).data())));
     registerMembershipApi(
         ApiKeys.CONSUMER_GROUP_HEARTBEAT,
         1,
@@ -168,33 +190,68 @@ public record GroupApis(ApiRegistry registry, EventLoop connectionLoop, GroupSer
         maxVersion,
         requestClass,
         call -> {
+          KafkaConnection connection = call.getConnection();
+          GroupCoordinator coordinator = groups.getLocalCoordinator();
           var client =
               new MemberClient(
                   call.getHeader().clientId(),
-                  call.getConnection().getRemoteAddress().host(),
-                  call.getVersion());
+                  connection.getRemoteAddress().host(),
+                  call.getVersion(),
+                  coordinator.createTicket(connection.getStartNanos()));
           dispatchCall(
               call,
-              (request, callback) ->
-                  groups
-                      .getLocalCoordinator()
-                      .acquireGroup(
-                          groupName.apply(request),
-                          Result.forwardFailure(
-                              callback,
-                              group -> {
-                                try {
-                                  handler.handleRequest(
-                                      group,
-                                      client,
-                                      request,
-                                      response -> callback.accept(Result.ofValue(response)));
-                                } catch (ApiException e) {
-                                  callback.accept(
-                                      Result.ofValue(request.getErrorResponse(e).data()));
-                                }
-                              })));
+              (request, callback) -> {
+                String name = groupName.apply(request);
+                if (coordinator
+                    .getMemberConnections()
+                    .admitConnection(name, listMemberIds(request), connection.getStartNanos())) {
+                  coordinator.acquireGroup(
+                      name,
+                      Result.forwardFailure(
+                          callback,
+                          group ->
+                              runMembershipHandler(handler, group, client, request, callback)));
+                } else {
+                  connectionLoop.execute(connection::close);
+                  callback.accept(
+                      Result.ofFailure(
+                          ErrorCode.NOT_COORDINATOR, "the member has a newer connection"));
+                }
+              });
         });
+  }
+
+  /** Returns the member and instance ids of a request that its generation does not fence. */
+  private static List<String> listMemberIds(AbstractRequest request) {
+    Stream<String> ids =
+        switch (request) {
+          case JoinGroupRequest join ->
+              Stream.of(join.data().memberId(), join.data().groupInstanceId());
+          case LeaveGroupRequest leave ->
+              leave.members().stream()
+                  .flatMap(member -> Stream.of(member.memberId(), member.groupInstanceId()));
+          case ConsumerGroupHeartbeatRequest heartbeat ->
+              Stream.of(heartbeat.data().memberId(), heartbeat.data().instanceId());
+          default -> Stream.empty();
+        };
+    return ids.filter(id -> id != null && !id.isEmpty()).toList();
+  }
+
+  private static <R extends AbstractRequest> void runMembershipHandler(
+      MembershipHandler<R> handler,
+      HostedGroup group,
+      MemberClient client,
+      R request,
+      Consumer<Result<ApiMessage>> callback) {
+    try {
+      handler.handleRequest(
+          group, client, request, response -> callback.accept(Result.ofValue(response)));
+    } catch (RuntimeException e) {
+      if (!(e instanceof ApiException)) {
+        group.onUnexpectedException(e);
+      }
+      callback.accept(Result.ofValue(request.getErrorResponse(e).data()));
+    }
   }
 
   private <R extends AbstractRequest> void registerApi(

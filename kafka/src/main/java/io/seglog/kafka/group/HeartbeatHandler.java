@@ -41,16 +41,20 @@ record HeartbeatHandler(GroupService groups, ClientLibrary library, Runnable con
   /**
    * A leader that has omitted a topic needs new metadata. librdkafka gets it for a rebalance.
    * aiokafka keeps its own for 5 minutes unless a connection closes, and then rebalances by itself.
+   * So does the Java client, which matters only for an added range. KafkaJS and sarama find that
+   * only in a rebalance.
    */
   private void sendResponse(
       Result<ClassicHeartbeatResponse> result, Consumer<Result<ApiMessage>> callback) {
     boolean hasOmittedTopic = result.isSuccess() && result.getValue().getHasOmittedTopic();
-    short errorCode =
-        hasOmittedTopic && library == ClientLibrary.LIBRDKAFKA
-            ? Errors.REBALANCE_IN_PROGRESS.code()
-            : getErrorCode(result);
+    boolean hasOmittedRange = result.isSuccess() && result.getValue().getHasOmittedRange();
+    boolean needsRebalance =
+        (hasOmittedTopic && library == ClientLibrary.LIBRDKAFKA)
+            || (hasOmittedRange && library != ClientLibrary.JAVA);
+    short errorCode = needsRebalance ? Errors.REBALANCE_IN_PROGRESS.code() : getErrorCode(result);
     callback.accept(Result.ofValue(new HeartbeatResponseData().setErrorCode(errorCode)));
-    if (hasOmittedTopic && library == ClientLibrary.OTHER) {
+    if (((hasOmittedTopic || hasOmittedRange) && library == ClientLibrary.OTHER)
+        || (hasOmittedRange && library == ClientLibrary.JAVA)) {
       connectionCloser.run();
     }
   }

@@ -2,6 +2,7 @@ package io.seglog.kafka.group;
 
 import static java.util.Objects.requireNonNullElse;
 
+import io.seglog.groups.GroupService;
 import io.seglog.groups.statemachine.GroupErrors;
 import io.seglog.kafka.connection.ClientLibrary;
 import io.seglog.metadata.operation.OperationValidator;
@@ -30,7 +31,7 @@ import org.apache.kafka.common.requests.OffsetCommitRequest;
 import org.apache.kafka.common.requests.OffsetDeleteRequest;
 
 /** OffsetCommit, and OffsetDelete, which is a commit of absent offsets. */
-record OffsetCommitHandler(CommitSession session, ClientLibrary library) {
+record OffsetCommitHandler(GroupService groups, CommitSession session, ClientLibrary library) {
   void commitOffsets(OffsetCommitRequest request, Consumer<Result<ApiMessage>> callback) {
     OffsetCommitRequestData data = request.data();
     var commit =
@@ -58,7 +59,20 @@ record OffsetCommitHandler(CommitSession session, ClientLibrary library) {
         result -> callback.accept(result.map(outcome -> createCommitResponse(data, outcome))));
   }
 
+  /** The offsets of an available topic can be deleted even if the group's existence is unknown. */
   void deleteOffsets(OffsetDeleteRequest request, Consumer<Result<ApiMessage>> callback) {
+    groups.checkGroupExists(
+        request.data().groupId(),
+        result -> {
+          if (result.hasErrorCode(ErrorCode.UNKNOWN_GROUP)) {
+            callback.accept(Result.ofFailure(result.getFailure()));
+          } else {
+            commitDeletion(request, callback);
+          }
+        });
+  }
+
+  private void commitDeletion(OffsetDeleteRequest request, Consumer<Result<ApiMessage>> callback) {
     var commit =
         GroupCommitRequest.newBuilder()
             .setGroup(request.data().groupId())

@@ -12,6 +12,7 @@ import io.seglog.protocol.message.ErrorCode;
 import io.seglog.protocol.message.FindOffsetRequest;
 import io.seglog.protocol.message.FindOffsetResponse;
 import io.seglog.protocol.message.GetRange;
+import io.seglog.protocol.message.GroupTopic;
 import io.seglog.protocol.message.GroupTopicSummary;
 import io.seglog.protocol.message.ListGroupTopics;
 import io.seglog.protocol.message.ListTopics;
@@ -27,6 +28,7 @@ import io.seglog.runtime.rpc.RpcNode;
 import java.util.Comparator;
 import java.util.function.BiFunction;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Executes the metadata requests of clients. Any loop may create an instance with its own {@code
@@ -121,6 +123,16 @@ public final class TopicAdmin {
       int limit,
       long timeoutNanos,
       Consumer<Result<Listing<GroupTopicSummary>>> callback) {
+    listGroupTopics(group, null, limit, timeoutNanos, callback);
+  }
+
+  /** As the other overload, but continues a listing whose last key was {@code after}. */
+  public void listGroupTopics(
+      String group,
+      @Nullable GroupTopic after,
+      int limit,
+      long timeoutNanos,
+      Consumer<Result<Listing<GroupTopicSummary>>> callback) {
     var query =
         new ShardScan.Query<GroupTopicSummary>(
             (shardId, lastEntry) -> {
@@ -128,6 +140,8 @@ public final class TopicAdmin {
                   ListGroupTopics.newBuilder().setShardId(shardId).setGroup(group).setLimit(limit);
               if (lastEntry != null) {
                 request.setAfter(lastEntry.getKey());
+              } else if (after != null) {
+                request.setAfter(after);
               }
               return Operation.newBuilder().setListGroupTopics(request).build();
             },

@@ -20,6 +20,7 @@ import io.seglog.runtime.Cancellable;
 import io.seglog.runtime.Environment;
 import io.seglog.runtime.EventLoop;
 import io.seglog.runtime.loop.CoalescedTask;
+import io.seglog.runtime.loop.SharedCallbacks;
 import java.util.ArrayDeque;
 import java.util.Collection;
 import java.util.Deque;
@@ -58,6 +59,7 @@ public final class OffsetSession {
   private final GroupEpoch writer;
   private final long timeoutNanos;
   private final boolean coordinatorChanged;
+  private final boolean hasPredecessor;
   private final long idleMillis;
   private final long previousEpoch;
   private final long previousSequence;
@@ -95,6 +97,9 @@ public final class OffsetSession {
     this.timeoutNanos = timeoutNanos;
     writer = GroupEpoch.newBuilder().setKey(key).setEpoch(stored.getEpoch()).build();
     coordinatorChanged = stored.getCoordinatorChanged();
+    // The reply to a repeated advance has no previous epoch.
+    hasPredecessor =
+        stored.getPreviousEpoch() != 0 || coordinatorChanged || stored.getOffsetsCount() > 0;
     idleMillis = stored.getIdleMillis();
     previousEpoch = stored.getPreviousEpoch();
     previousSequence = stored.getPreviousSequence();
@@ -203,6 +208,20 @@ public final class OffsetSession {
         .build();
   }
 
+  public GroupEpoch getWriter() {
+    return writer;
+  }
+
+  /** Returns the epoch that this session has ended, or 0 if there was none or it is unknown. */
+  public long getPreviousEpoch() {
+    return previousEpoch;
+  }
+
+  /** Returns whether an earlier session is known to have existed. */
+  public boolean hasPredecessor() {
+    return hasPredecessor;
+  }
+
   /** Returns whether another broker opened the previous session. */
   public boolean hasCoordinatorChanged() {
     return coordinatorChanged;
@@ -259,13 +278,18 @@ public final class OffsetSession {
         result -> callback.accept(result.map(value -> value.getGroupOffsets().getOffsetsList())));
   }
 
-  /** Deletes the group's entry in the topic, and closes the session. */
+  /**
+   * Deletes the offsets of a session that has just opened, and closes it. The empty entry stays
+   * until it expires, and shows another coordinator that the offsets have changed.
+   */
   public void deleteOffsets(Consumer<Result<Empty>> callback) {
     close();
-    metadata.submitOperation(
-        Operation.newBuilder().setDeleteGroupOffsets(writer).build(),
-        timeoutNanos,
-        result -> callback.accept(result.flatMap(_ -> Result.DONE)));
+    setHasMembers(false);
+    commitOffsets(
+        confirmedOffsets.keySet().stream()
+            .map(index -> CommittedOffset.newBuilder().setRangeIndex(index).build())
+            .toList(),
+        callback);
   }
 
   /** Lets the offsets expire. Commits that are already queued still complete. */
@@ -375,7 +399,7 @@ public final class OffsetSession {
     }
     for (Commit commit : commits) {
       queueBytes -= commit.sizeBytes();
-      commit.callback().accept(result);
+      SharedCallbacks.completeCaller(commit.callback(), result);
     }
   }
 

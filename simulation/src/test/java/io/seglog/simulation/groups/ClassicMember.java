@@ -1,0 +1,147 @@
+package io.seglog.simulation.groups;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.seglog.simulation.SimulatedKafkaClient;
+import java.nio.ByteBuffer;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.apache.kafka.clients.consumer.ConsumerPartitionAssignor;
+import org.apache.kafka.clients.consumer.internals.ConsumerProtocol;
+import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.message.HeartbeatRequestData;
+import org.apache.kafka.common.message.HeartbeatResponseData;
+import org.apache.kafka.common.message.JoinGroupRequestData;
+import org.apache.kafka.common.message.JoinGroupResponseData;
+import org.apache.kafka.common.message.LeaveGroupRequestData;
+import org.apache.kafka.common.message.OffsetCommitRequestData;
+import org.apache.kafka.common.message.OffsetCommitRequestData.OffsetCommitRequestPartition;
+import org.apache.kafka.common.message.SyncGroupRequestData;
+import org.apache.kafka.common.message.SyncGroupResponseData;
+import org.apache.kafka.common.protocol.Errors;
+import org.apache.kafka.common.utils.Utils;
+
+/** A classic member of {@link GroupCluster#GROUP} that speaks Kafka's protocol. */
+final class ClassicMember {
+  SimulatedKafkaClient client;
+  String memberId = "";
+
+  private final GroupCluster cluster;
+  private final byte[] subscription;
+  private int generation;
+
+  ClassicMember(GroupCluster cluster, String library, byte[] subscription) {
+    this.cluster = cluster;
+    this.subscription = subscription.clone();
+    client = cluster.connectKafkaClient(library);
+    memberId = ((JoinGroupResponseData) client.callApi(createJoin(), 5)).memberId();
+  }
+
+  ClassicMember(GroupCluster cluster, String library, String topic) {
+    this(cluster, library, encodeSubscription(topic));
+  }
+
+  /** Returns a subscription of version 0. */
+  static byte[] encodeSubscription(String topic) {
+    return Utils.toArray(
+        ConsumerProtocol.serializeSubscription(
+            new ConsumerPartitionAssignor.Subscription(List.of(topic)), (short) 0));
+  }
+
+  static byte[] encodeAssignment(String topic, int rangeCount) {
+    return Utils.toArray(
+        ConsumerProtocol.serializeAssignment(
+            new ConsumerPartitionAssignor.Assignment(
+                IntStream.range(0, rangeCount)
+                    .mapToObj(index -> new TopicPartition(topic, index))
+                    .toList())));
+  }
+
+  JoinGroupRequestData createJoin() {
+    var request =
+        new JoinGroupRequestData()
+            .setGroupId(GroupCluster.GROUP)
+            .setMemberId(memberId)
+            .setProtocolType(ConsumerProtocol.PROTOCOL_TYPE)
+            .setSessionTimeoutMs(600_000)
+            .setRebalanceTimeoutMs(60_000);
+    request
+        .protocols()
+        .add(
+            new JoinGroupRequestData.JoinGroupRequestProtocol()
+                .setName("range")
+                .setMetadata(subscription));
+    return request;
+  }
+
+  void joinGroup() {
+    client.sendRequest(createJoin(), 5);
+    awaitJoin();
+  }
+
+  void awaitJoin() {
+    var response = (JoinGroupResponseData) client.awaitResponse().orElseThrow();
+    assertThat(Errors.forCode(response.errorCode())).isEqualTo(Errors.NONE);
+    generation = response.generationId();
+  }
+
+  /** Joins, assigns itself the first ranges of {@code topic}, and returns those that it gets. */
+  List<TopicPartition> takeRanges(String topic, int rangeCount) {
+    joinGroup();
+    SyncGroupResponseData response = syncGroup(encodeAssignment(topic, rangeCount));
+    return ConsumerProtocol.deserializeAssignment(ByteBuffer.wrap(response.assignment()))
+        .partitions();
+  }
+
+  SyncGroupResponseData syncGroup(byte[] assignment) {
+    var part =
+        new SyncGroupRequestData.SyncGroupRequestAssignment()
+            .setMemberId(memberId)
+            .setAssignment(assignment);
+    return (SyncGroupResponseData)
+        client.callApi(
+            new SyncGroupRequestData()
+                .setGroupId(GroupCluster.GROUP)
+                .setMemberId(memberId)
+                .setGenerationId(generation)
+                .setAssignments(List.of(part)),
+            3);
+  }
+
+  Errors sendHeartbeat() {
+    var request =
+        new HeartbeatRequestData()
+            .setGroupId(GroupCluster.GROUP)
+            .setMemberId(memberId)
+            .setGenerationId(generation);
+    return Errors.forCode(((HeartbeatResponseData) client.callApi(request, 4)).errorCode());
+  }
+
+  OffsetCommitRequestData createCommit(String topic, long offset) {
+    return GroupCluster.createKafkaCommit(
+            topic, new OffsetCommitRequestPartition().setCommittedOffset(offset))
+        .setMemberId(memberId)
+        .setGenerationIdOrMemberEpoch(generation);
+  }
+
+  Errors commitOffset(String topic, long offset) {
+    return GroupCluster.listErrors(client.callApi(createCommit(topic, offset), 8)).getFirst();
+  }
+
+  void leaveGroup() {
+    client.callApi(
+        new LeaveGroupRequestData()
+            .setGroupId(GroupCluster.GROUP)
+            .setMembers(List.of(new LeaveGroupRequestData.MemberIdentity().setMemberId(memberId))),
+        4);
+  }
+
+  /**
+   * Continues on a new connection to the coordinator, and returns the old one, which stays open.
+   */
+  SimulatedKafkaClient reconnect(String library) {
+    SimulatedKafkaClient previous = client;
+    client = cluster.connectKafkaClient(library);
+    return previous;
+  }
+}

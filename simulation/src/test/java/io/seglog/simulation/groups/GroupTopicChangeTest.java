@@ -1,0 +1,119 @@
+package io.seglog.simulation.groups;
+
+import static io.seglog.simulation.SimulatedKafkaClient.JAVA;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.seglog.protocol.message.Empty;
+import io.seglog.protocol.message.TopicInfo;
+import io.seglog.simulation.SimulatedKafkaClient;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import org.apache.kafka.common.message.ApiVersionsRequestData;
+import org.apache.kafka.common.message.ConsumerGroupHeartbeatResponseData;
+import org.apache.kafka.common.message.OffsetCommitRequestData;
+import org.apache.kafka.common.message.OffsetCommitRequestData.OffsetCommitRequestPartition;
+import org.apache.kafka.common.protocol.Errors;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** Kafka members name their topics, and must notice that one was recreated or has grown. */
+class GroupTopicChangeTest {
+  private static final String TOPIC = "clicks";
+
+  private final GroupCluster cluster = new GroupCluster(3);
+
+  @BeforeEach
+  void createTopic() {
+    cluster.createTopic(TOPIC, 1);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"0, false", "12, false", "12, true"})
+  void refusesClassicCommitUntilMemberHasDroppedRecreatedTopic(
+      int delaySeconds, boolean movesCoordinator) {
+    var member = new ClassicMember(cluster, JAVA, TOPIC);
+    member.takeRanges(TOPIC, 1);
+    recreateTopic();
+    cluster.simulator.runFor(Duration.ofSeconds(delaySeconds));
+    if (movesCoordinator) {
+      cluster.drainCoordinator();
+      member.reconnect(JAVA);
+    }
+
+    assertThat(member.commitOffset(TOPIC, 100)).isEqualTo(Errors.REBALANCE_IN_PROGRESS);
+
+    assertThat(cluster.fetchOffsets(TOPIC)).isEmpty();
+    assertThat(member.sendHeartbeat()).isEqualTo(Errors.REBALANCE_IN_PROGRESS);
+    assertThat(member.takeRanges(TOPIC, 1)).isEmpty();
+    assertThat(member.sendHeartbeat()).isEqualTo(Errors.REBALANCE_IN_PROGRESS);
+    assertThat(member.takeRanges(TOPIC, 1)).hasSize(1);
+    assertThat(member.commitOffset(TOPIC, 1)).isEqualTo(Errors.NONE);
+  }
+
+  @Test
+  void acceptsCommitOfMemberThatJoinedAfterRecreation() {
+    cluster.sendCommit(null, TOPIC, 100);
+    recreateTopic();
+    var member = new ClassicMember(cluster, JAVA, TOPIC);
+
+    assertThat(member.takeRanges(TOPIC, 1)).hasSize(1);
+    assertThat(member.commitOffset(TOPIC, 1)).isEqualTo(Errors.NONE);
+  }
+
+  /** The Java client repeats a commit after {@code STALE_MEMBER_EPOCH} instead of revoking. */
+  @Test
+  void refusesKip848CommitOfRecreatedTopicWithFinalError() {
+    SimulatedKafkaClient client = cluster.connectKafkaClient();
+    var heartbeat = GroupRequests.createJoin().setSubscribedTopicNames(List.of(TOPIC));
+    client.callApi(heartbeat, 1);
+    cluster.simulator.runFor(Duration.ofSeconds(2));
+    var joined = (ConsumerGroupHeartbeatResponseData) client.callApi(heartbeat, 1);
+    assertThat(joined.assignment().topicPartitions()).hasSize(1);
+    recreateTopic();
+    cluster.simulator.runFor(Duration.ofSeconds(6));
+    client.callApi(heartbeat.setMemberEpoch(joined.memberEpoch()).setTopicPartitions(null), 1);
+
+    OffsetCommitRequestData commit =
+        GroupCluster.createKafkaCommit(
+                TOPIC, new OffsetCommitRequestPartition().setCommittedOffset(100))
+            .setMemberId(joined.memberId())
+            .setGenerationIdOrMemberEpoch(joined.memberEpoch());
+
+    assertThat(GroupCluster.listErrors(client.callApi(commit, 9)))
+        .containsExactly(Errors.UNKNOWN_TOPIC_OR_PARTITION);
+  }
+
+  /**
+   * A rebalance or a disconnect makes the leader refresh its metadata, depending on the library.
+   */
+  @ParameterizedTest
+  @CsvSource({
+    "apache-kafka-java, NONE, true",
+    "librdkafka, REBALANCE_IN_PROGRESS, false",
+    "kafkajs, REBALANCE_IN_PROGRESS, true"
+  })
+  void tellsClassicLeaderOfAddedRange(String library, Errors expectedError, boolean disconnects) {
+    var member = new ClassicMember(cluster, library, TOPIC);
+    member.takeRanges(TOPIC, 1);
+    cluster.<TopicInfo>awaitValue(
+        callback -> cluster.admin.alterTopic(TOPIC, 2, Map.of(), Set.of(), callback));
+    cluster.simulator.runFor(Duration.ofSeconds(6));
+
+    assertThat(member.sendHeartbeat()).isEqualTo(expectedError);
+    member.client.sendRequest(new ApiVersionsRequestData(), 0);
+    assertThat(member.client.awaitResponse().isEmpty()).isEqualTo(disconnects);
+
+    member.reconnect(library);
+    member.takeRanges(TOPIC, 2);
+    assertThat(List.of(member.sendHeartbeat(), member.sendHeartbeat())).containsOnly(Errors.NONE);
+  }
+
+  private void recreateTopic() {
+    cluster.<Empty>awaitValue(callback -> cluster.admin.deleteTopic(TOPIC, callback));
+    cluster.createTopic(TOPIC, 1);
+  }
+}
