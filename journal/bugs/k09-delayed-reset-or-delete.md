@@ -1,0 +1,25 @@
+# A delayed reset or group deletion undid later commits
+
+**Status:** fixed for native and Java clients; open for a request of another Kafka library that timed out and was not repeated
+
+**Found by:** the project's own documents, and by reading for the deletion.
+
+**Symptom:** A late reset overwrote a later one after a minute without commits, one on an older connection, or the commits of members, and landed in a
+recreated topic. A late deletion removed later commits. After a coordinator crash, a group with members was described as empty.
+
+**Cause:** The order of tickets was lost with the idle group, and compared only tickets, not the times of the writes. Deletions had no ticket. A
+description ignored the shard's `has_members`.
+
+**Fix:** `CommitOrder` compares a ticket with the time of every other sender's write, and also admits deletions. `CommitOrderCache` carries it to the
+next session; without an entry, older tickets are refused. A deletion leaves an empty entry, which another coordinator sees. The native client fetches
+a ticket, and older ones get that of their connection. A group that awaits members is `PreparingRebalance`.
+
+**Failed attempts:** librdkafka's admin client repeats nothing. Under the full rule, it would fail whenever a consumer had committed since it
+connected, because a delayed request and a new one on an old connection are the same bytes. Such libraries are fenced only by their own repetition, or
+another newer reset or deletion. A released native client is not fenced if a paused broker accepts its connection late.
+
+**Cost:** One reconnect when a Java admin client changes offsets that were written since it connected. 512 bytes per topic of a deleted group until
+the retention ends.
+
+**Test:** `DelayedGroupRequestTest` and `DelayedNativeDeletionTest` failed without the fix. `refusesTimedOutLibrdkafkaResetThatPrecedesMemberCommit`
+is expected to fail. There was no reproduction on real processes.
