@@ -20,6 +20,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.LockSupport;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -31,6 +32,7 @@ public final class BrokerMain {
   private static final Logger LOG = LoggerFactory.getLogger(BrokerMain.class);
   private static final int EXIT_FAILURE = 1;
   private static final Duration WARM_UP_TIMEOUT = Duration.ofSeconds(6);
+  private static final Duration DIRECTORY_CHECK_INTERVAL = Duration.ofMillis(500);
   private static final long SHUTDOWN_TIMEOUT_SECONDS = 60;
 
   private BrokerMain() {}
@@ -52,7 +54,7 @@ public final class BrokerMain {
           Thread.ofPlatform().daemon().name("kafka-loader").start(KafkaListener::loadLibraries);
         }
         if (BrokerConfig.isWarmUpEnabled(settings, Runtime.getRuntime().maxMemory())) {
-          WarmUp.runWarmUp(dataDirectory, WARM_UP_TIMEOUT);
+          WarmUp.runWarmUp(disk.getPinnedPath(), WARM_UP_TIMEOUT);
         }
         var startup = new CompletableFuture<Result<Broker>>();
         Broker.start(
@@ -80,7 +82,10 @@ public final class BrokerMain {
             BrokerConfig.getListenAddress(settings, BrokerSettings.PORT));
         Runtime.getRuntime()
             .addShutdownHook(new Thread(() -> stopBroker(result.getValue()), "shutdown"));
-        new CompletableFuture<Void>().join();
+        while (!disk.isReplaced()) {
+          LockSupport.parkNanos(DIRECTORY_CHECK_INTERVAL.toNanos());
+        }
+        haltWithMessage(EXIT_FAILURE, IdentityFile.describeReplacement(disk));
       }
     } catch (FileSystemException e) {
       haltWithMessage(EXIT_FAILURE, e.toString());

@@ -39,7 +39,12 @@ final class IdentityFile {
     return identity;
   }
 
+  /** Never replaces the identity of another storage id. */
   static void writeIdentity(Disk disk, StorageIdentity identity) throws IOException {
+    StorageIdentity stored = readIdentity(disk);
+    if (stored != null && stored.getStorageId() != identity.getStorageId()) {
+      throw new IOException(describeReplacement(disk));
+    }
     new MirroredFile(disk, FILE_NAME, VERSION).writePayload(identity.toByteArray());
   }
 
@@ -82,6 +87,11 @@ final class IdentityFile {
           "data directory %s has no %s file and is not empty (it contains %s). %s"
               .formatted(disk, FILE_NAME, entries.getFirst(), RESET_INSTRUCTION));
     }
+  }
+
+  static String describeReplacement(Disk disk) {
+    return "data directory %s was mounted or replaced after the start. Restart the broker."
+        .formatted(disk);
   }
 
   private static String formatOwner(StorageIdentity identity) {

@@ -11,6 +11,7 @@ import java.lang.foreign.Linker;
 import java.lang.invoke.MethodHandle;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -18,6 +19,7 @@ import org.jspecify.annotations.Nullable;
  * file again, because a channel hides its descriptor.
  */
 final class NativeFileCalls {
+  private static final int O_RDONLY = 0;
   private static final int O_RDWR = 2;
   private static final int POSIX_FADV_WILLNEED = 3;
   private static final int FALLOC_FL_KEEP_SIZE = 1;
@@ -68,22 +70,43 @@ final class NativeFileCalls {
                 (int) function.invokeExact(descriptor, mode, position, sizeBytes));
   }
 
-  /** Stops at the first failure, and returns whether there was none. */
-  private static boolean callForRegions(Path file, List<DiskFile.Region> regions, RegionCall call) {
+  /** Returns a descriptor, or a negative number. */
+  static int openDirectory(Path directory) {
+    return openDescriptor(directory, O_RDONLY);
+  }
+
+  static void closeDescriptor(int descriptor) {
+    try {
+      Objects.requireNonNull(CLOSE).invokeExact(descriptor);
+    } catch (Throwable e) {
+      throw new LinkageError("closing descriptor=" + descriptor + " failed", e);
+    }
+  }
+
+  private static int openDescriptor(Path file, int flags) {
     if (OPEN == null || CLOSE == null) {
-      return false;
+      return -1;
     }
     try (Arena arena = Arena.ofConfined()) {
-      int descriptor = (int) OPEN.invokeExact(arena.allocateFrom(file.toString()), O_RDWR);
-      if (descriptor < 0) {
-        return false;
-      }
+      return (int) OPEN.invokeExact(arena.allocateFrom(file.toString()), flags);
+    } catch (Throwable e) {
+      throw new LinkageError("opening file=" + file + " failed", e);
+    }
+  }
+
+  /** Stops at the first failure, and returns whether there was none. */
+  private static boolean callForRegions(Path file, List<DiskFile.Region> regions, RegionCall call) {
+    int descriptor = openDescriptor(file, O_RDWR);
+    if (descriptor < 0) {
+      return false;
+    }
+    try {
       boolean succeeded = true;
       for (DiskFile.Region region : regions) {
         succeeded =
             succeeded && call.invoke(descriptor, region.position(), region.sizeBytes()) == 0;
       }
-      CLOSE.invokeExact(descriptor);
+      closeDescriptor(descriptor);
       return succeeded;
     } catch (Throwable e) {
       throw new LinkageError("a native call for file=" + file + " failed", e);
