@@ -224,6 +224,9 @@ public final class FollowerReplicas {
       if (!seal.getListedAsComplete() || stored.getEndOffset() < seal.getEndOffset()) {
         reportUnresolved(segmentId);
       }
+    } else if (stored == null && seal.getListedAsComplete()) {
+      // The disk was restored since it acknowledged the batches, or this replica rejected them.
+      reportUnresolved(segmentId);
     }
     followedRanges.applySeal(segmentId.rangeId(), seal);
     listener.onSegmentEnd(segmentId, seal.getRoute());
