@@ -115,13 +115,37 @@ final class SegmentHandle implements StoredSegment {
     long address = findCachedBatch(offset, limitOffset);
     if (address == TailCache.NO_ADDRESS) {
       store.reads.submitRead(
-          new ReadScheduler.Request(replica, offset, limitOffset, maxBytes, urgent, callback));
+          new ReadScheduler.Request(
+              replica,
+              offset,
+              limitOffset,
+              maxBytes,
+              urgent ? ReadScheduler.Kind.URGENT : ReadScheduler.Kind.ORDINARY,
+              callback));
       return;
     }
     ByteBuf batches = store.context.environment().allocator().buffer();
     store.cache.copyBatches(address, limitOffset, maxBytes, batches);
     callback.accept(Result.ofValue(batches));
     batches.release();
+  }
+
+  @Override
+  public void scrubBatches(
+      long offset, long limitOffset, int maxBytes, Consumer<Result<ByteBuf>> callback) {
+    // Only a durable batch is in an index. A stopped log may never store the cached ones.
+    store.log.awaitDurability(
+        Result.forwardFailure(
+            callback,
+            _ ->
+                store.reads.submitRead(
+                    new ReadScheduler.Request(
+                        replica,
+                        offset,
+                        limitOffset,
+                        maxBytes,
+                        ReadScheduler.Kind.SCRUB,
+                        callback))));
   }
 
   @Override

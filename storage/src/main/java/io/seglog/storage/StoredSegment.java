@@ -11,7 +11,8 @@ import java.util.function.Consumer;
  *
  * <p>A read returns whole batches, starting with the one that contains {@code offset}, and stops at
  * {@code limitOffset}, which is a batch boundary in (offset, endOffset]. The first batch is
- * returned even if it exceeds {@code maxBytes}. Reads also see batches that are not yet durable.
+ * returned even if it exceeds {@code maxBytes}. Reads also see batches that are not yet durable. A
+ * read also stops before damage, and fails only if that affects its first batch.
  */
 public interface StoredSegment {
   long NOT_SEALED = -1;
@@ -68,6 +69,10 @@ public interface StoredSegment {
       int maxBytes,
       boolean urgent,
       Consumer<Result<ByteBuf>> callback);
+
+  /** Like {@link #readBatches}, but reads the device even if a cache has the batches. */
+  void scrubBatches(
+      long offset, long limitOffset, int maxBytes, Consumer<Result<ByteBuf>> callback);
 
   /**
    * Finds, from the index, an offset before which every batch has a maximum timestamp below {@code

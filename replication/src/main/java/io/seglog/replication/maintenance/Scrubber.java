@@ -45,9 +45,10 @@ final class Scrubber {
   }
 
   void scheduleFirstScrub() {
-    environment
-        .eventLoop()
-        .schedule(environment.random().nextLong(intervalNanos), this::startScrub);
+    long delayNanos = environment.random().nextLong(intervalNanos);
+    // A restored copy of a running store can have more damage than its recovery has found.
+    boolean hasDamage = store.listSegments().stream().anyMatch(StoredSegment::isDamaged);
+    environment.eventLoop().schedule(hasDamage ? 0 : delayNanos, this::startScrub);
   }
 
   private void startScrub() {
@@ -85,7 +86,7 @@ final class Scrubber {
       scrubNextSegment();
       return;
     }
-    segment.readBatches(
+    segment.scrubBatches(
         offset,
         limitOffset,
         CHUNK_BYTES,

@@ -27,9 +27,6 @@ final class Salvage {
   /** A replica, which may be damaged anywhere below {@code endOffset}. */
   record Source(BrokerIdentity replica, long endOffset) {}
 
-  /** The search past damage advances by this fraction of the distance that it has covered. */
-  private static final int PROBE_STEP_DIVISOR = 8;
-
   private final PeerContext context;
   private final SegmentStore store;
   private final TailCopier copier;
@@ -67,54 +64,43 @@ final class Salvage {
     } else if (store.isBacklogged()) {
       store.awaitDurability(_ -> context.getEventLoop().execute(this::copyNextChunk));
     } else {
-      readAnySource(0, offset, this::appendBatches, () -> probeForward(offset));
+      searchBatch(offset);
     }
   }
 
-  /** Looks for a readable batch after {@code damagedOffset}. Without one, the segment ends. */
-  private void probeForward(long damagedOffset) {
-    if (damagedOffset == maxEndOffset - 1) {
+  /** Continues with the first batch from {@code offset} that any source can read. */
+  private void searchBatch(long offset) {
+    if (offset >= maxEndOffset) {
       callback.accept(Result.ofValue(target));
-      return;
-    }
-    long step = 1 + (damagedOffset - target.getEndOffset()) / PROBE_STEP_DIVISOR;
-    long offset = Math.min(damagedOffset + step, maxEndOffset - 1);
-    readAnySource(
-        0, offset, batches -> probeBackward(damagedOffset, batches), () -> probeForward(offset));
-  }
-
-  /** Finds the first of the readable batches that directly precede {@code batches}. */
-  private void probeBackward(long damagedOffset, ByteBuf batches) {
-    Frames.readVerifiedBatch(batches, batch);
-    long readableOffset = batch.getBaseOffset();
-    Runnable onFound =
-        () -> {
-          store.markDamaged(target);
-          appendBatches(
-              SparseBatchWriter.createEmptyBatches(
-                  target.getEndOffset(), readableOffset, target.getSegmentId().epoch()));
-        };
-    if (readableOffset - 1 <= damagedOffset) {
-      onFound.run();
     } else {
-      readAnySource(
-          0, readableOffset - 1, earlier -> probeBackward(damagedOffset, earlier), onFound);
+      readAnySource(0, offset, maxEndOffset);
     }
   }
 
-  /** Only damage on every source that covers {@code offset} makes it lost; other errors fail. */
-  private void readAnySource(int index, long offset, Consumer<ByteBuf> onRead, Runnable onDamaged) {
+  /**
+   * Only damage on every source that covers {@code offset} makes it lost; other errors fail. The
+   * sources before {@code index} can read nothing in [offset, damageEndOffset).
+   */
+  private void readAnySource(int index, long offset, long damageEndOffset) {
     if (index == sources.size()) {
-      onDamaged.run();
+      searchBatch(damageEndOffset);
     } else if (offset >= sources.get(index).endOffset()) {
-      readAnySource(index + 1, offset, onRead, onDamaged);
+      readAnySource(index + 1, offset, damageEndOffset);
     } else {
       Consumer<Result<ByteBuf>> onResult =
           result -> {
             if (result.isSuccess()) {
-              onRead.accept(result.getValue().duplicate());
+              Frames.readVerifiedBatch(result.getValue().duplicate(), batch);
+              coverLostOffsets(batch.getBaseOffset());
+              appendBatches(result.getValue().duplicate());
+              copyNextChunk();
             } else if (result.hasErrorCode(ErrorCode.DATA_DAMAGED)) {
-              readAnySource(index + 1, offset, onRead, onDamaged);
+              // Releases before 0.3 do not say where the damage ends.
+              readAnySource(
+                  index + 1,
+                  offset,
+                  Math.clamp(
+                      result.getFailure().getDamageEndOffset(), offset + 1, damageEndOffset));
             } else {
               failSalvage(result.getFailure());
             }
@@ -126,6 +112,15 @@ final class Salvage {
     }
   }
 
+  private void coverLostOffsets(long readableOffset) {
+    if (target.getEndOffset() < readableOffset && !target.isDeleted()) {
+      store.markDamaged(target);
+      appendBatches(
+          SparseBatchWriter.createEmptyBatches(
+              target.getEndOffset(), readableOffset, target.getSegmentId().epoch()));
+    }
+  }
+
   private void appendBatches(ByteBuf batches) {
     while (batches.isReadable()) {
       Frames.readVerifiedBatch(batches, batch);
@@ -133,7 +128,6 @@ final class Salvage {
         target.appendBatch(batch);
       }
     }
-    copyNextChunk();
   }
 
   private void failSalvage(Failure failure) {

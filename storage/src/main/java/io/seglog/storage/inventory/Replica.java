@@ -176,7 +176,11 @@ public final class Replica {
 
   /** Returns an offset before which every batch has a maximum timestamp below {@code timestamp}. */
   public long findScanOffset(long timestamp) {
-    if (maxTimestamp < timestamp && !damaged) {
+    if (damaged) {
+      // The maximum timestamps can omit those of unreadable batches.
+      return baseOffset;
+    }
+    if (maxTimestamp < timestamp) {
       return endOffset;
     }
     long offset = baseOffset;

@@ -15,13 +15,21 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
+import org.jspecify.annotations.Nullable;
 
 /** One read of batches that left the tail cache. The loop plans it, and a worker performs it. */
 final class DiskRead {
   // These two limits bound the time for which a read of a sparse segment occupies a worker.
   private static final int MAX_FILE_COUNT = 64;
   private static final int MAX_CHUNK_COUNT = 512;
+
+  /**
+   * The result of a read.
+   *
+   * @param batches the intact batches before any damage, which the caller must release, or null
+   * @param damageEndOffset if {@code batches} is null, no batch before this offset is readable
+   */
+  record Outcome(@Nullable ByteBuf batches, boolean foundDamage, long damageEndOffset) {}
 
   /** The offsets of a span, and the files that may hold it. */
   private record Source(long baseOffset, long endOffset, List<DataFile> files) {}
@@ -40,6 +48,7 @@ final class DiskRead {
   private final long offset;
   private final long limitOffset;
   private final int maxBytes;
+  private final boolean bypassesCaches;
   private final List<Source> sources = new ArrayList<>();
   private final List<ChunkReader> readers = new ArrayList<>();
   private final Map<DataFile, ChunkReader.CacheState> cacheStates = new HashMap<>();
@@ -47,7 +56,10 @@ final class DiskRead {
   private int sizeBytes;
   private int skippedBytes;
   private int chunkCount;
-  private boolean damaged;
+  private int intactBytes = Integer.MAX_VALUE;
+
+  /** The end of the first chunk, or of the gap in the indexes that holds {@link #offset}. */
+  private long damageEndOffset;
 
   /** Selects the files to search, and retains them until {@link #releaseFiles}. */
   DiskRead(
@@ -61,11 +73,15 @@ final class DiskRead {
     offset = request.offset();
     limitOffset = request.limitOffset();
     maxBytes = request.maxBytes();
+    bypassesCaches = request.kind() == ReadScheduler.Kind.SCRUB;
+    damageEndOffset = limitOffset;
     nextOffset = offset;
     long plannedOffset = offset;
     long plannedBytes = 0;
     int fileCount = 0;
     for (Span span : request.replica().getSpansFrom(offset)) {
+      damageEndOffset =
+          Math.min(damageEndOffset, span.baseOffset > offset ? span.baseOffset : span.endOffset);
       if (span.baseOffset > plannedOffset) {
         break;
       }
@@ -93,26 +109,36 @@ final class DiskRead {
     sources.forEach(source -> source.files.forEach(file -> file.readerCount--));
   }
 
-  /** Returns the batches, which the caller must release, or nothing if they are damaged. Blocks. */
-  Optional<ByteBuf> readBatches() throws IOException {
+  /** Blocks. */
+  Outcome readBatches() throws IOException {
     for (Source source : sources) {
       if (!isComplete() && nextOffset >= source.baseOffset) {
         selectChunks(source);
       }
     }
     if (sizeBytes == 0) {
-      return Optional.empty();
+      return new Outcome(null, true, damageEndOffset);
     }
     ByteBuf batches = context.environment().allocator().buffer(sizeBytes).writerIndex(sizeBytes);
     try (AlignedBuffer regionBuffer = context.createBuffer()) {
       var target =
           new ChunkReader.Target(
-              batches.nioBuffer().slice(), regionBuffer, (_, _, _) -> damaged = true);
+              batches.nioBuffer().slice(),
+              regionBuffer,
+              (_, index, _) -> intactBytes = Math.min(intactBytes, index));
       for (ChunkReader reader : readers) {
-        reader.copyAllChunks(
-            target, cacheStates.getOrDefault(reader.dataFile, ChunkReader.CacheState.COLD));
+        if (bypassesCaches) {
+          reader.copyNextChunks(target, Long.MAX_VALUE);
+        } else {
+          reader.copyAllChunks(
+              target, cacheStates.getOrDefault(reader.dataFile, ChunkReader.CacheState.COLD));
+        }
       }
-      return damaged ? Optional.empty() : Optional.of(trimBatches(batches).retain());
+      batches.writerIndex(Math.min(sizeBytes, intactBytes));
+      return new Outcome(
+          intactBytes == 0 ? null : trimBatches(batches).retain(),
+          intactBytes < sizeBytes,
+          damageEndOffset);
     } finally {
       batches.release();
     }
@@ -180,6 +206,7 @@ final class DiskRead {
           for (Extent extent : index.findExtents(segmentNumber)) {
             if (extent.baseOffset() > nextOffset) {
               match = Match.LATER;
+              damageEndOffset = Math.min(damageEndOffset, extent.baseOffset());
             } else if (extent.getEndOffset() <= nextOffset) {
               match = Match.EARLIER;
             } else if (!isComplete()) {
@@ -201,6 +228,7 @@ final class DiskRead {
         sizeBytes += table.getPayloadBytes();
         skippedBytes += table.getBaseOffset() < offset ? table.getPayloadBytes() : 0;
         nextOffset = table.getEndOffset();
+        damageEndOffset = Math.min(damageEndOffset, nextOffset);
       }
     }
   }

@@ -4,6 +4,7 @@ import io.netty.buffer.ByteBuf;
 import io.seglog.protocol.Failures;
 import io.seglog.protocol.Result;
 import io.seglog.protocol.message.ErrorCode;
+import io.seglog.protocol.message.Failure;
 import io.seglog.storage.context.DiskWorker;
 import io.seglog.storage.context.StoreContext;
 import io.seglog.storage.inventory.DataFiles;
@@ -12,7 +13,6 @@ import io.seglog.storage.log.DiskPacer;
 import java.io.IOException;
 import java.util.ArrayDeque;
 import java.util.Deque;
-import java.util.Optional;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -24,20 +24,31 @@ public final class ReadScheduler {
   /** Bounds the device requests that group commits queue behind. */
   private static final int MAX_RUNNING_READS_DURING_APPENDS = 2;
 
+  /** The purpose of a read. */
+  public enum Kind {
+    ORDINARY,
+    /** Appends wait for it. */
+    URGENT,
+    /** It verifies the device, and so bypasses the page cache. */
+    SCRUB
+  }
+
   /** The arguments of {@link StoredSegment#readBatches}. */
   public record Request(
       Replica replica,
       long offset,
       long limitOffset,
       int maxBytes,
-      boolean urgent,
+      Kind kind,
       Consumer<Result<ByteBuf>> callback) {
     void failRead(ErrorCode code, String reason) {
-      callback.accept(
-          Result.ofFailure(
-              code,
-              "cannot read segmentId=%s at offset=%d: %s"
-                  .formatted(replica.segmentId, offset, reason)));
+      callback.accept(Result.ofFailure(createFailure(code, reason)));
+    }
+
+    Failure createFailure(ErrorCode code, String reason) {
+      return Failures.create(
+          code,
+          "cannot read segmentId=%s at offset=%d: %s".formatted(replica.segmentId, offset, reason));
     }
   }
 
@@ -74,7 +85,7 @@ public final class ReadScheduler {
   }
 
   public void submitRead(Request request) {
-    Deque<Request> queue = request.urgent ? urgentRequests : requests;
+    Deque<Request> queue = request.kind == Kind.URGENT ? urgentRequests : requests;
     if (closed) {
       request.failRead(ErrorCode.STORAGE_FAILED, "the store is closed");
     } else if (queue.size() == MAX_QUEUED_READS) {
@@ -128,10 +139,12 @@ public final class ReadScheduler {
     long startNanos = context.getNanoTime();
     worker.submitQuery(
         read::readBatches,
-        batches -> {
+        outcome -> {
           finishRead(request, read, worker, startNanos);
-          deliverResult(request, batches);
-          batches.ifPresent(ByteBuf::release);
+          deliverResult(request, outcome);
+          if (outcome.batches() != null) {
+            outcome.batches().release();
+          }
         },
         error -> {
           finishRead(request, read, worker, startNanos);
@@ -147,7 +160,7 @@ public final class ReadScheduler {
           idleWorkers.push(worker);
           dispatchReads();
         };
-    if (request.urgent) {
+    if (request.kind == Kind.URGENT) {
       releaseWorker.run();
       return;
     }
@@ -157,14 +170,22 @@ public final class ReadScheduler {
     pacer.awaitNextStep(startNanos, 0, releaseWorker);
   }
 
-  private void deliverResult(Request request, Optional<ByteBuf> batches) {
+  private void deliverResult(Request request, DiskRead.Outcome outcome) {
     if (request.replica.deleted) {
       request.failRead(ErrorCode.REPLICA_UNAVAILABLE, "the replica was deleted");
-    } else if (batches.isPresent()) {
-      request.callback.accept(Result.ofValue(batches.get()));
-    } else {
-      damageHandler.accept(request.replica);
-      request.failRead(ErrorCode.DATA_DAMAGED, "the stored data is damaged");
+      return;
     }
+    if (outcome.foundDamage()) {
+      damageHandler.accept(request.replica);
+    }
+    request.callback.accept(
+        outcome.batches() != null
+            ? Result.ofValue(outcome.batches())
+            : Result.ofFailure(
+                request
+                    .createFailure(ErrorCode.DATA_DAMAGED, "the stored data is damaged")
+                    .toBuilder()
+                    .setDamageEndOffset(outcome.damageEndOffset())
+                    .build()));
   }
 }

@@ -1,6 +1,7 @@
 package io.seglog.storage.recovery;
 
 import io.seglog.protocol.MalformedDataException;
+import io.seglog.runtime.disk.Disk;
 import io.seglog.runtime.disk.DiskFile;
 import io.seglog.storage.context.AlignedBuffer;
 import io.seglog.storage.context.StoreContext;
@@ -10,18 +11,20 @@ import io.seglog.storage.format.StoreDirectory;
 import io.seglog.storage.format.StoreDirectory.FileType;
 import io.seglog.storage.index.Extent;
 import io.seglog.storage.index.IndexBuilder;
-import io.seglog.storage.index.IndexFile;
 import io.seglog.storage.inventory.DataFile;
 import io.seglog.storage.inventory.IndexFiles;
 import io.seglog.storage.inventory.Inventory;
+import io.seglog.storage.inventory.SpanVerifier;
 import java.io.IOException;
-import java.nio.file.NoSuchFileException;
+import java.nio.ByteBuffer;
+import java.util.Arrays;
 import java.util.Collections;
+import java.util.Comparator;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import org.slf4j.Logger;
@@ -29,8 +32,8 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Rebuilds the inventory from the catalog and the log files after the checkpoint. It reads only the
- * indexes of files that the catalog lacks. It ends with a new checkpoint, so no log file is
- * appended to after a restart. Runs on a worker.
+ * indexes of files that the catalog lacks or contradicts. It ends with a new checkpoint, so no log
+ * file is appended to after a restart. Runs on a worker.
  */
 public final class StoreRecovery {
   private static final Logger LOGGER = LoggerFactory.getLogger(StoreRecovery.class);
@@ -102,8 +105,8 @@ public final class StoreRecovery {
       inventory.validateSpans();
     }
     replayLog(files.stream().filter(this::needsReplay).toList());
-    for (Catalog.FileState state : unusedStates.values()) {
-      markLostExtents(state);
+    if (contents.hasLocations()) {
+      verifySpans(contents.catalog(), indexNumbers);
     }
     files.forEach(file -> file.checkpointed = true);
     inventory.listReplicas(replica -> !replica.published).forEach(inventory::removeReplica);
@@ -149,20 +152,60 @@ public final class StoreRecovery {
   }
 
   /**
-   * Marks the replicas that had batches in a missing file, unless a pack file has replaced it. If
-   * its index is missing too, a read or the scrubber finds the damage.
+   * Marks the replicas that have batches in an absent or incomplete file. A file that is absent
+   * because it was reclaimed after the checkpoint has no batch of an existing replica.
    */
-  private void markLostExtents(Catalog.FileState state) throws IOException {
-    if (!inventory.files.findFiles(state.firstLogNumber(), state.firstLogNumber()).isEmpty()) {
-      return;
-    }
-    try (DiskFile file = directory.openFile(state.number(), FileType.INDEX)) {
-      for (Extent extent : inventory.listLiveExtents(new IndexFile(file, state.number()))) {
-        inventory.markDamaged(
-            Objects.requireNonNull(inventory.findReplica(extent.segmentNumber())));
+  private void verifySpans(Catalog catalog, List<Long> indexNumbers) throws IOException {
+    var verifier = new SpanVerifier(inventory);
+    Set<Long> catalogedNumbers = new HashSet<>();
+    List<Catalog.FileState> states =
+        catalog.files().stream()
+            .sorted(Comparator.comparingLong(Catalog.FileState::firstLogNumber))
+            .toList();
+    // The catalog has no entries for the log files that its own checkpoint covers.
+    long uncatalogedLogNumber = 0;
+    for (int index = 0; index < states.size(); index++) {
+      Catalog.FileState state = states.get(index);
+      catalogedNumbers.add(state.number());
+      List<DataFile> covers =
+          inventory.files.findFiles(state.firstLogNumber(), state.firstLogNumber());
+      if (covers.isEmpty() || covers.getFirst().name.number() < state.number()) {
+        long nextLogNumber =
+            index + 1 < states.size() ? states.get(index + 1).firstLogNumber() : replayFileNumber;
+        verifier.addSuspectInterval(
+            state.firstLogNumber(), Math.max(state.firstLogNumber(), nextLogNumber - 1));
+      } else if (covers.getFirst().name.number() == state.number()) {
+        uncatalogedLogNumber = covers.getFirst().name.lastLogNumber() + 1;
       }
-    } catch (NoSuchFileException | MalformedDataException e) {
-      LOGGER.debug("fileNumber={} was removed after the checkpoint", state.number(), e);
+    }
+    verifier.addSuspectInterval(uncatalogedLogNumber, replayFileNumber - 1);
+    for (DataFile file : inventory.files.getFiles()) {
+      if (needsReplay(file)) {
+        continue;
+      }
+      if (isTruncated(file)) {
+        verifier.addTruncatedFile(file);
+      } else if (!catalogedNumbers.contains(file.name.number())
+          || (Collections.binarySearch(indexNumbers, file.name.number()) < 0
+              && (file.name.isLog() || endsWithZeros(file)))) {
+        verifier.addSuspectInterval(file.name.firstLogNumber(), file.name.lastLogNumber());
+      }
+    }
+    verifier.markIncompleteReplicas();
+  }
+
+  /** An archiver pads a file with zeros if its deletion truncates it during the copy. */
+  private boolean endsWithZeros(DataFile dataFile) throws IOException {
+    var block = new byte[Disk.BLOCK_SIZE_BYTES];
+    try (DiskFile file = directory.openDataFile(dataFile.name)) {
+      file.read(ByteBuffer.wrap(block), Math.max(0, dataFile.sizeBytes - block.length));
+    }
+    return Arrays.equals(block, new byte[block.length]);
+  }
+
+  private boolean isTruncated(DataFile dataFile) throws IOException {
+    try (DiskFile file = directory.openDataFile(dataFile.name)) {
+      return file.getSizeBytes() < dataFile.sizeBytes;
     }
   }
 
