@@ -2,10 +2,17 @@ package io.seglog.storage;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.netty.buffer.ByteBufUtil;
+import io.netty.buffer.Unpooled;
 import io.seglog.protocol.Result;
 import io.seglog.protocol.message.ErrorCode;
 import io.seglog.runtime.disk.Disk;
+import io.seglog.runtime.disk.DiskFile;
+import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.time.Duration;
+import java.util.List;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 /** One batch of a replica is damaged. */
@@ -38,6 +45,45 @@ class PartialDamageTest {
     assertThat(segment.isDamaged()).isTrue();
     assertThat(fixture.readBatches(segment, 2, 40, 100_000).hasErrorCode(ErrorCode.DATA_DAMAGED))
         .isTrue();
+  }
+
+  /** Small batches share a chunk in a pack file. Each byte of one of them is damaged in turn. */
+  @Test
+  void readsOtherBatchesOfDamagedChunk() throws IOException {
+    fixture.appendRounds(200, 1, 20);
+    fixture.simulator.runFor(Duration.ofMinutes(1));
+    StoredSegment segment = fixture.getSegment(0);
+    List<byte[]> expected =
+        IntStream.range(0, 6)
+            .mapToObj(offset -> fixture.readBatches(segment, offset, 200, 1).getValue())
+            .toList();
+    int batchBytes = expected.get(2).length;
+    for (String path : fixture.listFiles(".pack")) {
+      int position = findBytes(path, expected.get(2));
+      for (int index = 0; position >= 0 && index < batchBytes; index++) {
+        fixture.disk.flipBit(path, position + index);
+        for (int offset = 0; offset < expected.size(); offset++) {
+          Result<byte[]> result = fixture.readBatches(segment, offset, 200, 1);
+          assertThat(result.isSuccess() ? result.getValue() : null)
+              .as("offset=%d, damaged index=%d", offset, index)
+              .isEqualTo(offset == 2 ? null : expected.get(offset));
+        }
+        try (DiskFile file = fixture.disk.openFile(path)) {
+          file.write(ByteBuffer.wrap(expected.get(2)), position);
+        }
+      }
+    }
+
+    assertThat(segment.isDamaged()).isTrue();
+  }
+
+  private int findBytes(String path, byte[] pattern) throws IOException {
+    try (DiskFile file = fixture.disk.openFile(path)) {
+      ByteBuffer contents = ByteBuffer.allocate((int) file.getSizeBytes());
+      file.read(contents, 0);
+      return ByteBufUtil.indexOf(
+          Unpooled.wrappedBuffer(pattern), Unpooled.wrappedBuffer(contents.array()));
+    }
   }
 
   /** Each frame is one block with one batch. */

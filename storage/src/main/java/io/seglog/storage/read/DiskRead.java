@@ -1,6 +1,7 @@
 package io.seglog.storage.read;
 
 import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
 import io.seglog.protocol.BatchView;
 import io.seglog.storage.context.AlignedBuffer;
 import io.seglog.storage.context.StoreContext;
@@ -45,6 +46,7 @@ final class DiskRead {
   private final StoreContext context;
   private final IndexFiles indexes;
   private final long segmentNumber;
+  private final int epoch;
   private final long offset;
   private final long limitOffset;
   private final int maxBytes;
@@ -61,6 +63,9 @@ final class DiskRead {
   /** The end of the first chunk, or of the gap in the indexes that holds {@link #offset}. */
   private long damageEndOffset;
 
+  /** The first chunk, in case it is damaged. Null unless it is in a pack file. */
+  private @Nullable DamagedChunk firstChunk;
+
   /** Selects the files to search, and retains them until {@link #releaseFiles}. */
   DiskRead(
       StoreContext context,
@@ -70,6 +75,7 @@ final class DiskRead {
     this.context = context;
     indexes = files.indexes;
     segmentNumber = request.replica().number;
+    epoch = request.replica().segmentId.epoch();
     offset = request.offset();
     limitOffset = request.limitOffset();
     maxBytes = request.maxBytes();
@@ -134,6 +140,9 @@ final class DiskRead {
               target, cacheStates.getOrDefault(reader.dataFile, ChunkReader.CacheState.COLD));
         }
       }
+      if (intactBytes == 0 && firstChunk != null) {
+        return salvageBatches(firstChunk);
+      }
       batches.writerIndex(Math.min(sizeBytes, intactBytes));
       return new Outcome(
           intactBytes == 0 ? null : trimBatches(batches).retain(),
@@ -142,6 +151,21 @@ final class DiskRead {
     } finally {
       batches.release();
     }
+  }
+
+  /** A pack file merges small batches, so the damage on each replica can be in the same chunk. */
+  private Outcome salvageBatches(DamagedChunk chunk) throws IOException {
+    ByteBuf batches = Unpooled.buffer();
+    long readOffset = offset;
+    for (BatchView batch : chunk.readIntactBatches(context.directory(), epoch)) {
+      if (batch.getBaseOffset() > readOffset) {
+        damageEndOffset = Math.min(damageEndOffset, batch.getBaseOffset());
+      } else if (batch.getEndOffset() > readOffset) {
+        batch.copyBytesTo(batches);
+        readOffset = batch.getEndOffset();
+      }
+    }
+    return new Outcome(batches.isReadable() ? trimBatches(batches) : null, true, damageEndOffset);
   }
 
   private boolean isComplete() {
@@ -222,6 +246,15 @@ final class DiskRead {
       if (chunkCount == 0 ? table.getEndOffset() > offset : table.getBaseOffset() == nextOffset) {
         if (readers.isEmpty() || !readers.getLast().dataFile.equals(file)) {
           readers.add(new ChunkReader(context, file));
+        }
+        if (chunkCount == 0 && !file.name.isLog()) {
+          firstChunk =
+              new DamagedChunk(
+                  file,
+                  table.getPosition(),
+                  table.getPayloadBytes(),
+                  table.getBaseOffset(),
+                  table.getEndOffset());
         }
         readers.getLast().addChunk(table, sizeBytes);
         chunkCount++;
