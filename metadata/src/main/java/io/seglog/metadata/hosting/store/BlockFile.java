@@ -26,13 +26,13 @@ final class BlockFile implements Closeable {
   }
 
   /** Reports a bad sector like damaged bytes. */
-  static BlockFormat.Contents readFile(Disk disk, String path) throws IOException {
+  static byte[] readFile(Disk disk, String path) throws IOException {
     try (DiskFile file = new BadSectorMaskingFile(disk.openFile(path), disk, path)) {
       var bytes = new byte[Math.toIntExact(file.getSizeBytes())];
       for (int offset = 0; offset < bytes.length; offset += MAX_TRANSFER_BYTES) {
         file.read(sliceTransfer(ByteBuffer.wrap(bytes), offset), offset);
       }
-      return BlockFormat.parseFile(path, bytes);
+      return bytes;
     }
   }
 

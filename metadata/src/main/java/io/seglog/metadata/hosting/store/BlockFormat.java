@@ -63,11 +63,16 @@ final class BlockFormat {
    * @throws IOException if the file has an unsupported version
    */
   static Contents parseFile(String path, byte[] bytes) throws IOException {
+    return parseRuns(path, bytes).getFirst();
+  }
+
+  /** Returns the valid prefix, and each later run of consecutive valid blocks. */
+  static List<Contents> parseRuns(String path, byte[] bytes) throws IOException {
     ByteBuffer file = ByteBuffer.wrap(bytes);
     if (bytes.length < FILE_HEADER_BYTES
         || !file.slice(0, FILE_HEADER_BYTES)
             .equals(encodeFileHeader(file.getInt(4), file.getLong(8)))) {
-      return new Contents(List.of(), true);
+      return List.of(new Contents(List.of(), true));
     }
     int version = file.getInt(4);
     if (version != UNALIGNED_VERSION && version != VERSION) {
@@ -77,21 +82,27 @@ final class BlockFormat {
     }
     int alignmentBytes = version == UNALIGNED_VERSION ? 1 : Disk.BLOCK_SIZE_BYTES;
     long salt = file.getLong(8);
-    List<ByteString> blocks = new ArrayList<>();
+    List<Contents> runs = new ArrayList<>();
     int position = alignUp(FILE_HEADER_BYTES, alignmentBytes);
-    while (isValidBlock(file, salt, position)) {
-      int length = file.getInt(position);
-      blocks.add(UnsafeByteOperations.unsafeWrap(bytes, position + BLOCK_HEADER_BYTES, length));
-      position = alignUp(position + BLOCK_HEADER_BYTES + length, alignmentBytes);
+    while (position >= 0) {
+      List<ByteString> blocks = new ArrayList<>();
+      while (isValidBlock(file, salt, position)) {
+        int length = file.getInt(position);
+        blocks.add(UnsafeByteOperations.unsafeWrap(bytes, position + BLOCK_HEADER_BYTES, length));
+        position = alignUp(position + BLOCK_HEADER_BYTES + length, alignmentBytes);
+      }
+      // A header is written only after all earlier blocks are synced, so a later one proves damage.
+      position =
+          IntStream.iterate(
+                  position + alignmentBytes,
+                  laterPosition -> laterPosition < bytes.length,
+                  laterPosition -> laterPosition + alignmentBytes)
+              .filter(laterPosition -> isValidHeader(file, salt, laterPosition))
+              .findFirst()
+              .orElse(-1);
+      runs.add(new Contents(blocks, position >= 0));
     }
-    // A header is written only after all earlier blocks are synced, so a later one proves damage.
-    boolean damaged =
-        IntStream.iterate(
-                position + alignmentBytes,
-                laterPosition -> laterPosition < bytes.length,
-                laterPosition -> laterPosition + alignmentBytes)
-            .anyMatch(laterPosition -> isValidHeader(file, salt, laterPosition));
-    return new Contents(blocks, damaged);
+    return runs;
   }
 
   static int alignUp(int position, int alignmentBytes) {

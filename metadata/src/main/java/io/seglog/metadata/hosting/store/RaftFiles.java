@@ -1,8 +1,6 @@
 package io.seglog.metadata.hosting.store;
 
 import com.google.protobuf.ByteString;
-import com.google.protobuf.InvalidProtocolBufferException;
-import io.seglog.protocol.MalformedDataException;
 import io.seglog.protocol.message.raft.JournalBatch;
 import io.seglog.protocol.message.raft.JournalRecord;
 import io.seglog.protocol.message.raft.RaftRecord;
@@ -36,6 +34,8 @@ final class RaftFiles {
   private final RandomGenerator saltSource;
   private final Consumer<String> damageListener;
   private @Nullable BlockFile journal;
+  private long lastSequence;
+  private List<Integer> lastShardIds = List.of();
 
   /** {@code damageListener} gets the path of each damaged file during {@link #readStates}. */
   RaftFiles(Disk disk, RandomGenerator saltSource, Consumer<String> damageListener) {
@@ -51,9 +51,8 @@ final class RaftFiles {
     // A process may have stopped between the rename of a snapshot and this sync.
     disk.syncDirectory(RaftStore.DIRECTORY);
     SortedMap<Integer, RecordReplay> replays = new TreeMap<>();
-    if (disk.exists(JOURNAL_PATH) && !replayJournal(replays)) {
+    if (disk.exists(JOURNAL_PATH) && !JournalReplay.replayRuns(readJournal(), replays)) {
       damageListener.accept(JOURNAL_PATH);
-      replays.values().forEach(RecordReplay::markIncomplete);
     }
     for (String name : disk.listDirectory(RaftStore.DIRECTORY)) {
       Matcher matcher = SNAPSHOT_NAME.matcher(name);
@@ -73,14 +72,15 @@ final class RaftFiles {
   }
 
   void appendBatch(JournalBatch batch, int growthBytes) throws IOException {
-    Objects.requireNonNull(journal).appendBlock(batch.toByteString(), growthBytes);
+    Objects.requireNonNull(journal).appendBlock(encodeNextBlock(batch.toBuilder()), growthBytes);
   }
 
   void replaceJournal(SortedMap<Integer, RaftRecord> checkpointsByShard) throws IOException {
     List<ByteString> blocks = new ArrayList<>();
+    lastSequence = 0;
+    lastShardIds = List.of();
     checkpointsByShard.forEach((shardId, checkpoint) ->
-        blocks.add(
-            addRecord(JournalBatch.newBuilder(), shardId, checkpoint).build().toByteString()));
+        blocks.add(encodeNextBlock(addRecord(JournalBatch.newBuilder(), shardId, checkpoint))));
     if (journal != null) {
       journal.close();
     }
@@ -110,21 +110,16 @@ final class RaftFiles {
     return RaftStore.DIRECTORY + "/" + SNAPSHOT_PREFIX + shardId;
   }
 
-  /** Replays the valid prefix of the journal, and returns false if synced records are missing. */
-  private boolean replayJournal(Map<Integer, RecordReplay> replays) throws IOException {
-    BlockFormat.Contents contents = BlockFile.readFile(disk, JOURNAL_PATH);
-    try {
-      for (ByteString block : contents.blocks()) {
-        for (JournalRecord record : JournalBatch.parseFrom(block).getRecordsList()) {
-          replays
-              .computeIfAbsent(record.getShardId(), _ -> new RecordReplay())
-              .applyRecord(record.getChange());
-        }
-      }
-    } catch (InvalidProtocolBufferException | MalformedDataException e) {
-      return false;
-    }
-    return !contents.damaged();
+  /** Returns the next block of the journal, which also says what the previous one held. */
+  private ByteString encodeNextBlock(JournalBatch.Builder batch) {
+    batch.setSequence(++lastSequence).addAllPreviousShardIds(lastShardIds);
+    lastShardIds =
+        batch.getRecordsList().stream().map(JournalRecord::getShardId).distinct().toList();
+    return batch.build().toByteString();
+  }
+
+  private List<BlockFormat.Contents> readJournal() throws IOException {
+    return BlockFormat.parseRuns(JOURNAL_PATH, BlockFile.readFile(disk, JOURNAL_PATH));
   }
 
   private RaftSnapshot readSnapshot(int shardId) throws IOException {
@@ -132,7 +127,7 @@ final class RaftFiles {
     if (!disk.exists(path)) {
       return RaftSnapshot.EMPTY;
     }
-    List<ByteString> blocks = BlockFile.readFile(disk, path).blocks();
+    List<ByteString> blocks = BlockFormat.parseFile(path, BlockFile.readFile(disk, path)).blocks();
     if (!blocks.isEmpty()) {
       SnapshotHeader header = SnapshotHeader.parseFrom(blocks.getFirst());
       if (header.getChunkCount() == blocks.size() - 1) {
