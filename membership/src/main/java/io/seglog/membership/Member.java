@@ -28,7 +28,8 @@ public record Member(
     return first.getRefusesSegments() == second.getRefusesSegments()
         && first.getDiskFull() == second.getDiskFull()
         && first.getRefusesProducers() == second.getRefusesProducers()
-        && first.getStorageFailed() == second.getStorageFailed();
+        && first.getStorageFailed() == second.getStorageFailed()
+        && first.getReplicasAudited() == second.getReplicasAudited();
   }
 
   boolean differsOnlyInSuspicion(Member other) {

@@ -3,6 +3,7 @@ package io.seglog.raft;
 import io.seglog.protocol.message.raft.Configuration;
 import io.seglog.protocol.message.raft.LogPosition;
 import io.seglog.protocol.message.raft.MemberId;
+import io.seglog.protocol.message.raft.RaftEntry;
 import io.seglog.protocol.message.raft.RaftMessage;
 import io.seglog.protocol.message.raft.RaftRecord;
 import io.seglog.protocol.message.raft.RecoveryState;
@@ -54,6 +55,15 @@ public final class RaftNode {
 
   public long getLastIndex() {
     return log.getLastIndex();
+  }
+
+  public LogPosition getLastPosition() {
+    return log.getLastPosition();
+  }
+
+  /** Returns the entries that the application has not seen, committed or not. */
+  public List<RaftEntry> listUnappliedEntries() {
+    return log.listEntries(local.getAppliedIndex(), log.getLastIndex());
   }
 
   /** Returns the newest configuration, committed or not. */

@@ -2,6 +2,7 @@ package io.seglog.server;
 
 import io.seglog.kafka.KafkaListener;
 import io.seglog.protocol.Result;
+import io.seglog.replication.maintenance.AuditProgress;
 import io.seglog.runtime.EventLoop;
 import io.seglog.runtime.Host;
 import io.seglog.runtime.config.Settings;
@@ -24,11 +25,20 @@ public record Broker(
     new BrokerStartup(host, disk, settings, callback).startBroker();
   }
 
-  /** Returns whether the broker has joined an initialized cluster and its shards have caught up. */
+  /**
+   * Returns whether the broker has joined an initialized cluster, its shards have caught up, and it
+   * has reported the replicas that it lacks.
+   */
   public boolean isReady() {
     return controlLoop.membership().isReady()
         && !controlLoop.membership().getShardMap().listShards().isEmpty()
-        && controlLoop.shardHost().isCaughtUp();
+        && controlLoop.shardHost().isCaughtUp()
+        && getAuditProgress().coversAvailableShards();
+  }
+
+  /** Thread-safe. */
+  public AuditProgress getAuditProgress() {
+    return dataLoops.getFirst().maintenance().getAuditProgress();
   }
 
   /** Returns the control loop's event loop. Thread-safe. */

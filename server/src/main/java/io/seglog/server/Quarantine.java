@@ -1,7 +1,11 @@
 package io.seglog.server;
 
 import io.seglog.protocol.message.BrokerIdentity;
+import io.seglog.protocol.message.ClusterHealth;
+import io.seglog.runtime.EventLoop;
 import io.seglog.runtime.disk.Disk;
+import io.seglog.runtime.limits.Backoff;
+import io.seglog.server.operations.ClusterHealthService;
 import io.seglog.server.warmup.WarmUp;
 import java.io.IOException;
 import java.util.List;
@@ -14,7 +18,8 @@ import org.slf4j.LoggerFactory;
 /**
  * Moves the contents of a data directory whose store cannot open to a subdirectory. The broker then
  * starts as one with a new disk, which joins only if the cluster can do without the old one. The
- * subdirectory is deleted once the cluster has excluded its storage id.
+ * subdirectory is deleted once the cluster has excluded its storage id, and every shard has
+ * confirmed that all its segments are readable.
  */
 final class Quarantine {
   private static final Logger LOG = LoggerFactory.getLogger(Quarantine.class);
@@ -33,6 +38,9 @@ final class Quarantine {
           "(identity(-copy)?|segments-\\d+|raft|producers-\\d+|membership\\.hints)(\\.tmp)?");
 
   private static final long POLL_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(1);
+
+  private static final Backoff HEALTH_BACKOFF = Backoff.ofMillis(250, 60_000);
+  private static final int WARNING_RETRY_COUNT = 6;
 
   private Quarantine() {}
 
@@ -86,13 +94,48 @@ final class Quarantine {
 
   private static void deleteWhenLost(
       BrokerContext context, ControlLoop control, String directory, BrokerIdentity owner) {
+    EventLoop eventLoop = control.environment().eventLoop();
     if (!control.membership().isLost(owner)) {
-      control
-          .environment()
-          .eventLoop()
-          .schedule(POLL_INTERVAL_NANOS, () -> deleteWhenLost(context, control, directory, owner));
+      eventLoop.schedule(
+          POLL_INTERVAL_NANOS, () -> deleteWhenLost(context, control, directory, owner));
       return;
     }
+    deleteWhenUnneeded(context, control, directory, 0);
+  }
+
+  /** An operator's exclusion does not show that the segments have other copies. */
+  private static void deleteWhenUnneeded(
+      BrokerContext context, ControlLoop control, String directory, int retryCount) {
+    new ClusterHealthService(control)
+        .getHealth(result -> {
+          if (result.isSuccess() && hasAllSegments(result.getValue())) {
+            deleteDirectory(context, directory);
+            return;
+          }
+          if (retryCount == WARNING_RETRY_COUNT) {
+            LOG.warn(
+                "Keeping {}/{} until every segment has a copy elsewhere; see: seglog cluster"
+                    + " status",
+                context.disk(),
+                directory);
+          }
+          control
+              .environment()
+              .eventLoop()
+              .schedule(
+                  HEALTH_BACKOFF.computeDelayNanos(retryCount, control.environment().random()),
+                  () -> deleteWhenUnneeded(context, control, directory, retryCount + 1));
+        });
+  }
+
+  private static boolean hasAllSegments(ClusterHealth health) {
+    return health.getUnavailableShardIdsCount() == 0
+        && health.getUnauditedBrokerIdsCount() == 0
+        && health.getCounts().getUnreadableCount() == 0
+        && health.getCounts().getStalledCount() == 0;
+  }
+
+  private static void deleteDirectory(BrokerContext context, String directory) {
     LOG.info("Deleting {}/{}, which the cluster has excluded", context.disk(), directory);
     context
         .host()

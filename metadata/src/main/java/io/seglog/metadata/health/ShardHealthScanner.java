@@ -54,6 +54,7 @@ public final class ShardHealthScanner {
   private final ShardHealth.Builder health = ShardHealth.newBuilder();
   private final SegmentCounts.Builder counts = health.getCountsBuilder();
   private final Set<Integer> criticalBrokerIds = new TreeSet<>();
+  private final Set<Long> soleCopyStorageIds = new TreeSet<>();
 
   private ShardHealthScanner(ReplicaClassifier classifier) {
     this.classifier = classifier;
@@ -150,6 +151,7 @@ public final class ShardHealthScanner {
     }
     if (copies.size() == 1) {
       criticalBrokerIds.add(copies.getFirst().getBrokerId());
+      soleCopyStorageIds.add(copies.getFirst().getStorageId());
     }
   }
 
@@ -199,6 +201,7 @@ public final class ShardHealthScanner {
         .putAllActiveCountsByBroker(activeCounts)
         .putAllSegmentCountsByBroker(segmentCounts)
         .addAllCriticalBrokerIds(criticalBrokerIds)
+        .addAllSoleCopyStorageIds(soleCopyStorageIds)
         .addAllStorageIds(
             countsByReplica.keySet().stream().map(ReplicaKey::storageId).distinct().toList())
         .build();

@@ -15,6 +15,7 @@ import io.seglog.protocol.message.BrokerState;
 import io.seglog.protocol.message.Empty;
 import io.seglog.protocol.message.ErrorCode;
 import io.seglog.protocol.message.raft.DescribeShardReplicasResponse;
+import io.seglog.protocol.message.raft.LogPosition;
 import io.seglog.protocol.message.raft.RecoveryState;
 import io.seglog.protocol.message.raft.ShardReplicaStatus;
 import io.seglog.raft.Configurations;
@@ -32,6 +33,7 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.Consumer;
 
 /**
@@ -136,6 +138,22 @@ public final class ShardHost {
   /** Returns the status of each local replica, in shard id order. */
   public List<ShardReplicaStatus> describeReplicas() {
     return replicas.getReplicas().stream().map(ReplicaStatuses::describeReplica).toList();
+  }
+
+  /** Returns the end of the log of a running local replica. */
+  public Optional<LogPosition> findLastPosition(int shardId) {
+    return findRunningReplica(shardId).map(replica -> replica.getNode().getLastPosition());
+  }
+
+  public Optional<CapturedLog> captureLog(int shardId) {
+    return findRunningReplica(shardId).map(ShardReplica::captureLog);
+  }
+
+  private Optional<ShardReplica<?>> findRunningReplica(int shardId) {
+    return replicas.getReplicas().stream()
+        .filter(replica -> replica.getShardId() == shardId && replica.findStopReason() == null)
+        .<ShardReplica<?>>map(replica -> replica)
+        .findFirst();
   }
 
   private void registerHandlers(RpcNode rpcNode, Disk disk) throws IOException {

@@ -28,6 +28,7 @@ import io.seglog.runtime.Environment;
 import io.seglog.runtime.EventLoop;
 import io.seglog.runtime.loop.CoalescedTask;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -144,6 +145,15 @@ final class ShardReplica<R> implements ShardGroup<R> {
   /** Returns the node for queries. Changes belong in {@link #updateNode}. */
   RaftNode getNode() {
     return node;
+  }
+
+  CapturedLog captureLog() {
+    return new CapturedLog(
+        Optional.ofNullable(application).map(ShardApplication::captureSnapshot),
+        node.listUnappliedEntries().stream()
+            .filter(RaftEntry::hasCommand)
+            .map(RaftEntry::getCommand)
+            .toList());
   }
 
   @Nullable String findStopReason() {

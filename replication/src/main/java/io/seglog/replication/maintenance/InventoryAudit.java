@@ -14,6 +14,7 @@ import io.seglog.runtime.loop.FanOut;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
@@ -36,6 +37,20 @@ public final class InventoryAudit {
   private static final long PAGE_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
   private static final long PAGE_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(3);
 
+  /** A shard that fails this many consecutive steps does not delay the broker's readiness. */
+  private static final int UNAVAILABLE_FAILURE_COUNT = 3;
+
+  /**
+   * A seal that counts the previous process's acknowledgements can be applied after the first
+   * audit, and its notice can be lost. The audits after a restart therefore follow closely at
+   * first.
+   */
+  private static final long FIRST_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(10);
+
+  private static final int INTERVAL_GROWTH_FACTOR = 8;
+
+  private final List<ReplicaMaintenance> loops;
+  private final Set<Integer> auditedShardIds = new HashSet<>();
   private final List<LoopInventory> inventories;
   private final DataLoopContext context;
   private final EventLoop eventLoop;
@@ -43,13 +58,16 @@ public final class InventoryAudit {
   private final long intervalNanos;
   private final LongAdder mismatchCount;
   private final Queue<Comparison> comparisons = new ArrayDeque<>();
+  private long nextIntervalNanos;
 
   private InventoryAudit(List<ReplicaMaintenance> loops, ShardMap shardMap) {
+    this.loops = loops;
     this.shardMap = shardMap;
     inventories = loops.stream().map(ReplicaMaintenance::getInventory).toList();
     context = inventories.getFirst().getContext();
     eventLoop = context.environment().eventLoop();
     intervalNanos = context.settings().getValue(MaintenanceSettings.RECONCILE_INTERVAL);
+    nextIntervalNanos = Math.min(intervalNanos, FIRST_INTERVAL_NANOS);
     mismatchCount =
         context
             .environment()
@@ -62,13 +80,19 @@ public final class InventoryAudit {
   public static void startAudits(
       List<ReplicaMaintenance> loops, ShardMap shardMap, boolean isNewStorage) {
     var audit = new InventoryAudit(loops, shardMap);
+    if (isNewStorage) {
+      audit.setProgress(AuditProgress.COMPLETE);
+      audit.nextIntervalNanos = audit.intervalNanos;
+    }
     audit.eventLoop.execute(isNewStorage ? audit::scheduleAudit : audit::startAudit);
   }
 
   private void scheduleAudit() {
+    long delayNanos = nextIntervalNanos;
+    nextIntervalNanos =
+        Math.min(intervalNanos / INTERVAL_GROWTH_FACTOR, delayNanos) * INTERVAL_GROWTH_FACTOR;
     eventLoop.schedule(
-        context.environment().random().nextLong(intervalNanos / 2, intervalNanos),
-        this::startAudit);
+        context.environment().random().nextLong(delayNanos / 2, delayNanos), this::startAudit);
   }
 
   private void startAudit() {
@@ -102,24 +126,31 @@ public final class InventoryAudit {
     Comparison comparison = comparisons.poll();
     if (comparison == null) {
       scheduleAudit();
-      return;
+    } else if (comparison.unreportedIds.isEmpty()) {
+      comparison.requestPage();
+    } else {
+      comparison.reportMissingReplicas(/* isRetry= */ true);
     }
-    context
-        .metadata()
-        .submitOperation(
-            Operation.newBuilder().setListReplicas(comparison.request).build(),
-            PAGE_TIMEOUT_NANOS,
-            result -> {
-              boolean matches =
-                  result.isSuccess() && result.getValue().getReplicaPage().getDigestMatches();
-              if (result.isFailure()) {
-                comparisons.add(comparison);
-              } else if (!matches) {
-                comparison.comparePage(result.getValue().getReplicaPage());
-              }
-              eventLoop.schedule(
-                  matches ? DIGEST_DELAY_NANOS : PAGE_DELAY_NANOS, this::requestNextPage);
-            });
+  }
+
+  private void publishProgress() {
+    AuditProgress previous = loops.getFirst().getAuditProgress();
+    if (!previous.complete()) {
+      setProgress(
+          comparisons.isEmpty()
+              ? AuditProgress.COMPLETE
+              : new AuditProgress(
+                  false,
+                  previous.coversAvailableShards()
+                      || comparisons.stream()
+                          .allMatch(
+                              comparison -> comparison.failureCount >= UNAVAILABLE_FAILURE_COUNT),
+                  Set.copyOf(auditedShardIds)));
+    }
+  }
+
+  private void setProgress(AuditProgress progress) {
+    loops.forEach(loop -> loop.setAuditProgress(progress));
   }
 
   /** The progress of the audit of one shard. */
@@ -129,6 +160,12 @@ public final class InventoryAudit {
 
     /** The summarized replicas that no page has named yet. */
     private final Set<SegmentId> unlistedIds = new LinkedHashSet<>();
+
+    /** The segments of the last page that the shard may still wrongly list as complete. */
+    private List<SegmentId> unreportedIds = List.of();
+
+    private boolean hasNextPage = true;
+    private int failureCount;
 
     Comparison(int shardId, List<Summary> summaries) {
       this.summaries = summaries;
@@ -142,7 +179,25 @@ public final class InventoryAudit {
                       .reduce(0, (first, second) -> first ^ second));
     }
 
-    void comparePage(ReplicaPage page) {
+    void requestPage() {
+      context
+          .metadata()
+          .submitOperation(
+              Operation.newBuilder().setListReplicas(request).build(),
+              PAGE_TIMEOUT_NANOS,
+              result -> {
+                if (result.isFailure()) {
+                  finishStep(/* succeeded= */ false, PAGE_DELAY_NANOS);
+                } else if (result.getValue().getReplicaPage().getDigestMatches()) {
+                  hasNextPage = false;
+                  finishStep(/* succeeded= */ true, DIGEST_DELAY_NANOS);
+                } else {
+                  comparePage(result.getValue().getReplicaPage());
+                }
+              });
+    }
+
+    private void comparePage(ReplicaPage page) {
       if (request.hasKnownDigest()) {
         mismatchCount.increment();
         request.clearKnownDigest();
@@ -155,17 +210,39 @@ public final class InventoryAudit {
           unknownIds.add(segmentId);
         }
       }
-      checkDifferences(unknownIds, /* listedByShard= */ true);
-      if (page.hasNext()) {
+      unreportedIds = unknownIds;
+      hasNextPage = page.hasNext();
+      if (hasNextPage) {
         request.setStart(page.getNext());
-        comparisons.add(this);
       } else {
-        checkDifferences(List.copyOf(unlistedIds), /* listedByShard= */ false);
+        List<SegmentId> segmentIds = List.copyOf(unlistedIds);
+        inventories.forEach(inventory -> inventory.checkUnlistedReplicas(segmentIds));
       }
+      reportMissingReplicas(/* isRetry= */ false);
     }
 
-    private void checkDifferences(List<SegmentId> segmentIds, boolean listedByShard) {
-      inventories.forEach(inventory -> inventory.checkDifferences(segmentIds, listedByShard));
+    void reportMissingReplicas(boolean isRetry) {
+      FanOut.<LoopInventory, List<SegmentId>>collectValues(
+          inventories,
+          (inventory, done) ->
+              inventory.reportMissingReplicas(unreportedIds, isRetry, eventLoop.bindCallback(done)),
+          failedIdsByLoop -> {
+            int previousCount = unreportedIds.size();
+            unreportedIds = failedIdsByLoop.stream().flatMap(List::stream).toList();
+            finishStep(
+                unreportedIds.isEmpty() || unreportedIds.size() < previousCount, PAGE_DELAY_NANOS);
+          });
+    }
+
+    private void finishStep(boolean succeeded, long delayNanos) {
+      failureCount = succeeded ? 0 : failureCount + 1;
+      if (unreportedIds.isEmpty() && !hasNextPage) {
+        auditedShardIds.add(request.getShardId());
+      } else {
+        comparisons.add(this);
+      }
+      publishProgress();
+      eventLoop.schedule(delayNanos, InventoryAudit.this::requestNextPage);
     }
   }
 }

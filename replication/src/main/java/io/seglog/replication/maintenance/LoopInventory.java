@@ -5,6 +5,7 @@ import io.seglog.protocol.SegmentId;
 import io.seglog.protocol.message.ShardInfo;
 import io.seglog.replication.DataLoopContext;
 import io.seglog.runtime.EventLoop;
+import io.seglog.runtime.loop.FanOut;
 import io.seglog.runtime.loop.SlicedIteration;
 import io.seglog.storage.StoredSegment;
 import java.util.ArrayList;
@@ -13,6 +14,7 @@ import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.SequencedSet;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.LongAdder;
@@ -32,12 +34,14 @@ final class LoopInventory {
   private final DataLoopContext context;
   private final EventLoop eventLoop;
   private final ReconciliationQueue queue;
+  private final ReplicaReconciler reconciler;
   private final LongAdder missingCount;
 
   /** A set, so that audits cannot accumulate while long copies fill the queue. */
   private final SequencedSet<SegmentId> uncheckedIds = new LinkedHashSet<>();
 
-  LoopInventory(DataLoopContext context, ReconciliationQueue queue) {
+  LoopInventory(DataLoopContext context, ReconciliationQueue queue, ReplicaReconciler reconciler) {
+    this.reconciler = reconciler;
     this.context = context;
     this.queue = queue;
     eventLoop = context.environment().eventLoop();
@@ -79,19 +83,41 @@ final class LoopInventory {
     });
   }
 
+  /** Checks the replicas that this loop owns. The caller must not change the list. */
+  void checkUnlistedReplicas(List<SegmentId> segmentIds) {
+    eventLoop.execute(() -> addChecks(selectOwnedIds(segmentIds)));
+  }
+
   /**
-   * Checks those of {@code segmentIds} that this loop owns. The caller must not change the list.
+   * Takes segments for which a shard lists this broker, and which no summary covers. Tells the
+   * shard which are incomplete, and reports on this loop those for which that failed. It does not
+   * wait for the copies, which can take hours. The caller must not change the list.
    */
-  void checkDifferences(List<SegmentId> segmentIds, boolean listedByShard) {
+  void reportMissingReplicas(
+      List<SegmentId> segmentIds, boolean isRetry, Consumer<List<SegmentId>> callback) {
     eventLoop.execute(() -> {
-      List<SegmentId> ownedIds =
-          segmentIds.stream().filter(id -> context.ownsRange(id.rangeId())).toList();
-      if (listedByShard) {
+      List<SegmentId> ownedIds = selectOwnedIds(segmentIds);
+      if (!isRetry) {
         missingCount.add(
             ownedIds.stream().filter(id -> context.store().findSegment(id) == null).count());
       }
-      addChecks(ownedIds);
+      FanOut.<SegmentId, Optional<SegmentId>>collectValues(
+          ownedIds,
+          (segmentId, done) ->
+              reconciler.reportIfIncomplete(
+                  segmentId,
+                  result -> {
+                    if (result.isSuccess() && result.getValue()) {
+                      addChecks(List.of(segmentId));
+                    }
+                    done.accept(result.isSuccess() ? Optional.empty() : Optional.of(segmentId));
+                  }),
+          failedIds -> callback.accept(failedIds.stream().flatMap(Optional::stream).toList()));
     });
+  }
+
+  private List<SegmentId> selectOwnedIds(List<SegmentId> segmentIds) {
+    return segmentIds.stream().filter(id -> context.ownsRange(id.rangeId())).toList();
   }
 
   private static boolean isComplete(StoredSegment replica) {

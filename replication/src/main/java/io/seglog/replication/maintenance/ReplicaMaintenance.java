@@ -13,6 +13,7 @@ import io.seglog.replication.read.SegmentReader;
 public final class ReplicaMaintenance {
   private final ReconciliationQueue queue;
   private final LoopInventory inventory;
+  private volatile AuditProgress auditProgress = AuditProgress.NONE;
 
   public ReplicaMaintenance(
       DataLoopContext context,
@@ -46,7 +47,7 @@ public final class ReplicaMaintenance {
                 request
                     .getSegmentsList()
                     .forEach(key -> reconciler.deleteReplica(SegmentId.fromKey(key))));
-    inventory = new LoopInventory(context, queue);
+    inventory = new LoopInventory(context, queue, reconciler);
     new Scrubber(context).scheduleFirstScrub();
   }
 
@@ -58,6 +59,15 @@ public final class ReplicaMaintenance {
   /** Returns how many replicas are being checked against their shard, or copied. */
   public int getPendingReplicaCount() {
     return queue.getSize();
+  }
+
+  /** Thread-safe. All data loops of a broker return the same. */
+  public AuditProgress getAuditProgress() {
+    return auditProgress;
+  }
+
+  void setAuditProgress(AuditProgress progress) {
+    auditProgress = progress;
   }
 
   LoopInventory getInventory() {

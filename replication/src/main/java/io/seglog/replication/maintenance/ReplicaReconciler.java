@@ -100,6 +100,32 @@ final class ReplicaReconciler {
         });
   }
 
+  /**
+   * Makes sure that the shard does not list a replica as complete that is not, and copies nothing.
+   * The result says whether the replica needs further steps.
+   */
+  void reportIfIncomplete(SegmentId segmentId, Consumer<Result<Boolean>> callback) {
+    shardRequests.<Result<ReplicaStatus>>submitTask(
+        done -> checker.checkReplica(segmentId, done),
+        Result.forwardFailure(
+            callback,
+            status -> {
+              SegmentInfo segment = status.getSegment();
+              if (!segment.hasEndOffset()
+                  || !ReplicaSet.fromSegment(segment).isComplete(context.identity())) {
+                callback.accept(Result.ofValue(true));
+              } else if (SegmentCopier.isComplete(store.findSegment(segmentId), segment)) {
+                callback.accept(Result.ofValue(false));
+              } else {
+                // Unlike a claim of completeness, this holds even if the store has failed.
+                submitUpdate(
+                    segmentId,
+                    UpdateReplica.newBuilder().setComplete(false),
+                    result -> callback.accept(result.map(_ -> true)));
+              }
+            }));
+  }
+
   private void applyStatus(
       SegmentId segmentId, RepairOrder order, ReplicaStatus status, Consumer<Outcome> callback) {
     SegmentInfo segment = status.getSegment();
@@ -193,16 +219,17 @@ final class ReplicaReconciler {
 
   private void sendUpdate(
       SegmentId segmentId, UpdateReplica.Builder update, Consumer<Result<ReplicaStatus>> callback) {
+    store.awaitDurability(
+        Result.forwardFailure(callback, _ -> submitUpdate(segmentId, update, callback)));
+  }
+
+  private void submitUpdate(
+      SegmentId segmentId, UpdateReplica.Builder update, Consumer<Result<ReplicaStatus>> callback) {
     update.getReplicaBuilder().setSegment(segmentId.toKey()).setBroker(context.identity());
     Operation operation = Operation.newBuilder().setUpdateReplica(update).build();
-    store.awaitDurability(
-        Result.forwardFailure(
-            callback,
-            _ ->
-                shardRequests.<Result<OperationResult>>submitTask(
-                    done ->
-                        context.metadata().submitOperation(operation, UPDATE_TIMEOUT_NANOS, done),
-                    result -> callback.accept(result.map(OperationResult::getReplicaStatus)))));
+    shardRequests.<Result<OperationResult>>submitTask(
+        done -> context.metadata().submitOperation(operation, UPDATE_TIMEOUT_NANOS, done),
+        result -> callback.accept(result.map(OperationResult::getReplicaStatus)));
   }
 
   private <T> Consumer<Result<T>> createStepCallback(

@@ -9,9 +9,11 @@ import io.seglog.protocol.message.BrokerStatus;
 import io.seglog.protocol.message.BrokerStatusRequest;
 import io.seglog.protocol.message.ErrorCode;
 import io.seglog.protocol.message.SetBrokerStateRequest;
+import io.seglog.protocol.message.ShardInfo;
 import io.seglog.protocol.message.StalledRange;
 import io.seglog.protocol.message.raft.ShardReplicaStatus;
 import io.seglog.replication.BlockedRecovery;
+import io.seglog.replication.maintenance.AuditProgress;
 import io.seglog.server.Broker;
 import java.util.List;
 import java.util.function.Consumer;
@@ -60,6 +62,7 @@ record BrokerStatusService(Broker broker, BrokerCaller caller) {
     return BrokerStatus.newBuilder()
         .setState(caller.membership().getLocalMember().state())
         .setReady(broker.isReady())
+        .addAllAuditedShardIds(listAuditedShardIds())
         .addAllMetricValues(
             metricNames.stream()
                 .map(broker.controlLoop().environment().metrics()::getValue)
@@ -83,6 +86,14 @@ record BrokerStatusService(Broker broker, BrokerCaller caller) {
                 .map(BrokerStatusService::describeRecovery)
                 .toList())
         .build();
+  }
+
+  private List<Integer> listAuditedShardIds() {
+    AuditProgress progress = broker.getAuditProgress();
+    return broker.controlLoop().membership().getShardMap().listShards().stream()
+        .map(ShardInfo::getShardId)
+        .filter(shardId -> progress.complete() || progress.shardIds().contains(shardId))
+        .toList();
   }
 
   private static StalledRange describeRecovery(BlockedRecovery recovery) {

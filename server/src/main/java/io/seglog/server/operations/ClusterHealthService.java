@@ -1,7 +1,10 @@
 package io.seglog.server.operations;
 
+import io.seglog.membership.Member;
 import io.seglog.metadata.operation.Operations;
+import io.seglog.protocol.OperatorMethods;
 import io.seglog.protocol.Result;
+import io.seglog.protocol.message.BrokerStatusRequest;
 import io.seglog.protocol.message.ClusterHealth;
 import io.seglog.protocol.message.GetShardHealth;
 import io.seglog.protocol.message.Operation;
@@ -11,6 +14,9 @@ import io.seglog.runtime.loop.FanOut;
 import io.seglog.server.ControlLoop;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 
@@ -55,7 +61,42 @@ public final class ClusterHealthService {
       callback.accept(Result.ofFailure(Operations.SHARD_MAP_INCOMPLETE));
       return;
     }
-    var report = new HealthReport(control.membership());
+    // A shard's answer includes the reports of an audit only if that ended before the question.
+    collectAudits(
+        audits -> inspectShards(shards, new HealthReport(control.membership(), audits), callback));
+  }
+
+  /**
+   * Asks only the brokers whose complete audit gossip has not reported. Older releases tell none.
+   */
+  private void collectAudits(Consumer<Map<Integer, Set<Integer>>> callback) {
+    Map<Integer, Set<Integer>> shardIdsByBroker = new TreeMap<>();
+    FanOut.<Member, Boolean>collectValues(
+        control.membership().listMembers().stream()
+            .filter(member ->
+                member.hasCurrentProtocol()
+                    && !member.load().getReplicasAudited()
+                    && !member.isDead()
+                    && !control.membership().isLost(member.identity()))
+            .toList(),
+        (member, done) ->
+            caller.callBroker(
+                member.getBrokerId(),
+                OperatorMethods.GET_BROKER_STATUS,
+                BrokerStatusRequest.newBuilder().setBrokerId(member.getBrokerId()).build(),
+                result -> {
+                  shardIdsByBroker.put(
+                      member.getBrokerId(),
+                      result.isSuccess()
+                          ? Set.copyOf(result.getValue().getAuditedShardIdsList())
+                          : Set.of());
+                  done.accept(true);
+                }),
+        _ -> callback.accept(shardIdsByBroker));
+  }
+
+  private void inspectShards(
+      List<ShardInfo> shards, HealthReport report, Consumer<Result<ClusterHealth>> callback) {
     FanOut.<ShardInfo, Boolean>collectValues(
         shards,
         (shard, done) -> inspectShard(shard, report, () -> done.accept(true)),

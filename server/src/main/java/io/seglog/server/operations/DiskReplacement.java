@@ -84,7 +84,10 @@ public final class DiskReplacement {
       advance(/* safe= */ false);
       return;
     }
-    Member assessor = members.get(control.environment().random().nextInt(members.size()));
+    // An earlier release ignores the segments of a shard without a quorum.
+    List<Member> currentMembers = members.stream().filter(Member::hasCurrentProtocol).toList();
+    List<Member> assessors = currentMembers.isEmpty() ? members : currentMembers;
+    Member assessor = assessors.get(control.environment().random().nextInt(assessors.size()));
     control
         .rpc()
         .callOnNewChannel(

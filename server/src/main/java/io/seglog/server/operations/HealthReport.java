@@ -17,6 +17,7 @@ import io.seglog.protocol.message.raft.ShardMemberStatus;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.Predicate;
@@ -37,9 +38,14 @@ final class HealthReport {
   private final List<StalledRange> stalledRanges = new ArrayList<>();
 
   private final Set<Long> storageIds = new TreeSet<>();
+  private final Set<Long> soleCopyStorageIds = new TreeSet<>();
+  private final Set<Integer> unauditedBrokerIds = new TreeSet<>();
+  private final Map<Integer, Set<Integer>> auditedShardIdsByBroker;
   private boolean hasUnknownMembers;
 
-  HealthReport(Membership membership) {
+  /** {@code auditedShardIdsByBroker} has the brokers whose audit was incomplete before the scan. */
+  HealthReport(Membership membership, Map<Integer, Set<Integer>> auditedShardIdsByBroker) {
+    this.auditedShardIdsByBroker = auditedShardIdsByBroker;
     this.membership = membership;
     domains = FailureDomains.of(membership);
   }
@@ -82,6 +88,12 @@ final class HealthReport {
             health.putActiveCountsByBroker(
                 brokerId, health.getActiveCountsByBrokerOrDefault(brokerId, 0) + count));
     storageIds.addAll(shardHealth.getStorageIdsList());
+    soleCopyStorageIds.addAll(shardHealth.getSoleCopyStorageIdsList());
+    auditedShardIdsByBroker.forEach((brokerId, shardIds) -> {
+      if (!shardIds.contains(shard.getShardId())) {
+        unauditedBrokerIds.add(brokerId);
+      }
+    });
     members.forEach(member -> storageIds.add(member.getMember().getStorageId()));
     hasUnknownMembers |= members.isEmpty();
     stalledRanges.addAll(shardHealth.getStalledRangesList());
@@ -140,6 +152,7 @@ final class HealthReport {
           "read its log; if its volume is not mounted, mount it and restart the broker");
     }
     addShardProblems();
+    addAuditProblem();
     stalledRanges.stream()
         .limit(ShardHealthScanner.MAX_STALLED_RANGE_COUNT)
         .forEach(this::addRangeProblem);
@@ -166,11 +179,40 @@ final class HealthReport {
     if (unavailableShardIds.isEmpty() && !hasUnknownMembers && membership.areAllMembersUpgraded()) {
       health.addAllStorageIds(storageIds);
     }
-    return health.addAllUnavailableShardIds(unavailableShardIds).build();
+    return health
+        .addAllUnavailableShardIds(unavailableShardIds)
+        .addAllSoleCopyStorageIds(soleCopyStorageIds)
+        .addAllUnauditedBrokerIds(unauditedBrokerIds)
+        .build();
+  }
+
+  private void addAuditProblem() {
+    if (!unauditedBrokerIds.isEmpty()) {
+      String description =
+          "restarted brokers that have not yet reported which replicas they lack: "
+              + formatIds(unauditedBrokerIds);
+      addProblem(false, description, "wait; if this persists, read their logs");
+      blockRemainingStops(
+          member -> !unauditedBrokerIds.equals(Set.of(member.getBrokerId())),
+          "there are " + description);
+    }
+  }
+
+  /** Keeps the more specific reason of a broker that already has one. */
+  private void blockRemainingStops(Predicate<Member> isAffected, String reason) {
+    blockStops(
+        listBrokerIds(
+            isAffected.and(
+                member -> !member.isDead() && !health.containsStopBlockers(member.getBrokerId()))),
+        reason);
   }
 
   private void addShardProblems() {
     if (!unavailableShardIds.isEmpty()) {
+      blockRemainingStops(
+          _ -> true,
+          "it may hold the last copy of a segment in shards that do not answer: "
+              + formatIds(unavailableShardIds));
       addProblem(
           true,
           "shards without a quorum, whose topics refuse lookups and rolls: "

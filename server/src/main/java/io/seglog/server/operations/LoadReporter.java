@@ -110,6 +110,7 @@ final class LoadReporter {
                 .setMemoryExhausted(stateMemory.sampleExhaustion())
                 .setRefusesProducers(stateMemory.sampleProducerRefusals())
                 .setStorageFailed(storageDownNanos > gracePeriodNanos)
+                .setReplicasAudited(broker.getAuditProgress().complete())
                 .setLacksResources(starvation.isStarved())
                 .setStarved(starvation.isStarved() && !isShortageWidespread())
                 .build());

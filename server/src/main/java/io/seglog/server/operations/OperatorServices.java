@@ -40,6 +40,10 @@ public final class OperatorServices {
     rpc.registerMethod(
         StorageLossAssessor.ASSESS_STORAGE_LOSS,
         call -> assessor.assessLoss(call.getRequest(), call::sendResult));
+    var inspector = new ShardLogInspector(broker);
+    rpc.registerMethod(
+        ShardLogInspector.INSPECT_SHARD_LOGS,
+        call -> inspector.inspectLogs(call.getRequest(), call::sendResult));
     new LoadReporter(broker).sampleLoad();
     registerGauges(broker, rpc.getEnvironment().metrics());
   }
@@ -48,7 +52,8 @@ public final class OperatorServices {
     Supplier<BrokerLoad> load = () -> broker.controlLoop().membership().getLocalMember().load();
     metrics.registerGauge(
         "ready",
-        "1 if the broker has joined and its shard replicas have caught up.",
+        "1 if the broker has joined, its shard replicas have caught up, and it has reported the"
+            + " replicas that it lacks.",
         () -> broker.isReady() ? 1 : 0);
     metrics.registerGauge(
         "refuses_segments",

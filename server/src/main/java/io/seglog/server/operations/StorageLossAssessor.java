@@ -10,14 +10,20 @@ import io.seglog.protocol.message.BrokerIdentity;
 import io.seglog.protocol.message.ClusterHealth;
 import io.seglog.protocol.message.Empty;
 import io.seglog.protocol.message.ErrorCode;
+import io.seglog.protocol.message.InspectShardLogsRequest;
+import io.seglog.protocol.message.InspectShardLogsResponse;
 import io.seglog.protocol.message.Liveness;
+import io.seglog.protocol.message.ShardLogInspection;
 import io.seglog.protocol.message.StorageLossAssessment;
 import io.seglog.protocol.message.raft.DescribeShardReplicasResponse;
+import io.seglog.protocol.message.raft.RecoveryState;
 import io.seglog.protocol.message.raft.ShardMemberStatus;
 import io.seglog.protocol.message.raft.ShardReplicaStatus;
 import io.seglog.runtime.loop.FanOut;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.function.BinaryOperator;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
 
@@ -27,6 +33,12 @@ record StorageLossAssessor(
   static final RpcMethod<BrokerIdentity, StorageLossAssessment> ASSESS_STORAGE_LOSS =
       new RpcMethod<>(
           MessageType.ASSESS_STORAGE_LOSS, BrokerIdentity.parser(), StorageLossAssessment.parser());
+
+  /** Of two equal logs, one that needs the directory is greater. */
+  private static final Comparator<ShardLogInspection> LOG_ORDER =
+      Comparator.<ShardLogInspection>comparingLong(log -> log.getLastPosition().getTerm())
+          .thenComparingLong(log -> log.getLastPosition().getIndex())
+          .thenComparing(ShardLogInspection::getNeedsStorage);
 
   void assessLoss(BrokerIdentity storage, Consumer<Result<StorageLossAssessment>> callback) {
     if (!membership.isReady()) {
@@ -58,8 +70,13 @@ record StorageLossAssessor(
                             health.getStorageIdsCount() > 0
                                 && !health.getStorageIdsList().contains(storage.getStorageId()))
                         .build()));
-    if (health.getCounts().getUnreadableCount() > 0) {
+    // Gossip may still report the directory's last process as alive.
+    if (health.getCounts().getUnreadableCount() > 0
+        || health.getSoleCopyStorageIdsList().contains(storage.getStorageId())) {
       respond.accept("some sealed segments have no copy on a live broker");
+    } else if (health.getUnauditedBrokerIdsList().stream()
+        .anyMatch(brokerId -> brokerId != storage.getBrokerId())) {
+      respond.accept("restarted brokers have not yet reported which replicas they lack");
     } else if (health.getCounts().getStalledCount() > 0
         && health.getActiveCountsByBrokerOrDefault(storage.getBrokerId(), 0) > 0) {
       respond.accept("some active segments cannot be recovered");
@@ -72,7 +89,8 @@ record StorageLossAssessor(
 
   /**
    * After all voters have restarted, a shard waits for the missing one, and only its exclusion ends
-   * that wait. It is safe if every other voter still has its disk.
+   * that wait. It is safe if every other voter still has its disk, and their logs show that no
+   * segment needs the missing one.
    */
   private void checkVoters(
       BrokerIdentity storage, List<Integer> unavailableShardIds, Consumer<String> callback) {
@@ -101,17 +119,65 @@ record StorageLossAssessor(
               result.getValue().stream()
                   .flatMap(response -> response.getReplicasList().stream())
                   .toList();
-          callback.accept(
-              listCurrentReplicas(replicas).stream()
-                  .filter(replica ->
-                      unavailableShardIds.contains(replica.getShardId())
-                          && isSecondLoss(storage, replica))
-                  .findFirst()
-                  .map(replica ->
-                      "shard %d has no quorum, and has already lost a voter"
-                          .formatted(replica.getShardId()))
-                  .orElse(""));
+          listCurrentReplicas(replicas).stream()
+              .filter(replica ->
+                  unavailableShardIds.contains(replica.getShardId())
+                      && isSecondLoss(storage, replica))
+              .findFirst()
+              .map(replica ->
+                  "shard %d has no quorum, and has already lost a voter"
+                      .formatted(replica.getShardId()))
+              .ifPresentOrElse(
+                  callback, () -> inspectLogs(storage, unavailableShardIds, voterIds, callback));
         });
+  }
+
+  private void inspectLogs(
+      BrokerIdentity storage,
+      List<Integer> shardIds,
+      List<Integer> voterIds,
+      Consumer<String> callback) {
+    if (voterIds.stream()
+        .map(membership::findMember)
+        .anyMatch(member -> member != null && !member.hasCurrentProtocol())) {
+      callback.accept(
+          "a shard has no quorum, and a voter of an earlier release cannot inspect its log");
+      return;
+    }
+    var request =
+        InspectShardLogsRequest.newBuilder()
+            .setStorageId(storage.getStorageId())
+            .addAllShardIds(shardIds)
+            .build();
+    FanOut.<Integer, InspectShardLogsResponse>collectResults(
+        voterIds,
+        (brokerId, done) ->
+            caller.callBroker(brokerId, ShardLogInspector.INSPECT_SHARD_LOGS, request, done),
+        result ->
+            callback.accept(
+                result.isSuccess()
+                    ? findLogBlocker(shardIds, result.getValue())
+                    : "a voter of a shard without a quorum has not inspected its log"));
+  }
+
+  /** The newest log of the other voters has every committed entry. */
+  private static String findLogBlocker(
+      List<Integer> shardIds, List<InspectShardLogsResponse> responses) {
+    Map<Integer, ShardLogInspection> newestByShard =
+        responses.stream()
+            .flatMap(response -> response.getShardsList().stream())
+            .collect(
+                Collectors.toMap(
+                    ShardLogInspection::getShardId,
+                    inspection -> inspection,
+                    BinaryOperator.maxBy(LOG_ORDER)));
+    if (newestByShard.values().stream().anyMatch(ShardLogInspection::getNeedsStorage)) {
+      return "some sealed segments have no copy on a live broker, or active ones cannot be"
+          + " recovered";
+    }
+    return newestByShard.keySet().containsAll(shardIds)
+        ? ""
+        : "no voter has the log of a shard without a quorum";
   }
 
   /** A replica whose log ends below another's commit index can list voters that have long left. */
@@ -137,9 +203,17 @@ record StorageLossAssessor(
                 voter.getLost() && voter.getMember().getBrokerId() != storage.getBrokerId())
             .map(voter -> voter.getMember().getBrokerId())
             .toList();
+    long incompleteCount =
+        voters.stream()
+            .filter(voter ->
+                voter.getMember().getBrokerId() != storage.getBrokerId()
+                    && !voter.getLost()
+                    && voter.getReachable()
+                    && voter.getRecoveryState() == RecoveryState.INCOMPLETE)
+            .count();
     return voters.stream()
             .anyMatch(voter -> voter.getMember().getStorageId() == storage.getStorageId())
-        && (2 * (lostIds.size() + 1) >= voters.size()
+        && (2 * (lostIds.size() + incompleteCount + 1) >= voters.size()
             || lostIds.stream().anyMatch(id -> membership.findMember(id) != null));
   }
 }
