@@ -24,15 +24,17 @@ final class ChangeSession {
     return ChangeOrigin.newBuilder().setSessionId(sessionId).setClientRetries(clientRetries);
   }
 
+  boolean isRetryingClient() {
+    return clientRetries;
+  }
+
   /** Returns a time before the client sent the request that it sends next. */
   long getNotBeforeNanos() {
     return notBeforeNanos;
   }
 
-  /** Records that a request is admitted at {@code nowNanos}, and not yet answered. */
+  /** Records that a request is about to be answered, after which the client sends its next one. */
   void recordAdmission(long nowNanos) {
-    if (clientRetries) {
-      notBeforeNanos = nowNanos;
-    }
+    notBeforeNanos = nowNanos;
   }
 }

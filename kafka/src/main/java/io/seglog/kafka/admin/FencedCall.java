@@ -64,8 +64,8 @@ final class FencedCall {
   }
 
   /**
-   * Runs {@code handler}, or closes the connection if the request may be late. Only a client that
-   * still waits repeats the request, on a connection that is newer than the conflicting change.
+   * Runs {@code handler}, whose possibly late changes fail retryably. For a client that retries by
+   * itself, it closes the connection instead: only one that still waits repeats the request.
    */
   void admitChanges(List<Change> changes, long timeoutNanos, Runnable handler) {
     FanOut.<Change, Change>collectValues(
@@ -81,7 +81,7 @@ final class FencedCall {
                   done.accept(change);
                 }),
         _ -> {
-          if (isLate) {
+          if (isLate && session.isRetryingClient()) {
             call.closeConnection();
           } else {
             session.recordAdmission(context.getNanoTime());
@@ -130,7 +130,7 @@ final class FencedCall {
       // The shard's leader runs an earlier release.
       metadata.submitOperation(operation, timeoutNanos, callback);
     } else if (origin.isFailure() || attemptCount == 0) {
-      if (isLate && isRepeatable()) {
+      if (isLate && session.isRetryingClient() && isRepeatable()) {
         call.getConnection().close();
       }
       Failure failure = origin.isFailure() ? origin.getFailure() : POSSIBLY_LATE;

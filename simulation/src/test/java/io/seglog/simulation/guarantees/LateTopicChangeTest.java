@@ -31,7 +31,9 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;
 import org.apache.kafka.common.message.DeleteTopicsResponseData;
+import org.apache.kafka.common.message.IncrementalAlterConfigsResponseData;
 import org.apache.kafka.common.protocol.ApiMessage;
+import org.apache.kafka.common.protocol.Errors;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -154,6 +156,34 @@ class LateTopicChangeTest {
       recreateTopic();
       client.callApi(buildUpdate(TOPIC, "retention.ms", "1000"), 1);
       assertThat(lookUpTopic(TOPIC).getValue().getConfig().getRetentionMillis()).isEqualTo(1000);
+    }
+  }
+
+  @Test
+  void servesClientsThatShareClientIdAndAlternateEqualChanges() {
+    List<SimulatedKafkaClient> clients =
+        List.of(connectClient(0, LIBRDKAFKA), connectClient(1, LIBRDKAFKA));
+    for (int millis : List.of(1000, 2000, 1000, 2000)) {
+      for (SimulatedKafkaClient client : clients) {
+        var response =
+            (IncrementalAlterConfigsResponseData)
+                client.callApi(buildUpdate(TOPIC, "retention.ms", String.valueOf(millis)), 1);
+        assertThat(response.responses().getFirst().errorCode()).isZero();
+      }
+    }
+  }
+
+  @Test
+  void acceptsRepetitionOfRefusedChangeOnSameConnection() {
+    SimulatedKafkaClient client = connectClient(0, LIBRDKAFKA);
+    connectClient(1, LIBRDKAFKA).callApi(buildDelete(TOPIC), 5);
+    fixture.createTopic(TOPIC);
+
+    for (Errors expectedError : List.of(Errors.REQUEST_TIMED_OUT, Errors.NONE)) {
+      var response =
+          (DeleteTopicsResponseData) client.callApi(buildDelete(TOPIC).setTimeoutMs(5000), 5);
+      assertThat(response.responses().iterator().next().errorCode())
+          .isEqualTo(expectedError.code());
     }
   }
 
