@@ -1,4 +1,9 @@
 package io.seglog.simulation.guarantees;
+import org.apache.kafka.common.message.DescribeConfigsRequestData.DescribeConfigsResource;
+import org.apache.kafka.common.message.DescribeConfigsRequestData;
+import org.apache.kafka.common.message.FetchRequestData.FetchPartition;
+import org.apache.kafka.common.message.FetchRequestData.FetchTopic;
+import org.apache.kafka.common.message.FetchRequestData;
 
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -71,7 +76,8 @@ import org.junit.jupiter.api.Test;
  */
 class RequestCostTest {
   private static final int ENTRY_COUNT = 4200;
-  private static final int LARGE_ENTRY_COUNT = 40;
+  private static final int COLLIDING_KEY_COUNT = 36_000;
+private static final int LARGE_ENTRY_COUNT = 40;
   private static final int NATIVE_ENTRY_COUNT = 1_000_000;
   private static final long MAX_CPU_NANOS = TimeUnit.SECONDS.toNanos(8);
   private static final long MAX_ALLOCATED_BYTES = 256 << 20;
@@ -92,7 +98,7 @@ class RequestCostTest {
         case EQUAL -> TOPIC;
         // "Aa" and "BB" have the same hash.
         case COLLIDING ->
-            Integer.toBinaryString(index | 1 << 13).replace("0", "Aa").replace("1", "BB");
+            Integer.toBinaryString(index | 1 << 16).replace("0", "Aa").replace("1", "BB");
         case MAXIMAL -> index + "x".repeat(Short.MAX_VALUE - 8);
         case INVALID_UTF8 -> index + INVALID_MARKER.repeat(4000);
       };
@@ -219,8 +225,24 @@ class RequestCostTest {
     }
   }
 
-  @Test
-  void boundsCostOfNativeRequests() throws IOException, IllegalAccessException {
+  /** The broker's own hash tables need many more colliding keys than Kafka's to become slow. */
+ @Test
+ void boundsCostOfManyCollidingKeys() {
+   var fetch = new FetchRequestData();
+   var metadata = new MetadataRequestData();
+   var configs = new DescribeConfigsRequestData();
+   for (int index = 0; index < COLLIDING_KEY_COUNT; index++) {
+     String name = Content.COLLIDING.createString(index);
+     fetch.topics().add(new FetchTopic().setTopic(name).setPartitions(List.of(new FetchPartition())));
+     metadata.topics().add(new MetadataRequestTopic().setName(name));
+     configs.resources().add(new DescribeConfigsResource().setResourceName(name));
+   }
+   sendKafkaRequest(fetch, 12);
+   sendKafkaRequest(metadata, 12);
+   sendKafkaRequest(configs, 4);
+ }
+
+ @Test void boundsCostOfNativeRequests() throws IOException, IllegalAccessException {
     for (Class<?> owner : List.of(ClientMethods.class, GroupMethods.class, OperatorMethods.class)) {
       for (var constant : owner.getFields()) {
         if (constant.get(null) instanceof RpcMethod<?, ?> method) {
@@ -308,7 +330,14 @@ class RequestCostTest {
     connection.close();
   }
 
-  private void sendKafkaRequest(ApiKeys key, short version, ByteBuffer body, String description) {
+  private void sendKafkaRequest(ApiMessage request, int version) {
+   SimulatedKafkaClient connection = openConnection();
+   connection.disableDecoding();
+   requireBoundedCost(request.getClass().getSimpleName(), 4 * MAX_ALLOCATED_BYTES, () -> connection.callApi(request, version));
+   connection.close();
+ }
+
+ private void sendKafkaRequest(ApiKeys key, short version, ByteBuffer body, String description) {
     SimulatedKafkaClient connection = openConnection();
     connection.disableDecoding();
     requireBoundedCost(

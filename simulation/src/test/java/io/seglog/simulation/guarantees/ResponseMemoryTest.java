@@ -1,4 +1,16 @@
 package io.seglog.simulation.guarantees;
+import io.seglog.runtime.rpc.Endpoint;
+import io.seglog.runtime.rpc.RpcNode;
+import io.seglog.runtime.rpc.RpcChannel;
+import io.seglog.protocol.message.Hello;
+import io.seglog.protocol.message.SaslMessage;
+import io.seglog.protocol.Result;
+import io.seglog.protocol.Frames;
+import io.seglog.protocol.MessageType;
+import io.seglog.protocol.RpcMethod;
+import io.seglog.server.Broker;
+import java.util.concurrent.TimeUnit;
+import com.google.protobuf.Empty;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.tuple;
@@ -146,7 +158,21 @@ class ResponseMemoryTest {
     fixture.appendRecords(1);
   }
 
-  private void commitOffsets(String group) {
+  @Test
+ void failsOnlyTheCallWhoseResponseExceedsFrameLimit() {
+   SimulatedBroker broker = fixture.cluster.getBrokers().getFirst();
+   Broker instance = broker.findInstance().orElseThrow();
+   var method = new RpcMethod<>(MessageType.AUTHENTICATE, Empty.parser(), SaslMessage.parser());
+   instance.controlLoop().rpc().registerMethod(method, call -> call.sendResponse(SaslMessage.newBuilder().setText("x".repeat(Frames.MAX_SIZE_BYTES)).build()));
+   RpcChannel channel = new RpcNode(fixture.client.getEnvironment(), Hello.getDefaultInstance()).openChannel(Endpoint.ofControlLoop(instance.context().info()));
+
+   Result<SaslMessage> result = fixture.simulator.awaitResult(done -> channel.call(method, Empty.getDefaultInstance(), TimeUnit.SECONDS.toNanos(10), done));
+
+   assertThat(result.getFailure().getMessage()).contains("request fewer items");
+   assertThat(channel.isOpen()).isTrue();
+ }
+
+ private void commitOffsets(String group) {
     var topic = new OffsetCommitRequestTopic().setName(WIDE_TOPIC);
     for (int index = 0; index < RANGE_COUNT; index++) {
       topic.partitions().add(new OffsetCommitRequestPartition().setPartitionIndex(index));
