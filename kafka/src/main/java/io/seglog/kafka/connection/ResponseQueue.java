@@ -11,8 +11,8 @@ final class ResponseQueue {
   private static final int MAX_CALL_COUNT = 64;
   private static final int MAX_SIZE_BYTES = 8 << 20;
 
-  /** What a connection may hold while others have exhausted the budget. */
-  private static final int GUARANTEED_HEAP_BYTES = 8 << 10;
+  /** The largest request that is admitted while others have exhausted the budget. */
+  private static final int GUARANTEED_HEAP_BYTES = 16 << 10;
 
   /** The same for Produce, which may have no retry, and which the write pipeline throttles. */
   private static final int GUARANTEED_PRODUCE_HEAP_BYTES = 256 << 10;
@@ -21,7 +21,6 @@ final class ResponseQueue {
   static final class Slot {
     private final MemoryBudget.Reservation reservation;
     private int sizeBytes;
-    private long requestHeapBytes;
     private boolean complete;
     private @Nullable ByteBuf frame;
     private @Nullable Runnable deferredTask;
@@ -39,7 +38,7 @@ final class ResponseQueue {
   private final ArrayDeque<Slot> slots = new ArrayDeque<>(2);
   private final MemoryBudget memory;
   private long sizeBytes;
-  private long requestHeapBytes;
+  private boolean exceedsBudget;
   private boolean closed;
 
   ResponseQueue(Connection connection, MemoryBudget memory) {
@@ -54,14 +53,19 @@ final class ResponseQueue {
     return slot;
   }
 
-  /** Reserves the heap of a request until its response is sent, or returns false. */
+  /**
+   * Reserves the heap of a request until its response is sent, or returns false. A small request is
+   * admitted beyond the budget, but no other follows it until all are answered.
+   */
   boolean tryReserveHeap(Slot slot, long heapBytes, boolean isProduce) {
-    slot.requestHeapBytes = heapBytes;
-    requestHeapBytes += heapBytes;
-    if (requestHeapBytes > (isProduce ? GUARANTEED_PRODUCE_HEAP_BYTES : GUARANTEED_HEAP_BYTES)) {
-      return slot.reservation.tryGrow(heapBytes);
+    if (slot.reservation.tryGrow(heapBytes)) {
+      return true;
+    }
+    if (heapBytes > (isProduce ? GUARANTEED_PRODUCE_HEAP_BYTES : GUARANTEED_HEAP_BYTES)) {
+      return false;
     }
     slot.reservation.resize(heapBytes);
+    exceedsBudget = true;
     return true;
   }
 
@@ -94,7 +98,7 @@ final class ResponseQueue {
     slot.complete = true;
     slot.frame = frame;
     resizeSlot(slot, frame == null ? 0 : frame.readableBytes());
-    requestHeapBytes -= slot.requestHeapBytes;
+
     slot.reservation.resize(slot.sizeBytes);
     while (!slots.isEmpty() && slots.getFirst().complete) {
       Slot first = slots.removeFirst();
@@ -104,6 +108,7 @@ final class ResponseQueue {
         connection.sendFrame(first.frame);
       }
     }
+    exceedsBudget &= !slots.isEmpty();
     startDeferredTask();
   }
 
@@ -112,7 +117,7 @@ final class ResponseQueue {
   }
 
   boolean isFull() {
-    return slots.size() >= MAX_CALL_COUNT || sizeBytes >= MAX_SIZE_BYTES;
+    return exceedsBudget || slots.size() >= MAX_CALL_COUNT || sizeBytes >= MAX_SIZE_BYTES;
   }
 
   private void resizeSlot(Slot slot, int slotSizeBytes) {

@@ -95,7 +95,10 @@ final class PendingFetch {
     sizeBytes += addedBytes;
     // Batches wait for more only while the broker has memory for them.
     due |=
-        urgent || (addedBytes > 0 && !isComplete() && !call.getReservation().tryGrow(addedBytes));
+        urgent
+            || (addedBytes > 0
+                && !isComplete()
+                && !call.getReservation().tryGrowOptionally(addedBytes));
   }
 
   void sendResponse(int sessionId, Collection<SessionPartition> allPartitions) {

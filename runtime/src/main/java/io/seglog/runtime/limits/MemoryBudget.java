@@ -32,7 +32,16 @@ public final class MemoryBudget {
 
     /** Adds {@code addedBytes}, or returns false if the budget lacks them. */
     public boolean tryGrow(long addedBytes) {
-      if (reservedBytes.addAndGet(addedBytes) > limitBytes) {
+      return tryGrowWithin(addedBytes, limitBytes);
+    }
+
+    /** As {@link #tryGrow}, for an optional use, which must leave half of the budget to others. */
+    public boolean tryGrowOptionally(long addedBytes) {
+      return tryGrowWithin(addedBytes, limitBytes / 2);
+    }
+
+    private boolean tryGrowWithin(long addedBytes, long maxReservedBytes) {
+      if (reservedBytes.addAndGet(addedBytes) > maxReservedBytes) {
         reservedBytes.addAndGet(-addedBytes);
         return false;
       }

@@ -52,13 +52,21 @@ public final class RpcCall<Q extends MessageLite, R extends MessageLite> {
   /** Copies the readable bytes of {@code responseAttachment}; the caller keeps the buffer. */
   public void sendResponse(R response, ByteBuf responseAttachment) {
     ChannelGuard guard = channel.getGuard();
- int maxBytes = Frames.MAX_SIZE_BYTES - Frames.HEADER_SIZE_BYTES - Integer.BYTES - responseAttachment.readableBytes();
- if (response.getSerializedSize() <= maxBytes || (guard != null && guard.filterResponse(response).getSerializedSize() <= maxBytes)) {
-   sendAnswer(Frames.KIND_RESPONSE, response, responseAttachment);
- } else {
-   // The receiver would close the connection, and so fail all other calls on it.
-   sendFailure(ErrorCode.OUTCOME_UNKNOWN, "the response has sizeBytes=%d, above the limit of %d; request fewer items at a time".formatted(response.getSerializedSize(), maxBytes));
- }
+    int maxBytes =
+        Frames.MAX_SIZE_BYTES
+            - Frames.HEADER_SIZE_BYTES
+            - Integer.BYTES
+            - responseAttachment.readableBytes();
+    if (response.getSerializedSize() <= maxBytes
+        || (guard != null && guard.filterResponse(response).getSerializedSize() <= maxBytes)) {
+      sendAnswer(Frames.KIND_RESPONSE, response, responseAttachment);
+    } else {
+      // The receiver would close the connection, and so fail all other calls on it.
+      sendFailure(
+          ErrorCode.OUTCOME_UNKNOWN,
+          "the response has sizeBytes=%d, above the limit of %d; request fewer items at a time"
+              .formatted(response.getSerializedSize(), maxBytes));
+    }
   }
 
   public void sendFailure(Failure failure) {

@@ -88,6 +88,7 @@ class FetchMemoryTest {
     }
 
     assertThat(getBufferBytes() - initialBytes).isLessThan(2 << 20);
+    assertThat(ClusterFixture.getMetric(leader, "request_memory_bytes")).isLessThan(600 << 10);
   }
 
   private long getBufferBytes() {

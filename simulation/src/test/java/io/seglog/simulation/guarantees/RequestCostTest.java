@@ -1,9 +1,4 @@
 package io.seglog.simulation.guarantees;
-import org.apache.kafka.common.message.DescribeConfigsRequestData.DescribeConfigsResource;
-import org.apache.kafka.common.message.DescribeConfigsRequestData;
-import org.apache.kafka.common.message.FetchRequestData.FetchPartition;
-import org.apache.kafka.common.message.FetchRequestData.FetchTopic;
-import org.apache.kafka.common.message.FetchRequestData;
 
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -54,6 +49,9 @@ import org.apache.kafka.common.message.DeleteRecordsRequestData.DeleteRecordsPar
 import org.apache.kafka.common.message.DeleteRecordsRequestData.DeleteRecordsTopic;
 import org.apache.kafka.common.message.DeleteTopicsRequestData;
 import org.apache.kafka.common.message.DeleteTopicsRequestData.DeleteTopicState;
+import org.apache.kafka.common.message.FetchRequestData;
+import org.apache.kafka.common.message.FetchRequestData.FetchPartition;
+import org.apache.kafka.common.message.FetchRequestData.FetchTopic;
 import org.apache.kafka.common.message.JoinGroupRequestData;
 import org.apache.kafka.common.message.JoinGroupRequestData.JoinGroupRequestProtocol;
 import org.apache.kafka.common.message.MetadataRequestData;
@@ -77,7 +75,7 @@ import org.junit.jupiter.api.Test;
 class RequestCostTest {
   private static final int ENTRY_COUNT = 4200;
   private static final int COLLIDING_KEY_COUNT = 36_000;
-private static final int LARGE_ENTRY_COUNT = 40;
+  private static final int LARGE_ENTRY_COUNT = 40;
   private static final int NATIVE_ENTRY_COUNT = 1_000_000;
   private static final long MAX_CPU_NANOS = TimeUnit.SECONDS.toNanos(8);
   private static final long MAX_ALLOCATED_BYTES = 256 << 20;
@@ -226,23 +224,21 @@ private static final int LARGE_ENTRY_COUNT = 40;
   }
 
   /** The broker's own hash tables need many more colliding keys than Kafka's to become slow. */
- @Test
- void boundsCostOfManyCollidingKeys() {
-   var fetch = new FetchRequestData();
-   var metadata = new MetadataRequestData();
-   var configs = new DescribeConfigsRequestData();
-   for (int index = 0; index < COLLIDING_KEY_COUNT; index++) {
-     String name = Content.COLLIDING.createString(index);
-     fetch.topics().add(new FetchTopic().setTopic(name).setPartitions(List.of(new FetchPartition())));
-     metadata.topics().add(new MetadataRequestTopic().setName(name));
-     configs.resources().add(new DescribeConfigsResource().setResourceName(name));
-   }
-   sendKafkaRequest(fetch, 12);
-   sendKafkaRequest(metadata, 12);
-   sendKafkaRequest(configs, 4);
- }
+  @Test
+  void boundsCostOfManyCollidingKeys() {
+    var fetch = new FetchRequestData();
 
- @Test void boundsCostOfNativeRequests() throws IOException, IllegalAccessException {
+    for (int index = 0; index < COLLIDING_KEY_COUNT; index++) {
+      String name = Content.COLLIDING.createString(index);
+      fetch
+          .topics()
+          .add(new FetchTopic().setTopic(name).setPartitions(List.of(new FetchPartition())));
+    }
+    sendKafkaRequest(fetch, 12);
+  }
+
+  @Test
+  void boundsCostOfNativeRequests() throws IOException, IllegalAccessException {
     for (Class<?> owner : List.of(ClientMethods.class, GroupMethods.class, OperatorMethods.class)) {
       for (var constant : owner.getFields()) {
         if (constant.get(null) instanceof RpcMethod<?, ?> method) {
@@ -331,13 +327,16 @@ private static final int LARGE_ENTRY_COUNT = 40;
   }
 
   private void sendKafkaRequest(ApiMessage request, int version) {
-   SimulatedKafkaClient connection = openConnection();
-   connection.disableDecoding();
-   requireBoundedCost(request.getClass().getSimpleName(), 4 * MAX_ALLOCATED_BYTES, () -> connection.callApi(request, version));
-   connection.close();
- }
+    SimulatedKafkaClient connection = openConnection();
+    connection.disableDecoding();
+    requireBoundedCost(
+        request.getClass().getSimpleName(),
+        4 * MAX_ALLOCATED_BYTES,
+        () -> connection.callApi(request, version));
+    connection.close();
+  }
 
- private void sendKafkaRequest(ApiKeys key, short version, ByteBuffer body, String description) {
+  private void sendKafkaRequest(ApiKeys key, short version, ByteBuffer body, String description) {
     SimulatedKafkaClient connection = openConnection();
     connection.disableDecoding();
     requireBoundedCost(

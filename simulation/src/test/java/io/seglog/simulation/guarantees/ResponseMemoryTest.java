@@ -1,22 +1,21 @@
 package io.seglog.simulation.guarantees;
-import io.seglog.runtime.rpc.Endpoint;
-import io.seglog.runtime.rpc.RpcNode;
-import io.seglog.runtime.rpc.RpcChannel;
-import io.seglog.protocol.message.Hello;
-import io.seglog.protocol.message.SaslMessage;
-import io.seglog.protocol.Result;
-import io.seglog.protocol.Frames;
-import io.seglog.protocol.MessageType;
-import io.seglog.protocol.RpcMethod;
-import io.seglog.server.Broker;
-import java.util.concurrent.TimeUnit;
-import com.google.protobuf.Empty;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.tuple;
 
+import com.google.protobuf.Empty;
 import com.sun.management.ThreadMXBean;
+import io.seglog.protocol.Frames;
+import io.seglog.protocol.MessageType;
+import io.seglog.protocol.Result;
+import io.seglog.protocol.RpcMethod;
+import io.seglog.protocol.message.Hello;
+import io.seglog.protocol.message.SaslMessage;
 import io.seglog.protocol.message.TopicInfo;
+import io.seglog.runtime.rpc.Endpoint;
+import io.seglog.runtime.rpc.RpcChannel;
+import io.seglog.runtime.rpc.RpcNode;
+import io.seglog.server.Broker;
 import io.seglog.server.BrokerSettings;
 import io.seglog.simulation.SimulatedKafkaClient;
 import io.seglog.simulation.cluster.SimulatedBroker;
@@ -25,7 +24,10 @@ import java.time.Duration;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.apache.kafka.common.message.FetchRequestData;
 import org.apache.kafka.common.message.FetchRequestData.FetchPartition;
@@ -155,24 +157,42 @@ class ResponseMemoryTest {
                 .records()
                 .sizeInBytes())
         .isPositive();
+    SimulatedKafkaClient pipeliningClient = openConnection(leader);
+    var metadata =
+        new MetadataRequestData()
+            .setTopics(List.of(new MetadataRequestTopic().setName(ClusterFixture.TOPIC)));
+    IntStream.range(0, 60).forEach(_ -> pipeliningClient.sendRequest(metadata, METADATA_VERSION));
+    assertThat(Stream.generate(pipeliningClient::awaitResponse).limit(60))
+        .allMatch(Optional::isPresent);
     fixture.appendRecords(1);
   }
 
   @Test
- void failsOnlyTheCallWhoseResponseExceedsFrameLimit() {
-   SimulatedBroker broker = fixture.cluster.getBrokers().getFirst();
-   Broker instance = broker.findInstance().orElseThrow();
-   var method = new RpcMethod<>(MessageType.AUTHENTICATE, Empty.parser(), SaslMessage.parser());
-   instance.controlLoop().rpc().registerMethod(method, call -> call.sendResponse(SaslMessage.newBuilder().setText("x".repeat(Frames.MAX_SIZE_BYTES)).build()));
-   RpcChannel channel = new RpcNode(fixture.client.getEnvironment(), Hello.getDefaultInstance()).openChannel(Endpoint.ofControlLoop(instance.context().info()));
+  void failsOnlyTheCallWhoseResponseExceedsFrameLimit() {
+    SimulatedBroker broker = fixture.cluster.getBrokers().getFirst();
+    Broker instance = broker.findInstance().orElseThrow();
+    var method = new RpcMethod<>(MessageType.AUTHENTICATE, Empty.parser(), SaslMessage.parser());
+    instance
+        .controlLoop()
+        .rpc()
+        .registerMethod(
+            method,
+            call ->
+                call.sendResponse(
+                    SaslMessage.newBuilder().setText("x".repeat(Frames.MAX_SIZE_BYTES)).build()));
+    RpcChannel channel =
+        new RpcNode(fixture.client.getEnvironment(), Hello.getDefaultInstance())
+            .openChannel(Endpoint.ofControlLoop(instance.context().info()));
 
-   Result<SaslMessage> result = fixture.simulator.awaitResult(done -> channel.call(method, Empty.getDefaultInstance(), TimeUnit.SECONDS.toNanos(10), done));
+    Result<SaslMessage> result =
+        fixture.simulator.awaitResult(done ->
+            channel.call(method, Empty.getDefaultInstance(), TimeUnit.SECONDS.toNanos(10), done));
 
-   assertThat(result.getFailure().getMessage()).contains("request fewer items");
-   assertThat(channel.isOpen()).isTrue();
- }
+    assertThat(result.getFailure().getMessage()).contains("request fewer items");
+    assertThat(channel.isOpen()).isTrue();
+  }
 
- private void commitOffsets(String group) {
+  private void commitOffsets(String group) {
     var topic = new OffsetCommitRequestTopic().setName(WIDE_TOPIC);
     for (int index = 0; index < RANGE_COUNT; index++) {
       topic.partitions().add(new OffsetCommitRequestPartition().setPartitionIndex(index));
