@@ -5,6 +5,22 @@
 The fault suite found records of an idempotent Java producer stored twice. We first concluded that no broker could prevent this, and weakened
 the history checker. That was wrong.
 
+## Invariants
+
+1. A batch is stored at most once.
+2. A definite error is given only for a batch of which no copy is stored.
+3. A new record on a healthy partition is not refused because of another partition.
+
+The first two win a conflict. `KafkaProducerInvariantsTest` checks all three with models of both clients, and failed in 8 of its 12 cases on release 0.2. Four rules replace
+those below where they differ:
+
+| Rule | Bug |
+|---|---|
+| The search for a copy precedes every definite refusal. | [history-stored-but-policy-violation](bugs/history-stored-but-policy-violation.md) |
+| Only a comparison times out, and its batch is then not stored. | [operator-quota-fails-stored-records](bugs/operator-quota-fails-stored-records.md) |
+| The producer state has the epoch's greatest timestamp, and a newer record is no copy. | [history-quota-fails-other-topics](bugs/history-quota-fails-other-topics.md) |
+| Five refusals exempt only the batches that were stored before them. | [kafka-duplicate-after-five-refusals](bugs/kafka-duplicate-after-five-refusals.md) |
+
 ## What the clients do
 
 Both start a new producer epoch on their own, and give their unanswered batches sequences from 0.

@@ -20,9 +20,11 @@ import io.seglog.kafka.fetch.OffsetHandler;
 import io.seglog.kafka.group.GroupApis;
 import io.seglog.kafka.metadata.MetadataHandler;
 import io.seglog.kafka.metadata.TopicCatalog;
-import io.seglog.kafka.produce.EpochGuard;
+import io.seglog.kafka.produce.LoopAppenders;
 import io.seglog.kafka.produce.ProduceHandler;
+import io.seglog.kafka.produce.ProducerDrain;
 import io.seglog.kafka.produce.RedirectedBatches;
+import io.seglog.kafka.produce.UpgradeWindow;
 import io.seglog.kafka.security.KafkaAuthenticator;
 import io.seglog.runtime.Environment;
 import io.seglog.runtime.limits.MemoryBudget;
@@ -33,10 +35,8 @@ import io.seglog.security.TopicNameCache;
 import io.seglog.security.policy.Permission;
 import java.util.LinkedHashSet;
 import java.util.Set;
-import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.IntFunction;
-import org.apache.kafka.common.protocol.ApiKeys;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -44,15 +44,13 @@ import org.slf4j.LoggerFactory;
 final class KafkaAdapter {
   private static final Logger LOG = LoggerFactory.getLogger(KafkaAdapter.class);
 
-  private static final long DRAIN_POLL_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(20);
-  private static final int MAX_DRAIN_POLL_COUNT = 100;
-
   private final Set<KafkaConnection> connections = new LinkedHashSet<>();
   private final ApiRegistry registry = new ApiRegistry();
   private final long memoryBytes;
   private final MemoryBudget requestMemory;
   private final TopicCatalog catalog;
-  private final EpochGuard epochGuard;
+  private final LoopAppenders appenders;
+  private final ProducerDrain producerDrain;
   private final Environment environment;
   private final Consumer<KafkaConnection> connectionInitializer;
 
@@ -61,7 +59,8 @@ final class KafkaAdapter {
       RangeServices localLoop,
       MetadataHandler.CatalogAccess sharedCatalog,
       RedirectedBatches redirectedBatches,
-      IntFunction<EpochGuard> guardsByLoop) {
+      UpgradeWindow upgradeWindow,
+      IntFunction<LoopAppenders> appendersByLoop) {
     var context = new AdapterContext(broker, localLoop);
     new GroupApis(registry, context.getEventLoop(), broker.groups()).registerApis();
     memoryBytes = context.getSettings().getValue(KafkaSettings.MEMORY_BYTES);
@@ -71,8 +70,12 @@ final class KafkaAdapter {
     var metadata =
         new MetadataHandler(context, directory, new TopicCreator(operations), sharedCatalog);
     catalog = metadata.getCatalog();
-    epochGuard = new EpochGuard(context);
-    new ProduceHandler(context, directory, redirectedBatches, guardsByLoop).registerApis(registry);
+    appenders = new LoopAppenders(context, upgradeWindow);
+    var produceHandler = new ProduceHandler(context, directory, redirectedBatches, appendersByLoop);
+    produceHandler.registerApis(registry);
+    producerDrain =
+        new ProducerDrain(
+            context.getEventLoop(), connections, produceHandler, appenders.forwarder());
     new FetchHandler(context, directory).registerApis(registry);
     new LogDirectoryHandler(context).registerApis(registry);
     registerTopicApis(registry, operations, metadata);
@@ -80,30 +83,16 @@ final class KafkaAdapter {
     connectionInitializer = configureSecurity(operations, metadata);
   }
 
-  EpochGuard getEpochGuard() {
-    return epochGuard;
+  LoopAppenders getAppenders() {
+    return appenders;
   }
 
   TopicCatalog getCatalog() {
     return catalog;
   }
 
-  /** Disconnects all clients. {@code callback} runs once their last batches are stored. */
-  void drainConnections(Runnable callback) {
-    connections.forEach(KafkaConnection::closeOutput);
-    awaitProducers(MAX_DRAIN_POLL_COUNT, callback);
-  }
-
-  private void awaitProducers(int remainingPollCount, Runnable callback) {
-    if (remainingPollCount > 0
-        && connections.stream().anyMatch(connection -> connection.hasUsedApi(ApiKeys.PRODUCE))) {
-      environment
-          .eventLoop()
-          .schedule(
-              DRAIN_POLL_INTERVAL_NANOS, () -> awaitProducers(remainingPollCount - 1, callback));
-    } else {
-      callback.run();
-    }
+  ProducerDrain getProducerDrain() {
+    return producerDrain;
   }
 
   /** Starts serving {@code connection}, and releases {@code firstFrame}. */

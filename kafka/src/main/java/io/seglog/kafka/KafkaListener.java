@@ -1,21 +1,29 @@
 package io.seglog.kafka;
 
+import static java.util.Objects.requireNonNull;
+
 import io.netty.buffer.ByteBuf;
 import io.seglog.groups.statemachine.StateMachineFactory;
 import io.seglog.kafka.cluster.BrokerServices;
 import io.seglog.kafka.cluster.RangeServices;
 import io.seglog.kafka.metadata.TopicCatalog;
 import io.seglog.kafka.produce.AppendForwarder;
+import io.seglog.kafka.produce.ProducerDrain;
 import io.seglog.kafka.produce.RedirectedBatches;
+import io.seglog.kafka.produce.UpgradeWindow;
 import io.seglog.protocol.Frames;
 import io.seglog.protocol.message.Failure;
+import io.seglog.runtime.Address;
 import io.seglog.runtime.Cancellable;
 import io.seglog.runtime.loop.FanOut;
 import io.seglog.runtime.network.Connection;
 import io.seglog.runtime.network.ConnectionHandler;
 import io.seglog.runtime.network.ConnectionLimiter;
+import io.seglog.runtime.network.Network;
 import io.seglog.runtime.rpc.RpcAcceptor;
 import io.seglog.security.BrokerSecurity;
+import java.io.IOException;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import org.apache.kafka.common.protocol.ApiKeys;
 import org.jspecify.annotations.Nullable;
@@ -32,6 +40,10 @@ public final class KafkaListener {
   /** Element i is confined to data loop i. */
   private final @Nullable KafkaAdapter[] adapters;
 
+  /** Element i is confined to data loop i. */
+  private final @Nullable UpgradeWindow[] upgradeWindows;
+
+  private Cancellable socket = Cancellable.NONE;
   private int nextLoopIndex;
   private boolean draining;
 
@@ -39,9 +51,11 @@ public final class KafkaListener {
     this.limiter = limiter;
     this.broker = broker;
     adapters = new KafkaAdapter[broker.dataLoops().size()];
+    upgradeWindows = new UpgradeWindow[adapters.length];
     for (RangeServices loop : broker.dataLoops()) {
       loop.getEventLoop()
           .execute(() -> {
+            upgradeWindows[loop.context().loopIndex()] = new UpgradeWindow(loop);
             AppendForwarder.registerReceiver(loop);
             redirectedBatches.registerReceiver(loop);
           });
@@ -60,22 +74,48 @@ public final class KafkaListener {
    */
   public void drainConnections(Runnable callback) {
     draining = true;
-    FanOut.<RangeServices, RangeServices>collectValues(
+    // KafkaJS handles a refused connection safely, but not one that closes after its request.
+    socket.cancel();
+    // One loop's connections can add to the retries of another, which the second pass awaits.
+    drainLoops(() -> drainLoops(callback));
+  }
+
+  /**
+   * Disconnects the producers with {@code acks=0} from a broker that leads nothing. {@code
+   * callback} learns on the control loop whether batches of theirs may still arrive or await their
+   * leader.
+   */
+  public void disconnectUnacknowledgedProducers(Consumer<Boolean> callback) {
+    queryDrains((drain, done) -> done.accept(drain.disconnectUnacknowledgedProducers()), callback);
+  }
+
+  /** Binds the listener's socket. Call it on the control loop. */
+  public void listen(Network network, Address address) throws IOException {
+    socket = network.listen(address, this::acceptConnection);
+  }
+
+  private void drainLoops(Runnable callback) {
+    queryDrains(
+        (drain, done) -> drain.drainConnections(() -> done.accept(false)), _ -> callback.run());
+  }
+
+  /** Runs {@code query} on each loop that has an adapter, and reports whether any gave true. */
+  private void queryDrains(
+      BiConsumer<ProducerDrain, Consumer<Boolean>> query, Consumer<Boolean> callback) {
+    FanOut.<RangeServices, Boolean>collectValues(
         broker.dataLoops(),
         (loop, done) ->
             loop.getEventLoop()
-                .execute(() ->
-                    drainLoop(loop, () -> broker.controlLoop().execute(() -> done.accept(loop)))),
-        _ -> callback.run());
-  }
-
-  private void drainLoop(RangeServices loop, Runnable callback) {
-    KafkaAdapter adapter = adapters[loop.context().loopIndex()];
-    if (adapter == null) {
-      callback.run();
-    } else {
-      adapter.drainConnections(callback);
-    }
+                .execute(() -> {
+                  KafkaAdapter adapter = adapters[loop.context().loopIndex()];
+                  Consumer<Boolean> reply = broker.controlLoop().bindCallback(done);
+                  if (adapter == null) {
+                    reply.accept(false);
+                  } else {
+                    query.accept(adapter.getProducerDrain(), reply);
+                  }
+                }),
+        results -> callback.accept(results.contains(true)));
   }
 
   /** Accepts a connection on the control loop. */
@@ -135,7 +175,8 @@ public final class KafkaListener {
               broker.dataLoops().get(loopIndex),
               this::runOnCatalogLoop,
               redirectedBatches,
-              ownerIndex -> getAdapter(ownerIndex).getEpochGuard());
+              requireNonNull(upgradeWindows[loopIndex]),
+              ownerIndex -> getAdapter(ownerIndex).getAppenders());
       adapters[loopIndex] = adapter;
     }
     return adapter;

@@ -1,6 +1,7 @@
 package io.seglog.replication;
 
 import io.seglog.protocol.message.Failure;
+import io.seglog.replication.producer.RetainedBatches;
 
 /** Receives the results of appends. The tag lets one instance serve a request or a connection. */
 public interface AppendListener {
@@ -10,14 +11,10 @@ public interface AppendListener {
   void onAppendFailed(int tag, Failure failure);
 
   /**
-   * Called before the first batch of a producer's higher epoch is stored. Returning false withdraws
-   * the append, which then gets no result.
-   *
-   * @param retainedOffsets the base offsets of the producer's last batches, oldest first; not empty
-   * @param idleSeconds the time since the last of them was stored
+   * Called before the first batch of a producer's higher epoch is stored, or refused for a quota or
+   * the topic's config. Returning false withdraws the append, which then gets no result.
    */
-  default boolean admitNewEpoch(
-      int tag, LeaderRange range, long[] retainedOffsets, int idleSeconds) {
+  default boolean admitNewEpoch(int tag, LeaderRange range, RetainedBatches retained) {
     return true;
   }
 
@@ -38,6 +35,14 @@ public interface AppendListener {
 
   default BatchOrder getBatchOrder(int tag) {
     return BatchOrder.UNCHECKED;
+  }
+
+  /**
+   * Returns whether the producer continues its sequence after a batch that it has given up. Its
+   * {@link BatchOrder#OLDEST} batch may then follow a gap.
+   */
+  default boolean maySkipSequences(int tag) {
+    return false;
   }
 
   /**

@@ -161,9 +161,9 @@ final class BrokerStartup {
       // Unlike controlEnvironment, the loop's own environment has TLS if security is on.
       Network network = broker.controlLoop().environment().network();
       network.listen(address, acceptor::acceptConnection);
-      network.listen(
-          BrokerConfig.getListenAddress(settings, BrokerSettings.KAFKA_PORT),
-          broker.kafkaListener()::acceptConnection);
+      broker
+          .kafkaListener()
+          .listen(network, BrokerConfig.getListenAddress(settings, BrokerSettings.KAFKA_PORT));
       broker
           .controlLoop()
           .membership()

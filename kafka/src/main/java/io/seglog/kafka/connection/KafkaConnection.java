@@ -109,6 +109,20 @@ public final class KafkaConnection implements ConnectionHandler, AppendGate.Sour
     appendGate = new AppendGate(environment, authorizer.getPrincipal(), this);
   }
 
+  /** Admits the connection's remaining appends without delay. Call {@link #closeOutput} too. */
+  public void liftWriteQuota() {
+    AppendGate gate = appendGate;
+    appendGate = null;
+    if (gate != null) {
+      gate.releaseHeldFrame();
+    }
+  }
+
+  /** Returns whether requests may wait unread because of this broker's backpressure. */
+  public boolean isReadingPaused() {
+    return pauseCount > 0 || responses.isFull();
+  }
+
   /** Returns null if security is off. */
   public @Nullable TopicAuthorizer getAuthorizer() {
     return authorizer;
@@ -341,6 +355,6 @@ public final class KafkaConnection implements ConnectionHandler, AppendGate.Sour
   }
 
   private void updateReading() {
-    connection.setReadingPaused(pauseCount > 0 || responses.isFull() || !connection.isWritable());
+    connection.setReadingPaused(isReadingPaused() || !connection.isWritable());
   }
 }

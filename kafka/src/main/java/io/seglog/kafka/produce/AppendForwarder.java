@@ -1,50 +1,46 @@
 package io.seglog.kafka.produce;
 
 import io.netty.buffer.ByteBuf;
-import io.netty.buffer.Unpooled;
+import io.seglog.kafka.cluster.AdapterContext;
 import io.seglog.kafka.cluster.RangeServices;
 import io.seglog.membership.Member;
 import io.seglog.protocol.BatchView;
 import io.seglog.protocol.Frames;
 import io.seglog.protocol.MessageType;
 import io.seglog.protocol.RangeId;
+import io.seglog.protocol.Result;
 import io.seglog.protocol.RpcMethod;
-import io.seglog.protocol.message.Empty;
 import io.seglog.protocol.message.ErrorCode;
 import io.seglog.protocol.message.Failure;
+import io.seglog.protocol.message.ForwardedAppend;
 import io.seglog.protocol.message.RangeKey;
-import io.seglog.protocol.message.Route;
 import io.seglog.replication.AppendListener;
 import io.seglog.replication.LeaderRange;
 import io.seglog.runtime.rpc.Endpoint;
 import io.seglog.runtime.rpc.RpcCall;
+import java.util.HashMap;
+import java.util.Map;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
 
 /**
- * Passes one batch with {@code acks=0} to the range's leader if this broker no longer leads it,
- * because its producer gets no redirect and never retries. The listener still gets the local
- * failure, once the leader has answered.
+ * Appends, on one loop, the batches whose producers cannot be trusted to retry: those with {@code
+ * acks=0}, and those that may be from KafkaJS. This broker retries for them, also at other brokers.
  */
-public final class AppendForwarder implements AppendListener {
-  private static final RpcMethod<RangeKey, Empty> FORWARD_APPEND =
-      new RpcMethod<>(MessageType.FORWARD_APPEND, RangeKey.parser(), Empty.parser());
+public final class AppendForwarder {
+  private static final RpcMethod<RangeKey, ForwardedAppend> FORWARD_APPEND =
+      new RpcMethod<>(MessageType.FORWARD_APPEND, RangeKey.parser(), ForwardedAppend.parser());
 
   private static final long TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(5);
-  private static final long RETRY_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(20);
-  private static final int MAX_ATTEMPT_COUNT = 50;
 
-  private final RangeServices loop;
-  private final RangeId rangeId;
-  private final ByteBuf batch;
-  private final AppendListener listener;
-  private int attemptCount;
+  private final AdapterContext context;
+  private final Map<RangeId, RetryQueue> queuesByRange = new HashMap<>();
 
-  AppendForwarder(RangeServices loop, RangeId rangeId, BatchView batch, AppendListener listener) {
-    this.loop = loop;
-    this.rangeId = rangeId;
-    this.listener = listener;
-    this.batch = Unpooled.buffer(batch.getSizeBytes());
-    batch.copyBytesTo(this.batch);
+  /** The size of the batches that await a retry after their requests have completed. */
+  private long detachedBytes;
+
+  AppendForwarder(AdapterContext context) {
+    this.context = context;
   }
 
   /** Serves the batches that other brokers forward to {@code loop}. Call it on that loop. */
@@ -52,32 +48,43 @@ public final class AppendForwarder implements AppendListener {
     loop.context().rpc().registerMethod(FORWARD_APPEND, call -> appendForwardedBatch(loop, call));
   }
 
-  @Override
-  public boolean mayAwaitSegment(int tag) {
-    return listener.mayAwaitSegment(tag);
+  /** As {@link io.seglog.replication.RangeLeaders#appendBatch}. */
+  void appendBatch(RangeId rangeId, BatchView batch, AppendGroup group, int tag) {
+    queuesByRange
+        .computeIfAbsent(rangeId, _ -> new RetryQueue(context, this, rangeId))
+        .addBatch(batch, group, tag);
   }
 
-  @Override
-  public void onAppendCommitted(int tag, long baseOffset, LeaderRange range) {
-    listener.onAppendCommitted(tag, baseOffset, range);
+  void removeQueue(RangeId rangeId) {
+    queuesByRange.remove(rangeId);
   }
 
-  @Override
-  public void onAppendFailed(int tag, Failure failure) {
-    if (failure.getCode() == ErrorCode.NOT_LEADER && failure.hasRoute()) {
-      forwardBatch(failure.getRoute(), () -> listener.onAppendFailed(tag, failure));
-    } else {
-      listener.onAppendFailed(tag, failure);
-    }
+  boolean hasDetachedBatches() {
+    return detachedBytes > 0;
   }
 
-  private void forwardBatch(Route route, Runnable callback) {
-    Member leader = loop.context().membership().findMember(route.getLeaderId());
-    if (leader == null || ++attemptCount > MAX_ATTEMPT_COUNT) {
-      callback.run();
+  boolean tryReserveBytes(int sizeBytes) {
+    boolean fits = detachedBytes + sizeBytes <= context.getLoopMemoryBytes() / 4;
+    detachedBytes += fits ? sizeBytes : 0;
+    return fits;
+  }
+
+  void releaseBytes(int sizeBytes) {
+    detachedBytes -= sizeBytes;
+  }
+
+  /** Batches for one broker and range arrive in call order. {@code callback} may run inline. */
+  void forwardBatch(
+      int leaderId, RangeId rangeId, ByteBuf batch, Consumer<Result<ForwardedAppend>> callback) {
+    Member leader = context.getMembership().findMember(leaderId);
+    if (leader == null || leader.isDead()) {
+      callback.accept(
+          Result.ofFailure(ErrorCode.UNREACHABLE, "leaderId=" + leaderId + " is not live"));
       return;
     }
-    loop.context()
+    context
+        .localLoop()
+        .context()
         .rpc()
         .getPooledChannel(Endpoint.ofRange(leader.info(), rangeId))
         .call(
@@ -85,33 +92,25 @@ public final class AppendForwarder implements AppendListener {
             rangeId.toKey(),
             batch,
             TIMEOUT_NANOS,
-            (result, _) -> {
-              // Only these refusals are retried, because they mean that nothing was stored.
-              if (result.hasErrorCode(ErrorCode.NOT_LEADER)
-                  || result.hasErrorCode(ErrorCode.OVERLOADED)) {
-                retryForwarding(route, result.getFailure().getRoute(), callback);
-              } else {
-                callback.run();
-              }
-            });
+            (result, _) -> callback.accept(result));
   }
 
-  private void retryForwarding(Route route, Route hintedRoute, Runnable callback) {
-    if (hintedRoute.getEpoch() > route.getEpoch()) {
-      forwardBatch(hintedRoute, callback);
-    } else {
-      loop.getEventLoop().schedule(RETRY_DELAY_NANOS, () -> forwardBatch(route, callback));
-    }
-  }
-
-  private static void appendForwardedBatch(RangeServices loop, RpcCall<RangeKey, Empty> call) {
+  private static void appendForwardedBatch(
+      RangeServices loop, RpcCall<RangeKey, ForwardedAppend> call) {
     var batch = new BatchView();
     Frames.readBatch(call.getAttachment(), batch);
+    var response = ForwardedAppend.newBuilder();
     var responder =
         new AppendListener() {
           @Override
+          public void onAppendTime(int tag, long timeMillis) {
+            response.setAppendTimeMillis(timeMillis);
+          }
+
+          @Override
           public void onAppendCommitted(int tag, long baseOffset, LeaderRange range) {
-            call.sendResponse(Empty.getDefaultInstance());
+            call.sendResponse(
+                response.setBaseOffset(baseOffset).setStartOffset(range.getStartOffset()).build());
           }
 
           @Override

@@ -4,10 +4,10 @@ import static java.util.Objects.requireNonNull;
 
 import io.seglog.kafka.cluster.AdapterContext;
 import io.seglog.kafka.cluster.RangeServices;
-import io.seglog.kafka.connection.ClientLibrary;
 import io.seglog.kafka.connection.KafkaCall;
 import io.seglog.kafka.connection.KafkaConnection;
 import io.seglog.protocol.message.Failure;
+import io.seglog.protocol.message.ForwardedAppend;
 import io.seglog.protocol.message.Route;
 import io.seglog.replication.AppendListener;
 import io.seglog.replication.BatchOrder;
@@ -15,19 +15,24 @@ import io.seglog.replication.LeaderRange;
 import io.seglog.replication.RangeLeaders;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.TimeUnit;
 import java.util.function.IntFunction;
+import org.apache.kafka.common.requests.ProduceRequest;
 
 /**
  * The appends of one request that one loop owns. They reach that loop in one task, and their
  * results return in one task.
  */
 final class AppendGroup implements AppendListener {
+  private static final int MAX_RETRY_MILLIS = 30_000;
+
   private final AdapterContext context;
-  private final IntFunction<EpochGuard> guardsByLoop;
+  private final IntFunction<LoopAppenders> appendersByLoop;
   private final RangeServices owner;
   private final KafkaConnection connection;
   private final String clientId;
-  private final boolean isJavaClient;
+  private final boolean mayOvertake;
+  private final ProduceRequest request;
   private final List<PartitionAppend> appends = new ArrayList<>();
 
   // Confined to the loop of the owner.
@@ -37,14 +42,40 @@ final class AppendGroup implements AppendListener {
   AppendGroup(
       AdapterContext context,
       RangeServices owner,
-      KafkaCall<?> call,
-      IntFunction<EpochGuard> guardsByLoop) {
-    this.guardsByLoop = guardsByLoop;
+      KafkaCall<ProduceRequest> call,
+      IntFunction<LoopAppenders> appendersByLoop) {
+    this.appendersByLoop = appendersByLoop;
     this.context = context;
     this.owner = owner;
     connection = call.getConnection();
-    isJavaClient = connection.getClientLibrary() == ClientLibrary.JAVA;
+    mayOvertake = connection.getClientLibrary().handlesAllRetries();
     clientId = call.getHeader().clientId();
+    request = call.getRequest();
+  }
+
+  boolean expectsResponse() {
+    return request.acks() != 0;
+  }
+
+  /** Returns for how long this broker may retry a batch. A response must precede a timeout. */
+  long getRetryTimeoutNanos() {
+    return TimeUnit.MILLISECONDS.toNanos(
+        expectsResponse()
+            ? Math.min(request.timeout() / 2, MAX_RETRY_MILLIS / 3)
+            : MAX_RETRY_MILLIS);
+  }
+
+  /** The result of a batch that another broker has committed. */
+  void onAppendForwarded(int tag, ForwardedAppend result) {
+    if (result.hasAppendTimeMillis()) {
+      onAppendTime(tag, result.getAppendTimeMillis());
+    }
+    addReport(() -> appends.get(tag).reportForwardedCommit(result));
+  }
+
+  /** The result of a batch that may be a copy of one at or below {@code newestOffset}. */
+  void onPossibleDuplicate(int tag, long newestOffset) {
+    addReport(() -> appends.get(tag).reportPossibleDuplicate(newestOffset));
   }
 
   void addAppend(PartitionAppend append) {
@@ -104,7 +135,7 @@ final class AppendGroup implements AppendListener {
   public void onAppendFailed(int tag, Failure failure) {
     PartitionAppend append = appends.get(tag);
     BatchSequence sequence = append.getSequence();
-    if (failure.hasRoute() && sequence != null && isJavaClient) {
+    if (failure.hasRoute() && sequence != null && mayOvertake) {
       RedirectedBatches.announceRedirect(
           owner, failure.getRoute().getLeaderId(), requireNonNull(append.getRangeId()), sequence);
     }
@@ -126,7 +157,7 @@ final class AppendGroup implements AppendListener {
 
   private void appendBatches() {
     for (int tag = 0; tag < appends.size(); tag++) {
-      appends.get(tag).submitBatch(owner, guardsByLoop, this, tag);
+      appends.get(tag).submitBatch(owner, appendersByLoop, this, tag);
     }
     RangeLeaders leaders = owner.leaders();
     if (leaders.isBacklogged()) {

@@ -16,10 +16,6 @@ record BatchSequence(long producerId, short epoch, int baseSequence, int recordC
             batch.getRecordCount());
   }
 
-  boolean startsLaterEpoch() {
-    return baseSequence == 0 && epoch > 0;
-  }
-
   boolean isSuccessorOf(@Nullable BatchSequence previous) {
     return previous != null
         && hasSameEpoch(previous)

@@ -15,6 +15,9 @@ import io.seglog.protocol.message.Failure;
 import io.seglog.replication.AppendListener;
 import io.seglog.replication.BatchOrder;
 import io.seglog.replication.LeaderRange;
+import io.seglog.replication.producer.RetainedBatches;
+import io.seglog.runtime.Cancellable;
+import io.seglog.runtime.limits.LruCache;
 import java.util.Arrays;
 import java.util.HashSet;
 import java.util.Set;
@@ -31,7 +34,8 @@ import org.apache.kafka.common.protocol.Errors;
  * duplicate records, and acknowledging it could lose them, so it fails without being stored.
  *
  * <p>{@link SequenceTracker} ensures that the copy, if there is one, is among the five batches that
- * the producer state retains.
+ * the producer state retains. A batch is stored only while its request awaits the result, because
+ * after a retriable error its producer may renumber it for a failure on another partition.
  */
 public final class EpochGuard {
   /** Clients do not retry this error, and it does not say whether the records are stored. */
@@ -45,31 +49,29 @@ public final class EpochGuard {
 
   private static final long NO_OFFSET = -1;
 
+  /** A slow comparison must not make the whole connection time out, which starts another epoch. */
+  private static final long COMPARISON_WAIT_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
+
+  private static final int OUTCOME_CACHE_BYTES = 4 << 20;
+  private static final int BYTES_PER_OUTCOME = 256;
+
   private record Key(RangeId rangeId, long producerId) {}
 
+  /** Identifies the inputs of a comparison. A batch keeps its records within one epoch. */
+  private record ComparisonKey(Key producer, short epoch, long oldestOffset, long newestOffset) {}
+
   private final RangeServices loop;
+  private final UpgradeWindow upgradeWindow;
   private final Set<Key> runningComparisons = new HashSet<>();
   private final LongAdder comparisonCount;
-  private final AdapterContext context;
 
-  /** Until then, a batch that a leader of release 0.1 let others overtake may still be resent. */
-  private long upgradeEndNanos;
+  /** The outcomes that came too late for their request, and await its retry. */
+  private final LruCache<ComparisonKey, Outcome> lateOutcomes =
+      new LruCache<>(OUTCOME_CACHE_BYTES, _ -> BYTES_PER_OUTCOME);
 
-  public EpochGuard(AdapterContext context) {
-    this.context = context;
+  EpochGuard(AdapterContext context, UpgradeWindow upgradeWindow) {
+    this.upgradeWindow = upgradeWindow;
     loop = context.localLoop();
-    upgradeEndNanos = context.getNanoTime();
-    context
-        .getMembership()
-        .addListener(
-            loop.getEventLoop(),
-            member -> {
-              if (!member.isUpgraded()) {
-                upgradeEndNanos =
-                    context.getNanoTime()
-                        + TimeUnit.SECONDS.toNanos(Range.MIN_PRODUCER_RETENTION_SECONDS);
-              }
-            });
     comparisonCount =
         context.registerCounter(
             "kafka_duplicate_searches",
@@ -78,24 +80,15 @@ public final class EpochGuard {
 
   /** As {@link RangeLeaders#appendBatch}. */
   void appendBatch(
-      RangeId rangeId,
-      BatchView batch,
-      CompletedOffsets completed,
-      AppendListener listener,
-      int tag) {
+      RangeId rangeId, BatchView batch, CompletedOffsets completed, AppendGroup listener, int tag) {
     loop.leaders()
         .appendBatch(rangeId, batch, new GuardedAppend(rangeId, batch, completed, listener), tag);
-  }
-
-  private boolean isUpgrading() {
-    return context.getNanoTime() - upgradeEndNanos < 0
-        || !context.getMembership().areAllMembersUpgraded();
   }
 
   private final class GuardedAppend implements AppendListener {
     private final Key key;
     private final CompletedOffsets completed;
-    private final AppendListener listener;
+    private final AppendGroup listener;
 
     /** Empty unless the batch starts its epoch. */
     private final BatchView copy = new BatchView();
@@ -103,8 +96,10 @@ public final class EpochGuard {
     /** The base offset of the producer's newest batch that a finished comparison has covered. */
     private long comparedOffset = NO_OFFSET;
 
+    private boolean timedOut;
+
     GuardedAppend(
-        RangeId rangeId, BatchView batch, CompletedOffsets completed, AppendListener listener) {
+        RangeId rangeId, BatchView batch, CompletedOffsets completed, AppendGroup listener) {
       key = new Key(rangeId, batch.getProducerId());
       this.completed = completed;
       this.listener = listener;
@@ -115,28 +110,28 @@ public final class EpochGuard {
     }
 
     @Override
-    public boolean admitNewEpoch(
-        int tag, LeaderRange range, long[] retainedOffsets, int idleSeconds) {
-      long newestOffset = retainedOffsets[retainedOffsets.length - 1];
+    public boolean admitNewEpoch(int tag, LeaderRange range, RetainedBatches retained) {
+      long newestOffset = retained.getNewestOffset();
       // A delayed batch of the previous epoch may have been stored during the comparison.
-      if (newestOffset == comparedOffset || newestOffset < completed.readEndOffset()) {
+      if (newestOffset == comparedOffset
+          || newestOffset < completed.readEndOffset()
+          || RetainedBatchComparison.readFirstTimestamp(copy) > retained.maxTimestamp()) {
         return true;
       }
-      if (newestOffset >= range.getCommitOffset() || !runningComparisons.add(key)) {
+      if (newestOffset >= range.getCommitOffset() || runningComparisons.contains(key)) {
         requestRetry(tag, "an earlier batch is still pending");
         return false;
       }
-      comparisonCount.increment();
-      var comparison =
-          new RetainedBatchComparison(
-              loop.reader(),
-              range,
-              copy,
-              Arrays.stream(retainedOffsets)
-                  .filter(offset -> offset >= completed.readEndOffset())
-                  .toArray(),
-              result -> handleComparison(tag, newestOffset, idleSeconds, result));
-      loop.getEventLoop().execute(comparison::compareBatches);
+      long[] offsets =
+          Arrays.stream(retained.baseOffsets())
+              .filter(offset -> offset >= completed.readEndOffset())
+              .toArray();
+      var comparisonKey = new ComparisonKey(key, copy.getProducerEpoch(), offsets[0], newestOffset);
+      Outcome lateOutcome = lateOutcomes.findValue(comparisonKey);
+      if (lateOutcome != null) {
+        return admitOutcome(tag, retained, lateOutcome);
+      }
+      startComparison(tag, range, retained, offsets, comparisonKey);
       return false;
     }
 
@@ -175,31 +170,72 @@ public final class EpochGuard {
       }
     }
 
+    private void startComparison(
+        int tag,
+        LeaderRange range,
+        RetainedBatches retained,
+        long[] offsets,
+        ComparisonKey comparisonKey) {
+      runningComparisons.add(key);
+      comparisonCount.increment();
+      Cancellable timeout =
+          loop.getEventLoop()
+              .schedule(
+                  COMPARISON_WAIT_NANOS,
+                  () -> {
+                    timedOut = true;
+                    requestRetry(tag, "the earlier batches are still being read");
+                  });
+      var comparison =
+          new RetainedBatchComparison(
+              loop.reader(),
+              range,
+              copy,
+              offsets,
+              result -> {
+                timeout.cancel();
+                handleComparison(tag, retained, comparisonKey, result);
+              });
+      loop.getEventLoop().execute(comparison::compareBatches);
+    }
+
     private void handleComparison(
-        int tag, long newestOffset, int idleSeconds, Result<Outcome> result) {
+        int tag, RetainedBatches retained, ComparisonKey comparisonKey, Result<Outcome> result) {
       runningComparisons.remove(key);
-      if (result.isFailure()) {
+      if (timedOut) {
+        if (result.isSuccess()) {
+          lateOutcomes.putValue(comparisonKey, result.getValue());
+        }
+      } else if (result.isFailure()) {
         requestRetry(tag, result.getFailure().getMessage());
-        return;
-      }
-      boolean possibleDuplicate =
-          switch (result.getValue()) {
-            case COPY -> true;
-            case NO_COPY -> false;
-            case OLDER_THAN_RETAINED ->
-                newestOffset >= completed.answeredEndOffset() && isUpgrading();
-            // The state of removed batches expires early. Otherwise each new epoch would fail the
-            // new records of every quiet partition that has a short retention.
-            case RECORDS_REMOVED ->
-                newestOffset >= completed.answeredEndOffset()
-                    && idleSeconds < Range.MIN_PRODUCER_RETENTION_SECONDS;
-          };
-      if (possibleDuplicate) {
-        listener.onAppendFailed(tag, POSSIBLE_DUPLICATE);
-      } else {
-        comparedOffset = newestOffset;
+      } else if (admitOutcome(tag, retained, result.getValue())) {
         loop.leaders().appendBatch(key.rangeId(), copy, this, tag);
       }
+    }
+
+    /** Returns whether the batch may be stored, and otherwise reports its refusal. */
+    private boolean admitOutcome(int tag, RetainedBatches retained, Outcome outcome) {
+      long newestOffset = retained.getNewestOffset();
+      boolean isUnanswered = newestOffset >= completed.answeredEndOffset();
+      boolean isRecent = retained.idleSeconds() < Range.MIN_PRODUCER_RETENTION_SECONDS;
+      boolean possibleDuplicate =
+          switch (outcome) {
+            case COPY -> true;
+            case NO_COPY -> false;
+            // State without a timestamp may come from a broker of release 0.1.
+            case OLDER_THAN_RETAINED ->
+                isUnanswered
+                    && (upgradeWindow.isOpen() || (isRecent && !retained.hasMaxTimestamp()));
+            // Without a timestamp, the state of removed batches expires early. Otherwise each new
+            // epoch would fail the new records of every quiet partition with a short retention.
+            case RECORDS_REMOVED -> isUnanswered && (isRecent || retained.hasMaxTimestamp());
+          };
+      if (possibleDuplicate) {
+        listener.onPossibleDuplicate(tag, newestOffset);
+      } else {
+        comparedOffset = newestOffset;
+      }
+      return !possibleDuplicate;
     }
 
     private void requestRetry(int tag, String reason) {

@@ -11,11 +11,12 @@ import io.seglog.protocol.BatchView;
 import io.seglog.protocol.Failures;
 import io.seglog.protocol.RangeId;
 import io.seglog.protocol.message.Failure;
+import io.seglog.protocol.message.ForwardedAppend;
 import io.seglog.protocol.message.Route;
-import io.seglog.replication.AppendListener;
 import io.seglog.replication.BatchOrder;
 import java.util.function.IntFunction;
 import org.apache.kafka.common.message.ProduceResponseData.PartitionProduceResponse;
+import org.apache.kafka.common.requests.ProduceResponse;
 import org.jspecify.annotations.Nullable;
 
 /** One batch of a Produce request. Its result is confined to the loop of the connection. */
@@ -37,6 +38,7 @@ final class PartitionAppend {
   private BatchOrder order = BatchOrder.UNCHECKED;
   private @Nullable Route resendRoute;
   private boolean reported;
+  private boolean forwarded;
   private @Nullable Failure failure;
 
   PartitionAppend(PendingProduce produce, TopicSelector topic, int partitionIndex, ByteBuf batch) {
@@ -81,6 +83,10 @@ final class PartitionAppend {
     return reported;
   }
 
+  boolean isForwarded() {
+    return forwarded;
+  }
+
   BatchOrder getOrder() {
     return order;
   }
@@ -122,19 +128,19 @@ final class PartitionAppend {
 
   /** Appends and releases the batch. Called on the loop of {@code owner}. */
   void submitBatch(
-      RangeServices owner, IntFunction<EpochGuard> guardsByLoop, AppendListener listener, int tag) {
+      RangeServices owner, IntFunction<LoopAppenders> appendersByLoop, AppendGroup group, int tag) {
     RangeId range = requireNonNull(rangeId);
     BatchView view = createView();
+    int loopIndex = owner.context().loopIndex();
     if (completedOffsets != null) {
-      guardsByLoop
-          .apply(owner.context().loopIndex())
-          .appendBatch(range, view, completedOffsets, listener, tag);
-    } else if (produce.getCall().getRequest().acks() == 0) {
-      owner
-          .leaders()
-          .appendBatch(range, view, new AppendForwarder(owner, range, view, listener), tag);
+      appendersByLoop
+          .apply(loopIndex)
+          .guard()
+          .appendBatch(range, view, completedOffsets, group, tag);
+    } else if (produce.isRetriedByBroker()) {
+      appendersByLoop.apply(loopIndex).forwarder().appendBatch(range, view, group, tag);
     } else {
-      owner.leaders().appendBatch(range, view, listener, tag);
+      owner.leaders().appendBatch(range, view, group, tag);
     }
     releaseBatch();
   }
@@ -158,6 +164,20 @@ final class PartitionAppend {
       reported = true;
       response.setBaseOffset(baseOffset).setLogStartOffset(startOffset);
       produce.completeStep();
+    }
+  }
+
+  void reportForwardedCommit(ForwardedAppend result) {
+    forwarded = true;
+    reportCommit(
+        result.hasBaseOffset() ? result.getBaseOffset() : ProduceResponse.INVALID_OFFSET,
+        result.hasStartOffset() ? result.getStartOffset() : ProduceResponse.INVALID_OFFSET);
+  }
+
+  void reportPossibleDuplicate(long newestOffset) {
+    if (!reported) {
+      getTracker().recordPossibleDuplicate(requireNonNull(sequence).producerId(), newestOffset);
+      reportFailure(EpochGuard.POSSIBLE_DUPLICATE);
     }
   }
 

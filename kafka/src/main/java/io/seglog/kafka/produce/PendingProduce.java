@@ -4,6 +4,7 @@ import io.netty.buffer.ByteBuf;
 import io.seglog.kafka.cluster.AdapterContext;
 import io.seglog.kafka.cluster.RangeServices;
 import io.seglog.kafka.cluster.TopicSelector;
+import io.seglog.kafka.connection.ClientLibrary;
 import io.seglog.kafka.connection.KafkaCall;
 import io.seglog.metadata.admin.ShardMonitor;
 import io.seglog.protocol.Failures;
@@ -23,12 +24,11 @@ final class PendingProduce {
   private static final Failure SHARD_TIMEOUT =
       Failures.create(ErrorCode.TIMEOUT, "the append waits for an unavailable metadata shard");
 
-  private static final Failure EPOCH_TIMEOUT =
-      Failures.create(
-          ErrorCode.TIMEOUT, "the first batch of the producer's epoch is still pending");
+  /** KafkaJS sends no name, so only its newest Produce version tells it from some other clients. */
+  private static final int MAX_KAFKAJS_VERSION = 7;
 
   private final AdapterContext context;
-  private final IntFunction<EpochGuard> guardsByLoop;
+  private final IntFunction<LoopAppenders> appendersByLoop;
   private final KafkaCall<ProduceRequest> call;
   private final ProduceResponder responder;
   private final ProduceResponseData response = new ProduceResponseData();
@@ -47,8 +47,8 @@ final class PendingProduce {
       AdapterContext context,
       KafkaCall<ProduceRequest> call,
       ProduceResponder responder,
-      IntFunction<EpochGuard> guardsByLoop) {
-    this.guardsByLoop = guardsByLoop;
+      IntFunction<LoopAppenders> appendersByLoop) {
+    this.appendersByLoop = appendersByLoop;
     this.context = context;
     this.call = call;
     this.responder = responder;
@@ -69,6 +69,20 @@ final class PendingProduce {
 
   int getMaxBatchBytes() {
     return maxBatchBytes;
+  }
+
+  boolean expectsResponse() {
+    return call.getRequest().acks() != 0;
+  }
+
+  /**
+   * Returns whether a retriable error could lose the batches. KafkaJS omits from a retry those
+   * whose new leader has already answered another part of the same send, and reports success.
+   */
+  boolean isRetriedByBroker() {
+    return !expectsResponse()
+        || (call.getVersion() <= MAX_KAFKAJS_VERSION
+            && call.getConnection().getClientLibrary() == ClientLibrary.OTHER);
   }
 
   boolean isComplete() {
@@ -96,7 +110,7 @@ final class PendingProduce {
     int loopIndex = owner.context().loopIndex();
     AppendGroup group = groups[loopIndex];
     if (group == null) {
-      group = new AppendGroup(context, owner, call, guardsByLoop);
+      group = new AppendGroup(context, owner, call, appendersByLoop);
       groups[loopIndex] = group;
     }
     group.addAppend(append);
@@ -120,18 +134,13 @@ final class PendingProduce {
   }
 
   /** A slow append keeps waiting unless its shard is down, because a timeout causes a retry. */
-  void probeShards(ShardMonitor shards, boolean isOldest) {
+  void probeShards(ShardMonitor shards) {
     List<AppendGroup> slowGroups = List.copyOf(submittedGroups);
     submittedGroups.clear();
     slowGroups.forEach(AppendGroup::stopHoldingReports);
     for (PartitionAppend append : appends) {
       RangeId rangeId = append.getRangeId();
-      BatchSequence sequence = append.getSequence();
-      if (isOldest && sequence != null && sequence.startsLaterEpoch()) {
-        // A slow comparison must not make the whole connection time out, which starts another
-        // epoch.
-        append.reportFailure(EPOCH_TIMEOUT);
-      } else if (rangeId != null && !append.isReported() && !slowGroups.isEmpty()) {
+      if (rangeId != null && !append.isReported() && !slowGroups.isEmpty()) {
         shards.probeShard(rangeId.getTopicId(), () -> append.reportFailure(SHARD_TIMEOUT));
       }
     }

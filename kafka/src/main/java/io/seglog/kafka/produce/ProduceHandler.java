@@ -23,7 +23,7 @@ public final class ProduceHandler {
   private static final int BYTES_PER_TRACKER = 256;
 
   private final AdapterContext context;
-  private final IntFunction<EpochGuard> guardsByLoop;
+  private final IntFunction<LoopAppenders> appendersByLoop;
   private final TopicDirectory directory;
   private final RedirectedBatches redirectedBatches;
 
@@ -33,13 +33,13 @@ public final class ProduceHandler {
   private final Executor responseExecutor;
   private long sessionCount;
 
-  /** {@code guardsByLoop} is called on the loop whose index it gets. */
+  /** {@code appendersByLoop} is called on the loop whose index it gets. */
   public ProduceHandler(
       AdapterContext context,
       TopicDirectory directory,
       RedirectedBatches redirectedBatches,
-      IntFunction<EpochGuard> guardsByLoop) {
-    this.guardsByLoop = guardsByLoop;
+      IntFunction<LoopAppenders> appendersByLoop) {
+    this.appendersByLoop = appendersByLoop;
     this.context = context;
     this.redirectedBatches = redirectedBatches;
     this.directory = directory;
@@ -60,6 +60,10 @@ public final class ProduceHandler {
         ApiKeys.INIT_PRODUCER_ID, 5, InitProducerIdRequest.class, this::initializeProducer);
   }
 
+  ProduceResponder getResponder(KafkaConnection connection) {
+    return connection.getState(ProduceSession.class, this::createSession).getResponder();
+  }
+
   private ProduceSession createSession(KafkaConnection connection) {
     return new ProduceSession(
         context,
@@ -73,7 +77,7 @@ public final class ProduceHandler {
             trackersByKey,
             sessionCount++,
             responseExecutor,
-            guardsByLoop));
+            appendersByLoop));
   }
 
   /** Ids are random, so a new producer depends on no shard. */

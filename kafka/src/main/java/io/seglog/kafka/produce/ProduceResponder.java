@@ -21,6 +21,7 @@ import io.seglog.runtime.loop.CoalescedTask;
 import java.util.ArrayDeque;
 import java.util.List;
 import java.util.concurrent.Executor;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.IntFunction;
 import org.apache.kafka.common.message.ProduceResponseData;
@@ -37,6 +38,8 @@ final class ProduceResponder {
   /** Half of the Java producer's default {@code batch.size}. */
   private static final int MAX_DELAYED_BATCH_BYTES = 8 << 10;
 
+  private static final long IDLE_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
+
   private static final Failure PREDECESSOR_FAILED =
       Failures.create(ErrorCode.OUTCOME_UNKNOWN, "the preceding batch must be sent again first");
 
@@ -44,7 +47,7 @@ final class ProduceResponder {
   record TrackerKey(long connectionNumber, RangeId rangeId) {}
 
   private final AdapterContext context;
-  private final IntFunction<EpochGuard> guardsByLoop;
+  private final IntFunction<LoopAppenders> appendersByLoop;
   private final TopicDirectory directory;
   private final KafkaConnection connection;
   private final LongAdder possibleDuplicateCount;
@@ -55,6 +58,13 @@ final class ProduceResponder {
   private final CoalescedTask pacedResponseTask;
   private boolean progressCheckScheduled;
   private boolean combinesPartitions;
+  private boolean closesAfterResponses;
+  private boolean idleCheckScheduled;
+
+  /** The requests with {@code acks=0} so far, and their count at the last {@link #pollBacklog}. */
+  private long unacknowledgedRequestCount;
+
+  private long polledRequestCount;
 
   /** Whether the newest request arrived before the response to the previous one was sent. */
   private boolean pipelining;
@@ -66,8 +76,8 @@ final class ProduceResponder {
       LruCache<TrackerKey, SequenceTracker> trackersByKey,
       long connectionNumber,
       Executor responseExecutor,
-      IntFunction<EpochGuard> guardsByLoop) {
-    this.guardsByLoop = guardsByLoop;
+      IntFunction<LoopAppenders> appendersByLoop) {
+    this.appendersByLoop = appendersByLoop;
     this.trackersByKey = trackersByKey;
     this.connectionNumber = connectionNumber;
     this.context = context;
@@ -85,11 +95,29 @@ final class ProduceResponder {
   }
 
   PendingProduce startProduce(KafkaCall<ProduceRequest> call) {
-    var produce = new PendingProduce(context, call, this, guardsByLoop);
+    var produce = new PendingProduce(context, call, this, appendersByLoop);
     pipelining = !produces.isEmpty();
     produces.add(produce);
+    unacknowledgedRequestCount += produce.expectsResponse() ? 0 : 1;
     scheduleProgressCheck();
     return produce;
+  }
+
+  /** KafkaJS can lose the records of a request that gets no response. */
+  void closeOutputBetweenRequests() {
+    closesAfterResponses = true;
+    closeOutputIfAnswered();
+  }
+
+  boolean hasUnacknowledgedRequests() {
+    return unacknowledgedRequestCount > 0;
+  }
+
+  /** Returns whether requests with {@code acks=0} have arrived since the last call, or wait. */
+  boolean pollBacklog() {
+    boolean hasNewRequests = polledRequestCount != unacknowledgedRequestCount;
+    polledRequestCount = unacknowledgedRequestCount;
+    return hasNewRequests || (hasUnacknowledgedRequests() && isBusy());
   }
 
   SequenceTracker getTracker(RangeId rangeId) {
@@ -133,6 +161,45 @@ final class ProduceResponder {
     while (!produces.isEmpty() && produces.getFirst().isComplete()) {
       sendResponse(produces.removeFirst());
     }
+    closeOutputIfAnswered();
+  }
+
+  private void closeOutputIfAnswered() {
+    if (closesAfterResponses
+        && produces.stream()
+            .noneMatch(produce -> produce.expectsResponse() && produce.isRetriedByBroker())) {
+      connection.closeOutput();
+    }
+  }
+
+  private boolean isBusy() {
+    return !produces.isEmpty() || connection.isReadingPaused();
+  }
+
+  /**
+   * Only a disconnect makes a producer with acks=0 refresh its metadata. It waits for an idle
+   * interval, because the producer's next batches would overtake any that are still to be
+   * forwarded.
+   */
+  private void closeOutputWhenIdle() {
+    if (idleCheckScheduled) {
+      return;
+    }
+    idleCheckScheduled = true;
+    long requestCount = unacknowledgedRequestCount;
+    boolean wasBusy = isBusy();
+    context
+        .getEventLoop()
+        .schedule(
+            IDLE_INTERVAL_NANOS,
+            () -> {
+              idleCheckScheduled = false;
+              if (!wasBusy && !isBusy() && requestCount == unacknowledgedRequestCount) {
+                connection.closeOutput();
+              } else {
+                closeOutputWhenIdle();
+              }
+            });
   }
 
   /** One timer serves all requests, because only the oldest can delay the others. */
@@ -150,8 +217,7 @@ final class ProduceResponder {
               progressCheckScheduled = false;
               if (!oldest.isComplete()) {
                 List.copyOf(produces)
-                    .forEach(produce ->
-                        produce.probeShards(directory.getShardMonitor(), produce.equals(oldest)));
+                    .forEach(produce -> produce.probeShards(directory.getShardMonitor()));
               }
               scheduleProgressCheck();
             });
@@ -162,8 +228,10 @@ final class ProduceResponder {
     var hints =
         new LeaderHints(context.getMembership(), call.getVersion() >= FIRST_LEADER_HINT_VERSION);
     boolean failed = false;
+    boolean forwarded = false;
     for (PartitionAppend append : produce.getAppends()) {
       failed |= append.getFailure() != null;
+      forwarded |= append.isForwarded();
       describeResult(append, hints);
     }
     if (call.getRequest().acks() != 0) {
@@ -174,11 +242,13 @@ final class ProduceResponder {
       return;
     }
     if (failed) {
-      // Only a disconnect makes a producer with acks=0 refresh its metadata. A full close would
-      // discard the batches that it has sent since.
+      // A full close would discard the batches that the producer has sent since.
       connection.closeOutput();
     }
     call.skipResponse();
+    if (forwarded) {
+      closeOutputWhenIdle();
+    }
   }
 
   private void describeResult(PartitionAppend append, LeaderHints hints) {

@@ -57,6 +57,15 @@ final class RetainedBatchComparison {
     }
   }
 
+  /** Returns the timestamp that the producer gave to the first record of {@code batch}. */
+  static long readFirstTimestamp(BatchView batch) {
+    try (var cursor = new RecordCursor()) {
+      cursor.openBatch(batch);
+      cursor.nextRecord();
+      return cursor.getCreateTimestamp();
+    }
+  }
+
   void compareBatches() {
     compareBatch(0);
   }

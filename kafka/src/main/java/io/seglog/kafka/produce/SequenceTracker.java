@@ -37,8 +37,11 @@ final class SequenceTracker {
   private Errors lastError = Errors.NONE;
   private long acknowledgedEndOffset;
 
-  /** Possible duplicates that were refused since the last acknowledgement. */
+  /** The possible duplicates that were refused while one batch was the producer's newest. */
   private int refusedDuplicateCount;
+
+  private long refusedProducerId;
+  private long refusedNewestOffset;
 
   SequenceTracker(ClientLibrary library) {
     this.library = library;
@@ -53,14 +56,17 @@ final class SequenceTracker {
       awaitedResend = null;
     }
     boolean oldest = batch.baseSequence() == 0 || batch.isSuccessorOf(lastAcknowledged);
-    if (library != ClientLibrary.JAVA) {
+    if (library == ClientLibrary.JAVA) {
+      // It sends new batches to a new leader while older ones are in flight to the previous one,
+      // but it resends a batch only once that is its oldest.
+      oldest |= resent;
+    } else {
       // These clients drain a partition after an error or a leader change, and resend in order.
-      return oldest || batch.equals(awaitedResend) ? BatchOrder.OLDEST : BatchOrder.WITHIN_WINDOW;
+      oldest |= batch.equals(awaitedResend);
     }
-    // The Java client sends new batches to a new leader while older ones are in flight to the
-    // previous one, but it resends a batch only once that is its oldest.
-    oldest |= resent;
-    boolean inOrder = oldest || batch.isSuccessorOf(lastInOrder);
+    // One thread of librdkafka can send a new batch while another still requeues its predecessor.
+    boolean inOrder =
+        oldest || resent || batch.isSuccessorOf(lastInOrder) || !library.handlesAllRetries();
     lastInOrder = inOrder ? batch : null;
     if (oldest) {
       return BatchOrder.OLDEST;
@@ -110,14 +116,25 @@ final class SequenceTracker {
     }
     lastFailed = batch;
     lastInOrder = null;
-    refusedDuplicateCount += error == EpochGuard.POSSIBLE_DUPLICATE_ERROR ? 1 : 0;
     return lastError;
   }
 
+  /** Counts a refusal at which the producer's newest stored batch had {@code newestOffset}. */
+  void recordPossibleDuplicate(long producerId, long newestOffset) {
+    if (producerId != refusedProducerId || newestOffset != refusedNewestOffset) {
+      refusedDuplicateCount = 0;
+    }
+    refusedDuplicateCount++;
+    refusedProducerId = producerId;
+    refusedNewestOffset = newestOffset;
+  }
+
   CompletedOffsets getCompletedOffsets(long producerId) {
-    if (refusedDuplicateCount >= ProducerTable.RETAINED_BATCH_COUNT) {
-      // Each refusal has completed one of the at most five batches that were in flight.
-      return new CompletedOffsets(Long.MAX_VALUE, Long.MAX_VALUE);
+    if (refusedDuplicateCount >= ProducerTable.RETAINED_BATCH_COUNT
+        && producerId == refusedProducerId) {
+      // Each refusal has completed one of the at most five batches that were in flight. That says
+      // nothing about a batch that was stored since.
+      return new CompletedOffsets(refusedNewestOffset + 1, refusedNewestOffset + 1);
     }
     long endOffset =
         lastAcknowledged != null && lastAcknowledged.producerId() == producerId

@@ -92,9 +92,9 @@ class SequenceTrackerTest {
   void stopsSuspectingDuplicatesAfterFiveRefusals() {
     for (int count = 0; count < 5; count++) {
       assertThat(tracker.getCompletedOffsets(PRODUCER_ID).readEndOffset()).isZero();
-      tracker.recordFailure(createBatch(0), EpochGuard.POSSIBLE_DUPLICATE_ERROR);
+      tracker.recordPossibleDuplicate(PRODUCER_ID, 30);
     }
-    assertThat(tracker.getCompletedOffsets(PRODUCER_ID).readEndOffset()).isEqualTo(Long.MAX_VALUE);
+    assertThat(tracker.getCompletedOffsets(PRODUCER_ID).readEndOffset()).isEqualTo(31);
   }
 
   private static List<BatchOrder> submitBatches(SequenceTracker tracker, int... baseSequences) {

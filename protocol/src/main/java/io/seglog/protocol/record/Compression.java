@@ -51,7 +51,7 @@ public enum Compression {
         : this;
   }
 
-  static Compression fromAttributes(int attributes) {
+  public static Compression fromAttributes(int attributes) {
     for (Compression compression : VALUES) {
       if (compression.code == (attributes & ATTRIBUTE_MASK)) {
         return compression;

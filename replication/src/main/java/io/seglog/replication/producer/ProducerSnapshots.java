@@ -18,7 +18,10 @@ public final class ProducerSnapshots {
    * Size of an entry whose fields all have their greatest values, for batches that passed
    * validation. It is below 128, so each length prefix is one byte.
    */
-  private static final int MAX_ENTRY_BYTES = 80;
+  private static final int MAX_ENTRY_BYTES = 91;
+
+  /** A larger table omits its timestamps, so that they cannot make it too large for a seal. */
+  private static final int MAX_TIMESTAMPED_PRODUCER_COUNT = 12_000;
 
   private ProducerSnapshots() {}
 
@@ -89,6 +92,10 @@ public final class ProducerSnapshots {
     output.writeInt32(ProducerEntry.NEXT_SEQUENCE_FIELD_NUMBER, table.getNextSequence(entry));
     output.writeInt32(
         ProducerEntry.IDLE_SECONDS_FIELD_NUMBER, nowSeconds - table.getAppendSeconds(entry));
+    if (table.getProducerCount() <= MAX_TIMESTAMPED_PRODUCER_COUNT
+        && table.getMaxTimestamp(entry) != RetainedBatches.UNKNOWN_TIMESTAMP) {
+      output.writeInt64(ProducerEntry.MAX_TIMESTAMP_FIELD_NUMBER, table.getMaxTimestamp(entry));
+    }
     int countsIndex = beginField(output, ProducerEntry.RECORD_COUNTS_FIELD_NUMBER);
     for (int i = table.getBatchCount(entry) - 1; i >= 0; i--) {
       output.writeInt32NoTag(table.getRecordCount(entry, i));
@@ -124,6 +131,7 @@ public final class ProducerSnapshots {
     int sequence = 0;
     int idleSeconds = 0;
     int batchCount = 0;
+    long maxTimestamp = RetainedBatches.UNKNOWN_TIMESTAMP;
     var recordCounts = new long[ProducerTable.RETAINED_BATCH_COUNT];
     var offsetDeltas = new long[ProducerTable.RETAINED_BATCH_COUNT];
     for (int tag = input.readTag(); tag != 0; tag = input.readTag()) {
@@ -132,6 +140,7 @@ public final class ProducerSnapshots {
         case ProducerEntry.EPOCH_FIELD_NUMBER -> epoch = input.readInt32();
         case ProducerEntry.NEXT_SEQUENCE_FIELD_NUMBER -> sequence = input.readInt32();
         case ProducerEntry.IDLE_SECONDS_FIELD_NUMBER -> idleSeconds = input.readInt32();
+        case ProducerEntry.MAX_TIMESTAMP_FIELD_NUMBER -> maxTimestamp = input.readInt64();
         case ProducerEntry.RECORD_COUNTS_FIELD_NUMBER ->
             batchCount = readPackedValues(input, recordCounts);
         case ProducerEntry.OFFSET_DELTAS_FIELD_NUMBER -> readPackedValues(input, offsetDeltas);
@@ -143,6 +152,7 @@ public final class ProducerSnapshots {
       sequence -= (int) recordCounts[i];
     }
     int entry = table.prepareEntry(producerId, (short) epoch, sequence, nowSeconds - idleSeconds);
+    table.raiseMaxTimestamp(entry, maxTimestamp);
     long offset = 0;
     for (int i = 0; i < batchCount; i++) {
       offset += offsetDeltas[i];

@@ -2,6 +2,8 @@ package io.seglog.replication.producer;
 
 import io.seglog.protocol.BatchView;
 import io.seglog.protocol.Hashes;
+import io.seglog.protocol.record.Compression;
+import io.seglog.protocol.record.RecordCursor;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.OptionalLong;
@@ -47,7 +49,12 @@ public final class ProducerTable {
   private static final int NO_ENTRY = -1;
   private static final int[] NO_ENTRIES = {};
 
+  private static final long[] NO_TIMESTAMPS = {};
+
   private int[] entries = NO_ENTRIES;
+
+  /** Element i is the {@link RetainedBatches#maxTimestamp} of entry {@code i * ENTRY_LENGTH}. */
+  private long[] maxTimestamps = NO_TIMESTAMPS;
 
   /**
    * A copy of {@code entries.length - 1}, so that an entry can load before the array's header has.
@@ -115,6 +122,16 @@ public final class ProducerTable {
     return windowFull ? SequenceStatus.WINDOW_FULL : SequenceStatus.NEXT;
   }
 
+  /** Returns whether a known producer has skipped sequences of its epoch before {@code batch}. */
+  public boolean followsGap(BatchView batch) {
+    int entry = findEntry(batch.getProducerId());
+    if (entry == NO_ENTRY || batch.getProducerEpoch() != getEpoch(entry)) {
+      return false;
+    }
+    int skippedCount = (batch.getBaseSequence() - getNextSequence(entry)) & SEQUENCE_MASK;
+    return skippedCount > 0 && skippedCount <= SEQUENCE_MASK / 2;
+  }
+
   /** Returns the base offset of the original of a {@link SequenceStatus#RETRY}. */
   public long getOriginalOffset(BatchView batch) {
     int entry = findEntry(batch.getProducerId());
@@ -129,9 +146,13 @@ public final class ProducerTable {
     return offsets;
   }
 
-  /** Returns when a known producer's newest batch was recorded. */
-  public int getLastAppendSeconds(long producerId) {
-    return getAppendSeconds(findEntry(producerId));
+  /** Requires a known producer that has a retained batch. */
+  public RetainedBatches describeRetainedBatches(long producerId, int nowSeconds) {
+    int entry = findEntry(producerId);
+    return new RetainedBatches(
+        listRetainedOffsets(producerId),
+        nowSeconds - getAppendSeconds(entry),
+        getMaxTimestamp(entry));
   }
 
   /** Records a batch that has its offset. */
@@ -141,6 +162,7 @@ public final class ProducerTable {
       int entry =
           prepareEntry(producerId, batch.getProducerEpoch(), batch.getBaseSequence(), nowSeconds);
       addBatch(entry, batch.getRecordCount(), batch.getBaseOffset());
+      raiseMaxTimestamp(entry, findMaxCreateTimestamp(batch));
       if (producerCount >= REPLAY_PRODUCER_LIMIT) {
         evictExcessProducers();
       }
@@ -166,6 +188,7 @@ public final class ProducerTable {
       for (int i = batchCount - 1; i >= 0; i--) {
         addBatch(entry, newer.getRecordCount(source, i), newer.getBaseOffset(source, i));
       }
+      raiseMaxTimestamp(entry, newer.getMaxTimestamp(source));
     }
   }
 
@@ -243,6 +266,7 @@ public final class ProducerTable {
     if (getEpoch(entry) != epoch || getNextSequence(entry) != wrappedSequence) {
       setHeader(entry, epoch, 0);
       entries[entry + NEXT_SEQUENCE] = wrappedSequence;
+      maxTimestamps[entry / ENTRY_LENGTH] = Long.MIN_VALUE;
     }
     entries[entry + APPEND_SECONDS] = appendSeconds;
     return entry;
@@ -261,6 +285,35 @@ public final class ProducerTable {
     entries[entry + OFFSET_GAPS] = (int) gap;
     setLong(entry + NEWEST_OFFSET, baseOffset);
     setHeader(entry, getEpoch(entry), olderCount + 1);
+  }
+
+  long getMaxTimestamp(int entry) {
+    return maxTimestamps[entry / ENTRY_LENGTH];
+  }
+
+  void raiseMaxTimestamp(int entry, long timestamp) {
+    maxTimestamps[entry / ENTRY_LENGTH] = Math.max(getMaxTimestamp(entry), timestamp);
+  }
+
+  /**
+   * {@code LogAppendTime} overwrites the greatest timestamp in the header. Compressed records are
+   * not read, because a replica's append must not depend on a codec.
+   */
+  private static long findMaxCreateTimestamp(BatchView batch) {
+    if (!batch.hasAppendTime()) {
+      return batch.getMaxTimestamp();
+    }
+    if (Compression.fromAttributes(batch.getAttributes()) != Compression.NONE) {
+      return RetainedBatches.UNKNOWN_TIMESTAMP;
+    }
+    long maxTimestamp = Long.MIN_VALUE;
+    try (var cursor = new RecordCursor()) {
+      cursor.openBatch(batch);
+      while (cursor.nextRecord()) {
+        maxTimestamp = Math.max(maxTimestamp, cursor.getCreateTimestamp());
+      }
+    }
+    return maxTimestamp;
   }
 
   long getProducerId(int entry) {
@@ -349,6 +402,7 @@ public final class ProducerTable {
     int entry = probeEntries(producerId);
     setLong(entry + PRODUCER_ID, producerId);
     entries[entry + HEADER] = OCCUPIED_BIT;
+    maxTimestamps[entry / ENTRY_LENGTH] = Long.MIN_VALUE;
     producerCount++;
     return entry;
   }
@@ -366,15 +420,14 @@ public final class ProducerTable {
     var rebuilt = new ProducerTable();
     rebuilt.entries = new int[computeArrayLength(capacity)];
     rebuilt.indexMask = rebuilt.entries.length - 1;
+    rebuilt.maxTimestamps = new long[rebuilt.entries.length / ENTRY_LENGTH];
     for (int entry : retainedEntries) {
-      System.arraycopy(
-          entries,
-          entry,
-          rebuilt.entries,
-          rebuilt.probeEntries(getProducerId(entry)),
-          ENTRY_LENGTH);
+      int rebuiltEntry = rebuilt.probeEntries(getProducerId(entry));
+      System.arraycopy(entries, entry, rebuilt.entries, rebuiltEntry, ENTRY_LENGTH);
+      rebuilt.maxTimestamps[rebuiltEntry / ENTRY_LENGTH] = getMaxTimestamp(entry);
     }
     entries = rebuilt.entries;
+    maxTimestamps = rebuilt.maxTimestamps;
     indexMask = rebuilt.indexMask;
     producerCount = retainedEntries.length;
   }

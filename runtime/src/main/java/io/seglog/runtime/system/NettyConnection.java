@@ -26,7 +26,6 @@ import java.net.ConnectException;
 import java.security.cert.X509Certificate;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
 import javax.net.ssl.SSLHandshakeException;
 import org.jspecify.annotations.Nullable;
@@ -50,8 +49,6 @@ final class NettyConnection extends ChannelInboundHandlerAdapter implements Conn
    * This much is sent without waiting for the end of the iteration, while it is in the CPU cache.
    */
   private static final int EAGER_FLUSH_BYTES = 64 << 10;
-
-  private static final long DRAIN_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(30);
 
   private final Address remoteAddress;
   private final FrameAssembler assembler = new FrameAssembler();
@@ -378,7 +375,6 @@ final class NettyConnection extends ChannelInboundHandlerAdapter implements Conn
       return;
     }
     draining = true;
-    eventLoop.schedule(DRAIN_TIMEOUT_NANOS, this::reportPeerClose);
     // The handler may have paused because the closed socket was not writable.
     eventLoop.execute(this::reportWritable);
     eventLoop.execute(this::deliverFrames);

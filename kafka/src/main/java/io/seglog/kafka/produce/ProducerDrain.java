@@ -1,0 +1,93 @@
+package io.seglog.kafka.produce;
+
+import io.seglog.kafka.connection.KafkaConnection;
+import io.seglog.runtime.EventLoop;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.TimeUnit;
+import org.apache.kafka.common.protocol.ApiKeys;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Ends the connections of one loop, and waits for the batches with {@code acks=0} in them. */
+public final class ProducerDrain {
+  private static final Logger LOG = LoggerFactory.getLogger(ProducerDrain.class);
+
+  private static final long POLL_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(20);
+
+  /** A client that neither closes nor sends for this many polls has no backlog. */
+  private static final int MAX_IDLE_POLL_COUNT = 100;
+
+  /** Limits the wait for a client that ignores the end of the stream and keeps sending. */
+  private static final int MAX_POLL_COUNT = 2000;
+
+  private final EventLoop eventLoop;
+  private final Set<KafkaConnection> connections;
+  private final ProduceHandler handler;
+  private final AppendForwarder forwarder;
+  private int pollCount;
+  private int idlePollCount;
+
+  /** {@code connections} is a live view, which a connection leaves once it is finished. */
+  public ProducerDrain(
+      EventLoop eventLoop,
+      Set<KafkaConnection> connections,
+      ProduceHandler handler,
+      AppendForwarder forwarder) {
+    this.eventLoop = eventLoop;
+    this.connections = connections;
+    this.handler = handler;
+    this.forwarder = forwarder;
+  }
+
+  /** A later call continues with the same time limits. */
+  public void drainConnections(Runnable callback) {
+    for (KafkaConnection connection : List.copyOf(connections)) {
+      // The socket buffers bound the backlog, but a quota could delay it beyond any timeout.
+      connection.liftWriteQuota();
+      if (connection.hasUsedApi(ApiKeys.PRODUCE)) {
+        handler.getResponder(connection).closeOutputBetweenRequests();
+      } else {
+        connection.closeOutput();
+      }
+    }
+    awaitProducers(callback);
+  }
+
+  /**
+   * Disconnects only the producers with {@code acks=0}, and returns whether a batch of theirs has
+   * arrived since the last call or is not stored yet.
+   */
+  public boolean disconnectUnacknowledgedProducers() {
+    boolean hasBacklog = forwarder.hasDetachedBatches();
+    for (KafkaConnection connection : List.copyOf(connections)) {
+      if (connection.hasUsedApi(ApiKeys.PRODUCE)
+          && handler.getResponder(connection).hasUnacknowledgedRequests()) {
+        connection.liftWriteQuota();
+        connection.closeOutput();
+        hasBacklog |= handler.getResponder(connection).pollBacklog();
+      }
+    }
+    return hasBacklog;
+  }
+
+  private void awaitProducers(Runnable callback) {
+    boolean hasProducers = false;
+    boolean hasBacklog = forwarder.hasDetachedBatches();
+    for (KafkaConnection connection : connections) {
+      if (connection.hasUsedApi(ApiKeys.PRODUCE)) {
+        hasProducers = true;
+        hasBacklog |= handler.getResponder(connection).pollBacklog();
+      }
+    }
+    idlePollCount = hasBacklog ? 0 : idlePollCount + 1;
+    if (!hasBacklog && (!hasProducers || idlePollCount > MAX_IDLE_POLL_COUNT)) {
+      callback.run();
+    } else if (++pollCount > MAX_POLL_COUNT) {
+      LOG.warn("stopping although Kafka batches with acks=0 may not be stored yet");
+      callback.run();
+    } else {
+      eventLoop.schedule(POLL_INTERVAL_NANOS, () -> awaitProducers(callback));
+    }
+  }
+}

@@ -1,0 +1,280 @@
+package io.seglog.kafka.produce;
+
+import static java.util.Objects.requireNonNull;
+
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
+import io.seglog.kafka.cluster.AdapterContext;
+import io.seglog.protocol.BatchView;
+import io.seglog.protocol.Failures;
+import io.seglog.protocol.RangeId;
+import io.seglog.protocol.Result;
+import io.seglog.protocol.message.ErrorCode;
+import io.seglog.protocol.message.Failure;
+import io.seglog.protocol.message.ForwardedAppend;
+import io.seglog.protocol.message.Route;
+import io.seglog.replication.AppendListener;
+import io.seglog.replication.BatchOrder;
+import io.seglog.replication.LeaderRange;
+import java.util.List;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The incomplete batches of one range in an {@link AppendForwarder}.
+ *
+ * <p>After a refusal, batches are sent in rounds. A round starts once none is in flight, and sends
+ * all that wait to one broker in arrival order, so that no batch overtakes a redirected one.
+ */
+final class RetryQueue {
+  private static final long RETRY_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(20);
+
+  /** Longer than a planned move. A reported failure disconnects the producer. */
+  private static final long DETACH_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
+
+  private final AdapterContext context;
+  private final AppendForwarder forwarder;
+  private final RangeId rangeId;
+  private final NavigableMap<Long, RetriedAppend> waitingAppendsByIndex = new TreeMap<>();
+  private long appendCount;
+  private int inFlightCount;
+  private int greatestEpoch = -1;
+
+  /** The target of the next round, or null for this broker. */
+  private @Nullable Route route;
+
+  /** The newest retryable failure. Rounds start with the first. */
+  private @Nullable Failure lastRefusal;
+
+  /** Whether a refusal has named a newer route since the last round started. */
+  private boolean routeAdvanced;
+
+  private boolean roundScheduled;
+
+  RetryQueue(AdapterContext context, AppendForwarder forwarder, RangeId rangeId) {
+    this.context = context;
+    this.forwarder = forwarder;
+    this.rangeId = rangeId;
+  }
+
+  void addBatch(BatchView batch, AppendGroup group, int tag) {
+    var append = new RetriedAppend(batch, group, tag);
+    if (lastRefusal != null) {
+      waitingAppendsByIndex.put(append.index, append);
+    } else {
+      inFlightCount++;
+      context.localLoop().leaders().appendBatch(rangeId, batch, append, tag);
+    }
+  }
+
+  private void completeAttempt() {
+    if (--inFlightCount > 0 || roundScheduled) {
+      return;
+    }
+    if (waitingAppendsByIndex.isEmpty()) {
+      forwarder.removeQueue(rangeId);
+      return;
+    }
+    roundScheduled = true;
+    if (routeAdvanced) {
+      context.getEventLoop().execute(this::startRound);
+      return;
+    }
+    // A report may add a batch inline.
+    for (RetriedAppend append : List.copyOf(waitingAppendsByIndex.values())) {
+      append.handleStall(requireNonNull(lastRefusal));
+    }
+    context.getEventLoop().schedule(RETRY_DELAY_NANOS, this::startRound);
+  }
+
+  private void startRound() {
+    List<RetriedAppend> appends = List.copyOf(waitingAppendsByIndex.values());
+    waitingAppendsByIndex.clear();
+    roundScheduled = false;
+    routeAdvanced = false;
+    Route target = route;
+    // The extra count keeps inline results from ending the round early.
+    inFlightCount = appends.size() + 1;
+    appends.forEach(append -> append.sendBatch(target));
+    completeAttempt();
+  }
+
+  private void recordRefusal(Failure failure, boolean isLocal) {
+    lastRefusal = failure;
+    Route hint = failure.hasRoute() ? failure.getRoute() : null;
+    if (hint != null && hint.getEpoch() > greatestEpoch) {
+      greatestEpoch = hint.getEpoch();
+      route = hint;
+      routeAdvanced = true;
+    } else if (!routeAdvanced) {
+      // Without a newer route, this broker learns the leader from the shard or recovers the range.
+      route = isLocal ? hint : null;
+    }
+  }
+
+  private final class RetriedAppend implements AppendListener {
+    private final long index = appendCount++;
+    private final ByteBuf bytes;
+    private final int tag;
+    private final boolean isIdempotent;
+    private final long startNanos = context.getNanoTime();
+    private final long timeoutNanos;
+
+    /** Null once the request has its result, while a batch with {@code acks=0} is still retried. */
+    private @Nullable AppendGroup group;
+
+    RetriedAppend(BatchView batch, AppendGroup group, int tag) {
+      this.group = group;
+      this.tag = tag;
+      bytes = Unpooled.buffer(batch.getSizeBytes());
+      batch.copyBytesTo(bytes);
+      isIdempotent = batch.getProducerId() != BatchView.NO_PRODUCER_ID;
+      timeoutNanos = group.getRetryTimeoutNanos();
+    }
+
+    @Override
+    public boolean mayAwaitSegment(int tag) {
+      return group == null || group.mayAwaitSegment(tag);
+    }
+
+    @Override
+    public long getWriterKey(long producerId) {
+      return group == null ? producerId : group.getWriterKey(producerId);
+    }
+
+    @Override
+    public BatchOrder getBatchOrder(int tag) {
+      return group == null ? BatchOrder.UNCHECKED : group.getBatchOrder(tag);
+    }
+
+    /** aiokafka does so. It never starts a new epoch, so a sequence error would be permanent. */
+    @Override
+    public boolean maySkipSequences(int tag) {
+      return getBatchOrder(tag) != BatchOrder.UNCHECKED;
+    }
+
+    @Override
+    public void onResendRequired(int tag, LeaderRange range) {
+      if (followsWaitingBatch()) {
+        waitingAppendsByIndex.put(index, this);
+      } else {
+        requireNonNull(group).onResendRequired(tag, range);
+      }
+      completeAttempt();
+    }
+
+    @Override
+    public void onAppendTime(int tag, long timeMillis) {
+      if (group != null) {
+        group.onAppendTime(tag, timeMillis);
+      }
+    }
+
+    @Override
+    public void onAppendCommitted(int tag, long baseOffset, LeaderRange range) {
+      if (group == null) {
+        forwarder.releaseBytes(bytes.capacity());
+      } else {
+        group.onAppendCommitted(tag, baseOffset, range);
+      }
+      completeAttempt();
+    }
+
+    @Override
+    public void onAppendFailed(int tag, Failure failure) {
+      handleFailure(failure, /* isLocal= */ true);
+    }
+
+    void sendBatch(@Nullable Route target) {
+      int localId = context.getMembership().getLocalMember().info().getBrokerId();
+      if (target == null || target.getLeaderId() == localId) {
+        var batch = new BatchView();
+        batch.wrapBuffer(bytes.copy(), 0);
+        context.localLoop().leaders().appendBatch(rangeId, batch, this, tag);
+      } else {
+        forwarder.forwardBatch(
+            target.getLeaderId(), rangeId, bytes, result -> handleResponse(target, result));
+      }
+    }
+
+    /**
+     * Gives up at the deadline. Before it, a request with {@code acks=0} completes if memory
+     * allows, so that it does not hold up the other partitions of its connection.
+     */
+    void handleStall(Failure cause) {
+      AppendGroup current = group;
+      long elapsedNanos = context.getNanoTime() - startNanos;
+      boolean expired = elapsedNanos >= timeoutNanos;
+      if (!expired
+          && current != null
+          && !current.expectsResponse()
+          && (elapsedNanos >= DETACH_DELAY_NANOS || !mayAwaitSegment(tag))
+          && forwarder.tryReserveBytes(bytes.capacity())) {
+        group = null;
+        current.onAppendFailed(tag, cause);
+      } else if (expired || !mayAwaitSegment(tag)) {
+        waitingAppendsByIndex.remove(index);
+        reportFailure(cause);
+      }
+    }
+
+    private void handleResponse(Route target, Result<ForwardedAppend> result) {
+      if (result.isFailure()) {
+        Failure failure = result.getFailure();
+        if (needsDirectConnection(failure) && !followsWaitingBatch()) {
+          reportFailure(failure.toBuilder().setCode(ErrorCode.NOT_LEADER).setRoute(target).build());
+          completeAttempt();
+        } else {
+          handleFailure(failure, /* isLocal= */ false);
+        }
+        return;
+      }
+      if (group == null) {
+        forwarder.releaseBytes(bytes.capacity());
+      } else {
+        group.onAppendForwarded(tag, result.getValue());
+      }
+      completeAttempt();
+    }
+
+    private void handleFailure(Failure failure, boolean isLocal) {
+      if (Failures.isRetryable(failure)) {
+        recordRefusal(failure, isLocal);
+      }
+      boolean mayRetry =
+          Failures.isRetryable(failure)
+              ? isIdempotent || !Failures.isOutcomeUnknown(failure)
+              : isSequenceGap(failure) && followsWaitingBatch();
+      if (mayRetry) {
+        waitingAppendsByIndex.put(index, this);
+      } else {
+        reportFailure(failure);
+      }
+      completeAttempt();
+    }
+
+    private boolean followsWaitingBatch() {
+      return waitingAppendsByIndex.lowerKey(index) != null;
+    }
+
+    private void reportFailure(Failure failure) {
+      if (group == null) {
+        forwarder.releaseBytes(bytes.capacity());
+      } else {
+        group.onAppendFailed(tag, failure);
+      }
+    }
+  }
+
+  /** A leader of release 0.1 takes no forwarded batch, and none can request a resend of one. */
+  private static boolean needsDirectConnection(Failure failure) {
+    return failure.getCode() == ErrorCode.UNSUPPORTED || isSequenceGap(failure);
+  }
+
+  private static boolean isSequenceGap(Failure failure) {
+    return failure.getCode() == ErrorCode.OUT_OF_ORDER_SEQUENCE
+        || failure.getCode() == ErrorCode.UNKNOWN_PRODUCER;
+  }
+}

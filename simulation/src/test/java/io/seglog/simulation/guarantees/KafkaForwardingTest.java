@@ -1,0 +1,181 @@
+package io.seglog.simulation.guarantees;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.seglog.protocol.message.ManageBrokerRequest;
+import io.seglog.server.Broker;
+import io.seglog.server.operations.GracefulShutdown;
+import io.seglog.simulation.SimulatedKafkaClient;
+import io.seglog.simulation.cluster.SimulatedBroker;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import org.apache.kafka.common.compress.Compression;
+import org.apache.kafka.common.message.ProduceResponseData.PartitionProduceResponse;
+import org.apache.kafka.common.protocol.Errors;
+import org.apache.kafka.common.record.internal.MemoryRecords;
+import org.apache.kafka.common.record.internal.SimpleRecord;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
+
+/** Planned changes and stalls lose no batch of a producer that does not retry it. */
+class KafkaForwardingTest {
+  private static final int KAFKAJS_VERSION = 7;
+
+  private final ClusterFixture fixture = new ClusterFixture(9, settings -> settings);
+  private final KafkaTopicProbe topic = new KafkaTopicProbe(fixture, ClusterFixture.TOPIC);
+  private final List<String> sentValues = new ArrayList<>();
+  private final SimulatedBroker leader = topic.findLeader();
+  private SimulatedKafkaClient connection = topic.connectTo(leader, "unnamed");
+
+  @BeforeEach
+  void startReading() {
+    topic.startReading();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void acknowledgesKafkaJsBatchesAtFormerLeader(boolean isIdempotent) {
+    for (int index = 0; index < 300; index += 3) {
+      if (index == 30) {
+        fixture.cluster.getOperator().startAction(leader, ManageBrokerRequest.Action.DRAIN);
+      }
+      for (int count = 0; count < 3; count++) {
+        sendValue(-1, isIdempotent);
+      }
+      for (int count = 0; count < 3; count++) {
+        PartitionProduceResponse result = KafkaTopicProbe.awaitResult(connection);
+        assertThat(Errors.forCode(result.errorCode())).isEqualTo(Errors.NONE);
+        assertThat(result.baseOffset()).isEqualTo(index + count);
+      }
+      fixture.simulator.runFor(Duration.ofMillis(20));
+    }
+    assertThat(topic.findLeader()).isNotEqualTo(leader);
+    requireAllStoredInOrder();
+  }
+
+  /** aiokafka consumes the sequence numbers of the batches that it expires. */
+  @Test
+  void continuesAfterSkippedSequencesOnceBatchIsResent() {
+    assertThat(produceSequence(0)).isEqualTo(Errors.NONE);
+    assertThat(produceSequence(3)).isEqualTo(Errors.NOT_ENOUGH_REPLICAS);
+    assertThat(produceSequence(1)).isEqualTo(Errors.NONE);
+    assertThat(produceSequence(3)).isEqualTo(Errors.NOT_ENOUGH_REPLICAS);
+    assertThat(produceSequence(3)).isEqualTo(Errors.NONE);
+    assertThat(produceSequence(4)).isEqualTo(Errors.NONE);
+    assertThat(produceSequence(2)).isEqualTo(Errors.UNKNOWN_SERVER_ERROR);
+    sentValues.addAll(List.of("0", "1", "3", "4"));
+    requireAllStoredInOrder();
+  }
+
+  @Test
+  void keepsConnectionAndOrderOfBusyProducerWithoutAcknowledgementsAtMove() {
+    for (int index = 0; index < 3000; index++) {
+      if (index == 100) {
+        fixture.cluster.getOperator().startAction(leader, ManageBrokerRequest.Action.DRAIN);
+      }
+      sendValue(0, false);
+      fixture.simulator.runFor(Duration.ofMillis(1));
+    }
+    assertThat(topic.findLeader()).isNotEqualTo(leader);
+    requireAllStoredInOrder();
+    assertThat(connection.awaitResponse()).as("the end of the idle connection").isEmpty();
+  }
+
+  @Test
+  void storesBatchesWithoutAcknowledgementsAfterStall() {
+    sendValue(0, false);
+    fixture.runSeconds(1);
+    setOthersPaused(true);
+    // The leader has given up its segment by then, so no outcome is unknown.
+    fixture.runSeconds(3);
+    sendBacklog(100);
+    fixture.runSeconds(6);
+    setOthersPaused(false);
+    requireAllStoredInOrder();
+  }
+
+  @Test
+  void storesBacklogWithoutAcknowledgementsAtGracefulStop() {
+    sendValue(0, false);
+    fixture.runSeconds(1);
+    sendSlowBacklog();
+    Broker instance = leader.findInstance().orElseThrow();
+    instance
+        .getEventLoop()
+        .execute(() -> GracefulShutdown.stopBroker(instance, leader.getMachine()::killProcess));
+    requireAllStoredInOrder();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "a removal does not wait for the backlog",
+      withExceptions = AssertionError.class)
+  void storesBacklogWithoutAcknowledgementsAtDecommission() {
+    sendValue(0, false);
+    fixture.runSeconds(1);
+    // This broker has nothing to hand over, so only the backlog can delay its removal.
+    List<Integer> voterIds = fixture.getShard(0).getVoterIdsList();
+    List<SimulatedBroker> replicas = fixture.listActiveReplicas();
+    SimulatedBroker forwarder =
+        fixture.cluster.getBrokers().stream()
+            .filter(broker -> !voterIds.contains(broker.getId()) && !replicas.contains(broker))
+            .findFirst()
+            .orElseThrow();
+    connection = topic.connectTo(forwarder, "unnamed");
+    sendSlowBacklog();
+    fixture.decommissionBroker(forwarder);
+    requireAllStoredInOrder();
+  }
+
+  private void sendSlowBacklog() {
+    for (SimulatedBroker broker : fixture.cluster.getBrokers()) {
+      broker.getMachine().getDisk().setLatency(Duration.ofMillis(100), Duration.ofMillis(150));
+    }
+    sendBacklog(2000);
+    fixture.simulator.runFor(Duration.ofMillis(100));
+  }
+
+  private void setOthersPaused(boolean paused) {
+    ClusterFixture.setPaused(
+        fixture.cluster.getBrokers().stream().filter(broker -> !broker.equals(leader)).toList(),
+        paused);
+  }
+
+  private void sendBacklog(int batchCount) {
+    for (int count = 0; count < batchCount; count++) {
+      sendValue(0, false);
+    }
+  }
+
+  private void sendValue(int acks, boolean isIdempotent) {
+    int sequence = sentValues.size();
+    sentValues.add(String.valueOf(sequence));
+    sendSequence(acks, isIdempotent, sequence);
+  }
+
+  private Errors produceSequence(int sequence) {
+    sendSequence(-1, true, sequence);
+    return Errors.forCode(KafkaTopicProbe.awaitResult(connection).errorCode());
+  }
+
+  private void sendSequence(int acks, boolean isIdempotent, int sequence) {
+    var record = new SimpleRecord(1, String.valueOf(sequence).getBytes(UTF_8));
+    MemoryRecords batch =
+        isIdempotent
+            ? MemoryRecords.withIdempotentRecords(Compression.NONE, 1, (short) 0, sequence, record)
+            : MemoryRecords.withRecords(Compression.NONE, record);
+    connection.sendRequest(topic.createRequest(acks, batch), KAFKAJS_VERSION);
+  }
+
+  private void requireAllStoredInOrder() {
+    fixture.simulator.tryRunUntil(
+        () -> topic.storedValues.size() >= sentValues.size(), Duration.ofMinutes(1));
+    assertThat(topic.storedValues.size()).isEqualTo(sentValues.size());
+    assertThat(topic.storedValues).isEqualTo(sentValues);
+  }
+}
