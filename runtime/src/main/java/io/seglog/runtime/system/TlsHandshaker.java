@@ -30,7 +30,9 @@ record TlsHandshaker(TlsPolicy policy, Executor worker) {
   private static final String PLAINTEXT_REASON = "the peer does not use TLS";
 
   void secureAcceptedChannel(Channel channel, Address peer) {
-    SslHandler handler = policy.getServerContext().newHandler(channel.alloc(), worker);
+    // The engine of newHandler decrypts many records at once, and discards them all if the last is
+    // an alert. OpenSSL clients answer the end of the stream with one, after their last request.
+    var handler = new SslHandler(policy.getServerContext().newEngine(channel.alloc()), worker);
     handler
         .handshakeFuture()
         .addListener(handshake -> {

@@ -179,8 +179,11 @@ class KafkaProtocolTest {
         ProduceRequestData request = topic.createProduce(0, createBatch(version, 0, 10));
         assertThat(getProduceResult(leader.callApi(request, version)).baseOffset())
             .isEqualTo(version - 3);
-        assertThat(getProduceResult(follower.callApi(request, version)).errorCode())
-            .isEqualTo(Errors.NOT_LEADER_OR_FOLLOWER.code());
+        // The follower forwards the retry of a client that may be KafkaJS.
+        var retry = getProduceResult(follower.callApi(request, version));
+        assertThat(Errors.forCode(retry.errorCode()))
+            .isEqualTo(version <= 7 ? Errors.NONE : Errors.NOT_LEADER_OR_FOLLOWER);
+        assertThat(retry.baseOffset()).isEqualTo(version <= 7 ? version - 3 : -1);
       }
       for (int version = 4; version <= FETCH_VERSION; version++) {
         FetchRequestData request = topic.createFetch(List.of(0), 0);
