@@ -29,6 +29,7 @@ public record Member(
         && first.getDiskFull() == second.getDiskFull()
         && first.getRefusesProducers() == second.getRefusesProducers()
         && first.getStorageFailed() == second.getStorageFailed()
+        && first.getStorageDown() == second.getStorageDown()
         && first.getReplicasAudited() == second.getReplicasAudited();
   }
 

@@ -59,8 +59,7 @@ public final class RepairPolicy {
                     .filter(_ -> replicas.size() < ReplicaSet.FULL_SIZE))
             .or(() ->
                 unhealthyReplicas.stream()
-                    .filter(replica ->
-                        !hasSpareCopy || !classifier.isExpectedToReturn(replica, failedDatacenters))
+                    .filter(replica -> !hasSpareCopy || !isExpectedToReturn(replica, replicaSet))
                     .min(Comparator.comparing(classifier::isReadable))
                     .map(BrokerIdentity::getStorageId));
     if (replacedStorageId.isPresent()) {
@@ -68,5 +67,10 @@ public final class RepairPolicy {
           storageId -> new Replace(storageId, replicaSet.listOtherBrokerIds(storageId)));
     }
     return unhealthyReplicas.isEmpty() ? Optional.empty() : Optional.of(new Wait());
+  }
+
+  private boolean isExpectedToReturn(BrokerIdentity replica, ReplicaSet replicaSet) {
+    return classifier.isExpectedToReturn(replica, failedDatacenters)
+        || (replicaSet.isComplete(replica) && classifier.isDiskExpectedToReturn(replica));
   }
 }

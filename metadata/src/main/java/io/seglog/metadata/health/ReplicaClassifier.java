@@ -40,7 +40,23 @@ public record ReplicaClassifier(Membership membership, Clock clock, long gracePe
   }
 
   public boolean isReadable(BrokerIdentity replica) {
-    return matchesMember(replica, member -> !member.isDead() && !member.load().getStorageFailed());
+    return matchesMember(
+        replica,
+        member ->
+            !member.isDead()
+                && !member.load().getStorageDown()
+                && !member.load().getStorageFailed());
+  }
+
+  /** Returns whether the broker runs, and its disk has been down for less than the grace period. */
+  boolean isDiskExpectedToReturn(BrokerIdentity replica) {
+    return matchesMember(
+            replica,
+            member ->
+                !member.isDead()
+                    && member.load().getStorageDown()
+                    && !member.load().getStorageFailed())
+        && !isLeaving(replica);
   }
 
   /** Returns whether the replica can copy what it lacks. */

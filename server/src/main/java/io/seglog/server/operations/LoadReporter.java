@@ -109,6 +109,7 @@ final class LoadReporter {
                     health == SegmentStore.Health.NEARLY_FULL || health == SegmentStore.Health.FULL)
                 .setMemoryExhausted(stateMemory.sampleExhaustion())
                 .setRefusesProducers(stateMemory.sampleProducerRefusals())
+                .setStorageDown(isStorageDown)
                 .setStorageFailed(storageDownNanos > gracePeriodNanos)
                 .setReplicasAudited(broker.getAuditProgress().complete())
                 .setLacksResources(starvation.isStarved())

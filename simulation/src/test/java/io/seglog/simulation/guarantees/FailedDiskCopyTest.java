@@ -1,0 +1,44 @@
+package io.seglog.simulation.guarantees;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.seglog.protocol.RangeId;
+import io.seglog.protocol.SegmentId;
+import io.seglog.server.DataLoop;
+import io.seglog.simulation.cluster.SimulatedBroker;
+import java.util.List;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A running broker whose disk is failed or hung holds no usable copy. */
+class FailedDiskCopyTest {
+  @ParameterizedTest(name = "hung={0}")
+  @ValueSource(booleans = {false, true})
+  void reportsMissingCopyAtOnceAndRepairsOnlyLastCopyEarly(boolean hung) {
+    var fixture = new ClusterFixture(7, settings -> settings);
+    fixture.appendRecords(20);
+    fixture.awaitHealth();
+    List<SimulatedBroker> replicas = fixture.listReplicas(fixture.listSegments().getFirst());
+    SimulatedBroker failed = replicas.getFirst();
+    if (hung) {
+      failed.getMachine().getDisk().setHung(true);
+    } else {
+      failed.getMachine().getDisk().setErrorProbabilities(1, 1);
+    }
+    for (DataLoop loop : failed.findInstance().orElseThrow().dataLoops()) {
+      loop.getEventLoop()
+          .execute(() ->
+              loop.context().store().createSegment(new SegmentId(new RangeId(1, 2, 0), 1), 0));
+    }
+    fixture.runSeconds(40);
+
+    assertThat(fixture.getHealth().getCounts().getUnderReplicatedCount()).isPositive();
+    assertThat(fixture.listReplicas(fixture.listSegments().getFirst())).isEqualTo(replicas);
+
+    replicas.get(1).getMachine().cutPower();
+    fixture.runSeconds(40);
+
+    assertThat(fixture.listReplicas(fixture.listSegments().getFirst()))
+        .anyMatch(broker -> !replicas.contains(broker));
+  }
+}
