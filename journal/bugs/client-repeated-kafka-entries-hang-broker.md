@@ -13,7 +13,7 @@ and decoding preceded authentication.
 
 **Fix:** `RequestScanner` walks each request by its schema, including embedded subscriptions and assignments. `KeyedArrayCost` replays the table's
 growth on the keys' hashes, and the connection closes above 2,048 steps per byte. Metadata and DeleteTopics responses no longer hash names, because
-requests by id legitimately give equal ones. `CallGuard.admitApi` lets only login requests be decoded before a login. Entries count toward
+requests by id legitimately give equal ones. `CallGuard.admitApi` lets only login requests be decoded before a login. The broker's own keys for topics are comparable, so its hash maps stay logarithmic for colliding names. Entries count toward
 `request.memory.bytes` until the response is sent.
 
 **Failed attempts:** Rejected on paper: refusing only duplicates misses distinct names with colliding hashes; a deadline cannot interrupt one growth
@@ -21,5 +21,6 @@ step; presizing leaves quadratic time.
 
 **Cost:** Every Kafka request but Fetch is parsed twice. A request at the absolute limit of 2^29 steps can still take a loop about two seconds.
 
-**Test:** `RequestCostTest.boundsCostOfKafkaRequests` and `boundsCostOfEmbeddedPayloads` fail without the fix. `answersManyDistinctEntries` shows that
+**Test:** `RequestCostTest.boundsCostOfKafkaRequests` and `boundsCostOfEmbeddedPayloads` fail without the fix, and
+`boundsCostOfManyCollidingKeys` does not finish in minutes. `answersManyDistinctEntries` shows that
 10,000 ordinary entries pass. The original reproduction passes.

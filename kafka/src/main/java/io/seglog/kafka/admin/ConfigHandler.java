@@ -15,6 +15,7 @@ import io.seglog.protocol.message.ConfigEntry;
 import io.seglog.protocol.message.TopicInfo;
 import io.seglog.runtime.config.Settings;
 import io.seglog.runtime.loop.FanOut;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -88,10 +89,17 @@ public record ConfigHandler(AdminOperations operations) {
 
   private void describeConfigs(KafkaCall<DescribeConfigsRequest> call) {
     FanOut.<DescribeConfigsResource, DescribeConfigsResult>collectValues(
-        call.getRequest().data().resources().stream().distinct().toList(),
+        listDistinctResources(call.getRequest().data().resources()),
         (resource, done) ->
             describeResource(resource, result -> done.accept(reserveMemory(call, result))),
         results -> call.sendResponse(new DescribeConfigsResponseData().setResults(results)));
+  }
+
+  /** Compares strings, because a hash set of Kafka's objects is quadratic for colliding names. */
+  private static List<DescribeConfigsResource> listDistinctResources(
+      List<DescribeConfigsResource> resources) {
+    var descriptions = new HashSet<String>();
+    return resources.stream().filter(resource -> descriptions.add(resource.toString())).toList();
   }
 
   /** Counts {@code result} until the response is sent, or turns it into a retriable error. */

@@ -17,6 +17,7 @@ import io.seglog.runtime.Environment;
 import io.seglog.runtime.EventLoop;
 import io.seglog.runtime.limits.LruCache;
 import io.seglog.runtime.loop.SharedCallbacks;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.Map;
@@ -44,8 +45,20 @@ final class LookupCoalescer {
   /** Decoded messages take roughly this multiple of their encoded size. */
   private static final long HEAP_BYTES_PER_ENCODED_BYTE = 10;
 
-  /** Selects a topic by name or, if the name is empty, by id. */
-  private record Key(String name, @Nullable TopicId topicId) {}
+  /**
+   * Selects a topic by name or, if the name is empty, by id. It is comparable so that a hash map
+   * stays fast when a client chooses colliding keys.
+   */
+  private record Key(String name, @Nullable TopicId topicId) implements Comparable<Key> {
+    private static final Comparator<Key> ORDER =
+        Comparator.comparing(Key::name)
+            .thenComparing(Key::topicId, Comparator.nullsFirst(Comparator.naturalOrder()));
+
+    @Override
+    public int compareTo(Key other) {
+      return ORDER.compare(this, other);
+    }
+  }
 
   private static final class Waiter {
     final LookupTopic lookup;

@@ -49,6 +49,8 @@ import org.apache.kafka.common.message.DeleteRecordsRequestData.DeleteRecordsPar
 import org.apache.kafka.common.message.DeleteRecordsRequestData.DeleteRecordsTopic;
 import org.apache.kafka.common.message.DeleteTopicsRequestData;
 import org.apache.kafka.common.message.DeleteTopicsRequestData.DeleteTopicState;
+import org.apache.kafka.common.message.DescribeConfigsRequestData;
+import org.apache.kafka.common.message.DescribeConfigsRequestData.DescribeConfigsResource;
 import org.apache.kafka.common.message.FetchRequestData;
 import org.apache.kafka.common.message.FetchRequestData.FetchPartition;
 import org.apache.kafka.common.message.FetchRequestData.FetchTopic;
@@ -227,14 +229,20 @@ class RequestCostTest {
   @Test
   void boundsCostOfManyCollidingKeys() {
     var fetch = new FetchRequestData();
+    var metadata = new MetadataRequestData();
+    var configs = new DescribeConfigsRequestData();
 
     for (int index = 0; index < COLLIDING_KEY_COUNT; index++) {
       String name = Content.COLLIDING.createString(index);
       fetch
           .topics()
           .add(new FetchTopic().setTopic(name).setPartitions(List.of(new FetchPartition())));
+      metadata.topics().add(new MetadataRequestTopic().setName(name));
+      configs.resources().add(new DescribeConfigsResource().setResourceName(name));
     }
     sendKafkaRequest(fetch, 12);
+    sendKafkaRequest(metadata, 12);
+    sendKafkaRequest(configs, 4);
   }
 
   @Test
