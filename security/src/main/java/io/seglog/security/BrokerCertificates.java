@@ -3,6 +3,7 @@ package io.seglog.security;
 import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslProvider;
 import io.seglog.runtime.tls.Certificates;
+import io.seglog.runtime.tls.HandshakeCheck;
 import io.seglog.runtime.tls.TlsIdentity;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -14,6 +15,7 @@ import java.util.List;
 import javax.naming.InvalidNameException;
 import javax.naming.ldap.LdapName;
 import javax.naming.ldap.Rdn;
+import javax.net.ssl.SSLException;
 import javax.net.ssl.TrustManagerFactory;
 import javax.net.ssl.X509TrustManager;
 
@@ -45,11 +47,15 @@ record BrokerCertificates(
       X509Certificate[] chain = identity.getChain().toArray(X509Certificate[]::new);
       trustManager.checkClientTrusted(chain, ANY_KEY_EXCHANGE);
       trustManager.checkServerTrusted(chain, ANY_KEY_EXCHANGE);
-      return new BrokerCertificates(
+      SslContext serverContext =
           Certificates.createServerContext(
-              authorities, identity, SslContext.defaultServerProvider()),
+              authorities, identity, SslContext.defaultServerProvider());
+      SslContext clientContext = Certificates.createClientContext(authorities, identity);
+      requireUsableKey(identityFile, clientContext, serverContext);
+      return new BrokerCertificates(
+          serverContext,
           Certificates.createServerContext(authorities, identity, SslProvider.JDK),
-          Certificates.createClientContext(authorities, identity),
+          clientContext,
           trustManager,
           brokerName);
     } catch (GeneralSecurityException e) {
@@ -86,6 +92,18 @@ record BrokerCertificates(
       return true;
     } catch (CertificateException e) {
       return false;
+    }
+  }
+
+  private static void requireUsableKey(Path identityFile, SslContext client, SslContext server)
+      throws IOException {
+    try {
+      HandshakeCheck.requireHandshake(client, server);
+    } catch (SSLException e) {
+      throw new IOException(
+          "a TLS handshake with the key in %s fails; use an RSA, P-256 or P-384 key: %s"
+              .formatted(identityFile, e.getMessage()),
+          e);
     }
   }
 
