@@ -11,8 +11,11 @@
 **Fix:** A pattern's new topics are tracked only if all of them fit. Otherwise its members get `GROUP_MAX_SIZE_REACHED`. The last quarter of the
 memory is reserved for small groups.
 
+The members of a large group get the same error if a topic that they name does not fit, which covers classic patterns.
+
 **Failed attempts:** None.
 
 **Cost:** A large group can use three quarters of `group.memory.bytes`.
 
-**Test:** `GroupScaleTest.refusesPatternThatExceedsMemoryAndAdmitsOtherGroups` failed without the fix. The original reproduction passes.
+**Test:** `refusesSubscriptionWhoseTopicsExceedMemory`, `refusesClassicAssignmentThatWouldOmitTopicsForLackOfMemory` and
+`GroupScaleTest.refusesPatternThatExceedsMemoryAndAdmitsOtherGroups` failed without the fix. The original reproduction passes.

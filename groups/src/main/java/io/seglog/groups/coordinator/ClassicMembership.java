@@ -252,6 +252,11 @@ public final class ClassicMembership {
               if (group.isDiscarded()) {
                 callback.accept(
                     new SyncGroupResponseData().setErrorCode(Errors.NOT_COORDINATOR.code()));
+              } else if (group
+                  .getTopics()
+                  .isAnyOversized(group.getMembers().getSubscription(memberId).topics())) {
+                callback.accept(
+                    new SyncGroupResponseData().setErrorCode(Errors.GROUP_MAX_SIZE_REACHED.code()));
               } else if (!groupType.equals(getGroupType())) {
                 // A conversion drops topics that were still loading, so others may own their ranges
                 // now.

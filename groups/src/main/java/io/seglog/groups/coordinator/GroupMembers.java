@@ -11,6 +11,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.stream.Collectors;
+import org.apache.kafka.common.protocol.Errors;
 import org.jspecify.annotations.Nullable;
 
 /** What the coordinator knows about each member in addition to the state machine. */
@@ -98,10 +99,18 @@ final class GroupMembers {
 
   /** Throws an {@link ApiException} if the member would grow beyond the memory limit. */
   void checkCapacity(String memberId, Subscription subscription) {
-    group.checkCapacity(
+    long growthBytes =
         subscription.sizeBytes()
             - getSubscription(memberId).sizeBytes()
-            + group.getTopics().estimateGrowthBytes(subscription.topics()));
+            + group.getTopics().estimateGrowthBytes(subscription.topics());
+    // Clients repeat a retryable refusal without telling the application.
+    if (group.getMemory().exceedsGroupLimit(growthBytes)
+        || group.getTopics().isAnyOversized(subscription.topics())) {
+      throw Errors.GROUP_MAX_SIZE_REACHED.exception(
+          "a subscription with topicCount=%d exceeds the coordinator's group.memory.bytes"
+              .formatted(subscription.topics().size()));
+    }
+    group.checkCapacity(growthBytes);
   }
 
   void setSubscription(String memberId, Subscription subscription) {

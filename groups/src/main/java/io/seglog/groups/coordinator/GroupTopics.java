@@ -83,6 +83,17 @@ final class GroupTopics {
     }
   }
 
+  /**
+   * Returns whether one of {@code names} does not fit in a large group. A small one only waits for
+   * other groups to free memory.
+   */
+  boolean isAnyOversized(Collection<String> names) {
+    return group.getMemory().isLarge(0)
+        && names.stream()
+            .map(topicsByName::get)
+            .anyMatch(topic -> topic != null && topic.lacksMemory());
+  }
+
   boolean isAnyLoading(Collection<String> names) {
     return names.stream().anyMatch(name -> trackTopic(name).isLoading());
   }

@@ -40,11 +40,24 @@ final class MemoryAccount {
     if (parent == null) {
       return growthBytes <= Math.max(0, limitBytes - totalBytes);
     }
-    boolean isLargeGroup =
-        parent.parent == null
-            && growthBytes > 0
-            && totalBytes + growthBytes > Math.max(MIN_LARGE_GROUP_BYTES, limitBytes / 64);
-    return parent.hasCapacity(growthBytes + (isLargeGroup ? limitBytes / 4 : 0));
+    boolean isLargeGroup = parent.parent == null && growthBytes > 0 && isLarge(growthBytes);
+    return parent.hasCapacity(growthBytes + (isLargeGroup ? getReservedBytes() : 0));
+  }
+
+  /** Returns whether a group of this size, after {@code growthBytes}, may not use the reserve. */
+  boolean isLarge(long growthBytes) {
+    return totalBytes + growthBytes > Math.max(MIN_LARGE_GROUP_BYTES, limitBytes / 64);
+  }
+
+  /** Returns whether a group could not grow by {@code growthBytes} even if it were the only one. */
+  boolean exceedsGroupLimit(long growthBytes) {
+    return growthBytes > 0
+        && isLarge(growthBytes)
+        && totalBytes + growthBytes > limitBytes - getReservedBytes();
+  }
+
+  private long getReservedBytes() {
+    return limitBytes / 4;
   }
 
   long getLimitBytes() {

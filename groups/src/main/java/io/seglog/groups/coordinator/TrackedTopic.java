@@ -94,6 +94,10 @@ final class TrackedTopic {
     return openTopic != null && failedRefreshCount < FAILURES_BEFORE_WITHHOLDING;
   }
 
+  boolean lacksMemory() {
+    return failure != null && failure.equals(MemoryAccount.EXHAUSTED);
+  }
+
   boolean isAvailable() {
     return openTopic != null && failure == null;
   }

@@ -122,6 +122,7 @@ class DelayedGroupRequestTest {
     cluster.connectKafkaClient(library).callApi(createReset(100), 8);
     cluster.<Empty>awaitValue(callback -> cluster.admin.deleteTopic(TOPIC, callback));
     cluster.createTopic(TOPIC, 1);
+    cluster.simulator.runFor(Duration.ofSeconds(6));
 
     deliverRequest(delayed, createReset(100), 8);
 
