@@ -94,14 +94,15 @@ public final class BrokerConfig {
     return coreCount > 0 ? coreCount : Runtime.getRuntime().availableProcessors();
   }
 
-  /** The warm-up's temporary listeners have no authentication, so security disables the default. */
+  /** The warm-up's temporary listeners have no authentication, so security disables it. */
   static boolean isWarmUpEnabled(Settings settings, long maxHeapBytes) {
+    if (!settings.getValue(SecuritySettings.DIRECTORY).isEmpty()) {
+      return false;
+    }
     if (settings.valuesByKey().containsKey(BrokerSettings.WARM_UP.key())) {
       return settings.getValue(BrokerSettings.WARM_UP);
     }
-    return getCoreCount(settings) > 1
-        && maxHeapBytes >= MIN_WARM_UP_HEAP_BYTES
-        && settings.getValue(SecuritySettings.DIRECTORY).isEmpty();
+    return getCoreCount(settings) > 1 && maxHeapBytes >= MIN_WARM_UP_HEAP_BYTES;
   }
 
   /** A frame costs the same on any broker, so one with a single core can afford fewer. */

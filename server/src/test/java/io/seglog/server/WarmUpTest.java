@@ -54,6 +54,14 @@ class WarmUpTest {
     assertThat(directory).isEmptyDirectory();
   }
 
+  @Test
+  void opensNoUnauthenticatedListenerOnSecuredBroker() {
+    Settings settings =
+        BrokerConfig.validateSettings(Map.of("security.dir", "secrets", "warmup", "true"));
+
+    assertThat(BrokerConfig.isWarmUpEnabled(settings, 1L << 30)).isFalse();
+  }
+
   @ParameterizedTest
   @CsvSource({
     "2, 512, rack, r0, true",
