@@ -28,6 +28,7 @@ public record Member(
     return first.getRefusesSegments() == second.getRefusesSegments()
         && first.getDiskFull() == second.getDiskFull()
         && first.getRefusesProducers() == second.getRefusesProducers()
+        && first.getMemoryExhausted() == second.getMemoryExhausted()
         && first.getStorageFailed() == second.getStorageFailed()
         && first.getStorageDown() == second.getStorageDown()
         && first.getReplicasAudited() == second.getReplicasAudited();

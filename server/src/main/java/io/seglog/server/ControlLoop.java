@@ -59,7 +59,7 @@ public record ControlLoop(
     var groups =
         new GroupService(
             rpc,
-            new ShardAccess(environment, router, topicAdmin),
+            new ShardAccess(environment, router, topicAdmin, broker.requestMemory()),
             new CoordinatorLocator(membership, membership::isReady),
             settings);
     GroupHandler.registerMethods(rpc, groups);

@@ -8,6 +8,7 @@ import io.seglog.protocol.RangeId;
 import io.seglog.protocol.Result;
 import io.seglog.protocol.TopicId;
 import io.seglog.protocol.message.CommittedOffset;
+import io.seglog.protocol.message.ErrorCode;
 import io.seglog.protocol.message.GetRange;
 import io.seglog.protocol.message.GroupDescription;
 import io.seglog.protocol.message.GroupMember;
@@ -18,6 +19,7 @@ import io.seglog.protocol.message.RangeLag;
 import io.seglog.protocol.message.TopicAssignment;
 import io.seglog.protocol.message.TopicOffsets;
 import io.seglog.runtime.limits.ConcurrencyLimiter;
+import io.seglog.runtime.limits.MemoryBudget;
 import io.seglog.runtime.loop.FanOut;
 import java.util.HashMap;
 import java.util.List;
@@ -29,6 +31,7 @@ import java.util.function.Consumer;
 /** Adds committed offsets, end offsets and lag to a coordinator's description of a group. */
 public final class LagReader {
   private static final int MAX_CONCURRENT_RANGE_COUNT = 512;
+  private static final int HEAP_BYTES_PER_RANGE = 256;
 
   private final ShardAccess shards;
   private final GroupDescription.Builder description;
@@ -66,18 +69,34 @@ public final class LagReader {
       description.setSummary(summary.getValue());
     }
     description.addAllProblems(ShardAccess.describeGaps(listing));
-    description.getMembersList().forEach(this::addAssignment);
-    var topicNames = new TreeSet<>(rangesByTopic.keySet());
+    var topicNames = new TreeSet<String>();
+    description.getMembersList().stream()
+        .flatMap(member -> member.getAssignmentList().stream())
+        .filter(topic -> topic.getRangeIndexesCount() > 0)
+        .forEach(topic -> topicNames.add(topic.getTopic()));
     topicNames.addAll(ShardAccess.selectTopicNames(listing.items()));
     // End offsets are read last, so that a concurrent commit cannot be beyond them.
     new OffsetReader(shards)
-        .fetchTopics(
-            group,
-            List.copyOf(topicNames),
-            topics -> {
-              topics.forEach(this::addCommittedOffsets);
-              readEndOffsets(callback);
-            });
+        .fetchTopics(group, List.copyOf(topicNames), topics -> describeRanges(topics, callback));
+  }
+
+  private void describeRanges(
+      List<TopicOffsets> topics, Consumer<Result<GroupDescription>> callback) {
+    MemoryBudget.Reservation reservation = shards.requestMemory().openReservation();
+    if (!reservation.tryGrow(
+        HEAP_BYTES_PER_RANGE * topics.stream().mapToLong(TopicOffsets::getRangeCount).sum())) {
+      callback.accept(
+          Result.ofFailure(
+              ErrorCode.OVERLOADED,
+              "request.memory.bytes leaves no memory to describe the group's ranges"));
+      return;
+    }
+    description.getMembersList().forEach(this::addAssignment);
+    topics.forEach(this::addCommittedOffsets);
+    readEndOffsets(result -> {
+      reservation.release();
+      callback.accept(result);
+    });
   }
 
   private void addAssignment(GroupMember member) {

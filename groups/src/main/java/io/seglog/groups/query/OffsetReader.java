@@ -15,6 +15,7 @@ import io.seglog.protocol.message.Operation;
 import io.seglog.protocol.message.TopicInfo;
 import io.seglog.protocol.message.TopicOffsets;
 import io.seglog.runtime.limits.ConcurrencyLimiter;
+import io.seglog.runtime.limits.MemoryBudget;
 import io.seglog.runtime.loop.FanOut;
 import java.util.HashSet;
 import java.util.List;
@@ -29,6 +30,10 @@ import java.util.function.Consumer;
 public record OffsetReader(
     ShardAccess shards, BiConsumer<String, Consumer<Result<Empty>>> commitBarrier) {
   private static final int MAX_CONCURRENT_TOPIC_COUNT = 1024;
+  private static final int HEAP_BYTES_PER_OFFSET = 96;
+
+  /** Small topics are served also while others have exhausted the budget. */
+  private static final int MAX_UNCOUNTED_TOPIC_BYTES = 512;
 
   /** Creates a reader that sees every acknowledged commit, and waits for no other. */
   public OffsetReader(ShardAccess shards) {
@@ -61,11 +66,21 @@ public record OffsetReader(
   void fetchTopics(String group, List<String> topicNames, Consumer<List<TopicOffsets>> callback) {
     var limiter =
         new ConcurrencyLimiter(shards.environment().eventLoop(), MAX_CONCURRENT_TOPIC_COUNT);
+    MemoryBudget.Reservation reservation = shards.requestMemory().openReservation();
     FanOut.<String, TopicOffsets>collectValues(
         topicNames,
         (name, topicCallback) ->
             limiter.<Result<TopicOffsets>>submitTask(
-                done -> fetchTopic(group, name, done),
+                done ->
+                    fetchTopic(
+                        group,
+                        name,
+                        result ->
+                            done.accept(
+                                // The offsets of a topic wait for those of the slowest shard.
+                                topicNames.size() > 1
+                                    ? result.flatMap(offsets -> reserveMemory(reservation, offsets))
+                                    : result)),
                 result ->
                     topicCallback.accept(
                         result.isSuccess()
@@ -74,7 +89,20 @@ public record OffsetReader(
                                 .setTopic(name)
                                 .setFailure(result.getFailure())
                                 .build())),
-        callback);
+        topics -> {
+          reservation.release();
+          callback.accept(topics);
+        });
+  }
+
+  /** Counts {@code offsets} toward {@code reservation}, or fails retryably. */
+  private static Result<TopicOffsets> reserveMemory(
+      MemoryBudget.Reservation reservation, TopicOffsets offsets) {
+    long heapBytes =
+        2L * offsets.getSerializedSize() + (long) HEAP_BYTES_PER_OFFSET * offsets.getOffsetsCount();
+    return heapBytes <= MAX_UNCOUNTED_TOPIC_BYTES || reservation.tryGrow(heapBytes)
+        ? Result.ofValue(offsets)
+        : Result.ofFailure(ErrorCode.OVERLOADED, "request.memory.bytes is exhausted");
   }
 
   private void fetchTopic(String group, String name, Consumer<Result<TopicOffsets>> callback) {

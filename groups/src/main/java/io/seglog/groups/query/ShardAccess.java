@@ -9,6 +9,7 @@ import io.seglog.protocol.message.ErrorCode;
 import io.seglog.protocol.message.GroupTopic;
 import io.seglog.protocol.message.GroupTopicSummary;
 import io.seglog.runtime.Environment;
+import io.seglog.runtime.limits.MemoryBudget;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
@@ -17,7 +18,10 @@ import org.jspecify.annotations.Nullable;
 
 /** How the group services reach the shards. */
 public record ShardAccess(
-    Environment environment, MetadataService metadata, TopicAdmin topicAdmin) {
+    Environment environment,
+    MetadataService metadata,
+    TopicAdmin topicAdmin,
+    MemoryBudget requestMemory) {
   /** Longer than an election, and short enough that a dead shard delays a mixed request little. */
   public static final long TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(2);
 

@@ -2,6 +2,7 @@ package io.seglog.simulation.guarantees;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.seglog.protocol.Result;
 import io.seglog.protocol.message.ErrorCode;
 import io.seglog.protocol.message.Failure;
 import io.seglog.protocol.message.TopicInfo;
@@ -10,6 +11,7 @@ import io.seglog.server.BrokerSettings;
 import io.seglog.simulation.cluster.SimulatedBroker;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.atomic.AtomicLong;
 import org.junit.jupiter.api.Test;
 
 /** The memory that a leader needs after it has admitted a range or a batch. */
@@ -55,6 +57,33 @@ class LeaderMemoryTest {
         .map(Failure::getCode)
         .containsExactly(ErrorCode.BATCH_TOO_LARGE);
     RangeAppender.appendToEachRange(fixture, ClusterFixture.TOPIC, 1, 90_000);
+  }
+
+  @Test
+  void refusesNewTopicsWhileFollowerOfShardIsFull() {
+    var fixture = new ClusterFixture(3, settings -> settings);
+    int leaderId = fixture.getShard(0).getLeaderId();
+    SimulatedBroker follower =
+        fixture.cluster.getBrokers().stream()
+            .filter(broker -> broker.getId() != leaderId)
+            .findFirst()
+            .orElseThrow();
+    var stateBytes = new AtomicLong(follower.getSettings().getValue(BrokerSettings.STATE_BYTES));
+    follower
+        .getMachine()
+        .getProcess()
+        .getMetrics()
+        .registerGauge("shard_state_bytes", "Simulates a small heap.", stateBytes::get);
+    fixture.runSeconds(3);
+
+    Result<TopicInfo> result =
+        fixture.simulator.awaitResult(done -> fixture.admin.createTopic(TOPIC, 1, Map.of(), done));
+
+    assertThat(result).matches(Result::isFailure);
+    fixture.appendRecords(1);
+    stateBytes.set(0);
+    fixture.runSeconds(3);
+    fixture.createTopic("later");
   }
 
   private static long sumMetric(List<SimulatedBroker> brokers, String name) {

@@ -3,15 +3,24 @@ package io.seglog.simulation.guarantees;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.tuple;
 
-import com.google.protobuf.Empty;
 import com.sun.management.ThreadMXBean;
+import io.seglog.groups.GroupService;
+import io.seglog.groups.query.OffsetReader;
+import io.seglog.groups.query.ShardAccess;
 import io.seglog.protocol.Frames;
 import io.seglog.protocol.MessageType;
 import io.seglog.protocol.Result;
 import io.seglog.protocol.RpcMethod;
+import io.seglog.protocol.message.Empty;
+import io.seglog.protocol.message.ErrorCode;
+import io.seglog.protocol.message.GroupDescription;
+import io.seglog.protocol.message.GroupFetchRequest;
+import io.seglog.protocol.message.GroupOffsetsResponse;
 import io.seglog.protocol.message.Hello;
 import io.seglog.protocol.message.SaslMessage;
 import io.seglog.protocol.message.TopicInfo;
+import io.seglog.runtime.EventLoop;
+import io.seglog.runtime.limits.MemoryBudget;
 import io.seglog.runtime.rpc.Endpoint;
 import io.seglog.runtime.rpc.RpcChannel;
 import io.seglog.runtime.rpc.RpcNode;
@@ -21,12 +30,14 @@ import io.seglog.simulation.SimulatedKafkaClient;
 import io.seglog.simulation.cluster.SimulatedBroker;
 import java.lang.management.ManagementFactory;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.apache.kafka.common.message.FetchRequestData;
@@ -190,6 +201,71 @@ class ResponseMemoryTest {
 
     assertThat(result.getFailure().getMessage()).contains("request fewer items");
     assertThat(channel.isOpen()).isTrue();
+  }
+
+  @Test
+  void boundsOffsetsThatWaitForOtherTopics() {
+    commitOffsets("group");
+    var request =
+        GroupFetchRequest.newBuilder()
+            .setGroup("group")
+            .addTopics(WIDE_TOPIC)
+            .addTopics("slow")
+            .build();
+    var control =
+        fixture.cluster.getBrokers().getFirst().findInstance().orElseThrow().controlLoop();
+    var slowReads = new ArrayList<Consumer<Result<Empty>>>();
+    var reader =
+        new OffsetReader(
+            new ShardAccess(
+                control.environment(),
+                control.router(),
+                control.topicAdmin(),
+                new MemoryBudget(1 << 20)),
+            (name, done) -> {
+              if (name.equals("slow")) {
+                slowReads.add(done);
+              } else {
+                done.accept(Result.DONE);
+              }
+            });
+    var responses = new ArrayList<Result<GroupOffsetsResponse>>();
+    EventLoop loop = control.environment().eventLoop();
+    IntStream.range(0, 50)
+        .forEach(_ -> loop.execute(() -> reader.fetchOffsets(request, responses::add)));
+    fixture.runSeconds(1);
+
+    loop.execute(() -> slowReads.forEach(done -> done.accept(Result.DONE)));
+    fixture.runSeconds(1);
+
+    assertThat(responses)
+        .hasSize(50)
+        .map(response -> response.getValue().getTopics(0))
+        .allMatch(topic ->
+            topic.getOffsetsCount() == RANGE_COUNT
+                || topic.getFailure().getCode() == ErrorCode.OVERLOADED)
+        .filteredOn(topic -> !topic.hasFailure())
+        .hasSizeBetween(1, 10);
+    assertThat(reader.shards().requestMemory().getReservedBytes()).isZero();
+  }
+
+  @Test
+  void boundsConcurrentDescriptionsOfLargeGroup() {
+    commitOffsets("group");
+    SimulatedBroker broker = fixture.cluster.getBrokers().getFirst();
+    GroupService groups = broker.findInstance().orElseThrow().controlLoop().groups();
+    var results = new ArrayList<Result<GroupDescription>>();
+
+    IntStream.range(0, 30)
+        .forEach(
+            _ -> groups.getEventLoop().execute(() -> groups.describeGroup("group", results::add)));
+    fixture.waitUntil(() -> results.size() == 30);
+
+    assertThat(results)
+        .allMatch(result -> result.isSuccess() || result.hasErrorCode(ErrorCode.OVERLOADED))
+        .filteredOn(Result::isSuccess)
+        .hasSizeBetween(1, 15);
+    assertThat(ClusterFixture.getMetric(broker, "request_memory_bytes")).isZero();
   }
 
   private void commitOffsets(String group) {
