@@ -78,6 +78,11 @@ public final class BatchBuilder {
 
   /** Compresses the records unless that saves nothing. Call it at most once. */
   public void compressRecords(Compression requestedCompression) {
+    compressRecords(requestedCompression, 0);
+  }
+
+  /** Also compresses if that saves nothing, but the batch then has at most {@code maxBytes}. */
+  void compressRecords(Compression requestedCompression, int maxBytes) {
     if (requestedCompression == Compression.NONE) {
       return;
     }
@@ -85,7 +90,8 @@ public final class BatchBuilder {
     ByteBuf compressed =
         requestedCompression.compressBytes(
             buffer.slice(startIndex + HEADER_SIZE_BYTES, recordBytes));
-    if (compressed.readableBytes() < recordBytes) {
+    if (compressed.readableBytes() < recordBytes
+        || HEADER_SIZE_BYTES + compressed.readableBytes() <= maxBytes) {
       buffer.writerIndex(startIndex + HEADER_SIZE_BYTES).writeBytes(compressed);
       compression = requestedCompression;
     }

@@ -14,7 +14,7 @@ public final class BatchValidator {
   private static final int CONTROL_FLAG = 0x20;
 
   private final BatchView batch = new BatchView();
-  private final RecordCursor cursor = new RecordCursor();
+  private final RecordCursor cursor = new RecordCursor(/* isStrict= */ true);
 
   /**
    * Returns why the given bytes are not exactly one acceptable batch, or null if they are.

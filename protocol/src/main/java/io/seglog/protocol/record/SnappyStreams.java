@@ -17,9 +17,9 @@ import org.xerial.snappy.SnappyOutputStream;
  */
 final class SnappyStreams {
   /** The bytes {@code 0x82 "SNAPPY" 0x00}, which two version numbers follow. */
-  private static final long STREAM_MAGIC = 0x82534e4150505900L;
+  static final long STREAM_MAGIC = 0x82534e4150505900L;
 
-  private static final int STREAM_HEADER_BYTES = 16;
+  static final int STREAM_HEADER_BYTES = 16;
 
   private SnappyStreams() {}
 
@@ -33,7 +33,7 @@ final class SnappyStreams {
     boolean framed = skipStreamHeader(compressed);
     return new BlockInputStream(() -> {
       while (framed && skipStreamHeader(compressed)) {
-        // Streams may be concatenated. No block size has the sign bit that starts the magic.
+        // Release 0.2 stored concatenated streams. No block size has the magic's sign bit.
       }
       return compressed.isReadable() ? readBlock(compressed, framed) : null;
     });

@@ -19,6 +19,7 @@ public final class SparseBatchWriter {
 
   private final int leaderEpoch;
   private final int maxBatchBytes;
+  private final int maxUnsplitBytes;
   private final ByteBuf openBatch = Unpooled.buffer();
   private final BatchView view = new BatchView();
   private ByteBuf closedBatches = Unpooled.buffer();
@@ -32,6 +33,16 @@ public final class SparseBatchWriter {
 
   /** Only a batch with one record exceeds {@code maxBatchBytes} before compression. */
   public SparseBatchWriter(long baseOffset, int leaderEpoch, int maxBatchBytes) {
+    this(baseOffset, leaderEpoch, maxBatchBytes, maxBatchBytes);
+  }
+
+  /**
+   * Lets the records of one compressed source share a batch of up to {@code maxUnsplitBytes} before
+   * compression, because a split loses the redundancy between them.
+   */
+  public SparseBatchWriter(
+      long baseOffset, int leaderEpoch, int maxBatchBytes, int maxUnsplitBytes) {
+    this.maxUnsplitBytes = maxUnsplitBytes;
     this.baseOffset = baseOffset;
     this.leaderEpoch = leaderEpoch;
     this.maxBatchBytes = maxBatchBytes;
@@ -49,15 +60,20 @@ public final class SparseBatchWriter {
     Compression sourceCompression = Compression.fromAttributes(source.getAttributes());
     long sourceAppendTime = source.hasAppendTime() ? source.getMaxTimestamp() : NO_APPEND_TIME;
     int recordBytes = BatchBuilder.MAX_RECORD_PREFIX_BYTES + cursor.getEncodedContentBytes();
+    boolean continuesSource =
+        sourceCompression != Compression.NONE && recordEndOffset > source.getBaseOffset();
     boolean fits =
         sourceCompression == compression
             && sourceAppendTime == appendTime
-            && builder.getSizeBytes() + recordBytes <= maxBatchBytes;
+            && builder.getSizeBytes() + recordBytes
+                <= (continuesSource ? maxUnsplitBytes : maxBatchBytes);
     long offset = cursor.getOffset();
     if (builder.getRecordCount() > 0 && (!fits || offset - baseOffset >= MAX_OFFSET_COUNT)) {
       closeBatch(recordEndOffset);
     }
-    if (offset - baseOffset >= MAX_OFFSET_COUNT) {
+    // With deltas of 0, neither the record nor its batch is longer than in the source.
+    boolean mayExceedLimit = BatchView.HEADER_SIZE_BYTES + recordBytes > BatchView.MAX_SIZE_BYTES;
+    if (mayExceedLimit || offset - baseOffset >= MAX_OFFSET_COUNT) {
       closeBatches(offset);
     }
     compression = sourceCompression;
@@ -100,7 +116,7 @@ public final class SparseBatchWriter {
 
   private void closeBatch(long endOffset) {
     boolean isEmpty = builder.getRecordCount() == 0;
-    builder.compressRecords(isEmpty ? Compression.NONE : compression);
+    builder.compressRecords(isEmpty ? Compression.NONE : compression, BatchView.MAX_SIZE_BYTES);
     view.wrapBuffer(
         builder.buildBatch(
             BatchView.NO_PRODUCER_ID, (short) -1, -1, (int) (endOffset - baseOffset)),

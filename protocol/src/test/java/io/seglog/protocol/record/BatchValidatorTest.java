@@ -70,7 +70,7 @@ class BatchValidatorTest {
   }
 
   @Test
-  void acceptsConcatenatedSnappyStreams() {
+  void rejectsConcatenatedSnappyStreams() {
     ByteBuf records = buildBatch().readerIndex(RECORDS_INDEX);
     ByteBuf streams =
         Unpooled.wrappedBuffer(
@@ -78,8 +78,7 @@ class BatchValidatorTest {
             Compression.SNAPPY.compressBytes(records.readSlice(0)),
             Compression.SNAPPY.compressBytes(records));
 
-    assertThat(validateBatch(replaceRecords(Compression.SNAPPY, ByteBufUtil.getBytes(streams))))
-        .isNull();
+    assertInvalid(replaceRecords(Compression.SNAPPY, ByteBufUtil.getBytes(streams)), "exactly one");
   }
 
   @Test
@@ -188,7 +187,7 @@ class BatchValidatorTest {
     return validator.validateBatch(batch, 0, batch.writerIndex());
   }
 
-  private static ByteBuf buildBatch() {
+  static ByteBuf buildBatch() {
     return buildBatch(Compression.NONE, 3, 10);
   }
 
@@ -201,7 +200,7 @@ class BatchValidatorTest {
     return builder.buildBatch(1, (short) 0, 0);
   }
 
-  private static ByteBuf replaceRecords(Compression compression, byte[] records) {
+  static ByteBuf replaceRecords(Compression compression, byte[] records) {
     ByteBuf batch = buildBatch().setShort(ATTRIBUTES_INDEX, compression.getCode());
     return repairFraming(batch.writerIndex(RECORDS_INDEX).writeBytes(records));
   }

@@ -1,0 +1,144 @@
+package io.seglog.protocol.record;
+
+import com.github.luben.zstd.Zstd;
+import com.github.luben.zstd.ZstdException;
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufInputStream;
+import io.netty.buffer.ByteBufUtil;
+import io.seglog.protocol.Frames;
+import java.io.IOException;
+import java.io.InputStream;
+import java.util.zip.GZIPInputStream;
+
+/**
+ * Decompresses only payloads that the decoders of all clients read alike: exactly one gzip member,
+ * snappy stream or block, LZ4 frame or zstd frame. With more, some clients fail, and others skip
+ * records without an error.
+ */
+final class PortablePayloads {
+  private static final int SNAPPY_VERSION = 1;
+
+  private static final int LZ4_MAGIC = 0x184d2204;
+  private static final int LZ4_MIN_HEADER_BYTES = 7;
+  private static final int LZ4_BLOCK_CHECKSUM_FLAG = 0x10;
+  private static final int LZ4_CONTENT_SIZE_FLAG = 0x08;
+  private static final int LZ4_CONTENT_CHECKSUM_FLAG = 0x04;
+
+  private PortablePayloads() {}
+
+  /** As {@link Compression#openDecompressor}. For gzip, the last read reports a violation. */
+  static InputStream openDecompressor(Compression compression, ByteBuf payload) throws IOException {
+    try {
+      switch (compression) {
+        case NONE -> {}
+        case GZIP -> {
+          return new GzipMemberStream(payload.slice());
+        }
+        case SNAPPY -> checkSnappyStream(payload.slice());
+        case LZ4 -> checkLz4Frame(payload.slice());
+        case ZSTD -> ZstdFrames.checkFrame(payload);
+      }
+    } catch (LinkageError e) {
+      throw new CodecUnavailableException(compression, e);
+    }
+    return compression.openDecompressor(payload);
+  }
+
+  /** A raw block has no framing, and its decoder refuses trailing bytes. */
+  private static void checkSnappyStream(ByteBuf payload) throws IOException {
+    if (!payload.isReadable(SnappyStreams.STREAM_HEADER_BYTES)
+        || payload.readLong() != SnappyStreams.STREAM_MAGIC) {
+      return;
+    }
+    int version = payload.readInt();
+    int compatibleVersion = payload.readInt();
+    if (version != SNAPPY_VERSION || compatibleVersion != SNAPPY_VERSION) {
+      throw new IOException("snappy stream must have version=" + SNAPPY_VERSION);
+    }
+    while (payload.isReadable()) {
+      Frames.requireReadable(payload, Integer.BYTES, "snappy block header");
+      int blockBytes = payload.readInt();
+      if (blockBytes < 0) {
+        throw new IOException("payload must be exactly one snappy stream");
+      }
+      skipBytes(payload, blockBytes, "snappy block");
+    }
+  }
+
+  private static void checkLz4Frame(ByteBuf payload) throws IOException {
+    if (!payload.isReadable(LZ4_MIN_HEADER_BYTES) || payload.getIntLE(0) != LZ4_MAGIC) {
+      throw new IOException("payload must start with the header of an LZ4 frame");
+    }
+    int flags = payload.getByte(Integer.BYTES);
+    int contentSizeBytes = (flags & LZ4_CONTENT_SIZE_FLAG) == 0 ? 0 : Long.BYTES;
+    int blockChecksumBytes = (flags & LZ4_BLOCK_CHECKSUM_FLAG) == 0 ? 0 : Integer.BYTES;
+    skipBytes(payload, LZ4_MIN_HEADER_BYTES + contentSizeBytes, "LZ4 frame header");
+    while (true) {
+      Frames.requireReadable(payload, Integer.BYTES, "LZ4 block header");
+      int header = payload.readIntLE();
+      if (header == 0) {
+        break;
+      }
+      // Some decoders end the frame at a block without content, raw or compressed.
+      if (header == Integer.MIN_VALUE || header == 1) {
+        throw new IOException("LZ4 block must not be empty");
+      }
+      skipBytes(payload, (header & Integer.MAX_VALUE) + blockChecksumBytes, "LZ4 block");
+    }
+    if (payload.readableBytes() != ((flags & LZ4_CONTENT_CHECKSUM_FLAG) == 0 ? 0 : Integer.BYTES)) {
+      throw new IOException("payload must be exactly one LZ4 frame");
+    }
+  }
+
+  private static void skipBytes(ByteBuf payload, int sizeBytes, String fieldName) {
+    Frames.requireReadable(payload, sizeBytes, fieldName);
+    payload.skipBytes(sizeBytes);
+  }
+
+  private static final class GzipMemberStream extends GZIPInputStream {
+    private static final int MAX_BUFFER_BYTES = 8 << 10;
+    private static final int FLAGS_INDEX = 3;
+    private static final int RESERVED_FLAGS = 0xe0;
+    private static final int TRAILER_BYTES = 8;
+
+    private final boolean hasReservedFlags;
+    private final int expectedDeflateBytes;
+
+    GzipMemberStream(ByteBuf payload) throws IOException {
+      // This consumes the header, and nothing more.
+      super(
+          new ByteBufInputStream(payload),
+          Math.clamp(payload.readableBytes(), 1, MAX_BUFFER_BYTES));
+      hasReservedFlags = (payload.getByte(FLAGS_INDEX) & RESERVED_FLAGS) != 0;
+      expectedDeflateBytes = payload.readableBytes() - TRAILER_BYTES;
+    }
+
+    @Override
+    public int read(byte[] destination, int index, int maxBytes) throws IOException {
+      int readBytes = super.read(destination, index, maxBytes);
+      // The inflater counts only the input of the last member.
+      if (readBytes < 0 && (hasReservedFlags || inf.getBytesRead() != expectedDeflateBytes)) {
+        throw new IOException("payload must be exactly one gzip member, without reserved flags");
+      }
+      return readBytes;
+    }
+  }
+
+  // The JVM links the optional library on the first use of this class.
+  private static final class ZstdFrames {
+    private static final int MAGIC = 0xfd2fb528;
+
+    static void checkFrame(ByteBuf payload) throws IOException {
+      try {
+        if (!payload.isReadable(Integer.BYTES)
+            || payload.getIntLE(payload.readerIndex()) != MAGIC
+            || Zstd.findFrameCompressedSize(ByteBufUtil.getBytes(payload))
+                != payload.readableBytes()) {
+          throw new IOException("payload must be exactly one zstd frame");
+        }
+      } catch (ZstdException e) {
+        throw new IOException(e);
+      }
+    }
+  }
+}
