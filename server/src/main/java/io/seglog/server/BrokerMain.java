@@ -3,6 +3,8 @@ package io.seglog.server;
 import io.seglog.kafka.KafkaListener;
 import io.seglog.membership.gossip.identity.MembershipRefusedException;
 import io.seglog.protocol.Result;
+import io.seglog.protocol.record.CodecUnavailableException;
+import io.seglog.protocol.record.Compression;
 import io.seglog.runtime.Environment;
 import io.seglog.runtime.Host;
 import io.seglog.runtime.config.Settings;
@@ -53,6 +55,7 @@ public final class BrokerMain {
         if (Runtime.getRuntime().maxMemory() >= BrokerConfig.MIN_WARM_UP_HEAP_BYTES) {
           Thread.ofPlatform().daemon().name("kafka-loader").start(KafkaListener::loadLibraries);
         }
+        loadCodecs();
         if (BrokerConfig.isWarmUpEnabled(settings, Runtime.getRuntime().maxMemory())) {
           WarmUp.runWarmUp(disk.getPinnedPath(), WARM_UP_TIMEOUT);
         }
@@ -103,6 +106,17 @@ public final class BrokerMain {
         "host_sent_packets",
         "TCP segments that all processes of the broker's host have sent.",
         PacketCounter::readSentPacketCount);
+  }
+
+  /** A codec's first use opens files, and a failure then lasts as long as the process. */
+  private static void loadCodecs() {
+    for (Compression compression : Compression.values()) {
+      try {
+        compression.requireAvailable();
+      } catch (CodecUnavailableException e) {
+        LOG.warn("batches will be refused: {}", e.getMessage());
+      }
+    }
   }
 
   @SuppressWarnings("ThreadPriorityCheck") // Only latency depends on it.
