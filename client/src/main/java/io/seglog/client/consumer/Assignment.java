@@ -225,10 +225,11 @@ final class Assignment {
 
   private void deliverBatch(BatchView batch, RecordCursor cursor, boolean isCompacted) {
     // The checksum does not cover the base offset. Only the first batch may start earlier, unless
-    // compaction has merged the batches that were delivered with later ones.
+    // compaction has merged the batches that were delivered with later ones, or an unclean seal has
+    // replaced them by an empty batch.
     long baseOffset = batch.getBaseOffset();
-    if (baseOffset > nextOffset
-        || (baseOffset < nextOffset && nextOffset != startOffset && !isCompacted)) {
+    boolean mayOverlap = nextOffset == startOffset || isCompacted || batch.getRecordCount() == 0;
+    if (baseOffset > nextOffset || (baseOffset < nextOffset && !mayOverlap)) {
       throw new MalformedDataException(
           "batch has baseOffset=%d; expected %d".formatted(baseOffset, nextOffset));
     }

@@ -3,6 +3,7 @@ package io.seglog.replication.read;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.seglog.membership.Member;
+import io.seglog.protocol.BatchView;
 import io.seglog.protocol.ClientMethods;
 import io.seglog.protocol.Failures;
 import io.seglog.protocol.RangeId;
@@ -13,6 +14,7 @@ import io.seglog.protocol.message.Empty;
 import io.seglog.protocol.message.ErrorCode;
 import io.seglog.protocol.message.Liveness;
 import io.seglog.protocol.message.ReadSegmentRequest;
+import io.seglog.protocol.record.SparseBatchWriter;
 import io.seglog.replication.ActiveReplicas;
 import io.seglog.replication.DataLoopContext;
 import io.seglog.replication.RepairThrottle;
@@ -132,19 +134,36 @@ public final class SegmentReader {
         request,
         result -> {
           if (result.isSuccess()) {
+            ByteBuf batches = result.getValue();
             if (call.getChannel().getPeerBroker() == null) {
+              batches = trimEmptyBatch(batches, request.getOffset());
               context
                   .traffic()
                   .countSegmentRead(
                       RangeId.fromKey(request.getSegment().getRange()).getTopicId(),
                       result.getValue().readableBytes());
             }
-            call.sendResponse(Empty.getDefaultInstance(), result.getValue());
+            call.sendResponse(Empty.getDefaultInstance(), batches);
           } else {
             call.sendFailure(result.getFailure());
           }
           onSent.accept(result.isSuccess() ? result.getValue().readableBytes() : 0);
         });
+  }
+
+  /**
+   * Starts a first batch without records at {@code offset}. Consumers before release 0.3 refuse one
+   * that also covers offsets that they received before an unclean seal lost them.
+   */
+  private static ByteBuf trimEmptyBatch(ByteBuf batches, long offset) {
+    var batch = new BatchView();
+    batch.wrapBuffer(batches, batches.readerIndex());
+    if (!batches.isReadable() || batch.getRecordCount() > 0 || batch.getBaseOffset() >= offset) {
+      return batches;
+    }
+    return SparseBatchWriter.createEmptyBatches(
+            offset, batch.getEndOffset(), batch.getLeaderEpoch())
+        .writeBytes(batches.slice().skipBytes(batch.getSizeBytes()));
   }
 
   private void readNextSource(
