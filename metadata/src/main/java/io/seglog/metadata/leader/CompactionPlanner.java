@@ -130,12 +130,19 @@ final class CompactionPlanner {
             replica -> Stream.ofNullable(context.membership().findMember(replica.getBrokerId())))
         .filter(isReachable.and(Member::mayAcceptSegments))
         .findFirst()
+        .or(() -> selectMember(state, isReachable.and(Member::acceptsSegments)))
+        // Any broker can end a pass, whose output may be why none accepts segments.
         .or(() ->
-            context.membership().listMembers().stream()
-                .filter(isReachable.and(Member::acceptsSegments))
-                .min(
-                    Comparator.comparingLong(
-                        member -> Hashes.mixBits(state.getCleanOffset() + member.getBrokerId()))));
+            selectMember(
+                state, isReachable.and(member -> state.hasCompactor() && !member.isDead())));
+  }
+
+  private Optional<Member> selectMember(CompactionState state, Predicate<Member> isEligible) {
+    return context.membership().listMembers().stream()
+        .filter(isEligible)
+        .min(
+            Comparator.comparingLong(
+                member -> Hashes.mixBits(state.getCleanOffset() + member.getBrokerId())));
   }
 
   private RandomGenerator getRandom() {

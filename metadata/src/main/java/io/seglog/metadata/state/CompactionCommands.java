@@ -17,12 +17,18 @@ import java.util.stream.IntStream;
  * only the lowest epoch can be committed, so a range has one pass at a time.
  */
 final class CompactionCommands {
+  /** The first version in which a start needs a compactor, and a last tombstone is recorded. */
+  private static final int PASS_RULES_COMMAND_VERSION = 4;
+
   private CompactionCommands() {}
 
   static Result<Reply> startPass(Topic topic, StartCompaction request, CommandContext context) {
     int rangeIndex = request.getRange().getIndex();
     Range range = topic.getRange(rangeIndex);
     endPass(range);
+    if (!request.hasCompactor() && context.version() >= PASS_RULES_COMMAND_VERSION) {
+      return Reply.EMPTY;
+    }
     long nowMillis = context.timeMillis();
     CompactionSchedule schedule = CompactionSchedule.findSchedule(topic, rangeIndex).orElse(null);
     if (schedule == null || schedule.computeDueMillis(request.getMaxEndOffset()) > nowMillis) {
@@ -40,7 +46,7 @@ final class CompactionCommands {
             .setCleanOffset(state.getCleanOffset())
             .setEndOffset(schedule.findEndOffset(request.getMaxEndOffset(), nowMillis))
             .setTombstoneOffset(state.getRemovesTombstones() ? state.getTombstoneOffset() : 0)
-            .setLastOffset(range.getSealedEndOffset() - 1);
+            .setLastOffset(schedule.findRecordEndOffset() - 1);
     return Result.ofValue(OperationResult.newBuilder().setCompactionPass(pass)::build);
   }
 
@@ -70,7 +76,7 @@ final class CompactionCommands {
         .updateRange(range, () -> chain.replaceSegments(firstIndex, lastIndex, output));
     context.storages().toggleDigests(rangeId, chain.getSegment(firstIndex));
     if (output.hasCleanOffset()) {
-      completePass(range, output, context.timeMillis());
+      completePass(range, output, context);
       context.reportRangeExpiry(topic, rangeId.index());
     } else {
       range.setCompaction(allocateOutput(range.getCompaction()).build());
@@ -91,14 +97,20 @@ final class CompactionCommands {
   }
 
   /** A waiting tombstone keeps its time, or frequent passes would postpone its removal for ever. */
-  private static void completePass(Range range, CommitCompaction output, long nowMillis) {
+  private static void completePass(Range range, CommitCompaction output, CommandContext context) {
     CompactionState.Builder state =
         range.getCompaction().toBuilder().setCleanOffset(output.getCleanOffset());
     if (state.getRemovesTombstones()
         || state.getTombstoneOffset() <= requireNonNull(range.getChain()).getBaseOffset(0)) {
+      boolean awaitsLaterRecord =
+          output.getHasLastTombstone()
+              && !output.getHasTombstones()
+              && context.version() >= PASS_RULES_COMMAND_VERSION;
       state
-          .setTombstoneOffset(output.getHasTombstones() ? output.getCleanOffset() : 0)
-          .setTombstoneMillis(nowMillis);
+          .setTombstoneOffset(
+              output.getHasTombstones() || awaitsLaterRecord ? output.getCleanOffset() : 0)
+          .setAwaitsLaterRecord(awaitsLaterRecord)
+          .setTombstoneMillis(context.timeMillis());
     }
     range.setCompaction(state.build());
     endPass(range);

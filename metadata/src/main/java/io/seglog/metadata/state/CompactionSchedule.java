@@ -45,12 +45,33 @@ public final class CompactionSchedule {
 
   public CompactionOrder createOrder(RangeId rangeId, long nowMillis) {
     int count = chain.getSegmentCount();
-    return CompactionOrder.newBuilder()
-        .setRange(rangeId.toKey())
-        .setSealedEndOffset(chain.getBaseOffset(count))
-        .setSealAgeMillis(
-            count == 0 ? 0 : Math.max(0, nowMillis - chain.getSealedAtMillis(count - 1)))
-        .build();
+    var order =
+        CompactionOrder.newBuilder()
+            .setRange(rangeId.toKey())
+            .setSealedEndOffset(chain.getBaseOffset(count))
+            .setHasPendingOutput(state.hasCompactor());
+    if (count > 0) {
+      order.setSealAgeMillis(Math.max(0, nowMillis - chain.getSealedAtMillis(count - 1)));
+      if (chain.getEpoch(count - 1) >= 0) {
+        order.setSealedEpoch(chain.getEpoch(count - 1));
+      }
+    }
+    return order.build();
+  }
+
+  /**
+   * Returns the offset after the last sealed record, which the gap of an unclean seal may follow.
+   */
+  long findRecordEndOffset() {
+    return findRecordEndOffset(chain.getSegmentCount());
+  }
+
+  private long findRecordEndOffset(int segmentCount) {
+    int index = segmentCount;
+    while (index > 0 && chain.isEmpty(index - 1)) {
+      index--;
+    }
+    return index == 0 ? chain.getBaseOffset(0) : chain.getEndOffset(index - 1);
   }
 
   /** Returns when the segments that end at or below {@code maxEndOffset} justify a pass. */
@@ -83,16 +104,13 @@ public final class CompactionSchedule {
     while (isWithin(index, maxEndOffset) && computeCleanableMillis(index) <= nowMillis) {
       index++;
     }
-    while (index > 0 && chain.isEmpty(index - 1)) {
-      index--;
-    }
-    return Math.max(
-        state.getCleanOffset(),
-        index == 0 ? chain.getBaseOffset(0) : chain.getEndOffset(index - 1));
+    return Math.max(state.getCleanOffset(), findRecordEndOffset(index));
   }
 
   long computeTombstoneExpiryMillis() {
-    return state.getTombstoneOffset() > chain.getBaseOffset(0)
+    boolean isLastRecord =
+        state.getAwaitsLaterRecord() && findRecordEndOffset() <= state.getTombstoneOffset();
+    return state.getTombstoneOffset() > chain.getBaseOffset(0) && !isLastRecord
         ? Expiry.computeExpiryMillis(
             state.getTombstoneMillis() + Segments.TOMBSTONE_MARGIN_MILLIS,
             config.getTombstoneRetentionMillis())

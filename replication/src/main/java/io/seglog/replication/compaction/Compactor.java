@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import io.seglog.protocol.RangeId;
 import io.seglog.protocol.ReplicaMethods;
 import io.seglog.protocol.Result;
+import io.seglog.protocol.Searches;
 import io.seglog.protocol.Segments;
 import io.seglog.protocol.message.CompactionOrder;
 import io.seglog.protocol.message.CompactionPass;
@@ -19,6 +20,7 @@ import io.seglog.protocol.message.StartCompaction;
 import io.seglog.replication.DataLoopContext;
 import io.seglog.replication.maintenance.ReplicaMaintenance;
 import io.seglog.replication.producer.ProducerSnapshots;
+import io.seglog.replication.producer.ProducerTable;
 import io.seglog.replication.read.SegmentReader;
 import io.seglog.runtime.metrics.Metrics;
 import java.util.ArrayList;
@@ -27,6 +29,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.LongAdder;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -81,10 +84,7 @@ public final class Compactor {
           .resources()
           .<Result<Empty>>submitPass(
               context.getEventLoop(),
-              // Without this check, each order would read all dirty records before it fails.
-              done ->
-                  context.selectReplicas(
-                      Result.forwardFailure(done, _ -> readRange(rangeId, done))),
+              done -> executeOrder(rangeId, done),
               result -> {
                 ordersByRange.remove(rangeId);
                 if (result.isFailure()) {
@@ -95,19 +95,87 @@ public final class Compactor {
     }
   }
 
-  private void readRange(RangeId rangeId, Consumer<Result<Empty>> callback) {
-    context.callShard(
-        Operation.newBuilder().setGetRange(GetRange.newBuilder().setRange(rangeId.toKey())),
-        Result.forwardFailure(
-            callback, result -> requestPass(rangeId, result.getRange(), callback)));
+  private void executeOrder(RangeId rangeId, Consumer<Result<Empty>> callback) {
+    // Without this check, each order would read all dirty records before it fails.
+    context.selectReplicas(replicas -> {
+      if (replicas.isSuccess()) {
+        readRange(rangeId, callback, state -> startPass(rangeId, state, callback));
+      } else if (getOrder(rangeId).getHasPendingOutput()) {
+        // This ends the earlier pass, whose output may be what fills the disks.
+        context.callShard(
+            Operation.newBuilder()
+                .setStartCompaction(StartCompaction.newBuilder().setRange(rangeId.toKey())),
+            _ -> callback.accept(Result.ofFailure(replicas.getFailure())));
+      } else {
+        callback.accept(Result.ofFailure(replicas.getFailure()));
+      }
+    });
   }
 
-  private void requestPass(RangeId rangeId, RangeState state, Consumer<Result<Empty>> callback) {
+  private CompactionOrder getOrder(RangeId rangeId) {
+    return requireNonNull(ordersByRange.get(rangeId));
+  }
+
+  private void readRange(
+      RangeId rangeId, Consumer<Result<Empty>> onFailure, Consumer<RangeState> onRead) {
+    context.callShard(
+        Operation.newBuilder().setGetRange(GetRange.newBuilder().setRange(rangeId.toKey())),
+        Result.forwardFailure(onFailure, result -> onRead.accept(result.getRange())));
+  }
+
+  private void startPass(RangeId rangeId, RangeState state, Consumer<Result<Empty>> callback) {
+    BiConsumer<RangePass, Result<Empty>> onEnd =
+        (rangePass, result) -> {
+          if (result.isSuccess()) {
+            callback.accept(result);
+          } else {
+            resumeIfOvertaken(rangeId, rangePass, result, callback);
+          }
+        };
+    requestPass(
+        rangeId,
+        state,
+        callback,
+        (pass, segments) ->
+            new RangePass(context, rangeId, state.getConfig(), pass, segments, onEnd).startPass());
+  }
+
+  private void resumeIfOvertaken(
+      RangeId rangeId,
+      RangePass rangePass,
+      Result<Empty> failure,
+      Consumer<Result<Empty>> callback) {
+    readRange(
+        rangeId,
+        _ -> callback.accept(failure),
+        state -> {
+          if (!rangePass.isOvertaken(state.getStartOffset())) {
+            callback.accept(failure);
+            return;
+          }
+          requestPass(
+              rangeId,
+              state,
+              callback,
+              (pass, segments) -> {
+                if (!rangePass.tryResumePass(state.getConfig(), pass, segments)) {
+                  callback.accept(failure);
+                }
+              });
+        });
+  }
+
+  /** Runs {@code onStarted} with the pass and its inputs or, if none starts, {@code callback}. */
+  private void requestPass(
+      RangeId rangeId,
+      RangeState state,
+      Consumer<Result<Empty>> callback,
+      BiConsumer<CompactionPass, List<SegmentInfo>> onStarted) {
     var request =
         StartCompaction.newBuilder()
             .setRange(rangeId.toKey())
             .setCompactor(context.loop().identity())
-            .setMaxEndOffset(findMaxEndOffset(requireNonNull(ordersByRange.get(rangeId)), state));
+            .setMaxEndOffset(findMaxEndOffset(getOrder(rangeId), state));
     context.callShard(
         Operation.newBuilder().setStartCompaction(request),
         Result.forwardFailure(
@@ -120,12 +188,7 @@ public final class Compactor {
                     rangeId,
                     pass.getEndOffset(),
                     new ArrayList<>(),
-                    Result.forwardFailure(
-                        callback,
-                        segments ->
-                            new RangePass(
-                                    context, rangeId, state.getConfig(), pass, segments, callback)
-                                .startPass()));
+                    Result.forwardFailure(callback, segments -> onStarted.accept(pass, segments)));
               } else {
                 callback.accept(Result.DONE);
               }
@@ -134,16 +197,27 @@ public final class Compactor {
 
   /** Spares the batches with which a resent batch of a recent producer may be compared. */
   private long findMaxEndOffset(CompactionOrder order, RangeState state) {
-    long sealAgeSeconds =
+    // The table's time is 0 at the seal that stored it.
+    ProducerTable producers = ProducerSnapshots.restoreTable(state, 0);
+    long tableAgeSeconds =
         order.getSealedEndOffset() == state.getSealedEndOffset()
             ? TimeUnit.MILLISECONDS.toSeconds(order.getSealAgeMillis())
             : 0;
-    // The table's time is 0 at the seal.
-    return ProducerSnapshots.restoreTable(state, 0)
+    if (!order.hasSealedEpoch() || order.getSealedEpoch() != state.getEpoch() - 1) {
+      // The seal of an empty segment may have stored the table later, by at most the idle time of
+      // its most recent producer.
+      tableAgeSeconds = Math.max(0, tableAgeSeconds - findMinIdleSeconds(producers));
+    }
+    return producers
         .findOldestRetainedOffset(
             Math.clamp(
-                sealAgeSeconds - producerDelaySeconds + 1, Integer.MIN_VALUE, Integer.MAX_VALUE))
+                tableAgeSeconds - producerDelaySeconds + 1, Integer.MIN_VALUE, Integer.MAX_VALUE))
         .orElse(state.getSealedEndOffset());
+  }
+
+  private static int findMinIdleSeconds(ProducerTable producers) {
+    return Searches.findFirstIndex(
+        Integer.MAX_VALUE, seconds -> producers.findOldestRetainedOffset(-seconds).isPresent());
   }
 
   /** Adds the segments that start below {@code endOffset} to {@code segments}. */

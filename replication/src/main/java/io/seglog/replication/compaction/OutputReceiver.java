@@ -12,10 +12,13 @@ import io.seglog.replication.DataLoopContext;
 import io.seglog.replication.maintenance.ReplicaMaintenance;
 import io.seglog.runtime.rpc.RpcCall;
 import io.seglog.storage.SegmentStore;
+import io.seglog.storage.StorageSettings;
 import io.seglog.storage.StoredSegment;
 
 /** Serves {@code WRITE_COMPACTED}. */
 record OutputReceiver(DataLoopContext context, ReplicaMaintenance maintenance) {
+  private static final int SMALL_OUTPUT_DIVISOR = 16;
+
   void handleWrite(RpcCall<WriteCompactedRequest, Empty> call) {
     WriteCompactedRequest request = call.getRequest();
     SegmentId segmentId = SegmentId.fromKey(request.getSegment());
@@ -30,6 +33,13 @@ record OutputReceiver(DataLoopContext context, ReplicaMaintenance maintenance) {
       return;
     }
     StoredSegment replica = openReplica(segmentId, request.getBaseOffset());
+    if (!hasSpace(replica.getSizeBytes() + call.getAttachment().readableBytes())) {
+      call.sendFailure(
+          ErrorCode.DISK_FULL,
+          "freeBytes=%d is too low for the output segmentId=%s"
+              .formatted(store.getFreeBytes(), segmentId));
+      return;
+    }
     try {
       appendBatches(replica, call.getAttachment());
     } catch (MalformedDataException e) {
@@ -50,6 +60,16 @@ record OutputReceiver(DataLoopContext context, ReplicaMaintenance maintenance) {
         call.sendResult(result);
       }
     });
+  }
+
+  /**
+   * A store refuses new segments below twice its reserve, so an output stops half a reserve above
+   * that. A small one continues, because it may free much more than it takes.
+   */
+  private boolean hasSpace(long outputBytes) {
+    long reservedBytes = context.settings().getValue(StorageSettings.RESERVED_BYTES);
+    return outputBytes <= reservedBytes / SMALL_OUTPUT_DIVISOR
+        || context.store().getFreeBytes() - reservedBytes / 2 >= 2 * reservedBytes;
   }
 
   private StoredSegment openReplica(SegmentId segmentId, long baseOffset) {

@@ -23,6 +23,9 @@ import java.util.function.Consumer;
 final class OutputSegment implements SegmentScan.Handler {
   private static final int MAX_BATCH_BYTES = 64 << 10;
 
+  /** The size, before compression, up to which a compressed batch is not split. */
+  private static final int UNSPLIT_CHUNK_COUNT = 4;
+
   private final CompactionContext context;
   private final SegmentId segmentId;
   private final SegmentInfo firstInput;
@@ -45,7 +48,8 @@ final class OutputSegment implements SegmentScan.Handler {
         new SparseBatchWriter(
             firstInput.getBaseOffset(),
             Segments.getFirstEpoch(firstInput),
-            Math.min(MAX_BATCH_BYTES, context.resources().getChunkBytes()));
+            Math.min(MAX_BATCH_BYTES, context.resources().getChunkBytes()),
+            UNSPLIT_CHUNK_COUNT * context.resources().getChunkBytes());
   }
 
   @Override
@@ -54,8 +58,8 @@ final class OutputSegment implements SegmentScan.Handler {
   }
 
   @Override
-  public void processBatch(BatchView batch) {
-    selector.copySurvivors(batch, writer);
+  public boolean processBatch(BatchView batch) {
+    return selector.copySurvivors(batch, writer, context.resources().getChunkBytes());
   }
 
   @Override
@@ -100,7 +104,7 @@ final class OutputSegment implements SegmentScan.Handler {
         .addAllReplicas(replicas.stream().map(Member::identity).toList());
   }
 
-  /** Survivors can compress worse than their source, so one chunk may need several requests. */
+  /** Keeps each request within the frame limit, also if it has a batch of the maximum size. */
   private void writeBatches(
       ByteBuf batches, OptionalLong endOffset, Consumer<Result<Empty>> callback) {
     int startIndex = batches.readerIndex();

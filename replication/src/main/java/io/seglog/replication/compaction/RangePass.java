@@ -18,6 +18,7 @@ import io.seglog.protocol.message.Operation;
 import io.seglog.protocol.message.SegmentInfo;
 import io.seglog.protocol.message.TopicConfig;
 import java.util.List;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 
@@ -26,14 +27,22 @@ import java.util.function.Predicate;
  * from the range's start. Each replacement is valid by itself, so a pass may fail at any step.
  */
 final class RangePass {
+  /** A resumed pass may add one input to each output for this many that it has replaced. */
+  private static final int REPLACED_COUNT_PER_MERGE = 4;
+
   private final CompactionContext context;
   private final RangeId rangeId;
-  private final TopicConfig config;
-  private final List<SegmentInfo> segments;
   private final RecordSelector selector;
   private final Consumer<Result<Empty>> callback;
   private final long startOffset;
+  private TopicConfig config;
+  private List<SegmentInfo> segments;
   private int outputEpoch;
+  private boolean isIndexComplete;
+  private boolean isResumed;
+
+  /** The index of the oldest segment that the current step needs. */
+  private int firstInputIndex;
 
   /** {@code segments} are those that start below the end of the pass. There is at least one. */
   RangePass(
@@ -42,12 +51,11 @@ final class RangePass {
       TopicConfig config,
       CompactionPass pass,
       List<SegmentInfo> segments,
-      Consumer<Result<Empty>> callback) {
+      BiConsumer<RangePass, Result<Empty>> onEnd) {
     this.context = context;
     this.rangeId = rangeId;
     this.config = config;
     this.segments = segments;
-    this.callback = callback;
     outputEpoch = pass.getOutputEpoch();
     // A gap would use up the selector's window of offsets.
     startOffset =
@@ -63,6 +71,11 @@ final class RangePass {
             startOffset,
             context.resources().getIndexBytes(),
             context.loop().environment().random().nextLong());
+    callback =
+        result -> {
+          selector.closeBatch();
+          onEnd.accept(this, result);
+        };
   }
 
   void startPass() {
@@ -71,21 +84,58 @@ final class RangePass {
             segments.size(), index -> segments.get(index).getEndOffset() > startOffset));
   }
 
+  /**
+   * Returns whether retention or a trim has deleted the input of the failed step, and thus all that
+   * the pass has read or written, but has left later inputs.
+   */
+  boolean isOvertaken(long rangeStartOffset) {
+    return rangeStartOffset >= segments.get(firstInputIndex).getEndOffset()
+        && rangeStartOffset < selector.getEndOffset();
+  }
+
+  /**
+   * Continues an {@linkplain #isOvertaken overtaken} pass as {@code newPass}, if its index is valid
+   * for that. Retention would overtake a pass that built a new index again.
+   */
+  boolean tryResumePass(TopicConfig newConfig, CompactionPass newPass, List<SegmentInfo> inputs) {
+    if (inputs.getFirst().getBaseOffset() >= selector.getEndOffset()
+        || !selector.tryAdoptPass(newPass)) {
+      return false;
+    }
+    config = newConfig;
+    segments = inputs;
+    outputEpoch = newPass.getOutputEpoch();
+    isResumed = true;
+    if (isIndexComplete) {
+      startOutput(0);
+    } else {
+      startPass();
+    }
+    return true;
+  }
+
   private void indexSegment(int index) {
     if (isWithinPass(index)) {
+      firstInputIndex = index;
       scanSegment(index, new Indexer(), () -> indexSegment(index + 1));
     } else {
+      isIndexComplete = true;
       context.runTask(selector::finishIndex, Result.forwardFailure(callback, _ -> startOutput(0)));
     }
   }
 
   private void startOutput(int index) {
+    if (!isWithinPass(index)) {
+      callback.accept(Result.ofFailure(ErrorCode.STALE_EPOCH, "no input with records remains"));
+      return;
+    }
     SegmentInfo input = segments.get(index);
     if (input.getBaseOffset() == input.getEndOffset()) {
       // An unclean seal can leave an empty segment.
       startOutput(index + 1);
       return;
     }
+    firstInputIndex = index;
     selectSpreadReplicas(
         Result.forwardFailure(
             callback,
@@ -134,7 +184,9 @@ final class RangePass {
         index,
         output,
         () -> {
-          if (isWithinPass(index + 1) && canMerge(output, segments.get(index + 1))) {
+          if (isWithinPass(index + 1)
+              && hasTimeToMerge(index + 1)
+              && canMerge(output, segments.get(index + 1))) {
             copySegment(index + 1, output);
           } else {
             output.finishOutput(
@@ -142,6 +194,11 @@ final class RangePass {
                 Result.forwardFailure(callback, commit -> commitOutput(commit, index + 1)));
           }
         });
+  }
+
+  /** An output must be committed before retention deletes its first input. */
+  private boolean hasTimeToMerge(int index) {
+    return !isResumed || index - firstInputIndex <= firstInputIndex / REPLACED_COUNT_PER_MERGE;
   }
 
   /**
@@ -160,7 +217,10 @@ final class RangePass {
   private void commitOutput(CommitCompaction.Builder commit, int nextIndex) {
     boolean isLast = !isWithinPass(nextIndex);
     if (isLast) {
-      commit.setCleanOffset(selector.getEndOffset()).setHasTombstones(selector.hasTombstones());
+      commit
+          .setCleanOffset(selector.getEndOffset())
+          .setHasTombstones(selector.hasTombstones())
+          .setHasLastTombstone(selector.hasLastTombstone());
     }
     context.callShard(
         Operation.newBuilder().setCommitCompaction(commit),
@@ -203,8 +263,9 @@ final class RangePass {
     }
 
     @Override
-    public void processBatch(BatchView batch) {
+    public boolean processBatch(BatchView batch) {
       selector.indexBatch(batch);
+      return true;
     }
   }
 }

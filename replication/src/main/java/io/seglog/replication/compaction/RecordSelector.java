@@ -11,7 +11,8 @@ import java.util.BitSet;
  * its memory allows. One thread uses it at a time.
  */
 final class RecordSelector {
-  private final CompactionPass pass;
+  private static final int NO_OPEN_BATCH = -1;
+
   private final long startOffset;
   private final KeyTable latestOffsets;
   private final KeyBuffer dirtyKeys;
@@ -24,9 +25,15 @@ final class RecordSelector {
   /** Bit i is set if a dirty record supersedes record i of the current batch. */
   private final BitSet supersededCleanRecords = new BitSet();
 
+  private CompactionPass pass;
+
+  /** The index of the cursor's next record, in a batch that is partly copied. */
+  private int nextRecordIndex = NO_OPEN_BATCH;
+
   private long endOffset;
   private long indexedRecordCount;
   private boolean hasTombstones;
+  private boolean hasLastTombstone;
 
   /** {@code startOffset} is the first dirty offset that retention has not deleted. */
   RecordSelector(CompactionPass pass, long startOffset, long maxBytes, long seed) {
@@ -51,6 +58,28 @@ final class RecordSelector {
   /** Returns whether a tombstone has survived that a later pass can remove. */
   boolean hasTombstones() {
     return hasTombstones;
+  }
+
+  /** Returns whether a tombstone is the last record, which no pass can remove yet. */
+  boolean hasLastTombstone() {
+    return hasLastTombstone;
+  }
+
+  /** Returns false unless the index is also valid for {@code newPass}, which it then serves. */
+  boolean tryAdoptPass(CompactionPass newPass) {
+    if (newPass.getCleanOffset() != pass.getCleanOffset() || newPass.getEndOffset() < endOffset) {
+      return false;
+    }
+    pass = newPass;
+    hasTombstones = false;
+    hasLastTombstone = false;
+    return true;
+  }
+
+  /** Frees the decompressor of a batch that is partly copied. */
+  void closeBatch() {
+    cursor.close();
+    nextRecordIndex = NO_OPEN_BATCH;
   }
 
   void indexBatch(BatchView batch) {
@@ -81,21 +110,31 @@ final class RecordSelector {
     return bitIndex < 0 ? endOffset : Math.min(endOffset, startOffset + bitIndex);
   }
 
-  void copySurvivors(BatchView batch, SparseBatchWriter writer) {
-    if (findCandidateOffset(batch.getBaseOffset()) >= batch.getEndOffset()) {
-      return;
-    }
-    try (cursor) {
+  /**
+   * Returns false once {@code writer} holds {@code maxPendingBytes}, since the survivors can be far
+   * larger than their compressed source. The next call must then pass the same batch.
+   */
+  boolean copySurvivors(BatchView batch, SparseBatchWriter writer, int maxPendingBytes) {
+    if (nextRecordIndex == NO_OPEN_BATCH) {
+      if (findCandidateOffset(batch.getBaseOffset()) >= batch.getEndOffset()) {
+        return true;
+      }
       if (batch.getBaseOffset() < startOffset) {
         findSupersededCleanRecords(batch);
       }
       cursor.openBatch(batch);
-      for (int recordIndex = 0; cursor.nextRecord(); recordIndex++) {
-        if (selectRecord(recordIndex)) {
-          writer.copyRecord(batch, cursor);
-        }
+      nextRecordIndex = 0;
+    }
+    while (writer.getPendingBytes() < maxPendingBytes) {
+      if (!cursor.nextRecord()) {
+        closeBatch();
+        return true;
+      }
+      if (selectRecord(nextRecordIndex++)) {
+        writer.copyRecord(batch, cursor);
       }
     }
+    return false;
   }
 
   /** The first key that does not fit ends the pass. */
@@ -129,14 +168,18 @@ final class RecordSelector {
 
   private boolean selectRecord(int recordIndex) {
     long offset = cursor.getOffset();
-    if (offset >= endOffset || offset == pass.getLastOffset() || cursor.getKeySizeBytes() < 0) {
+    if (offset >= endOffset || cursor.getKeySizeBytes() < 0) {
+      return true;
+    }
+    boolean isTombstone = cursor.getValueSizeBytes() < 0;
+    if (offset == pass.getLastOffset()) {
+      hasLastTombstone = isTombstone;
       return true;
     }
     boolean isSuperseded =
         offset >= startOffset
             ? !survivors.get((int) (offset - startOffset))
             : supersededCleanRecords.get(recordIndex);
-    boolean isTombstone = cursor.getValueSizeBytes() < 0;
     if (isSuperseded || (isTombstone && offset < pass.getTombstoneOffset())) {
       return false;
     }

@@ -25,9 +25,13 @@ final class SegmentScan {
     /** Returns the next offset to read from {@code offset} on. No batch is being processed. */
     long skipOffsets(long offset);
 
-    void processBatch(BatchView batch);
+    /**
+     * Returns false if the handler's memory is full. It then gets the same batch again after {@link
+     * #finishChunk}.
+     */
+    boolean processBatch(BatchView batch);
 
-    /** Follows the batches of each chunk. */
+    /** Follows the batches of each chunk, and each batch that is not completed. */
     default void finishChunk(Consumer<Result<Empty>> callback) {
       callback.accept(Result.DONE);
     }
@@ -79,11 +83,21 @@ final class SegmentScan {
         () -> {
           var batch = new BatchView();
           while (chunk.isReadable()) {
+            chunk.markReaderIndex();
             Frames.readVerifiedBatch(chunk, batch);
-            handler.processBatch(batch);
+            if (!handler.processBatch(batch)) {
+              chunk.resetReaderIndex();
+              break;
+            }
           }
         },
-        Result.forwardFailure(done, _ -> handler.finishChunk(done)));
+        Result.forwardFailure(
+            done,
+            _ ->
+                handler.finishChunk(
+                    chunk.isReadable()
+                        ? Result.forwardFailure(done, _ -> processChunk(chunk, done))
+                        : done)));
   }
 
   private void readChunk(Consumer<Result<Empty>> done) {

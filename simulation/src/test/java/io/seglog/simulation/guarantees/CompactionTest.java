@@ -3,56 +3,29 @@ package io.seglog.simulation.guarantees;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.seglog.client.admin.RangeDescription;
-import io.seglog.client.admin.TopicDescription;
 import io.seglog.client.common.TopicRange;
 import io.seglog.client.consumer.ConsumerConfig;
 import io.seglog.client.consumer.ConsumerCore;
-import io.seglog.client.consumer.RecordHandler;
 import io.seglog.client.consumer.StartPosition;
-import io.seglog.client.producer.ProducerConfig;
-import io.seglog.client.producer.ProducerCore;
 import io.seglog.client.producer.ProducerRecord;
-import io.seglog.client.producer.SendCallback;
-import io.seglog.protocol.RangeId;
 import io.seglog.protocol.Result;
-import io.seglog.protocol.Segments;
-import io.seglog.protocol.message.Empty;
-import io.seglog.protocol.message.Failure;
 import io.seglog.protocol.message.SegmentInfo;
-import io.seglog.protocol.message.TopicInfo;
-import io.seglog.protocol.record.RecordCursor;
-import io.seglog.replication.compaction.CompactionSettings;
 import io.seglog.server.BrokerSettings;
 import io.seglog.simulation.SimulatedKafkaClient;
 import io.seglog.simulation.cluster.SimulatedBroker;
 import io.seglog.storage.SegmentStore;
 import java.time.Duration;
 import java.util.List;
-import java.util.Map;
-import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.IntStream;
-import java.util.stream.Stream;
 import java.util.stream.StreamSupport;
 import org.apache.kafka.common.requests.FetchResponse;
-import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Compaction on whole simulated brokers, as a native client sees it. */
-class CompactionTest {
-  private static final String TOPIC = "changes";
-  private static final int MARGIN_SECONDS = (int) (Segments.TOMBSTONE_MARGIN_MILLIS / 1000);
-
-  /** No two of these records fit in a segment of 64 KiB. */
-  private static final String FILLER = "filler=" + "x".repeat(40_000);
-
-  private ClusterFixture fixture;
-  private ProducerCore producer;
-  private long nextOffset;
-
+class CompactionTest extends CompactedTopicScenario {
   @Test
   void keepsLatestValuesAtTheirOffsetsAndRemovesTombstonesAfterTheirRetention() {
     startCluster("0s", "delete.retention.ms=60000");
@@ -301,110 +274,5 @@ class CompactionTest {
             false)
         .map(record -> UTF_8.decode(record.key()).toString())
         .toList();
-  }
-
-  private void startCluster(String producerDelay, String... configEntries) {
-    fixture =
-        new ClusterFixture(
-            4,
-            1,
-            settings ->
-                settings
-                    .withValue(CompactionSettings.PRODUCER_DELAY, producerDelay)
-                    .withValue(CompactionSettings.INDEX_BYTES, "2KiB"));
-    producer = new ProducerCore(fixture.client, ProducerConfig.DEFAULT);
-    var config =
-        new TreeMap<>(
-            Map.of(
-                "cleanup.policy",
-                "compact",
-                "segment.ms",
-                "1000",
-                "min.cleanable.dirty.ratio",
-                "0"));
-    Stream.of(configEntries)
-        .map(entry -> entry.split("=", 2))
-        .forEach(entry -> config.put(entry[0], entry[1]));
-    fixture.<TopicInfo>requireSuccess(
-        callback -> fixture.admin.createTopic(TOPIC, 1, config, callback));
-  }
-
-  private void alterTopic(String key, String value) {
-    fixture.<TopicInfo>requireSuccess(
-        callback -> fixture.admin.alterTopic(TOPIC, 0, Map.of(key, value), Set.of(), callback));
-  }
-
-  private RangeDescription describeRange() {
-    return fixture
-        .<TopicDescription>requireSuccess(callback -> fixture.admin.describeTopic(TOPIC, callback))
-        .ranges()
-        .getFirst();
-  }
-
-  /** Each record is KEY=VALUE, or only KEY for a tombstone. */
-  private void appendRecords(String... records) {
-    for (String record : records) {
-      String[] fields = record.split("=", 2);
-      assertThat(
-              sendRecord(
-                  ProducerRecord.of(
-                      TOPIC,
-                      fields[0].getBytes(UTF_8),
-                      fields.length == 1 ? null : fields[1].getBytes(UTF_8))))
-          .matches(Result::isSuccess);
-    }
-  }
-
-  private Result<Empty> sendRecord(ProducerRecord record) {
-    return fixture.simulator.awaitResult(callback ->
-        producer.send(
-            record,
-            new SendCallback() {
-              @Override
-              public void onAcknowledged(RangeId rangeId, long offset) {
-                nextOffset = offset + 1;
-                callback.accept(Result.DONE);
-              }
-
-              @Override
-              public void onFailed(Failure failure) {
-                callback.accept(Result.ofFailure(failure));
-              }
-            }));
-  }
-
-  private void awaitRecords(String... expectedRecords) {
-    fixture.waitUntil(() -> readRecords().size() <= expectedRecords.length);
-    assertThat(readRecords()).containsExactly(expectedRecords);
-  }
-
-  /** Returns each record as OFFSET:KEY=VALUE. */
-  private List<String> readRecords() {
-    var records = new TreeMap<Long, String>();
-    var consumer = new ConsumerCore(fixture.client, ConsumerConfig.DEFAULT, createHandler(records));
-    consumer.assign(new TopicRange(TOPIC, 0), StartPosition.EARLIEST);
-    fixture.simulator.runUntil(() -> records.containsKey(nextOffset - 1), Duration.ofMinutes(1));
-    consumer.close();
-    return List.copyOf(records.values());
-  }
-
-  private static RecordHandler createHandler(Map<Long, String> records) {
-    return new RecordHandler() {
-      @Override
-      public void onRecord(TopicRange range, RecordCursor record) {
-        String value = record.getValueSizeBytes() < 0 ? "" : "=" + decodeText(record.copyValue());
-        records.put(
-            record.getOffset(), record.getOffset() + ":" + decodeText(record.copyKey()) + value);
-      }
-
-      @Override
-      public void onFailure(TopicRange range, Failure failure) {
-        throw new AssertionError("reading " + range + " failed with " + failure);
-      }
-    };
-  }
-
-  private static String decodeText(byte @Nullable [] bytes) {
-    return bytes == null ? "null" : new String(bytes, UTF_8);
   }
 }
