@@ -47,5 +47,5 @@ gauges twice a second. In the combined flood, admission stopped at 90 MiB of liv
 
 ## Gaps
 
-- A shard's limits come from its leader's heap, so a much smaller follower can still be exhausted.
+- A shard's limits come from its leader's heap, so segments and offsets can still exhaust a much smaller follower. New topics are refused while any voter is full.
 - Limits are not per tenant. At one of them, a flood delays other clients' new producers and connections.

@@ -33,6 +33,9 @@ final class RequestScanner {
   /** A step takes a few nanoseconds. Names that differ only in a counter need the most. */
   private static final long MAX_STEPS_PER_BYTE = 2048;
 
+  /** Consecutive indexes fill one run of slots, and an entry may have only four bytes. */
+  private static final long EXTRA_STEPS_PER_PARTITION = 16_384;
+
   private static final long MAX_STEP_COUNT = 1L << 29;
 
   /** Shorter arrays are cheap even if all their keys are equal. */
@@ -44,7 +47,7 @@ final class RequestScanner {
   private static final Map<String, List<String>> PAYLOAD_KEYS =
       Map.of("owned_partitions", List.of("topic"), "assigned_partitions", List.of("topic"));
 
-  private final long maxStepCount;
+  private long maxStepCount;
   private final long maxHeapBytes;
   private long stepCount;
   private long heapBytes;
@@ -193,6 +196,10 @@ final class RequestScanner {
   }
 
   private void countSteps(String arrayName, int[] hashes, int declaredCount) {
+    if (arrayName.equals("partitions")) {
+      maxStepCount =
+          Math.min(maxStepCount + EXTRA_STEPS_PER_PARTITION * hashes.length, MAX_STEP_COUNT);
+    }
     stepCount += KeyedArrayCost.countSteps(hashes, declaredCount, maxStepCount - stepCount);
     if (stepCount > maxStepCount) {
       throw new MalformedDataException(

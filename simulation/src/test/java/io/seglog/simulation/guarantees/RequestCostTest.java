@@ -58,6 +58,9 @@ import org.apache.kafka.common.message.JoinGroupRequestData;
 import org.apache.kafka.common.message.JoinGroupRequestData.JoinGroupRequestProtocol;
 import org.apache.kafka.common.message.MetadataRequestData;
 import org.apache.kafka.common.message.MetadataRequestData.MetadataRequestTopic;
+import org.apache.kafka.common.message.OffsetDeleteRequestData;
+import org.apache.kafka.common.message.OffsetDeleteRequestData.OffsetDeleteRequestPartition;
+import org.apache.kafka.common.message.OffsetDeleteRequestData.OffsetDeleteRequestTopic;
 import org.apache.kafka.common.protocol.ApiKeys;
 import org.apache.kafka.common.protocol.ApiMessage;
 import org.apache.kafka.common.protocol.types.BoundField;
@@ -192,6 +195,9 @@ class RequestCostTest {
     var deletion = new DeleteTopicsRequestData();
     var metadata = new MetadataRequestData();
     var trim = new DeleteRecordsTopic().setName("missing");
+    var offsets = new OffsetDeleteRequestTopic().setName("missing");
+    var offsetDeletion = new OffsetDeleteRequestData().setGroupId("group");
+    offsetDeletion.topics().add(offsets);
     for (int index = 0; index < 10_000; index++) {
       creation
           .topics()
@@ -202,12 +208,14 @@ class RequestCostTest {
                   .setReplicationFactor((short) 3));
       deletion.topics().add(new DeleteTopicState().setTopicId(new Uuid(7, index)));
       metadata.topics().add(new MetadataRequestTopic().setTopicId(new Uuid(7, index)));
+      offsets.partitions().add(new OffsetDeleteRequestPartition().setPartitionIndex(index));
       trim.partitions().add(new DeleteRecordsPartition().setPartitionIndex(index));
     }
     for (ApiMessage request :
         List.of(
             creation,
             deletion,
+            offsetDeletion,
             metadata,
             new DeleteRecordsRequestData().setTopics(List.of(trim)))) {
       requireBoundedCost(
