@@ -166,12 +166,14 @@ final class FencedCall {
     ChangeOrigin.Builder origin =
         session.createOrigin().setKind(kind).setNameHash(TopicNames.hashName(change.topicName()));
     TopicAuthorizer authorizer = call.getConnection().getAuthorizer();
-    // Java numbers its instances in the client id, and an application may repeat a call on another.
+    // Java numbers its instances in the client id, and an application may repeat a trim on another.
     int senderHash =
         Objects.hash(
             kind.getNumber(),
             authorizer == null ? "" : authorizer.getPrincipal().getName(),
-            origin.getClientRetries() ? "" : call.getHeader().clientId());
+            origin.getClientRetries() && kind == ChangeOrigin.Kind.TRIM
+                ? ""
+                : call.getHeader().clientId());
     long contentBits = ((long) origin.getNameHash() << Integer.SIZE) + change.contentHash();
     return origin.setFingerprint(Hashes.mixBits(contentBits) + senderHash).build();
   }
@@ -192,7 +194,7 @@ final class FencedCall {
     shardMillisByNameHash.putIfAbsent(origin.getNameHash(), times.getEpochMillis());
     // The leader read its clock before now, so a delayed response only makes the result earlier.
     long leaderNanos = times.getNowNanos() - (context.getNanoTime() - notBeforeNanos);
-    if (times.hasConflictNanos() && times.getConflictNanos() >= leaderNanos) {
+    if (times.getConflictNanos() >= leaderNanos) {
       isLate = true;
       return Result.ofFailure(POSSIBLY_LATE);
     }

@@ -2,12 +2,15 @@ package io.seglog.metadata.leader;
 
 import io.seglog.metadata.operation.Operations;
 import io.seglog.protocol.Failures;
+import io.seglog.protocol.Hashes;
 import io.seglog.protocol.message.ChangeOrigin;
 import io.seglog.protocol.message.ChangeTimes;
 import io.seglog.protocol.message.ErrorCode;
 import io.seglog.protocol.message.Failure;
 import io.seglog.protocol.message.Operation;
 import io.seglog.runtime.Clock;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -21,8 +24,23 @@ final class ChangeFence {
           ErrorCode.STALE_EPOCH,
           "the topic or its shard's leader has changed since the request may have been sent");
 
+  /**
+   * A change this soon after the connection's time counts only if the request was repeated. A Java
+   * client reconnects and then backs off for up to 1.2 s, so a busy topic would otherwise starve
+   * it.
+   */
+  private static final long MIN_CALL_NANOS = TimeUnit.MILLISECONDS.toNanos(1500);
+
+  /**
+   * Forgotten changes this soon after a check are ignored, so that churn fails no checked change.
+   */
+  private static final long CHECK_VALIDITY_NANOS = TimeUnit.SECONDS.toNanos(2);
+
   private final Clock clock;
+
+  /** A check returns this random value plus its time, so that a change identifies both. */
   private final long clockId;
+
   private final long startNanos;
   private final ChangeLog creations = new ChangeLog();
   private final ChangeLog deletions = new ChangeLog();
@@ -32,21 +50,21 @@ final class ChangeFence {
   ChangeFence(ShardContext context) {
     clock = context.rpc().getEnvironment().clock();
     startNanos = clock.getNanoTime();
-    clockId = startNanos + context.membership().getLocalMember().identity().getIncarnation();
+    clockId =
+        Hashes.mixBits(
+            startNanos + context.membership().getLocalMember().identity().getIncarnation());
   }
 
   /** Also records the request, because one that then changes nothing can still have a copy. */
   ChangeTimes checkChange(ChangeOrigin origin, long epochMillis) {
+    long nowNanos = getNowNanos();
     var times =
         ChangeTimes.newBuilder()
-            .setClockId(clockId)
-            .setNowNanos(getNowNanos())
+            .setClockId(clockId + nowNanos)
+            .setNowNanos(nowNanos)
             .setEpochMillis(epochMillis);
-    long conflictNanos = computeConflictNanos(origin);
-    if (conflictNanos != ChangeLog.NEVER) {
-      times.setConflictNanos(conflictNanos);
-    }
-    recordRequest(origin, times.getNowNanos());
+    times.setConflictNanos(computeConflictNanos(origin, ChangeLog.NEVER));
+    recordRequest(origin, nowNanos);
     return times.build();
   }
 
@@ -56,10 +74,15 @@ final class ChangeFence {
       return null;
     }
     ChangeOrigin origin = operation.getOrigin();
-    long conflictNanos = computeConflictNanos(origin);
+    long checkedNanos = origin.getClockId() - clockId;
+    if (checkedNanos < 0 || checkedNanos > getNowNanos()) {
+      // Another replica made the check.
+      return REFUSAL;
+    }
     boolean isLate =
-        conflictNanos != ChangeLog.NEVER && conflictNanos >= origin.getNotBeforeNanos();
-    return origin.getClockId() != clockId || isLate ? REFUSAL : null;
+        computeConflictNanos(origin, checkedNanos + CHECK_VALIDITY_NANOS)
+            >= origin.getNotBeforeNanos();
+    return isLate ? REFUSAL : null;
   }
 
   /**
@@ -88,31 +111,33 @@ final class ChangeFence {
   }
 
   private void recordRequest(ChangeOrigin origin, long nowNanos) {
-    if (!origin.getClientRetries() || origin.getKind() == ChangeOrigin.Kind.TRIM) {
-      requests.recordUse(origin.getFingerprint(), origin.getSessionId(), nowNanos);
-    }
+    requests.recordUse(origin.getFingerprint(), origin.getSessionId(), nowNanos);
   }
 
-  private long computeConflictNanos(ChangeOrigin origin) {
-    long changeNanos =
+  /** Takes no change as forgotten while the horizon of its log is below {@code minHorizonNanos}. */
+  private long computeConflictNanos(ChangeOrigin origin, long minHorizonNanos) {
+    List<ChangeLog> conflictingLogs =
         switch (origin.getKind()) {
-          case CREATE -> getChangeNanos(deletions, origin);
-          case CONFIGURE ->
-              Math.max(getChangeNanos(creations, origin), getChangeNanos(configChanges, origin));
-          case DELETE, EXPAND, TRIM, UNRECOGNIZED -> getChangeNanos(creations, origin);
+          case CREATE -> List.of(deletions);
+          case CONFIGURE -> List.of(creations, configChanges);
+          case DELETE, EXPAND, TRIM, UNRECOGNIZED -> List.of(creations);
         };
+    long changeNanos = ChangeLog.NEVER;
+    for (ChangeLog log : conflictingLogs) {
+      changeNanos =
+          Math.max(changeNanos, log.getKnownUseNanos(origin.getNameHash(), origin.getSessionId()));
+      if (log.getHorizonNanos() >= minHorizonNanos) {
+        changeNanos = Math.max(changeNanos, log.getHorizonNanos());
+      }
+    }
     long repeatNanos = requests.getKnownUseNanos(origin.getFingerprint(), origin.getSessionId());
     // A trim conflicts with appends, which the shard does not see.
-    boolean isTrim = origin.getKind() == ChangeOrigin.Kind.TRIM;
-    if (origin.getClientRetries()) {
-      return isTrim ? Math.max(changeNanos, repeatNanos) : changeNanos;
-    }
-    // The application would see a refusal, so it must have repeated the request elsewhere.
-    return isTrim || changeNanos > repeatNanos ? repeatNanos : ChangeLog.NEVER;
-  }
-
-  private static long getChangeNanos(ChangeLog log, ChangeOrigin origin) {
-    return log.getPossibleUseNanos(origin.getNameHash(), origin.getSessionId());
+    boolean conflictsAfterRepeat =
+        origin.getKind() == ChangeOrigin.Kind.TRIM || changeNanos > repeatNanos;
+    return Math.max(
+        conflictsAfterRepeat ? repeatNanos : ChangeLog.NEVER,
+        // Any other client's application would see the refusal.
+        origin.getClientRetries() ? changeNanos - MIN_CALL_NANOS : ChangeLog.NEVER);
   }
 
   private long getNowNanos() {

@@ -5,10 +5,10 @@ import java.util.SequencedMap;
 
 /** The latest times at which keys were used, and by which sessions, in bounded memory. */
 final class ChangeLog {
-  /** Precedes every time of a log. */
-  static final long NEVER = -1;
+  /** Precedes every time, and does not overflow in a subtraction. */
+  static final long NEVER = Long.MIN_VALUE / 2;
 
-  private static final int MAX_ENTRY_COUNT = 2048;
+  private static final int MAX_ENTRY_COUNT = 4096;
 
   /** {@code otherNanos} is the latest use by a session other than {@code sessionId}. */
   private record Entry(long sessionId, long nanos, long otherNanos) {}
@@ -37,8 +37,7 @@ final class ChangeLog {
     return entry.sessionId() == sessionId ? entry.otherNanos() : entry.nanos();
   }
 
-  /** Returns a time after which no session other than {@code sessionId} has used {@code key}. */
-  long getPossibleUseNanos(long key, long sessionId) {
-    return Math.max(horizonNanos, getKnownUseNanos(key, sessionId));
+  long getHorizonNanos() {
+    return horizonNanos;
   }
 }

@@ -30,6 +30,8 @@ import io.seglog.simulation.cluster.SimulatedBroker;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.IntStream;
+import org.apache.kafka.common.message.CreateTopicsResponseData;
 import org.apache.kafka.common.message.DeleteTopicsResponseData;
 import org.apache.kafka.common.message.IncrementalAlterConfigsResponseData;
 import org.apache.kafka.common.protocol.ApiMessage;
@@ -124,6 +126,7 @@ class LateTopicChangeTest {
   void keepsRecreatedTopicAfterCallsThatTimedOut() {
     SimulatedKafkaClient trimmer = connectClient(0, SimulatedKafkaClient.JAVA);
     SimulatedKafkaClient expander = connectClient(0, SimulatedKafkaClient.JAVA);
+    fixture.runSeconds(2);
     recreateTopic();
     fixture.appendRecords(10);
 
@@ -137,16 +140,43 @@ class LateTopicChangeTest {
   @Test
   void changesNoTopicOfRefusedRequestAndAcceptsItsRetry() {
     SimulatedKafkaClient client = connectClient(0, SimulatedKafkaClient.JAVA);
+    fixture.runSeconds(2);
     fixture.createTopic("new");
 
     client.sendRequest(buildDelete(TOPIC, "new"), 5);
     assertThat(client.awaitResponse()).isEmpty();
-    fixture.runSeconds(1);
     var response =
         (DeleteTopicsResponseData)
             connectClient(0, SimulatedKafkaClient.JAVA).callApi(buildDelete(TOPIC, "new"), 5);
 
     assertThat(response.responses()).hasSize(2).allMatch(topic -> topic.errorCode() == 0);
+  }
+
+  @Test
+  void servesNewConnectionWhileAnotherClientChangesTopic() {
+    SimulatedKafkaClient client = connectClient(0, SimulatedKafkaClient.JAVA);
+    connectClient(1, SimulatedKafkaClient.JAVA)
+        .callApi(buildUpdate(TOPIC, "retention.ms", "1000"), 1);
+
+    client.callApi(buildUpdate(TOPIC, "retention.ms", "2000"), 1);
+
+    assertThat(lookUpTopic(TOPIC).getValue().getConfig().getRetentionMillis()).isEqualTo(2000);
+  }
+
+  @Test
+  void createsTopicsWhileShardForgetsOtherDeletes() {
+    String[] oldNames =
+        IntStream.range(0, 6000).mapToObj(index -> "old" + index).toArray(String[]::new);
+    String[] newNames =
+        IntStream.range(0, 6000).mapToObj(index -> "new" + index).toArray(String[]::new);
+    SimulatedKafkaClient deleter = connectClient(1, SimulatedKafkaClient.JAVA);
+    deleter.callApi(buildCreate(oldNames), 7);
+    SimulatedKafkaClient creator = connectClient(0, SimulatedKafkaClient.JAVA);
+
+    deleter.sendRequest(buildDelete(oldNames), 5);
+    var response = (CreateTopicsResponseData) creator.callApi(buildCreate(newNames), 7);
+
+    assertThat(response.topics().stream().filter(topic -> topic.errorCode() != 0).count()).isZero();
   }
 
   @Test
