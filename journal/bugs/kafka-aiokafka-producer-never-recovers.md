@@ -17,3 +17,4 @@ skipped batch that arrives later gets an unknown outcome, never an acknowledgeme
 **Cost:** One retriable error per gap.
 
 **Test:** `KafkaForwardingTest.continuesAfterSkippedSequencesOnceBatchIsResent` failed without the fix.
+The original reproduction passed in one run; it showed the bug in only half of its earlier runs.
