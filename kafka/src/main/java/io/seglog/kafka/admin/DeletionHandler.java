@@ -16,6 +16,7 @@ import io.seglog.protocol.message.TrimRange;
 import io.seglog.runtime.loop.FanOut;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
 import org.apache.kafka.common.message.DeleteRecordsRequestData;
 import org.apache.kafka.common.message.DeleteRecordsRequestData.DeleteRecordsPartition;
@@ -39,9 +40,14 @@ public record DeletionHandler(AdminOperations operations) {
    * deleted by id, and takes cubic time for equal hashes.
    */
   private static final class UnkeyedTopicResult extends DeletableTopicResult {
+    private static final AtomicInteger NEXT_HASH = new AtomicInteger();
+
+    /** Affects no response, because the collection iterates in insertion order. */
+    private final int hash = NEXT_HASH.getAndIncrement();
+
     @Override
     public int hashCode() {
-      return System.identityHashCode(this);
+      return hash;
     }
   }
 
