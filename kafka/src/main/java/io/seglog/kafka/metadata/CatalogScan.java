@@ -24,8 +24,8 @@ import org.apache.kafka.common.protocol.Errors;
 
 /**
  * One pass over the topics of all shards, a few small pages at a time so that appends run between
- * them. A topic gets its partitions if they fit in the first half of {@code maxBytes}, and
- * otherwise a retriable error, so large topics do not displace small ones.
+ * them. A topic gets its full description if that fits in the first half of {@code maxBytes}, so
+ * large topics do not displace small ones. {@link ListingDetail} determines what the others get.
  */
 final class CatalogScan {
   /** The first pages of all shards are requested at once, so that their timeouts overlap. */
@@ -36,6 +36,7 @@ final class CatalogScan {
   private static final int PAGE_ROUTE_COUNT = 1000;
   private static final int MAX_RUNNING_PAGE_COUNT = 8;
   private static final long MAX_PARTITION_BYTES = 42;
+  private static final long MIN_PARTITION_BYTES = 18;
 
   /**
    * The share of {@code maxBytes} for partitions once it is known that not all fit. More of them
@@ -53,6 +54,7 @@ final class CatalogScan {
   private final AdapterContext context;
   private final ShardMonitor shardMonitor;
   private final TopicDescriber describer;
+  private final ListingDetail detail;
   private final long maxBytes;
   private final EncodedListing listing;
   private final ListedNames previousNames;
@@ -75,7 +77,7 @@ final class CatalogScan {
 
   CatalogScan(
       TopicDescriber describer,
-      short version,
+      TopicCatalog.Format format,
       long maxBytes,
       ListedNames previousNames,
       Consumer<CatalogScan> callback) {
@@ -85,7 +87,8 @@ final class CatalogScan {
     this.callback = callback;
     context = describer.context();
     shardMonitor = describer.directory().getShardMonitor();
-    listing = new EncodedListing(context.getEnvironment().allocator(), version);
+    listing = new EncodedListing(context.getEnvironment().allocator(), format.version());
+    detail = format.detail();
   }
 
   /** {@code shards} must not be empty. */
@@ -108,12 +111,29 @@ final class CatalogScan {
     return truncated;
   }
 
-  /** Returns whether the scan has stopped because even the names do not fit. */
+  /** Returns whether the scan has stopped because its entries do not fit. */
   boolean isOversized() {
-    return listing.getSizeBytes() > maxBytes;
+    return listing.getSizeBytes() > maxBytes
+        || (detail == ListingDetail.ALL_LEADERS
+            && knownPartitionCount * MIN_PARTITION_BYTES > maxBytes);
   }
 
   private boolean canAddPartitions(int partitionCount) {
+    return detail == ListingDetail.ALL_LEADERS
+        ? !isOversized()
+        : hasMemoryForReplicas(partitionCount);
+  }
+
+  private boolean omitsReplicas() {
+    return detail == ListingDetail.ALL_LEADERS
+        && (hasTooManyPartitions() || listing.getSizeBytes() > maxBytes / 2);
+  }
+
+  private MetadataResponseTopic describeRoutes(TopicInfo topic) {
+    return omitsReplicas() ? describer.describeLeaders(topic) : describer.describeRoutes(topic);
+  }
+
+  private boolean hasMemoryForReplicas(int partitionCount) {
     return listing.getSizeBytes() + (pendingPartitionCount + partitionCount) * MAX_PARTITION_BYTES
             <= maxBytes / 2
         && (!hasTooManyPartitions()
@@ -172,7 +192,11 @@ final class CatalogScan {
       if (!canAddPartitions(topic.getRangeCount())) {
         truncated = true;
         listing.addTopic(
-            describeUnavailableTopic(topic.getName())
+            TopicDescriber.describeError(
+                    TopicSelector.ofName(topic.getName()),
+                    detail == ListingDetail.NAMES_WITH_FATAL_ERROR
+                        ? Errors.INVALID_TOPIC_EXCEPTION
+                        : Errors.LEADER_NOT_AVAILABLE)
                 .setTopicId(TopicUuids.toUuid(topic.getTopicId())));
         continue;
       }
@@ -205,7 +229,7 @@ final class CatalogScan {
    */
   private boolean addDescribedTopic(TopicSummary topic) {
     MetadataResponseTopic description =
-        describer.describeRoutes(
+        describeRoutes(
             TopicInfo.newBuilder()
                 .setName(topic.getName())
                 .setTopicId(topic.getTopicId())
@@ -225,16 +249,22 @@ final class CatalogScan {
     shardMonitor.lookUpTopic(
         LookupTopic.newBuilder().setName(name).build(),
         result -> {
-          if (!result.hasErrorCode(ErrorCode.UNKNOWN_TOPIC)) {
+          if (result.isSuccess()) {
+            listing.addTopic(describeRoutes(result.getValue()));
+          } else if (!result.hasErrorCode(ErrorCode.UNKNOWN_TOPIC)) {
             listing.addTopic(describer.describeResult(TopicSelector.ofName(name), result));
           }
           done.run();
         });
   }
 
+  /** The protocol has no field that marks a listing as incomplete. No topic can have this name. */
+  static String formatUnavailableShard(int shardId) {
+    return "<unavailable-shard-" + shardId + ">";
+  }
+
   private void addUnavailableShard(Cursor cursor) {
-    // The protocol has no field that marks a listing as incomplete. No topic can have this name.
-    listing.addTopic(describeUnavailableTopic("<unavailable-shard-" + cursor.shardId() + ">"));
+    listing.addTopic(describeUnavailableTopic(formatUnavailableShard(cursor.shardId())));
     // The shard's topics must not look deleted.
     List<String> remainingNames =
         previousNames.listNamesAfter(cursor.shardId(), cursor.afterName());

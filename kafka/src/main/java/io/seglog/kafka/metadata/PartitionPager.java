@@ -15,6 +15,7 @@ import org.apache.kafka.common.message.DescribeTopicPartitionsResponseData.Descr
 import org.apache.kafka.common.message.DescribeTopicPartitionsResponseData.DescribeTopicPartitionsResponseTopicCollection;
 import org.apache.kafka.common.message.MetadataResponseData.MetadataResponsePartition;
 import org.apache.kafka.common.message.MetadataResponseData.MetadataResponseTopic;
+import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.common.requests.DescribeTopicPartitionsRequest;
 
 /** Serves DescribeTopicPartitions, which pages through partitions in order of topic name. */
@@ -28,7 +29,7 @@ record PartitionPager(TopicDescriber describer, TopicAdmin admin, PendingDescrip
     var names = new TreeSet<String>();
     request.topics().forEach(topic -> names.add(topic.name()));
     if (!names.isEmpty()) {
-      describeTopics(call, names.tailSet(firstName));
+      describeTopics(call, names.tailSet(firstName), List.of());
       return;
     }
     if (!firstName.isEmpty()) {
@@ -42,7 +43,7 @@ record PartitionPager(TopicDescriber describer, TopicAdmin admin, PendingDescrip
         result -> {
           if (result.isSuccess()) {
             result.getValue().items().forEach(summary -> names.add(summary.getName()));
-            describeTopics(call, names);
+            describeTopics(call, names, result.getValue().unavailableShardIds());
           } else {
             call.closeConnection();
           }
@@ -50,7 +51,9 @@ record PartitionPager(TopicDescriber describer, TopicAdmin admin, PendingDescrip
   }
 
   private void describeTopics(
-      KafkaCall<DescribeTopicPartitionsRequest> call, SortedSet<String> names) {
+      KafkaCall<DescribeTopicPartitionsRequest> call,
+      SortedSet<String> names,
+      List<Integer> unavailableShardIds) {
     FanOut.<TopicSelector, TopicLookup>collectValues(
         names.stream().limit(MAX_TOPIC_COUNT + 1).map(TopicSelector::ofName).toList(),
         (topic, done) ->
@@ -59,7 +62,19 @@ record PartitionPager(TopicDescriber describer, TopicAdmin admin, PendingDescrip
             pending.scheduleResponse(
                 call,
                 lookups,
-                () -> call.sendResponse(createPage(call.getRequest().data(), lookups))));
+                () -> {
+                  DescribeTopicPartitionsResponseData page =
+                      createPage(call.getRequest().data(), lookups);
+                  unavailableShardIds.forEach(
+                      shardId -> page.topics().add(describeUnavailableShard(shardId)));
+                  call.sendResponse(page);
+                }));
+  }
+
+  private static DescribeTopicPartitionsResponseTopic describeUnavailableShard(int shardId) {
+    return new DescribeTopicPartitionsResponseTopic()
+        .setName(CatalogScan.formatUnavailableShard(shardId))
+        .setErrorCode(Errors.LEADER_NOT_AVAILABLE.code());
   }
 
   private DescribeTopicPartitionsResponseData createPage(

@@ -16,7 +16,7 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Describes all topics, in bounded memory. A broker runs one scan at a time, and the requests of
- * one version that arrive during it share a later one, so each sees every earlier creation and
+ * one format that arrive during it share a later one, so each sees every earlier creation and
  * deletion.
  */
 public final class TopicCatalog {
@@ -28,13 +28,15 @@ public final class TopicCatalog {
     void readListing(Result<EncodedListing> listing, Runnable done);
   }
 
+  record Format(short version, ListingDetail detail) {}
+
   private static final Logger LOG = LoggerFactory.getLogger(TopicCatalog.class);
 
   private final AdapterContext context;
   private final TopicDescriber describer;
   private final long memoryBytes;
   private final LongAdder truncatedScanCount;
-  private final SequencedMap<Short, List<Reader>> waitingReadersByVersion = new LinkedHashMap<>();
+  private final SequencedMap<Format, List<Reader>> waitingReadersByFormat = new LinkedHashMap<>();
   private ListedNames lastNames = new ListedNames();
   private boolean scanning;
 
@@ -50,23 +52,39 @@ public final class TopicCatalog {
   }
 
   /** Requires a shard map. */
-  void describeAllTopics(short version, Reader reader) {
-    waitingReadersByVersion.computeIfAbsent(version, _ -> new ArrayList<>()).add(reader);
+  void describeAllTopics(Format format, Reader reader) {
+    waitingReadersByFormat.computeIfAbsent(format, _ -> new ArrayList<>()).add(reader);
     startNextScan();
   }
 
   private void startNextScan() {
-    if (scanning || waitingReadersByVersion.isEmpty()) {
+    if (scanning || waitingReadersByFormat.isEmpty()) {
       return;
     }
     scanning = true;
-    Map.Entry<Short, List<Reader>> readers = waitingReadersByVersion.pollFirstEntry();
+    Map.Entry<Format, List<Reader>> readers = waitingReadersByFormat.pollFirstEntry();
+    runScan(readers.getKey(), readers.getValue());
+  }
+
+  private void runScan(Format format, List<Reader> readers) {
     new CatalogScan(
             describer,
-            readers.getKey(),
+            format,
             memoryBytes,
             lastNames,
-            scan -> reportToNextReader(readers.getValue().iterator(), scan, evaluateScan(scan)))
+            scan -> {
+              if (scan.isOversized() && format.detail() == ListingDetail.ALL_LEADERS) {
+                LOG.warn(
+                    "pattern subscriptions fail: the leaders of all partitions exceed {}={}",
+                    KafkaSettings.MEMORY_BYTES.key(),
+                    memoryBytes);
+                scan.getListing().releaseChunks();
+                runScan(
+                    new Format(format.version(), ListingDetail.NAMES_WITH_FATAL_ERROR), readers);
+              } else {
+                reportToNextReader(readers.iterator(), scan, evaluateScan(scan));
+              }
+            })
         .scanShards(context.broker().shardMap().listShards());
   }
 

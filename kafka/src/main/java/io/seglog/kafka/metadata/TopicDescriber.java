@@ -16,6 +16,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import org.apache.kafka.common.message.MetadataResponseData.MetadataResponsePartition;
 import org.apache.kafka.common.message.MetadataResponseData.MetadataResponseTopic;
 import org.apache.kafka.common.protocol.Errors;
@@ -91,9 +92,19 @@ record TopicDescriber(AdapterContext context, TopicDirectory directory, TopicCre
   }
 
   MetadataResponseTopic describeRoutes(TopicInfo topic) {
+    return describePartitions(topic, this::describeRoute);
+  }
+
+  /** As {@link #describeRoutes}, but with empty replica lists. */
+  MetadataResponseTopic describeLeaders(TopicInfo topic) {
+    return describePartitions(topic, this::describeLeader);
+  }
+
+  private static MetadataResponseTopic describePartitions(
+      TopicInfo topic, Function<Route, MetadataResponsePartition> routeDescriber) {
     var partitions = new ArrayList<MetadataResponsePartition>(topic.getRoutesCount());
     for (Route route : topic.getRoutesList()) {
-      partitions.add(describeRoute(route).setPartitionIndex(partitions.size()));
+      partitions.add(routeDescriber.apply(route).setPartitionIndex(partitions.size()));
     }
     return new MetadataResponseTopic()
         .setName(topic.getName())
@@ -108,17 +119,24 @@ record TopicDescriber(AdapterContext context, TopicDirectory directory, TopicCre
         route.getFollowerIdsCount() > 0
             ? route.getFollowerIdsList()
             : listEligibleFollowerIds(route.getLeaderId()));
+    MetadataResponsePartition partition = describeLeader(route).setReplicaNodes(replicaIds);
+    for (Integer brokerId : replicaIds) {
+      (isOffline(brokerId) ? partition.offlineReplicas() : partition.isrNodes()).add(brokerId);
+    }
+    return partition;
+  }
+
+  private boolean isOffline(int brokerId) {
+    Member member = context.getMembership().findMember(brokerId);
+    return member == null || member.isDead();
+  }
+
+  private MetadataResponsePartition describeLeader(Route route) {
     var partition =
         new MetadataResponsePartition()
             .setLeaderId(route.getLeaderId())
-            .setLeaderEpoch(route.getEpoch())
-            .setReplicaNodes(replicaIds);
-    for (Integer brokerId : replicaIds) {
-      Member member = context.getMembership().findMember(brokerId);
-      (member == null || member.isDead() ? partition.offlineReplicas() : partition.isrNodes())
-          .add(brokerId);
-    }
-    if (partition.offlineReplicas().contains(route.getLeaderId())) {
+            .setLeaderEpoch(route.getEpoch());
+    if (isOffline(route.getLeaderId())) {
       partition
           .setLeaderId(MetadataResponse.NO_LEADER_ID)
           .setErrorCode(Errors.LEADER_NOT_AVAILABLE.code());

@@ -50,7 +50,12 @@ class KafkaListenerTest {
     }
     var response =
         (MetadataResponseData)
-            connectToBroker(limited, 0).callApi(new MetadataRequestData().setTopics(null), 12);
+            new SimulatedKafkaClient(
+                    limited.cluster,
+                    limited.client.getEnvironment(),
+                    limited.cluster.getBrokers().getFirst(),
+                    "librdkafka")
+                .callApi(new MetadataRequestData().setTopics(null), 12);
 
     assertThat(response.topics())
         .extracting(topic -> topic.name())

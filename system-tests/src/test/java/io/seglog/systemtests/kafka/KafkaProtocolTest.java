@@ -336,7 +336,7 @@ class KafkaProtocolTest {
 
   /** K6: some clients request all topics by default. */
   @Test
-  void listsEveryNameButOmitsPartitionsBeyondMemoryLimit() {
+  void listsEveryPartitionNearMemoryLimit() {
     List<WireTopic> smallTopics = Stream.generate(() -> createTopic(1)).limit(8).toList();
     List<String> names = List.of("large-1", "large-2", "large-3", "large-4");
     names.forEach(name -> CLUSTER.getAdmin().createTopic(name, 10_000, Map.of()).join());
@@ -351,9 +351,7 @@ class KafkaProtocolTest {
               Errors.forCode(topics.find(name).errorCode())
                   + " "
                   + topics.find(name).partitions().size())
-          .isSubsetOf("NONE 10000", "LEADER_NOT_AVAILABLE 0")
-          .filteredOn("NONE 10000"::equals)
-          .hasSizeLessThan(2);
+          .containsOnly("NONE 10000");
       assertThat(describeTopics(connection, names, false).topics())
           .hasSameSizeAs(names)
           .allSatisfy(topic -> assertThat(topic.partitions()).hasSize(10_000));

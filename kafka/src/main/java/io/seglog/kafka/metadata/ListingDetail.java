@@ -1,0 +1,38 @@
+package io.seglog.kafka.metadata;
+
+import io.seglog.kafka.connection.ClientLibrary;
+import io.seglog.kafka.connection.KafkaCall;
+import org.apache.kafka.common.requests.MetadataRequest;
+
+/** What a listing of all topics omits if the cluster is too large for a full one. */
+enum ListingDetail {
+  /** Omits the replica lists. A pattern subscription matches only topics that have partitions. */
+  ALL_LEADERS,
+
+  /** Omits the partitions of most topics, and gives those a retriable error. */
+  NAMES,
+
+  /**
+   * As {@link #NAMES}, if {@link #ALL_LEADERS} does not fit. A consumer throws its error for a
+   * topic that matches its pattern, and would ignore a retriable one.
+   */
+  NAMES_WITH_FATAL_ERROR;
+
+  private static final int FIRST_AUTO_CREATION_VERSION = 4;
+  private static final String JAVA_ADMIN_CLIENT_ID_PREFIX = "adminclient-";
+
+  /**
+   * Returns {@link #NAMES} only for a request that cannot come from a pattern subscription.
+   * librdkafka never allows the creation of topics in those.
+   */
+  static ListingDetail selectDetail(KafkaCall<MetadataRequest> call) {
+    ClientLibrary library = call.getConnection().getClientLibrary();
+    boolean isAdminRequest =
+        library == ClientLibrary.JAVA
+            ? call.getHeader().clientId().startsWith(JAVA_ADMIN_CLIENT_ID_PREFIX)
+            : library == ClientLibrary.LIBRDKAFKA
+                && call.getVersion() >= FIRST_AUTO_CREATION_VERSION
+                && call.getRequest().allowAutoTopicCreation();
+    return isAdminRequest ? NAMES : ALL_LEADERS;
+  }
+}
