@@ -17,6 +17,16 @@ public interface RangeReader {
       RangeId rangeId, boolean followerAllowed, Consumer<Result<ReadableRange>> callback);
 
   /**
+   * As {@link #openRange}, for a reader that starts at {@code offset}. If records follow that
+   * offset, the range reflects every trim and delete that was acknowledged before this call.
+   */
+  void openConfirmedRange(
+      RangeId rangeId,
+      boolean followerAllowed,
+      long offset,
+      Consumer<Result<ReadableRange>> callback);
+
+  /**
    * Appends committed batches from the tail cache to {@code destination}, and returns the offset
    * after the last one. Returns {@code offset} if nothing is cached or committed there.
    */

@@ -30,6 +30,12 @@ public interface ReadableRange {
   /** Returns a lower bound of the first retained offset. */
   long getStartOffset();
 
+  /** Adopts a start offset that the shard has applied. */
+  void raiseStartOffset(long startOffset);
+
+  /** Returns the epoch below which a route is of a deleted topic of the same name, or 0. */
+  int getTopicFirstEpoch();
+
   /** Returns an offset below which all records are committed. It may be stale. */
   long getCommitOffset();
 

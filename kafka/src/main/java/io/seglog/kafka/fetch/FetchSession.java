@@ -1,8 +1,10 @@
 package io.seglog.kafka.fetch;
 
 import io.seglog.kafka.cluster.AdapterContext;
+import io.seglog.kafka.cluster.LeaderHints;
 import io.seglog.kafka.cluster.TopicDirectory;
 import io.seglog.kafka.cluster.TopicSelector;
+import io.seglog.kafka.connection.ClientLibrary;
 import io.seglog.kafka.connection.KafkaCall;
 import io.seglog.kafka.connection.KafkaConnection;
 import io.seglog.protocol.RangeId;
@@ -41,6 +43,7 @@ final class FetchSession {
   private final FetchHandler handler;
   private final KafkaConnection connection;
   private final @Nullable ByteQuota quota;
+  private final PositionTracker positionTracker;
   private final long sessionNumber;
   private final int maxResponseBytes;
   private final List<SessionReader> readers;
@@ -80,6 +83,7 @@ final class FetchSession {
     this.directory = directory.restrictAccess(connection, Permission.READ);
     this.handler = handler;
     this.connection = connection;
+    positionTracker = new PositionTracker(context, directory.getConsumerPositions(), connection);
     sessionNumber = handler.getRedirects().allocateSessionNumber();
     maxResponseBytes = (int) Math.min(MAX_RESPONSE_BYTES, context.getLoopMemoryBytes() / 8);
     readers =
@@ -120,6 +124,20 @@ final class FetchSession {
   /** Returns whether the consumer names this broker's data center, so that a follower serves it. */
   boolean isConsumerLocal() {
     return consumerLocal;
+  }
+
+  /**
+   * Returns whether the consumer may have been sent here as to a follower, and would stay after an
+   * error until the leader changes. Clients that get leader hints, and Java, return by themselves.
+   */
+  boolean needsPreferredLeader(LeaderHints hints) {
+    return consumerLocal
+        && !hints.isEnabled()
+        && connection.getClientLibrary() != ClientLibrary.JAVA;
+  }
+
+  PositionTracker getPositionTracker() {
+    return positionTracker;
   }
 
   boolean mayRedirect() {

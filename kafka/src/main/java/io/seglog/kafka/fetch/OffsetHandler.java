@@ -8,10 +8,12 @@ import io.seglog.kafka.cluster.TopicSelector;
 import io.seglog.kafka.connection.ApiRegistry;
 import io.seglog.kafka.connection.ClientLibrary;
 import io.seglog.kafka.connection.KafkaCall;
+import io.seglog.kafka.connection.KafkaConnection;
 import io.seglog.metadata.admin.ShardMonitor;
 import io.seglog.protocol.RangeId;
 import io.seglog.protocol.Result;
 import io.seglog.protocol.Segments;
+import io.seglog.protocol.TopicId;
 import io.seglog.protocol.message.ErrorCode;
 import io.seglog.protocol.message.FindOffsetResponse;
 import io.seglog.protocol.message.ListSegments;
@@ -131,7 +133,8 @@ public record OffsetHandler(AdapterContext context, TopicDirectory directory) {
   private void listEpochEnds(KafkaCall<OffsetsForLeaderEpochRequest> call) {
     FanOut.collectValues(
         List.copyOf(call.getRequest().data().topics()),
-        this::listTopicEpochEnds,
+        (OffsetForLeaderTopic topic, Consumer<OffsetForLeaderTopicResult> done) ->
+            listTopicEpochEnds(call.getConnection(), topic, done),
         topics -> {
           var response = new OffsetForLeaderEpochResponseData();
           response.topics().addAll(topics);
@@ -140,7 +143,9 @@ public record OffsetHandler(AdapterContext context, TopicDirectory directory) {
   }
 
   private void listTopicEpochEnds(
-      OffsetForLeaderTopic request, Consumer<OffsetForLeaderTopicResult> callback) {
+      KafkaConnection connection,
+      OffsetForLeaderTopic request,
+      Consumer<OffsetForLeaderTopicResult> callback) {
     var topic = TopicSelector.ofName(request.topic());
     FanOut.<OffsetForLeaderPartition, EpochEndOffset>collectValues(
         request.partitions(),
@@ -148,7 +153,15 @@ public record OffsetHandler(AdapterContext context, TopicDirectory directory) {
             findEpochEnd(
                 topic,
                 partition,
-                result -> done.accept(describeEpochEnd(topic, partition, result))),
+                result -> {
+                  TopicId topicId = directory.findCachedId(topic);
+                  if (result.isSuccess() && topicId != null) {
+                    directory
+                        .getConsumerPositions()
+                        .markValidated(connection, topicId.getRangeId(partition.partition()));
+                  }
+                  done.accept(describeEpochEnd(topic, partition, result));
+                }),
         partitions ->
             callback.accept(
                 new OffsetForLeaderTopicResult()

@@ -13,6 +13,9 @@ final class PartitionRead {
   final long offset;
   final int maxBytes;
 
+  /** The epoch of the client's route, or -1. */
+  final int leaderEpoch;
+
   @Nullable Failure failure;
 
   /** Whether the range was loaded, without which the fields below have no meaning. */
@@ -30,7 +33,9 @@ final class PartitionRead {
   /** Whether another read is needed, of which the cursor will give no notice. */
   boolean hasMore;
 
-  PartitionRead(SessionPartition partition, RangeCursor cursor, long offset, int maxBytes) {
+  PartitionRead(
+      SessionPartition partition, RangeCursor cursor, long offset, int maxBytes, int leaderEpoch) {
+    this.leaderEpoch = leaderEpoch;
     this.partition = partition;
     this.cursor = cursor;
     this.offset = offset;

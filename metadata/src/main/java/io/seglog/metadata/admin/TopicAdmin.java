@@ -177,9 +177,38 @@ public final class TopicAdmin {
                         .setTrimRange(trim.toBuilder().setStartOffset(startOffset))
                         .build(),
                     timeoutNanos,
-                    callback);
+                    Result.forwardFailure(
+                        callback,
+                        result -> announceTrim(trim.getRange(), result, timeoutNanos, callback)));
               }
             }));
+  }
+
+  /**
+   * Reports {@code result} once the range's leader serves no trimmed record. A leader adopts the
+   * start offset that it reports, and one that takes over later reads it from the shard.
+   */
+  private void announceTrim(
+      RangeKey range,
+      OperationResult result,
+      long timeoutNanos,
+      Consumer<Result<OperationResult>> callback) {
+    findOffset(
+        range,
+        ClientMethods.EARLIEST_TIMESTAMP,
+        timeoutNanos,
+        answer ->
+            callback.accept(
+                answer.isSuccess()
+                        || answer.hasErrorCode(ErrorCode.UNKNOWN_TOPIC)
+                        || (answer.hasErrorCode(ErrorCode.NOT_LEADER)
+                            && answer.getFailure().hasRoute())
+                    ? Result.ofValue(result)
+                    : Result.ofFailure(
+                        ErrorCode.OUTCOME_UNKNOWN,
+                        "the range's leader has not confirmed start_offset=%d: %s"
+                            .formatted(
+                                result.getStartOffset(), answer.getFailure().getMessage()))));
   }
 
   /** Asks the leader of {@code range} for its commit offset, in one attempt. */

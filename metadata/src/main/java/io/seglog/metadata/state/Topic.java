@@ -212,6 +212,7 @@ public final class Topic {
         .toState()
         .setTopicName(name)
         .setConfig(config)
+        .setTopicFirstEpoch(getFirstEpoch())
         .setDeleting(isDeleting());
   }
 

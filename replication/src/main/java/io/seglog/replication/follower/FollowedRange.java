@@ -45,6 +45,16 @@ final class FollowedRange extends ObservedRange {
     return replica.startOffset;
   }
 
+  @Override
+  public void raiseStartOffset(long startOffset) {
+    replica.startOffset = Math.max(replica.startOffset, startOffset);
+  }
+
+  @Override
+  public int getTopicFirstEpoch() {
+    return replica.decodeState().getTopicFirstEpoch();
+  }
+
   /** A reader that comes from the leader can be ahead of the last commit notice. */
   @Override
   public boolean isAtEnd(long offset) {

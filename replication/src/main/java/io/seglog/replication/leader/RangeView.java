@@ -67,14 +67,23 @@ abstract sealed class RangeView extends ObservedRange implements LeaderRange per
     applyRetention(retentionStartOffset);
   }
 
-  /** Retention removes only sealed segments, so no later state has a lower start offset. */
+  @Override
+  public int getTopicFirstEpoch() {
+    return state.getTopicFirstEpoch();
+  }
+
+  @Override
+  public void raiseStartOffset(long newStartOffset) {
+    applyRetention(newStartOffset);
+  }
+
+  /** A start offset only rises, so it also holds for a state that was read earlier. */
   void applyRetention(long newStartOffset) {
     retentionStartOffset = Math.max(retentionStartOffset, newStartOffset);
     long previousStartOffset = startOffset;
     // A deposed leader may be behind, and must not report a start above its commit offset.
-    startOffset =
-        Math.max(
-            state.getStartOffset(), Math.min(retentionStartOffset, state.getSealedEndOffset()));
+    long endOffset = Math.max(state.getSealedEndOffset(), getCommitOffset());
+    startOffset = Math.max(state.getStartOffset(), Math.min(retentionStartOffset, endOffset));
     ActiveSegment segment = getSegment();
     if (segment != null && startOffset != previousStartOffset) {
       segment.publishStartOffset();

@@ -37,14 +37,23 @@ final class OffsetFinder {
   void findOffset(
       LeaderRange range, long timestamp, Consumer<Result<FindOffsetResponse>> callback) {
     if (timestamp == ClientMethods.LATEST_TIMESTAMP) {
-      range.confirmCommitOffset(
-          result -> callback.accept(result.map(offset -> createResponse(offset, NO_TIMESTAMP))));
+      range.confirmCommitOffset(result ->
+          callback.accept(
+              result.map(offset ->
+                  createResponse(offset, NO_TIMESTAMP).toBuilder()
+                      .setStartOffset(range.getStartOffset())
+                      .build())));
     } else if (timestamp == ClientMethods.EARLIEST_TIMESTAMP) {
       locator.listFirstSegment(
           ListSegments.newBuilder().setRange(range.getRangeId().toKey()),
-          result ->
-              callback.accept(
-                  result.map(page -> createResponse(page.getStartOffset(), NO_TIMESTAMP))));
+          Result.forwardFailure(
+              callback,
+              page -> {
+                // A trim is acknowledged after this request.
+                range.raiseStartOffset(page.getStartOffset());
+                callback.accept(
+                    Result.ofValue(createResponse(page.getStartOffset(), NO_TIMESTAMP)));
+              }));
     } else if (timestamp >= 0) {
       range.confirmCommitOffset(
           Result.forwardFailure(

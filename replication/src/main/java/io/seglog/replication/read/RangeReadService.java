@@ -2,6 +2,7 @@ package io.seglog.replication.read;
 
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
+import io.seglog.membership.Member;
 import io.seglog.protocol.BatchView;
 import io.seglog.protocol.ClientMethods;
 import io.seglog.protocol.RangeId;
@@ -23,13 +24,18 @@ import io.seglog.replication.ReadableRange;
 import io.seglog.replication.TrafficCounter;
 import io.seglog.replication.TrafficMeter;
 import io.seglog.replication.peer.Routes;
+import io.seglog.runtime.rpc.Endpoint;
 import io.seglog.runtime.rpc.RpcCall;
 import io.seglog.storage.StoredSegment;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** Implements {@link RangeReader}, and serves {@code FIND_OFFSET}. */
 public final class RangeReadService implements RangeReader {
+  private static final long CONFIRMATION_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(1);
+
+  private final DataLoopContext context;
   private final RangeLeaders leaders;
   private final ActiveReplicas activeReplicas;
   private final SegmentReader segmentReader;
@@ -42,6 +48,7 @@ public final class RangeReadService implements RangeReader {
       RangeLeaders leaders,
       ActiveReplicas activeReplicas,
       SegmentReader segmentReader) {
+    this.context = context;
     this.activeReplicas = activeReplicas;
     this.leaders = leaders;
     this.segmentReader = segmentReader;
@@ -67,6 +74,78 @@ public final class RangeReadService implements RangeReader {
             callback.accept(Result.ofValue(followed));
           }
         });
+  }
+
+  @Override
+  public void openConfirmedRange(
+      RangeId rangeId,
+      boolean followerAllowed,
+      long offset,
+      Consumer<Result<ReadableRange>> callback) {
+    // The range can end while it is confirmed, and has no listener yet to report that to.
+    Consumer<Long> reopen =
+        startOffset ->
+            openRange(
+                rangeId,
+                followerAllowed,
+                Result.forwardFailure(
+                    callback,
+                    range -> {
+                      range.raiseStartOffset(startOffset);
+                      callback.accept(Result.ofValue(range));
+                    }));
+    openRange(
+        rangeId,
+        followerAllowed,
+        Result.forwardFailure(
+            callback,
+            range -> {
+              // A follower may not have been told of the last commits.
+              boolean atEnd = offset >= range.getCommitOffset() && range instanceof LeaderRange;
+              if (atEnd || !hasStoredRecords(range, offset)) {
+                callback.accept(Result.ofValue(range));
+              } else {
+                confirmStartOffset(range, Result.forwardFailure(callback, reopen));
+              }
+            }));
+  }
+
+  private static boolean hasStoredRecords(ReadableRange range, long offset) {
+    StoredSegment segment = range.findLocalSegment(offset);
+    return offset < range.getCommitOffset() || (segment != null && offset < segment.getEndOffset());
+  }
+
+  /**
+   * A trim tells the current leader, and a delete fences it or its followers. An active range thus
+   * needs no shard for this.
+   */
+  private void confirmStartOffset(ReadableRange range, Consumer<Result<Long>> callback) {
+    if (range instanceof LeaderRange leader) {
+      leader.confirmCommitOffset(
+          result -> callback.accept(result.map(_ -> range.getStartOffset())));
+      return;
+    }
+    Result<Long> redirect = Result.ofFailure(Routes.createRedirect(range.getRoute()));
+    Member leader = context.membership().findMember(range.getRoute().getLeaderId());
+    if (leader == null) {
+      callback.accept(redirect);
+      return;
+    }
+    context
+        .rpc()
+        .call(
+            Endpoint.ofRange(leader.info(), range.getRangeId()),
+            ClientMethods.FIND_OFFSET,
+            FindOffsetRequest.newBuilder()
+                .setRange(range.getRangeId().toKey())
+                .setTimestamp(ClientMethods.LATEST_TIMESTAMP)
+                .build(),
+            CONFIRMATION_TIMEOUT_NANOS,
+            result ->
+                callback.accept(
+                    result.isSuccess()
+                        ? result.map(FindOffsetResponse::getStartOffset)
+                        : redirect));
   }
 
   @Override

@@ -100,7 +100,7 @@ final class SubscriptionSession implements SubscriptionFrames.CommandHandler {
     } else {
       subscription.counted = true;
       runningLoadCount++;
-      loadAuthorizedRange(rangeId, subscription::handleLoadedRange);
+      loadAuthorizedRange(rangeId, offset, subscription::handleLoadedRange);
     }
   }
 
@@ -125,17 +125,21 @@ final class SubscriptionSession implements SubscriptionFrames.CommandHandler {
     subscription.endWithFailure(Failures.createOverloaded(message, OVERLOAD_RETRY_DELAY_MILLIS));
   }
 
-  private void loadAuthorizedRange(RangeId rangeId, Consumer<Result<ReadableRange>> callback) {
+  private void loadAuthorizedRange(
+      RangeId rangeId, long offset, Consumer<Result<ReadableRange>> callback) {
     TopicAuthorizer authorizer = ClientGuard.findAuthorizer(channel);
     if (authorizer == null) {
-      reader.openRange(rangeId, /* followerAllowed= */ true, callback);
+      reader.openConfirmedRange(rangeId, /* followerAllowed= */ true, offset, callback);
     } else {
       authorizer.authorizeTopic(
           Permission.READ,
           rangeId.getTopicId(),
           0,
           Result.forwardFailure(
-              callback, _ -> reader.openRange(rangeId, /* followerAllowed= */ true, callback)));
+              callback,
+              _ ->
+                  reader.openConfirmedRange(
+                      rangeId, /* followerAllowed= */ true, offset, callback)));
     }
   }
 
