@@ -105,8 +105,8 @@ public final class BrokerSettings {
           "warmup",
           true,
           "Whether the start includes a failover of a temporary cluster on the loopback interface,"
-              + " which shortens the first real one. Unless set, it is off with 1 core, a heap"
-              + " below 512 MiB, or security.");
+              + " which shortens the first real one. Unless set, it is off with 1 core or a heap"
+              + " below 512 MiB. With security it is always off.");
 
   public static final List<Setting<?>> REQUIRED = List.of(BROKER_ID, CLUSTER_ID, DATA_DIRECTORY);
   public static final List<Setting<?>> ALL =
