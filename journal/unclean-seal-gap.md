@@ -25,7 +25,7 @@ instead of crossing it window by window.
 
 The seal used to extend an intact replica, and dropped the whole segment without one. It now builds a replacement of one replica, and takes each batch from any replica that can read it. Offsets that
 none can read become empty batches. The store does not know where a damaged batch ends, so the search probes forward in steps of an eighth of the distance covered, and then backward batch by batch. It can miss
-a readable batch only between two damaged ones, if that batch is shorter than an eighth of the damage before it.
+a readable batch only between two damaged ones, if that batch is shorter than an eighth of the damage before it. Release 0.3 [replaced that search](bugs/k05-salvage-skips-batch.md).
 
 Filling the holes after the seal, in repair, was rejected: a sealed segment without any complete replica would be a new state for repair and health.
 

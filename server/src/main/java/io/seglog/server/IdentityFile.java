@@ -82,10 +82,12 @@ final class IdentityFile {
         disk.listDirectory("").stream()
             .filter(name -> !Quarantine.isUnrelatedEntry(name) && !name.equals(FILE_NAME + ".tmp"))
             .toList();
-    if (!entries.isEmpty()) {
-      throw new IOException(
-          "data directory %s has no %s file and is not empty (it contains %s). %s"
-              .formatted(disk, FILE_NAME, entries.getFirst(), RESET_INSTRUCTION));
+    for (String name : entries) {
+      if (!Quarantine.isLeftByMove(disk, name)) {
+        throw new IOException(
+            "data directory %s has no %s file and is not empty (it contains %s). %s"
+                .formatted(disk, FILE_NAME, name, RESET_INSTRUCTION));
+      }
     }
   }
 

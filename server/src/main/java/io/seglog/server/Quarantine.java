@@ -8,6 +8,7 @@ import io.seglog.runtime.limits.Backoff;
 import io.seglog.server.operations.ClusterHealthService;
 import io.seglog.server.warmup.WarmUp;
 import java.io.IOException;
+import java.nio.file.FileSystemException;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
@@ -72,7 +73,9 @@ final class Quarantine {
             disk.listDirectory("").stream()
                 .filter(name -> !isUnrelatedEntry(name) && !name.equals(marker))
                 .toList();
-        moveEntries(disk, "", names, directory);
+        for (String name : names) {
+          quarantineEntry(disk, name, directory);
+        }
         disk.deleteFile(marker);
         disk.syncDirectory("");
       }
@@ -149,6 +152,39 @@ final class Quarantine {
         });
   }
 
+  /**
+   * No file can be renamed out of a mount point. One of the broker then gets a subdirectory of the
+   * same name, and one of the operator stays as it is.
+   */
+  private static void quarantineEntry(Disk disk, String name, String directory) throws IOException {
+    try {
+      moveEntries(disk, "", List.of(name), directory);
+    } catch (FileSystemException e) {
+      if (isBrokerDirectory(disk, name)) {
+        moveEntries(disk, name + "/", listCurrentEntries(disk, name), name + "/" + directory);
+      } else if (BROKER_ENTRY_NAME.matcher(name).matches()) {
+        throw e;
+      } else {
+        LOG.warn("Not moving {}/{}, which the broker did not write: {}", disk, name, e.toString());
+      }
+    }
+  }
+
+  /** Returns whether a completed move had to leave this entry, which holds no current state. */
+  static boolean isLeftByMove(Disk disk, String name) throws IOException {
+    return disk.listDirectory("").stream().anyMatch(DIRECTORY_NAME.asMatchPredicate())
+        && (!BROKER_ENTRY_NAME.matcher(name).matches()
+            || (disk.isDirectory(name) && listCurrentEntries(disk, name).isEmpty()));
+  }
+
+  private static boolean isBrokerDirectory(Disk disk, String name) {
+    return BROKER_ENTRY_NAME.matcher(name).matches() && disk.isDirectory(name);
+  }
+
+  private static List<String> listCurrentEntries(Disk disk, String directory) throws IOException {
+    return disk.listDirectory(directory).stream().filter(name -> !isUnrelatedEntry(name)).toList();
+  }
+
   /** {@code sourceDirectory} is "" or ends with '/'. */
   private static void moveEntries(
       Disk disk, String sourceDirectory, List<String> names, String targetDirectory)
@@ -169,7 +205,12 @@ final class Quarantine {
     disk.syncDirectory(sourceDirectory.substring(0, Math.max(0, sourceDirectory.length() - 1)));
   }
 
-  private static void deleteBrokerFiles(Disk disk, String directory) throws IOException {
+  static void deleteBrokerFiles(Disk disk, String directory) throws IOException {
+    for (String name : disk.listDirectory("")) {
+      if (isBrokerDirectory(disk, name)) {
+        deleteTree(disk, name + "/" + directory);
+      }
+    }
     for (String name : disk.listDirectory(directory)) {
       if (BROKER_ENTRY_NAME.matcher(name).matches()) {
         deleteTree(disk, directory + "/" + name);
