@@ -8,10 +8,10 @@
 
 **Cause:** Gossip reported a failed disk only after `repair.grace.period`, so the delay of the repair also applied to health.
 
-**Fix:** `BrokerLoad.storage_down` reports a failed or hung disk at once, and its replicas count as no copies. Their repair still waits for the grace period, unless one
-copy is left.
+**Fix:** `BrokerLoad.storage_down` reports a failed or hung disk at once, and its replicas count as no copies. Their repair still waits for the grace period, unless one copy is left.
+`DiskProbe` reads a block from the device every 2 s, so an idle broker notices too.
 
-**Failed attempts:** None.
+**Failed attempts:** The flag alone failed the original reproduction: only the Raft journal had met the failure, and the idle store stayed healthy.
 
 **Cost:** A hung disk makes status degraded while it hangs. A broker before release 0.3 neither sends nor reads the flag.
 

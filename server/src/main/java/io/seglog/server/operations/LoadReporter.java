@@ -28,6 +28,7 @@ final class LoadReporter {
   private final StarvationDetector starvation;
   private final StateMemory stateMemory;
   private final WriteDelayProbe delayProbe;
+  private final DiskProbe diskProbe;
   private final LoadPenalty penalty = new LoadPenalty();
   private long lastSampleNanos;
   private long storageDownNanos;
@@ -38,6 +39,7 @@ final class LoadReporter {
     gracePeriodNanos = broker.context().settings().getValue(MetadataSettings.REPAIR_GRACE_PERIOD);
     lastSampleNanos = clock.getNanoTime() - INTERVAL_NANOS;
     delayProbe = new WriteDelayProbe(broker);
+    diskProbe = new DiskProbe(broker);
     stateMemory =
         new StateMemory(
             broker.controlLoop().environment().metrics(),
@@ -83,7 +85,9 @@ final class LoadReporter {
             .toList();
     SegmentStore.Health health = LoopStatus.findWorstHealth(statuses);
     boolean isStorageDown =
-        health == SegmentStore.Health.HUNG || health == SegmentStore.Health.FAILED;
+        diskProbe.sampleFailure(Math.min(elapsedNanos, INTERVAL_NANOS))
+            || health == SegmentStore.Health.HUNG
+            || health == SegmentStore.Health.FAILED;
     storageDownNanos =
         isStorageDown ? storageDownNanos + Math.min(elapsedNanos, INTERVAL_NANOS) : 0;
     broker

@@ -2,15 +2,14 @@ package io.seglog.simulation.guarantees;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.seglog.protocol.RangeId;
-import io.seglog.protocol.SegmentId;
-import io.seglog.server.DataLoop;
 import io.seglog.simulation.cluster.SimulatedBroker;
 import java.util.List;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** A running broker whose disk is failed or hung holds no usable copy. */
+/**
+ * A running broker whose disk is failed or hung holds no usable copy, even if its stores are idle.
+ */
 class FailedDiskCopyTest {
   @ParameterizedTest(name = "hung={0}")
   @ValueSource(booleans = {false, true})
@@ -24,11 +23,6 @@ class FailedDiskCopyTest {
       failed.getMachine().getDisk().setHung(true);
     } else {
       failed.getMachine().getDisk().setErrorProbabilities(1, 1);
-    }
-    for (DataLoop loop : failed.findInstance().orElseThrow().dataLoops()) {
-      loop.getEventLoop()
-          .execute(() ->
-              loop.context().store().createSegment(new SegmentId(new RangeId(1, 2, 0), 1), 0));
     }
     fixture.runSeconds(40);
 
