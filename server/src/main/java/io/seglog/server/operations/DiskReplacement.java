@@ -107,7 +107,10 @@ public final class DiskReplacement {
           && control.rpc().getInitialization().getId() == Initialization.NONE
           && nowNanos - lastBlockerNanos >= delayNanos;
     }
-    if (result.getValue().getUnused() && control.membership().isAdmitted()) {
+    // The hints, which store the admission, can be older than the Raft files after a power loss.
+    boolean isInUse =
+        control.membership().isAdmitted() || !control.shardHost().describeReplicas().isEmpty();
+    if (result.getValue().getUnused() && isInUse) {
       // The predecessor is this volume's mount point. Tables that list it ignore this process.
       return true;
     }
