@@ -39,6 +39,7 @@ import org.slf4j.LoggerFactory;
 /** A {@link SegmentStore} whose segments share all files. It wires the parts of the store. */
 final class LogStore implements SegmentStore, SharedLog.Listener {
   private static final Logger LOGGER = LoggerFactory.getLogger(LogStore.class);
+  private static final int FORCED_CHECKPOINT_PERIOD_TICKS = 2 * StoreLimits.TICKS_PER_SECOND;
 
   final StoreContext context;
   final TailCache cache;
@@ -188,6 +189,13 @@ final class LogStore implements SegmentStore, SharedLog.Listener {
   }
 
   @Override
+  public boolean acceptsRecoveredBatches() {
+    Health health = getHealth();
+    return health.acceptsBatches()
+        || (health == Health.FULL && space.getFreeBytes() >= context.limits().reservedBytes() / 2);
+  }
+
+  @Override
   public void addDamageListener(Consumer<StoredSegment> listener) {
     damageListeners.add(listener);
   }
@@ -263,6 +271,13 @@ final class LogStore implements SegmentStore, SharedLog.Listener {
     log.handleTick();
     indexer.writeDueIndexes();
     space.handleTick();
+    // A full store gets no appends, which would otherwise lead to the next checkpoint.
+    if (inventory.files.tickCount % FORCED_CHECKPOINT_PERIOD_TICKS == 0
+        && space.isLow()
+        && !log.isHung()
+        && checkpointer.requestCheckpointForGarbage()) {
+      log.completeFile();
+    }
     cleaningPolicy.handleTick(log.takeAppendedBytes(), reads.isBusy());
     usageCounter.startRound();
     holePuncher.startNextFile();

@@ -74,6 +74,12 @@ public interface SegmentStore {
 
   Health getHealth();
 
+  /**
+   * Returns whether a recovery may add the tail of a segment. It may use half of the reserve,
+   * because the range can be neither read nor trimmed until the segment is sealed.
+   */
+  boolean acceptsRecoveredBatches();
+
   /** Runs {@code listener} when a read finds that a replica is damaged. */
   void addDamageListener(Consumer<StoredSegment> listener);
 

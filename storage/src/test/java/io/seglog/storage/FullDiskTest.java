@@ -78,6 +78,27 @@ final class FullDiskTest {
     assertOtherSegmentsIntact(0, 1, 2, 3, 4);
   }
 
+  /** No later append completes a log file, because a full store gets none. */
+  @ParameterizedTest
+  @ValueSource(ints = {2, 15})
+  void freesLogFilesAfterTheLastCheckpoint(int appendedRoundCount) {
+    openStore();
+    for (; roundCount < appendedRoundCount; roundCount++) {
+      fixture.appendRounds(1, SEGMENT_COUNT, VALUE_BYTES);
+    }
+    fixture.awaitDurability();
+    long usedBytes = fixture.disk.getUsedBytes();
+    fixture.disk.setTotalBytes(usedBytes + RESERVED_BYTES - 1);
+    int[] deletedIndexes = IntStream.range(1, SEGMENT_COUNT).toArray();
+    long deletedBytes = deleteSegments(deletedIndexes);
+
+    fixture.simulator.runFor(Duration.ofSeconds(30));
+
+    assertThat(usedBytes - fixture.disk.getUsedBytes()).isGreaterThan(deletedBytes * 8 / 10);
+    fixture.restartAfterPowerLoss();
+    assertOtherSegmentsIntact(deletedIndexes);
+  }
+
   @Test
   void keepsHealthWhileFreeSpaceOscillatesAroundThreshold() {
     openStore();

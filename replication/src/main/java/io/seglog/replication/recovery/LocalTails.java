@@ -63,7 +63,7 @@ final class LocalTails {
    * concurrent recoveries cannot conflict.
    */
   Result<Empty> writeChunk(SegmentId segmentId, long baseOffset, ByteBuf batches) {
-    if (!context.isStoreWritable()) {
+    if (!store.acceptsRecoveredBatches()) {
       return Result.ofFailure(ErrorCode.STORAGE_FAILED, "store has health=" + store.getHealth());
     }
     StoredSegment stored = store.findSegment(segmentId);

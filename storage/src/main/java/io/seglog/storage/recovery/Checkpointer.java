@@ -19,6 +19,9 @@ public final class Checkpointer {
   private static final int TARGET_REPLAY_FILE_COUNT = 4;
   private static final int MAX_REPLAY_FILE_COUNT = 16;
 
+  /** Deleted batches of this fraction of a log file justify a checkpoint while space is low. */
+  private static final int FORCED_GARBAGE_DIVISOR = 64;
+
   /** The log bytes that justify storing one changed replica. */
   private static final int LOG_BYTES_PER_REPLICA = 4 << 10;
 
@@ -31,6 +34,11 @@ public final class Checkpointer {
 
   /** The catalog pages that the next checkpoint rebuilds from the inventory. */
   private PageSet damagedPages = PageSet.EMPTY;
+
+  /** The first log file that no requested checkpoint covers. */
+  private long firstReplayNumber;
+
+  private boolean isCheckpointForced;
 
   /** Set while a task runs, and permanently once one has failed. Confined to the worker. */
   private boolean hasIncompleteTask;
@@ -47,6 +55,19 @@ public final class Checkpointer {
     this.errorHandler = errorHandler;
   }
 
+  /**
+   * Makes the next file completion a checkpoint if the files after the last one hold deleted
+   * batches, which only a checkpoint lets the store free. Returns whether it did.
+   */
+  public boolean requestCheckpointForGarbage() {
+    long deletedBytes = 0;
+    for (DataFile file : inventory.files.findFiles(firstReplayNumber, Long.MAX_VALUE)) {
+      deletedBytes += file.checkpointed ? 0 : file.uncountedDeletedBytes;
+    }
+    isCheckpointForced = deletedBytes >= context.limits().fileBytes() / FORCED_GARBAGE_DIVISOR;
+    return isCheckpointForced;
+  }
+
   /** Captures the state at the end of {@code file}. The result stores it, once that is durable. */
   public Runnable prepareFileCompletion(DataFile file) {
     file.completionTick = inventory.files.tickCount;
@@ -55,10 +76,12 @@ public final class Checkpointer {
     if (!rebuiltPages.equals(PageSet.EMPTY)) {
       inventory.markPagesChanged(rebuiltPages);
       damagedPages = PageSet.EMPTY;
-    } else if (!isCheckpointDue()) {
+    } else if (!isCheckpointForced && !isCheckpointDue()) {
       return () -> {};
     }
-    CatalogFiles.Changes checkpoint = inventory.takeCheckpoint(file.name.number() + 1);
+    isCheckpointForced = false;
+    firstReplayNumber = file.name.number() + 1;
+    CatalogFiles.Changes checkpoint = inventory.takeCheckpoint(firstReplayNumber);
     List<DataFile> coveredFiles = List.copyOf(replayFiles);
     replayFiles.clear();
     return () -> writeCatalog(checkpoint, rebuiltPages, coveredFiles);
