@@ -28,6 +28,9 @@ final class PartitionRead {
   /** Owned by the receiver, unless it is empty. */
   ByteBuf batches = Unpooled.EMPTY_BUFFER;
 
+  /** If no record was read, the batch without records that ends at {@link #nextOffset}, if any. */
+  ByteBuf gapBatch = Unpooled.EMPTY_BUFFER;
+
   long nextOffset;
 
   /** Whether another read is needed, of which the cursor will give no notice. */

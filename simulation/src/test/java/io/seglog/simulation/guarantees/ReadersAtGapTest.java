@@ -3,18 +3,29 @@ package io.seglog.simulation.guarantees;
 import static io.seglog.simulation.guarantees.ClusterFixture.TOPIC;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.seglog.client.admin.TopicDescription;
 import io.seglog.client.common.ClientContext;
 import io.seglog.client.common.TopicRange;
 import io.seglog.client.consumer.ConsumerConfig;
+import io.seglog.client.producer.ProducerConfig;
+import io.seglog.client.producer.ProducerCore;
+import io.seglog.protocol.ClientMethods;
 import io.seglog.protocol.message.Empty;
+import io.seglog.protocol.message.FindOffsetResponse;
 import io.seglog.runtime.simulated.SimulatedProcess;
+import io.seglog.simulation.SimulatedKafkaClient;
 import io.seglog.simulation.cluster.SimulatedBroker;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import org.apache.kafka.common.record.internal.RecordBatch;
+import org.apache.kafka.common.requests.FetchResponse;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** Readers cross the offsets that an unclean seal has lost, wherever in the range they lie. */
 class ReadersAtGapTest {
@@ -44,6 +55,64 @@ class ReadersAtGapTest {
     fixture.runSeconds(30);
 
     assertThat(readIds).containsAllEntriesOf(fixture.getRecordIds(TOPIC)).doesNotContainKey(5L);
+  }
+
+  /** The lost offsets are at the start, in the middle or at the end. The seal's gap follows. */
+  @ParameterizedTest
+  @CsvSource({"0, 3, 0", "0, 3, 1", "2, 5, 0", "2, 5, 1", "5, 8, 0", "5, 8, 1", "0, 8, 0"})
+  void bringsKafkaConsumerToEndOffsetWithoutEmptyBatchBesideRecords(
+      int firstLostOffset, int lostEndOffset, int laterRecordCount) throws IOException {
+    appendSingleRecords(7);
+    loseRecords(firstLostOffset, lostEndOffset);
+    for (int count = 0; count < laterRecordCount; count++) {
+      // The first producer's last batches may be lost.
+      fixture.sendRecord(new ProducerCore(fixture.client, ProducerConfig.DEFAULT), TOPIC);
+      fixture.awaitAppends();
+    }
+    long endOffset =
+        fixture
+            .<FindOffsetResponse>requireSuccess(callback ->
+                fixture.admin.findOffset(RANGE, ClientMethods.LATEST_TIMESTAMP, callback))
+            .getOffset();
+    var client =
+        new SimulatedKafkaClient(
+            fixture.cluster,
+            fixture.client.getEnvironment(),
+            findLeader(),
+            SimulatedKafkaClient.JAVA);
+
+    var readOffsets = new ArrayList<Long>();
+    long offset = 0;
+    for (int fetchCount = 0; fetchCount < 6; fetchCount++) {
+      var recordCounts = new ArrayList<Integer>();
+      for (RecordBatch batch :
+          FetchResponse.recordsOrFail(client.fetchPartition(TOPIC, "", offset)).batches()) {
+        batch.ensureValid();
+        batch.forEach(record -> readOffsets.add(record.offset()));
+        recordCounts.add(batch.countOrNull());
+        offset = batch.nextOffset();
+      }
+      if (recordCounts.contains(0)) {
+        assertThat(recordCounts).hasSize(1);
+        assertThat(offset).isEqualTo(endOffset);
+      }
+    }
+
+    assertThat(offset).isEqualTo(endOffset);
+    assertThat(readOffsets).containsExactlyElementsOf(fixture.getRecordIds(TOPIC).keySet());
+  }
+
+  private SimulatedBroker findLeader() {
+    return fixture
+        .cluster
+        .findBroker(
+            fixture
+                .<TopicDescription>requireSuccess(
+                    callback -> fixture.admin.describeTopic(TOPIC, callback))
+                .info()
+                .getRoutes(0)
+                .getLeaderId())
+        .orElseThrow();
   }
 
   private void appendSingleRecords(int count) {
