@@ -110,6 +110,7 @@ final class RangeCommands {
                   range.advanceStartOffset(
                       trim.getStartOffset(), context.createDeletionReporter(rangeId)));
       context.reportRangeChange(topic, rangeId.index());
+      reportDirtyRatio(topic, rangeId.index(), context);
     }
     return Result.ofValue(
         OperationResult.newBuilder().setStartOffset(range.getStartOffset())::build);
@@ -169,7 +170,15 @@ final class RangeCommands {
             .listener()
             .onRetentionApplied(
                 topic.getId().getRangeId(index), range.getLeaderId(), range.getStartOffset());
+        reportDirtyRatio(topic, index, context);
       }
+    }
+  }
+
+  /** The deletion of clean segments can make a pass of compaction due. */
+  private static void reportDirtyRatio(Topic topic, int rangeIndex, CommandContext context) {
+    if (topic.isCompacted()) {
+      context.listener().onCompactedRangeChanged(topic.getId().getRangeId(rangeIndex));
     }
   }
 

@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.sun.management.ThreadMXBean;
+import io.seglog.client.common.TopicRange;
 import io.seglog.client.producer.ProducerConfig;
 import io.seglog.client.producer.ProducerCore;
 import io.seglog.client.producer.ProducerRecord;
@@ -21,6 +22,8 @@ import java.util.Random;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A pass runs when it is due and no earlier, and takes only the memory and space that it may. */
 class CompactionProgressTest extends CompactedTopicScenario {
@@ -49,6 +52,28 @@ class CompactionProgressTest extends CompactedTopicScenario {
     appendRecords("b=1");
     fixture.runSeconds(2 * (1 + MARGIN_SECONDS));
     assertThat(readRecords()).hasSize(2).endsWith("3:b=1");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void compactsOnceDeletionOfCleanSegmentRaisesDirtyRatio(boolean trims) {
+    startCluster(
+        "0s",
+        "cleanup.policy=compact,delete",
+        "retention.ms=60000",
+        "min.cleanable.dirty.ratio=0.5");
+    appendRecords(FILLER);
+    fixture.runSeconds(40);
+    appendRecords("a=1", "a=2");
+    fixture.runSeconds(10);
+    assertThat(readRecords()).hasSize(3);
+
+    if (trims) {
+      fixture.<Long>requireSuccess(
+          callback -> fixture.admin.trimRange(new TopicRange(TOPIC, 0), 1, callback));
+    }
+    fixture.runSeconds(trims ? 5 : 25);
+    assertThat(readRecords()).containsExactly("2:a=2");
   }
 
   /** Indexing the dirty records takes many times as long as retention takes for one segment. */
