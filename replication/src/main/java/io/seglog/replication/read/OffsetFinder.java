@@ -3,6 +3,7 @@ package io.seglog.replication.read;
 import io.netty.buffer.ByteBuf;
 import io.seglog.protocol.BatchView;
 import io.seglog.protocol.ClientMethods;
+import io.seglog.protocol.MalformedDataException;
 import io.seglog.protocol.RangeId;
 import io.seglog.protocol.Result;
 import io.seglog.protocol.SegmentId;
@@ -12,6 +13,7 @@ import io.seglog.protocol.message.ListSegments;
 import io.seglog.protocol.message.ReadSegmentRequest;
 import io.seglog.protocol.message.SegmentInfo;
 import io.seglog.protocol.message.SegmentPage;
+import io.seglog.protocol.record.CodecUnavailableException;
 import io.seglog.protocol.record.RecordCursor;
 import io.seglog.replication.LeaderRange;
 import io.seglog.runtime.EventLoop;
@@ -134,7 +136,14 @@ final class OffsetFinder {
           index < batches.writerIndex();
           index += batch.getSizeBytes()) {
         batch.wrapBuffer(batches, index);
-        if (batch.getMaxTimestamp() >= timestamp && advanceCursorToMatch()) {
+        boolean hasMatch;
+        try (cursor) {
+          hasMatch = batch.getMaxTimestamp() >= timestamp && advanceCursorToMatch();
+        } catch (MalformedDataException | CodecUnavailableException e) {
+          callback.accept(Result.ofFailure(ErrorCode.DATA_DAMAGED, String.valueOf(e.getMessage())));
+          return;
+        }
+        if (hasMatch) {
           completeSearch(cursor.getOffset(), cursor.getTimestamp());
           return;
         }
