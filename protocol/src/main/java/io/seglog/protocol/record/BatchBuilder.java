@@ -47,7 +47,12 @@ public final class BatchBuilder {
 
   /** Copies the current record of {@code cursor}. Offset deltas must increase. */
   void copyRecord(RecordCursor cursor, int offsetDelta) {
-    writeRecordPrefix(cursor.getCreateTimestamp(), offsetDelta, cursor.getEncodedContentBytes());
+    copyRecord(cursor, cursor.getCreateTimestamp(), offsetDelta);
+  }
+
+  /** Like the other overload, but replaces the record's timestamp. */
+  void copyRecord(RecordCursor cursor, long timestamp, int offsetDelta) {
+    writeRecordPrefix(timestamp, offsetDelta, cursor.getEncodedContentBytes());
     cursor.copyEncodedContent(buffer);
   }
 

@@ -14,6 +14,7 @@ import io.seglog.protocol.message.Empty;
 import io.seglog.protocol.message.ErrorCode;
 import io.seglog.protocol.message.Liveness;
 import io.seglog.protocol.message.ReadSegmentRequest;
+import io.seglog.protocol.record.AppendTimeEncoder;
 import io.seglog.protocol.record.SparseBatchWriter;
 import io.seglog.replication.ActiveReplicas;
 import io.seglog.replication.DataLoopContext;
@@ -132,7 +133,11 @@ public final class SegmentReader {
       RpcCall<ReadSegmentRequest, Empty> call, ReadSegmentRequest request, IntConsumer onSent) {
     localReader.readBatches(
         request,
-        result -> {
+        stored -> {
+          Result<ByteBuf> result =
+              AppendTimeEncoder.isNeededBy(call.getChannel().getPeerHello())
+                  ? stored.flatMap(AppendTimeEncoder::encodeBatches)
+                  : stored;
           if (result.isSuccess()) {
             ByteBuf batches = result.getValue();
             if (call.getChannel().getPeerBroker() == null) {

@@ -10,6 +10,7 @@ import io.seglog.protocol.Result;
 import io.seglog.protocol.frame.SubscriptionFrames;
 import io.seglog.protocol.message.Failure;
 import io.seglog.protocol.message.Route;
+import io.seglog.protocol.record.AppendTimeEncoder;
 import io.seglog.replication.DataLoopContext;
 import io.seglog.replication.RangeReader;
 import io.seglog.replication.ReadableRange;
@@ -42,6 +43,7 @@ final class SubscriptionSession implements SubscriptionFrames.CommandHandler {
 
   private final RpcChannel channel;
   private final RangeReader reader;
+  private final boolean encodesAppendTime;
   private final ListenerCounters counters;
 
   private final SubscriptionBudget budget;
@@ -70,6 +72,7 @@ final class SubscriptionSession implements SubscriptionFrames.CommandHandler {
     this.budget = budget;
     this.channel = channel;
     this.reader = reader;
+    encodesAppendTime = AppendTimeEncoder.isNeededBy(channel.getPeerHello());
     this.counters = counters;
     EventLoop eventLoop = context.environment().eventLoop();
     pushes = new MessageBatcher(pushExecutor, channel, MessageType.PUSH);
@@ -236,7 +239,15 @@ final class SubscriptionSession implements SubscriptionFrames.CommandHandler {
       ByteBuf frame = pushes.beginEntry();
       int batchesIndex = SubscriptionFrames.beginBatches(frame, id);
       int maxBytes = limitReadBytes(MAX_CACHED_READ_BYTES);
-      nextOffset = reader.readCachedBatches(source, nextOffset, maxBytes, frame);
+      long endOffset = reader.readCachedBatches(source, nextOffset, maxBytes, frame);
+      if (encodesAppendTime
+          && AppendTimeEncoder.hasAppendTime(
+              frame.slice(batchesIndex, frame.writerIndex() - batchesIndex))) {
+        // The uncached read encodes them.
+        frame.writerIndex(batchesIndex);
+      } else {
+        nextOffset = endOffset;
+      }
       int sizeBytes = finishBatches(frame, batchesIndex, allocatedBytes);
       if (sizeBytes > 0 || source.isAtEnd(nextOffset)) {
         scheduleUnlessAtEnd(source);
@@ -293,7 +304,9 @@ final class SubscriptionSession implements SubscriptionFrames.CommandHandler {
       }
     }
 
-    private void handleUncachedRead(Result<ByteBuf> result) {
+    private void handleUncachedRead(Result<ByteBuf> stored) {
+      Result<ByteBuf> result =
+          encodesAppendTime ? stored.flatMap(AppendTimeEncoder::encodeBatches) : stored;
       uncachedReads.releaseRead();
       pushTask.requestRun();
       if (result.isFailure()) {
