@@ -3,7 +3,10 @@ package io.seglog.metadata.leader;
 import io.seglog.membership.Member;
 import io.seglog.metadata.hosting.ShardGroup;
 import io.seglog.protocol.ClientMethods;
+import io.seglog.protocol.Result;
 import io.seglog.protocol.message.Empty;
+import io.seglog.protocol.message.Liveness;
+import io.seglog.protocol.message.PingResponse;
 import io.seglog.runtime.Cancellable;
 import io.seglog.runtime.Clock;
 import io.seglog.runtime.ClockReading;
@@ -11,17 +14,21 @@ import io.seglog.runtime.rpc.Endpoint;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Bounds the current time by the wall clocks of a shard's voters, during one term of leadership.
- * Both bounds hold while a majority of those clocks is right. Events are stamped with the upper
- * bound and expire by the lower one, so a wrong clock never deletes anything early.
+ * Events are stamped with the upper bound and expire by the lower one. Between readings, the bounds
+ * advance at the rate of the local clock, so whatever decides a deletion of records uses {@link
+ * #takeSample}, whose bounds hold while a majority of the clocks is right.
  */
 final class ShardClock {
   private static final long SAMPLE_INTERVAL_NANOS = TimeUnit.MINUTES.toNanos(1);
@@ -39,10 +46,12 @@ final class ShardClock {
   private final Map<Integer, Bounds> boundsByBrokerId = new HashMap<>();
   private final Set<Integer> pingedBrokerIds = new HashSet<>();
   private final List<Runnable> waitingTasks = new ArrayList<>();
+  private final Set<SampleRequest> sampleRequests = new LinkedHashSet<>();
   private final Cancellable startupTimer;
   private @Nullable Bounds bounds;
   private long sampleNanos;
   private boolean acceptsWideBounds;
+  private boolean closed;
 
   ShardClock(ShardContext context, ShardGroup<?> group) {
     this.context = context;
@@ -58,12 +67,12 @@ final class ShardClock {
     return bounds != null;
   }
 
-  /** Returns a time that has certainly passed, or {@link Long#MIN_VALUE} without bounds. */
+  /** Returns the lower bound, or {@link Long#MIN_VALUE} without bounds. */
   long getEarliestMillis() {
     return bounds == null ? Long.MIN_VALUE : bounds.earliest().extrapolateMillis(localClock);
   }
 
-  /** Returns a time that has certainly not passed, or only the local time without bounds. */
+  /** Returns the upper bound, or only the local time without bounds. */
   long getLatestMillis() {
     return bounds == null
         ? localClock.getEpochMillis()
@@ -88,7 +97,20 @@ final class ShardClock {
     }
   }
 
+  /** Reports readings that are taken after this call, or null once the clock is closed. */
+  void takeSample(Consumer<@Nullable ClockSample> callback) {
+    if (closed) {
+      callback.accept(null);
+      return;
+    }
+    var request = new SampleRequest(callback);
+    sampleRequests.add(request);
+    request.pingVoters();
+  }
+
   void close() {
+    closed = true;
+    List.copyOf(sampleRequests).forEach(request -> request.reportResult(null));
     endStartup();
   }
 
@@ -98,20 +120,30 @@ final class ShardClock {
   }
 
   private void sampleVoters() {
-    sampleNanos = localClock.getNanoTime();
-    var localTime = new ClockReading(localClock.getEpochMillis(), sampleNanos);
-    int localId = context.membership().getLocalMember().getBrokerId();
-    boundsByBrokerId.put(localId, new Bounds(localTime, localTime));
-    for (int brokerId : group.getShardInfo().getVoterIdsList()) {
-      Member voter = context.membership().findMember(brokerId);
-      if (brokerId != localId && voter != null && pingedBrokerIds.add(brokerId)) {
-        pingVoter(voter);
+    for (Member voter : beginSampling()) {
+      if (pingedBrokerIds.add(voter.getBrokerId())) {
+        pingVoter(voter, _ -> pingedBrokerIds.remove(voter.getBrokerId()));
       }
     }
     updateBounds();
   }
 
-  private void pingVoter(Member voter) {
+  /** Reads the local clock, and returns the other voters. */
+  private List<Member> beginSampling() {
+    sampleNanos = localClock.getNanoTime();
+    var localTime = new ClockReading(localClock.getEpochMillis(), sampleNanos);
+    boundsByBrokerId.put(getLocalId(), new Bounds(localTime, localTime));
+    return group.getShardInfo().getVoterIdsList().stream()
+        .filter(brokerId -> brokerId != getLocalId())
+        .flatMap(brokerId -> Stream.ofNullable(context.membership().findMember(brokerId)))
+        .toList();
+  }
+
+  private int getLocalId() {
+    return context.membership().getLocalMember().getBrokerId();
+  }
+
+  private void pingVoter(Member voter, Consumer<Result<Long>> callback) {
     long sendNanos = localClock.getNanoTime();
     context
         .rpc()
@@ -121,7 +153,6 @@ final class ShardClock {
             Empty.getDefaultInstance(),
             PING_TIMEOUT_NANOS,
             result -> {
-              pingedBrokerIds.remove(voter.getBrokerId());
               if (result.isSuccess()) {
                 // The voter read its clock at some time between the request and the response.
                 long timeMillis = result.getValue().getEpochMillis();
@@ -132,6 +163,9 @@ final class ShardClock {
                         new ClockReading(timeMillis, sendNanos)));
                 context.guard().execute(this::updateBounds);
               }
+              context
+                  .guard()
+                  .execute(() -> callback.accept(result.map(PingResponse::getEpochMillis)));
             });
   }
 
@@ -174,5 +208,69 @@ final class ShardClock {
     List<Runnable> tasks = List.copyOf(waitingTasks);
     waitingTasks.clear();
     tasks.forEach(Runnable::run);
+  }
+
+  /** Collects one {@link ClockSample}, and asks again while no majority has answered. */
+  private final class SampleRequest {
+    private final Consumer<@Nullable ClockSample> callback;
+    private final List<Integer> voterIds = group.getShardInfo().getVoterIdsList();
+    private final ClockSample sample = new ClockSample(voterIds.size());
+    private final long startNanos = localClock.getNanoTime();
+    private Cancellable retryTimer = Cancellable.NONE;
+
+    SampleRequest(Consumer<@Nullable ClockSample> callback) {
+      this.callback = callback;
+    }
+
+    void pingVoters() {
+      retryTimer = context.getEventLoop().schedule(RESAMPLE_DELAY_NANOS, this::handleTimeout);
+      if (voterIds.contains(getLocalId())) {
+        sample.addReading(getLocalId(), localClock.getEpochMillis());
+      }
+      for (Member voter : beginSampling()) {
+        int brokerId = voter.getBrokerId();
+        if (voter.liveness() == Liveness.ALIVE) {
+          sample.awaitVoter(brokerId);
+        }
+        pingVoter(
+            voter,
+            result -> {
+              if (result.isSuccess() && voterIds.contains(brokerId)) {
+                sample.addReading(brokerId, result.getValue());
+              } else {
+                sample.skipVoter(brokerId);
+              }
+              reportIfComplete();
+            });
+      }
+      reportIfComplete();
+    }
+
+    void reportResult(@Nullable ClockSample result) {
+      if (sampleRequests.remove(this)) {
+        retryTimer.cancel();
+        callback.accept(result);
+      }
+    }
+
+    private void handleTimeout() {
+      sample.skipAllVoters();
+      reportIfComplete();
+      if (!sampleRequests.contains(this)) {
+        return;
+      }
+      if (voterIds.equals(group.getShardInfo().getVoterIdsList())) {
+        pingVoters();
+      } else {
+        sampleRequests.remove(this);
+        takeSample(callback);
+      }
+    }
+
+    private void reportIfComplete() {
+      if (sample.isComplete(TimeUnit.NANOSECONDS.toMillis(localClock.getNanoTime() - startNanos))) {
+        reportResult(sample);
+      }
+    }
   }
 }

@@ -26,6 +26,7 @@ final class ShardMaintenance implements ShardListener {
   private final ReplicaBatcher<SegmentKey> deletionNotices;
   private final TopicDeleter deleter;
   private final RetentionScheduler retention;
+  private final SealTimeCorrector sealTimeCorrector;
   private final FallbackRecoveryScanner fallbackScanner;
   private final RepairPlanner repairPlanner;
   private final ProducerStateEvictor evictor;
@@ -42,6 +43,7 @@ final class ShardMaintenance implements ShardListener {
             segments -> DeleteReplicasRequest.newBuilder().addAllSegments(segments).build());
     deleter = new TopicDeleter(context, proposer);
     retention = new RetentionScheduler(context, proposer);
+    sealTimeCorrector = new SealTimeCorrector(state.getSealTimes(), proposer);
     fallbackScanner = new FallbackRecoveryScanner(context, state.getTopics());
     repairPlanner = new RepairPlanner(context, state.getTopics());
     evictor = new ProducerStateEvictor(context, state.getTopics(), budget, proposer);
@@ -118,6 +120,7 @@ final class ShardMaintenance implements ShardListener {
   private void runTick() {
     changeNotifier.retryNotices();
     deleter.retryDeletions();
+    sealTimeCorrector.runTick();
     retention.runTick(TICK_NANOS);
     fallbackScanner.runTick();
     repairPlanner.runTick();

@@ -158,11 +158,27 @@ final class SegmentChain {
 
   /** Changes the replicas of the segment with {@code epoch}, which must exist. */
   void setReplicaSet(int epoch, ReplicaSet replicaSet) {
-    int wordIndex = findIndexByEpoch(epoch) * WORDS_PER_SEGMENT + FLAGS_AND_REPLICAS;
-    long[] page = pages.get(getPageIndex(wordIndex)).clone();
-    pages.set(getPageIndex(wordIndex), page);
-    int indexInPage = getIndexInPage(wordIndex);
-    page[indexInPage] = (page[indexInPage] & UNCLEAN_FLAG) | storages.packReplicaSet(replicaSet);
+    int index = findIndexByEpoch(epoch);
+    setWord(
+        index,
+        FLAGS_AND_REPLICAS,
+        (getWord(index, FLAGS_AND_REPLICAS) & UNCLEAN_FLAG) | storages.packReplicaSet(replicaSet));
+  }
+
+  long computeMaxSealMillis() {
+    return IntStream.range(0, segmentCount).mapToLong(this::getSealedAtMillis).max().orElse(0);
+  }
+
+  /** Lowers the seal times above {@code limitMillis} to it. Returns whether there were any. */
+  boolean limitSealTimes(long limitMillis) {
+    boolean changed = false;
+    for (int index = 0; index < segmentCount; index++) {
+      if (getSealedAtMillis(index) > limitMillis) {
+        setWord(index, SEALED_AT_MILLIS, limitMillis);
+        changed = true;
+      }
+    }
+    return changed;
   }
 
   long getMaxTimestamp(int index) {
@@ -343,6 +359,13 @@ final class SegmentChain {
   private long getWord(int index, int field) {
     int wordIndex = index * WORDS_PER_SEGMENT + field;
     return pages.get(getPageIndex(wordIndex))[getIndexInPage(wordIndex)];
+  }
+
+  private void setWord(int index, int field, long value) {
+    int wordIndex = index * WORDS_PER_SEGMENT + field;
+    long[] page = pages.get(getPageIndex(wordIndex)).clone();
+    pages.set(getPageIndex(wordIndex), page);
+    page[getIndexInPage(wordIndex)] = value;
   }
 
   private int getPageIndex(int wordIndex) {

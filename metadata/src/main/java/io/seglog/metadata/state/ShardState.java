@@ -46,6 +46,9 @@ public final class ShardState {
   /** The first version with inherited config keys, bounded issue times and conditional growth. */
   public static final int TOPIC_RULES_COMMAND_VERSION = 4;
 
+  /** The first version with {@code limit_seal_times}. */
+  public static final int SEAL_TIME_COMMAND_VERSION = 4;
+
   /** The answer to a delete until its topic is removed. The requester retries. */
   public static final Failure DELETE_PENDING =
       Failures.create(
@@ -57,6 +60,7 @@ public final class ShardState {
   private final TopicTable topics;
   private final OffsetTable offsets;
   private final TopicCommands topicCommands;
+  private final SealTimes sealTimes;
   private int appliedCommandVersion;
 
   public ShardState(int shardId) {
@@ -66,6 +70,7 @@ public final class ShardState {
   ShardState(int shardId, ShardRecord record) {
     topics = new TopicTable(shardId, record);
     offsets = new OffsetTable(record);
+    sealTimes = new SealTimes(topics, record.getPassedTimeMillis());
     topicCommands = new TopicCommands(topics, offsets, record);
     appliedCommandVersion = ShardSnapshots.getMinCommandVersion(record);
   }
@@ -77,6 +82,10 @@ public final class ShardState {
 
   public TopicTable getTopics() {
     return topics;
+  }
+
+  public SealTimes getSealTimes() {
+    return sealTimes;
   }
 
   public long getOffsetBytes() {
@@ -101,6 +110,7 @@ public final class ShardState {
             topics.getRangeMemory(),
             topics.getStorages(),
             listener);
+    sealTimes.recordBatch(batch, context);
     var results = new ArrayList<Result<Reply>>(batch.getCommandsCount());
     batch.getCommandsList().forEach(command -> results.add(applyCommand(command, context)));
     return results;
@@ -169,7 +179,7 @@ public final class ShardState {
 
   /** Captures everything but the topics and the group entries. */
   Supplier<ShardRecord.Builder> captureHeader() {
-    var record = ShardRecord.newBuilder();
+    var record = ShardRecord.newBuilder().setPassedTimeMillis(sealTimes.getPassedMillis());
     topics.writeTo(record);
     offsets.writeTo(record);
     return topicCommands.captureHistories(record);
@@ -197,6 +207,7 @@ public final class ShardState {
               .flatMap(topic ->
                   RangeCommands.evictProducerState(
                       topic, command.getEvictProducerState(), context));
+      case LIMIT_SEAL_TIMES -> sealTimes.limitSealTimes(context);
       case KIND_NOT_SET -> throw new MalformedDataException("command kind is unknown");
     };
   }

@@ -18,6 +18,9 @@ public final class SimulatedMachine {
   private @Nullable SimulatedProcess process;
   private boolean powered = true;
   private long nanoTimeOrigin;
+  private double driftRate;
+  private long driftStartNanos;
+  private long earlierDriftNanos;
   private long epochOriginMillis = INITIAL_EPOCH_MILLIS;
   private long networkDelayNanos;
 
@@ -106,6 +109,20 @@ public final class SimulatedMachine {
     return networkDelayNanos;
   }
 
+  /** Makes both clocks gain {@code newDriftRate} seconds per second. Timers are not affected. */
+  public void setClockDrift(double newDriftRate) {
+    earlierDriftNanos = getClockNanos() - simulator.getNanoTime();
+    driftStartNanos = simulator.getNanoTime();
+    driftRate = newDriftRate;
+  }
+
+  private long getClockNanos() {
+    long nowNanos = simulator.getNanoTime();
+    return nowNanos
+        + earlierDriftNanos
+        + (long) (driftRate * (double) (nowNanos - driftStartNanos));
+  }
+
   Clock getClock() {
     return clock;
   }
@@ -118,12 +135,12 @@ public final class SimulatedMachine {
   private final class MachineClock implements Clock {
     @Override
     public long getNanoTime() {
-      return nanoTimeOrigin + simulator.getNanoTime();
+      return nanoTimeOrigin + getClockNanos();
     }
 
     @Override
     public long getEpochMillis() {
-      return epochOriginMillis + TimeUnit.NANOSECONDS.toMillis(simulator.getNanoTime());
+      return epochOriginMillis + TimeUnit.NANOSECONDS.toMillis(getClockNanos());
     }
   }
 }
