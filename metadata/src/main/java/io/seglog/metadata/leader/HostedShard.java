@@ -32,6 +32,7 @@ final class HostedShard implements ShardApplication<List<Result<Reply>>> {
   private final ShardContext context;
   private final ShardGroup<List<Result<Reply>>> group;
   private final Consumer<HostedShard> closeListener;
+  private final RecentConfigChanges configChanges;
   private ShardState state;
   private ChangeFence fence;
   private @Nullable ShardLeader leader;
@@ -43,6 +44,7 @@ final class HostedShard implements ShardApplication<List<Result<Reply>>> {
     this.context = context.withGuard(group::runGuarded);
     this.group = group;
     this.closeListener = closeListener;
+    configChanges = new RecentConfigChanges(context.rpc().getEnvironment().clock());
     state = new ShardState(group.getShardInfo().getShardId());
     fence = new ChangeFence(context);
   }
@@ -55,6 +57,7 @@ final class HostedShard implements ShardApplication<List<Result<Reply>>> {
       List<Result<Reply>> results =
           state.applyBatch(batch, leader == null ? ShardListener.NONE : leader.getListener());
       for (int index = 0; index < results.size(); index++) {
+        configChanges.recordOperation(batch.getCommands(index).getOperation());
         fence.recordOperation(
             batch.getCommands(index).getOperation(), results.get(index).isSuccess());
       }
@@ -81,6 +84,7 @@ final class HostedShard implements ShardApplication<List<Result<Reply>>> {
     stopLeading();
     if (isLeader) {
       leader = new ShardLeader(context, group, state, fence);
+      configChanges.repeatNotices(state.getTopics(), leader.getListener());
     }
   }
 

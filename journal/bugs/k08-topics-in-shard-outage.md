@@ -1,0 +1,21 @@
+# Kafka clients get outdated or misleading topic data in a shard outage
+
+**Status:** open
+
+**Found by:** the project's own journal.
+
+**Symptom:** A replica that missed the last commits can supply an old partition count, or a deleted topic, as routes. A new librdkafka consumer whose
+only topic is affected reports it as unknown.
+
+**Cause:** Without a quorum, no replica can know that it is current. librdkafka does not cache a topic with `LEADER_NOT_AVAILABLE`, and calls such a
+topic unknown.
+
+**Fix:** None for these two. The routes of a deleted topic now yield no record: see
+[topic-isolated-broker-serves-deleted-records](topic-isolated-broker-serves-deleted-records.md).
+
+**Failed attempts:** None was built. Without the routes, clients stop their healthy topics; with routes for a single topic, librdkafka's lookups would
+return them as current. [kafka-shard-outages.md](../kafka-shard-outages.md) has the argument and the options.
+
+**Cost:** None.
+
+**Test:** `StaleRouteHintTest.givesNoOutdatedPartitionCountFromLaggingReplica` is expected to fail. The librdkafka report has no test.
