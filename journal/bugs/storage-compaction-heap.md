@@ -12,9 +12,9 @@ redundancy between them.
 **Fix:** The copy stops, also within a batch, once one chunk of output is pending, and continues when that is written. The survivors of one compressed batch
 share an output batch of up to four chunks before compression. A chunk is a 32nd of `compaction.index.bytes`, and at most 1 MiB.
 
-**Failed attempts:** None.
+**Failed attempts:** The first test counted the bytes that the simulator's thread allocated, which varied tenfold with the seed.
 
 **Cost:** An output can still be larger than its input if a batch repeats values over more than 4 MiB.
 
-**Test:** `CompactionProgressTest.writesSurvivorsWhileItDecompressesTheirBatch` and `keepsRedundancyBetweenRecordsOfCompressedBatch` failed without the fix and
-pass with it. The original reproduction passes.
+**Test:** `SurvivorMemoryTest` fails without the stop, and `CompactionProgressTest.keepsRedundancyBetweenRecordsOfCompressedBatch` failed without the
+larger batches. Both pass with the fix, and so does the original reproduction.
