@@ -1,6 +1,6 @@
 # Running Kafka consumers skipped the first records of a recreated topic
 
-**Status:** fixed
+**Status:** fixed, except for the case under Cost
 
 **Found by:** the model-run topic check.
 
@@ -21,4 +21,5 @@ members that were not fetching, are covered by [the coordinator](kafka-commit-la
 that fetches nothing from the old leader's connection after the delete. Its request equals a valid seek.
 
 **Test:** `StaleReadTest.resetsPositionWithoutEpochWhenTopicIsDeletedDuringFetch`, `resetsPausedPositionOnceAfterRecreation` and
-`fencesFetchWithEpochOfDeletedTopic` failed without the fix. The original reproduction passes.
+`fencesFetchWithEpochOfDeletedTopic` failed without the fix. The original reproduction passes,
+also with manual assignment. `resetsPositionWithoutEpochOnNewConnection` shows the remaining case, and is expected to fail.

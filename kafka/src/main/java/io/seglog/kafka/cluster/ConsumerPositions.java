@@ -16,7 +16,7 @@ public final class ConsumerPositions {
   /**
    * The last read of a partition. Its client is between {@code fetchOffset} and {@code nextOffset}.
    *
-   * @param hasRecords whether the connection was ever sent records of this partition and topic id
+   * @param hasRecords whether the connection was sent records since its last seek
    */
   public record Position(TopicId topicId, long fetchOffset, long nextOffset, boolean hasRecords) {}
 

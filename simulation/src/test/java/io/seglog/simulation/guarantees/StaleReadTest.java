@@ -29,6 +29,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** An acknowledged trim or delete holds for every later read, and for running consumers. */
 class StaleReadTest {
@@ -140,6 +141,31 @@ class StaleReadTest {
         .isEqualTo(Errors.OFFSET_OUT_OF_RANGE.code());
     assertThat(client.fetchPartition(TOPIC, "", RECORD_COUNT).errorCode())
         .isNotEqualTo(Errors.OFFSET_OUT_OF_RANGE.code());
+  }
+
+  /** No broker can tell this request from a seek in the new topic. */
+  @Test
+  @ExpectedToFail(withExceptions = AssertionError.class)
+  void resetsPositionWithoutEpochOnNewConnection() {
+    connectClient(replicas.getFirst(), LIBRDKAFKA).fetchPartition(TOPIC, "", 0);
+    recreateTopic();
+    fixture.appendRecords(2 * RECORD_COUNT);
+    SimulatedKafkaClient client =
+        connectClient(fixture.listActiveReplicas().getFirst(), LIBRDKAFKA);
+    assertThat(client.fetchPartition(TOPIC, "", RECORD_COUNT).errorCode())
+        .isEqualTo(Errors.OFFSET_OUT_OF_RANGE.code());
+  }
+
+  @Test
+  void resetsPositionOfJavaClientWhoseSeekHasDroppedItsEpoch() {
+    int epoch = fixture.listSegments().getLast().getEpoch();
+    SimulatedKafkaClient client = connectClient(replicas.getFirst(), SimulatedKafkaClient.JAVA);
+    client.callApi(createFetch("", 0, epoch), 11);
+    fixture.appendRecords(1);
+    client.sendRequest(createFetch("", RECORD_COUNT + 1, epoch), 11);
+    fixture.runSeconds(1);
+    recreateTopic();
+    assertThat(awaitPartition(client).errorCode()).isEqualTo(Errors.OFFSET_OUT_OF_RANGE.code());
   }
 
   /** Its validation leads to the new topic's first record, whatever its auto.offset.reset is. */
