@@ -10,6 +10,7 @@ import io.seglog.protocol.message.BrokerState;
 import io.seglog.protocol.message.DescribeClusterResponse;
 import io.seglog.protocol.message.Liveness;
 import io.seglog.protocol.message.ManageBrokerRequest;
+import io.seglog.protocol.message.ManageBrokerResponse;
 import io.seglog.runtime.Address;
 import java.time.Duration;
 import java.util.Comparator;
@@ -140,12 +141,19 @@ public final class BrokerCommand {
       ManageBrokerRequest.Builder request, String outcome, ClientOptions options) {
     int brokerId = request.getBrokerId();
     try (SeglogClient client = options.connectClient()) {
+      var nextRequest = new AtomicReference<>(request.build());
       var lastWork = new AtomicReference<>("");
       Polling.waitUntil(
           NO_TIMEOUT,
           POLL_INTERVAL,
           () -> {
-            String work = client.getAdmin().manageBroker(request.build()).join().getRemainingWork();
+            ManageBrokerResponse response =
+                client.getAdmin().manageBroker(nextRequest.get()).join();
+            nextRequest.set(
+                response.hasStorageId()
+                    ? request.clone().setPoll(true).setStorageId(response.getStorageId()).build()
+                    : request.build());
+            String work = response.getRemainingWork();
             if (!work.isEmpty() && !work.equals(lastWork.getAndSet(work))) {
               terminal.printMessage("Broker %d: %s".formatted(brokerId, work));
             }

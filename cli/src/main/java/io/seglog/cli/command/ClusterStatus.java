@@ -91,7 +91,9 @@ record ClusterStatus(
       }
       ClusterHealth health = ClusterHealth.getDefaultInstance();
       if (cluster.getShardsCount() == 0) {
-        problems.add("The cluster has no shards; if it is new, run: seglog cluster init");
+        problems.add(
+            "The cluster has no shards; if it is new, run: seglog cluster init. If an earlier run"
+                + " is unfinished, that command names the brokers that it awaits");
       } else {
         health = client.getAdmin().getClusterHealth().join();
         health.getProblemsList().forEach(problem -> problems.add(formatProblem(problem)));
@@ -134,11 +136,13 @@ record ClusterStatus(
         "\nSegments of %d topics%s:"
             .formatted(topicCount, unavailableShards.isEmpty() ? "" : " in the available shards"));
     terminal.printRows(false, List.of(segments));
-    terminal.printLine(
-        unsafeToStop.isEmpty()
-            ? "\nAny one broker is safe to stop."
-            : "\nNot safe to stop: brokers %s; see: seglog broker status ID"
-                .formatted(unsafeToStop.keySet()));
+    if (shardCount > 0) {
+      terminal.printLine(
+          unsafeToStop.isEmpty()
+              ? "\nAny one broker is safe to stop."
+              : "\nNot safe to stop: brokers %s; see: seglog broker status ID"
+                  .formatted(unsafeToStop.keySet()));
+    }
     if (!healthy) {
       terminal.printLine("\n" + String.join("\n", problems));
     }

@@ -76,6 +76,10 @@ final class PeerTransport {
     private final List<ShardMessage> batch = new ArrayList<>();
     private int batchBytes;
     private @Nullable RpcChannel channel;
+
+    /** The member as it was when {@code channel} was opened. */
+    private @Nullable Member connectedPeer;
+
     private int silentTicks;
     private int reconnectDelayTicks;
     private int immediateReconnectsLeft = MAX_IMMEDIATE_RECONNECTS;
@@ -117,6 +121,10 @@ final class PeerTransport {
     /** Returns false after closing the link, because it is unused or its peer does not answer. */
     boolean advanceTimeouts() {
       reconnectDelayTicks = Math.max(0, reconnectDelayTicks - 1);
+      if (channel != null && hasPeerChanged()) {
+        // The peer's own connection resets silentTicks, even if this one no longer leads to it.
+        channel.close();
+      }
       if (++silentTicks < MAX_SILENT_TICKS) {
         return true;
       }
@@ -127,9 +135,18 @@ final class PeerTransport {
       return false;
     }
 
+    private boolean hasPeerChanged() {
+      Member peer = membership.findMember(brokerId);
+      return peer != null
+          && connectedPeer != null
+          && !(peer.identity().equals(connectedPeer.identity())
+              && peer.info().equals(connectedPeer.info()));
+    }
+
     private void openChannel() {
       Member peer = membership.findMember(brokerId);
       if (peer != null) {
+        connectedPeer = peer;
         channel = rpcNode.openChannel(Endpoint.ofControlLoop(peer.info()));
         channel.addCloseListener(this::onChannelClosed);
       }

@@ -40,9 +40,12 @@ final class FenceQuorum {
   void recordReply(int index, PeerRequests.FenceReply reply) {
     BrokerIdentity named = replicas.get(index);
     BrokerIdentity responder = reply.broker();
+    if (responder.getBrokerId() != named.getBrokerId()) {
+      return;
+    }
     if (responder.equals(named)) {
       replies[index] = Reply.ORIGINAL;
-    } else if (responder.getBrokerId() == named.getBrokerId()) {
+    } else {
       // Damage that a restart has found may hide any number of batches.
       boolean lost = responder.getStorageId() != named.getStorageId() || reply.damaged();
       replies[index] = lost ? Reply.LOST : Reply.RESTARTED;

@@ -63,6 +63,10 @@ public final class RpcAcceptor {
     return new Handshake(connection);
   }
 
+  private int getLocalBrokerId() {
+    return nodesByService.getFirst().getBrokerId();
+  }
+
   private final class Handshake implements ConnectionHandler {
     private final Connection connection;
     private final Cancellable timer;
@@ -112,6 +116,11 @@ public final class RpcAcceptor {
             "cluster.id=%s does not match the peer's cluster.id=%s"
                 .formatted(
                     Failures.quoteText(hello.getClusterId()), Failures.quoteText(clusterId)));
+      } else if (hello.hasReceiverId() && hello.getReceiverId() != getLocalBrokerId()) {
+        refuseConnection(
+            ErrorCode.CONNECTION_REFUSED,
+            "the address of brokerId=%d leads to brokerId=%d"
+                .formatted(hello.getReceiverId(), getLocalBrokerId()));
       } else if (hello.getService() < 0 || hello.getService() >= nodesByService.size()) {
         // Retryable: the sender may know this address from before the data directory was replaced.
         refuseConnection(

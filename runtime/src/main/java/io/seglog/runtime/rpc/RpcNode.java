@@ -203,7 +203,11 @@ public final class RpcNode {
   public RpcChannel openChannel(Endpoint endpoint) {
     var channel =
         new RpcChannel(this, null, handler -> connector.apply(endpoint.address(), handler));
-    channel.sendHello(localHello.toBuilder().setService(endpoint.service()).build());
+    Hello.Builder hello = localHello.toBuilder().setService(endpoint.service());
+    if (isBroker() && endpoint.brokerId() != Endpoint.ANY_BROKER) {
+      hello.setReceiverId(endpoint.brokerId());
+    }
+    channel.sendHello(hello.build());
     return trackChannel(channel);
   }
 
@@ -220,6 +224,10 @@ public final class RpcNode {
 
   boolean isBroker() {
     return localHello.hasBroker();
+  }
+
+  int getBrokerId() {
+    return localHello.getBroker().getBrokerId();
   }
 
   RpcChannel trackChannel(RpcChannel channel) {

@@ -2,25 +2,26 @@ package io.seglog.server.operations;
 
 import io.seglog.membership.Member;
 import io.seglog.membership.gossip.MembershipService;
-import io.seglog.metadata.state.ReplicaSet;
 import io.seglog.protocol.OperatorMethods;
 import io.seglog.protocol.Result;
 import io.seglog.protocol.message.BrokerIdentity;
 import io.seglog.protocol.message.BrokerState;
 import io.seglog.protocol.message.BrokerStatus;
+import io.seglog.protocol.message.BrokerStatusRequest;
 import io.seglog.protocol.message.ClusterHealth;
 import io.seglog.protocol.message.Empty;
 import io.seglog.protocol.message.ErrorCode;
-import io.seglog.protocol.message.Liveness;
 import io.seglog.protocol.message.ManageBrokerRequest;
 import io.seglog.protocol.message.ManageBrokerResponse;
 import io.seglog.protocol.message.SetBrokerStateRequest;
+import io.seglog.server.operations.CommandSession.Command;
 import java.util.List;
 import java.util.function.Consumer;
 
 /**
  * Drains, activates, decommissions and excludes brokers. Each request advances its action by a
- * step.
+ * step. A step first observes its target, then has the sender confirm the request, and then changes
+ * only the data directory or the state version that it observed.
  */
 record BrokerManager(
     MembershipService membership, BrokerCaller caller, ClusterHealthService healthService) {
@@ -29,22 +30,28 @@ record BrokerManager(
   private static final Result<ManageBrokerResponse> NEWER_DIRECTORY =
       describeRemainingWork("it has a newer data directory");
 
-  void manageBroker(ManageBrokerRequest request, Consumer<Result<ManageBrokerResponse>> callback) {
-    int brokerId = request.getBrokerId();
-    Member member = membership.findMember(brokerId);
-    if (request.getAction() == ManageBrokerRequest.Action.DECLARE_LOST
-        && request.hasStorageId()
-        && (member == null || member.identity().getStorageId() != request.getStorageId())) {
-      membership.declareLost(
-          BrokerIdentity.newBuilder()
-              .setBrokerId(brokerId)
-              .setStorageId(request.getStorageId())
-              .build(),
-          reportCompletion(callback));
+  void manageBroker(Command command) {
+    ManageBrokerRequest request = command.getRequest();
+    Member member = membership.findMember(request.getBrokerId());
+    BrokerIdentity namedStorage =
+        BrokerIdentity.newBuilder()
+            .setBrokerId(request.getBrokerId())
+            .setStorageId(request.getStorageId())
+            .build();
+    boolean namesOtherStorage =
+        request.hasStorageId()
+            && (member == null || member.identity().getStorageId() != request.getStorageId());
+    if (namesOtherStorage && request.getAction() == ManageBrokerRequest.Action.DECLARE_LOST) {
+      declareLost(command, namedStorage, reportCompletion(command::sendResult));
+    } else if (request.getPoll()
+        && request.getAction() == ManageBrokerRequest.Action.DECOMMISSION
+        && membership.isRemoved(namedStorage)) {
+      // The reply to the last poll was lost, and a new broker may have the id by now.
+      membership.removeMember(namedStorage, reportCompletion(command::sendResult));
     } else if (member == null) {
-      manageFormerMember(request, callback);
+      manageFormerMember(request, command::sendResult);
     } else {
-      manageMember(request, member, callback);
+      manageMember(command, member);
     }
   }
 
@@ -62,16 +69,21 @@ record BrokerManager(
             () -> callback.accept(caller.createUnknownBrokerResult(request.getBrokerId())));
   }
 
-  private void manageMember(
-      ManageBrokerRequest request, Member member, Consumer<Result<ManageBrokerResponse>> callback) {
+  private void manageMember(Command command, Member member) {
     int brokerId = member.getBrokerId();
+    ManageBrokerRequest request = command.getRequest();
     switch (request.getAction()) {
-      case ACTIVATE -> setState(brokerId, BrokerState.ACTIVE, reportCompletion(callback));
-      case DRAIN -> drainBroker(brokerId, callback);
-      case DECOMMISSION -> decommissionBroker(request, member, callback);
-      case DECLARE_LOST -> declareLost(request, member, callback);
+      case ACTIVATE -> requireState(command, BrokerState.ACTIVE, _ -> command.sendResult(COMPLETE));
+      case DRAIN ->
+          requireState(
+              command,
+              BrokerState.DRAINING,
+              status -> reportProgress(command, status, describeDrainProgress(status)));
+      case DECOMMISSION -> decommissionBroker(command, member);
+      case DECLARE_LOST ->
+          declareLost(command, member.identity(), reportExclusion(brokerId, command::sendResult));
       case ACTION_UNSPECIFIED, UNRECOGNIZED ->
-          callback.accept(
+          command.sendResult(
               Result.ofFailure(
                   ErrorCode.UNSUPPORTED, "action=" + request.getActionValue() + " is unknown"));
     }
@@ -96,44 +108,111 @@ record BrokerManager(
         });
   }
 
-  private void drainBroker(int brokerId, Consumer<Result<ManageBrokerResponse>> callback) {
-    Result<List<Member>> otherMembers = requireOtherMembers(brokerId, ReplicaSet.FULL_SIZE - 1);
-    if (otherMembers.isFailure()) {
-      callback.accept(Result.ofFailure(otherMembers.getFailure()));
-      return;
-    }
-    setState(
-        brokerId,
-        BrokerState.DRAINING,
-        result -> callback.accept(result.flatMap(BrokerManager::describeDrainProgress)));
+  /** Asks for a poll while work remains on the data directory that reported {@code status}. */
+  private static void reportProgress(
+      Command command, BrokerStatus status, Result<ManageBrokerResponse> progress) {
+    command.sendResult(
+        progress.equals(COMPLETE) || !status.hasStorageId()
+            ? progress
+            : progress.map(
+                response -> response.toBuilder().setStorageId(status.getStorageId()).build()));
   }
 
-  private void decommissionBroker(
-      ManageBrokerRequest request, Member member, Consumer<Result<ManageBrokerResponse>> callback) {
-    int brokerId = member.getBrokerId();
-    Result<List<Member>> otherMembers = requireOtherMembers(brokerId, ReplicaSet.FULL_SIZE);
-    if (membership.isLost(member.identity())) {
-      removeLostMember(member, callback);
-    } else if (member.isDead() && membership.findRemovedStorage(brokerId).isPresent()) {
-      // Gossip can reveal the empty mount point of a removed volume only after the removal.
-      healthService.getHealth(
-          Result.forwardFailure(
-              callback,
-              health -> removeIfEmpty(member, describeAbsentBroker(brokerId), health, callback)));
-    } else if (otherMembers.isFailure()) {
-      callback.accept(Result.ofFailure(otherMembers.getFailure()));
-    } else if (caller.isLocal(brokerId)) {
-      forwardRequest(request, callback);
+  /**
+   * Runs {@code nextStep} if the broker has entered {@code state} or, for a poll, is still in it.
+   */
+  private void requireState(Command command, BrokerState state, Consumer<BrokerStatus> nextStep) {
+    int brokerId = command.getRequest().getBrokerId();
+    caller.callBroker(
+        brokerId,
+        OperatorMethods.GET_BROKER_STATUS,
+        createStatusRequest(brokerId),
+        Result.forwardFailure(
+            command::sendResult, status -> requireState(command, state, status, nextStep)));
+  }
+
+  private void requireState(
+      Command command, BrokerState state, BrokerStatus status, Consumer<BrokerStatus> nextStep) {
+    ManageBrokerRequest request = command.getRequest();
+    int brokerId = request.getBrokerId();
+    Result<Empty> check =
+        request.getPoll()
+            ? checkPoll(request, state, status)
+            : status.getState() == state ? Result.DONE : checkOtherMembers(brokerId, state);
+    if (status.getState() == BrokerState.STOPPING) {
+      command.sendResult(
+          Result.ofFailure(ErrorCode.UNREACHABLE, "broker " + brokerId + " is stopping"));
+    } else if (check.isFailure()) {
+      command.sendResult(Result.ofFailure(check.getFailure()));
+    } else if (request.getPoll()) {
+      nextStep.accept(status);
     } else {
-      setState(
-          brokerId,
+      command.runIfAwaited(() ->
+          setState(
+              createStateRequest(brokerId, state, status),
+              Result.forwardFailure(command::sendResult, nextStep)));
+    }
+  }
+
+  private static Result<Empty> checkPoll(
+      ManageBrokerRequest request, BrokerState state, BrokerStatus status) {
+    boolean hasOtherStorage =
+        status.hasStorageId() && status.getStorageId() != request.getStorageId();
+    return !hasOtherStorage && status.getState() == state
+        ? Result.DONE
+        : Result.ofFailure(
+            ErrorCode.INVALID_REQUEST,
+            "the command was cancelled, because broker %d %s"
+                .formatted(
+                    request.getBrokerId(),
+                    hasOtherStorage
+                        ? "has another data directory now"
+                        : "is " + status.getState() + " now"));
+  }
+
+  private void decommissionBroker(Command command, Member member) {
+    int brokerId = member.getBrokerId();
+    if (membership.isLost(member.identity())) {
+      removeLostMember(command, member);
+    } else if (member.isDead()
+        && !command.getRequest().getPoll()
+        && membership.findRemovedStorage(brokerId).isPresent()) {
+      // Gossip can reveal the empty mount point of a removed volume only after the removal.
+      runIfEmpty(
+          command,
+          describeAbsentBroker(brokerId),
+          () -> command.runIfAwaited(() -> removeMember(command, member.identity())));
+    } else {
+      requireState(
+          command,
           BrokerState.DECOMMISSIONING,
-          Result.forwardFailure(
-              callback,
-              status ->
-                  healthService.getHealth(
-                      Result.forwardFailure(
-                          callback, health -> removeIfEmpty(member, status, health, callback)))));
+          status -> advanceDecommission(command, member, status));
+    }
+  }
+
+  private void advanceDecommission(Command command, Member member, BrokerStatus status) {
+    int brokerId = member.getBrokerId();
+    long storageId = member.identity().getStorageId();
+    Result<Empty> otherMembers = checkOtherMembers(brokerId, BrokerState.DECOMMISSIONING);
+    if (status.hasStorageId() && status.getStorageId() != storageId) {
+      reportProgress(command, status, NEWER_DIRECTORY);
+    } else if (otherMembers.isFailure()) {
+      reportProgress(
+          command, status, describeRemainingWork(otherMembers.getFailure().getMessage()));
+    } else if (caller.isLocal(brokerId)) {
+      forwardRequest(
+          command, command.getRequest().toBuilder().setPoll(true).setStorageId(storageId));
+    } else {
+      // The broker orders its removal and a concurrent activation, so that only one succeeds.
+      runIfEmpty(
+          command,
+          status,
+          () ->
+              setState(
+                  createStateRequest(brokerId, BrokerState.DECOMMISSIONING, status)
+                      .setStartsRemoval(true),
+                  Result.forwardFailure(
+                      command::sendResult, _ -> removeMember(command, member.identity()))));
     }
   }
 
@@ -146,33 +225,38 @@ record BrokerManager(
   }
 
   /** The broker may have rejoined with an empty disk, and may use it before gossip reports that. */
-  private void removeLostMember(Member member, Consumer<Result<ManageBrokerResponse>> callback) {
-    int brokerId = member.getBrokerId();
+  private void removeLostMember(Command command, Member member) {
     caller.callLastAddress(
         member,
-        BrokerStatusService.SET_BROKER_STATE,
-        createStateRequest(brokerId, BrokerState.DECOMMISSIONING),
-        status -> {
-          if (status.isSuccess()) {
-            callback.accept(NEWER_DIRECTORY);
+        OperatorMethods.GET_BROKER_STATUS,
+        createStatusRequest(member.getBrokerId()),
+        result -> {
+          if (result.isSuccess()
+              && result.getValue().getStorageId() != member.identity().getStorageId()) {
+            command.sendResult(NEWER_DIRECTORY);
           } else {
-            membership.removeMember(member.identity(), reportExclusion(brokerId, callback));
+            command.runIfAwaited(() -> removeMember(command, member.identity()));
           }
         });
   }
 
-  private void removeIfEmpty(
-      Member member,
-      BrokerStatus status,
-      ClusterHealth health,
-      Consumer<Result<ManageBrokerResponse>> callback) {
-    Result<ManageBrokerResponse> progress =
-        describeDecommissionProgress(member.getBrokerId(), status, health);
-    if (progress.equals(COMPLETE)) {
-      membership.removeMember(member.identity(), reportExclusion(member.getBrokerId(), callback));
-    } else {
-      callback.accept(progress);
-    }
+  private void removeMember(Command command, BrokerIdentity storage) {
+    membership.removeMember(storage, reportExclusion(storage.getBrokerId(), command::sendResult));
+  }
+
+  private void runIfEmpty(Command command, BrokerStatus status, Runnable removal) {
+    healthService.getHealth(
+        Result.forwardFailure(
+            command::sendResult,
+            health -> {
+              Result<ManageBrokerResponse> progress =
+                  describeDecommissionProgress(command.getRequest().getBrokerId(), status, health);
+              if (progress.equals(COMPLETE)) {
+                removal.run();
+              } else {
+                reportProgress(command, status, progress);
+              }
+            }));
   }
 
   private static Result<ManageBrokerResponse> describeDecommissionProgress(
@@ -199,60 +283,81 @@ record BrokerManager(
   }
 
   private void declareLost(
-      ManageBrokerRequest request, Member member, Consumer<Result<ManageBrokerResponse>> callback) {
-    int brokerId = member.getBrokerId();
-    if (member.liveness() == Liveness.ALIVE && !member.load().getRefusesSegments()) {
-      // Retryable, because gossip may not have noticed the failure yet.
-      callback.accept(
-          Result.ofFailure(
-              ErrorCode.REPLICA_UNAVAILABLE,
-              "broker %1$d is running; stop it first, or run: seglog broker decommission %1$d"
-                  .formatted(brokerId)));
-    } else if (caller.isLocal(brokerId)) {
-      forwardRequest(request, callback);
-    } else {
-      membership.declareLost(member.identity(), reportExclusion(member.getBrokerId(), callback));
-    }
+      Command command, BrokerIdentity storage, Consumer<Result<Empty>> exclusionCallback) {
+    Runnable exclusion =
+        storage.equals(membership.getLocalMember().identity())
+            ? () ->
+                forwardRequest(
+                    command, command.getRequest().toBuilder().setStorageId(storage.getStorageId()))
+            : () -> membership.declareLost(storage, exclusionCallback);
+    new LossVerifier(membership, caller)
+        .verifyLoss(
+            storage,
+            Result.forwardFailure(command::sendResult, _ -> command.runIfAwaited(exclusion)));
   }
 
   /** An exclusion stops its broker, so another one must store and gossip it. */
-  private void forwardRequest(
-      ManageBrokerRequest request, Consumer<Result<ManageBrokerResponse>> callback) {
-    Result<List<Member>> otherMembers = requireOtherMembers(request.getBrokerId(), 1);
-    if (otherMembers.isFailure()) {
-      callback.accept(Result.ofFailure(otherMembers.getFailure()));
+  private void forwardRequest(Command command, ManageBrokerRequest.Builder request) {
+    List<Member> members = listAcceptingMembers(request.getBrokerId());
+    if (members.isEmpty()) {
+      command.sendResult(createShortageResult(request.getBrokerId(), 1));
     } else {
       caller.callBroker(
-          otherMembers.getValue().getFirst().getBrokerId(),
+          members.getFirst().getBrokerId(),
           OperatorMethods.MANAGE_BROKER,
-          request,
-          callback);
+          request.build(),
+          command::sendResult);
     }
   }
 
-  private Result<List<Member>> requireOtherMembers(int brokerId, int minimumCount) {
-    List<Member> members =
+  private List<Member> listAcceptingMembers(int excludedBrokerId) {
+    return membership.listMembers().stream()
+        .filter(member -> member.getBrokerId() != excludedBrokerId && member.acceptsSegments())
+        .toList();
+  }
+
+  private Result<Empty> checkOtherMembers(int brokerId, BrokerState state) {
+    int requiredCount = LocalBrokerState.getRequiredBrokerCount(state);
+    return listAcceptingMembers(brokerId).size() >= requiredCount
+        ? Result.DONE
+        : createShortageResult(brokerId, requiredCount);
+  }
+
+  /** The failure is retryable if the return of brokers that are down would end the shortage. */
+  private <T> Result<T> createShortageResult(int brokerId, int requiredCount) {
+    long activeCount =
         membership.listMembers().stream()
-            .filter(member -> member.getBrokerId() != brokerId && member.acceptsSegments())
-            .toList();
-    return members.size() >= minimumCount
-        ? Result.ofValue(members)
-        : Result.ofFailure(
-            ErrorCode.INVALID_REQUEST,
-            "only %d other brokers accept segments, and %d are required; add or activate a broker first"
-                .formatted(members.size(), minimumCount));
+            .filter(member -> member.getBrokerId() != brokerId)
+            .filter(member -> !membership.isLost(member.identity()))
+            .filter(member ->
+                member.state() == BrokerState.ACTIVE || member.state() == BrokerState.STOPPING)
+            .count();
+    boolean isTemporary = activeCount >= requiredCount || !membership.isReady();
+    return Result.ofFailure(
+        isTemporary ? ErrorCode.REPLICA_UNAVAILABLE : ErrorCode.INVALID_REQUEST,
+        "only %d other brokers accept segments, and %d are required; %s a broker first"
+            .formatted(
+                listAcceptingMembers(brokerId).size(),
+                requiredCount,
+                isTemporary ? "start, repair or add" : "add or activate"));
   }
 
-  private void setState(int brokerId, BrokerState state, Consumer<Result<BrokerStatus>> callback) {
+  private void setState(
+      SetBrokerStateRequest.Builder request, Consumer<Result<BrokerStatus>> callback) {
     caller.callBroker(
-        brokerId,
-        BrokerStatusService.SET_BROKER_STATE,
-        createStateRequest(brokerId, state),
-        callback);
+        request.getBrokerId(), BrokerStatusService.SET_BROKER_STATE, request.build(), callback);
   }
 
-  private static SetBrokerStateRequest createStateRequest(int brokerId, BrokerState state) {
-    return SetBrokerStateRequest.newBuilder().setBrokerId(brokerId).setState(state).build();
+  private static BrokerStatusRequest createStatusRequest(int brokerId) {
+    return BrokerStatusRequest.newBuilder().setBrokerId(brokerId).build();
+  }
+
+  private static SetBrokerStateRequest.Builder createStateRequest(
+      int brokerId, BrokerState state, BrokerStatus observedStatus) {
+    var request = SetBrokerStateRequest.newBuilder().setBrokerId(brokerId).setState(state);
+    return observedStatus.hasStateVersion()
+        ? request.setExpectedVersion(observedStatus.getStateVersion())
+        : request;
   }
 
   private static boolean isDrained(BrokerStatus status) {

@@ -19,7 +19,7 @@ import java.util.List;
 import java.util.function.Consumer;
 
 /** Reports the status of a broker, and sets the state of the local one. */
-record BrokerStatusService(Broker broker, BrokerCaller caller) {
+record BrokerStatusService(Broker broker, BrokerCaller caller, LocalBrokerState localState) {
   static final RpcMethod<SetBrokerStateRequest, BrokerStatus> SET_BROKER_STATE =
       new RpcMethod<>(
           MessageType.SET_BROKER_STATE, SetBrokerStateRequest.parser(), BrokerStatus.parser());
@@ -41,8 +41,8 @@ record BrokerStatusService(Broker broker, BrokerCaller caller) {
               "another broker now has the address of broker " + request.getBrokerId()));
       return;
     }
-    caller.membership().setLocalState(request.getState());
-    getLocalStatus(List.of(), callback);
+    localState.setState(
+        request, Result.forwardFailure(callback, _ -> getLocalStatus(List.of(), callback)));
   }
 
   private void getLocalStatus(List<String> metricNames, Consumer<Result<BrokerStatus>> callback) {
@@ -59,8 +59,8 @@ record BrokerStatusService(Broker broker, BrokerCaller caller) {
   private BrokerStatus buildStatus(
       List<LoopStatus> statuses, List<List<BlockedRecovery>> recoveries, List<String> metricNames) {
     List<ShardReplicaStatus> shardReplicas = broker.controlLoop().shardHost().describeReplicas();
-    return BrokerStatus.newBuilder()
-        .setState(caller.membership().getLocalMember().state())
+    return localState
+        .describeState()
         .setReady(broker.isReady())
         .addAllAuditedShardIds(listAuditedShardIds())
         .addAllMetricValues(

@@ -15,7 +15,9 @@ public final class OperatorServices {
     RpcNode rpc = broker.controlLoop().rpc();
     var caller = new BrokerCaller(rpc, broker.controlLoop().membership());
     var healthService = new ClusterHealthService(broker.controlLoop());
-    var statusService = new BrokerStatusService(broker, caller);
+    var statusService =
+        new BrokerStatusService(
+            broker, caller, new LocalBrokerState(broker.controlLoop().membership(), caller));
     var manager = new BrokerManager(broker.controlLoop().membership(), caller, healthService);
     var sealer = new UncleanSealer(broker, caller);
     rpc.registerMethod(
@@ -25,7 +27,11 @@ public final class OperatorServices {
         call -> statusService.getStatus(call.getRequest(), call::sendResult));
     rpc.registerMethod(
         OperatorMethods.MANAGE_BROKER,
-        call -> manager.manageBroker(call.getRequest(), call::sendResult));
+        call ->
+            manager.manageBroker(
+                call.getChannel()
+                    .getState(CommandSession.class, CommandSession::new)
+                    .createCommand(call.getRequest(), call::sendResult)));
     rpc.registerMethod(
         OperatorMethods.SEAL_UNCLEANLY,
         call -> sealer.sealRange(call.getRequest(), call::sendResult));

@@ -6,7 +6,6 @@ import io.seglog.membership.gossip.transport.Disseminator;
 import io.seglog.membership.gossip.transport.GossipMethods;
 import io.seglog.protocol.Result;
 import io.seglog.protocol.message.BrokerIdentity;
-import io.seglog.protocol.message.BrokerState;
 import io.seglog.protocol.message.IdentifyBrokerResponse;
 import io.seglog.protocol.message.LostStorage;
 import io.seglog.protocol.message.MemberRecord;
@@ -152,9 +151,10 @@ public final class IdentityConflictResolver {
     } else if (!hasLocalStorage(other)) {
       replacePredecessor(other.getIdentity());
     }
-    boolean newerThanHints = local.supersedeVersion(other.getVersion()) && !local.hasJoined();
-    if (newerThanHints && hasLocalStorage(other) && other.getState() != BrokerState.STOPPING) {
-      local.setState(other.getState());
+    local.supersedeVersion(other.getVersion());
+    if (hasLocalStorage(other)) {
+      local.restoreState(
+          other.hasRestartState() ? other.getRestartState() : other.getState(), other.getVersion());
     }
   }
 

@@ -25,6 +25,11 @@ public final class LocalMember {
   private final RandomGenerator random;
   private BrokerLoad announcedLoad = BrokerLoad.getDefaultInstance();
   private BrokerState persistentState = BrokerState.ACTIVE;
+
+  /** The version of the hints or the record from which {@code persistentState} was restored. */
+  private long restoredVersion = -1;
+
+  private boolean removalStarted;
   private volatile boolean joined;
   private volatile boolean admitted;
   private boolean announced;
@@ -125,8 +130,29 @@ public final class LocalMember {
       persistentState = state;
     }
     if (state != getEntry().member().state()) {
-      announceRecord(getEntry().toRecordBuilder().setState(state), /* urgent= */ true);
+      MemberRecord.Builder record = getEntry().toRecordBuilder().setState(state);
+      announceRecord(
+          state == BrokerState.STOPPING
+              ? record.setRestartState(persistentState)
+              : record.clearRestartState(),
+          /* urgent= */ true);
     }
+  }
+
+  /** Adopts the state that this data directory had at {@code version}, unless a newer is known. */
+  public void restoreState(BrokerState state, long version) {
+    if (!joined && state != BrokerState.STOPPING && version > restoredVersion) {
+      restoredVersion = version;
+      setState(state);
+    }
+  }
+
+  public boolean isRemovalStarted() {
+    return removalStarted;
+  }
+
+  public void markRemovalStarted() {
+    removalStarted = true;
   }
 
   public void setLoad(BrokerLoad load) {

@@ -87,7 +87,10 @@ public final class HintStore {
     if (hints.getState().getShardsCount() > 0 && !hints.getUnadmitted()) {
       local.markAdmitted();
     }
-    local.setState(hints.getLocalState());
+    if (hints.getRemovalStarted()) {
+      local.markRemovalStarted();
+    }
+    local.restoreState(hints.getLocalState(), hints.getLocalVersion());
     local.supersedeVersion(hints.getLocalVersion());
   }
 
@@ -112,7 +115,7 @@ public final class HintStore {
   }
 
   /** Reports the result of a write that starts after this call. */
-  void awaitDurability(Consumer<Result<Empty>> callback) {
+  public void awaitDurability(Consumer<Result<Empty>> callback) {
     nextWriteCallbacks.add(callback);
     saveImmediately();
   }
@@ -138,6 +141,7 @@ public final class HintStore {
             .setState(collectState())
             .setLocalVersion(local.getEntry().version())
             .setLocalState(local.getPersistentState())
+            .setRemovalStarted(local.isRemovalStarted())
             .setUnadmitted(!local.isAdmitted())
             .build();
     worker.execute(() -> writeHints(hints));

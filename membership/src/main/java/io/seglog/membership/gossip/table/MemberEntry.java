@@ -3,13 +3,19 @@ package io.seglog.membership.gossip.table;
 import io.seglog.membership.Member;
 import io.seglog.protocol.Hashes;
 import io.seglog.protocol.message.BrokerIdentity;
+import io.seglog.protocol.message.BrokerState;
 import io.seglog.protocol.message.Liveness;
 import io.seglog.protocol.message.MemberRecord;
 import io.seglog.runtime.Address;
 import io.seglog.runtime.rpc.Endpoint;
+import org.jspecify.annotations.Nullable;
 
-/** A row of the member table: a member and the version of its record. */
-public record MemberEntry(Member member, long version) {
+/**
+ * A row of the member table: a member and the version of its record.
+ *
+ * @param restartState as in {@code MemberRecord}, or null if absent
+ */
+public record MemberEntry(Member member, long version, @Nullable BrokerState restartState) {
   public int getBrokerId() {
     return member.getBrokerId();
   }
@@ -40,7 +46,11 @@ public record MemberEntry(Member member, long version) {
   }
 
   public MemberRecord.Builder toRecordBuilder() {
-    return MemberRecord.newBuilder()
+    MemberRecord.Builder record = MemberRecord.newBuilder();
+    if (restartState != null) {
+      record.setRestartState(restartState);
+    }
+    return record
         .setIdentity(member.identity())
         .setInfo(member.info())
         .setVersion(version)

@@ -5,10 +5,13 @@ import io.seglog.membership.Membership;
 import io.seglog.membership.ShardMap;
 import io.seglog.metadata.hosting.placement.ShardPlacement;
 import io.seglog.protocol.Result;
+import io.seglog.protocol.message.BrokerIdentity;
 import io.seglog.protocol.message.Empty;
 import io.seglog.protocol.message.ErrorCode;
 import io.seglog.protocol.message.InitializeClusterRequest;
+import io.seglog.protocol.message.Liveness;
 import io.seglog.protocol.message.raft.ClusterPlan;
+import io.seglog.protocol.message.raft.MemberId;
 import io.seglog.protocol.message.raft.PlanAcceptorState;
 import io.seglog.protocol.message.raft.PlanRequest;
 import io.seglog.protocol.message.raft.PlanResponse;
@@ -21,6 +24,7 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Consumer;
 import org.slf4j.Logger;
@@ -35,6 +39,11 @@ public final class PlanCoordinator {
   private static final Backoff CONFLICT_BACKOFF = Backoff.ofMillis(20, 2000);
   private static final int MAX_CONFLICT_COUNT = 8;
   private static final int MAX_BALLOT_STEP = 1000;
+  private static final long ELECTION_POLL_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
+
+  /** Gossip suspects a failed voter within this many polls. */
+  private static final int MAX_ELECTION_POLL_COUNT = 80;
+
   private static final Logger LOG = LoggerFactory.getLogger(PlanCoordinator.class);
 
   private final RpcNode rpcNode;
@@ -140,7 +149,46 @@ public final class PlanCoordinator {
     LOG.info("Creating {} shards on {} brokers", plan.getShardsCount(), participants.size());
     runPhase(
         PlanRequest.newBuilder().setPhase(PlanRequest.Phase.COMMIT).setPlan(plan),
-        _ -> finishCalls(Result.DONE));
+        _ -> awaitElections(plan, MAX_ELECTION_POLL_COUNT));
+  }
+
+  /** The first election of a shard needs each of its voters, so one that has failed blocks it. */
+  private void awaitElections(ClusterPlan plan, int remainingPollCount) {
+    List<Integer> absentIds =
+        plan.getShardsList().stream()
+            .flatMap(shard -> shard.getVotersList().stream())
+            .filter(this::isAbsent)
+            .map(MemberId::getBrokerId)
+            .distinct()
+            .sorted()
+            .toList();
+    if (!shardMap.listShards().isEmpty() || (absentIds.isEmpty() && remainingPollCount == 0)) {
+      finishCalls(Result.DONE);
+    } else if (absentIds.isEmpty()) {
+      environment
+          .eventLoop()
+          .schedule(
+              ELECTION_POLL_INTERVAL_NANOS, () -> awaitElections(plan, remainingPollCount - 1));
+    } else {
+      finishCalls(
+          Result.ofFailure(
+              ErrorCode.OUTCOME_UNKNOWN,
+              "the new shards wait for brokers %s; start each on its data directory or, if that is lost, run: seglog broker declare-lost ID; then repeat the request"
+                  .formatted(absentIds)));
+    }
+  }
+
+  private boolean isAbsent(MemberId voter) {
+    Member member = membership.findMember(voter.getBrokerId());
+    var storage =
+        BrokerIdentity.newBuilder()
+            .setBrokerId(voter.getBrokerId())
+            .setStorageId(voter.getStorageId())
+            .build();
+    return !membership.isLost(storage)
+        && (member == null
+            || member.liveness() != Liveness.ALIVE
+            || member.identity().getStorageId() != voter.getStorageId());
   }
 
   private void runPhase(PlanRequest.Builder request, Consumer<List<PlanResponse>> nextStep) {

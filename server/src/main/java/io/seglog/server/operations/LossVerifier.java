@@ -1,0 +1,106 @@
+package io.seglog.server.operations;
+
+import io.seglog.membership.Member;
+import io.seglog.membership.Membership;
+import io.seglog.protocol.ClientMethods;
+import io.seglog.protocol.Result;
+import io.seglog.protocol.message.BrokerDescription;
+import io.seglog.protocol.message.BrokerIdentity;
+import io.seglog.protocol.message.BrokerLoad;
+import io.seglog.protocol.message.DescribeClusterRequest;
+import io.seglog.protocol.message.DescribeClusterResponse;
+import io.seglog.protocol.message.Empty;
+import io.seglog.protocol.message.ErrorCode;
+import io.seglog.protocol.message.Liveness;
+import io.seglog.runtime.loop.FanOut;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.function.Consumer;
+import java.util.stream.Stream;
+
+/**
+ * Verifies that no broker runs on a data directory before {@code declare-lost} excludes it. The
+ * local table is insufficient, because an isolated broker considers every other one dead.
+ */
+record LossVerifier(Membership membership, BrokerCaller caller) {
+  private static final int MAX_WITNESS_COUNT = 4;
+
+  /** Each failure is retryable, because gossip may not have noticed the fault yet. */
+  void verifyLoss(BrokerIdentity storage, Consumer<Result<Empty>> callback) {
+    int brokerId = storage.getBrokerId();
+    Member member = membership.findMember(brokerId);
+    if (membership.isLost(storage)) {
+      callback.accept(Result.DONE);
+      return;
+    }
+    if (member != null && isRunning(storage, member.identity(), member.liveness(), member.load())) {
+      callback.accept(createRunningResult(brokerId));
+      return;
+    }
+    List<Member> witnesses = selectWitnesses(brokerId);
+    var request =
+        DescribeClusterRequest.newBuilder().addBrokerIds(brokerId).setOmitShards(true).build();
+    FanOut.<Member, Result<DescribeClusterResponse>>collectValues(
+        Stream.concat(Stream.ofNullable(member), witnesses.stream())
+            .filter(receiver -> !caller.isLocal(receiver.getBrokerId()))
+            .toList(),
+        (receiver, done) ->
+            caller.callLastAddress(receiver, ClientMethods.DESCRIBE_CLUSTER, request, done),
+        results -> {
+          List<DescribeClusterResponse> views =
+              results.stream().filter(Result::isSuccess).map(Result::getValue).toList();
+          callback.accept(checkViews(storage, views, witnesses.isEmpty() ? 0 : 1));
+        });
+  }
+
+  /** Returns members other than the local broker and {@code brokerId}, preferably live ones. */
+  private List<Member> selectWitnesses(int brokerId) {
+    var members = new ArrayList<>(membership.listMembers());
+    members.removeIf(member ->
+        member.getBrokerId() == brokerId
+            || caller.isLocal(member.getBrokerId())
+            || membership.isLost(member.identity()));
+    Collections.shuffle(members, caller.rpc().getEnvironment().random());
+    boolean hasLiveMember = members.stream().anyMatch(LossVerifier::isAlive);
+    return members.stream()
+        .filter(member -> !hasLiveMember || isAlive(member))
+        .limit(MAX_WITNESS_COUNT)
+        .toList();
+  }
+
+  private static boolean isAlive(Member member) {
+    return member.liveness() == Liveness.ALIVE;
+  }
+
+  private static Result<Empty> checkViews(
+      BrokerIdentity storage, List<DescribeClusterResponse> views, int minViewCount) {
+    for (DescribeClusterResponse view : views) {
+      for (BrokerDescription broker : view.getBrokersList()) {
+        if (isRunning(storage, broker.getIdentity(), broker.getLiveness(), broker.getLoad())) {
+          return createRunningResult(storage.getBrokerId());
+        }
+      }
+    }
+    return views.size() >= minViewCount
+        ? Result.DONE
+        : Result.ofFailure(
+            ErrorCode.UNREACHABLE,
+            "no second broker can confirm that broker %d is down; start or add a broker, and repeat the request"
+                .formatted(storage.getBrokerId()));
+  }
+
+  private static boolean isRunning(
+      BrokerIdentity storage, BrokerIdentity process, Liveness liveness, BrokerLoad load) {
+    return process.getStorageId() == storage.getStorageId()
+        && liveness == Liveness.ALIVE
+        && !load.getRefusesSegments();
+  }
+
+  private static Result<Empty> createRunningResult(int brokerId) {
+    return Result.ofFailure(
+        ErrorCode.REPLICA_UNAVAILABLE,
+        "broker %1$d is running; stop it first, or run: seglog broker decommission %1$d"
+            .formatted(brokerId));
+  }
+}
