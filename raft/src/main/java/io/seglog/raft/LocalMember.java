@@ -70,6 +70,10 @@ final class LocalMember {
     return rejoined ? RecoveryState.RECOVERED : RecoveryState.RECOVERING;
   }
 
+  void skipRecovery() {
+    rejoined = true;
+  }
+
   /** Returns the quorum rule of the newest configuration. */
   Quorum getQuorum() {
     return new Quorum(log.getConfiguration().getVotersList(), driver::isLost);

@@ -45,6 +45,14 @@ public final class RaftNode {
     election = new Election(local, random);
   }
 
+  /**
+   * Makes a founding voter count toward majorities at once. Its process must be older than the
+   * group, so that no earlier process can have voted or acknowledged anything as this member.
+   */
+  public void skipRecovery() {
+    local.skipRecovery();
+  }
+
   public long getTerm() {
     return local.getTerm();
   }

@@ -18,6 +18,7 @@ import io.seglog.protocol.message.raft.RaftRecord;
 import io.seglog.protocol.message.raft.ShardMessage;
 import io.seglog.protocol.message.raft.ShardMessageBatch;
 import io.seglog.raft.Configurations;
+import io.seglog.raft.RaftNode;
 import io.seglog.raft.RaftOptions;
 import io.seglog.raft.StoredState;
 import io.seglog.runtime.Environment;
@@ -106,6 +107,8 @@ final class ReplicaTable implements RaftStore.Owner {
 
   /** Starts the replicas that {@code plan} assigns to this broker, unless they have existed. */
   void executePlan(ClusterPlan plan) {
+    long incarnation = context.membership().getLocalMember().identity().getIncarnation();
+    boolean predatesPlan = plan.getFounderIncarnationsList().contains(incarnation);
     for (int shardId = 0; shardId < plan.getShardsCount(); shardId++) {
       Configuration configuration = plan.getShards(shardId);
       if (Configurations.isVoter(configuration, context.localId())
@@ -115,6 +118,9 @@ final class ReplicaTable implements RaftStore.Owner {
         StoredState initial = StoredState.createInitial(configuration);
         context.store().writeRecord(shardId, initial.checkpoint(), () -> {});
         ShardReplica<?> replica = startReplica(shardId, initial);
+        if (predatesPlan) {
+          replica.updateNode(RaftNode::skipRecovery);
+        }
         if (configuration.getVoters(0).equals(context.localId())) {
           replica.updateNode(node -> node.startCampaign(node.getTerm()));
         }

@@ -91,13 +91,14 @@ final class CommandSession {
   Command createCommand(
       ManageBrokerRequest request, Consumer<Result<ManageBrokerResponse>> callback) {
     Poll poll = pollsByBrokerId.get(request.getBrokerId());
-    boolean isRepetition =
-        poll != null
-            && !request.getPoll()
-            && channel.getPeerBroker() == null
-            && poll.request().getAction() == request.getAction()
-            && getNanoTime() - poll.responseNanos() < MAX_POLL_INTERVAL_NANOS;
-    return new Command(isRepetition ? poll.request() : request, callback);
+    if (poll != null
+        && !request.getPoll()
+        && channel.getPeerBroker() == null
+        && poll.request().getAction() == request.getAction()
+        && getNanoTime() - poll.responseNanos() < MAX_POLL_INTERVAL_NANOS) {
+      return new Command(poll.request(), callback);
+    }
+    return new Command(request, callback);
   }
 
   private long getNanoTime() {

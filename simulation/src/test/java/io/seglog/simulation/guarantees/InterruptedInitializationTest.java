@@ -20,24 +20,31 @@ import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
+/** A voter fails while the brokers commit the plan of the first shards. */
 class InterruptedInitializationTest {
+  private final Simulator simulator = new Simulator(1);
+  private final SimulatedCluster cluster =
+      new SimulatedCluster(
+          simulator,
+          new ClusterProfile(
+              6, 3, 2, 4, Settings.DEFAULTS.withValue(StorageSettings.CACHE_BYTES, "256KiB")));
+  private final List<SimulatedBroker> brokers =
+      Stream.generate(cluster::addBroker).limit(6).toList();
+  private final AdminCore admin = new AdminCore(cluster.addClient(Duration.ofSeconds(30)));
+
   @Test
-  void namesVoterThatFailsBeforeFirstElection() {
-    var simulator = new Simulator(1);
-    Settings settings = Settings.DEFAULTS.withValue(StorageSettings.CACHE_BYTES, "256KiB");
-    var cluster = new SimulatedCluster(simulator, new ClusterProfile(6, 3, 2, 4, settings));
-    SimulatedBroker voter = Stream.generate(cluster::addBroker).limit(6).toList().getLast();
-    simulator.runFor(Duration.ofSeconds(10));
-    var admin = new AdminCore(cluster.addClient(Duration.ofSeconds(30)));
-    List<Result<Empty>> results = new ArrayList<>();
-    Initialization initialization = voter.findInstance().orElseThrow().context().initialization();
+  void electsLeadersWithoutFailedVoter() {
+    Result<Empty> result = initializeWithFault(List.of());
 
-    admin.initializeCluster(4, 3, results::add);
-    simulator.runUntil(() -> initialization.getId() != Initialization.NONE, Duration.ofMinutes(1));
-    voter.getMachine().killProcess();
-    simulator.runUntil(() -> !results.isEmpty(), Duration.ofMinutes(1));
+    assertThat(result).matches(Result::isSuccess);
+    assertThat(cluster.getShardMap().listShards()).hasSize(4);
+  }
 
-    assertThat(results.getFirst().toString()).contains("wait for brokers [5]", "declare-lost");
+  @Test
+  void namesFailedVoterIfOthersHaveRestarted() {
+    Result<Empty> result = initializeWithFault(brokers.subList(0, 5));
+
+    assertThat(result.toString()).contains("wait for brokers [5]", "declare-lost");
     Result<ManageBrokerResponse> exclusion =
         simulator.awaitResult(
             callback -> admin.manageBroker(5, ManageBrokerRequest.Action.DECLARE_LOST, callback));
@@ -46,5 +53,18 @@ class InterruptedInitializationTest {
         simulator.awaitResult(callback -> admin.initializeCluster(4, 3, callback));
     assertThat(repetition).matches(Result::isSuccess);
     cluster.getOperator().waitUntilHealthy();
+  }
+
+  private Result<Empty> initializeWithFault(List<SimulatedBroker> restartedBrokers) {
+    simulator.runFor(Duration.ofSeconds(10));
+    SimulatedBroker voter = brokers.getLast();
+    Initialization initialization = voter.findInstance().orElseThrow().context().initialization();
+    List<Result<Empty>> results = new ArrayList<>();
+    admin.initializeCluster(4, 3, results::add);
+    simulator.runUntil(() -> initialization.getId() != Initialization.NONE, Duration.ofMinutes(1));
+    voter.getMachine().killProcess();
+    restartedBrokers.forEach(SimulatedBroker::restartProcess);
+    simulator.runUntil(() -> !results.isEmpty(), Duration.ofMinutes(1));
+    return results.getFirst();
   }
 }

@@ -39,6 +39,7 @@ public final class ClusterPlans {
                 MIN_DEFAULT_SHARD_COUNT,
                 MAX_SHARD_COUNT);
     ClusterPlan.Builder plan = ClusterPlan.newBuilder();
+    brokers.forEach(broker -> plan.addFounderIncarnations(broker.identity().getIncarnation()));
     for (List<MemberId> voters : ShardPlacement.assignInitialVoters(brokers, shardCount)) {
       int shardId = plan.getShardsCount();
       ShardInfo interval =

@@ -152,7 +152,7 @@ public final class PlanCoordinator {
         _ -> awaitElections(plan, MAX_ELECTION_POLL_COUNT));
   }
 
-  /** The first election of a shard needs each of its voters, so one that has failed blocks it. */
+  /** If most voters of a shard have restarted since the plan, its first election needs them all. */
   private void awaitElections(ClusterPlan plan, int remainingPollCount) {
     List<Integer> absentIds =
         plan.getShardsList().stream()
