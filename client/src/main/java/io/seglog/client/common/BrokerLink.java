@@ -119,7 +119,8 @@ public class BrokerLink {
         timeoutNanos,
         (result, attachment) -> {
           pendingCallCount--;
-          if (method.type() == MessageType.MANAGE_BROKER
+          if ((method.type() == MessageType.MANAGE_BROKER
+                  || method.type() == MessageType.SEAL_UNCLEANLY)
               && result.hasErrorCode(ErrorCode.TIMEOUT)
               && callChannel.equals(channel)) {
             // The broker would take a reply to its ping as a confirmation of the request.

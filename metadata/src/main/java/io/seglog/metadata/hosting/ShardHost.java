@@ -124,10 +124,27 @@ public final class ShardHost {
    * counts toward no majority, so a rolling restart must not stop the next one.
    */
   public boolean isCaughtUp() {
-    return replicas.getReplicas().stream()
-        .map(ShardReplica::getNode)
-        .filter(node -> Configurations.isVoter(node.getConfiguration(), context.localId()))
-        .allMatch(node -> node.getRecoveryState() == RecoveryState.RECOVERED);
+    return !hasStorageFailed()
+        && replicas.getReplicas().stream()
+            .map(ShardReplica::getNode)
+            .filter(node -> Configurations.isVoter(node.getConfiguration(), context.localId()))
+            .allMatch(node -> node.getRecoveryState() == RecoveryState.RECOVERED);
+  }
+
+  /** Returns whether an I/O error on the Raft files has stopped every replica until a restart. */
+  public boolean hasStorageFailed() {
+    return context.store().hasFailed();
+  }
+
+  /** A replica that an I/O error has stopped never learns of its removal, so the map decides. */
+  public int countMemberships() {
+    int brokerId = context.localId().getBrokerId();
+    return (int)
+        replicas.getReplicas().stream()
+            .map(replica -> context.shardMap().findShard(replica.getShardId()))
+            .filter(shard ->
+                !hasStorageFailed() || shard == null || shard.getVoterIdsList().contains(brokerId))
+            .count();
   }
 
   /** Returns false after an I/O error on the Raft files, and while a write to them is stalled. */

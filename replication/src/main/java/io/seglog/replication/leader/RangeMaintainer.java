@@ -119,9 +119,14 @@ final class RangeMaintainer {
     int unloadSeconds =
         context.admission().isAtLoadLimit(context.table().countLoadedRanges()) ? 1 : UNLOAD_SECONDS;
     if (range.getPhase() == LedRange.Phase.IDLE && range.getUnusedSeconds() >= unloadSeconds) {
-      range.endLeadership(
-          Failures.create(ErrorCode.RANGE_UNAVAILABLE, "the idle range was unloaded"));
-      return;
+      if (!range.hasUnknownProposal()) {
+        range.endLeadership(
+            Failures.create(ErrorCode.RANGE_UNAVAILABLE, "the idle range was unloaded"));
+        return;
+      }
+      // No broker would hold or roll a segment that opens after the unloading. A read cannot rule
+      // that out, but a repeated proposal ends the epoch.
+      range.openSegmentIfIdle();
     }
     range.sampleActivity();
     long delaySeconds =

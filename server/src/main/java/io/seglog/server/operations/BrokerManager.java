@@ -264,6 +264,9 @@ record BrokerManager(
     if (!isDrained(status)) {
       return describeDrainProgress(status);
     }
+    if (status.getHasProducerBacklog()) {
+      return describeRemainingWork("Kafka batches with acks=0 to forward");
+    }
     if (status.getPendingPredecessorCount() > 0) {
       // Only this broker excludes them. After its removal, gossip would list one as a dead member.
       return describeRemainingWork(

@@ -1,10 +1,12 @@
 package io.seglog.server.operations;
 
 import io.seglog.metadata.health.ShardHealthScanner;
+import io.seglog.metadata.hosting.ShardHost;
 import io.seglog.protocol.MessageType;
 import io.seglog.protocol.OperatorMethods;
 import io.seglog.protocol.Result;
 import io.seglog.protocol.RpcMethod;
+import io.seglog.protocol.message.BrokerState;
 import io.seglog.protocol.message.BrokerStatus;
 import io.seglog.protocol.message.BrokerStatusRequest;
 import io.seglog.protocol.message.ErrorCode;
@@ -15,6 +17,7 @@ import io.seglog.protocol.message.raft.ShardReplicaStatus;
 import io.seglog.replication.BlockedRecovery;
 import io.seglog.replication.maintenance.AuditProgress;
 import io.seglog.server.Broker;
+import io.seglog.storage.SegmentStore;
 import java.util.List;
 import java.util.function.Consumer;
 
@@ -52,13 +55,30 @@ record BrokerStatusService(Broker broker, BrokerCaller caller, LocalBrokerState 
             broker.<List<BlockedRecovery>>queryDataLoops(
                 (loop, done) -> done.accept(loop.replication().listBlockedRecoveries()),
                 recoveries ->
-                    callback.accept(
-                        Result.ofValue(buildStatus(statuses, recoveries, metricNames)))));
+                    addProducerBacklog(buildStatus(statuses, recoveries, metricNames), callback)));
+  }
+
+  /** The process exits as soon as it is removed, so its producers must leave before that. */
+  private void addProducerBacklog(BrokerStatus status, Consumer<Result<BrokerStatus>> callback) {
+    if (status.getState() != BrokerState.DECOMMISSIONING || status.getActiveReplicaCount() > 0) {
+      callback.accept(Result.ofValue(status));
+      return;
+    }
+    broker
+        .kafkaListener()
+        .disconnectUnacknowledgedProducers(hasBacklog ->
+            callback.accept(
+                Result.ofValue(status.toBuilder().setHasProducerBacklog(hasBacklog).build())));
   }
 
   private BrokerStatus buildStatus(
       List<LoopStatus> statuses, List<List<BlockedRecovery>> recoveries, List<String> metricNames) {
-    List<ShardReplicaStatus> shardReplicas = broker.controlLoop().shardHost().describeReplicas();
+    ShardHost shardHost = broker.controlLoop().shardHost();
+    List<ShardReplicaStatus> shardReplicas = shardHost.describeReplicas();
+    SegmentStore.Health health =
+        shardHost.hasStorageFailed()
+            ? SegmentStore.Health.FAILED
+            : LoopStatus.findWorstHealth(statuses);
     return localState
         .describeState()
         .setReady(broker.isReady())
@@ -67,12 +87,12 @@ record BrokerStatusService(Broker broker, BrokerCaller caller, LocalBrokerState 
             metricNames.stream()
                 .map(broker.controlLoop().environment().metrics()::getValue)
                 .toList())
-        .setStorageHealth(LoopStatus.findWorstHealth(statuses).name())
+        .setStorageHealth(health.name())
         .setActiveReplicaCount(LoopStatus.sumActiveReplicas(statuses))
         .setPendingReplicaCount(statuses.stream().mapToInt(LoopStatus::pendingReplicaCount).sum())
         .setPendingGroupCount(broker.controlLoop().groups().getHandover().countPendingGroups())
         .setPendingPredecessorCount(broker.controlLoop().membership().getPendingPredecessorCount())
-        .setHostedShardCount(shardReplicas.size())
+        .setHostedShardCount(shardHost.countMemberships())
         .setLedShardCount(
             (int)
                 shardReplicas.stream()

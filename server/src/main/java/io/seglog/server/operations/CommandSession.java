@@ -1,10 +1,7 @@
 package io.seglog.server.operations;
 
-import io.seglog.protocol.ClientMethods;
 import io.seglog.protocol.Failures;
 import io.seglog.protocol.Result;
-import io.seglog.protocol.message.Empty;
-import io.seglog.protocol.message.ErrorCode;
 import io.seglog.protocol.message.ManageBrokerRequest;
 import io.seglog.protocol.message.ManageBrokerResponse;
 import io.seglog.runtime.rpc.RpcChannel;
@@ -21,18 +18,13 @@ final class CommandSession {
   /** A later repetition of a request is a new command. */
   private static final long MAX_POLL_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(30);
 
-  /** Older observations are discarded, because this process may have been paused. */
-  private static final long MAX_OBSERVATION_AGE_NANOS = TimeUnit.SECONDS.toNanos(8);
-
-  private static final long CONFIRMATION_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(5);
-
   private record Poll(ManageBrokerRequest request, long responseNanos) {}
 
   /** One received request. */
   final class Command {
     private final ManageBrokerRequest request;
     private final Consumer<Result<ManageBrokerResponse>> callback;
-    private final long arrivalNanos = getNanoTime();
+    private final SenderConfirmation confirmation = new SenderConfirmation(channel);
 
     private Command(ManageBrokerRequest request, Consumer<Result<ManageBrokerResponse>> callback) {
       this.request = request;
@@ -43,26 +35,9 @@ final class CommandSession {
       return request;
     }
 
-    /**
-     * Runs {@code action} only if the sender still awaits the answer. A sender closes the
-     * connection of a request that it abandons, so its reply to a ping proves that everything
-     * observed before this call preceded the return of the sender's call. {@code action} must be
-     * conditional on those observations.
-     */
+    /** See {@link SenderConfirmation#runIfAwaited}. */
     void runIfAwaited(Runnable action) {
-      channel.call(
-          ClientMethods.PING,
-          Empty.getDefaultInstance(),
-          CONFIRMATION_TIMEOUT_NANOS,
-          result -> {
-            if (result.isSuccess() && getNanoTime() - arrivalNanos < MAX_OBSERVATION_AGE_NANOS) {
-              action.run();
-            } else {
-              sendResult(
-                  Result.ofFailure(
-                      ErrorCode.UNREACHABLE, "the sender did not confirm the request in time"));
-            }
-          });
+      confirmation.runIfAwaited(action, this::sendResult);
     }
 
     void sendResult(Result<ManageBrokerResponse> result) {

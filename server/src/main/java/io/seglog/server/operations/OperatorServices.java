@@ -19,9 +19,10 @@ public final class OperatorServices {
         new BrokerStatusService(
             broker, caller, new LocalBrokerState(broker.controlLoop().membership(), caller));
     var manager = new BrokerManager(broker.controlLoop().membership(), caller, healthService);
+    var confirmedHealth = new ConfirmedHealth(broker.controlLoop().membership(), healthService);
     var sealer = new UncleanSealer(broker, caller);
     rpc.registerMethod(
-        OperatorMethods.GET_CLUSTER_HEALTH, call -> healthService.getHealth(call::sendResult));
+        OperatorMethods.GET_CLUSTER_HEALTH, call -> confirmedHealth.getHealth(call::sendResult));
     rpc.registerMethod(
         OperatorMethods.GET_BROKER_STATUS,
         call -> statusService.getStatus(call.getRequest(), call::sendResult));
@@ -34,7 +35,9 @@ public final class OperatorServices {
                     .createCommand(call.getRequest(), call::sendResult)));
     rpc.registerMethod(
         OperatorMethods.SEAL_UNCLEANLY,
-        call -> sealer.sealRange(call.getRequest(), call::sendResult));
+        call ->
+            sealer.sealRange(
+                call.getRequest(), new SenderConfirmation(call.getChannel()), call::sendResult));
     rpc.registerMethod(
         BrokerStatusService.SET_BROKER_STATE,
         call -> statusService.setState(call.getRequest(), call::sendResult));

@@ -23,7 +23,8 @@ record UncleanSealer(Broker broker, BrokerCaller caller) {
   static final RpcMethod<SegmentKey, Empty> SEAL_LOCAL_REPLICA =
       new RpcMethod<>(MessageType.SEAL_LOCAL_REPLICA, SegmentKey.parser(), Empty.parser());
 
-  void sealRange(RangeKey range, Consumer<Result<Empty>> callback) {
+  void sealRange(
+      RangeKey range, SenderConfirmation confirmation, Consumer<Result<Empty>> callback) {
     Operation operation =
         Operation.newBuilder().setGetRange(GetRange.newBuilder().setRange(range)).build();
     broker
@@ -33,7 +34,10 @@ record UncleanSealer(Broker broker, BrokerCaller caller) {
             operation,
             BrokerCaller.TIMEOUT_NANOS,
             Result.forwardFailure(
-                callback, result -> sealActiveSegment(range, result.getRange(), callback)));
+                callback,
+                result ->
+                    confirmation.runIfAwaited(
+                        () -> sealActiveSegment(range, result.getRange(), callback), callback)));
   }
 
   void sealLocalReplica(SegmentKey key, Consumer<Result<Empty>> callback) {

@@ -20,7 +20,6 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Planned changes and stalls lose no batch of a producer that does not retry it. */
 class KafkaForwardingTest {
@@ -112,9 +111,6 @@ class KafkaForwardingTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "a removal does not wait for the backlog",
-      withExceptions = AssertionError.class)
   void storesBacklogWithoutAcknowledgementsAtDecommission() {
     sendValue(0, false);
     fixture.runSeconds(1);

@@ -1,0 +1,42 @@
+package io.seglog.server.operations;
+
+import io.seglog.membership.Member;
+import io.seglog.membership.gossip.MembershipService;
+import io.seglog.protocol.Result;
+import io.seglog.protocol.message.ClusterHealth;
+import io.seglog.protocol.message.Problem;
+import java.util.List;
+import java.util.function.Consumer;
+
+/**
+ * Answers an operator's health request. Shards count replicas by gossip, which notices a silent
+ * failure only after a second, so each broker that counts as alive must first answer a ping.
+ */
+record ConfirmedHealth(MembershipService membership, ClusterHealthService healthService) {
+  void getHealth(Consumer<Result<ClusterHealth>> callback) {
+    membership.findSilentBrokers(silentIds ->
+        healthService.getHealth(
+            result -> callback.accept(result.map(health -> addSilence(health, silentIds)))));
+  }
+
+  private ClusterHealth addSilence(ClusterHealth health, List<Integer> silentIds) {
+    if (silentIds.isEmpty()) {
+      return health;
+    }
+    String description = "brokers %s did not answer a ping".formatted(silentIds);
+    ClusterHealth.Builder builder =
+        health.toBuilder()
+            .addProblems(
+                Problem.newBuilder()
+                    .setDescription(description)
+                    .setRemedy(
+                        "repeat the command; if this persists, check the UDP traffic between"
+                            + " brokers"));
+    for (Member member : membership.listMembers()) {
+      if (!member.isDead() && !health.containsStopBlockers(member.getBrokerId())) {
+        builder.putStopBlockers(member.getBrokerId(), description);
+      }
+    }
+    return builder.build();
+  }
+}
