@@ -4,7 +4,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.seglog.protocol.message.BrokerStatus;
 import io.seglog.simulation.cluster.SimulatedBroker;
+import java.util.Collections;
+import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
 import org.junit.jupiter.api.Test;
 
 /** A decommission ends although an earlier fault has left state behind. */
@@ -46,7 +49,11 @@ class BlockedDecommissionTest {
     fixture.runSeconds(5);
     fixture.awaitHealth();
     assertThat(fixture.appendFailures).hasSize(1);
+    Map<Integer, Long> activeCounts = fixture.getHealth().getActiveCountsByBrokerMap();
 
-    fixture.decommissionBroker(fixture.listActiveReplicas().getLast());
+    fixture.decommissionBroker(
+        Collections.max(
+            fixture.cluster.getBrokers(),
+            Comparator.comparing(broker -> activeCounts.getOrDefault(broker.getId(), 0L))));
   }
 }

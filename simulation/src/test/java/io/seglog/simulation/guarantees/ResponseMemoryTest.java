@@ -26,6 +26,7 @@ import io.seglog.runtime.rpc.RpcChannel;
 import io.seglog.runtime.rpc.RpcNode;
 import io.seglog.server.Broker;
 import io.seglog.server.BrokerSettings;
+import io.seglog.server.DataLoop;
 import io.seglog.simulation.SimulatedKafkaClient;
 import io.seglog.simulation.cluster.SimulatedBroker;
 import java.lang.management.ManagementFactory;
@@ -89,11 +90,22 @@ class ResponseMemoryTest {
 
     var lastBytes = new AtomicLong(threads.getCurrentThreadAllocatedBytes());
     var maxTaskBytes = new AtomicLong();
-    fixture.simulator.runUntil(
+    Runnable sampleAllocation =
         () -> {
           long allocatedBytes = threads.getCurrentThreadAllocatedBytes();
           maxTaskBytes.accumulateAndGet(
               allocatedBytes - lastBytes.getAndSet(allocatedBytes), Math::max);
+        };
+    // One simulator event runs a random number of chained tasks, so samples must separate those.
+    Broker instance = broker.findInstance().orElseThrow();
+    Stream.concat(
+            Stream.of(instance.getEventLoop()),
+            instance.dataLoops().stream().map(DataLoop::getEventLoop))
+        .distinct()
+        .forEach(loop -> repeatTask(loop, sampleAllocation));
+    fixture.simulator.runUntil(
+        () -> {
+          sampleAllocation.run();
           return clients.stream().allMatch(SimulatedKafkaClient::hasResponse);
         },
         Duration.ofSeconds(30));
@@ -104,6 +116,11 @@ class ResponseMemoryTest {
       assertThat(response.topics().find(WIDE_TOPIC).partitions()).hasSize(RANGE_COUNT);
     }
     assertThat(ClusterFixture.getMetric(broker, "request_memory_bytes")).isZero();
+  }
+
+  private static void repeatTask(EventLoop loop, Runnable task) {
+    task.run();
+    loop.execute(() -> repeatTask(loop, task));
   }
 
   @Test
