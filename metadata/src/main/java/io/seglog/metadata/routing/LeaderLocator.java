@@ -48,6 +48,7 @@ final class LeaderLocator {
   private final ProbeLimiter probeLimiter;
   private final Runnable leaderListener;
   private final LongAdder probeCount;
+  private final LeaderDetour detour;
   private ShardInfo shard;
   private int leaderId = NO_LEADER;
   private long leaderTerm = -1;
@@ -66,6 +67,7 @@ final class LeaderLocator {
     this.rpc = rpc;
     this.membership = membership;
     this.shard = shard;
+    detour = new LeaderDetour(rpc, membership);
     this.leaderListener = leaderListener;
     nextVoterIndex = rpc.getEnvironment().random().nextInt(1 << 16);
     probeCount =
@@ -103,10 +105,7 @@ final class LeaderLocator {
   void callLeader(List<Operation> operations, Consumer<Result<ShardResponse>> callback) {
     int targetId = leaderId;
     long targetTerm = leaderTerm;
-    callBroker(
-        targetId,
-        operations,
-        REQUEST_TIMEOUT_NANOS,
+    Consumer<Result<ShardResponse>> handler =
         response -> {
           Result<ShardResponse> result =
               response.flatMap(
@@ -122,7 +121,19 @@ final class LeaderLocator {
           considerResponse(response, false);
           probeEarly();
           callback.accept(result);
-        });
+        };
+    if (!detour.tryCall(targetId, createRequest(operations), REQUEST_TIMEOUT_NANOS, handler)) {
+      callBroker(
+          targetId,
+          operations,
+          REQUEST_TIMEOUT_NANOS,
+          response -> {
+            if (response.isFailure()) {
+              detour.recordDirectFailure(targetId);
+            }
+            handler.accept(response);
+          });
+    }
   }
 
   /** Called at each tick while an operation waits for the leader. */
@@ -163,6 +174,9 @@ final class LeaderLocator {
           PROBE_TIMEOUT_NANOS,
           response -> {
             probeLimiter.endProbe(voterId);
+            if (response.isSuccess() && response.getValue().hasLeaderId()) {
+              detour.recordFollower(voterId, response.getValue().getLeaderId());
+            }
             considerResponse(response, !hasLeader());
             if (response.isFailure()) {
               probeEarly();
@@ -204,13 +218,15 @@ final class LeaderLocator {
       rpc.getEnvironment().eventLoop().execute(() -> callback.accept(result));
       return;
     }
-    var request =
-        ShardRequest.newBuilder().setShardId(shard.getShardId()).addAllOperations(operations);
     rpc.call(
         Endpoint.ofControlLoop(member.info()),
         Operations.SHARD_REQUEST,
-        request.build(),
+        createRequest(operations).build(),
         timeoutNanos,
         callback);
+  }
+
+  private ShardRequest.Builder createRequest(List<Operation> operations) {
+    return ShardRequest.newBuilder().setShardId(shard.getShardId()).addAllOperations(operations);
   }
 }

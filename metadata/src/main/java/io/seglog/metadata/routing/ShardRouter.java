@@ -117,6 +117,10 @@ public final class ShardRouter implements MetadataService {
   /** Refuses unless this broker calls the shard itself, so that relays form no chain. */
   private void relayRequest(RpcCall<ShardRequest, ShardResponse> call) {
     ShardRequest request = call.getRequest();
+    if (request.hasForwardToId()) {
+      LeaderDetour.forwardRequest(rpc, membership, call);
+      return;
+    }
     ShardInfo shard = shardMap.findShard(request.getShardId());
     if (shard == null || relaySelector.selectRelay(request.getShardId()) != null) {
       call.sendFailure(

@@ -1,19 +1,15 @@
 package io.seglog.simulation.guarantees;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.junit.jupiter.api.Assertions.assertAll;
 
 import io.seglog.simulation.cluster.SimulatedBroker;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
-import org.opentest4j.MultipleFailuresError;
 
 /** Two brokers cannot reach each other, and everything else reaches both. */
 class CutLinkTest {
   @Test
-  @ExpectedToFail(withExceptions = MultipleFailuresError.class)
   void appendsToIdleRangesWhoseLeaderCannotReachItsShardLeader() {
     var fixture = new ClusterFixture(3, 16, settings -> settings);
     List<String> topics = IntStream.range(0, 120).mapToObj(index -> "idle-" + index).toList();
@@ -26,6 +22,7 @@ class CutLinkTest {
     topics.forEach(fixture::sendRecord);
     fixture.awaitAppends();
 
-    assertAll(() -> assertThat(fixture.appendFailures).isEmpty());
+    assertThat(fixture.appendFailures).isEmpty();
+    topics.forEach(fixture::verifyRecords);
   }
 }
