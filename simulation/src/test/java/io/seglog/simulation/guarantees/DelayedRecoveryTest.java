@@ -24,16 +24,26 @@ class DelayedRecoveryTest {
     List<SimulatedBroker> replicas = fixture.listActiveReplicas();
     SimulatedBroker shardLeader =
         fixture.cluster.findBroker(fixture.getShard(0).getLeaderId()).orElseThrow();
-    SimulatedBroker follower = replicas.get(replicas.getLast().equals(shardLeader) ? 1 : 2);
+    List<Integer> voterIds = fixture.getShard(0).getVoterIdsList();
+    boolean losesFirstFollower =
+        replicas.getLast().equals(shardLeader)
+            || (voterIds.contains(replicas.get(1).getId()) && !replicas.get(1).equals(shardLeader));
+    SimulatedBroker follower = replicas.get(losesFirstFollower ? 1 : 2);
     fixture.cluster.getOperator().startAction(follower, ManageBrokerRequest.Action.DECLARE_LOST);
     fixture.cluster.removeBroker(follower);
     SimulatedNetwork network = fixture.simulator.getNetwork();
     String leaderHost = replicas.getFirst().getMachine().getHostName();
-    String shardHost = shardLeader.getMachine().getHostName();
-    network.blockLink(leaderHost, shardHost);
+    // Any voter would forward the seal to the shard's leader.
+    List<String> voterHosts =
+        voterIds.stream()
+            .flatMap(voterId -> fixture.cluster.findBroker(voterId).stream())
+            .filter(voter -> !replicas.contains(voter) || voter.equals(shardLeader))
+            .map(voter -> voter.getMachine().getHostName())
+            .toList();
+    voterHosts.forEach(host -> network.blockLink(leaderHost, host));
     fixture.runSeconds(30);
     assertThat(fixture.listSegments()).noneMatch(SegmentInfo::hasEndOffset);
-    network.unblockLink(leaderHost, shardHost);
+    voterHosts.forEach(host -> network.unblockLink(leaderHost, host));
     fixture.runSeconds(30);
 
     assertThat(fixture.listSegments().getFirst().getReplicasList())
