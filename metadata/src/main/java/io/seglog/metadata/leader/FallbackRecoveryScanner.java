@@ -32,6 +32,10 @@ final class FallbackRecoveryScanner {
   private int scanCount;
   private boolean scanning;
 
+  // Active segments without a live replica, found by the last scan and by the running one.
+  private int blockedCount;
+  private int nextBlockedCount;
+
   FallbackRecoveryScanner(ShardContext context, TopicTable topics) {
     this.topics = topics;
     eventLoop = context.getEventLoop();
@@ -46,6 +50,11 @@ final class FallbackRecoveryScanner {
         context.registerCounter(
             "shard_recovery_requests", "Segment recoveries requested by shard leaders.");
     scheduleScan();
+  }
+
+  /** Returns the number of active segments that no broker can try to recover. */
+  int getBlockedCount() {
+    return blockedCount;
   }
 
   void scheduleScan() {
@@ -74,6 +83,8 @@ final class FallbackRecoveryScanner {
           () -> {
             scanning = false;
             scanCount++;
+            blockedCount = nextBlockedCount;
+            nextBlockedCount = 0;
           });
     }
   }
@@ -85,7 +96,9 @@ final class FallbackRecoveryScanner {
     }
     scheduleScan();
     List<BrokerIdentity> candidates = replicas.stream().filter(classifier::isLive).toList();
-    if (!candidates.isEmpty()) {
+    if (candidates.isEmpty()) {
+      nextBlockedCount++;
+    } else {
       // Each scan asks another replica, in case the last one could not reach its peers.
       BrokerIdentity target =
           candidates.get(

@@ -113,6 +113,10 @@ final class HostedShard implements ShardApplication<List<Result<Reply>>> {
     return state.getTopics();
   }
 
+  int getBlockedRecoveryCount() {
+    return leader == null ? 0 : leader.getListener().getBlockedRecoveryCount();
+  }
+
   boolean hasLeader() {
     return leader != null || group.getShardInfo().hasLeaderId();
   }

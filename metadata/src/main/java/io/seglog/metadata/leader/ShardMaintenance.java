@@ -111,6 +111,10 @@ final class ShardMaintenance implements ShardListener {
     repairPlanner.scheduleScan();
   }
 
+  int getBlockedRecoveryCount() {
+    return fallbackScanner.getBlockedCount();
+  }
+
   void close() {
     timer.cancel();
     retention.close();

@@ -41,6 +41,14 @@ public final class ShardServer implements ShardApplication.Factory<List<Result<R
             "shard_state_bytes",
             "Estimated heap of the hosted shards.",
             () -> shardsById.values().stream().mapToLong(HostedShard::estimateStateBytes).sum());
+    // The data loops add the segments for which a replica is alive.
+    rpc.getEnvironment()
+        .metrics()
+        .registerGauge(
+            "replication_blocked_recoveries",
+            "Segments whose recovery waits for a replica or an operator.",
+            () ->
+                shardsById.values().stream().mapToLong(HostedShard::getBlockedRecoveryCount).sum());
     membership.addConfirmedChangeListener(
         context.getEventLoop(),
         () -> List.copyOf(shardsById.values()).forEach(HostedShard::onMemberChange));
