@@ -1,5 +1,7 @@
 package io.seglog.cli.command;
 
+import static java.util.Objects.requireNonNull;
+
 import io.seglog.cli.launcher.Polling;
 import io.seglog.cli.output.Terminal;
 import io.seglog.client.SeglogClient;
@@ -148,7 +150,7 @@ public final class BrokerCommand {
           POLL_INTERVAL,
           () -> {
             ManageBrokerResponse response =
-                client.getAdmin().manageBroker(nextRequest.get()).join();
+                client.getAdmin().manageBroker(requireNonNull(nextRequest.get())).join();
             nextRequest.set(
                 response.hasStorageId()
                     ? request.clone().setPoll(true).setStorageId(response.getStorageId()).build()
