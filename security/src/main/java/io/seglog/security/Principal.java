@@ -1,10 +1,14 @@
 package io.seglog.security;
 
 import io.seglog.protocol.Failures;
+import io.seglog.protocol.message.BrokerStatus;
+import io.seglog.protocol.message.ClusterHealth;
 import io.seglog.protocol.message.Failure;
 import io.seglog.protocol.message.GroupDescription;
 import io.seglog.protocol.message.GroupListing;
+import io.seglog.protocol.message.Problem;
 import io.seglog.protocol.message.RangeLag;
+import io.seglog.protocol.message.StalledRange;
 import io.seglog.protocol.message.TopicAssignment;
 import io.seglog.runtime.Clock;
 import io.seglog.runtime.Environment;
@@ -152,6 +156,29 @@ public final class Principal {
                   filterTopics(member.getAssignmentList(), TopicAssignment::getTopic)));
     }
     return filtered.build();
+  }
+
+  /** Keeps the problems of topics that this principal may not describe, but not their names. */
+  public ClusterHealth filterHealth(ClusterHealth health) {
+    ClusterHealth.Builder filtered = health.toBuilder();
+    for (Problem.Builder problem : filtered.getProblemsBuilderList()) {
+      String name = problem.getTopicName();
+      if (!name.isEmpty() && !isAllowed(Permission.DESCRIBE, ResourceKind.TOPIC, name)) {
+        problem
+            .clearTopicName()
+            .setDescription("a range of a topic that you may not describe takes no appends")
+            .setRemedy("run seglog cluster status as a principal that may describe all topics");
+      }
+    }
+    return filtered.build();
+  }
+
+  public BrokerStatus filterStalledRanges(BrokerStatus status) {
+    return status.toBuilder()
+        .clearStalledRanges()
+        .addAllStalledRanges(
+            filterTopics(status.getStalledRangesList(), StalledRange::getTopicName))
+        .build();
   }
 
   /** Returns the items whose topic this principal may describe. */

@@ -111,10 +111,11 @@ public final class LagReader {
     if (topic.hasFailure()) {
       // Its rows would read as "no committed offset".
       rangesByTopic.remove(topic.getTopic());
-      if (Failures.isRetryable(topic.getFailure())) {
-        description.addProblems(
-            "the offsets of topic %s are unavailable"
-                .formatted(Failures.quoteText(topic.getTopic())));
+      // The text names no topic, because the caller may not be allowed to describe it.
+      String problem = "the offsets of some topics are unavailable";
+      if (Failures.isRetryable(topic.getFailure())
+          && !description.getProblemsList().contains(problem)) {
+        description.addProblems(problem);
       }
     }
     for (int index = 0; index < topic.getRangeCount(); index++) {

@@ -66,7 +66,12 @@ final class ConsoleApi {
                   control
                       .membership()
                       .describeCluster(DescribeClusterRequest.getDefaultInstance())));
-      case "health" -> new ClusterHealthService(control).getHealth(widenCallback(callback));
+      case "health" ->
+          new ClusterHealthService(control)
+              .getHealth(result ->
+                  callback.accept(
+                      result.map(
+                          health -> principal == null ? health : principal.filterHealth(health))));
       case "topics" ->
           topicAdmin.listTopics(
               ListTopics.newBuilder()

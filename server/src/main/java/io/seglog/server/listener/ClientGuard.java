@@ -5,6 +5,8 @@ import io.netty.buffer.ByteBuf;
 import io.seglog.metadata.admin.TopicAdmin;
 import io.seglog.protocol.MessageType;
 import io.seglog.protocol.Result;
+import io.seglog.protocol.message.BrokerStatus;
+import io.seglog.protocol.message.ClusterHealth;
 import io.seglog.protocol.message.Empty;
 import io.seglog.protocol.message.ErrorCode;
 import io.seglog.protocol.message.FindOffsetRequest;
@@ -116,6 +118,8 @@ public final class ClientGuard implements ChannelGuard, AppendGate.Source {
   @Override
   public MessageLite filterResponse(MessageLite response) {
     return switch (response) {
+      case ClusterHealth health -> authorizer.getPrincipal().filterHealth(health);
+      case BrokerStatus status -> authorizer.getPrincipal().filterStalledRanges(status);
       case GroupListing listing -> authorizer.getPrincipal().filterGroups(listing);
       case GroupDescription group -> authorizer.getPrincipal().filterRanges(group);
       case GroupOffsetsResponse offsets ->

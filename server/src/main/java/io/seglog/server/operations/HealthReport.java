@@ -272,6 +272,7 @@ final class HealthReport {
           description,
           "wait for the recovery; if this persists, run for each replica: seglog broker status ID");
     }
+    health.getProblemsBuilderList().getLast().setTopicName(range.getTopicName());
   }
 
   private void addSegmentProblems(SegmentCounts counts) {
