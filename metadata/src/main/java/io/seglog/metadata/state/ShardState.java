@@ -116,6 +116,29 @@ public final class ShardState {
     return results;
   }
 
+  /**
+   * Returns whether the topic change {@code operation} can no longer have an effect, as holds for
+   * every repetition of an applied one.
+   */
+  public boolean isChangeDecided(Operation operation) {
+    return switch (operation.getKindCase()) {
+      case CREATE_TOPIC -> topicCommands.isCreateDecided(operation.getCreateTopic());
+      case ALTER_TOPIC -> topicCommands.isAlterDecided(operation.getAlterTopic());
+      case DELETE_TOPIC -> {
+        Result<Topic> topic = topics.resolveTopic(operation.getDeleteTopic().getTopicId());
+        yield topic.isFailure() || topic.getValue().isDeleting();
+      }
+      case TRIM_RANGE -> {
+        TrimRange trim = operation.getTrimRange();
+        Result<Topic> topic = topics.resolveTopic(trim.getRange());
+        yield topic.isFailure()
+            || topic.getValue().getRange(trim.getRange().getIndex()).getStartOffset()
+                >= trim.getStartOffset();
+      }
+      default -> false;
+    };
+  }
+
   /** Answers a read from the current state. */
   public Result<OperationResult> executeRead(Operation operation) {
     var builder = OperationResult.newBuilder();

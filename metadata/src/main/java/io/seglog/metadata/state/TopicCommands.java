@@ -50,6 +50,16 @@ final class TopicCommands {
             .setDeletes(deleteRecord.get());
   }
 
+  boolean isCreateDecided(CreateTopic create) {
+    TopicId topicId = TopicId.fromKey(create.getTopicId());
+    return topics.containsTopic(topicId) || creates.findOutcome(computeCreateKey(topicId)) != null;
+  }
+
+  boolean isAlterDecided(AlterTopic alter) {
+    return alters.findOutcome(computeAlterKey(alter)) != null
+        || topics.resolveTopic(alter.getTopicId()).isFailure();
+  }
+
   Result<Reply> createTopic(Command command, CommandContext context) {
     CreateTopic create = command.getOperation().getCreateTopic();
     TopicId topicId = TopicId.fromKey(create.getTopicId());
@@ -80,7 +90,7 @@ final class TopicCommands {
 
   Result<Reply> alterTopic(Command command, CommandContext context) {
     AlterTopic alter = command.getOperation().getAlterTopic();
-    long key = RequestHistory.computeKey(TopicId.fromKey(alter.getTopicId()), alter.getRequestId());
+    long key = computeAlterKey(alter);
     Result<Topic> topic = topics.resolveTopic(alter.getTopicId());
     ErrorCode firstOutcome = alters.findOutcome(key);
     if (firstOutcome == null) {
@@ -229,6 +239,10 @@ final class TopicCommands {
         ErrorCode.INVALID_REQUEST,
         "the topic's shard would exceed maxRangeCount=%d, which follows from metadata.shard.max.ranges and metadata.state.bytes"
             .formatted(context.maxRangeCount()));
+  }
+
+  private static long computeAlterKey(AlterTopic alter) {
+    return RequestHistory.computeKey(TopicId.fromKey(alter.getTopicId()), alter.getRequestId());
   }
 
   private static long computeCreateKey(TopicId topicId) {
