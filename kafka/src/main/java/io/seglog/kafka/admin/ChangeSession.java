@@ -12,12 +12,9 @@ final class ChangeSession {
   /** Java's admin client has one request in flight, and repeats it if the connection closes. */
   private final boolean clientRetries;
 
-  private long notBeforeNanos;
-
   ChangeSession(AdapterContext context, KafkaConnection connection) {
     sessionId = context.getEnvironment().random().nextLong() | 1;
     clientRetries = connection.getClientLibrary() == ClientLibrary.JAVA;
-    notBeforeNanos = connection.getStartNanos();
   }
 
   ChangeOrigin.Builder createOrigin() {
@@ -26,15 +23,5 @@ final class ChangeSession {
 
   boolean isRetryingClient() {
     return clientRetries;
-  }
-
-  /** Returns a time before the client sent the request that it sends next. */
-  long getNotBeforeNanos() {
-    return notBeforeNanos;
-  }
-
-  /** Records that a request is about to be answered, after which the client sends its next one. */
-  void recordAdmission(long nowNanos) {
-    notBeforeNanos = nowNanos;
   }
 }

@@ -21,6 +21,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 
 /**
@@ -39,6 +40,10 @@ final class FencedCall {
   private record Target(int nameHash, int partitionIndex) {}
 
   private static final int MAX_ATTEMPT_COUNT = 3;
+
+  /** Lets the rest of a late backlog arrive before a response advances the connection's time. */
+  private static final long REFUSAL_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
+
   private static final Failure POSSIBLY_LATE =
       Failures.create(
           ErrorCode.OUTCOME_UNKNOWN,
@@ -60,7 +65,7 @@ final class FencedCall {
     session =
         call.getConnection()
             .getState(ChangeSession.class, connection -> new ChangeSession(context, connection));
-    notBeforeNanos = session.getNotBeforeNanos();
+    notBeforeNanos = call.getConnection().getNotBeforeNanos();
   }
 
   /**
@@ -73,6 +78,7 @@ final class FencedCall {
         (change, done) ->
             checkChange(
                 createOrigin(change),
+                MAX_ATTEMPT_COUNT,
                 timeoutNanos,
                 origin -> {
                   originsByTarget.put(
@@ -83,8 +89,9 @@ final class FencedCall {
         _ -> {
           if (isLate && session.isRetryingClient()) {
             call.closeConnection();
+          } else if (isLate) {
+            context.getEventLoop().schedule(REFUSAL_DELAY_NANOS, handler);
           } else {
-            session.recordAdmission(context.getNanoTime());
             handler.run();
           }
         });
@@ -144,6 +151,7 @@ final class FencedCall {
               // A new leader has another clock.
               checkChange(
                   origin.getValue(),
+                  MAX_ATTEMPT_COUNT,
                   timeoutNanos,
                   next ->
                       submitChange(
@@ -180,20 +188,39 @@ final class FencedCall {
 
   /** Reports {@code origin} with the request's earliest time on the clock of the shard's leader. */
   private void checkChange(
-      ChangeOrigin origin, long timeoutNanos, Consumer<Result<ChangeOrigin>> callback) {
+      ChangeOrigin origin,
+      int attemptCount,
+      long timeoutNanos,
+      Consumer<Result<ChangeOrigin>> callback) {
+    long ageNanos = context.getNanoTime() - notBeforeNanos;
     context
         .getMetadata()
         .submitOperation(
             Operation.newBuilder().setCheckChange(origin).build(),
             timeoutNanos,
-            result ->
-                callback.accept(result.flatMap(value -> addTime(origin, value.getChangeTimes()))));
+            Result.forwardFailure(
+                callback,
+                result -> {
+                  ChangeTimes times = result.getChangeTimes();
+                  if (attemptCount > 1
+                      && times.getConflictNanos() >= computeLeaderNanos(times)
+                      && times.getConflictNanos() < times.getNowNanos() - ageNanos) {
+                    // The conflict is within the error of the conversion, the round-trip time.
+                    checkChange(origin, attemptCount - 1, timeoutNanos, callback);
+                  } else {
+                    callback.accept(addTime(origin, times));
+                  }
+                }));
+  }
+
+  /** The leader read its clock before now, so a delayed response only makes the result earlier. */
+  private long computeLeaderNanos(ChangeTimes times) {
+    return times.getNowNanos() - (context.getNanoTime() - notBeforeNanos);
   }
 
   private Result<ChangeOrigin> addTime(ChangeOrigin origin, ChangeTimes times) {
     shardMillisByNameHash.putIfAbsent(origin.getNameHash(), times.getEpochMillis());
-    // The leader read its clock before now, so a delayed response only makes the result earlier.
-    long leaderNanos = times.getNowNanos() - (context.getNanoTime() - notBeforeNanos);
+    long leaderNanos = computeLeaderNanos(times);
     if (times.getConflictNanos() >= leaderNanos) {
       isLate = true;
       return Result.ofFailure(POSSIBLY_LATE);

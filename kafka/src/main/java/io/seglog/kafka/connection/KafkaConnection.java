@@ -59,6 +59,7 @@ public final class KafkaConnection implements ConnectionHandler, AppendGate.Sour
   private final Set<ApiKeys> refusedApis = EnumSet.noneOf(ApiKeys.class);
   private final Environment environment;
   private final long startNanos;
+  private final SendTimeBound sendTimeBound;
   private CallGuard guard = (_, handler) -> handler.run();
   private @Nullable TopicAuthorizer authorizer;
   private @Nullable AppendGate appendGate;
@@ -80,6 +81,7 @@ public final class KafkaConnection implements ConnectionHandler, AppendGate.Sour
     startNanos = environment.clock().getNanoTime();
     responses = new ResponseQueue(connection, requestMemory);
     this.environment = environment;
+    sendTimeBound = new SendTimeBound(environment, responses, startNanos);
     // A producer with acks=0 closes as soon as its socket has taken the last request.
     connection.enableDrainOnPeerClose();
   }
@@ -139,6 +141,11 @@ public final class KafkaConnection implements ConnectionHandler, AppendGate.Sour
   /** Returns when the first request arrived. */
   public long getStartNanos() {
     return startNanos;
+  }
+
+  /** Returns a time before the client sent the topic change that is being dispatched. */
+  public long getNotBeforeNanos() {
+    return sendTimeBound.getNotBeforeNanos();
   }
 
   /** Returns the library that the client named in ApiVersions. */
@@ -289,6 +296,7 @@ public final class KafkaConnection implements ConnectionHandler, AppendGate.Sour
   }
 
   void completeCall(ResponseQueue.Slot slot, @Nullable ByteBuf frame) {
+    sendTimeBound.recordResponse(slot);
     responses.completeSlot(slot, frame);
     updateReading();
     reportIfFinished();
@@ -320,6 +328,7 @@ public final class KafkaConnection implements ConnectionHandler, AppendGate.Sour
           e);
     }
     ResponseQueue.Slot slot = responses.reserveSlot(buffer.limit() + reader.getHeapBytes());
+    sendTimeBound.recordRequest(slot, header.apiKey(), clientLibrary);
     var call = new KafkaCall<>(this, header, request, slot);
     long heapBytes = reader.getHeapBytes() + handlerBytes;
     if (!responses.tryReserveHeap(slot, heapBytes, header.apiKey() == ApiKeys.PRODUCE)) {
@@ -355,6 +364,10 @@ public final class KafkaConnection implements ConnectionHandler, AppendGate.Sour
   }
 
   private void updateReading() {
-    connection.setReadingPaused(isReadingPaused() || !connection.isWritable());
+    boolean isPaused = isReadingPaused() || !connection.isWritable();
+    if (isPaused) {
+      sendTimeBound.recordReadPause();
+    }
+    connection.setReadingPaused(isPaused);
   }
 }

@@ -25,9 +25,9 @@ final class ChangeFence {
           "the topic or its shard's leader has changed since the request may have been sent");
 
   /**
-   * A change this soon after the connection's time counts only if the request was repeated. A Java
-   * client reconnects and then backs off for up to 1.2 s, so a busy topic would otherwise starve
-   * it.
+   * A change this soon after the connection's time counts only if the request is known to have been
+   * repeated. A Java client reconnects and then backs off for up to 1.2 s, so a busy topic would
+   * otherwise starve it.
    */
   private static final long MIN_CALL_NANOS = TimeUnit.MILLISECONDS.toNanos(1500);
 
@@ -47,12 +47,20 @@ final class ChangeFence {
   private final ChangeLog configChanges = new ChangeLog();
   private final ChangeLog requests = new ChangeLog();
 
+  /** The replaced uses of {@code requests} that a conflicting change had followed. */
+  private final ChangeLog supersededRequests = new ChangeLog();
+
   ChangeFence(ShardContext context) {
     clock = context.rpc().getEnvironment().clock();
     startNanos = clock.getNanoTime();
     clockId =
         Hashes.mixBits(
             startNanos + context.membership().getLocalMember().identity().getIncarnation());
+  }
+
+  /** Only earlier leaders have seen the requests that changed nothing. */
+  void startLeading() {
+    requests.raiseHorizon(getNowNanos());
   }
 
   /** Also records the request, because one that then changes nothing can still have a copy. */
@@ -101,43 +109,62 @@ final class ChangeFence {
           default -> null;
         };
     long nowNanos = getNowNanos();
+    if (operation.hasOrigin()) {
+      recordRequest(operation.getOrigin(), nowNanos);
+    }
     if (log != null) {
       log.recordUse(
           Operations.getNameHash(operation), operation.getOrigin().getSessionId(), nowNanos);
     }
-    if (operation.hasOrigin()) {
-      recordRequest(operation.getOrigin(), nowNanos);
-    }
   }
 
   private void recordRequest(ChangeOrigin origin, long nowNanos) {
+    ChangeLog.Entry previous = requests.getUses(origin.getFingerprint());
+    if (previous.nanos() != ChangeLog.NEVER
+        && listConflictingLogs(origin).stream()
+            .anyMatch(log -> log.getUses(origin.getNameHash()).nanos() > previous.nanos())) {
+      supersededRequests.recordUse(origin.getFingerprint(), previous.sessionId(), previous.nanos());
+    }
     requests.recordUse(origin.getFingerprint(), origin.getSessionId(), nowNanos);
   }
 
-  /** Takes no change as forgotten while the horizon of its log is below {@code minHorizonNanos}. */
+  private List<ChangeLog> listConflictingLogs(ChangeOrigin origin) {
+    return switch (origin.getKind()) {
+      case CREATE -> List.of(deletions);
+      case CONFIGURE -> List.of(creations, configChanges);
+      case DELETE, EXPAND, TRIM, UNRECOGNIZED -> List.of(creations);
+    };
+  }
+
+  /**
+   * Returns the latest time at which another session may have sent the same request before a
+   * conflicting change. It ignores the horizons below {@code minHorizonNanos}.
+   */
   private long computeConflictNanos(ChangeOrigin origin, long minHorizonNanos) {
-    List<ChangeLog> conflictingLogs =
-        switch (origin.getKind()) {
-          case CREATE -> List.of(deletions);
-          case CONFIGURE -> List.of(creations, configChanges);
-          case DELETE, EXPAND, TRIM, UNRECOGNIZED -> List.of(creations);
-        };
+    long sessionId = origin.getSessionId();
     long changeNanos = ChangeLog.NEVER;
-    for (ChangeLog log : conflictingLogs) {
-      changeNanos =
-          Math.max(changeNanos, log.getKnownUseNanos(origin.getNameHash(), origin.getSessionId()));
-      if (log.getHorizonNanos() >= minHorizonNanos) {
-        changeNanos = Math.max(changeNanos, log.getHorizonNanos());
-      }
+    for (ChangeLog log : listConflictingLogs(origin)) {
+      changeNanos = Math.max(changeNanos, log.getKnownUseNanos(origin.getNameHash(), sessionId));
+      changeNanos = Math.max(changeNanos, getHorizonNanos(log, sessionId, minHorizonNanos));
     }
-    long repeatNanos = requests.getKnownUseNanos(origin.getFingerprint(), origin.getSessionId());
     // A trim conflicts with appends, which the shard does not see.
-    boolean conflictsAfterRepeat =
-        origin.getKind() == ChangeOrigin.Kind.TRIM || changeNanos > repeatNanos;
-    return Math.max(
-        conflictsAfterRepeat ? repeatNanos : ChangeLog.NEVER,
-        // Any other client's application would see the refusal.
-        origin.getClientRetries() ? changeNanos - MIN_CALL_NANOS : ChangeLog.NEVER);
+    long conflictNanos = origin.getKind() == ChangeOrigin.Kind.TRIM ? Long.MAX_VALUE : changeNanos;
+    long repeatNanos = requests.getKnownUseNanos(origin.getFingerprint(), sessionId);
+    long knownNanos =
+        repeatNanos < conflictNanos
+            ? repeatNanos
+            : supersededRequests.getKnownUseNanos(origin.getFingerprint(), sessionId);
+    long forgottenNanos =
+        Math.min(getHorizonNanos(requests, sessionId, minHorizonNanos), conflictNanos);
+    // A client that retries needs no repetition, because its application does not see the refusal.
+    long assumedNanos =
+        origin.getClientRetries() ? Math.max(forgottenNanos, changeNanos) : forgottenNanos;
+    return Math.max(knownNanos, assumedNanos - MIN_CALL_NANOS);
+  }
+
+  private static long getHorizonNanos(ChangeLog log, long sessionId, long minHorizonNanos) {
+    long horizonNanos = log.getHorizonNanos(sessionId);
+    return horizonNanos >= minHorizonNanos ? horizonNanos : ChangeLog.NEVER;
   }
 
   private long getNowNanos() {

@@ -11,33 +11,54 @@ final class ChangeLog {
   private static final int MAX_ENTRY_COUNT = 4096;
 
   /** {@code otherNanos} is the latest use by a session other than {@code sessionId}. */
-  private record Entry(long sessionId, long nanos, long otherNanos) {}
+  record Entry(long sessionId, long nanos, long otherNanos) {
+    private static final Entry NONE = new Entry(0, NEVER, NEVER);
+
+    private long getOtherUseNanos(long excludedSessionId) {
+      return sessionId == excludedSessionId ? otherNanos : nanos;
+    }
+
+    private Entry mergeUses(Entry other) {
+      return other.nanos < nanos
+          ? other.mergeUses(this)
+          : new Entry(
+              other.sessionId,
+              other.nanos,
+              Math.max(other.otherNanos, getOtherUseNanos(other.sessionId)));
+    }
+  }
 
   private final SequencedMap<Long, Entry> entriesByKey = new LinkedHashMap<>();
 
-  /** A key may have had uses until this time that the log does not hold. */
-  private long horizonNanos;
+  /** The uses that the log does not hold, of any key. Session 0 is no client's connection. */
+  private Entry horizon = new Entry(0, 0, 0);
 
-  /** Records a use at {@code nowNanos}, which is not negative and never decreases. */
-  void recordUse(long key, long sessionId, long nowNanos) {
-    entriesByKey.putLast(key, new Entry(sessionId, nowNanos, getKnownUseNanos(key, sessionId)));
+  /** Records a use at {@code nanos}, which is not negative. */
+  void recordUse(long key, long sessionId, long nanos) {
+    entriesByKey.putLast(key, getUses(key).mergeUses(new Entry(sessionId, nanos, NEVER)));
     if (entriesByKey.size() > MAX_ENTRY_COUNT) {
-      horizonNanos = entriesByKey.pollFirstEntry().getValue().nanos();
+      horizon = horizon.mergeUses(entriesByKey.pollFirstEntry().getValue());
     }
+  }
+
+  /** Records that any key may have had uses until {@code nowNanos}. */
+  void raiseHorizon(long nowNanos) {
+    horizon = new Entry(0, nowNanos, nowNanos);
+  }
+
+  Entry getUses(long key) {
+    return entriesByKey.getOrDefault(key, Entry.NONE);
   }
 
   /**
    * Returns the latest recorded use by a session other than {@code sessionId}, or {@link #NEVER}.
    */
   long getKnownUseNanos(long key, long sessionId) {
-    Entry entry = entriesByKey.get(key);
-    if (entry == null) {
-      return NEVER;
-    }
-    return entry.sessionId() == sessionId ? entry.otherNanos() : entry.nanos();
+    return getUses(key).getOtherUseNanos(sessionId);
   }
 
-  long getHorizonNanos() {
-    return horizonNanos;
+  /** Returns the time until which other sessions may have had uses that the log does not hold. */
+  long getHorizonNanos(long sessionId) {
+    return horizon.getOtherUseNanos(sessionId);
   }
 }
