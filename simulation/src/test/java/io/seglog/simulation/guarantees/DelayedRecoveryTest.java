@@ -8,7 +8,9 @@ import io.seglog.protocol.message.SegmentInfo;
 import io.seglog.runtime.simulated.SimulatedNetwork;
 import io.seglog.simulation.cluster.SimulatedBroker;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import org.apache.kafka.common.message.OffsetForLeaderEpochResponseData.EpochEndOffset;
 import org.apache.kafka.common.protocol.Errors;
 import org.junit.jupiter.api.Test;
@@ -24,26 +26,25 @@ class DelayedRecoveryTest {
     List<SimulatedBroker> replicas = fixture.listActiveReplicas();
     SimulatedBroker shardLeader =
         fixture.cluster.findBroker(fixture.getShard(0).getLeaderId()).orElseThrow();
-    List<Integer> voterIds = fixture.getShard(0).getVoterIdsList();
-    boolean losesFirstFollower =
-        replicas.getLast().equals(shardLeader)
-            || (voterIds.contains(replicas.get(1).getId()) && !replicas.get(1).equals(shardLeader));
-    SimulatedBroker follower = replicas.get(losesFirstFollower ? 1 : 2);
+    SimulatedBroker follower = replicas.get(replicas.getLast().equals(shardLeader) ? 1 : 2);
     fixture.cluster.getOperator().startAction(follower, ManageBrokerRequest.Action.DECLARE_LOST);
     fixture.cluster.removeBroker(follower);
     SimulatedNetwork network = fixture.simulator.getNetwork();
     String leaderHost = replicas.getFirst().getMachine().getHostName();
-    // Any voter would forward the seal to the shard's leader.
-    List<String> voterHosts =
-        voterIds.stream()
-            .flatMap(voterId -> fixture.cluster.findBroker(voterId).stream())
-            .filter(voter -> !replicas.contains(voter) || voter.equals(shardLeader))
-            .map(voter -> voter.getMachine().getHostName())
-            .toList();
-    voterHosts.forEach(host -> network.blockLink(leaderHost, host));
+    String shardHost = shardLeader.getMachine().getHostName();
+    // Any voter would forward the seal, so no path of two links may lead to the shard's leader.
+    var blockedLinks = new ArrayList<Map.Entry<String, String>>();
+    for (SimulatedBroker broker : fixture.cluster.getBrokers()) {
+      String host = broker.getMachine().getHostName();
+      blockedLinks.add(
+          replicas.contains(broker) && !broker.equals(shardLeader)
+              ? Map.entry(host, shardHost)
+              : Map.entry(leaderHost, host));
+    }
+    blockedLinks.forEach(link -> network.blockLink(link.getKey(), link.getValue()));
     fixture.runSeconds(30);
     assertThat(fixture.listSegments()).noneMatch(SegmentInfo::hasEndOffset);
-    voterHosts.forEach(host -> network.unblockLink(leaderHost, host));
+    blockedLinks.forEach(link -> network.unblockLink(link.getKey(), link.getValue()));
     fixture.runSeconds(30);
 
     assertThat(fixture.listSegments().getFirst().getReplicasList())

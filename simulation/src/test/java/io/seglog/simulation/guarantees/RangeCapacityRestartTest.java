@@ -22,7 +22,7 @@ import org.opentest4j.MultipleFailuresError;
 
 /** Brokers that lead over half of the ranges that their memory allows are restarted in turn. */
 class RangeCapacityRestartTest {
-  private static final int TOPIC_COUNT = 240;
+  private static final int TOPIC_COUNT = 270;
 
   @Test
   @ExpectedToFail(withExceptions = MultipleFailuresError.class)
@@ -51,9 +51,12 @@ class RangeCapacityRestartTest {
               .getEventLoop()
               .execute(
                   () -> GracefulShutdown.stopBroker(instance, () -> callback.accept(Result.DONE))));
-      broker.restartProcess();
-      fixture.runSeconds(15);
+      broker.getMachine().killProcess();
+      fixture.runSeconds(2);
+      broker.startIfStopped();
+      fixture.awaitHealth();
     }
+    fixture.runSeconds(15);
     topics.forEach(fixture::sendRecord);
     fixture.awaitAppends();
 
