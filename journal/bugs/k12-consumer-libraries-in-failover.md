@@ -1,0 +1,20 @@
+# K12: two consumer libraries misbehave in a failover
+
+**Status:** open.
+
+**Found by:** the project's own journal and test runs.
+
+**Symptom:** The iterator of kafka-python 2.3 repeats up to 11 records at leader changes. Kafka's KIP-848 Java consumer can throw "Cannot set a new position"
+from `poll`, after it has advanced other partitions (audit seed 8400).
+
+**Cause:** By their sources, both are races in the clients. The iterator accepts responses of the old and the new leader for one offset. The Java consumer's
+background thread invalidates a position that `FetchCollector` is about to set. See [group-handover.md](../group-handover.md) and
+[promise-audit.md](../promise-audit.md).
+
+**Fix:** None yet.
+
+**Failed attempts:** None; not attempted yet.
+
+**Cost:** None.
+
+**Test:** None yet. No response of a broker is wrong, and the races are inside libraries that the simulator does not run.

@@ -1,0 +1,20 @@
+# A classic group loses its assignments if its coordinator restarts at once
+
+**Status:** open.
+
+**Found by:** the model-run kafka check.
+
+**Symptom:** After a kill and an immediate restart of the coordinator, the members get `onPartitionsLost`, and repeat the records since their last commit. It
+happened in 3 of 6 crashes, and in 0 of 3 with a restart after 5 s.
+
+**Cause:** The broker is back before a request has made its successor restore the group's copy. `GroupTable.releaseGroup` looks only at hosted groups, and
+`loadGroup` only at local copies, so the successor's copy is never used.
+
+**Fix:** None yet.
+
+**Failed attempts:** None; not attempted yet.
+
+**Cost:** None.
+
+**Test:** `CoordinatorLossTest.keepsConsumerGenerationIfCoordinatorRestartsAtOnce` is marked as expected to fail. Its control, in which the coordinator stays
+down, passes.

@@ -1,0 +1,64 @@
+package io.seglog.simulation.groups;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assertions.assertAll;
+
+import io.seglog.simulation.groups.GroupCluster.TestMember;
+import java.nio.ByteBuffer;
+import java.util.List;
+import org.apache.kafka.clients.consumer.ConsumerPartitionAssignor;
+import org.apache.kafka.clients.consumer.internals.ConsumerProtocol;
+import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.message.ApiVersionsRequestData;
+import org.apache.kafka.common.message.ApiVersionsResponseData;
+import org.apache.kafka.common.protocol.ApiKeys;
+import org.apache.kafka.common.protocol.Errors;
+import org.apache.kafka.common.utils.Utils;
+import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
+import org.opentest4j.MultipleFailuresError;
+
+/** Assignors and request versions that supported libraries use in classic groups. */
+class ClassicCompatibilityTest {
+  private static final String TOPIC = "clicks";
+
+  private final GroupCluster cluster =
+      new GroupCluster(Long.getLong("simulation.seed", 1), 3, "64MiB");
+
+  /** librdkafka's cooperative-sticky assignor puts user data in each assignment. */
+  @Test
+  @ExpectedToFail(withExceptions = MultipleFailuresError.class)
+  void admitsNativeMemberToCooperativeStickyGroup() {
+    cluster.createTopic(TOPIC, 2);
+    var classicMember = new ClassicMember(cluster, "librdkafka", TOPIC);
+    classicMember.client.sendRequest(
+        ClassicJoins.createJoin(
+            classicMember, ConsumerProtocol.PROTOCOL_TYPE, "cooperative-sticky"),
+        5);
+    classicMember.awaitJoin();
+    var assignment =
+        new ConsumerPartitionAssignor.Assignment(
+            List.of(new TopicPartition(TOPIC, 0), new TopicPartition(TOPIC, 1)),
+            ByteBuffer.allocate(8));
+    classicMember.syncGroup(Utils.toArray(ConsumerProtocol.serializeAssignment(assignment)));
+    assertThat(classicMember.sendHeartbeat()).isEqualTo(Errors.NONE);
+
+    TestMember nativeMember = cluster.addMember(TOPIC);
+    cluster.runUntil(
+        () -> nativeMember.refusal != null || !nativeMember.assignment.memberId().isEmpty());
+
+    assertAll(() -> assertThat(nativeMember.refusal).isNull());
+  }
+
+  /** sarama 1.22 commits with version 1 unless {@code Consumer.Offsets.Retention} is set. */
+  @Test
+  @ExpectedToFail(withExceptions = MultipleFailuresError.class)
+  void supportsDefaultCommitVersionOfOldSarama() {
+    var response =
+        (ApiVersionsResponseData)
+            cluster.connectKafkaClient("unnamed").callApi(new ApiVersionsRequestData(), 0);
+    int minVersion = response.apiKeys().find(ApiKeys.OFFSET_COMMIT.id).minVersion();
+
+    assertAll(() -> assertThat(minVersion).isLessThanOrEqualTo(1));
+  }
+}

@@ -1,0 +1,149 @@
+package io.seglog.simulation.groups;
+
+import static io.seglog.simulation.SimulatedKafkaClient.JAVA;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assertions.assertAll;
+
+import io.seglog.simulation.cluster.SimulatedBroker;
+import java.time.Duration;
+import java.util.List;
+import org.apache.kafka.common.message.FindCoordinatorRequestData;
+import org.apache.kafka.common.message.FindCoordinatorResponseData;
+import org.apache.kafka.common.protocol.Errors;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
+import org.opentest4j.MultipleFailuresError;
+
+/** A stable classic group whose coordinator crashes, restarts, is drained or is cut off. */
+class CoordinatorLossTest {
+  private static final String TOPIC = "clicks";
+
+  private final GroupCluster cluster =
+      new GroupCluster(Long.getLong("simulation.seed", 1), 3, "64MiB");
+
+  @BeforeEach
+  void createTopic() {
+    cluster.createTopic(TOPIC, 1);
+  }
+
+  /** The control of the tests that crash a coordinator. */
+  @Test
+  void keepsConsumerGenerationIfCoordinatorStaysDown() {
+    ClassicMember member = startConsumer(JAVA);
+
+    cluster.getCoordinator().getMachine().killProcess();
+
+    assertThat(sendHeartbeatAfterFailover(member)).isEqualTo(Errors.NONE);
+  }
+
+  @Test
+  @ExpectedToFail(withExceptions = MultipleFailuresError.class)
+  void keepsConsumerGenerationIfCoordinatorRestartsAtOnce() {
+    ClassicMember member = startConsumer(JAVA);
+
+    SimulatedBroker coordinator = cluster.getCoordinator();
+    coordinator.restartProcess();
+    cluster.runUntil(coordinator::isReady);
+    Errors error = sendHeartbeatAfterFailover(member);
+
+    assertAll(() -> assertThat(error).isEqualTo(Errors.NONE));
+  }
+
+  @Test
+  @ExpectedToFail(withExceptions = MultipleFailuresError.class)
+  void keepsConnectGenerationIfCoordinatorStaysDown() {
+    ClassicMember worker = startConnectWorker();
+
+    cluster.getCoordinator().getMachine().killProcess();
+    Errors error = sendHeartbeatAfterFailover(worker);
+
+    assertAll(() -> assertThat(error).isEqualTo(Errors.NONE));
+  }
+
+  /** Connect's assignor withholds the tasks of a member id that has vanished for 5 minutes. */
+  @Test
+  @ExpectedToFail(withExceptions = MultipleFailuresError.class)
+  void keepsConnectMemberIdIfAllBrokersRestart() {
+    ClassicMember worker = startConnectWorker();
+
+    cluster.brokers.getBrokers().forEach(SimulatedBroker::restartProcess);
+    cluster.runUntil(
+        () -> cluster.brokers.getBrokers().stream().allMatch(SimulatedBroker::isReady));
+    Errors error = sendHeartbeatAfterFailover(worker);
+
+    assertAll(() -> assertThat(error).isIn(Errors.NONE, Errors.REBALANCE_IN_PROGRESS));
+  }
+
+  /** A member looks for another coordinator only after one of the expected errors. */
+  @Test
+  @ExpectedToFail(withExceptions = MultipleFailuresError.class)
+  void sendsMemberOfIsolatedCoordinatorToAnotherBroker() {
+    ClassicMember member = startConsumer(JAVA);
+    SimulatedBroker isolated = cluster.getCoordinator();
+    List<SimulatedBroker> others =
+        cluster.brokers.getBrokers().stream().filter(broker -> !broker.equals(isolated)).toList();
+
+    cluster
+        .simulator
+        .getNetwork()
+        .partitionHosts(
+            List.of(isolated.getMachine().getHostName()),
+            others.stream().map(broker -> broker.getMachine().getHostName()).toList());
+    cluster.simulator.runFor(Duration.ofSeconds(40));
+    var lookup = new FindCoordinatorRequestData().setKey(GroupCluster.GROUP);
+    var successor =
+        (FindCoordinatorResponseData)
+            cluster.connectKafkaClient(others.getFirst(), JAVA).callApi(lookup, 3);
+    assertThat(others).map(SimulatedBroker::getId).contains(successor.nodeId());
+    Errors error = member.sendHeartbeat();
+
+    assertAll(
+        () -> assertThat(error).isIn(Errors.NOT_COORDINATOR, Errors.COORDINATOR_NOT_AVAILABLE));
+  }
+
+  /** KafkaJS joins again after {@code NOT_COORDINATOR}. */
+  @Test
+  @ExpectedToFail(withExceptions = MultipleFailuresError.class)
+  void acceptsKafkaJsCommitAtFormerCoordinator() {
+    ClassicMember member = startConsumer("kafkajs");
+    assertThat(member.commitOffset(TOPIC, 1)).isEqualTo(Errors.NONE);
+
+    SimulatedBroker former = cluster.drainCoordinator();
+    assertThat(cluster.describeGroup().getCoordinatorId()).isNotEqualTo(former.getId());
+    assertThat(member.sendHeartbeat()).isEqualTo(Errors.NONE);
+    Errors error = member.commitOffset(TOPIC, 2);
+
+    assertAll(() -> assertThat(error).isEqualTo(Errors.NONE));
+  }
+
+  private ClassicMember startConsumer(String library) {
+    var member = new ClassicMember(cluster, library, TOPIC);
+    assertThat(member.takeRanges(TOPIC, 1)).hasSize(1);
+    awaitGroupCopy(member);
+    return member;
+  }
+
+  private ClassicMember startConnectWorker() {
+    var worker = new ClassicMember(cluster, JAVA, ClassicMember.encodeSubscription(TOPIC));
+    worker.client.sendRequest(ClassicJoins.createJoin(worker, "connect", "sessioned"), 5);
+    worker.awaitJoin();
+    worker.syncGroup(new byte[0]);
+    awaitGroupCopy(worker);
+    return worker;
+  }
+
+  private void awaitGroupCopy(ClassicMember member) {
+    cluster.simulator.runFor(Duration.ofSeconds(6));
+    assertThat(member.sendHeartbeat()).isEqualTo(Errors.NONE);
+  }
+
+  /** Requires an answer of a broker that acts as the coordinator. */
+  private Errors sendHeartbeatAfterFailover(ClassicMember member) {
+    cluster.simulator.runFor(Duration.ofSeconds(10));
+    member.reconnect(JAVA);
+    Errors error = member.sendHeartbeat();
+    assertThat(error).isIn(Errors.NONE, Errors.REBALANCE_IN_PROGRESS, Errors.UNKNOWN_MEMBER_ID);
+    return error;
+  }
+}

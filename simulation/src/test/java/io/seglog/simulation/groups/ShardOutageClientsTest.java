@@ -1,0 +1,171 @@
+package io.seglog.simulation.groups;
+
+import static io.seglog.simulation.SimulatedKafkaClient.JAVA;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assertions.assertAll;
+
+import io.seglog.protocol.message.ShardInfo;
+import io.seglog.simulation.SimulatedKafkaClient;
+import java.nio.ByteBuffer;
+import java.time.Duration;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.apache.kafka.clients.consumer.ConsumerPartitionAssignor;
+import org.apache.kafka.clients.consumer.internals.ConsumerProtocol;
+import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.message.MetadataRequestData;
+import org.apache.kafka.common.message.MetadataRequestData.MetadataRequestTopic;
+import org.apache.kafka.common.message.MetadataResponseData;
+import org.apache.kafka.common.message.MetadataResponseData.MetadataResponseTopic;
+import org.apache.kafka.common.protocol.Errors;
+import org.apache.kafka.common.utils.Utils;
+import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
+import org.opentest4j.MultipleFailuresError;
+
+/** Classic groups of particular libraries, with one topic on a shard that has no quorum. */
+class ShardOutageClientsTest {
+  private static final String AFFECTED_TOPIC = "affected";
+
+  private final GroupCluster cluster =
+      new GroupCluster(Long.getLong("simulation.seed", 1), 9, "64MiB");
+  private final List<Integer> failingIds;
+  private final String healthyTopic;
+
+  ShardOutageClientsTest() {
+    List<ShardInfo> shards = cluster.getControlLoop().membership().getShardMap().listShards();
+    int coordinatorId = cluster.getCoordinator().getId();
+    failingIds =
+        shards.get(cluster.createTopic(AFFECTED_TOPIC, 1).getShardId()).getVoterIdsList().stream()
+            .filter(id -> id != coordinatorId)
+            .limit(3)
+            .toList();
+    healthyTopic =
+        IntStream.range(0, 100)
+            .mapToObj(index -> cluster.createTopic("healthy-" + index, 1))
+            .filter(
+                topic -> !shards.get(topic.getShardId()).getVoterIdsList().containsAll(failingIds))
+            .findFirst()
+            .orElseThrow()
+            .getName();
+  }
+
+  /** Streams fails if its partitions differ from the tasks in the assignment's user data. */
+  @Test
+  @ExpectedToFail(withExceptions = MultipleFailuresError.class)
+  void removesNoPartitionFromStreamsAssignment() {
+    ClassicMember member = createMember(JAVA);
+    byte[] assignment = encodeAssignment(ByteBuffer.wrap(new byte[] {1, 2, 3}));
+    assertThat(syncStreamsMember(member, assignment)).hasSize(2);
+
+    stopShard();
+    if (isRebalanceRequired(member)) {
+      List<TopicPartition> partitions = syncStreamsMember(member, assignment);
+      assertAll(() -> assertThat(partitions).hasSize(2));
+    }
+  }
+
+  /** librdkafka joins only if the last entry of each subscribed topic has routes. */
+  @Test
+  @ExpectedToFail(withExceptions = MultipleFailuresError.class)
+  void givesRoutesToLibrdkafkaConsumerWithOwnSoftwareName() {
+    stopShard();
+    assertThat(
+            describeAffectedTopic(cluster.connectKafkaClient("librdkafka")).getLast().partitions())
+        .hasSize(1);
+
+    MetadataResponseTopic entry =
+        describeAffectedTopic(cluster.connectKafkaClient("ClickHouse")).getLast();
+
+    assertAll(() -> assertThat(entry.partitions()).hasSize(1));
+  }
+
+  /** The leader of a KafkaJS group cannot assign anything if any entry has an error. */
+  @Test
+  @ExpectedToFail(withExceptions = MultipleFailuresError.class)
+  void requiresNoRebalanceThatKafkaJsCannotComplete() {
+    ClassicMember member = startMember("kafkajs");
+
+    stopShard();
+    if (isRebalanceRequired(member)) {
+      List<MetadataResponseTopic> entries =
+          describeAffectedTopic(cluster.connectKafkaClient("kafkajs"));
+      assertAll(() ->
+          assertThat(entries)
+              .map(entry -> Errors.forCode(entry.errorCode()))
+              .containsOnly(Errors.NONE));
+    }
+  }
+
+  /** The leader of a sarama 1.22 group, which sends no name, needs partitions for each topic. */
+  @Test
+  @ExpectedToFail(withExceptions = MultipleFailuresError.class)
+  void requiresNoRebalanceThatSaramaCannotComplete() {
+    ClassicMember member = startMember("unnamed");
+
+    stopShard();
+    if (isRebalanceRequired(member)) {
+      MetadataResponseTopic entry =
+          describeAffectedTopic(cluster.connectKafkaClient("unnamed")).getLast();
+      assertAll(() -> assertThat(entry.partitions()).hasSize(1));
+    }
+  }
+
+  private void stopShard() {
+    failingIds.forEach(
+        id -> cluster.brokers.findBroker(id).orElseThrow().getMachine().killProcess());
+    cluster.simulator.runFor(Duration.ofSeconds(20));
+    assertThat(cluster.fetchTopic(AFFECTED_TOPIC).hasFailure()).isTrue();
+    assertThat(cluster.fetchTopic(healthyTopic).hasFailure()).isFalse();
+  }
+
+  private ClassicMember createMember(String library) {
+    var subscription =
+        new ConsumerPartitionAssignor.Subscription(List.of(AFFECTED_TOPIC, healthyTopic));
+    return new ClassicMember(
+        cluster, library, Utils.toArray(ConsumerProtocol.serializeSubscription(subscription)));
+  }
+
+  private ClassicMember startMember(String library) {
+    ClassicMember member = createMember(library);
+    member.joinGroup();
+    member.syncGroup(encodeAssignment(ByteBuffer.allocate(0)));
+    assertThat(member.sendHeartbeat()).isEqualTo(Errors.NONE);
+    return member;
+  }
+
+  private byte[] encodeAssignment(ByteBuffer userData) {
+    var partitions =
+        List.of(new TopicPartition(AFFECTED_TOPIC, 0), new TopicPartition(healthyTopic, 0));
+    return Utils.toArray(
+        ConsumerProtocol.serializeAssignment(
+            new ConsumerPartitionAssignor.Assignment(partitions, userData)));
+  }
+
+  private static List<TopicPartition> syncStreamsMember(ClassicMember member, byte[] assignment) {
+    member.client.sendRequest(
+        ClassicJoins.createJoin(member, ConsumerProtocol.PROTOCOL_TYPE, "stream"), 5);
+    member.awaitJoin();
+    return ConsumerProtocol.deserializeAssignment(
+            ByteBuffer.wrap(member.syncGroup(assignment).assignment()))
+        .partitions();
+  }
+
+  private static boolean isRebalanceRequired(ClassicMember member) {
+    Errors error = member.sendHeartbeat();
+    assertThat(error).isIn(Errors.NONE, Errors.REBALANCE_IN_PROGRESS);
+    return error == Errors.REBALANCE_IN_PROGRESS;
+  }
+
+  /** Asks for both topics, as a consumer does, and returns the entries of the affected one. */
+  private List<MetadataResponseTopic> describeAffectedTopic(SimulatedKafkaClient client) {
+    var request =
+        new MetadataRequestData()
+            .setTopics(
+                List.of(
+                    new MetadataRequestTopic().setName(AFFECTED_TOPIC),
+                    new MetadataRequestTopic().setName(healthyTopic)));
+    return ((MetadataResponseData) client.callApi(request, 5))
+        .topics().stream().filter(entry -> entry.name().equals(AFFECTED_TOPIC)).toList();
+  }
+}

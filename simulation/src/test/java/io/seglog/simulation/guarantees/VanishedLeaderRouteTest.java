@@ -1,0 +1,29 @@
+package io.seglog.simulation.guarantees;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assertions.assertAll;
+
+import io.seglog.simulation.cluster.SimulatedBroker;
+import java.time.Duration;
+import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
+import org.opentest4j.MultipleFailuresError;
+
+/** A producer was idle while its range's leader was decommissioned and its host switched off. */
+class VanishedLeaderRouteTest {
+  @Test
+  @ExpectedToFail(withExceptions = MultipleFailuresError.class)
+  void appendsWithoutPauseAfterDecommission() {
+    var fixture = new ClusterFixture(6, settings -> settings);
+    fixture.appendRecords(1);
+    SimulatedBroker leader = fixture.listActiveReplicas().getFirst();
+    fixture.decommissionBroker(leader);
+    fixture.simulator.getNetwork().isolateHost(leader.getMachine().getHostName());
+
+    long startNanos = fixture.simulator.getNanoTime();
+    fixture.appendRecords(1);
+    Duration latency = Duration.ofNanos(fixture.simulator.getNanoTime() - startNanos);
+
+    assertAll(() -> assertThat(latency).isLessThan(Duration.ofMillis(250)));
+  }
+}
