@@ -18,6 +18,6 @@ Rejected on paper: a closed-socket check misses a close that is never delivered.
 Refusing every client after any conflict would break long-lived librdkafka and kafka-python connections, which do not retry; they are refused only after an identical request on another connection.
 
 **Cost:** One more round trip to the shard's leader per topic. A Java client reconnects once when another client has changed its topic. Another client gets one retriable error if a client with the same client id made the
-identical change, and a conflicting one followed, since its own last change. Its protection ends after 4,096 further requests in the shard, and needs a connection that the broker served before the call returned.
+identical change, and a conflicting one followed, since its own last change. The [remaining gaps](admin3-topic-change-fence-gaps.md) have their own entry.
 
 **Test:** `LateTopicChangeTest`. It failed without the fix. The original reproduction now passes.

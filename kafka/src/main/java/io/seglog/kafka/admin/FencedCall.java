@@ -165,9 +165,7 @@ final class FencedCall {
 
   /** Returns whether a repetition would give the right answer for the topics that were changed. */
   private boolean isRepeatable() {
-    return originsByTarget.size() == 1
-        || kind == ChangeOrigin.Kind.CONFIGURE
-        || kind == ChangeOrigin.Kind.TRIM;
+    return originsByTarget.size() == 1 || kind == ChangeOrigin.Kind.TRIM;
   }
 
   private ChangeOrigin createOrigin(Change change) {

@@ -32,7 +32,8 @@ final class ChangeFence {
   private static final long MIN_CALL_NANOS = TimeUnit.MILLISECONDS.toNanos(1500);
 
   /**
-   * Forgotten changes this soon after a check are ignored, so that churn fails no checked change.
+   * This soon after its check, a change is refused only for a known repetition, so that concurrent
+   * changes and churn fail no checked change.
    */
   private static final long CHECK_VALIDITY_NANOS = TimeUnit.SECONDS.toNanos(2);
 
@@ -87,9 +88,12 @@ final class ChangeFence {
       // Another replica made the check.
       return REFUSAL;
     }
-    boolean isLate =
-        computeConflictNanos(origin, checkedNanos + CHECK_VALIDITY_NANOS)
-            >= origin.getNotBeforeNanos();
+    long expiryNanos = checkedNanos + CHECK_VALIDITY_NANOS;
+    if (getNowNanos() < expiryNanos) {
+      // Other topics of the request may be changed by now, so its client cannot repeat it.
+      origin = origin.toBuilder().clearClientRetries().build();
+    }
+    boolean isLate = computeConflictNanos(origin, expiryNanos) >= origin.getNotBeforeNanos();
     return isLate ? REFUSAL : null;
   }
 

@@ -8,7 +8,6 @@ import static io.seglog.simulation.guarantees.KafkaAdminRequests.buildTrim;
 import static io.seglog.simulation.guarantees.KafkaAdminRequests.buildUpdate;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.seglog.client.common.TopicRange;
 import io.seglog.protocol.Result;
 import io.seglog.protocol.message.Empty;
 import io.seglog.protocol.message.TopicInfo;
@@ -17,9 +16,11 @@ import io.seglog.simulation.cluster.SimulatedBroker;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.stream.IntStream;
 import org.apache.kafka.common.message.CreateTopicsResponseData;
 import org.apache.kafka.common.message.DeleteTopicsResponseData;
+import org.apache.kafka.common.message.IncrementalAlterConfigsResponseData;
 import org.apache.kafka.common.message.MetadataRequestData;
 import org.apache.kafka.common.protocol.ApiMessage;
 import org.junit.jupiter.api.Test;
@@ -31,12 +32,9 @@ import org.junitpioneer.jupiter.ExpectedToFail;
  * A copy undoes nothing that happened after its call returned, a broker's resend gets the first
  * result, and a request that is no copy is not refused without a fault.
  */
-class ChangeFenceInvariantTest {
-  private static final String LIBRDKAFKA = "librdkafka";
+class ChangeFenceInvariantTest extends TopicChangeTestBase {
   private static final String KAFKAJS = "kafkajs";
   private static final int METADATA_VERSION = 9;
-
-  private final ClusterFixture fixture = new ClusterFixture(3, settings -> settings);
 
   @ParameterizedTest
   @ValueSource(ints = {1, 2})
@@ -60,6 +58,33 @@ class ChangeFenceInvariantTest {
 
       assertThat(deleter.awaitResponse()).hasValueSatisfying(this::requireDeletion);
       assertThat(lookUpTopic(TOPIC)).matches(Result::isSuccess);
+    }
+  }
+
+  /** The client repeats a request whose connection closes, so none of it may have been applied. */
+  @Test
+  void appliesNoPartOfAlterBeforeClosingConnection() {
+    fixture.createTopic("other");
+    for (int round = 1; round <= 60; round++) {
+      SimulatedKafkaClient client = connectClient(round % 3, JAVA);
+      fixture.runSeconds(2);
+      var request = buildUpdate(TOPIC, "retention.ms", round + "000");
+      var otherRequest = buildUpdate("other", "retention.ms", round + "000");
+      request.resources().add(otherRequest.resources().iterator().next().duplicate());
+
+      connectClient(0, JAVA).sendRequest(buildUpdate(TOPIC, "retention.ms", "-1"), 1);
+      fixture.simulator.runFor(Duration.ofNanos(round * 20_000L));
+      client.sendRequest(request, 1);
+
+      Optional<ApiMessage> response = client.awaitResponse();
+      if (response.isPresent()) {
+        assertThat(((IncrementalAlterConfigsResponseData) response.get()).responses())
+            .allMatch(topic -> topic.errorCode() == 0);
+      } else {
+        fixture.runSeconds(1);
+        assertThat(lookUpTopic("other").getValue().getConfig().getRetentionMillis())
+            .isNotEqualTo(round * 1000L);
+      }
     }
   }
 
@@ -243,23 +268,5 @@ class ChangeFenceInvariantTest {
   private void requireDeletion(ApiMessage response) {
     assertThat(((DeleteTopicsResponseData) response).responses())
         .allMatch(topic -> topic.errorCode() == 0);
-  }
-
-  /** A trim to offset 0 changes nothing, and reports the start offset. */
-  private long findStartOffset() {
-    return fixture.<Long>requireSuccess(
-        callback -> fixture.admin.trimRange(new TopicRange(TOPIC, 0), 0, callback));
-  }
-
-  private SimulatedKafkaClient connectClient(int brokerIndex, String softwareName) {
-    return new SimulatedKafkaClient(
-        fixture.cluster,
-        fixture.client.getEnvironment(),
-        fixture.cluster.getBrokers().get(brokerIndex),
-        softwareName);
-  }
-
-  private Result<TopicInfo> lookUpTopic(String name) {
-    return fixture.simulator.awaitResult(callback -> fixture.admin.lookupTopic(name, callback));
   }
 }

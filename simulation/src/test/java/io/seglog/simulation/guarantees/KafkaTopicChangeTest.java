@@ -9,7 +9,6 @@ import static io.seglog.simulation.guarantees.KafkaAdminRequests.buildUpdate;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.seglog.client.admin.AdminCore;
-import io.seglog.protocol.Result;
 import io.seglog.protocol.message.ClusterSetting;
 import io.seglog.protocol.message.TopicInfo;
 import io.seglog.simulation.SimulatedKafkaClient;
@@ -32,11 +31,9 @@ import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Kafka's topic changes are atomic, and their responses tell what happened. */
-class KafkaTopicChangeTest {
-  private static final String LIBRDKAFKA = "librdkafka";
+class KafkaTopicChangeTest extends TopicChangeTestBase {
   private static final String RETENTION = "retention.ms";
 
-  private final ClusterFixture fixture = new ClusterFixture(3, settings -> settings);
   private final SimulatedKafkaClient client = connectClient(0, LIBRDKAFKA);
 
   @Test
@@ -161,17 +158,5 @@ class KafkaTopicChangeTest {
     fixture.<Map<String, String>>requireSuccess(callback ->
         fixture.admin.changeClusterSettings(
             ClusterSetting.Kind.TOPIC_DEFAULT, Map.of(RETENTION, millis), Set.of(), callback));
-  }
-
-  private SimulatedKafkaClient connectClient(int brokerIndex, String softwareName) {
-    return new SimulatedKafkaClient(
-        fixture.cluster,
-        fixture.client.getEnvironment(),
-        fixture.cluster.getBrokers().get(brokerIndex),
-        softwareName);
-  }
-
-  private Result<TopicInfo> lookUpTopic(String name) {
-    return fixture.simulator.awaitResult(callback -> fixture.admin.lookupTopic(name, callback));
   }
 }

@@ -21,7 +21,6 @@ import io.seglog.protocol.message.Empty;
 import io.seglog.protocol.message.ErrorCode;
 import io.seglog.protocol.message.Hello;
 import io.seglog.protocol.message.Operation;
-import io.seglog.protocol.message.TopicInfo;
 import io.seglog.protocol.message.TrimRange;
 import io.seglog.runtime.rpc.Endpoint;
 import io.seglog.runtime.rpc.RpcNode;
@@ -44,10 +43,8 @@ import org.junit.jupiter.params.provider.ValueSource;
  * A copy of a request arrives after the client has repeated it elsewhere and made other changes. A
  * Kafka copy is sent on a connection that was opened before, and that is never closed.
  */
-class LateTopicChangeTest {
-  private static final String LIBRDKAFKA = "librdkafka";
+class LateTopicChangeTest extends TopicChangeTestBase {
 
-  private final ClusterFixture fixture = new ClusterFixture(3, settings -> settings);
   private final RpcNode rpc =
       new RpcNode(fixture.simulator.createEnvironment("late"), Hello.getDefaultInstance());
 
@@ -305,23 +302,5 @@ class LateTopicChangeTest {
   private void recreateTopic() {
     fixture.<Empty>requireSuccess(callback -> fixture.admin.deleteTopic(TOPIC, callback));
     fixture.createTopic(TOPIC);
-  }
-
-  /** A trim to offset 0 changes nothing, and reports the start offset. */
-  private long findStartOffset() {
-    return fixture.<Long>requireSuccess(
-        callback -> fixture.admin.trimRange(new TopicRange(TOPIC, 0), 0, callback));
-  }
-
-  private SimulatedKafkaClient connectClient(int brokerIndex, String softwareName) {
-    return new SimulatedKafkaClient(
-        fixture.cluster,
-        fixture.client.getEnvironment(),
-        fixture.cluster.getBrokers().get(brokerIndex),
-        softwareName);
-  }
-
-  private Result<TopicInfo> lookUpTopic(String name) {
-    return fixture.simulator.awaitResult(callback -> fixture.admin.lookupTopic(name, callback));
   }
 }
