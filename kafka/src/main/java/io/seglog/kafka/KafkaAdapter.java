@@ -48,6 +48,7 @@ final class KafkaAdapter {
   private final ApiRegistry registry = new ApiRegistry();
   private final long memoryBytes;
   private final MemoryBudget requestMemory;
+  private final MemoryBudget waitingFrameMemory;
   private final TopicCatalog catalog;
   private final LoopAppenders appenders;
   private final ProducerDrain producerDrain;
@@ -65,6 +66,7 @@ final class KafkaAdapter {
     new GroupApis(registry, context.getEventLoop(), broker.groups()).registerApis();
     memoryBytes = context.getSettings().getValue(KafkaSettings.MEMORY_BYTES);
     requestMemory = broker.requestMemory();
+    waitingFrameMemory = new MemoryBudget(context.getLoopMemoryBytes());
     var directory = new TopicDirectory(context);
     var operations = new AdminOperations(context, directory, context.createTopicAdmin());
     var metadata =
@@ -99,7 +101,8 @@ final class KafkaAdapter {
   ConnectionHandler adoptConnection(
       Connection connection, ByteBuf firstFrame, Runnable closeListener) {
     var handler =
-        new KafkaConnection(environment, connection, registry, memoryBytes, requestMemory);
+        new KafkaConnection(
+            environment, connection, registry, memoryBytes, requestMemory, waitingFrameMemory);
     connections.add(handler);
     handler.setFinishListener(() -> connections.remove(handler));
     handler.addCloseListener(closeListener);

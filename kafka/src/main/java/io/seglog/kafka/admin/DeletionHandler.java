@@ -5,6 +5,7 @@ import io.seglog.kafka.cluster.KafkaErrors;
 import io.seglog.kafka.cluster.TopicSelector;
 import io.seglog.kafka.connection.ApiRegistry;
 import io.seglog.kafka.connection.KafkaCall;
+import io.seglog.kafka.connection.KeyedArrayCost;
 import io.seglog.protocol.RangeId;
 import io.seglog.protocol.Result;
 import io.seglog.protocol.TopicId;
@@ -23,6 +24,7 @@ import org.apache.kafka.common.message.DeleteRecordsRequestData.DeleteRecordsPar
 import org.apache.kafka.common.message.DeleteRecordsRequestData.DeleteRecordsTopic;
 import org.apache.kafka.common.message.DeleteRecordsResponseData;
 import org.apache.kafka.common.message.DeleteRecordsResponseData.DeleteRecordsPartitionResult;
+import org.apache.kafka.common.message.DeleteRecordsResponseData.DeleteRecordsPartitionResultCollection;
 import org.apache.kafka.common.message.DeleteRecordsResponseData.DeleteRecordsTopicResult;
 import org.apache.kafka.common.message.DeleteTopicsRequestData;
 import org.apache.kafka.common.message.DeleteTopicsResponseData;
@@ -149,7 +151,12 @@ public record DeletionHandler(AdminOperations operations) {
                                                 .error()
                                                 .code()))),
                     partitions -> {
-                      var response = new DeleteRecordsTopicResult().setName(request.name());
+                      var response =
+                          new DeleteRecordsTopicResult()
+                              .setName(request.name())
+                              .setPartitions(
+                                  new DeleteRecordsPartitionResultCollection(
+                                      partitions.size() + KeyedArrayCost.PRESIZE_MARGIN));
                       response.partitions().addAll(partitions);
                       callback.accept(response);
                     }));

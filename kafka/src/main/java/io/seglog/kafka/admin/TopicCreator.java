@@ -7,6 +7,7 @@ import io.seglog.kafka.cluster.TopicSelector;
 import io.seglog.kafka.connection.ApiRegistry;
 import io.seglog.kafka.connection.KafkaCall;
 import io.seglog.kafka.connection.KafkaSettings;
+import io.seglog.kafka.connection.KeyedArrayCost;
 import io.seglog.metadata.admin.LeaderSuggester;
 import io.seglog.metadata.operation.ConfigEntries;
 import io.seglog.metadata.operation.OperationValidator;
@@ -32,6 +33,7 @@ import org.apache.kafka.common.message.CreateTopicsRequestData.CreatableTopic;
 import org.apache.kafka.common.message.CreateTopicsResponseData;
 import org.apache.kafka.common.message.CreateTopicsResponseData.CreatableTopicConfigs;
 import org.apache.kafka.common.message.CreateTopicsResponseData.CreatableTopicResult;
+import org.apache.kafka.common.message.CreateTopicsResponseData.CreatableTopicResultCollection;
 import org.apache.kafka.common.message.DescribeConfigsResponseData.DescribeConfigsResourceResult;
 import org.apache.kafka.common.protocol.ApiKeys;
 import org.apache.kafka.common.protocol.Errors;
@@ -89,7 +91,11 @@ public record TopicCreator(AdminOperations operations) {
         List.copyOf(request.topics()),
         (topic, done) -> createTopic(topic, options, suggester, done),
         results -> {
-          var response = new CreateTopicsResponseData();
+          var response =
+              new CreateTopicsResponseData()
+                  .setTopics(
+                      new CreatableTopicResultCollection(
+                          results.size() + KeyedArrayCost.PRESIZE_MARGIN));
           response.topics().addAll(results);
           call.sendResponse(response);
         });

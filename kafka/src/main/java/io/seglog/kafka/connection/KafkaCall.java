@@ -13,8 +13,15 @@ public final class KafkaCall<R extends AbstractRequest> {
   private final RequestHeader header;
   private final R request;
   private final ResponseQueue.Slot slot;
+  private final int decodedBytes;
 
-  KafkaCall(KafkaConnection connection, RequestHeader header, R request, ResponseQueue.Slot slot) {
+  KafkaCall(
+      KafkaConnection connection,
+      RequestHeader header,
+      R request,
+      ResponseQueue.Slot slot,
+      int decodedBytes) {
+    this.decodedBytes = decodedBytes;
     this.connection = connection;
     this.header = header;
     this.request = request;
@@ -41,6 +48,19 @@ public final class KafkaCall<R extends AbstractRequest> {
   /** Returns the call's part of {@code request.memory.bytes}, which it holds until it completes. */
   public MemoryBudget.Reservation getReservation() {
     return slot.getReservation();
+  }
+
+  /** Returns the estimated heap of the decoded request, without what its handler builds. */
+  public int getDecodedBytes() {
+    return decodedBytes;
+  }
+
+  /**
+   * Reduces the reservation to {@code retainedBytes}, unless the call is complete. A call must do
+   * so before it waits for other clients, whose requests may need the memory.
+   */
+  public void shrinkReservation(long retainedBytes) {
+    slot.shrinkReservation(retainedBytes);
   }
 
   /**
@@ -93,6 +113,6 @@ public final class KafkaCall<R extends AbstractRequest> {
   }
 
   <T extends AbstractRequest> KafkaCall<T> castRequest(Class<T> requestClass) {
-    return new KafkaCall<>(connection, header, requestClass.cast(request), slot);
+    return new KafkaCall<>(connection, header, requestClass.cast(request), slot, decodedBytes);
   }
 }

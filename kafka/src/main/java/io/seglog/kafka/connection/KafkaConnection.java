@@ -52,6 +52,7 @@ public final class KafkaConnection implements ConnectionHandler, AppendGate.Sour
   private final long maxRequestHeapBytes;
   private final MemoryBudget requestMemory;
   private final ResponseQueue responses;
+  private final RequestGate requestGate;
   private final Map<Class<?>, Object> statesByClass = new LinkedHashMap<>(4);
   private final List<Runnable> closeListeners = new ArrayList<>(0);
   private ClientLibrary clientLibrary = ClientLibrary.OTHER;
@@ -66,6 +67,7 @@ public final class KafkaConnection implements ConnectionHandler, AppendGate.Sour
   private @Nullable Consumer<byte[]> tokenHandler;
   private Runnable finishListener = () -> {};
   private int pauseCount;
+  private boolean closePending;
   private boolean closed;
 
   public KafkaConnection(
@@ -73,13 +75,21 @@ public final class KafkaConnection implements ConnectionHandler, AppendGate.Sour
       Connection connection,
       ApiRegistry registry,
       long maxRequestHeapBytes,
-      MemoryBudget requestMemory) {
+      MemoryBudget requestMemory,
+      MemoryBudget waitingFrameMemory) {
     this.requestMemory = requestMemory;
     this.connection = connection;
     this.registry = registry;
     this.maxRequestHeapBytes = maxRequestHeapBytes;
     startNanos = environment.clock().getNanoTime();
-    responses = new ResponseQueue(connection, requestMemory);
+    responses = new ResponseQueue(connection);
+    requestGate =
+        new RequestGate(
+            environment.eventLoop(),
+            responses,
+            requestMemory,
+            waitingFrameMemory,
+            this::handleDelayedRequest);
     this.environment = environment;
     sendTimeBound = new SendTimeBound(environment, responses, startNanos);
     // A producer with acks=0 closes as soon as its socket has taken the last request.
@@ -97,7 +107,8 @@ public final class KafkaConnection implements ConnectionHandler, AppendGate.Sour
 
   public void sendToken(byte[] token) {
     completeCall(
-        responses.reserveSlot(0), connection.allocateFrame(token.length).writeBytes(token));
+        responses.reserveSlot(0, openReservation()),
+        connection.allocateFrame(token.length).writeBytes(token));
   }
 
   public void setGuard(CallGuard guard) {
@@ -107,6 +118,7 @@ public final class KafkaConnection implements ConnectionHandler, AppendGate.Sour
   /** Lifts the size limit of the handshake, and applies the quotas of the client's principal. */
   public void setAuthenticated(TopicAuthorizer authorizer) {
     this.authorizer = authorizer;
+    requestGate.setPrincipal(authorizer.getPrincipal().getName());
     connection.setMaxFrameBytes(Frames.MAX_SIZE_BYTES);
     appendGate = new AppendGate(environment, authorizer.getPrincipal(), this);
   }
@@ -122,7 +134,17 @@ public final class KafkaConnection implements ConnectionHandler, AppendGate.Sour
 
   /** Returns whether requests may wait unread because of this broker's backpressure. */
   public boolean isReadingPaused() {
-    return pauseCount > 0 || responses.isFull();
+    return pauseCount > 0 || responses.isFull() || hasDelayedRequest();
+  }
+
+  /** Returns whether a request has been read, but waits for {@code request.memory.bytes}. */
+  public boolean hasDelayedRequest() {
+    return requestGate.hasWaitingFrame();
+  }
+
+  /** Returns an empty reservation of {@code request.memory.bytes} in this client's account. */
+  public MemoryBudget.Reservation openReservation() {
+    return requestGate.openReservation();
   }
 
   /** Returns null if security is off. */
@@ -238,13 +260,13 @@ public final class KafkaConnection implements ConnectionHandler, AppendGate.Sour
     short version = buffer.getShort(Short.BYTES);
     if (ApiKeys.hasId(keyId) && registry.isSupported(ApiKeys.forId(keyId), version)) {
       if (guard.admitApi(ApiKeys.forId(keyId))) {
-        handleRequest(buffer);
+        handleRequest(buffer, null);
       }
     } else if (keyId == ApiKeys.API_VERSIONS.id) {
       // A newer client reads this refusal as version 0, and retries with a listed version.
       ApiMessage refusal = registry.listVersions(Errors.UNSUPPORTED_VERSION);
       completeCall(
-          responses.reserveSlot(0),
+          responses.reserveSlot(0, openReservation()),
           encodeResponse(buffer.getInt(Integer.BYTES), refusal, (short) 0));
     } else {
       throw new MalformedDataException(RequestNames.describeFrame(buffer) + " is not supported");
@@ -264,6 +286,16 @@ public final class KafkaConnection implements ConnectionHandler, AppendGate.Sour
       // A producer with acks=0 does not send it again.
       appendGate.releaseHeldFrame();
     }
+    requestGate.close();
+    if (hasDelayedRequest()) {
+      closePending = true;
+      responses.close();
+    } else {
+      completeClose();
+    }
+  }
+
+  private void completeClose() {
     closed = true;
     closeListeners.forEach(Runnable::run);
     responses.close();
@@ -308,7 +340,23 @@ public final class KafkaConnection implements ConnectionHandler, AppendGate.Sour
     }
   }
 
-  private void handleRequest(ByteBuffer buffer) {
+  private void handleDelayedRequest(ByteBuffer buffer, MemoryBudget.Reservation reservation) {
+    try {
+      handleRequest(buffer, reservation);
+    } catch (RuntimeException e) {
+      LOG.warn("closing the connection to {}: cannot handle a request", getRemoteAddress(), e);
+      reservation.release();
+      connection.close();
+    }
+    updateReading();
+    if (closePending) {
+      completeClose();
+    }
+  }
+
+  /** {@code grantedReservation} is null unless the request has waited for it. */
+  private void handleRequest(
+      ByteBuffer buffer, MemoryBudget.@Nullable Reservation grantedReservation) {
     var reader = new RequestReader(buffer, maxRequestHeapBytes);
     RequestHeader header;
     AbstractRequest request;
@@ -321,35 +369,49 @@ public final class KafkaConnection implements ConnectionHandler, AppendGate.Sour
       handlerBytes =
           RequestScanner.estimateHandlerBytes(
               header.apiKey(), header.apiVersion(), buffer, requestMemory.getLimitBytes());
-      request = AbstractRequest.parseRequest(header.apiKey(), header.apiVersion(), reader).request;
+      request = RequestDecoder.decodeRequest(header.apiKey(), header.apiVersion(), reader);
     } catch (RuntimeException e) {
       throw new MalformedDataException(
           RequestNames.describeFrame(buffer) + " is malformed: " + Failures.quoteText(e.toString()),
           e);
     }
-    ResponseQueue.Slot slot = responses.reserveSlot(buffer.limit() + reader.getHeapBytes());
-    sendTimeBound.recordRequest(slot, header.apiKey(), clientLibrary);
-    var call = new KafkaCall<>(this, header, request, slot);
     long heapBytes = reader.getHeapBytes() + handlerBytes;
-    if (!responses.tryReserveHeap(slot, heapBytes, header.apiKey() == ApiKeys.PRODUCE)) {
-      logRefusal(
-          header,
-          new ApiException(
-              "it needs heapBytes=%d, and reservedBytes=%d of request.memory.bytes=%d are in use"
-                  .formatted(
-                      heapBytes, requestMemory.getReservedBytes(), requestMemory.getLimitBytes())));
-      // Clients repeat a request after a disconnect, but many APIs have no retriable error.
-      call.closeConnection();
+    MemoryBudget.Reservation reservation =
+        grantedReservation != null
+            ? grantedReservation
+            : requestGate.tryAdmitRequest(heapBytes, header.apiKey() == ApiKeys.PRODUCE);
+    if (reservation == null) {
+      delayRequest(header, buffer.rewind(), heapBytes);
       return;
     }
+    ResponseQueue.Slot slot =
+        responses.reserveSlot(buffer.limit() + reader.getHeapBytes(), reservation);
+    sendTimeBound.recordRequest(slot, header.apiKey(), clientLibrary);
+    var call = new KafkaCall<>(this, header, request, slot, reader.getHeapBytes());
     // The guard may replace the registry, so the field is read only when the handler runs.
     try {
       guard.admitCall(call, () -> registry.dispatchCall(call));
     } catch (RuntimeException e) {
-      slot.getReservation().release();
+      reservation.release();
       throw e;
     }
     usedApis.add(header.apiKey());
+  }
+
+  private void delayRequest(RequestHeader header, ByteBuffer frame, long heapBytes) {
+    boolean isProduce = header.apiKey() == ApiKeys.PRODUCE;
+    if (!requestGate.tryDelayFrame(frame, heapBytes, isProduce)) {
+      logRefusal(
+          header,
+          new ApiException(
+              "request.memory.bytes=%d lacks its heapBytes=%d, and waiting frames fill %s"
+                  .formatted(
+                      requestMemory.getLimitBytes(), heapBytes, KafkaSettings.MEMORY_BYTES.key())));
+      connection.close();
+    } else if (isProduce) {
+      // A graceful stop waits only for the connections of producers.
+      usedApis.add(ApiKeys.PRODUCE);
+    }
   }
 
   /** Logs the first refusal of each API. */

@@ -1,11 +1,16 @@
 package io.seglog.kafka.connection;
 
+import java.util.Arrays;
+
 /**
- * Predicts the steps that Kafka's message classes take to collect the entries of one array. Their
+ * Replays the steps that Kafka's message classes take to collect the entries of one array. Their
  * hash tables probe linearly without mixing the hash, and empty themselves entry by entry to grow.
  * That is cubic for equal or colliding keys, and cannot be interrupted.
  */
-final class KeyedArrayCost {
+public final class KeyedArrayCost {
+  /** Kafka's table grows before its last expected entry, unless it is presized for one more. */
+  public static final int PRESIZE_MARGIN = 1;
+
   /** A decoder presizes its table for at most this many entries. */
   private static final int MAX_PRESIZED_COUNT = 1000;
 
@@ -14,9 +19,12 @@ final class KeyedArrayCost {
   /** Moving an entry takes several times as long as inspecting a slot. */
   private static final int STEPS_PER_RESEAT = 4;
 
+  private static final int NO_ENTRY = -1;
+
   private final int[] hashes;
   private final long maxStepCount;
   private long stepCount;
+  private int[] indexesBySlot = {};
 
   private KeyedArrayCost(int[] hashes, long maxStepCount) {
     this.hashes = hashes;
@@ -28,49 +36,73 @@ final class KeyedArrayCost {
    * the same keys if that takes more. Stops counting soon after {@code maxStepCount}.
    */
   static long countSteps(int[] hashes, int declaredCount, long maxStepCount) {
-    int decoderCapacity = 2 * Math.min(declaredCount, MAX_PRESIZED_COUNT) + 1;
-    return Math.max(
-        new KeyedArrayCost(hashes, maxStepCount).fillTables(decoderCapacity),
-        new KeyedArrayCost(hashes, maxStepCount).fillTables(MIN_CAPACITY));
+    long decoderStepCount =
+        new KeyedArrayCost(hashes, maxStepCount)
+            .fillTables(computeCapacity(Math.min(declaredCount, MAX_PRESIZED_COUNT)));
+    return decoderStepCount > maxStepCount
+        ? decoderStepCount
+        : Math.max(
+            decoderStepCount, new KeyedArrayCost(hashes, maxStepCount).fillTables(MIN_CAPACITY));
+  }
+
+  /** Returns the steps for a table that is presized for all its entries. */
+  static long countPresizedSteps(int[] hashes, long maxStepCount) {
+    var cost = new KeyedArrayCost(hashes, maxStepCount);
+    cost.insertEntries(hashes.length, computeCapacity(hashes.length + PRESIZE_MARGIN));
+    return cost.stepCount;
+  }
+
+  private static int computeCapacity(int expectedCount) {
+    return Math.max(MIN_CAPACITY, 2 * expectedCount + 1);
   }
 
   private long fillTables(int initialCapacity) {
-    for (int capacity = Math.max(MIN_CAPACITY, initialCapacity); ; capacity = 2 * capacity + 1) {
+    for (int capacity = initialCapacity; ; capacity = computeCapacity(capacity)) {
       int entryCount = Math.min(hashes.length, capacity / 2 - 1);
-      int[] probeCounts = insertEntries(entryCount, capacity);
+      insertEntries(entryCount, capacity);
       if (entryCount == hashes.length || stepCount > maxStepCount) {
         return stepCount;
       }
-      countRemovals(probeCounts);
-    }
-  }
-
-  /** Returns for each slot how many probes its entry needed, or 0 if it is empty. */
-  private int[] insertEntries(int entryCount, int capacity) {
-    var probeCounts = new int[capacity];
-    for (int index = 0; index < entryCount && stepCount <= maxStepCount; index++) {
-      int slot = (hashes[index] & Integer.MAX_VALUE) % capacity;
-      int probeCount = 1;
-      for (; probeCounts[slot] != 0; probeCount++) {
-        slot = slot + 1 == capacity ? 0 : slot + 1;
+      for (int index = 0; index < entryCount && stepCount <= maxStepCount; index++) {
+        removeEntry(index);
       }
-      probeCounts[slot] = probeCount;
-      stepCount += probeCount;
     }
-    return probeCounts;
   }
 
-  /** Removing an entry reseats each later one of its run, whose probes halve on average. */
-  private void countRemovals(int[] probeCounts) {
-    int firstEmptySlot = 0;
-    while (probeCounts[firstEmptySlot] != 0) {
-      firstEmptySlot++;
+  private void insertEntries(int entryCount, int capacity) {
+    indexesBySlot = new int[capacity];
+    Arrays.fill(indexesBySlot, NO_ENTRY);
+    for (int index = 0; index < entryCount && stepCount <= maxStepCount; index++) {
+      indexesBySlot[findSlot(index, NO_ENTRY)] = index;
     }
-    long runLength = 0;
-    for (int step = 1; step < probeCounts.length; step++) {
-      int probeCount = probeCounts[(firstEmptySlot + step) % probeCounts.length];
-      runLength = probeCount == 0 ? 0 : runLength + 1;
-      stepCount += runLength * (STEPS_PER_RESEAT + probeCount / 2);
+  }
+
+  /** Removing an entry reseats each later one of its run. */
+  private void removeEntry(int index) {
+    int slot = findSlot(index, index);
+    indexesBySlot[slot] = NO_ENTRY;
+    for (slot = getNextSlot(slot);
+        indexesBySlot[slot] != NO_ENTRY && stepCount <= maxStepCount;
+        slot = getNextSlot(slot)) {
+      int laterIndex = indexesBySlot[slot];
+      indexesBySlot[slot] = NO_ENTRY;
+      indexesBySlot[findSlot(laterIndex, NO_ENTRY)] = laterIndex;
+      stepCount += STEPS_PER_RESEAT;
     }
+  }
+
+  /** Returns the first slot that holds {@code content}, in the probe sequence of {@code index}. */
+  private int findSlot(int index, int content) {
+    int slot = (hashes[index] & Integer.MAX_VALUE) % indexesBySlot.length;
+    int probeCount = 1;
+    for (; indexesBySlot[slot] != content; probeCount++) {
+      slot = getNextSlot(slot);
+    }
+    stepCount += probeCount;
+    return slot;
+  }
+
+  private int getNextSlot(int slot) {
+    return slot + 1 == indexesBySlot.length ? 0 : slot + 1;
   }
 }

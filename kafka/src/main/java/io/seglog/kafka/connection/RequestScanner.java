@@ -33,8 +33,8 @@ final class RequestScanner {
   /** A step takes a few nanoseconds. Names that differ only in a counter need the most. */
   private static final long MAX_STEPS_PER_BYTE = 2048;
 
-  /** Consecutive indexes fill one run of slots, and an entry may have only four bytes. */
-  private static final long EXTRA_STEPS_PER_PARTITION = 16_384;
+  /** A few hundred short names with a counter need more steps per byte than any longer list. */
+  private static final long BASE_STEP_COUNT = 1L << 22;
 
   private static final long MAX_STEP_COUNT = 1L << 29;
 
@@ -47,13 +47,17 @@ final class RequestScanner {
   private static final Map<String, List<String>> PAYLOAD_KEYS =
       Map.of("owned_partitions", List.of("topic"), "assigned_partitions", List.of("topic"));
 
-  private long maxStepCount;
+  /** The array whose tables the broker presizes, in the request and in the response. */
+  private final String presizedArrayName;
+
+  private final long maxStepCount;
   private final long maxHeapBytes;
   private long stepCount;
   private long heapBytes;
 
-  private RequestScanner(int sizeBytes, long maxHeapBytes) {
-    maxStepCount = Math.min(MAX_STEPS_PER_BYTE * sizeBytes, MAX_STEP_COUNT);
+  private RequestScanner(ApiKeys key, int sizeBytes, long maxHeapBytes) {
+    presizedArrayName = key == ApiKeys.CREATE_TOPICS ? "topics" : "partitions";
+    maxStepCount = Math.min(BASE_STEP_COUNT + MAX_STEPS_PER_BYTE * sizeBytes, MAX_STEP_COUNT);
     this.maxHeapBytes = maxHeapBytes;
   }
 
@@ -68,7 +72,7 @@ final class RequestScanner {
       // It has no keyed array, and its sessions count their own partitions.
       return 0;
     }
-    var scanner = new RequestScanner(body.remaining(), maxHeapBytes);
+    var scanner = new RequestScanner(key, body.remaining(), maxHeapBytes);
     scanner.scanStruct(
         key.messageType.requestSchemas()[version], body.duplicate(), getKeyFields(key), List.of());
     return scanner.heapBytes;
@@ -196,11 +200,10 @@ final class RequestScanner {
   }
 
   private void countSteps(String arrayName, int[] hashes, int declaredCount) {
-    if (arrayName.equals("partitions")) {
-      maxStepCount =
-          Math.min(maxStepCount + EXTRA_STEPS_PER_PARTITION * hashes.length, MAX_STEP_COUNT);
-    }
-    stepCount += KeyedArrayCost.countSteps(hashes, declaredCount, maxStepCount - stepCount);
+    stepCount +=
+        arrayName.equals(presizedArrayName)
+            ? KeyedArrayCost.countPresizedSteps(hashes, maxStepCount - stepCount)
+            : KeyedArrayCost.countSteps(hashes, declaredCount, maxStepCount - stepCount);
     if (stepCount > maxStepCount) {
       throw new MalformedDataException(
           "array=%s with entryCount=%d has too many repeated or colliding keys"

@@ -11,12 +11,6 @@ final class ResponseQueue {
   private static final int MAX_CALL_COUNT = 64;
   private static final int MAX_SIZE_BYTES = 8 << 20;
 
-  /** The largest request that is admitted while others have exhausted the budget. */
-  private static final int GUARANTEED_HEAP_BYTES = 16 << 10;
-
-  /** The same for Produce, which may have no retry, and which the write pipeline throttles. */
-  private static final int GUARANTEED_PRODUCE_HEAP_BYTES = 256 << 10;
-
   /** The position of one response. Its size is that of the request, then that of the response. */
   static final class Slot {
     private final MemoryBudget.Reservation reservation;
@@ -32,41 +26,34 @@ final class ResponseQueue {
     MemoryBudget.Reservation getReservation() {
       return reservation;
     }
+
+    void shrinkReservation(long maxBytes) {
+      if (!complete) {
+        reservation.resize(Math.clamp(maxBytes, 0, reservation.getSizeBytes()));
+      }
+    }
   }
 
   private final Connection connection;
   private final ArrayDeque<Slot> slots = new ArrayDeque<>(2);
-  private final MemoryBudget memory;
   private long sizeBytes;
   private boolean exceedsBudget;
   private boolean closed;
 
-  ResponseQueue(Connection connection, MemoryBudget memory) {
-    this.memory = memory;
+  ResponseQueue(Connection connection) {
     this.connection = connection;
   }
 
-  Slot reserveSlot(int requestSizeBytes) {
-    var slot = new Slot(memory.openReservation());
+  Slot reserveSlot(int requestSizeBytes, MemoryBudget.Reservation reservation) {
+    var slot = new Slot(reservation);
     resizeSlot(slot, requestSizeBytes);
     slots.add(slot);
     return slot;
   }
 
-  /**
-   * Reserves the heap of a request until its response is sent, or returns false. A small request is
-   * admitted beyond the budget, but no other follows it until all are answered.
-   */
-  boolean tryReserveHeap(Slot slot, long heapBytes, boolean isProduce) {
-    if (slot.reservation.tryGrow(heapBytes)) {
-      return true;
-    }
-    if (heapBytes > (isProduce ? GUARANTEED_PRODUCE_HEAP_BYTES : GUARANTEED_HEAP_BYTES)) {
-      return false;
-    }
-    slot.reservation.resize(heapBytes);
+  /** Makes the queue full until the next request and all earlier ones are answered. */
+  void markOverBudget() {
     exceedsBudget = true;
-    return true;
   }
 
   /** Runs {@code task} once a response in {@code slot} would be sent or discarded at once. */

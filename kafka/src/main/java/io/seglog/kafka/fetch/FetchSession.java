@@ -217,8 +217,23 @@ final class FetchSession {
     }
     sentPartitions.forEach(SessionPartition::resendUnlessConsumed);
     sentPartitions.clear();
+    releaseEntries(call);
     fetch = new PendingFetch(context, call, maxResponseBytes, quota, advanceTask::requestRun);
     checkLeadership();
+  }
+
+  /** The session counts its partitions, so a waiting request needs only its fixed-size fields. */
+  private static void releaseEntries(KafkaCall<FetchRequest> call) {
+    call.getRequest()
+        .data()
+        .setTopics(List.of())
+        .setForgottenTopicsData(List.of())
+        .setClusterId(null)
+        .setReplicaState(new FetchRequestData.ReplicaState())
+        .unknownTaggedFields()
+        .clear();
+    call.getHeader().data().unknownTaggedFields().clear();
+    call.shrinkReservation(0);
   }
 
   /**

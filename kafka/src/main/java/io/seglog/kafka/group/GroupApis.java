@@ -19,6 +19,8 @@ import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.stream.Stream;
 import org.apache.kafka.common.errors.ApiException;
+import org.apache.kafka.common.message.JoinGroupRequestData.JoinGroupRequestProtocol;
+import org.apache.kafka.common.message.SyncGroupRequestData.SyncGroupRequestAssignment;
 import org.apache.kafka.common.protocol.ApiKeys;
 import org.apache.kafka.common.protocol.ApiMessage;
 import org.apache.kafka.common.requests.AbstractRequest;
@@ -209,8 +211,10 @@ public record GroupApis(ApiRegistry registry, EventLoop connectionLoop, GroupSer
                       name,
                       Result.forwardFailure(
                           callback,
-                          group ->
-                              runMembershipHandler(handler, group, client, request, callback)));
+                          group -> {
+                            runMembershipHandler(handler, group, client, request, callback);
+                            releaseHandlerMemory(call);
+                          }));
                 } else {
                   connectionLoop.execute(connection::close);
                   callback.accept(
@@ -219,6 +223,22 @@ public record GroupApis(ApiRegistry registry, EventLoop connectionLoop, GroupSer
                 }
               });
         });
+  }
+
+  /** A join or a sync waits for the other members, while the group counts its payloads. */
+  private void releaseHandlerMemory(KafkaCall<?> call) {
+    Stream<byte[]> payloads =
+        switch (call.getRequest()) {
+          case JoinGroupRequest join ->
+              join.data().protocols().stream().map(JoinGroupRequestProtocol::metadata);
+          case SyncGroupRequest sync ->
+              sync.data().assignments().stream().map(SyncGroupRequestAssignment::assignment);
+          default -> null;
+        };
+    if (payloads != null) {
+      long payloadBytes = payloads.mapToLong(payload -> payload.length).sum();
+      connectionLoop.execute(() -> call.shrinkReservation(call.getDecodedBytes() - payloadBytes));
+    }
   }
 
   /** Returns the member and instance ids of a request that its generation does not fence. */

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNullElse;
 import io.seglog.groups.GroupService;
 import io.seglog.groups.statemachine.GroupErrors;
 import io.seglog.kafka.connection.ClientLibrary;
+import io.seglog.kafka.connection.KeyedArrayCost;
 import io.seglog.metadata.operation.OperationValidator;
 import io.seglog.protocol.Result;
 import io.seglog.protocol.message.CommittedOffset;
@@ -24,6 +25,7 @@ import org.apache.kafka.common.message.OffsetCommitResponseData.OffsetCommitResp
 import org.apache.kafka.common.message.OffsetDeleteRequestData;
 import org.apache.kafka.common.message.OffsetDeleteResponseData;
 import org.apache.kafka.common.message.OffsetDeleteResponseData.OffsetDeleteResponsePartition;
+import org.apache.kafka.common.message.OffsetDeleteResponseData.OffsetDeleteResponsePartitionCollection;
 import org.apache.kafka.common.message.OffsetDeleteResponseData.OffsetDeleteResponseTopic;
 import org.apache.kafka.common.protocol.ApiMessage;
 import org.apache.kafka.common.protocol.Errors;
@@ -137,7 +139,12 @@ record OffsetCommitHandler(GroupService groups, CommitSession session, ClientLib
     Iterator<TopicOffsets> outcomes = outcome.getTopicsList().iterator();
     for (var topic : request.topics()) {
       TopicOffsets topicOutcome = outcomes.next();
-      var responseTopic = new OffsetDeleteResponseTopic().setName(topic.name());
+      var responseTopic =
+          new OffsetDeleteResponseTopic()
+              .setName(topic.name())
+              .setPartitions(
+                  new OffsetDeleteResponsePartitionCollection(
+                      topic.partitions().size() + KeyedArrayCost.PRESIZE_MARGIN));
       for (var partition : topic.partitions()) {
         responseTopic
             .partitions()

@@ -57,7 +57,7 @@ record PartitionPager(TopicDescriber describer, TopicAdmin admin, PendingDescrip
     FanOut.<TopicSelector, TopicLookup>collectValues(
         names.stream().limit(MAX_TOPIC_COUNT + 1).map(TopicSelector::ofName).toList(),
         (topic, done) ->
-            describer.lookUpTopic(topic, lookup -> done.accept(pending.retainLookup(lookup))),
+            describer.lookUpTopic(topic, lookup -> done.accept(pending.retainLookup(call, lookup))),
         lookups ->
             pending.scheduleResponse(
                 call,

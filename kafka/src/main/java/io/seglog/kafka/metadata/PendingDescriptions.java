@@ -22,6 +22,8 @@ final class PendingDescriptions {
   /** The reservation of a request's entry covers a topic of this size. */
   private static final int MAX_UNCOUNTED_ROUTE_COUNT = 2;
 
+  private static final int GUARANTEED_MEMORY_DIVISOR = 4;
+
   private static final class SharedTopic {
     final MemoryBudget.Reservation reservation;
     int requestCount;
@@ -31,12 +33,18 @@ final class PendingDescriptions {
     }
   }
 
-  private final MemoryBudget memory;
+  /** Lookups within this budget are kept although other uses have filled that of requests. */
+  private final MemoryBudget guaranteedMemory;
+
   private final ConcurrencyLimiter responseLimiter;
   private final IdentityHashMap<TopicInfo, SharedTopic> sharedTopics = new IdentityHashMap<>();
 
   PendingDescriptions(AdapterContext context) {
-    memory = context.broker().requestMemory();
+    guaranteedMemory =
+        new MemoryBudget(
+            context.broker().requestMemory().getLimitBytes()
+                / GUARANTEED_MEMORY_DIVISOR
+                / context.broker().dataLoops().size());
     responseLimiter = new ConcurrencyLimiter(context.getEventLoop(), 1);
   }
 
@@ -44,20 +52,27 @@ final class PendingDescriptions {
    * Returns {@code lookup}, which must then be passed to {@link #scheduleResponse}, or a retriable
    * failure if there is no memory to keep it.
    */
-  TopicLookup retainLookup(TopicLookup lookup) {
+  TopicLookup retainLookup(KafkaCall<?> call, TopicLookup lookup) {
     if (lookup.result().isFailure()) {
       return lookup;
     }
     TopicInfo topic = lookup.result().getValue();
     SharedTopic shared = sharedTopics.get(topic);
     if (shared == null) {
-      shared = new SharedTopic(memory.openReservation());
-      if (topic.getRoutesCount() > MAX_UNCOUNTED_ROUTE_COUNT
-          && !shared.reservation.tryGrow(TopicDirectory.estimateHeapBytes(topic))) {
+      long heapBytes =
+          topic.getRoutesCount() > MAX_UNCOUNTED_ROUTE_COUNT
+              ? TopicDirectory.estimateHeapBytes(topic)
+              : 0;
+      MemoryBudget.Reservation reservation = call.getConnection().openReservation();
+      if (heapBytes > 0 && !reservation.tryGrow(heapBytes)) {
+        reservation = guaranteedMemory.openReservation();
+      }
+      if (reservation.getSizeBytes() < heapBytes && !reservation.tryGrow(heapBytes)) {
         return new TopicLookup(
             lookup.topic(),
             Result.ofFailure(ErrorCode.OVERLOADED, "request.memory.bytes is exhausted"));
       }
+      shared = new SharedTopic(reservation);
       sharedTopics.put(topic, shared);
     }
     shared.requestCount++;

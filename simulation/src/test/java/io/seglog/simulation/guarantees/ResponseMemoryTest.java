@@ -161,7 +161,7 @@ class ResponseMemoryTest {
   }
 
   @Test
-  void servesSmallRequestsWhileWaitingOnesFillBudget() {
+  void servesSmallRequestsWhileBudgetIsFull() {
     var fetch = new FetchRequestData().setMinBytes(1).setMaxWaitMs(20_000);
     fetch
         .topics()
@@ -177,8 +177,8 @@ class ResponseMemoryTest {
     }
     fixture.runSeconds(1);
 
-    assertThat(ClusterFixture.getMetric(leader, "request_memory_bytes"))
-        .isBetween(2L << 20, 3L << 20);
+    assertThat(ClusterFixture.getMetric(leader, "request_memory_bytes")).isZero();
+    leader.findInstance().orElseThrow().context().requestMemory().openReservation().resize(3 << 20);
     assertThat(
             openConnection(leader)
                 .fetchPartition(ClusterFixture.TOPIC, "", 0)

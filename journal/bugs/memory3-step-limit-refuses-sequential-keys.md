@@ -1,0 +1,21 @@
+# The limit on hash steps refused ordinary requests
+
+**Status:** fixed
+
+**Found by:** the model-run check of the memory fixes.
+
+**Symptom:** The connection closed for a DeleteGroups of `g0` to `g479`, an OffsetDelete of four topics of 10,000 partitions, and a CreateTopics of 20,000
+`tenant-%x` names. No release had this bug.
+
+**Cause:** `KeyedArrayCost` approximated the cost of a table's growth, up to twenty times too high. The last two requests were also really expensive: growing
+one table for those 20,000 names took 7 s.
+
+**Fix:** `KeyedArrayCost` replays the removals exactly, and each request gets 2^22 steps regardless of its size. The topics of CreateTopics, and the partitions
+in the responses to OffsetDelete and DeleteRecords, go into presized tables, which never grow.
+
+**Failed attempts:** The exact replay alone still counted 2^30 steps for the topic names. A limit that high would let a request block a loop for seconds.
+
+**Cost:** A refusal takes as many replayed steps as the limit allows. Other arrays still grow, so a CreatePartitions or AlterConfigs of those 20,000 names is
+refused, and must be split.
+
+**Test:** `RequestBackpressureTest.answersRequestsWithSequentialKeys` fails without the fix. `RequestCostTest` and the reproduction of the original hang pass.

@@ -1,0 +1,136 @@
+package io.seglog.kafka.connection;
+
+import static java.util.Objects.requireNonNull;
+
+import io.seglog.runtime.EventLoop;
+import io.seglog.runtime.limits.MemoryBudget;
+import io.seglog.runtime.limits.MemoryBudget.Reservation;
+import io.seglog.runtime.limits.MemoryBudget.Threshold;
+import java.nio.ByteBuffer;
+import java.util.concurrent.TimeUnit;
+import java.util.function.BiConsumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Admits the requests of one connection to {@code request.memory.bytes}. One that does not fit
+ * waits undecoded and without a reservation, while the connection reads nothing else.
+ */
+final class RequestGate {
+  /** Leaves memory for other principals, and for building the responses of admitted requests. */
+  private static final Threshold ONLY_REQUEST = new Threshold(7 / 8.0, 5 / 8.0);
+
+  /** Lower, so that a connection without unanswered requests is served first. */
+  private static final Threshold PIPELINED_REQUEST = new Threshold(6 / 8.0, 3 / 8.0);
+
+  /** The largest request that is admitted beyond the thresholds. */
+  private static final int GUARANTEED_HEAP_BYTES = 16 << 10;
+
+  /** The same for Produce, which the write pipeline throttles. */
+  private static final int GUARANTEED_PRODUCE_HEAP_BYTES = 256 << 10;
+
+  /** Like its read buffer, a connection can always have a waiting frame of this size. */
+  private static final int GUARANTEED_FRAME_BYTES = 256 << 10;
+
+  private static final long RETRY_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(10);
+
+  private record WaitingFrame(
+      ByteBuffer bytes, long heapBytes, boolean isProduce, Reservation frameReservation) {}
+
+  private final EventLoop eventLoop;
+  private final ResponseQueue responses;
+  private final MemoryBudget requestMemory;
+  private final MemoryBudget frameMemory;
+  private final BiConsumer<ByteBuffer, Reservation> handler;
+  private MemoryBudget.Account requestAccount;
+  private MemoryBudget.Account frameAccount;
+  private @Nullable WaitingFrame waitingFrame;
+  private boolean closed;
+
+  /** {@code handler} gets each frame that has waited, and owns its reservation. */
+  RequestGate(
+      EventLoop eventLoop,
+      ResponseQueue responses,
+      MemoryBudget requestMemory,
+      MemoryBudget frameMemory,
+      BiConsumer<ByteBuffer, Reservation> handler) {
+    this.eventLoop = eventLoop;
+    this.responses = responses;
+    this.requestMemory = requestMemory;
+    this.frameMemory = frameMemory;
+    this.handler = handler;
+    requestAccount = requestMemory.createAccount();
+    frameAccount = frameMemory.createAccount();
+  }
+
+  /** Counts later requests together with those of the principal's other connections. */
+  void setPrincipal(String name) {
+    requestAccount = requestMemory.getAccount(name);
+    frameAccount = frameMemory.getAccount(name);
+  }
+
+  Reservation openReservation() {
+    return requestAccount.openReservation();
+  }
+
+  boolean hasWaitingFrame() {
+    return waitingFrame != null;
+  }
+
+  /** Returns the reservation for a request of {@code heapBytes}, or null if it must wait. */
+  @Nullable Reservation tryAdmitRequest(long heapBytes, boolean isProduce) {
+    Reservation reservation = openReservation();
+    // A larger reservation would wait for an idle broker. The thresholds admit one such at a time.
+    if (reservation.tryGrowWithin(
+        Math.min(heapBytes, requestMemory.getLimitBytes() / 2),
+        closed || responses.isEmpty() ? ONLY_REQUEST : PIPELINED_REQUEST)) {
+      return reservation;
+    }
+    if (heapBytes > (isProduce ? GUARANTEED_PRODUCE_HEAP_BYTES : GUARANTEED_HEAP_BYTES)) {
+      return null;
+    }
+    reservation.resize(heapBytes);
+    responses.markOverBudget();
+    return reservation;
+  }
+
+  /** Keeps a copy of {@code frame} until it is admitted, or returns false for lack of memory. */
+  boolean tryDelayFrame(ByteBuffer frame, long heapBytes, boolean isProduce) {
+    Reservation frameReservation = frameAccount.openReservation();
+    if (frame.remaining() > GUARANTEED_FRAME_BYTES
+        && !frameReservation.tryGrow(
+            Math.min(frame.remaining(), frameMemory.getLimitBytes() / 2))) {
+      return false;
+    }
+    ByteBuffer copy = ByteBuffer.allocate(frame.remaining()).put(frame).flip();
+    waitingFrame = new WaitingFrame(copy, heapBytes, isProduce, frameReservation);
+    eventLoop.schedule(RETRY_INTERVAL_NANOS, this::retryFrame);
+    return true;
+  }
+
+  /** Discards a waiting frame, except a Produce, which a client with acks=0 does not repeat. */
+  void close() {
+    closed = true;
+    if (waitingFrame != null && !waitingFrame.isProduce()) {
+      removeFrame();
+    }
+  }
+
+  private void retryFrame() {
+    WaitingFrame frame = waitingFrame;
+    if (frame == null) {
+      return;
+    }
+    Reservation reservation = tryAdmitRequest(frame.heapBytes(), frame.isProduce());
+    if (reservation == null) {
+      eventLoop.schedule(RETRY_INTERVAL_NANOS, this::retryFrame);
+    } else {
+      removeFrame();
+      handler.accept(frame.bytes(), reservation);
+    }
+  }
+
+  private void removeFrame() {
+    requireNonNull(waitingFrame).frameReservation().release();
+    waitingFrame = null;
+  }
+}
