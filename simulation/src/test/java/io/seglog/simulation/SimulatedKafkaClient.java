@@ -41,6 +41,7 @@ public final class SimulatedKafkaClient implements ConnectionHandler {
   private final Connection connection;
   private final Queue<RequestHeader> pendingHeaders = new ArrayDeque<>();
   private final Queue<ApiMessage> responses = new ArrayDeque<>();
+  private String clientId = "test";
   private int nextCorrelationId;
   private boolean closed;
   private boolean decodingEnabled = true;
@@ -87,7 +88,7 @@ public final class SimulatedKafkaClient implements ConnectionHandler {
   }
 
   public void sendBody(ApiKeys key, short version, ByteBuffer body) {
-    var header = new RequestHeader(key, version, "test", nextCorrelationId++);
+    var header = new RequestHeader(key, version, clientId, nextCorrelationId++);
     pendingHeaders.add(header);
     connection.sendFrame(
         connection
@@ -106,6 +107,10 @@ public final class SimulatedKafkaClient implements ConnectionHandler {
   /** Reports each later response as an empty message of its type. */
   public void disableDecoding() {
     decodingEnabled = false;
+  }
+
+  public void setClientId(String clientId) {
+    this.clientId = clientId;
   }
 
   public boolean hasResponse() {

@@ -73,13 +73,27 @@ public final class AppendForwarder {
     detachedBytes -= sizeBytes;
   }
 
-  /** Batches for one broker and range arrive in call order. {@code callback} may run inline. */
+  /**
+   * Batches for one broker and range arrive in call order. {@code callback} may run inline, and
+   * gets {@code UNSUPPORTED} if {@code needsOffset} is set and the leader would not report one.
+   */
   void forwardBatch(
-      int leaderId, RangeId rangeId, ByteBuf batch, Consumer<Result<ForwardedAppend>> callback) {
+      int leaderId,
+      RangeId rangeId,
+      ByteBuf batch,
+      boolean needsOffset,
+      Consumer<Result<ForwardedAppend>> callback) {
     Member leader = context.getMembership().findMember(leaderId);
     if (leader == null || leader.isDead()) {
       callback.accept(
           Result.ofFailure(ErrorCode.UNREACHABLE, "leaderId=" + leaderId + " is not live"));
+      return;
+    }
+    if (needsOffset && !leader.hasCurrentProtocol()) {
+      callback.accept(
+          Result.ofFailure(
+              ErrorCode.UNSUPPORTED,
+              "leaderId=" + leaderId + " runs an earlier release, and needs a direct connection"));
       return;
     }
     context

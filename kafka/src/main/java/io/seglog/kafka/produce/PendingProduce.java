@@ -7,6 +7,7 @@ import io.seglog.kafka.cluster.TopicSelector;
 import io.seglog.kafka.connection.ClientLibrary;
 import io.seglog.kafka.connection.KafkaCall;
 import io.seglog.metadata.admin.ShardMonitor;
+import io.seglog.protocol.BatchView;
 import io.seglog.protocol.Failures;
 import io.seglog.protocol.RangeId;
 import io.seglog.protocol.message.ErrorCode;
@@ -27,10 +28,15 @@ final class PendingProduce {
   /** KafkaJS sends no name, so only its newest Produce version tells it from some other clients. */
   private static final int MAX_KAFKAJS_VERSION = 7;
 
+  /** The default client ids of unnamed libraries that resend every unanswered batch. */
+  private static final List<String> PYTHON_CLIENT_ID_PREFIXES =
+      List.of("kafka-python-", "aiokafka-");
+
   private final AdapterContext context;
   private final IntFunction<LoopAppenders> appendersByLoop;
   private final KafkaCall<ProduceRequest> call;
   private final ProduceResponder responder;
+  private final boolean followsOutputClose;
   private final ProduceResponseData response = new ProduceResponseData();
   private final List<PartitionAppend> appends = new ArrayList<>();
   private final List<AppendGroup> submittedGroups = new ArrayList<>(2);
@@ -52,6 +58,7 @@ final class PendingProduce {
     this.context = context;
     this.call = call;
     this.responder = responder;
+    followsOutputClose = responder.isClosingOutput();
     groups = new AppendGroup[context.broker().dataLoops().size()];
   }
 
@@ -83,6 +90,27 @@ final class PendingProduce {
     return !expectsResponse()
         || (call.getVersion() <= MAX_KAFKAJS_VERSION
             && call.getConnection().getClientLibrary() == ClientLibrary.OTHER);
+  }
+
+  /** Returns whether the end of the connection's output must wait for this request's response. */
+  boolean delaysOutputClose() {
+    return expectsResponse() && isRetriedByBroker() && !followsOutputClose;
+  }
+
+  /**
+   * Returns whether a valid {@code batch} must not be stored, because its response may be
+   * discarded. KafkaJS would reuse the sequence of an idempotent batch for other records. It may
+   * never resend any other batch, so those are stored, at the risk of a duplicate.
+   */
+  boolean mustRefuseBatch(ByteBuf batch) {
+    if (!followsOutputClose || !expectsResponse()) {
+      return false;
+    }
+    var view = new BatchView();
+    view.wrapBuffer(batch, 0);
+    return view.getProducerId() != BatchView.NO_PRODUCER_ID
+        || !isRetriedByBroker()
+        || PYTHON_CLIENT_ID_PREFIXES.stream().anyMatch(call.getHeader().clientId()::startsWith);
   }
 
   boolean isComplete() {

@@ -32,6 +32,7 @@ public final class ProduceHandler {
 
   private final Executor responseExecutor;
   private long sessionCount;
+  private boolean draining;
 
   /** {@code appendersByLoop} is called on the loop whose index it gets. */
   public ProduceHandler(
@@ -64,12 +65,13 @@ public final class ProduceHandler {
     return connection.getState(ProduceSession.class, this::createSession).getResponder();
   }
 
+  /** Tells the sessions that start from now on that their connection's output is closed. */
+  void startDraining() {
+    draining = true;
+  }
+
   private ProduceSession createSession(KafkaConnection connection) {
-    return new ProduceSession(
-        context,
-        directory,
-        connection,
-        redirectedBatches,
+    var responder =
         new ProduceResponder(
             context,
             directory,
@@ -77,7 +79,11 @@ public final class ProduceHandler {
             trackersByKey,
             sessionCount++,
             responseExecutor,
-            appendersByLoop));
+            appendersByLoop);
+    if (draining) {
+      responder.closeOutputBetweenRequests();
+    }
+    return new ProduceSession(context, directory, connection, redirectedBatches, responder);
   }
 
   /** Ids are random, so a new producer depends on no shard. */

@@ -60,6 +60,7 @@ final class ProduceResponder {
   private boolean combinesPartitions;
   private boolean closesAfterResponses;
   private boolean idleCheckScheduled;
+  private boolean mayBeKafkaJs;
 
   /** The requests with {@code acks=0} so far, and their count at the last {@link #pollBacklog}. */
   private long unacknowledgedRequestCount;
@@ -99,6 +100,7 @@ final class ProduceResponder {
     pipelining = !produces.isEmpty();
     produces.add(produce);
     unacknowledgedRequestCount += produce.expectsResponse() ? 0 : 1;
+    mayBeKafkaJs |= produce.expectsResponse() && produce.isRetriedByBroker();
     scheduleProgressCheck();
     return produce;
   }
@@ -109,15 +111,29 @@ final class ProduceResponder {
     closeOutputIfAnswered();
   }
 
+  /** Returns whether this broker has taken over the retries of a request with a response. */
+  boolean mayBeKafkaJs() {
+    return mayBeKafkaJs;
+  }
+
+  boolean isClosingOutput() {
+    return closesAfterResponses;
+  }
+
   boolean hasUnacknowledgedRequests() {
     return unacknowledgedRequestCount > 0;
   }
 
-  /** Returns whether requests with {@code acks=0} have arrived since the last call, or wait. */
+  /**
+   * Returns whether requests with {@code acks=0} have arrived since the last call, or any request
+   * waits that its client may not retry.
+   */
   boolean pollBacklog() {
     boolean hasNewRequests = polledRequestCount != unacknowledgedRequestCount;
     polledRequestCount = unacknowledgedRequestCount;
-    return hasNewRequests || (hasUnacknowledgedRequests() && isBusy());
+    return hasNewRequests
+        || (hasUnacknowledgedRequests() && isBusy())
+        || produces.stream().anyMatch(PendingProduce::isRetriedByBroker);
   }
 
   SequenceTracker getTracker(RangeId rangeId) {
@@ -165,9 +181,7 @@ final class ProduceResponder {
   }
 
   private void closeOutputIfAnswered() {
-    if (closesAfterResponses
-        && produces.stream()
-            .noneMatch(produce -> produce.expectsResponse() && produce.isRetriedByBroker())) {
+    if (closesAfterResponses && produces.stream().noneMatch(PendingProduce::delaysOutputClose)) {
       connection.closeOutput();
     }
   }
@@ -195,7 +209,7 @@ final class ProduceResponder {
             () -> {
               idleCheckScheduled = false;
               if (!wasBusy && !isBusy() && requestCount == unacknowledgedRequestCount) {
-                connection.closeOutput();
+                closeOutputBetweenRequests();
               } else {
                 closeOutputWhenIdle();
               }
@@ -243,7 +257,7 @@ final class ProduceResponder {
     }
     if (failed) {
       // A full close would discard the batches that the producer has sent since.
-      connection.closeOutput();
+      closeOutputBetweenRequests();
     }
     call.skipResponse();
     if (forwarded) {
@@ -306,6 +320,9 @@ final class ProduceResponder {
     if (failure.equals(EpochGuard.POSSIBLE_DUPLICATE)) {
       possibleDuplicateCount.increment();
       error = EpochGuard.POSSIBLE_DUPLICATE_ERROR;
+    }
+    if (append.isResendRequested() && connection.getClientLibrary() == ClientLibrary.LIBRDKAFKA) {
+      error = SequenceTracker.UNCOUNTED_RETRY_ERROR;
     }
     BatchSequence sequence = append.getSequence();
     return sequence == null ? error : append.getTracker().recordFailure(sequence, error);

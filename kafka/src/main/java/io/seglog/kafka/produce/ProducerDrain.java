@@ -9,7 +9,7 @@ import org.apache.kafka.common.protocol.ApiKeys;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Ends the connections of one loop, and waits for the batches with {@code acks=0} in them. */
+/** Ends the connections of one loop, and waits for the batches that clients may not retry. */
 public final class ProducerDrain {
   private static final Logger LOG = LoggerFactory.getLogger(ProducerDrain.class);
 
@@ -42,6 +42,7 @@ public final class ProducerDrain {
 
   /** A later call continues with the same time limits. */
   public void drainConnections(Runnable callback) {
+    handler.startDraining();
     for (KafkaConnection connection : List.copyOf(connections)) {
       // The socket buffers bound the backlog, but a quota could delay it beyond any timeout.
       connection.liftWriteQuota();
@@ -54,18 +55,28 @@ public final class ProducerDrain {
     awaitProducers(callback);
   }
 
+  public boolean mayHaveKafkaJsProducer() {
+    return connections.stream()
+        .filter(connection -> connection.hasUsedApi(ApiKeys.PRODUCE))
+        .anyMatch(connection -> handler.getResponder(connection).mayBeKafkaJs());
+  }
+
   /**
-   * Disconnects only the producers with {@code acks=0}, and returns whether a batch of theirs has
-   * arrived since the last call or is not stored yet.
+   * Disconnects only the producers whose batches this broker forwards, and returns whether a batch
+   * of theirs may still arrive or is not stored yet.
    */
-  public boolean disconnectUnacknowledgedProducers() {
+  public boolean disconnectForwardedProducers() {
     boolean hasBacklog = forwarder.hasDetachedBatches();
     for (KafkaConnection connection : List.copyOf(connections)) {
-      if (connection.hasUsedApi(ApiKeys.PRODUCE)
-          && handler.getResponder(connection).hasUnacknowledgedRequests()) {
+      if (!connection.hasUsedApi(ApiKeys.PRODUCE)) {
+        continue;
+      }
+      ProduceResponder responder = handler.getResponder(connection);
+      if (responder.hasUnacknowledgedRequests() || responder.mayBeKafkaJs()) {
+        hasBacklog |= !responder.isClosingOutput();
         connection.liftWriteQuota();
-        connection.closeOutput();
-        hasBacklog |= handler.getResponder(connection).pollBacklog();
+        responder.closeOutputBetweenRequests();
+        hasBacklog |= responder.pollBacklog();
       }
     }
     return hasBacklog;
@@ -84,7 +95,9 @@ public final class ProducerDrain {
     if (!hasBacklog && (!hasProducers || idlePollCount > MAX_IDLE_POLL_COUNT)) {
       callback.run();
     } else if (++pollCount > MAX_POLL_COUNT) {
-      LOG.warn("stopping although Kafka batches with acks=0 may not be stored yet");
+      LOG.warn(
+          "stopping although Kafka batches that their producers do not retry may not be stored"
+              + " yet");
       callback.run();
     } else {
       eventLoop.schedule(POLL_INTERVAL_NANOS, () -> awaitProducers(callback));

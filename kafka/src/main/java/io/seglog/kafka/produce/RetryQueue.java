@@ -195,7 +195,11 @@ final class RetryQueue {
         context.localLoop().leaders().appendBatch(rangeId, batch, this, tag);
       } else {
         forwarder.forwardBatch(
-            target.getLeaderId(), rangeId, bytes, result -> handleResponse(target, result));
+            target.getLeaderId(),
+            rangeId,
+            bytes,
+            group != null && group.expectsResponse(),
+            result -> handleResponse(target, result));
       }
     }
 
@@ -246,7 +250,7 @@ final class RetryQueue {
       boolean mayRetry =
           Failures.isRetryable(failure)
               ? isIdempotent || !Failures.isOutcomeUnknown(failure)
-              : isSequenceGap(failure) && followsWaitingBatch();
+              : needsDirectConnection(failure) && followsWaitingBatch();
       if (mayRetry) {
         waitingAppendsByIndex.put(index, this);
       } else {
@@ -268,7 +272,10 @@ final class RetryQueue {
     }
   }
 
-  /** A leader of release 0.1 takes no forwarded batch, and none can request a resend of one. */
+  /**
+   * A leader of release 0.1 takes no forwarded batch, one of 0.2 reports no offset for it, and none
+   * can request a resend of it.
+   */
   private static boolean needsDirectConnection(Failure failure) {
     return failure.getCode() == ErrorCode.UNSUPPORTED || isSequenceGap(failure);
   }

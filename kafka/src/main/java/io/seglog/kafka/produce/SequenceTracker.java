@@ -21,6 +21,12 @@ final class SequenceTracker {
    */
   record CompletedOffsets(long answeredEndOffset, long readEndOffset) {}
 
+  /**
+   * librdkafka does not count this error against {@code retries}. A batch that uses them up leaves
+   * a gap in the sequence, so a resend that only this broker needs must not cost one.
+   */
+  static final Errors UNCOUNTED_RETRY_ERROR = Errors.NOT_LEADER_OR_FOLLOWER;
+
   private final ClientLibrary library;
 
   private @Nullable BatchSequence newestReceived;
@@ -107,9 +113,8 @@ final class SequenceTracker {
       // One thread of librdkafka can send a batch to a new leader while another is still requeueing
       // its predecessor. A sequence error would then be fatal, and the resend is in order.
       awaitedResend = batch;
-      retriable = true;
-    }
-    if (!retriable) {
+      lastError = UNCOUNTED_RETRY_ERROR;
+    } else if (!retriable) {
       lastError = error;
     } else if (lastError != Errors.NOT_ENOUGH_REPLICAS) {
       lastError = Errors.NOT_LEADER_OR_FOLLOWER;

@@ -72,6 +72,17 @@ class SequenceTrackerTest {
         .containsExactly(Errors.NOT_LEADER_OR_FOLLOWER, OUT_OF_ORDER);
   }
 
+  /** With {@code retries=1}, a second counted error would fail the batch and move the gap on. */
+  @Test
+  void reportsGapToLibrdkafkaAfterOneCountedRetry() {
+    var librdkafka = new SequenceTracker(ClientLibrary.LIBRDKAFKA);
+    librdkafka.recordFailure(createBatch(2), Errors.NOT_ENOUGH_REPLICAS);
+    assertThat(
+            Stream.of(4, 4, 4)
+                .map(sequence -> librdkafka.recordFailure(createBatch(sequence), OUT_OF_ORDER)))
+        .containsExactly(Errors.NOT_ENOUGH_REPLICAS, Errors.NOT_LEADER_OR_FOLLOWER, OUT_OF_ORDER);
+  }
+
   @Test
   void doesNotAssumeThatLibrdkafkaHasReadAcknowledgement() {
     var librdkafka = new SequenceTracker(ClientLibrary.LIBRDKAFKA);

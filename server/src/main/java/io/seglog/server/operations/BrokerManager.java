@@ -265,7 +265,7 @@ record BrokerManager(
       return describeDrainProgress(status);
     }
     if (status.getHasProducerBacklog()) {
-      return describeRemainingWork("Kafka batches with acks=0 to forward");
+      return describeRemainingWork("Kafka batches to forward");
     }
     if (status.getPendingPredecessorCount() > 0) {
       // Only this broker excludes them. After its removal, gossip would list one as a dead member.

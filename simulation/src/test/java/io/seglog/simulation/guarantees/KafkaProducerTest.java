@@ -10,6 +10,7 @@ import io.seglog.protocol.message.Route;
 import io.seglog.protocol.message.TopicInfo;
 import io.seglog.replication.ReplicationSettings;
 import io.seglog.simulation.SimulatedKafkaClient;
+import io.seglog.simulation.cluster.SimulatedBroker;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
@@ -97,6 +98,31 @@ class KafkaProducerTest {
   }
 
   /** An acknowledgement would let the client send a sixth batch behind the retry of the first. */
+  @ParameterizedTest
+  @ValueSource(strings = {SimulatedKafkaClient.JAVA, "librdkafka", OTHER_LIBRARY})
+  void reportsNewlyStoredBatchBehindRetriableFailureAsTimedOut(String softwareName) {
+    SimulatedKafkaClient other = connectToLeader();
+    SimulatedKafkaClient connection = connectToLeader(softwareName);
+    produceValues(other, 0, 0, "first");
+    // A batch that arrives for the first time after a failure would get a resend request.
+    assertThat(produceValues(connection, 1, 1, "fourth")).isNotEqualTo(Errors.NONE);
+    List<SimulatedBroker> followers = fixture.listActiveReplicas().subList(1, 3);
+    ClusterFixture.setPaused(followers, true);
+    sendValues(other, 0, 1, "second");
+    fixture.simulator.runFor(Duration.ofMillis(10));
+    assertThat(produceValues(connection, 1, 0, "third")).isEqualTo(Errors.NOT_ENOUGH_REPLICAS);
+    ClusterFixture.setPaused(followers, false);
+    assertThat(awaitError(other)).isEqualTo(Errors.NONE);
+    assertThat(produceValues(other, 1, 0, "third")).isEqualTo(Errors.NONE);
+    assertThat(countAppendedRecords()).isEqualTo(3);
+
+    assertThat(produceValues(connection, 1, 1, "fourth")).isEqualTo(Errors.REQUEST_TIMED_OUT);
+    assertThat(countAppendedRecords()).isEqualTo(4);
+    assertThat(produceValues(connection, 1, 0, "third")).isEqualTo(Errors.NONE);
+    assertThat(produceValues(connection, 1, 1, "fourth")).isEqualTo(Errors.NONE);
+    assertThat(countAppendedRecords()).isEqualTo(4);
+  }
+
   @Test
   void reportsStoredBatchBehindFailedOneAsTimedOut() {
     SimulatedKafkaClient connection = connectToLeader();

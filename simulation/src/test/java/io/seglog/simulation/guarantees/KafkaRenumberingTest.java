@@ -22,6 +22,8 @@ import org.apache.kafka.common.record.internal.MemoryRecords;
 import org.apache.kafka.common.record.internal.SimpleRecord;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The shortest histories in which the first batch of an epoch could get a wrong answer. */
@@ -37,18 +39,30 @@ class KafkaRenumberingTest {
     fixture.runSeconds(1);
   }
 
-  @Test
-  void comparesBatchWithThoseStoredAfterFiveRefusals() {
-    topic.trimReadRecords();
+  /** The refusals are for removed records, or for copies of a readable one. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void comparesBatchWithThoseStoredAfterFiveRefusals(boolean isTrimmed) {
+    if (isTrimmed) {
+      topic.trimReadRecords();
+    }
     List<SimulatedKafkaClient> connections = List.of(connectToLeader(), connectToLeader());
     for (int epoch = 1; epoch <= 10; epoch++) {
-      assertThat(produceValue(connections.get(epoch % 2), epoch, 10, "refused-" + epoch))
+      String value = isTrimmed ? "refused-" + epoch : "first";
+      assertThat(produceValue(connections.get(epoch % 2), epoch, 10, value))
           .isEqualTo(Errors.UNKNOWN_SERVER_ERROR);
     }
     // The second connection sees no acknowledgement after its refusals.
     assertThat(produceValue(connections.getFirst(), 11, 11, "once")).isEqualTo(Errors.NONE);
+    assertThat(
+            connectToLeader().fetchPartition(ClusterFixture.TOPIC, "", 1).records().sizeInBytes())
+        .as("bytes of the readable original")
+        .isPositive();
     assertThat(produceValue(connections.getLast(), 12, 11, "once"))
         .isEqualTo(Errors.UNKNOWN_SERVER_ERROR);
+    assertThat(produceValue(connections.getLast(), 13, 11, "next")).isEqualTo(Errors.NONE);
+    fixture.runSeconds(3);
+    assertThat(topic.storedValues).containsExactly("first", "once", "next");
   }
 
   @Test
@@ -142,7 +156,8 @@ class KafkaRenumberingTest {
   @Test
   void refusesLibrdkafkaBatchThatMayOvertakeRequeuedOne() {
     SimulatedKafkaClient connection = connectToLeader();
-    assertThat(produceValue(connection, 0, 1, 11, "second")).isEqualTo(Errors.NOT_ENOUGH_REPLICAS);
+    assertThat(produceValue(connection, 0, 1, 11, "second"))
+        .isEqualTo(Errors.NOT_LEADER_OR_FOLLOWER);
     assertThat(produceValue(connection, 0, 0, 10, "first")).isEqualTo(Errors.NONE);
     assertThat(produceValue(connection, 0, 1, 11, "second")).isEqualTo(Errors.NONE);
   }

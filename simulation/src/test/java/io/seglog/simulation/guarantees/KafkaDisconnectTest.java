@@ -1,0 +1,182 @@
+package io.seglog.simulation.guarantees;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.seglog.protocol.message.ManageBrokerRequest.Action;
+import io.seglog.protocol.message.ManageBrokerResponse;
+import io.seglog.protocol.message.Route;
+import io.seglog.server.Broker;
+import io.seglog.simulation.SimulatedKafkaClient;
+import io.seglog.simulation.cluster.SimulatedBroker;
+import java.time.Duration;
+import java.util.NoSuchElementException;
+import java.util.concurrent.atomic.AtomicBoolean;
+import org.apache.kafka.common.compress.Compression;
+import org.apache.kafka.common.protocol.Errors;
+import org.apache.kafka.common.record.internal.MemoryRecords;
+import org.apache.kafka.common.record.internal.SimpleRecord;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
+
+/** What a broker does with the Produce requests that cross the end of its output. */
+class KafkaDisconnectTest {
+  private static final int KAFKAJS_VERSION = 7;
+
+  private final ClusterFixture fixture = new ClusterFixture(9, settings -> settings);
+  private final KafkaTopicProbe topic = new KafkaTopicProbe(fixture, ClusterFixture.TOPIC);
+  private final SimulatedBroker forwarder = findIdleBroker();
+  private final SimulatedKafkaClient connection = topic.connectTo(forwarder, "unnamed");
+  private final AtomicBoolean drained = new AtomicBoolean();
+
+  @BeforeEach
+  void startReading() {
+    topic.startReading();
+    fixture.runSeconds(1);
+    topic.storedValues.clear();
+  }
+
+  /** KafkaJS gives the sequence of an unanswered batch to the next send, whichever that is. */
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1})
+  void storesNoIdempotentBatchAfterEndOfOutput(int answeredCount) {
+    for (int sequence = 0; sequence < answeredCount; sequence++) {
+      assertThat(produceValue(connection, sequence, "answered")).isEqualTo(Errors.NONE);
+    }
+    startDrain();
+    sendValue(connection, answeredCount, "unanswered");
+    fixture.runSeconds(1);
+
+    SimulatedKafkaClient next = topic.connectTo(topic.findLeader(), "unnamed");
+    assertThat(produceValue(next, answeredCount, "concurrent")).isEqualTo(Errors.NONE);
+    assertThat(produceValue(next, answeredCount + 1, "unanswered")).isEqualTo(Errors.NONE);
+    fixture.runSeconds(1);
+    assertThat(topic.storedValues).hasSize(answeredCount + 2).endsWith("concurrent", "unanswered");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"kafkajs, 1", "kafka-python-producer-1, 0", "aiokafka-producer-1, 0"})
+  void storesOtherBatchAfterEndOfOutputOnlyIfClientMayNotResend(String clientId, int storedCount) {
+    connection.setClientId(clientId);
+    startDrain();
+    MemoryRecords batch = MemoryRecords.withRecords(Compression.NONE, createRecord("unanswered"));
+    connection.sendRequest(topic.createRequest(-1, batch), KAFKAJS_VERSION);
+    fixture.runSeconds(1);
+    assertThat(topic.storedValues).hasSize(storedCount);
+  }
+
+  @Test
+  void answersSlowRequestBeforeStopping() {
+    assertThat(produceValue(connection, 0, "first")).isEqualTo(Errors.NONE);
+    for (SimulatedBroker broker : fixture.listActiveReplicas()) {
+      fixture
+          .simulator
+          .getNetwork()
+          .blockLink(broker.getMachine().getHostName(), forwarder.getMachine().getHostName());
+    }
+    sendValue(connection, 1, "second");
+    fixture.simulator.runFor(Duration.ofMillis(10));
+    startDrain();
+    fixture.simulator.schedule(
+        Duration.ofMillis(4500), fixture.simulator.getNetwork()::healPartitions);
+    fixture.simulator.runUntil(
+        () -> drained.get() || connection.hasResponse(), Duration.ofMinutes(1));
+    assertThat(connection.hasResponse()).isTrue();
+  }
+
+  @Test
+  void storesNoUnansweredBatchAtDecommission() {
+    assertThat(produceValue(connection, 0, "answered")).isEqualTo(Errors.NONE);
+    for (SimulatedBroker broker : fixture.listActiveReplicas()) {
+      broker.getMachine().getDisk().setLatency(Duration.ofMillis(50), Duration.ofMillis(60));
+    }
+    fixture.cluster.getOperator().startAction(forwarder, Action.DECOMMISSION);
+    int answeredCount = 0;
+    do {
+      assertThat(++answeredCount).isLessThan(1000);
+      sendValue(connection, answeredCount, "next");
+    } while (connection.awaitResponse().isPresent());
+    assertThat(forwarder.findInstance()).as("the broker outlives the connection").isPresent();
+    fixture.waitUntil(() -> !fixture.cluster.getBrokers().contains(forwarder));
+    fixture.runSeconds(1);
+    assertThat(topic.storedValues).hasSize(answeredCount);
+  }
+
+  /** KafkaJS would reconnect without refreshing its metadata. */
+  @Test
+  void refusesConnectionsUntilDecommissionIsCancelled() {
+    assertThat(produceValue(connection, 0, "first")).isEqualTo(Errors.NONE);
+    manageForwarder(Action.DECOMMISSION);
+    assertThatThrownBy(() -> topic.connectTo(forwarder, "unnamed"))
+        .isInstanceOf(NoSuchElementException.class);
+    manageForwarder(Action.ACTIVATE);
+    fixture.runSeconds(1);
+    assertThat(produceValue(topic.connectTo(forwarder, "unnamed"), 1, "second"))
+        .isEqualTo(Errors.NONE);
+  }
+
+  /** KafkaJS omits it from the retry if its new leader has answered another part of the send. */
+  @Test
+  @ExpectedToFail(
+      value = "the batch can get no response, and storing it would let KafkaJS reuse its sequence",
+      withExceptions = AssertionError.class)
+  void storesIdempotentBatchThatKafkaJsOmitsFromRetry() {
+    startDrain();
+    sendValue(connection, 0, "omitted");
+    fixture.runSeconds(1);
+    assertThat(topic.storedValues).containsExactly("omitted");
+  }
+
+  private void manageForwarder(Action action) {
+    fixture.<ManageBrokerResponse>requireSuccess(
+        callback -> fixture.admin.manageBroker(forwarder.getId(), action, callback));
+  }
+
+  /** Returns a broker that has nothing to hand over. */
+  private SimulatedBroker findIdleBroker() {
+    // The first record creates the segment, and thereby its followers.
+    MemoryRecords batch = MemoryRecords.withRecords(Compression.NONE, createRecord("initial"));
+    topic
+        .connectTo(topic.findLeader(), "unnamed")
+        .callApi(topic.createRequest(-1, batch), KAFKAJS_VERSION);
+    var voterIds = fixture.getShard(0).getVoterIdsList();
+    Route route = topic.lookUpRoute();
+    return fixture.cluster.getBrokers().stream()
+        .filter(
+            broker -> !voterIds.contains(broker.getId()) && broker.getId() != route.getLeaderId())
+        .filter(broker -> !route.getFollowerIdsList().contains(broker.getId()))
+        .findFirst()
+        .orElseThrow();
+  }
+
+  /** Returns before the end of the stream reaches the client. */
+  private void startDrain() {
+    fixture.simulator.getNetwork().setLatency(Duration.ofMillis(20), Duration.ofMillis(21));
+    Broker instance = forwarder.findInstance().orElseThrow();
+    instance
+        .getEventLoop()
+        .execute(() -> instance.kafkaListener().drainConnections(() -> drained.set(true)));
+    fixture.simulator.runFor(Duration.ofMillis(10));
+  }
+
+  private Errors produceValue(SimulatedKafkaClient client, int sequence, String value) {
+    sendValue(client, sequence, value);
+    return Errors.forCode(KafkaTopicProbe.awaitResult(client).errorCode());
+  }
+
+  private void sendValue(SimulatedKafkaClient client, int sequence, String value) {
+    MemoryRecords batch =
+        MemoryRecords.withIdempotentRecords(
+            Compression.NONE, 1, (short) 0, sequence, createRecord(value));
+    client.sendRequest(topic.createRequest(-1, batch), KAFKAJS_VERSION);
+  }
+
+  private static SimpleRecord createRecord(String value) {
+    return new SimpleRecord(1, value.getBytes(UTF_8));
+  }
+}
