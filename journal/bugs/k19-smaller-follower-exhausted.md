@@ -19,3 +19,4 @@ voter of the shard is there.
 leader's heap.
 
 **Test:** `LeaderMemoryTest.refusesNewTopicsWhileFollowerOfShardIsFull` fails without the fix. There was no reproduction.
+`SharedCapacityTest.refusesOffsetsOfNewGroupWhileFollowerOfShardIsFull` shows the open part, and is expected to fail.
