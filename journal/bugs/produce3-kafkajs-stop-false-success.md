@@ -12,7 +12,8 @@ leader answers as a retry. A stop also exited after 2 s with a request pending, 
 
 **Fix:** Once a connection is to be closed, `ProduceSession` refuses new batches that expect a response, and the close and the exit wait for the earlier ones. A batch without
 a producer id is still stored if it may be from KafkaJS, which may never resend it. A decommission disconnects these producers as a stop does, and refuses
-connections until it ends or is cancelled, because only a refused connection makes KafkaJS refresh its metadata safely.
+connections until it ends or is cancelled, because only a refused connection makes KafkaJS refresh its metadata safely. kafka-python
+discards a response that it reads together with the end of the stream, so its connection ends 500 ms later.
 
 **Failed attempts:** Refusing every such batch was rejected on reading the client: its default, non-idempotent sends to several partitions would lose records.
 

@@ -110,7 +110,11 @@ final class PendingProduce {
     view.wrapBuffer(batch, 0);
     return view.getProducerId() != BatchView.NO_PRODUCER_ID
         || !isRetriedByBroker()
-        || PYTHON_CLIENT_ID_PREFIXES.stream().anyMatch(call.getHeader().clientId()::startsWith);
+        || hasPythonClientId();
+  }
+
+  boolean hasPythonClientId() {
+    return PYTHON_CLIENT_ID_PREFIXES.stream().anyMatch(call.getHeader().clientId()::startsWith);
   }
 
   boolean isComplete() {

@@ -40,6 +40,9 @@ final class ProduceResponder {
 
   private static final long IDLE_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
 
+  /** kafka-python discards a response that it reads together with the end of the stream. */
+  private static final long CLOSE_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
+
   private static final Failure PREDECESSOR_FAILED =
       Failures.create(ErrorCode.OUTCOME_UNKNOWN, "the preceding batch must be sent again first");
 
@@ -61,6 +64,8 @@ final class ProduceResponder {
   private boolean closesAfterResponses;
   private boolean idleCheckScheduled;
   private boolean mayBeKafkaJs;
+  private boolean needsCloseDelay;
+  private boolean closeScheduled;
 
   /** The requests with {@code acks=0} so far, and their count at the last {@link #pollBacklog}. */
   private long unacknowledgedRequestCount;
@@ -100,7 +105,10 @@ final class ProduceResponder {
     pipelining = !produces.isEmpty();
     produces.add(produce);
     unacknowledgedRequestCount += produce.expectsResponse() ? 0 : 1;
-    mayBeKafkaJs |= produce.expectsResponse() && produce.isRetriedByBroker();
+    if (!mayBeKafkaJs && produce.expectsResponse() && produce.isRetriedByBroker()) {
+      mayBeKafkaJs = true;
+      needsCloseDelay = produce.hasPythonClientId();
+    }
     scheduleProgressCheck();
     return produce;
   }
@@ -132,6 +140,7 @@ final class ProduceResponder {
     boolean hasNewRequests = polledRequestCount != unacknowledgedRequestCount;
     polledRequestCount = unacknowledgedRequestCount;
     return hasNewRequests
+        || connection.hasDelayedRequest()
         || (hasUnacknowledgedRequests() && isBusy())
         || produces.stream().anyMatch(PendingProduce::isRetriedByBroker);
   }
@@ -181,8 +190,14 @@ final class ProduceResponder {
   }
 
   private void closeOutputIfAnswered() {
-    if (closesAfterResponses && produces.stream().noneMatch(PendingProduce::delaysOutputClose)) {
+    if (!closesAfterResponses || produces.stream().anyMatch(PendingProduce::delaysOutputClose)) {
+      return;
+    }
+    if (!needsCloseDelay) {
       connection.closeOutput();
+    } else if (!closeScheduled) {
+      closeScheduled = true;
+      context.getEventLoop().schedule(CLOSE_DELAY_NANOS, connection::closeOutput);
     }
   }
 

@@ -70,6 +70,18 @@ class KafkaDisconnectTest {
     assertThat(topic.storedValues).hasSize(storedCount);
   }
 
+  /** kafka-python discards a response that it reads together with the end of the stream. */
+  @Test
+  void keepsOutputOpenAfterLastAcknowledgementToKafkaPython() {
+    connection.setClientId("kafka-python-producer-1");
+    assertThat(produceValue(connection, 0, "first")).isEqualTo(Errors.NONE);
+    startDrain();
+    sendValue(connection, 1, "second");
+    assertThat(connection.awaitResponse()).as("the refusal of the second batch").isPresent();
+    assertThat(connection.awaitResponse()).isEmpty();
+    assertThat(topic.storedValues).containsExactly("first");
+  }
+
   @Test
   void answersSlowRequestBeforeStopping() {
     assertThat(produceValue(connection, 0, "first")).isEqualTo(Errors.NONE);
