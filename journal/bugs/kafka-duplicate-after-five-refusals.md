@@ -15,5 +15,6 @@ invariants](../kafka-producer-epochs.md#invariants).
 
 **Cost:** None.
 
-**Test:** `KafkaRenumberingTest.comparesBatchWithThoseStoredAfterFiveRefusals` failed without the fix. The original reproduction now stops early, because its five new records
-are no longer refused. With equal timestamps, which restore the refusals, it stores each record once.
+**Test:** `KafkaRenumberingTest.comparesBatchWithThoseStoredAfterFiveRefusals` failed without the fix. It counts the stored copies, after refusals for removed and for readable
+records. The original reproduction no longer fits: it stops with a harness error, because its five new records are no longer refused. With equal timestamps, which restore the
+refusals, it passes and stores each record once.

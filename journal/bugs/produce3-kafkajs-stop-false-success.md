@@ -18,7 +18,7 @@ discards a response that it reads together with the end of the stream, so its co
 **Failed attempts:** Refusing every such batch was rejected on reading the client: its default, non-idempotent sends to several partitions would lose records.
 
 **Cost:** Non-idempotent KafkaJS, and kafka-python or aiokafka with their own client id, can store a batch twice at a stop. A stop can wait for a request's retries.
-An idempotent send to several brokers can still omit the refused batch from its retry, as on release 0.2.
+An idempotent send to several brokers can still omit the refused batch from its retry, as on release 0.2: 3 records in one of two runs of two decommissions.
 
 **Test:** In `KafkaDisconnectTest`, every test failed without the fix, except the KafkaJS case without a producer id. `storesIdempotentBatchThatKafkaJsOmitsFromRetry`
 is expected to fail. The original reproduction passes.
