@@ -17,5 +17,6 @@ graceful stop waits for it. Waiting frames have their own budget, because in the
 **Cost:** A request that waits is decoded twice. Waiting frames above 256 KiB can take another `kafka.memory.bytes`; beyond that the connection still closes,
 as it does at the limit on connection buffers.
 
-**Test:** `RequestBackpressureTest.storesUnacknowledgedBatchesThatWaitedForMemory` and `answersLargeRequestOnceMemoryIsFree` fail without the fix. Both original
+**Test:** `RequestBackpressureTest.storesUnacknowledgedBatchesThatWaitedForMemory`, `awaitsDelayedFirstProduceAtGracefulStop` and
+`answersLargeRequestOnceMemoryIsFree` fail without the fix. Both original
 reproductions pass.

@@ -89,6 +89,7 @@ public final class ProducerDrain {
       if (connection.hasUsedApi(ApiKeys.PRODUCE)) {
         hasProducers = true;
         hasBacklog |= handler.getResponder(connection).pollBacklog();
+        hasBacklog |= connection.hasDelayedRequest();
       }
     }
     idlePollCount = hasBacklog ? 0 : idlePollCount + 1;

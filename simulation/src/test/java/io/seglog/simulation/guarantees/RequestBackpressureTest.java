@@ -4,7 +4,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.seglog.protocol.message.TopicInfo;
 import io.seglog.runtime.limits.MemoryBudget;
+import io.seglog.server.Broker;
 import io.seglog.server.BrokerSettings;
+import io.seglog.server.operations.GracefulShutdown;
 import io.seglog.simulation.SimulatedKafkaClient;
 import io.seglog.simulation.cluster.SimulatedBroker;
 import java.util.Collections;
@@ -69,16 +71,7 @@ class RequestBackpressureTest {
   void storesUnacknowledgedBatchesThatWaitedForMemory() {
     String topic = "unacknowledged";
     fixture.createTopic(topic);
-    var partition =
-        new PartitionProduceData()
-            .setRecords(MemoryRecords.withRecords(Compression.NONE, new SimpleRecord(new byte[1])));
-    var produce = new ProduceRequestData().setTimeoutMs(30_000);
-    produce
-        .topicData()
-        .add(
-            new TopicProduceData()
-                .setName(topic)
-                .setPartitionData(Collections.nCopies(BATCH_COUNT, partition)));
+    ProduceRequestData produce = createWideProduce(topic);
     SimulatedBroker leader = findLeader(topic);
     MemoryBudget.Reservation otherUse = reserveMemory(leader, BUDGET_BYTES);
 
@@ -95,6 +88,31 @@ class RequestBackpressureTest {
 
     assertThat(openConnection(leader).fetchPartition(topic, "", 0).highWatermark())
         .isEqualTo(4 * BATCH_COUNT);
+  }
+
+  @Test
+  void awaitsDelayedFirstProduceAtGracefulStop() {
+    String topic = "unacknowledged";
+    fixture.createTopic(topic);
+    SimulatedBroker leader = findLeader(topic);
+    Broker instance = leader.findInstance().orElseThrow();
+    MemoryBudget.Reservation otherUse = reserveMemory(leader, BUDGET_BYTES);
+    SimulatedKafkaClient producer = openConnection(leader);
+    producer.sendRequest(createWideProduce(topic), 9);
+    fixture.runSeconds(1);
+    producer.close();
+
+    instance
+        .getEventLoop()
+        .execute(() -> GracefulShutdown.stopBroker(instance, leader.getMachine()::killProcess));
+    fixture.runSeconds(20);
+    otherUse.release();
+    fixture.waitUntil(() -> leader.findInstance().isEmpty());
+    leader.startIfStopped();
+    fixture.runSeconds(20);
+
+    assertThat(openConnection(findLeader(topic)).fetchPartition(topic, "", 0).highWatermark())
+        .isEqualTo(BATCH_COUNT);
   }
 
   @Test
@@ -247,6 +265,20 @@ class RequestBackpressureTest {
             openConnection(broker).fetchPartition(topic, "", 0).errorCode() == Errors.NONE.code())
         .findFirst()
         .orElseThrow();
+  }
+
+  private static ProduceRequestData createWideProduce(String topic) {
+    var partition =
+        new PartitionProduceData()
+            .setRecords(MemoryRecords.withRecords(Compression.NONE, new SimpleRecord(new byte[1])));
+    var produce = new ProduceRequestData().setTimeoutMs(30_000);
+    produce
+        .topicData()
+        .add(
+            new TopicProduceData()
+                .setName(topic)
+                .setPartitionData(Collections.nCopies(BATCH_COUNT, partition)));
+    return produce;
   }
 
   private static FetchRequestData createWaitingFetch() {
