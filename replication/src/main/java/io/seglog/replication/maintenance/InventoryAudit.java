@@ -9,6 +9,7 @@ import io.seglog.protocol.message.SegmentKey;
 import io.seglog.protocol.message.ShardInfo;
 import io.seglog.replication.DataLoopContext;
 import io.seglog.replication.maintenance.LoopInventory.Summary;
+import io.seglog.runtime.Cancellable;
 import io.seglog.runtime.EventLoop;
 import io.seglog.runtime.loop.FanOut;
 import java.util.ArrayDeque;
@@ -23,6 +24,7 @@ import java.util.Queue;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.LongAdder;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Compares a broker's stores with the shards in both directions, after a restart and then
@@ -36,6 +38,9 @@ public final class InventoryAudit {
 
   private static final long PAGE_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
   private static final long PAGE_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(3);
+
+  /** The next shard's step starts after this time, even if a page request is still pending. */
+  private static final long PACING_TIMEOUT_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
 
   /** A shard that fails this many consecutive steps does not delay the broker's readiness. */
   private static final int UNAVAILABLE_FAILURE_COUNT = 3;
@@ -57,7 +62,15 @@ public final class InventoryAudit {
   private final ShardMap shardMap;
   private final long intervalNanos;
   private final LongAdder mismatchCount;
-  private final Queue<Comparison> comparisons = new ArrayDeque<>();
+  private final Set<Comparison> comparisons = new LinkedHashSet<>();
+
+  /** Paces the steps. A comparison whose last step failed retries on its own timer instead. */
+  private final Queue<Comparison> stepQueue = new ArrayDeque<>();
+
+  /** The comparison whose step {@code stepQueue} waits for. */
+  private @Nullable Comparison awaitedComparison;
+
+  private boolean isQueueIdle = true;
   private long nextIntervalNanos;
 
   private InventoryAudit(List<ReplicaMaintenance> loops, ShardMap shardMap) {
@@ -119,17 +132,17 @@ public final class InventoryAudit {
                   .filter(Objects::nonNull)
                   .toList()));
     }
-    requestNextPage();
+    stepQueue.addAll(comparisons);
+    if (isQueueIdle) {
+      startNextStep();
+    }
   }
 
-  private void requestNextPage() {
-    Comparison comparison = comparisons.poll();
-    if (comparison == null) {
-      scheduleAudit();
-    } else if (comparison.unreportedIds.isEmpty()) {
-      comparison.requestPage();
-    } else {
-      comparison.reportMissingReplicas(/* isRetry= */ true);
+  private void startNextStep() {
+    awaitedComparison = stepQueue.poll();
+    isQueueIdle = awaitedComparison == null;
+    if (awaitedComparison != null) {
+      awaitedComparison.startStep();
     }
   }
 
@@ -179,13 +192,23 @@ public final class InventoryAudit {
                       .reduce(0, (first, second) -> first ^ second));
     }
 
-    void requestPage() {
+    void startStep() {
+      if (unreportedIds.isEmpty()) {
+        requestPage();
+      } else {
+        reportMissingReplicas(/* isRetry= */ true);
+      }
+    }
+
+    private void requestPage() {
+      Cancellable pacingTimer = eventLoop.schedule(PACING_TIMEOUT_NANOS, () -> resumeQueue(0));
       context
           .metadata()
           .submitOperation(
               Operation.newBuilder().setListReplicas(request).build(),
               PAGE_TIMEOUT_NANOS,
               result -> {
+                pacingTimer.cancel();
                 if (result.isFailure()) {
                   finishStep(/* succeeded= */ false, PAGE_DELAY_NANOS);
                 } else if (result.getValue().getReplicaPage().getDigestMatches()) {
@@ -238,11 +261,26 @@ public final class InventoryAudit {
       failureCount = succeeded ? 0 : failureCount + 1;
       if (unreportedIds.isEmpty() && !hasNextPage) {
         auditedShardIds.add(request.getShardId());
+        comparisons.remove(this);
+      } else if (succeeded) {
+        stepQueue.add(this);
       } else {
-        comparisons.add(this);
+        eventLoop.schedule(delayNanos, this::startStep);
       }
       publishProgress();
-      eventLoop.schedule(delayNanos, InventoryAudit.this::requestNextPage);
+      resumeQueue(delayNanos);
+      if (comparisons.isEmpty()) {
+        scheduleAudit();
+      }
+    }
+
+    /** Does nothing while the queue waits for another comparison or for its own timer. */
+    private void resumeQueue(long delayNanos) {
+      if (isQueueIdle || equals(awaitedComparison)) {
+        isQueueIdle = false;
+        awaitedComparison = null;
+        eventLoop.schedule(delayNanos, InventoryAudit.this::startNextStep);
+      }
     }
   }
 }
