@@ -39,6 +39,7 @@ public final class DiskReplacement {
   private long lastBlockerNanos;
   private long lastOutageNanos;
   private String loggedBlocker = "";
+  private boolean hasLoggedFailure;
 
   /**
    * {@code isDirectoryUnchanged} stops the process if a volume has been mounted over its directory.
@@ -84,9 +85,7 @@ public final class DiskReplacement {
       advance(/* safe= */ false);
       return;
     }
-    // An earlier release ignores the segments of a shard without a quorum.
-    List<Member> currentMembers = members.stream().filter(Member::hasCurrentProtocol).toList();
-    List<Member> assessors = currentMembers.isEmpty() ? members : currentMembers;
+    List<Member> assessors = listAssessors(members);
     Member assessor = assessors.get(control.environment().random().nextInt(assessors.size()));
     control
         .rpc()
@@ -95,13 +94,38 @@ public final class DiskReplacement {
             StorageLossAssessor.ASSESS_STORAGE_LOSS,
             predecessor,
             ASSESSMENT_TIMEOUT_NANOS,
-            result -> advance(recordAssessment(result)));
+            result ->
+                advance(
+                    (result.isFailure() || isConclusive(result.getValue(), assessor, members))
+                        && recordAssessment(result)));
+  }
+
+  /** Prefers the current release: earlier ones ignore the segments of a shard without a quorum. */
+  static List<Member> listAssessors(List<Member> members) {
+    List<Member> currentMembers =
+        members.stream().filter(member -> member.hasCurrentProtocol() && !member.isDead()).toList();
+    return currentMembers.isEmpty() ? members : currentMembers;
+  }
+
+  /**
+   * An earlier release substitutes for the current one only if it also sees that brokers are down.
+   * It then reports every shard without a quorum as a blocker.
+   */
+  static boolean isConclusive(
+      StorageLossAssessment assessment, Member assessor, List<Member> members) {
+    return assessor.hasCurrentProtocol()
+        || assessment.getOtherBrokersDown()
+        || members.stream().noneMatch(Member::hasCurrentProtocol);
   }
 
   /** Returns whether the predecessor may be excluded now. */
   private boolean recordAssessment(Result<StorageLossAssessment> result) {
     long nowNanos = getNanoTime();
     if (result.isFailure()) {
+      if (!hasLoggedFailure) {
+        hasLoggedFailure = true;
+        LOG.info("retrying the assessment of the previous data directory: {}", result.getFailure());
+      }
       // Before the initialization, no directory holds anything.
       return result.getFailure().equals(Operations.SHARD_MAP_INCOMPLETE)
           && control.rpc().getInitialization().getId() == Initialization.NONE
