@@ -106,7 +106,7 @@ public final class ShardHealthScanner {
       ReplicaCounts replicaCounts = getReplicaCounts(replica);
       replicaCounts.activeCount++;
       brokerIds.add(replicaCounts.brokerId);
-      if (replicaCounts.runningUnsuspected) {
+      if (replicaCounts.runningUnsuspected && replicaCounts.readable) {
         runningIds.add(replicaCounts.brokerId);
       }
     }

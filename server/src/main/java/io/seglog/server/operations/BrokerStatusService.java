@@ -18,11 +18,13 @@ import io.seglog.replication.BlockedRecovery;
 import io.seglog.replication.maintenance.AuditProgress;
 import io.seglog.server.Broker;
 import io.seglog.storage.SegmentStore;
+import java.util.Collections;
 import java.util.List;
 import java.util.function.Consumer;
 
 /** Reports the status of a broker, and sets the state of the local one. */
-record BrokerStatusService(Broker broker, BrokerCaller caller, LocalBrokerState localState) {
+record BrokerStatusService(
+    Broker broker, BrokerCaller caller, LocalBrokerState localState, DiskProbe diskProbe) {
   static final RpcMethod<SetBrokerStateRequest, BrokerStatus> SET_BROKER_STATE =
       new RpcMethod<>(
           MessageType.SET_BROKER_STATE, SetBrokerStateRequest.parser(), BrokerStatus.parser());
@@ -78,7 +80,7 @@ record BrokerStatusService(Broker broker, BrokerCaller caller, LocalBrokerState 
     SegmentStore.Health health =
         shardHost.hasStorageFailed()
             ? SegmentStore.Health.FAILED
-            : LoopStatus.findWorstHealth(statuses);
+            : Collections.max(List.of(LoopStatus.findWorstHealth(statuses), diskProbe.getHealth()));
     return localState
         .describeState()
         .setReady(broker.isReady())

@@ -4,6 +4,7 @@ import io.seglog.runtime.EventLoop;
 import io.seglog.runtime.disk.Disk;
 import io.seglog.runtime.disk.DiskFile;
 import io.seglog.server.Broker;
+import io.seglog.storage.SegmentStore;
 import io.seglog.storage.StorageSettings;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -49,7 +50,16 @@ final class DiskProbe {
         });
       });
     }
-    return failed || (reading && sinceStartNanos > hungTimeoutNanos);
+    return getHealth() != SegmentStore.Health.HEALTHY;
+  }
+
+  SegmentStore.Health getHealth() {
+    if (failed) {
+      return SegmentStore.Health.FAILED;
+    }
+    return reading && sinceStartNanos > hungTimeoutNanos
+        ? SegmentStore.Health.HUNG
+        : SegmentStore.Health.HEALTHY;
   }
 
   private boolean tryRead(String path) {

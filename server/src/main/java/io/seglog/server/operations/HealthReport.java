@@ -121,6 +121,7 @@ final class HealthReport {
             .filter(voter ->
                 voter.getReachable()
                     && !voter.getLost()
+                    && !isStorageDown(voter.getMember().getBrokerId())
                     && voter.getRecoveryState() == RecoveryState.RECOVERED)
             .map(voter -> voter.getMember().getBrokerId())
             .toList();
@@ -133,6 +134,12 @@ final class HealthReport {
           hasMajority ? currentVoterIds : shard.getVoterIdsList(),
           "shard %d would lose its quorum".formatted(shard.getShardId()));
     }
+  }
+
+  /** An idle voter answers heartbeats without its disk, and fails at the next write. */
+  private boolean isStorageDown(int brokerId) {
+    Member member = membership.findMember(brokerId);
+    return member != null && member.load().getStorageDown();
   }
 
   ClusterHealth buildHealth() {

@@ -33,13 +33,13 @@ final class LoadReporter {
   private long lastSampleNanos;
   private long storageDownNanos;
 
-  LoadReporter(Broker broker) {
+  LoadReporter(Broker broker, DiskProbe diskProbe) {
     this.broker = broker;
     clock = broker.controlLoop().environment().clock();
     gracePeriodNanos = broker.context().settings().getValue(MetadataSettings.REPAIR_GRACE_PERIOD);
     lastSampleNanos = clock.getNanoTime() - INTERVAL_NANOS;
     delayProbe = new WriteDelayProbe(broker);
-    diskProbe = new DiskProbe(broker);
+    this.diskProbe = diskProbe;
     stateMemory =
         new StateMemory(
             broker.controlLoop().environment().metrics(),
@@ -107,6 +107,7 @@ final class LoadReporter {
                 .setTotalDiskBytes(statuses.getFirst().totalBytes())
                 .setRefusesSegments(
                     health != SegmentStore.Health.HEALTHY
+                        || isStorageDown
                         || !broker.controlLoop().shardHost().isStorageHealthy()
                         || stateMemory.isAtSegmentLimit())
                 .setDiskFull(

@@ -15,9 +15,13 @@ public final class OperatorServices {
     RpcNode rpc = broker.controlLoop().rpc();
     var caller = new BrokerCaller(rpc, broker.controlLoop().membership());
     var healthService = new ClusterHealthService(broker.controlLoop());
+    var diskProbe = new DiskProbe(broker);
     var statusService =
         new BrokerStatusService(
-            broker, caller, new LocalBrokerState(broker.controlLoop().membership(), caller));
+            broker,
+            caller,
+            new LocalBrokerState(broker.controlLoop().membership(), caller),
+            diskProbe);
     var manager = new BrokerManager(broker.controlLoop().membership(), caller, healthService);
     var confirmedHealth = new ConfirmedHealth(broker.controlLoop().membership(), healthService);
     var sealer = new UncleanSealer(broker, caller);
@@ -53,7 +57,7 @@ public final class OperatorServices {
     rpc.registerMethod(
         ShardLogInspector.INSPECT_SHARD_LOGS,
         call -> inspector.inspectLogs(call.getRequest(), call::sendResult));
-    new LoadReporter(broker).sampleLoad();
+    new LoadReporter(broker, diskProbe).sampleLoad();
     registerGauges(broker, rpc.getEnvironment().metrics());
   }
 
