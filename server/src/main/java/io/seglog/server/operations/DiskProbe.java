@@ -16,8 +16,9 @@ import java.util.concurrent.TimeUnit;
 final class DiskProbe {
   private static final long INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(2);
 
-  /** One of them may be on a bad sector. */
-  private static final List<String> PROBED_PATHS = List.of("identity", "identity-copy");
+  /** Some may be absent or on bad sectors. Files in subdirectories may be on another volume. */
+  private static final List<String> PROBED_PATHS =
+      List.of("identity", "identity-copy", "membership.hints", "producers-0");
 
   private final Disk disk;
   private final EventLoop eventLoop;

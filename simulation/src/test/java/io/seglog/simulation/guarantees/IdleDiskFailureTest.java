@@ -40,6 +40,18 @@ class IdleDiskFailureTest {
     fixture.awaitHealth();
   }
 
+  @Test
+  void countsDiskWithBadSectorsInBothIdentityFiles() {
+    var fixture = new ClusterFixture(3, settings -> settings);
+    fixture.appendRecords(20);
+    SimulatedDisk disk = fixture.cluster.getBrokers().getFirst().getMachine().getDisk();
+    disk.createBadSector("identity", 0);
+    disk.createBadSector("identity-copy", 0);
+    fixture.runSeconds(30);
+
+    assertThat(fixture.getHealth().getProblemsList()).isEmpty();
+  }
+
   /** Enough other brokers accept segments, so only the count of voters can block a stop. */
   @Test
   void countsNoVoterOnFailedDisk() {
