@@ -15,6 +15,6 @@ that answer name the directories with a sole copy. An `INCOMPLETE` voter, or a b
 **Failed attempts:** None. Refusing whenever a shard has no quorum would need an operator for each disk that fails in a power loss.
 
 **Cost:** One new peer request, and a second copy of one shard's state during a replay. During an upgrade, a voter of 0.2 or 0.1 blocks the exclusion until
-`declare-lost`, and the old rule applies if no other broker is upgraded.
+`declare-lost`, and the old rule applies if no other running broker is upgraded.
 
 **Test:** `LastCopyTest.emptyMountPointDoesNotReplaceVolume` fails without the fix. The original reproduction passes.

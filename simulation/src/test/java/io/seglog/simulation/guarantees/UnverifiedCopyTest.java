@@ -1,0 +1,56 @@
+package io.seglog.simulation.guarantees;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.seglog.protocol.message.BrokerIdentity;
+import io.seglog.runtime.simulated.SimulatedDisk;
+import io.seglog.server.DataLoop;
+import io.seglog.simulation.cluster.SimulatedBroker;
+import io.seglog.storage.SegmentStore;
+import io.seglog.storage.StoredSegment;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
+
+/** Replicas count as copies although neither an audit nor the disk probe has covered them. */
+class UnverifiedCopyTest {
+  private final ClusterFixture fixture = new ClusterFixture(3, settings -> settings);
+  private final List<SimulatedBroker> brokers = fixture.cluster.getBrokers();
+
+  /** Two stores lack replicas that the Raft logs list, as after a restore of both. */
+  @Test
+  @ExpectedToFail(withExceptions = AssertionError.class)
+  void keepsVolumeWhoseOtherCopiesAreUnauditedInShardWithoutQuorum() {
+    fixture.appendRecords(100);
+    fixture.runSeconds(30);
+    for (SimulatedBroker broker : brokers.subList(1, 3)) {
+      for (DataLoop loop : broker.findInstance().orElseThrow().dataLoops()) {
+        SegmentStore store = loop.context().store();
+        store.listSegments().stream().filter(replica -> replica.getSealedEndOffset() != StoredSegment.NOT_SEALED).forEach(store::deleteSegment);
+      }
+    }
+    fixture.runSeconds(2);
+    BrokerIdentity volume = brokers.getFirst().findInstance().orElseThrow().context().identity();
+    brokers.forEach(broker -> broker.getMachine().cutPower());
+
+    brokers.getFirst().unmountDisk();
+    brokers.forEach(SimulatedBroker::startIfStopped);
+    fixture.runSeconds(150);
+
+    assertThat(brokers.getLast().findMembership().orElseThrow().isLost(volume)).isFalse();
+  }
+
+  @Test
+  @ExpectedToFail(withExceptions = AssertionError.class)
+  void reportsIdleStoreWhoseOwnVolumeIsUnreadable() {
+    fixture.appendRecords(100);
+    fixture.runSeconds(30);
+    SimulatedDisk disk = brokers.getFirst().getMachine().getDisk();
+    disk.listFiles().stream()
+        .filter(path -> path.startsWith("segments-"))
+        .forEach(path -> disk.createBadSector(path, 0));
+    fixture.runSeconds(30);
+
+    assertThat(fixture.getHealth().getProblemsList()).isNotEmpty();
+  }
+}
