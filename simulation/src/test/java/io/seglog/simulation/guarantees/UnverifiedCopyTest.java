@@ -26,7 +26,9 @@ class UnverifiedCopyTest {
     for (SimulatedBroker broker : brokers.subList(1, 3)) {
       for (DataLoop loop : broker.findInstance().orElseThrow().dataLoops()) {
         SegmentStore store = loop.context().store();
-        store.listSegments().stream().filter(replica -> replica.getSealedEndOffset() != StoredSegment.NOT_SEALED).forEach(store::deleteSegment);
+        store.listSegments().stream()
+            .filter(replica -> replica.getSealedEndOffset() != StoredSegment.NOT_SEALED)
+            .forEach(store::deleteSegment);
       }
     }
     fixture.runSeconds(2);
