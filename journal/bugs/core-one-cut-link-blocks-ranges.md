@@ -19,4 +19,4 @@ request.
 **Cost:** The first operations on each affected shard still wait for one timeout of 3 s. The new field `ShardRequest.forward_to_id` is optional.
 
 **Test:** `CutLinkTest` failed without the fix and passes with it. The original reproduction passes. `DelayedRecoveryTest` delayed a seal by cutting
-this one link, X assertions are unchanged.
+this one link, so it now also cuts every path of two links; its assertions are unchanged.
