@@ -80,14 +80,18 @@ final class AssignmentHistory {
     rangeIndexes.forEach(rangesByTopicId.computeIfAbsent(topicId, _ -> new BitSet())::set);
   }
 
+  /** Returns whether the member may still hold a position in a topic named {@code name}. */
+  boolean containsTopic(String name) {
+    return topicIdsByName.containsKey(name);
+  }
+
+  /** Returns whether the member was last assigned a predecessor of {@code topic}. */
+  boolean containsPredecessor(AssignableTopic topic) {
+    return !topicIdsByName.getOrDefault(topic.name(), topic.id()).equals(topic.id());
+  }
+
   void checkAssigned(AssignableTopic topic, List<CommittedOffset> offsets) {
     BitSet ranges = rangesByTopicId.get(topic.id());
-    // A Java member commits before it releases a range, and would repeat any other error for
-    // minutes.
-    if (!topicIdsByName.getOrDefault(topic.name(), topic.id()).equals(topic.id())) {
-      throw Errors.UNKNOWN_TOPIC_OR_PARTITION.exception(
-          "topic " + topic.name() + " has been deleted and created again");
-    }
     for (CommittedOffset offset : offsets) {
       int index = offset.getRangeIndex();
       if (ranges == null || index < 0 || !ranges.get(index)) {

@@ -102,6 +102,10 @@ public final class ClassicMembership {
           }
           if (response.errorCode() == Errors.NONE.code()) {
             group.getMembers().setSubscription(response.memberId(), subscription);
+            GroupMembers.MemberState member = group.getMembers().getMember(response.memberId());
+            member.needsUnmodifiedAssignment = ClassicPayloads.needsUnmodifiedAssignment(request);
+            member.ownedTopics =
+                member.needsUnmodifiedAssignment ? ClassicPayloads.readOwnedTopics(request) : null;
           }
           callback.accept(response);
         });
@@ -201,7 +205,9 @@ public final class ClassicMembership {
   private void checkAssignment(String memberId, ClassicHeartbeatResponse.Builder response) {
     GroupMembers.MemberState member = group.getMembers().getMember(memberId);
     Set<String> withheldTopics = selectWithheldTopics(memberId);
-    if (!withheldTopics.equals(member.withheldTopics) || !member.deletedTopics.isEmpty()) {
+    if (!member.deletedTopics.isEmpty()) {
+      response.setKafkaErrorCode(member.selectDeletedTopicError().code());
+    } else if (!withheldTopics.equals(member.withheldTopics)) {
       response.setKafkaErrorCode(Errors.REBALANCE_IN_PROGRESS.code());
     } else if (!withheldTopics.containsAll(member.unassignedTopics)
         && member.omissionReportCount < MAX_OMISSION_REPORT_COUNT) {
@@ -265,9 +271,7 @@ public final class ClassicMembership {
               } else {
                 GroupMembers.MemberState member = group.getMembers().getMember(memberId);
                 var withheldTopics = new TreeSet<>(selectWithheldTopics(memberId));
-                // A cooperative member keeps its position unless one assignment omits the range.
-                withheldTopics.addAll(member.deletedTopics);
-                member.deletedTopics.clear();
+                releaseDeletedTopics(member, withheldTopics);
                 member.withheldTopics = withheldTopics;
                 member.hasClassicAssignment = true;
                 callback.accept(
@@ -275,6 +279,22 @@ public final class ClassicMembership {
                         ClassicPayloads.removeTopics(response.assignment(), withheldTopics)));
               }
             });
+  }
+
+  /**
+   * A cooperative member keeps its position unless one assignment omits the range, so this adds the
+   * deleted topics to {@code withheldTopics}. A member that would fail on that assignment stays
+   * fenced until it has joined without those topics.
+   */
+  private static void releaseDeletedTopics(
+      GroupMembers.MemberState member, Set<String> withheldTopics) {
+    if (!member.needsUnmodifiedAssignment) {
+      withheldTopics.addAll(member.deletedTopics);
+    } else if (member.ownedTopics != null) {
+      member.deletedTopics.retainAll(member.ownedTopics);
+    }
+    member.deletedTopics.removeAll(withheldTopics);
+    member.ownedTopics = null;
   }
 
   MemoryAccount getAssignmentMemory() {

@@ -8,6 +8,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.Function;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.apache.kafka.clients.consumer.internals.ConsumerProtocol;
 import org.apache.kafka.common.message.ConsumerProtocolAssignment;
@@ -21,7 +22,23 @@ import org.apache.kafka.common.utils.Utils;
  * opaque to Kafka's coordinator, so a payload that does not parse is passed on unchanged.
  */
 public final class ClassicPayloads {
+  private static final String STREAMS_PROTOCOL_NAME = "stream";
+
   private ClassicPayloads() {}
+
+  /** Kafka Streams compares its partitions with the tasks in the assignment's user data. */
+  static boolean needsUnmodifiedAssignment(JoinGroupRequestData request) {
+    return request.protocols().find(STREAMS_PROTOCOL_NAME) != null;
+  }
+
+  /** Returns the topics in which a cooperative member keeps its positions during the rebalance. */
+  static Set<String> readOwnedTopics(JoinGroupRequestData request) {
+    return request.protocols().stream()
+        .flatMap(protocol -> parseSubscription(protocol.metadata()).stream())
+        .flatMap(subscription -> subscription.ownedPartitions().stream())
+        .map(topic -> topic.topic())
+        .collect(Collectors.toSet());
+  }
 
   /**
    * Returns no topic unless every subscription of the request parses. Throws an {@code

@@ -24,10 +24,12 @@ final class GroupDeleter {
   private final CoordinatorContext context;
   private final GroupCoordinator coordinator;
   private final Set<String> deletingNames = new HashSet<>();
+  private final RefusedDeletions refusedDeletions;
 
   GroupDeleter(CoordinatorContext context, GroupCoordinator coordinator) {
     this.context = context;
     this.coordinator = coordinator;
+    refusedDeletions = new RefusedDeletions(context.memory().getLimitBytes() / 64);
   }
 
   boolean isDeleting(String name) {
@@ -145,7 +147,8 @@ final class GroupDeleter {
                       entries,
                       (entry, done) -> openEntry(entry, openEntries, done),
                       Result.forwardFailure(
-                          finish, _ -> deleteOffsets(openEntries, hasOffsets, ticket, finish)));
+                          finish,
+                          _ -> deleteOffsets(name, openEntries, hasOffsets, ticket, finish)));
                 }));
   }
 
@@ -168,14 +171,18 @@ final class GroupDeleter {
   }
 
   private void deleteOffsets(
+      String name,
       List<OpenEntry> entries,
       boolean hasOffsets,
       CommitTicket ticket,
       Consumer<Result<Empty>> callback) {
+    List<OffsetSession> sessions = entries.stream().map(OpenEntry::session).toList();
     boolean isCurrent =
         context.isLocalTicket(ticket)
-            && entries.stream().allMatch(entry -> entry.order().allowsDeletion(ticket));
+            && (entries.stream().allMatch(entry -> entry.order().allowsDeletion(ticket))
+                || refusedDeletions.allowsDeletion(name, sessions, ticket));
     if (!isCurrent) {
+      refusedDeletions.recordRefusal(name, sessions, context.getNanoTime());
       callback.accept(hasOffsets ? Result.ofFailure(CommitOrder.OVERTAKEN) : Result.DONE);
       return;
     }

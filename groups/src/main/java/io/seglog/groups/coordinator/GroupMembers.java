@@ -57,6 +57,12 @@ final class GroupMembers {
     /** Whether the member has received an assignment in the classic protocol. */
     boolean hasClassicAssignment;
 
+    /** Whether the classic member fails on an assignment from which a topic was removed. */
+    boolean needsUnmodifiedAssignment;
+
+    /** The topics that a classic member kept at its last join, or null if they are unknown. */
+    @Nullable Set<String> ownedTopics;
+
     /** The subscribed topics of which a classic leader has assigned no range. */
     Set<String> unassignedTopics = Set.of();
 
@@ -71,6 +77,21 @@ final class GroupMembers {
 
     private MemberState(MemoryAccount memory) {
       this.memory = memory;
+    }
+
+    /**
+     * Returns the error for a member that has a position in a deleted topic. The member must not
+     * retry it, because it cannot release the topic meanwhile.
+     *
+     * <p>Java's KIP-848 consumer retries {@code UNKNOWN_TOPIC_OR_PARTITION} in {@code commitSync},
+     * and {@code STALE_MEMBER_EPOCH} before a revocation. Kafka Streams fails on {@code
+     * REBALANCE_IN_PROGRESS}, but drops all its positions after {@code ILLEGAL_GENERATION}.
+     */
+    Errors selectDeletedTopicError() {
+      if (assignmentHistory != null) {
+        return Errors.UNKNOWN_MEMBER_ID;
+      }
+      return needsUnmodifiedAssignment ? Errors.ILLEGAL_GENERATION : Errors.REBALANCE_IN_PROGRESS;
     }
   }
 
@@ -150,6 +171,7 @@ final class GroupMembers {
               .addAllWithheldTopics(member.withheldTopics)
               .addAllUnassignedTopics(member.unassignedTopics)
               .addAllDeletedTopics(member.deletedTopics)
+              .setNeedsUnmodifiedAssignment(member.needsUnmodifiedAssignment)
               .setLastCommitSequence(member.lastCommitSequence)
               .setCommitAgeNanos(member.commitOrder.computeCommitAgeNanos(nowNanos));
       if (member.assignmentHistory != null) {
@@ -172,6 +194,7 @@ final class GroupMembers {
     member.unassignedTopics = new TreeSet<>(snapshot.getUnassignedTopicsList());
     member.deletedTopics.addAll(snapshot.getDeletedTopicsList());
     member.hasClassicAssignment = isClassic;
+    member.needsUnmodifiedAssignment = snapshot.getNeedsUnmodifiedAssignment();
     member.lastCommitSequence = snapshot.getLastCommitSequence();
     member.commitOrder.restoreCommitAge(snapshot.getCommitAgeNanos(), nowNanos);
     if (snapshot.hasHistory()) {

@@ -2,6 +2,7 @@ package io.seglog.groups.coordinator;
 
 import com.google.re2j.Pattern;
 import io.seglog.groups.query.ShardAccess;
+import io.seglog.protocol.Failures;
 import io.seglog.protocol.Result;
 import io.seglog.protocol.message.Empty;
 import io.seglog.protocol.message.TopicSnapshot;
@@ -17,9 +18,12 @@ import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** The topics to which one group subscribes or has recently committed. */
 final class GroupTopics {
+  private static final Logger LOG = LoggerFactory.getLogger(GroupTopics.class);
   private static final int LISTING_PAGE_TOPIC_COUNT = 10_000;
 
   private final CoordinatorContext context;
@@ -27,7 +31,7 @@ final class GroupTopics {
   private final Map<String, TrackedTopic> topicsByName = new LinkedHashMap<>();
   private Set<String> matchingNames = Set.of();
 
-  /** The subscribed patterns whose topics did not fit in memory at the last listing. */
+  /** The subscribed patterns whose topics exceeded the limit of one group at the last listing. */
   private final Set<String> oversizedPatterns = new HashSet<>();
 
   /** Whether the topics with offsets are being tracked for an unknown subscription. */
@@ -84,14 +88,16 @@ final class GroupTopics {
   }
 
   /**
-   * Returns whether one of {@code names} does not fit in a large group. A small one only waits for
-   * other groups to free memory.
+   * Returns whether {@code names} would not fit even without other groups. Otherwise a withheld
+   * topic only waits for those to free memory.
    */
   boolean isAnyOversized(Collection<String> names) {
-    return group.getMemory().isLarge(0)
-        && names.stream()
+    long missingBytes =
+        names.stream()
             .map(topicsByName::get)
-            .anyMatch(topic -> topic != null && topic.lacksMemory());
+            .mapToLong(topic -> topic == null ? 0 : topic.getMissingBytes())
+            .sum();
+    return group.getMemory().exceedsGroupLimit(missingBytes);
   }
 
   boolean isAnyLoading(Collection<String> names) {
@@ -275,11 +281,19 @@ final class GroupTopics {
     var newTopics = new TreeMap<>(rangeCountsByName);
     newTopics.keySet().removeIf(topicsByName::containsKey);
     long growthBytes = newTopics.values().stream().mapToLong(TrackedTopic::estimateSizeBytes).sum();
+    oversizedPatterns.remove(pattern);
     if (group.getMemory().hasCapacity(growthBytes)) {
-      oversizedPatterns.remove(pattern);
       newTopics.forEach((name, rangeCount) -> trackTopic(name).reserveMemory(rangeCount));
-    } else {
+    } else if (group.getMemory().exceedsGroupLimit(growthBytes)) {
       oversizedPatterns.add(pattern);
+    } else {
+      context.withheldTopicCount().add(newTopics.size());
+      LOG.warn(
+          "topicCount={} topics of pattern {} are withheld from group {}: {}",
+          newTopics.size(),
+          Failures.quoteText(pattern),
+          Failures.quoteText(group.getName()),
+          Failures.formatFailure(MemoryAccount.EXHAUSTED));
     }
     rangeCountsByName.keySet().stream().filter(topicsByName::containsKey).forEach(names::add);
   }

@@ -120,6 +120,9 @@ record OffsetCommit(CoordinatorContext context, HostedGroup group, GroupCommitRe
             }
             callback.accept(outcome.map(_ -> open.getValue().topic().partitionCount()));
           });
+    } else if (open.hasErrorCode(ErrorCode.UNKNOWN_TOPIC) && mayHoldPosition(topic.getName())) {
+      callback.accept(
+          Result.ofFailure(GroupErrors.toFailure(createDeletedTopicException(topic.getName()))));
     } else if (request.hasMember()
         && !topic.isAssignable()
         && !group.isDiscarded()
@@ -179,6 +182,25 @@ record OffsetCommit(CoordinatorContext context, HostedGroup group, GroupCommitRe
         : ErrorCode.REBALANCE_IN_PROGRESS;
   }
 
+  /** Returns whether the sender is a Kafka member that has not released the absent topic. */
+  private boolean mayHoldPosition(String topicName) {
+    if (!request.hasMember()) {
+      return false;
+    }
+    GroupMembers.MemberState member =
+        group.getMembers().getMember(request.getMember().getMemberId());
+    return member.deletedTopics.contains(topicName)
+        || (member.assignmentHistory != null && member.assignmentHistory.containsTopic(topicName));
+  }
+
+  private ApiException createDeletedTopicException(String topicName) {
+    return group
+        .getMembers()
+        .getMember(request.getMember().getMemberId())
+        .selectDeletedTopicError()
+        .exception("topic " + topicName + " has been deleted since it was assigned to the member");
+  }
+
   private void checkTopic(AssignableTopic topic, TopicOffsets offsets) {
     if (offsets.hasTopicId() && !TopicId.fromKey(offsets.getTopicId()).equals(topic.topicId())) {
       throw Errors.UNKNOWN_TOPIC_OR_PARTITION.exception(
@@ -189,8 +211,7 @@ record OffsetCommit(CoordinatorContext context, HostedGroup group, GroupCommitRe
       GroupMembers.MemberState member =
           group.getMembers().getMember(request.getMember().getMemberId());
       if (member.deletedTopics.contains(topic.name())) {
-        throw Errors.REBALANCE_IN_PROGRESS.exception(
-            "topic " + topic.name() + " has been deleted since the member's last assignment");
+        throw createDeletedTopicException(topic.name());
       }
       if (member.withheldTopics.contains(topic.name())) {
         throw Errors.REBALANCE_IN_PROGRESS.exception(
@@ -216,6 +237,9 @@ record OffsetCommit(CoordinatorContext context, HostedGroup group, GroupCommitRe
     GroupMembers.Subscription subscription = group.getMembers().getSubscription(memberId);
     if (history != null
         && (subscription.topics().contains(topic.name()) || !subscription.pattern().isEmpty())) {
+      if (history.containsPredecessor(topic)) {
+        throw createDeletedTopicException(topic.name());
+      }
       history.checkAssigned(topic, offsets);
     }
   }

@@ -78,6 +78,9 @@ final class TrackedTopic {
   /** How often a classic leader may still be told that it has not assigned an added range. */
   private int growthReportCount;
 
+  /** The growth for which the last lookup had no capacity. */
+  private long missingBytes;
+
   private boolean isRefreshing;
   private boolean isClosed;
   private boolean isReleased;
@@ -94,8 +97,9 @@ final class TrackedTopic {
     return openTopic != null && failedRefreshCount < FAILURES_BEFORE_WITHHOLDING;
   }
 
-  boolean lacksMemory() {
-    return failure != null && failure.equals(MemoryAccount.EXHAUSTED);
+  /** Returns 0 unless the topic is withheld for lack of memory. */
+  long getMissingBytes() {
+    return failure != null && failure.equals(MemoryAccount.EXHAUSTED) ? missingBytes : 0;
   }
 
   boolean isAvailable() {
@@ -341,6 +345,7 @@ final class TrackedTopic {
         new AssignableTopic(name, TopicId.fromKey(info.getTopicId()), info.getRoutesCount());
     long sizeBytes = estimateSizeBytes(topic.partitionCount());
     if (!memory.hasCapacity(sizeBytes - memory.getTotalBytes())) {
+      missingBytes = sizeBytes - memory.getTotalBytes();
       callback.accept(Result.ofFailure(MemoryAccount.EXHAUSTED));
       return;
     }

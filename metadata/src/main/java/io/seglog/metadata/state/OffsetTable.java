@@ -23,6 +23,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.Optional;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
@@ -30,6 +31,8 @@ import org.jspecify.annotations.Nullable;
 final class OffsetTable {
   /** Keeps the reply to a fetch well below the frame limit. */
   private static final int MAX_ENTRY_BYTES = 2 << 20;
+
+  private static final int TOMBSTONE_EVICTION_COMMAND_VERSION = 4;
 
   private static final TopicId MIN_TOPIC_ID = new TopicId(Long.MIN_VALUE, Long.MIN_VALUE);
 
@@ -42,6 +45,10 @@ final class OffsetTable {
   private final NavigableMap<Key, GroupEntry> entriesInGroupOrder =
       new TreeMap<>(Comparator.comparing(Key::group).thenComparing(Key::topicId));
   private final Map<TopicId, Map<String, GroupEntry>> entriesByTopic = new HashMap<>();
+
+  /** The entries that only show an earlier write, such as those of a deleted group. */
+  private final NavigableMap<Long, GroupEntry> tombstonesByEpoch = new TreeMap<>();
+
   private long lastEpoch;
   private long sizeBytes;
 
@@ -67,6 +74,7 @@ final class OffsetTable {
     entriesInGroupOrder.put(key, entry);
     entriesByTopic.computeIfAbsent(key.topicId(), _ -> new TreeMap<>()).put(key.group(), entry);
     sizeBytes += entry.getSizeBytes();
+    indexTombstone(entry);
     return entry;
   }
 
@@ -81,12 +89,13 @@ final class OffsetTable {
           .setPreviousSequence(entry.getLastSequence());
     }
     if (entry == null) {
-      if (sizeBytes + GroupEntry.EMPTY_SIZE_BYTES > context.maxOffsetBytes()) {
+      if (!reserveCapacity(GroupEntry.EMPTY_SIZE_BYTES, null, context)) {
         return createCapacityFailure(context);
       }
       entry = addEntry(GroupRecord.newBuilder().setAdvance(advance).build());
     }
     if (!isRetry) {
+      tombstonesByEpoch.remove(entry.getEpoch());
       entry.startEpoch(advance, ++lastEpoch, context.timeMillis());
       context.listener().onExpirySet(topic.getId(), entry.getExpiryMillis());
     }
@@ -137,6 +146,9 @@ final class OffsetTable {
       GroupTopic key = entry.getAdvance().getKey();
       if (!request.getGroup().isEmpty() && !request.getGroup().equals(key.getGroup())) {
         break;
+      }
+      if (request.getGroup().isEmpty() && tombstonesByEpoch.containsKey(entry.getEpoch())) {
+        continue; // Deleted groups must not displace others from a bounded listing.
       }
       if (page.getEntriesCount() == limit) {
         return page.setHasMore(true).build();
@@ -191,14 +203,42 @@ final class OffsetTable {
       growthBytes += Math.max(0, entry.computeGrowthBytes(offset));
     }
     if (growthBytes > 0
-        && (sizeBytes + growthBytes > context.maxOffsetBytes()
-            || entry.getSizeBytes() + growthBytes > MAX_ENTRY_BYTES)) {
+        && (entry.getSizeBytes() + growthBytes > MAX_ENTRY_BYTES
+            || !reserveCapacity(growthBytes, entry, context))) {
       return createCapacityFailure(context);
     }
     sizeBytes -= entry.getSizeBytes();
     entry.applyCommit(commit, context.timeMillis());
     sizeBytes += entry.getSizeBytes();
+    indexTombstone(entry);
     return Reply.EMPTY;
+  }
+
+  private void indexTombstone(GroupEntry entry) {
+    if (entry.getOffsetCount() == 0 && !entry.hasMembers() && entry.getLastSequence() > 0) {
+      tombstonesByEpoch.put(entry.getEpoch(), entry);
+    } else {
+      tombstonesByEpoch.remove(entry.getEpoch());
+    }
+  }
+
+  /**
+   * Evicts the oldest tombstones, except {@code growingEntry}, until {@code growthBytes} fit.
+   * Returns whether they do.
+   */
+  private boolean reserveCapacity(
+      long growthBytes, @Nullable GroupEntry growingEntry, CommandContext context) {
+    while (sizeBytes + growthBytes > context.maxOffsetBytes()) {
+      Optional<GroupEntry> tombstone =
+          tombstonesByEpoch.values().stream()
+              .filter(entry -> !entry.equals(growingEntry))
+              .findFirst();
+      if (tombstone.isEmpty() || context.version() < TOMBSTONE_EVICTION_COMMAND_VERSION) {
+        return false;
+      }
+      removeEntry(tombstone.get());
+    }
+    return true;
   }
 
   private @Nullable GroupEntry findEntry(GroupTopic key) {
@@ -212,6 +252,7 @@ final class OffsetTable {
   private void removeEntry(GroupEntry entry) {
     var key = new Key(entry.getAdvance().getKey());
     entriesInGroupOrder.remove(key);
+    tombstonesByEpoch.remove(entry.getEpoch());
     Map<String, GroupEntry> entriesByGroup = getEntriesByGroup(key.topicId());
     entriesByGroup.remove(key.group());
     if (entriesByGroup.isEmpty()) {

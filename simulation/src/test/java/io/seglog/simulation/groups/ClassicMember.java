@@ -25,9 +25,10 @@ import org.apache.kafka.common.utils.Utils;
 final class ClassicMember {
   SimulatedKafkaClient client;
   String memberId = "";
+  String protocolName = "range";
+  byte[] subscription;
 
   private final GroupCluster cluster;
-  private final byte[] subscription;
   private int generation;
 
   ClassicMember(GroupCluster cluster, String library, byte[] subscription) {
@@ -69,7 +70,7 @@ final class ClassicMember {
         .protocols()
         .add(
             new JoinGroupRequestData.JoinGroupRequestProtocol()
-                .setName("range")
+                .setName(protocolName)
                 .setMetadata(subscription));
     return request;
   }

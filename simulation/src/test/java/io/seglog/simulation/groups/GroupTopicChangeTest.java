@@ -10,15 +10,20 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import org.apache.kafka.clients.consumer.ConsumerPartitionAssignor.Subscription;
+import org.apache.kafka.clients.consumer.internals.ConsumerProtocol;
+import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.message.ApiVersionsRequestData;
 import org.apache.kafka.common.message.ConsumerGroupHeartbeatResponseData;
 import org.apache.kafka.common.message.OffsetCommitRequestData;
 import org.apache.kafka.common.message.OffsetCommitRequestData.OffsetCommitRequestPartition;
 import org.apache.kafka.common.protocol.Errors;
+import org.apache.kafka.common.utils.Utils;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Kafka members name their topics, and must notice that one was recreated or has grown. */
 class GroupTopicChangeTest {
@@ -64,16 +69,61 @@ class GroupTopicChangeTest {
     assertThat(member.commitOffset(TOPIC, 1)).isEqualTo(Errors.NONE);
   }
 
-  /** The Java client repeats a commit after {@code STALE_MEMBER_EPOCH} instead of revoking. */
+  /** Streams fails on a modified assignment, and on {@code REBALANCE_IN_PROGRESS} for a commit. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void fencesStreamsMemberUntilItJoinsWithoutRecreatedTopic(boolean movesCoordinator) {
+    var member = new ClassicMember(cluster, JAVA, TOPIC);
+    member.protocolName = "stream";
+    List<TopicPartition> ranges = member.takeRanges(TOPIC, 1);
+    recreateTopic();
+    if (movesCoordinator) {
+      cluster.drainCoordinator();
+      member.reconnect(JAVA);
+    }
+
+    assertThat(member.commitOffset(TOPIC, 100)).isEqualTo(Errors.ILLEGAL_GENERATION);
+
+    member.subscription =
+        Utils.toArray(
+            ConsumerProtocol.serializeSubscription(new Subscription(List.of(TOPIC), null, ranges)));
+    assertThat(member.takeRanges(TOPIC, 1)).isEqualTo(ranges);
+    assertThat(member.commitOffset(TOPIC, 100)).isEqualTo(Errors.ILLEGAL_GENERATION);
+    assertThat(member.sendHeartbeat()).isEqualTo(Errors.ILLEGAL_GENERATION);
+    assertThat(cluster.fetchOffsets(TOPIC)).isEmpty();
+
+    member.subscription = ClassicMember.encodeSubscription(TOPIC);
+    assertThat(member.takeRanges(TOPIC, 1)).isEqualTo(ranges);
+    assertThat(member.sendHeartbeat()).isEqualTo(Errors.NONE);
+    assertThat(member.commitOffset(TOPIC, 1)).isEqualTo(Errors.NONE);
+  }
+
   @Test
-  void refusesKip848CommitOfRecreatedTopicWithFinalError() {
+  void refusesClassicCommitOfDeletedTopicWithFinalError() {
+    var member = new ClassicMember(cluster, JAVA, TOPIC);
+    member.takeRanges(TOPIC, 1);
+    deleteTopic();
+
+    assertThat(member.commitOffset(TOPIC, 100)).isEqualTo(Errors.REBALANCE_IN_PROGRESS);
+  }
+
+  /**
+   * The Java client retries {@code STALE_MEMBER_EPOCH} before a revocation, and {@code
+   * UNKNOWN_TOPIC_OR_PARTITION} in {@code commitSync}.
+   */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void refusesKip848CommitOfRecreatedTopicWithFinalError(boolean recreatesTopic) {
     SimulatedKafkaClient client = cluster.connectKafkaClient();
     var heartbeat = GroupRequests.createJoin().setSubscribedTopicNames(List.of(TOPIC));
     client.callApi(heartbeat, 1);
     cluster.simulator.runFor(Duration.ofSeconds(2));
     var joined = (ConsumerGroupHeartbeatResponseData) client.callApi(heartbeat, 1);
     assertThat(joined.assignment().topicPartitions()).hasSize(1);
-    recreateTopic();
+    deleteTopic();
+    if (recreatesTopic) {
+      cluster.createTopic(TOPIC, 1);
+    }
     cluster.simulator.runFor(Duration.ofSeconds(6));
     client.callApi(heartbeat.setMemberEpoch(joined.memberEpoch()).setTopicPartitions(null), 1);
 
@@ -84,7 +134,10 @@ class GroupTopicChangeTest {
             .setGenerationIdOrMemberEpoch(joined.memberEpoch());
 
     assertThat(GroupCluster.listErrors(client.callApi(commit, 9)))
-        .containsExactly(Errors.UNKNOWN_TOPIC_OR_PARTITION);
+        .containsExactly(Errors.UNKNOWN_MEMBER_ID);
+    if (recreatesTopic) {
+      assertThat(cluster.fetchOffsets(TOPIC)).isEmpty();
+    }
   }
 
   /**
@@ -112,8 +165,12 @@ class GroupTopicChangeTest {
     assertThat(List.of(member.sendHeartbeat(), member.sendHeartbeat())).containsOnly(Errors.NONE);
   }
 
-  private void recreateTopic() {
+  private void deleteTopic() {
     cluster.<Empty>awaitValue(callback -> cluster.admin.deleteTopic(TOPIC, callback));
+  }
+
+  private void recreateTopic() {
+    deleteTopic();
     cluster.createTopic(TOPIC, 1);
   }
 }
