@@ -19,7 +19,7 @@ connected, because a delayed request and a new one on an old connection are the 
 another newer reset or deletion. A released native client is not fenced if a paused broker accepts its connection late.
 
 **Cost:** One reconnect when a Java admin client changes offsets that were written since it connected. 512 bytes per topic of a deleted group until
-the retention ends.
+the retention ends, or the shard needs the memory.
 
 **Test:** `DelayedGroupRequestTest` and `DelayedNativeDeletionTest` failed without the fix. `refusesTimedOutLibrdkafkaResetThatPrecedesMemberCommit`
 is expected to fail. There was no reproduction on real processes.

@@ -9,7 +9,7 @@
 **Cause:** A member commits before it releases the deleted ranges. The commit was checked against the new topic and got `STALE_MEMBER_EPOCH`, which
 the Java client repeats.
 
-**Fix:** `AssignmentHistory` remembers a topic's old id until the member has released it. Such a commit gets `UNKNOWN_TOPIC_OR_PARTITION`, as it does
+**Fix:** `AssignmentHistory` remembers a topic's old id until the member has released it. Such a commit gets `UNKNOWN_MEMBER_ID` (see `group3-recreation-blocks-commit-sync`), as it does
 while the topic is absent.
 
 **Failed attempts:** None.
