@@ -303,7 +303,7 @@ record BrokerManager(
   private void forwardRequest(Command command, ManageBrokerRequest.Builder request) {
     List<Member> members = listAcceptingMembers(request.getBrokerId());
     if (members.isEmpty()) {
-      command.sendResult(createShortageResult(request.getBrokerId(), 1));
+      command.sendResult(createShortageResult(request.getBrokerId(), 1, /* mayRetry= */ true));
     } else {
       caller.callBroker(
           members.getFirst().getBrokerId(),
@@ -323,11 +323,15 @@ record BrokerManager(
     int requiredCount = LocalBrokerState.getRequiredBrokerCount(state);
     return listAcceptingMembers(brokerId).size() >= requiredCount
         ? Result.DONE
-        : createShortageResult(brokerId, requiredCount);
+        : createShortageResult(
+            brokerId, requiredCount, /* mayRetry= */ state != BrokerState.DRAINING);
   }
 
-  /** The failure is retryable if the return of brokers that are down would end the shortage. */
-  private <T> Result<T> createShortageResult(int brokerId, int requiredCount) {
+  /**
+   * With {@code mayRetry}, the failure is retryable if the return of brokers that are down would
+   * end the shortage. A drain is refused at once, so that its caller knows that it had no effect.
+   */
+  private <T> Result<T> createShortageResult(int brokerId, int requiredCount, boolean mayRetry) {
     long activeCount =
         membership.listMembers().stream()
             .filter(member -> member.getBrokerId() != brokerId)
@@ -337,7 +341,9 @@ record BrokerManager(
             .count();
     boolean isTemporary = activeCount >= requiredCount || !membership.isReady();
     return Result.ofFailure(
-        isTemporary ? ErrorCode.REPLICA_UNAVAILABLE : ErrorCode.INVALID_REQUEST,
+        (mayRetry && isTemporary) || !membership.isReady()
+            ? ErrorCode.REPLICA_UNAVAILABLE
+            : ErrorCode.INVALID_REQUEST,
         "only %d other brokers accept segments, and %d are required; %s a broker first"
             .formatted(
                 listAcceptingMembers(brokerId).size(),

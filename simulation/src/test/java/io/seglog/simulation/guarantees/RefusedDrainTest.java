@@ -1,0 +1,24 @@
+package io.seglog.simulation.guarantees;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.seglog.protocol.Result;
+import io.seglog.protocol.message.ErrorCode;
+import io.seglog.protocol.message.ManageBrokerRequest;
+import io.seglog.protocol.message.ManageBrokerResponse;
+import org.junit.jupiter.api.Test;
+
+class RefusedDrainTest {
+  @Test
+  void refusesDrainDefinitelyWhileAnotherOfThreeBrokersIsDown() {
+    var fixture = new ClusterFixture(3, settings -> settings);
+    fixture.cluster.getBrokers().getLast().getMachine().killProcess();
+    fixture.runSeconds(10);
+
+    Result<ManageBrokerResponse> result =
+        fixture.simulator.awaitResult(
+            callback -> fixture.admin.manageBroker(0, ManageBrokerRequest.Action.DRAIN, callback));
+
+    assertThat(result.getFailure().getCode()).isEqualTo(ErrorCode.INVALID_REQUEST);
+  }
+}
