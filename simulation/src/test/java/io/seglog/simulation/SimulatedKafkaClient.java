@@ -117,6 +117,12 @@ public final class SimulatedKafkaClient implements ConnectionHandler {
     return !responses.isEmpty();
   }
 
+  /** Leaves a response unread, so that this client never reaches the end of the stream. */
+  public void pauseReading() {
+    connection.setReadingPaused(true);
+    sendRequest(new ApiVersionsRequestData(), 0);
+  }
+
   public void close() {
     connection.close();
   }

@@ -43,6 +43,9 @@ final class ProduceResponder {
   /** kafka-python discards a response that it reads together with the end of the stream. */
   private static final long CLOSE_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
 
+  /** Limits what one call of {@link #closeAfterReadTimeout} adds after an unobserved interval. */
+  private static final long MAX_READ_SAMPLE_NANOS = TimeUnit.SECONDS.toNanos(2);
+
   private static final Failure PREDECESSOR_FAILED =
       Failures.create(ErrorCode.OUTCOME_UNKNOWN, "the preceding batch must be sent again first");
 
@@ -71,6 +74,12 @@ final class ProduceResponder {
   private long unacknowledgedRequestCount;
 
   private long polledRequestCount;
+
+  /** The time without backpressure that {@link #closeAfterReadTimeout} has observed. */
+  private long unpausedReadNanos;
+
+  /** The time of its last call, or null if reading was paused then. */
+  private @Nullable Long lastReadSampleNanos;
 
   /** Whether the newest request arrived before the response to the previous one was sent. */
   private boolean pipelining;
@@ -117,6 +126,27 @@ final class ProduceResponder {
   void closeOutputBetweenRequests() {
     closesAfterResponses = true;
     closeOutputIfAnswered();
+  }
+
+  /**
+   * Closes the connection of a producer with acks=0 that ignores the end of the stream, as sarama
+   * does, once repeated calls have observed {@code timeoutNanos} of reading. Time under
+   * backpressure does not count, because a backlog may wait in the socket buffers. Requests that
+   * were read are still stored.
+   */
+  void closeAfterReadTimeout(long timeoutNanos) {
+    if (!hasUnacknowledgedRequests() || connection.isReadingPaused()) {
+      lastReadSampleNanos = null;
+      return;
+    }
+    long nowNanos = context.getNanoTime();
+    if (lastReadSampleNanos != null) {
+      unpausedReadNanos += Math.min(nowNanos - lastReadSampleNanos, MAX_READ_SAMPLE_NANOS);
+    }
+    lastReadSampleNanos = nowNanos;
+    if (unpausedReadNanos >= timeoutNanos) {
+      connection.close();
+    }
   }
 
   /** Returns whether this broker has taken over the retries of a request with a response. */

@@ -76,6 +76,7 @@ public final class ProducerDrain {
         hasBacklog |= !responder.isClosingOutput();
         connection.liftWriteQuota();
         responder.closeOutputBetweenRequests();
+        responder.closeAfterReadTimeout(MAX_POLL_COUNT * POLL_INTERVAL_NANOS);
         hasBacklog |= responder.pollBacklog();
       }
     }

@@ -114,18 +114,46 @@ class KafkaForwardingTest {
   void storesBacklogWithoutAcknowledgementsAtDecommission() {
     sendValue(0, false);
     fixture.runSeconds(1);
-    // This broker has nothing to hand over, so only the backlog can delay its removal.
-    List<Integer> voterIds = fixture.getShard(0).getVoterIdsList();
-    List<SimulatedBroker> replicas = fixture.listActiveReplicas();
-    SimulatedBroker forwarder =
-        fixture.cluster.getBrokers().stream()
-            .filter(broker -> !voterIds.contains(broker.getId()) && !replicas.contains(broker))
-            .findFirst()
-            .orElseThrow();
+    SimulatedBroker forwarder = findUnusedBroker();
     connection = topic.connectTo(forwarder, "unnamed");
     sendSlowBacklog();
     fixture.decommissionBroker(forwarder);
     requireAllStoredInOrder();
+  }
+
+  /** sarama reads nothing from a connection with acks=0. */
+  @Test
+  void completesDecommissionWhileProducerIgnoresEndOfStream() {
+    sendValue(0, false);
+    fixture.runSeconds(1);
+    SimulatedBroker forwarder = findUnusedBroker();
+    connection = topic.connectTo(forwarder, "unnamed");
+    connection.pauseReading();
+    sendSlowBacklog();
+    fixture.cluster.getOperator().startAction(forwarder, ManageBrokerRequest.Action.DECOMMISSION);
+    sendValuesForSeconds(35);
+    List<String> earlyValues = List.copyOf(sentValues);
+    sendValuesForSeconds(40);
+
+    assertThat(fixture.cluster.getBrokers()).doesNotContain(forwarder);
+    assertThat(topic.storedValues.subList(0, earlyValues.size())).isEqualTo(earlyValues);
+  }
+
+  private void sendValuesForSeconds(int seconds) {
+    for (int count = 0; count < 10 * seconds; count++) {
+      sendValue(0, false);
+      fixture.simulator.runFor(Duration.ofMillis(100));
+    }
+  }
+
+  /** Returns a broker with nothing to hand over, so that only a backlog can delay its removal. */
+  private SimulatedBroker findUnusedBroker() {
+    List<Integer> voterIds = fixture.getShard(0).getVoterIdsList();
+    List<SimulatedBroker> replicas = fixture.listActiveReplicas();
+    return fixture.cluster.getBrokers().stream()
+        .filter(broker -> !voterIds.contains(broker.getId()) && !replicas.contains(broker))
+        .findFirst()
+        .orElseThrow();
   }
 
   private void sendSlowBacklog() {
