@@ -38,11 +38,13 @@ public final class ConsumerPositions {
 
   private final LruCache<PartitionKey, Position> positionsByKey;
   private final LruCache<RangeKey, Boolean> validatedRanges;
+  private final LruCache<RangeKey, Long> foundOffsets;
   private long connectionCount;
 
   ConsumerPositions(long maxBytes) {
     positionsByKey = new LruCache<>(maxBytes / 2, _ -> BYTES_PER_ENTRY);
-    validatedRanges = new LruCache<>(maxBytes / 2, _ -> BYTES_PER_ENTRY);
+    validatedRanges = new LruCache<>(maxBytes / 4, _ -> BYTES_PER_ENTRY);
+    foundOffsets = new LruCache<>(maxBytes / 4, _ -> BYTES_PER_ENTRY);
   }
 
   public void storePosition(
@@ -65,6 +67,16 @@ public final class ConsumerPositions {
 
   public boolean isValidated(KafkaConnection connection, RangeId rangeId) {
     return validatedRanges.findValue(new RangeKey(getNumber(connection), rangeId)) != null;
+  }
+
+  /** Records the result of the connection's last offset search in a range. */
+  public void storeFoundOffset(KafkaConnection connection, RangeId rangeId, long offset) {
+    foundOffsets.putValue(new RangeKey(getNumber(connection), rangeId), offset);
+  }
+
+  public boolean isFoundOffset(KafkaConnection connection, RangeId rangeId, long offset) {
+    Long foundOffset = foundOffsets.findValue(new RangeKey(getNumber(connection), rangeId));
+    return foundOffset != null && foundOffset == offset;
   }
 
   private long getNumber(KafkaConnection connection) {

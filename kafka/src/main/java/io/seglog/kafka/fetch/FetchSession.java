@@ -127,11 +127,12 @@ final class FetchSession {
   }
 
   /**
-   * Returns whether the consumer may have been sent here as to a follower, and would stay after an
-   * error until the leader changes. Clients that get leader hints, and Java, return by themselves.
+   * Returns whether the consumer may have been sent here as to a preferred replica, and would stay
+   * after an error. That includes a former leader in another data center. Clients that get leader
+   * hints, and Java, return by themselves.
    */
   boolean needsPreferredLeader(LeaderHints hints) {
-    return consumerLocal
+    return !datacenter.isEmpty()
         && !hints.isEnabled()
         && connection.getClientLibrary() != ClientLibrary.JAVA;
   }

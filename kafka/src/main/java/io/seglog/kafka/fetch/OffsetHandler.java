@@ -51,16 +51,15 @@ public record OffsetHandler(AdapterContext context, TopicDirectory directory) {
   }
 
   private void listOffsets(KafkaCall<ListOffsetsRequest> call) {
-    ClientLibrary library = call.getConnection().getClientLibrary();
     FanOut.<ListOffsetsTopic, ListOffsetsTopicResponse>collectValues(
         call.getRequest().topics(),
-        (topic, done) -> listTopicOffsets(topic, library, done),
+        (topic, done) -> listTopicOffsets(topic, call.getConnection(), done),
         topics -> call.sendResponse(new ListOffsetsResponseData().setTopics(topics)));
   }
 
   private void listTopicOffsets(
       ListOffsetsTopic request,
-      ClientLibrary library,
+      KafkaConnection connection,
       Consumer<ListOffsetsTopicResponse> callback) {
     var topic = TopicSelector.ofName(request.name());
     FanOut.<ListOffsetsPartition, ListOffsetsPartitionResponse>collectValues(
@@ -69,8 +68,11 @@ public record OffsetHandler(AdapterContext context, TopicDirectory directory) {
             listOffset(
                 topic,
                 partition,
-                library,
-                result -> done.accept(describeOffset(topic, partition, result))),
+                connection.getClientLibrary(),
+                result -> {
+                  storeFoundOffset(connection, topic, partition, result);
+                  done.accept(describeOffset(topic, partition, result));
+                }),
         partitions ->
             callback.accept(
                 new ListOffsetsTopicResponse().setName(request.name()).setPartitions(partitions)));
@@ -97,6 +99,26 @@ public record OffsetHandler(AdapterContext context, TopicDirectory directory) {
             callback.accept(result);
           }
         });
+  }
+
+  /** Omits the latest offset, which consumers also request to compute their lag. */
+  private void storeFoundOffset(
+      KafkaConnection connection,
+      TopicSelector topic,
+      ListOffsetsPartition request,
+      Result<FindOffsetResponse> result) {
+    TopicId topicId = directory.findCachedId(topic);
+    if (result.isSuccess()
+        && topicId != null
+        && request.timestamp() != ListOffsetsRequest.LATEST_TIMESTAMP
+        && (request.timestamp() < 0 || result.getValue().getTimestamp() >= 0)) {
+      directory
+          .getConsumerPositions()
+          .storeFoundOffset(
+              connection,
+              topicId.getRangeId(request.partitionIndex()),
+              result.getValue().getOffset());
+    }
   }
 
   private void askLeader(

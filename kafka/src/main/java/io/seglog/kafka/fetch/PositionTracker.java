@@ -39,6 +39,11 @@ record PositionTracker(
     return positions.takePosition(connection, key.topic(), key.index());
   }
 
+  /** Returns whether ListOffsets has given the client {@code offset} for this very range. */
+  boolean isFoundOffset(RangeId rangeId, long offset) {
+    return positions.isFoundOffset(connection, rangeId, offset);
+  }
+
   /**
    * Returns whether a request comes from {@code position}, and its client would keep that offset
    * after a deletion.

@@ -2,6 +2,7 @@ package io.seglog.simulation.guarantees;
 
 import static io.seglog.simulation.guarantees.ClusterFixture.TOPIC;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assertions.assertAll;
 
 import io.seglog.client.common.TopicRange;
 import io.seglog.client.consumer.ConsumerConfig;
@@ -11,6 +12,7 @@ import io.seglog.client.consumer.StartPosition;
 import io.seglog.protocol.message.Empty;
 import io.seglog.protocol.message.ErrorCode;
 import io.seglog.protocol.message.Failure;
+import io.seglog.protocol.message.ManageBrokerRequest;
 import io.seglog.protocol.record.RecordCursor;
 import io.seglog.server.BrokerSettings;
 import io.seglog.simulation.SimulatedKafkaClient;
@@ -23,13 +25,18 @@ import org.apache.kafka.common.message.FetchRequestData.FetchPartition;
 import org.apache.kafka.common.message.FetchRequestData.FetchTopic;
 import org.apache.kafka.common.message.FetchResponseData;
 import org.apache.kafka.common.message.FetchResponseData.PartitionData;
+import org.apache.kafka.common.message.ListOffsetsRequestData;
+import org.apache.kafka.common.message.ListOffsetsRequestData.ListOffsetsPartition;
+import org.apache.kafka.common.message.ListOffsetsRequestData.ListOffsetsTopic;
 import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.common.requests.FetchResponse;
+import org.apache.kafka.common.requests.ListOffsetsRequest;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
+import org.opentest4j.MultipleFailuresError;
 
 /** An acknowledged trim or delete holds for every later read, and for running consumers. */
 class StaleReadTest {
@@ -206,6 +213,57 @@ class StaleReadTest {
         connectClient(follower, softwareName).fetchPartition(TOPIC, getDatacenter(follower), 0);
     assertThat(redirect.errorCode()).isEqualTo(Errors.NONE.code());
     assertThat(redirect.preferredReadReplica()).isEqualTo(replicas.getFirst().getId());
+  }
+
+  /** KafkaJS keeps a former leader that was named as its preferred replica, in any rack. */
+  @Test
+  void namesLeaderAsPreferredReplicaOutsideRackOfConsumer() {
+    SimulatedBroker formerLeader = replicas.getFirst();
+    fixture.cluster.getOperator().startAction(formerLeader, ManageBrokerRequest.Action.DRAIN);
+    fixture.runSeconds(10);
+    fixture.appendRecords(1);
+    PartitionData redirect =
+        connectClient(formerLeader, "unknown").fetchPartition(TOPIC, "other-rack", 0);
+    assertThat(redirect.errorCode()).isEqualTo(Errors.NONE.code());
+    assertThat(redirect.preferredReadReplica())
+        .isEqualTo(fixture.listActiveReplicas().getFirst().getId());
+  }
+
+  @Test
+  void servesOffsetThatConnectionHasFoundInRecreatedTopic() {
+    SimulatedKafkaClient client = readAndRecreateTopic();
+    trimRange(2);
+    var partition = new ListOffsetsPartition().setTimestamp(ListOffsetsRequest.EARLIEST_TIMESTAMP);
+    client.callApi(
+        new ListOffsetsRequestData()
+            .setTopics(
+                List.of(new ListOffsetsTopic().setName(TOPIC).setPartitions(List.of(partition)))),
+        5);
+    assertThat(FetchResponse.recordsSize(client.fetchPartition(TOPIC, "", 2))).isPositive();
+  }
+
+  /** A consumer that was paused at this offset of the deleted topic sends the same request. */
+  @Test
+  @ExpectedToFail(withExceptions = MultipleFailuresError.class)
+  void servesSeekIntoLastReadOfDeletedTopic() {
+    PartitionData response = readAndRecreateTopic().fetchPartition(TOPIC, "", 2);
+    assertAll(() -> assertThat(response.errorCode()).isEqualTo(Errors.NONE.code()));
+  }
+
+  /** Returns an idle connection that has read the deleted topic from the new topic's leader. */
+  private SimulatedKafkaClient readAndRecreateTopic() {
+    for (int count = 0; count < 100; count++) {
+      SimulatedBroker leader = fixture.listActiveReplicas().getFirst();
+      SimulatedKafkaClient client = connectClient(leader, "unknown");
+      assertThat(FetchResponse.recordsSize(client.fetchPartition(TOPIC, "", 0))).isPositive();
+      client.callApi(new FetchRequestData(), 11);
+      recreateTopic();
+      fixture.appendRecords(RECORD_COUNT);
+      if (fixture.listActiveReplicas().getFirst().equals(leader)) {
+        return client;
+      }
+    }
+    throw new IllegalStateException("no recreated topic had the leader of its predecessor");
   }
 
   private void trimRange(long startOffset) {
