@@ -78,7 +78,7 @@ record BrokerManager(
           requireState(
               command,
               BrokerState.DRAINING,
-              status -> reportProgress(command, status, describeDrainProgress(status)));
+              status -> reportProgress(command, status, describeDrainProgress(brokerId, status)));
       case DECOMMISSION -> decommissionBroker(command, member);
       case DECLARE_LOST ->
           declareLost(command, member.identity(), reportExclusion(brokerId, command::sendResult));
@@ -259,10 +259,10 @@ record BrokerManager(
             }));
   }
 
-  private static Result<ManageBrokerResponse> describeDecommissionProgress(
+  private Result<ManageBrokerResponse> describeDecommissionProgress(
       int brokerId, BrokerStatus status, ClusterHealth health) {
     if (!isDrained(status)) {
-      return describeDrainProgress(status);
+      return describeDrainProgress(brokerId, status);
     }
     if (status.getHasProducerBacklog()) {
       return describeRemainingWork("Kafka batches to forward");
@@ -375,15 +375,17 @@ record BrokerManager(
         && status.getPendingGroupCount() == 0;
   }
 
-  private static Result<ManageBrokerResponse> describeDrainProgress(BrokerStatus status) {
+  private Result<ManageBrokerResponse> describeDrainProgress(int brokerId, BrokerStatus status) {
+    Result<Empty> capacity = checkOtherMembers(brokerId, BrokerState.DRAINING);
     return isDrained(status)
         ? COMPLETE
         : describeRemainingWork(
-            "%d active segments, %d led shards and %d groups to hand over"
+            "%d active segments, %d led shards and %d groups to hand over%s"
                 .formatted(
                     status.getActiveReplicaCount(),
                     status.getLedShardCount(),
-                    status.getPendingGroupCount()));
+                    status.getPendingGroupCount(),
+                    capacity.isSuccess() ? "" : "; " + capacity.getFailure().getMessage()));
   }
 
   private static Result<ManageBrokerResponse> describeRemainingWork(String description) {

@@ -21,4 +21,21 @@ class RefusedDrainTest {
 
     assertThat(result.getFailure().getCode()).isEqualTo(ErrorCode.INVALID_REQUEST);
   }
+
+  @Test
+  void namesShortageThatKeepsAcceptedDrainFromEnding() {
+    var fixture = new ClusterFixture(3, settings -> settings);
+    fixture.<ManageBrokerResponse>requireSuccess(
+        callback -> fixture.admin.manageBroker(0, ManageBrokerRequest.Action.DRAIN, callback));
+    fixture.cluster.getBrokers().getLast().getMachine().killProcess();
+    fixture.runSeconds(10);
+    // The draining broker is needed for the second copy.
+    fixture.appendRecords(1);
+
+    ManageBrokerResponse response =
+        fixture.requireSuccess(
+            callback -> fixture.admin.manageBroker(0, ManageBrokerRequest.Action.DRAIN, callback));
+
+    assertThat(response.getRemainingWork()).contains("only 1 other brokers accept segments");
+  }
 }
