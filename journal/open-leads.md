@@ -1,0 +1,35 @@
+# Leads that nobody has confirmed
+
+The model-run checks of 0.3 and of its fixes left these. "Seen" means observed in a run, and "read" means only reasoned from the code. Confirmed bugs are in [bugs](bugs).
+
+## Possible loss or wrong answer
+
+- Seen once: after two of six brokers were lost, status said "healthy" while six shards still had three or four voters. A second loss of two disks ended them.
+- Seen once: a log file that was recycled while `tar` read it apparently passed `SpanVerifier`. Damaged segments rose after "safe to stop"; nothing was lost.
+- Seen once each: 144 KafkaJS `acks=0` records were lost while brokers of 0.2 stopped for the upgrade, and 171 `acks=0` records in a drain with pauses of 350 ms.
+- Seen once: two cooperative librdkafka groups that used batch `consume()` missed one or two records. With `poll()` none did.
+- Read: two brokers that are partitioned together can declare a running third one lost. A retry after a lost first reply of `decommission` is a new command, and could undo `activate`.
+- Read: a native request that stays unread for 10 s while heartbeats flow passes `SenderCheck`. Kafka topic changes are not fenced while the shard's leader runs 0.2.
+- Read: a released native client's group deletion on a connection that is accepted late, and a sarama or KafkaJS commit that is its connection's first after the group moved away and back, are not fenced.
+- Read: a retry of `seal-unclean` after a lost reply can exit with 1 although the seal applied. Its check of the sender has no test.
+- Read: one keyless or badly timestamped record fails the valid records of its native batch.
+- Seen: the command line keeps only the last of a repeated `--config` or `--header` key.
+
+## Possible outage
+
+- Seen: idempotent sarama 1.22 reported 14 errors in a graceful restart, and two partitions stopped getting acknowledgements.
+- Seen once: KafkaJS failed a trim of a new topic with `NOT_LEADER`, probably from its ListOffsets.
+- Seen: deleting a topic with a blocked range times out and stays pending, and status does not mention it.
+- Read: a cooperative Java member's `commitSync` during revocation retries until its timeout while the topic stays deleted. A second wide pattern group on a full coordinator waits without an error.
+- Read: `<unavailable-shard-N>` may stop MirrorMaker's topic discovery. Java clients before 2.4 get no route hints in a shard outage.
+- Read: `FollowerReplicas.fencedEpochsByRange` and removed quotas in gossip are never pruned. A pack write retries `ENOSPC` without end.
+- Read: with one UDP link cut, status from that broker calls no broker safe to stop. Many console tabs could use up the HTTP connections and block `/healthz`.
+
+## Tests that depend on the seed
+
+`CpuShortageTest.recurringPausesOfAllBrokersMoveLittle` failed at 3 of 20 other seeds, and `LoadBalancingTest` at 1 of 20. Both are deterministic and pass at their own seed,
+but any change that shifts the random stream can flip them. The causes are not known.
+
+## Not checked on real processes
+
+Hung disks, wrong clocks with a dead voter, readers during a shard outage, distributed Connect, the console in a browser, the alerts in Prometheus, and every time bound.
