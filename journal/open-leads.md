@@ -7,6 +7,7 @@ The model-run checks of 0.3 and of its fixes left these. "Seen" means observed i
 - Seen once: after two of six brokers were lost, status said "healthy" while six shards still had three or four voters. A second loss of two disks ended them.
 - Seen once: a log file that was recycled while `tar` read it apparently passed `SpanVerifier`. Damaged segments rose after "safe to stop"; nothing was lost.
 - Seen once each: 144 KafkaJS `acks=0` records were lost while brokers of 0.2 stopped for the upgrade, and 171 `acks=0` records in a drain with pauses of 350 ms.
+- Seen once: a non-idempotent KafkaJS producer lost one acknowledged record at a decommission, and three with `acks=0`.
 - Seen once: two cooperative librdkafka groups that used batch `consume()` missed one or two records. With `poll()` none did.
 - Read: two brokers that are partitioned together can declare a running third one lost. A retry after a lost first reply of `decommission` is a new command, and could undo `activate`.
 - Read: a native request that stays unread for 10 s while heartbeats flow passes `SenderCheck`. Kafka topic changes are not fenced while the shard's leader runs 0.2.
@@ -18,6 +19,9 @@ The model-run checks of 0.3 and of its fixes left these. "Seen" means observed i
 ## Possible outage
 
 - Seen: idempotent sarama 1.22 reported 14 errors in a graceful restart, and two partitions stopped getting acknowledgements.
+- Seen once, before the fix of `read3-kafkajs-pinned-to-former-leader`: under faults, librdkafka with `client.rack` fetched from a non-leader for over 60 s.
+- Read: `DiskProbe` counts any `IOException` as a failed disk, possibly also a lack of descriptors.
+- Read: `OffsetCommit.mayHoldPosition` may recreate a departed member's state. A Java admin client with `retries=0` may fail when the fence closes its connection.
 - Seen once: KafkaJS failed a trim of a new topic with `NOT_LEADER`, probably from its ListOffsets.
 - Seen: deleting a topic with a blocked range times out and stays pending, and status does not mention it.
 - Read: a cooperative Java member's `commitSync` during revocation retries until its timeout while the topic stays deleted. A second wide pattern group on a full coordinator waits without an error.
@@ -29,6 +33,11 @@ The model-run checks of 0.3 and of its fixes left these. "Seen" means observed i
 
 `CpuShortageTest.recurringPausesOfAllBrokersMoveLittle` failed at 3 of 20 other seeds, and `LoadBalancingTest` at 1 of 20. Both are deterministic and pass at their own seed,
 but any change that shifts the random stream can flip them. The causes are not known.
+
+## Tests that are weaker than before
+
+- `KafkaProducerTest` no longer has a pipelined predecessor that really times out, because the forwarder's timeout is gone.
+- The large listing of `KafkaProtocolTest` requires every partition, but no longer checks the memory limit. Its Produce cases check `NOT_LEADER` only above version 7.
 
 ## Not checked on real processes
 

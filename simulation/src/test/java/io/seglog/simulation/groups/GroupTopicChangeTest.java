@@ -2,6 +2,7 @@ package io.seglog.simulation.groups;
 
 import static io.seglog.simulation.SimulatedKafkaClient.JAVA;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assertions.assertAll;
 
 import io.seglog.protocol.message.Empty;
 import io.seglog.protocol.message.TopicInfo;
@@ -15,6 +16,7 @@ import org.apache.kafka.clients.consumer.internals.ConsumerProtocol;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.message.ApiVersionsRequestData;
 import org.apache.kafka.common.message.ConsumerGroupHeartbeatResponseData;
+import org.apache.kafka.common.message.JoinGroupResponseData;
 import org.apache.kafka.common.message.OffsetCommitRequestData;
 import org.apache.kafka.common.message.OffsetCommitRequestData.OffsetCommitRequestPartition;
 import org.apache.kafka.common.protocol.Errors;
@@ -24,6 +26,8 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
+import org.opentest4j.MultipleFailuresError;
 
 /** Kafka members name their topics, and must notice that one was recreated or has grown. */
 class GroupTopicChangeTest {
@@ -96,6 +100,28 @@ class GroupTopicChangeTest {
     assertThat(member.takeRanges(TOPIC, 1)).isEqualTo(ranges);
     assertThat(member.sendHeartbeat()).isEqualTo(Errors.NONE);
     assertThat(member.commitOffset(TOPIC, 1)).isEqualTo(Errors.NONE);
+  }
+
+  /** After that error for a commit, Streams drops its member id without leaving the group. */
+  @Test
+  @ExpectedToFail(withExceptions = MultipleFailuresError.class)
+  void rebalancesPromptlyAfterFencedStreamsMemberJoinsWithNewId() {
+    var member = new ClassicMember(cluster, JAVA, TOPIC);
+    member.protocolName = "stream";
+    member.takeRanges(TOPIC, 1);
+    recreateTopic();
+    Errors error = member.commitOffset(TOPIC, 100);
+    assertThat(error).isNotEqualTo(Errors.NONE);
+
+    if (error == Errors.ILLEGAL_GENERATION) {
+      member.memberId = "";
+      member.memberId =
+          ((JoinGroupResponseData) member.client.callApi(member.createJoin(), 5)).memberId();
+    }
+    member.client.sendRequest(member.createJoin(), 5);
+    cluster.simulator.runFor(Duration.ofSeconds(10));
+
+    assertAll(() -> assertThat(member.client.hasResponse()).isTrue());
   }
 
   @Test

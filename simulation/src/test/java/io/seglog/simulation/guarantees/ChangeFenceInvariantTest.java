@@ -7,6 +7,7 @@ import static io.seglog.simulation.guarantees.KafkaAdminRequests.buildDelete;
 import static io.seglog.simulation.guarantees.KafkaAdminRequests.buildTrim;
 import static io.seglog.simulation.guarantees.KafkaAdminRequests.buildUpdate;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assertions.assertAll;
 
 import io.seglog.protocol.Result;
 import io.seglog.protocol.message.Empty;
@@ -27,6 +28,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
+import org.opentest4j.MultipleFailuresError;
 
 /**
  * A copy undoes nothing that happened after its call returned, a broker's resend gets the first
@@ -98,6 +100,22 @@ class ChangeFenceInvariantTest extends TopicChangeTestBase {
           (CreateTopicsResponseData)
               refreshAndCall(connections.get((index + 1) % 3), buildCreate(TOPIC), 7);
       assertThat(response.topics()).allMatch(topic -> topic.errorCode() == 0);
+    }
+  }
+
+  @Test
+  @ExpectedToFail(withExceptions = MultipleFailuresError.class)
+  void servesLibrdkafkaClientThatChangesControllerWithEachListing() {
+    List<SimulatedKafkaClient> connections =
+        IntStream.range(0, 3).mapToObj(index -> connectClient(index, LIBRDKAFKA)).toList();
+    for (int index = 0; index < 24; index += 2) {
+      ApiMessage deletion = refreshAndCall(connections.get(index % 3), buildDelete(TOPIC), 5);
+      var creation =
+          (CreateTopicsResponseData)
+              refreshAndCall(connections.get((index + 1) % 3), buildCreate(TOPIC), 7);
+      assertAll(
+          () -> requireDeletion(deletion),
+          () -> assertThat(creation.topics()).allMatch(topic -> topic.errorCode() == 0));
     }
   }
 
