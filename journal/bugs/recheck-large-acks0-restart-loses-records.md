@@ -16,4 +16,4 @@ The second run logged nothing; its cause is unknown, and may be in the client.
 
 **Cost:** None.
 
-**Test:** None yet.
+**Test:** `RequestBackpressureTest.storesLargeUnacknowledgedBatchesOfManyDelayedProducers` shows the loss at the limit on waiting frames, and is marked as expected to fail.

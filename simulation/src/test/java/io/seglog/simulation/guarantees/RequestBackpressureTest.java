@@ -1,6 +1,7 @@
 package io.seglog.simulation.guarantees;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assertions.assertAll;
 
 import io.seglog.protocol.message.TopicInfo;
 import io.seglog.runtime.limits.MemoryBudget;
@@ -45,6 +46,8 @@ import org.apache.kafka.common.record.internal.SimpleRecord;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
+import org.opentest4j.MultipleFailuresError;
 
 /** Well-formed Kafka requests on a broker whose {@code request.memory.bytes} is nearly used up. */
 class RequestBackpressureTest {
@@ -88,6 +91,37 @@ class RequestBackpressureTest {
 
     assertThat(openConnection(leader).fetchPartition(topic, "", 0).highWatermark())
         .isEqualTo(4 * BATCH_COUNT);
+  }
+
+  /**
+   * The frames of all connections together exceed a data loop's part of {@code kafka.memory.bytes}.
+   */
+  @Test
+  @ExpectedToFail(withExceptions = MultipleFailuresError.class)
+  void storesLargeUnacknowledgedBatchesOfManyDelayedProducers() {
+    int producerCount = 160;
+    String topic = "unacknowledged";
+    fixture.createTopic(topic);
+    ProduceRequestData produce = createWideProduce(topic);
+    produce
+        .topicData()
+        .iterator()
+        .next()
+        .partitionData()
+        .getFirst()
+        .setRecords(MemoryRecords.withRecords(Compression.NONE, new SimpleRecord(new byte[1800])));
+    SimulatedBroker leader = findLeader(topic);
+    MemoryBudget.Reservation otherUse = reserveMemory(leader, BUDGET_BYTES);
+
+    for (int count = 0; count < producerCount; count++) {
+      openConnection(leader).sendRequest(produce, 9);
+    }
+    fixture.runSeconds(5);
+    otherUse.release();
+    fixture.runSeconds(60);
+
+    long endOffset = openConnection(findLeader(topic)).fetchPartition(topic, "", 0).highWatermark();
+    assertAll(() -> assertThat(endOffset).isEqualTo((long) producerCount * BATCH_COUNT));
   }
 
   @Test
