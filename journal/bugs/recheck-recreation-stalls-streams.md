@@ -1,6 +1,6 @@
 # Recreating an input topic stalls a Streams job's other topics for 45 s
 
-**Status:** open. It is a regression from 0.2.
+**Status:** fixed. It was a regression from 0.2.
 
 **Found by:** the second model-run check of the group fixes.
 
@@ -9,10 +9,12 @@
 **Cause:** The commit for the deleted topic gets `ILLEGAL_GENERATION`. Streams then joins under a new member id without leaving, and the rebalance
 waits for the former id.
 
-**Fix:** None yet. The fix that caused it stays, because its bug lost or skipped records, and this one does not.
+**Fix:** The coordinator remembers which members it has answered `ILLEGAL_GENERATION`, for a commit or a heartbeat, until they join again. A join without a
+member id removes them from the group. They have dropped their ranges by then, and the refusal of their commits is unchanged.
 
-**Failed attempts:** None; not attempted yet.
+**Failed attempts:** None.
 
-**Cost:** None.
+**Cost:** A fenced thread that kept its id needs one more JoinGroup if another member joins first. Group snapshots have one more optional field.
 
-**Test:** `GroupTopicChangeTest.rebalancesPromptlyAfterFencedStreamsMemberJoinsWithNewId` is marked as expected to fail.
+**Test:** `GroupTopicChangeTest.rebalancesPromptlyAfterFencedStreamsMemberJoinsWithNewId` failed without the fix.
+`removesStreamsMemberFencedByHeartbeatAtNextNewJoin` covers heartbeats and a handover.

@@ -79,6 +79,7 @@ public final class ClassicMembership {
     group.getMembers().checkCapacity(request.memberId(), subscription);
     var future = new CompletableFuture<JoinGroupResponseData>();
     group.getStateMachine().applyClassicJoin(client, request, future);
+    resolveFencedMembers(client, request.memberId());
     MemoryAccount requestMemory =
         group
             .getMemory()
@@ -187,6 +188,31 @@ public final class ClassicMembership {
     }
   }
 
+  /**
+   * A join without a member id may be that of a fenced member, and the rebalance would then wait
+   * for its former id. Fenced members own no ranges, so all of them are removed. One that has kept
+   * its id gets {@code UNKNOWN_MEMBER_ID}, and joins with a new one.
+   */
+  private void resolveFencedMembers(MemberClient client, String joiningMemberId) {
+    if (!joiningMemberId.isEmpty()) {
+      group.getMembers().findMember(joiningMemberId).ifPresent(member -> member.isFenced = false);
+      return;
+    }
+    for (String memberId : group.getMembers().listFencedMemberIds()) {
+      group.getMembers().getMember(memberId).isFenced = false;
+      if (group.getStateMachine().listClassicMemberIds().contains(memberId)) {
+        var identity = new LeaveGroupRequestData.MemberIdentity().setMemberId(memberId);
+        group
+            .getStateMachine()
+            .applyClassicLeave(
+                client,
+                new LeaveGroupRequestData()
+                    .setGroupId(group.getName())
+                    .setMembers(List.of(identity)));
+      }
+    }
+  }
+
   /** A leader may assign the topics of an unavailable shard as if they had no partitions. */
   private Set<String> findUnassignedTopics(SyncGroupRequestData request) {
     if (request.assignments().isEmpty()) {
@@ -206,7 +232,7 @@ public final class ClassicMembership {
     GroupMembers.MemberState member = group.getMembers().getMember(memberId);
     Set<String> withheldTopics = selectWithheldTopics(memberId);
     if (!member.deletedTopics.isEmpty()) {
-      response.setKafkaErrorCode(member.selectDeletedTopicError().code());
+      response.setKafkaErrorCode(member.refuseDeletedTopic().code());
     } else if (!withheldTopics.equals(member.withheldTopics)) {
       response.setKafkaErrorCode(Errors.REBALANCE_IN_PROGRESS.code());
     } else if (!withheldTopics.containsAll(member.unassignedTopics)

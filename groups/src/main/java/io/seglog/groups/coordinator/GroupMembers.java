@@ -8,6 +8,7 @@ import java.util.Collection;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.stream.Collectors;
@@ -60,6 +61,12 @@ final class GroupMembers {
     /** Whether the classic member fails on an assignment from which a topic was removed. */
     boolean needsUnmodifiedAssignment;
 
+    /**
+     * Whether the member was answered {@code ILLEGAL_GENERATION} since its last join. Kafka Streams
+     * may then drop its member id without a LeaveGroup.
+     */
+    boolean isFenced;
+
     /** The topics that a classic member kept at its last join, or null if they are unknown. */
     @Nullable Set<String> ownedTopics;
 
@@ -80,18 +87,19 @@ final class GroupMembers {
     }
 
     /**
-     * Returns the error for a member that has a position in a deleted topic. The member must not
-     * retry it, because it cannot release the topic meanwhile.
+     * Records the refusal of a member that has a position in a deleted topic, and returns its
+     * error. The member must not retry it, because it cannot release the topic meanwhile.
      *
      * <p>Java's KIP-848 consumer retries {@code UNKNOWN_TOPIC_OR_PARTITION} in {@code commitSync},
      * and {@code STALE_MEMBER_EPOCH} before a revocation. Kafka Streams fails on {@code
      * REBALANCE_IN_PROGRESS}, but drops all its positions after {@code ILLEGAL_GENERATION}.
      */
-    Errors selectDeletedTopicError() {
+    Errors refuseDeletedTopic() {
       if (assignmentHistory != null) {
         return Errors.UNKNOWN_MEMBER_ID;
       }
-      return needsUnmodifiedAssignment ? Errors.ILLEGAL_GENERATION : Errors.REBALANCE_IN_PROGRESS;
+      isFenced = needsUnmodifiedAssignment;
+      return isFenced ? Errors.ILLEGAL_GENERATION : Errors.REBALANCE_IN_PROGRESS;
     }
   }
 
@@ -106,6 +114,10 @@ final class GroupMembers {
   MemberState getMember(String memberId) {
     return membersById.computeIfAbsent(
         memberId, _ -> new MemberState(group.getMemory().openChild(0)));
+  }
+
+  Optional<MemberState> findMember(String memberId) {
+    return Optional.ofNullable(membersById.get(memberId));
   }
 
   boolean usesKafkaConsumerProtocol(String memberId) {
@@ -151,6 +163,13 @@ final class GroupMembers {
     }
   }
 
+  List<String> listFencedMemberIds() {
+    return membersById.entrySet().stream()
+        .filter(entry -> entry.getValue().isFenced)
+        .map(Map.Entry::getKey)
+        .toList();
+  }
+
   void retainMembers(Set<String> memberIds) {
     for (String memberId : List.copyOf(membersById.keySet())) {
       if (!memberIds.contains(memberId)) {
@@ -172,6 +191,7 @@ final class GroupMembers {
               .addAllUnassignedTopics(member.unassignedTopics)
               .addAllDeletedTopics(member.deletedTopics)
               .setNeedsUnmodifiedAssignment(member.needsUnmodifiedAssignment)
+              .setIsFenced(member.isFenced)
               .setLastCommitSequence(member.lastCommitSequence)
               .setCommitAgeNanos(member.commitOrder.computeCommitAgeNanos(nowNanos));
       if (member.assignmentHistory != null) {
@@ -195,6 +215,7 @@ final class GroupMembers {
     member.deletedTopics.addAll(snapshot.getDeletedTopicsList());
     member.hasClassicAssignment = isClassic;
     member.needsUnmodifiedAssignment = snapshot.getNeedsUnmodifiedAssignment();
+    member.isFenced = snapshot.getIsFenced();
     member.lastCommitSequence = snapshot.getLastCommitSequence();
     member.commitOrder.restoreCommitAge(snapshot.getCommitAgeNanos(), nowNanos);
     if (snapshot.hasHistory()) {

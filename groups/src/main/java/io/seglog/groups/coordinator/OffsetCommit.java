@@ -197,7 +197,7 @@ record OffsetCommit(CoordinatorContext context, HostedGroup group, GroupCommitRe
     return group
         .getMembers()
         .getMember(request.getMember().getMemberId())
-        .selectDeletedTopicError()
+        .refuseDeletedTopic()
         .exception("topic " + topicName + " has been deleted since it was assigned to the member");
   }
 

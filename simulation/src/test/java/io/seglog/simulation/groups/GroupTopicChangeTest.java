@@ -26,8 +26,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
-import org.opentest4j.MultipleFailuresError;
 
 /** Kafka members name their topics, and must notice that one was recreated or has grown. */
 class GroupTopicChangeTest {
@@ -104,7 +102,6 @@ class GroupTopicChangeTest {
 
   /** After that error for a commit, Streams drops its member id without leaving the group. */
   @Test
-  @ExpectedToFail(withExceptions = MultipleFailuresError.class)
   void rebalancesPromptlyAfterFencedStreamsMemberJoinsWithNewId() {
     var member = new ClassicMember(cluster, JAVA, TOPIC);
     member.protocolName = "stream";
@@ -122,6 +119,27 @@ class GroupTopicChangeTest {
     cluster.simulator.runFor(Duration.ofSeconds(10));
 
     assertAll(() -> assertThat(member.client.hasResponse()).isTrue());
+  }
+
+  /** After a refused heartbeat, the next commit fails inside the client, with the same effect. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void removesStreamsMemberFencedByHeartbeatAtNextNewJoin(boolean movesCoordinator) {
+    var member = new ClassicMember(cluster, JAVA, TOPIC);
+    member.protocolName = "stream";
+    member.takeRanges(TOPIC, 1);
+    recreateTopic();
+    cluster.simulator.runFor(Duration.ofSeconds(6));
+    assertThat(member.sendHeartbeat()).isEqualTo(Errors.ILLEGAL_GENERATION);
+    if (movesCoordinator) {
+      cluster.drainCoordinator();
+      member.reconnect(JAVA);
+    }
+
+    member.memberId = "";
+    member.client.callApi(member.createJoin(), 5);
+
+    assertThat(cluster.describeGroup().getMembersList()).isEmpty();
   }
 
   @Test
