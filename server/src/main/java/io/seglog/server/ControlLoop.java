@@ -3,6 +3,7 @@ package io.seglog.server;
 import io.seglog.groups.GroupHandler;
 import io.seglog.groups.GroupService;
 import io.seglog.groups.coordinator.CoordinatorLocator;
+import io.seglog.groups.coordinator.IsolationDetector;
 import io.seglog.groups.query.ShardAccess;
 import io.seglog.membership.gossip.MembershipService;
 import io.seglog.metadata.admin.MetadataHandler;
@@ -60,7 +61,10 @@ public record ControlLoop(
         new GroupService(
             rpc,
             new ShardAccess(environment, router, topicAdmin, broker.requestMemory()),
-            new CoordinatorLocator(membership, membership::isReady),
+            new CoordinatorLocator(
+                membership,
+                membership::isReady,
+                new IsolationDetector(environment, membership, membership.getShardMap())),
             settings);
     GroupHandler.registerMethods(rpc, groups);
     return new ControlLoop(

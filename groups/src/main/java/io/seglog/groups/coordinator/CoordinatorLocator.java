@@ -22,7 +22,17 @@ import java.util.function.BooleanSupplier;
  * @param isJoined whether the member table is complete; before that, this broker would win every
  *     group
  */
-public record CoordinatorLocator(Membership membership, BooleanSupplier isJoined) {
+public record CoordinatorLocator(
+    Membership membership, BooleanSupplier isJoined, IsolationDetector isolation) {
+  /** Fails while this broker is isolated, which makes a client look for another coordinator. */
+  public Result<Empty> checkConnected() {
+    return isolation.isIsolated()
+        ? Result.ofFailure(
+            ErrorCode.NOT_COORDINATOR,
+            "the broker reaches neither a majority of the brokers nor any shard")
+        : Result.DONE;
+  }
+
   public Result<Member> findCoordinator(String group) {
     Failure invalidName = OperationValidator.validateGroup(group);
     if (invalidName != null) {

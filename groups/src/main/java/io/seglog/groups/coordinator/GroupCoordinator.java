@@ -57,7 +57,7 @@ public final class GroupCoordinator {
 
   /** Reports the group, which is created on first use. Use it only within {@code callback}. */
   public void acquireGroup(String name, Consumer<Result<HostedGroup>> callback) {
-    findGroup(name, result -> callback.accept(result.flatMap(_ -> useGroup(name))));
+    findGroupIfConnected(name, result -> callback.accept(result.flatMap(_ -> useGroup(name))));
   }
 
   /** Reports the group if it is in the memory of this or an earlier coordinator. */
@@ -128,7 +128,7 @@ public final class GroupCoordinator {
    */
   public void fetchOffsets(
       GroupFetchRequest request, Consumer<Result<GroupOffsetsResponse>> callback) {
-    findGroup(
+    findGroupIfConnected(
         request.getGroup(),
         Result.forwardFailure(
             callback,
@@ -202,6 +202,11 @@ public final class GroupCoordinator {
       deleter.checkEarlierMembers(
           name, result -> callback.accept(result.hasErrorCode(ErrorCode.COORDINATOR_LOADING)));
     }
+  }
+
+  private void findGroupIfConnected(String name, Consumer<Result<Optional<HostedGroup>>> callback) {
+    Result.<Empty, Optional<HostedGroup>>forwardFailure(callback, _ -> findGroup(name, callback))
+        .accept(context.locator().checkConnected());
   }
 
   private Result<HostedGroup> useGroup(String name) {

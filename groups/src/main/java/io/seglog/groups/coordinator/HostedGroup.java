@@ -100,6 +100,11 @@ public final class HostedGroup implements GroupStateMachine.Owner {
   }
 
   @Override
+  public long getAvailableNanos() {
+    return context.locator().isolation().getConnectedNanos();
+  }
+
+  @Override
   public void onStateChange() {
     copySender.revokeCopy();
   }

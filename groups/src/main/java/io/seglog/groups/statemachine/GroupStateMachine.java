@@ -74,6 +74,9 @@ public final class GroupStateMachine {
      */
     void loadMatchingTopics(Runnable callback);
 
+    /** Returns for how long members' requests have been served without interruption. */
+    long getAvailableNanos();
+
     /** The members, their assignments or the assignable topics have changed. */
     void onStateChange();
 
@@ -104,7 +107,7 @@ public final class GroupStateMachine {
     this.group = group;
     this.owner = owner;
     config = factory.getConfig();
-    timer = new LoopTimer(eventLoop, this::runDeferredOperation);
+    timer = new LoopTimer(eventLoop, owner::getAvailableNanos, this::runDeferredOperation);
     time = factory.createTime(origin.getClockNanos());
     image = new TopicImage(origin.getImageVersion());
     shard =

@@ -8,17 +8,26 @@ import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
+import java.util.function.LongSupplier;
 import org.apache.kafka.coordinator.common.runtime.CoordinatorRecord;
 import org.apache.kafka.coordinator.common.runtime.CoordinatorTimer;
 
-/** The library's keyed timers, on an event loop. Nothing is written, so nothing is retried. */
+/**
+ * The library's keyed timers, on an event loop. Nothing is written, so nothing is retried. A timer
+ * expires only after the coordinator has served members for its whole delay.
+ */
 final class LoopTimer implements CoordinatorTimer<CoordinatorRecord> {
   private final EventLoop eventLoop;
+  private final LongSupplier availableNanos;
   private final Consumer<TimeoutOperation<CoordinatorRecord>> operationRunner;
   private final Map<String, Cancellable> timersByKey = new LinkedHashMap<>();
 
-  LoopTimer(EventLoop eventLoop, Consumer<TimeoutOperation<CoordinatorRecord>> operationRunner) {
+  LoopTimer(
+      EventLoop eventLoop,
+      LongSupplier availableNanos,
+      Consumer<TimeoutOperation<CoordinatorRecord>> operationRunner) {
     this.eventLoop = eventLoop;
+    this.availableNanos = availableNanos;
     this.operationRunner = operationRunner;
   }
 
@@ -30,14 +39,8 @@ final class LoopTimer implements CoordinatorTimer<CoordinatorRecord> {
       boolean retry,
       TimeoutOperation<CoordinatorRecord> operation) {
     cancel(key);
-    timersByKey.put(
-        key,
-        eventLoop.schedule(
-            unit.toNanos(Math.max(0, delay)),
-            () -> {
-              timersByKey.remove(key);
-              operationRunner.accept(operation);
-            }));
+    long timeoutNanos = unit.toNanos(Math.max(0, delay));
+    scheduleCheck(key, timeoutNanos, timeoutNanos, operation);
   }
 
   @Override
@@ -80,5 +83,25 @@ final class LoopTimer implements CoordinatorTimer<CoordinatorRecord> {
   void cancelTimers() {
     timersByKey.values().forEach(Cancellable::cancel);
     timersByKey.clear();
+  }
+
+  private void scheduleCheck(
+      String key,
+      long delayNanos,
+      long timeoutNanos,
+      TimeoutOperation<CoordinatorRecord> operation) {
+    timersByKey.put(
+        key,
+        eventLoop.schedule(
+            delayNanos,
+            () -> {
+              long remainingNanos = timeoutNanos - availableNanos.getAsLong();
+              if (remainingNanos > 0) {
+                scheduleCheck(key, remainingNanos, timeoutNanos, operation);
+              } else {
+                timersByKey.remove(key);
+                operationRunner.accept(operation);
+              }
+            }));
   }
 }

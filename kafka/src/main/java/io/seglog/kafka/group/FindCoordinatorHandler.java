@@ -13,7 +13,8 @@ import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.common.requests.FindCoordinatorRequest;
 
 /** FindCoordinator. */
-record FindCoordinatorHandler(CoordinatorLocator locator, ClientLibrary library) {
+record FindCoordinatorHandler(
+    CoordinatorLocator locator, ClientLibrary library, Runnable connectionCloser) {
   void findCoordinators(FindCoordinatorRequest request, Consumer<Result<ApiMessage>> callback) {
     var response = new FindCoordinatorResponseData();
     byte keyType = request.data().keyType();
@@ -32,6 +33,10 @@ record FindCoordinatorHandler(CoordinatorLocator locator, ClientLibrary library)
           .setPort(coordinator.port());
     }
     callback.accept(Result.ofValue(response));
+    if (locator.isolation().isIsolated()) {
+      // Clients prefer an idle open connection, so they would ask this broker again.
+      connectionCloser.run();
+    }
   }
 
   private FindCoordinatorResponseData.Coordinator findCoordinator(byte keyType, String key) {
@@ -48,7 +53,10 @@ record FindCoordinatorHandler(CoordinatorLocator locator, ClientLibrary library)
           .setErrorCode(error.code())
           .setErrorMessage("Seglog supports neither transactions nor share groups");
     }
-    Result<Member> result = locator.findCoordinator(key);
+    // A KafkaJS consumer stops for good if no broker names a coordinator.
+    Result<Member> result =
+        (library.handlesAllRetries() ? locator.checkConnected() : Result.DONE)
+            .flatMap(_ -> locator.findCoordinator(key));
     if (result.isFailure()) {
       Errors error =
           Failures.isRetryable(result.getFailure())

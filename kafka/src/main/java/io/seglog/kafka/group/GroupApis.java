@@ -58,7 +58,9 @@ public record GroupApis(ApiRegistry registry, EventLoop connectionLoop, GroupSer
             dispatchCall(
                 call,
                 new FindCoordinatorHandler(
-                        groups.getLocator(), call.getConnection().getClientLibrary())
+                        groups.getLocator(),
+                        call.getConnection().getClientLibrary(),
+                        () -> connectionLoop.execute(call.getConnection()::close))
                     ::findCoordinators));
     registerMembershipApis();
     // Version 10 of OffsetCommit and OffsetFetch replaces topic names with ids.

@@ -7,6 +7,7 @@ import static org.junit.jupiter.api.Assertions.assertAll;
 import io.seglog.simulation.cluster.SimulatedBroker;
 import java.time.Duration;
 import java.util.List;
+import java.util.stream.Stream;
 import org.apache.kafka.common.message.FindCoordinatorRequestData;
 import org.apache.kafka.common.message.FindCoordinatorResponseData;
 import org.apache.kafka.common.protocol.Errors;
@@ -77,19 +78,10 @@ class CoordinatorLossTest {
 
   /** A member looks for another coordinator only after one of the expected errors. */
   @Test
-  @ExpectedToFail(withExceptions = MultipleFailuresError.class)
   void sendsMemberOfIsolatedCoordinatorToAnotherBroker() {
     ClassicMember member = startConsumer(JAVA);
-    SimulatedBroker isolated = cluster.getCoordinator();
-    List<SimulatedBroker> others =
-        cluster.brokers.getBrokers().stream().filter(broker -> !broker.equals(isolated)).toList();
 
-    cluster
-        .simulator
-        .getNetwork()
-        .partitionHosts(
-            List.of(isolated.getMachine().getHostName()),
-            others.stream().map(broker -> broker.getMachine().getHostName()).toList());
+    List<SimulatedBroker> others = isolateBroker(cluster.getCoordinator());
     cluster.simulator.runFor(Duration.ofSeconds(40));
     var lookup = new FindCoordinatorRequestData().setKey(GroupCluster.GROUP);
     var successor =
@@ -100,6 +92,45 @@ class CoordinatorLossTest {
 
     assertAll(
         () -> assertThat(error).isIn(Errors.NOT_COORDINATOR, Errors.COORDINATOR_NOT_AVAILABLE));
+  }
+
+  /** A member cannot send heartbeats while no broker names a coordinator. */
+  @Test
+  void suspendsSessionTimeoutWhileCoordinatorIsIsolated() {
+    ClassicMember member = startConsumer(JAVA);
+    SimulatedBroker coordinator = cluster.getCoordinator();
+    List<SimulatedBroker> others =
+        cluster.brokers.getBrokers().stream()
+            .filter(broker -> !broker.equals(coordinator))
+            .toList();
+
+    others.forEach(broker -> broker.getMachine().killProcess());
+    cluster.simulator.runFor(Duration.ofMinutes(11));
+    var lookup = new FindCoordinatorRequestData().setKey(GroupCluster.GROUP);
+    assertThat(((FindCoordinatorResponseData) member.client.callApi(lookup, 3)).errorCode())
+        .isEqualTo(Errors.COORDINATOR_NOT_AVAILABLE.code());
+    others.forEach(SimulatedBroker::restartProcess);
+    cluster.runUntil(() -> others.stream().allMatch(SimulatedBroker::isReady));
+
+    assertThat(sendHeartbeatAfterFailover(member)).isEqualTo(Errors.NONE);
+    cluster.simulator.runFor(Duration.ofMinutes(11));
+    assertThat(sendHeartbeatAfterFailover(member)).isEqualTo(Errors.UNKNOWN_MEMBER_ID);
+  }
+
+  @Test
+  void movesNativeMembersOfIsolatedCoordinator() {
+    cluster.createTopic("views", 6);
+    var members = Stream.generate(() -> cluster.addMember("views")).limit(6).toList();
+    members.forEach(member -> member.awaitRangeCount(1));
+
+    isolateBroker(cluster.getCoordinator());
+    cluster.simulator.runFor(Duration.ofSeconds(20));
+
+    assertThat(members)
+        .allSatisfy(member -> {
+          assertThat(member.getRanges()).hasSize(1);
+          assertThat(GroupCluster.findError(member.commitOffset(0))).isEmpty();
+        });
   }
 
   /** KafkaJS joins again after {@code NOT_COORDINATOR}. */
@@ -115,6 +146,19 @@ class CoordinatorLossTest {
     Errors error = member.commitOffset(TOPIC, 2);
 
     assertAll(() -> assertThat(error).isEqualTo(Errors.NONE));
+  }
+
+  /** Returns the other brokers. Clients still reach all of them. */
+  private List<SimulatedBroker> isolateBroker(SimulatedBroker isolated) {
+    List<SimulatedBroker> others =
+        cluster.brokers.getBrokers().stream().filter(broker -> !broker.equals(isolated)).toList();
+    cluster
+        .simulator
+        .getNetwork()
+        .partitionHosts(
+            List.of(isolated.getMachine().getHostName()),
+            others.stream().map(broker -> broker.getMachine().getHostName()).toList());
+    return others;
   }
 
   private ClassicMember startConsumer(String library) {

@@ -1,0 +1,64 @@
+package io.seglog.groups.coordinator;
+
+import io.seglog.membership.Member;
+import io.seglog.membership.Membership;
+import io.seglog.membership.ShardMap;
+import io.seglog.protocol.message.ShardInfo;
+import io.seglog.runtime.Environment;
+import io.seglog.runtime.loop.CoalescedTask;
+
+/**
+ * Detects that this broker sees neither a majority of the brokers nor a quorum of any shard. It can
+ * then assign no topic, and cannot learn whether the others have chosen another coordinator.
+ */
+public final class IsolationDetector {
+  private final Environment environment;
+  private final Membership membership;
+  private final ShardMap shardMap;
+  private boolean isIsolated;
+  private long connectedSinceNanos;
+
+  public IsolationDetector(Environment environment, Membership membership, ShardMap shardMap) {
+    this.environment = environment;
+    this.membership = membership;
+    this.shardMap = shardMap;
+    connectedSinceNanos = environment.clock().getNanoTime();
+    var updateTask = new CoalescedTask(environment.eventLoop(), this::updateState);
+    membership.addConfirmedChangeListener(environment.eventLoop(), updateTask::requestRun);
+    shardMap.addListener(environment.eventLoop(), _ -> updateTask.requestRun());
+  }
+
+  public boolean isIsolated() {
+    return isIsolated;
+  }
+
+  /** Returns the time since the last isolation ended, or 0 during one. */
+  long getConnectedNanos() {
+    return isIsolated ? 0 : environment.clock().getNanoTime() - connectedSinceNanos;
+  }
+
+  private void updateState() {
+    if (isIsolated) {
+      connectedSinceNanos = environment.clock().getNanoTime();
+    }
+    isIsolated =
+        shardMap.listShards().stream().noneMatch(this::hasLiveQuorum) && !hasLiveMajority();
+  }
+
+  private boolean hasLiveMajority() {
+    return membership.listMembers().stream().filter(member -> !member.isDead()).count()
+        > membership.listMembers().stream()
+            .filter(member -> member.isDead() && !membership.isLost(member.identity()))
+            .count();
+  }
+
+  private boolean hasLiveQuorum(ShardInfo shard) {
+    return 2 * shard.getVoterIdsList().stream().filter(this::isLive).count()
+        > shard.getVoterIdsCount();
+  }
+
+  private boolean isLive(int brokerId) {
+    Member member = membership.findMember(brokerId);
+    return member != null && !member.isDead();
+  }
+}
