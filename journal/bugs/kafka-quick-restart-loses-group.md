@@ -1,6 +1,6 @@
 # A classic group loses its assignments if its coordinator restarts at once
 
-**Status:** open.
+**Status:** fixed.
 
 **Found by:** the model-run kafka check.
 
@@ -10,11 +10,11 @@ happened in 3 of 6 crashes, and in 0 of 3 with a restart after 5 s.
 **Cause:** The broker is back before a request has made its successor restore the group's copy. `GroupTable.releaseGroup` looks only at hosted groups, and
 `loadGroup` only at local copies, so the successor's copy is never used.
 
-**Fix:** None yet.
+**Fix:** A broker that is asked for a group that it does not hold returns its copy. The coordinator uses that if it finds no holder, and the shards validate it
+like a local copy.
 
-**Failed attempts:** None; not attempted yet.
+**Failed attempts:** None.
 
-**Cost:** None.
+**Cost:** `GroupRelease` has one more optional field, which earlier releases neither send nor read.
 
-**Test:** `CoordinatorLossTest.keepsConsumerGenerationIfCoordinatorRestartsAtOnce` is marked as expected to fail. Its control, in which the coordinator stays
-down, passes.
+**Test:** `CoordinatorLossTest.keepsConsumerGenerationIfCoordinatorRestartsAtOnce` failed without the fix.

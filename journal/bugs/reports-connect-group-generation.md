@@ -1,6 +1,6 @@
 # A classic group without topics loses its generation when its coordinator crashes
 
-**Status:** open.
+**Status:** fixed.
 
 **Found by:** the model-run reports check.
 
@@ -9,10 +9,12 @@ moved, but workers that join further apart were not tested.
 
 **Cause:** `CopySender` sends no copy of a group without subscribed topics, because no shard could tell whether that copy is current.
 
-**Fix:** None yet.
+**Fix:** Such a group is copied too. A stale copy only makes the members of a later generation join again, but it must not admit a commit, so a restored
+member's commit before its next join discards the group. When two brokers hold the group after a partition, the later generation wins.
 
-**Failed attempts:** None; not attempted yet.
+**Failed attempts:** None.
 
-**Cost:** None.
+**Cost:** If the coordinator crashes between a LeaveGroup and the message that discards the copy, the departed member returns until its session times out.
 
-**Test:** `CoordinatorLossTest.keepsConnectGenerationIfCoordinatorStaysDown` is marked as expected to fail. Its control, with a consumer group, passes.
+**Test:** `CoordinatorLossTest.keepsConnectGenerationIfCoordinatorStaysDown` failed without the fix. `refusesCommitOfMemberRestoredWithoutTopics` and
+`keepsLaterConnectGenerationAfterIsolatedCoordinatorReturns` cover the guards.

@@ -104,6 +104,7 @@ public final class ClassicMembership {
           if (response.errorCode() == Errors.NONE.code()) {
             group.getMembers().setSubscription(response.memberId(), subscription);
             GroupMembers.MemberState member = group.getMembers().getMember(response.memberId());
+            member.isUnvalidated = false;
             member.needsUnmodifiedAssignment = ClassicPayloads.needsUnmodifiedAssignment(request);
             member.ownedTopics =
                 member.needsUnmodifiedAssignment ? ClassicPayloads.readOwnedTopics(request) : null;

@@ -30,6 +30,7 @@ final class CopySender {
 
   private @Nullable Member receiver;
   private long resendAtNanos;
+  private boolean isCopyCurrent;
 
   CopySender(CoordinatorContext context, RpcNode rpc, HostedGroup group) {
     this.context = context;
@@ -42,24 +43,24 @@ final class CopySender {
   void revokeCopy() {
     copiedSessions.forEach(OffsetSession::advanceMembershipVersion);
     copiedSessions.clear();
+    isCopyCurrent = false;
     updateTask.requestRun();
   }
 
   /** Sends the copy if it has changed, needs another receiver, was refused, or would expire. */
   void updateCopy() {
     if (group.isDiscarded() || !group.getStateMachine().isStableWithDynamicMembers()) {
-      if (copiedSessions.isEmpty()) {
+      if (!isCopyCurrent) {
         changeReceiver(null);
       }
       return;
     }
     Set<String> topics = group.listSubscribedTopics();
-    // Without a topic, no shard could tell whether the copy is current.
-    if (topics.isEmpty() || !group.getTopics().selectWithheldTopics(topics).isEmpty()) {
+    if (!group.getTopics().selectWithheldTopics(topics).isEmpty()) {
       return;
     }
     Member successor = findSuccessor();
-    boolean hasChanged = changeReceiver(successor) || copiedSessions.isEmpty();
+    boolean hasChanged = changeReceiver(successor) || !isCopyCurrent;
     if (successor != null && (hasChanged || context.getNanoTime() - resendAtNanos >= 0)) {
       sendSnapshot(successor, topics);
     }
@@ -102,6 +103,7 @@ final class CopySender {
           .setRangeCount(topic.getRangeCount())
           .setSession(session.takeSnapshot());
     }
+    isCopyCurrent = true;
     resendAtNanos = context.getNanoTime() + CopyStore.EXPIRY_NANOS / 2;
     if (snapshot.build().getSerializedSize() <= GroupTable.MAX_SNAPSHOT_BYTES) {
       sendCopy(successor, GroupCopy.newBuilder().setSnapshot(snapshot));

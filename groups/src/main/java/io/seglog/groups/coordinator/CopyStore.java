@@ -10,6 +10,7 @@ import io.seglog.runtime.Cancellable;
 import io.seglog.runtime.rpc.RpcNode;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
@@ -30,6 +31,10 @@ final class CopyStore {
   CopyStore(CoordinatorContext context, RpcNode rpc) {
     this.context = context;
     rpc.registerMethod(STORE_COPY, call -> call.sendResult(storeCopy(call.getRequest())));
+  }
+
+  Optional<GroupSnapshot> findCopy(String group) {
+    return Optional.ofNullable(entriesByGroup.get(group)).map(Entry::snapshot);
   }
 
   @Nullable GroupSnapshot removeCopy(String group) {

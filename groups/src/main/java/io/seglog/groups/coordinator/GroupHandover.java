@@ -110,7 +110,7 @@ public final class GroupHandover {
               ErrorCode.NOT_COORDINATOR,
               "holder_id=" + offer.getHolderId() + " is not a known member"));
     } else {
-      table.acceptOffer(offer.getGroup(), holder, callback);
+      table.acceptOffer(offer.getGroup(), holder, offer.getGeneration(), callback);
     }
   }
 
@@ -161,6 +161,7 @@ public final class GroupHandover {
         OFFER_GROUP,
         GroupOffer.newBuilder()
             .setGroup(group.getName())
+            .setGeneration(group.getStateMachine().getClassicGeneration())
             .setHolderId(context.locator().membership().getLocalMember().getBrokerId())
             .build(),
         HolderSearch.TIMEOUT_NANOS,

@@ -67,6 +67,9 @@ final class GroupMembers {
      */
     boolean isFenced;
 
+    /** Whether the member is known only from a copy that no shard has validated. */
+    boolean isUnvalidated;
+
     /** The topics that a classic member kept at its last join, or null if they are unknown. */
     @Nullable Set<String> ownedTopics;
 
@@ -192,6 +195,7 @@ final class GroupMembers {
               .addAllDeletedTopics(member.deletedTopics)
               .setNeedsUnmodifiedAssignment(member.needsUnmodifiedAssignment)
               .setIsFenced(member.isFenced)
+              .setIsUnvalidated(member.isUnvalidated)
               .setLastCommitSequence(member.lastCommitSequence)
               .setCommitAgeNanos(member.commitOrder.computeCommitAgeNanos(nowNanos));
       if (member.assignmentHistory != null) {
@@ -216,6 +220,7 @@ final class GroupMembers {
     member.hasClassicAssignment = isClassic;
     member.needsUnmodifiedAssignment = snapshot.getNeedsUnmodifiedAssignment();
     member.isFenced = snapshot.getIsFenced();
+    member.isUnvalidated = snapshot.getIsUnvalidated();
     member.lastCommitSequence = snapshot.getLastCommitSequence();
     member.commitOrder.restoreCommitAge(snapshot.getCommitAgeNanos(), nowNanos);
     if (snapshot.hasHistory()) {

@@ -131,19 +131,21 @@ final class GroupTable {
           .schedule(NEXT_HOLDER_EXPIRY_NANOS, () -> nextHoldersByName.remove(name, coordinator));
     } else {
       Optional.ofNullable(nextHoldersByName.get(name)).ifPresent(release::setNextHolder);
+      // The coordinator may have restarted before a request made this broker restore the copy.
+      copies.findCopy(name).ifPresent(release::setCopy);
     }
     return Result.ofValue(release.build());
   }
 
   /** Succeeds once this broker holds the group. A copy that {@code holder} then has is outdated. */
-  void acceptOffer(String name, Member holder, Consumer<Result<Empty>> callback) {
+  void acceptOffer(String name, Member holder, int generation, Consumer<Result<Empty>> callback) {
     Result<Empty> ownership = context.locator().checkLocalCoordinator(name);
     HostedGroup local = groupsByName.get(name);
     if (ownership.isFailure()) {
       callback.accept(ownership);
     } else if (waitersByName.containsKey(name)) {
-      awaitGroup(name, _ -> acceptOffer(name, holder, callback));
-    } else if (local != null && local.isActive()) {
+      awaitGroup(name, _ -> acceptOffer(name, holder, generation, callback));
+    } else if (local != null && local.isActive() && !local.isSupersededBy(generation)) {
       // After a pause or a partition, the shards know which of the two copies is fenced.
       local.getTopics().flushSessions(() -> callback.accept(checkHeld(name)));
     } else {
@@ -181,9 +183,9 @@ final class GroupTable {
         candidates,
         result -> {
           Runnable resumption = () -> resumeRequests(name, result.flatMap(_ -> Result.DONE));
-          GroupSnapshot copy = result.isSuccess() ? copies.removeCopy(name) : null;
-          if (result.isSuccess() && result.getValue().isPresent()) {
-            restoreGroup(name, result.getValue().orElseThrow());
+          GroupSnapshot copy = result.isSuccess() ? takeCopy(name, result.getValue()) : null;
+          if (result.isSuccess() && result.getValue().hasSnapshot()) {
+            restoreGroup(name, result.getValue().getSnapshot());
             resumption.run();
           } else if (copy != null) {
             addGroup(name, copy.getStateMachine()).restoreCopy(copy, resumption);
@@ -191,6 +193,11 @@ final class GroupTable {
             resumption.run();
           }
         });
+  }
+
+  private @Nullable GroupSnapshot takeCopy(String name, GroupRelease release) {
+    GroupSnapshot localCopy = copies.removeCopy(name);
+    return localCopy == null && release.hasCopy() ? release.getCopy() : localCopy;
   }
 
   private void restoreGroup(String name, GroupSnapshot snapshot) {

@@ -10,11 +10,9 @@ import io.seglog.protocol.message.Empty;
 import io.seglog.protocol.message.ErrorCode;
 import io.seglog.protocol.message.GroupRelease;
 import io.seglog.protocol.message.GroupReleaseRequest;
-import io.seglog.protocol.message.GroupSnapshot;
 import io.seglog.runtime.rpc.Endpoint;
 import io.seglog.runtime.rpc.RpcNode;
 import java.util.List;
-import java.util.Optional;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
@@ -79,12 +77,10 @@ final class HolderSearch {
 
   /**
    * Asks {@code candidates} in order, and skips those that do not answer. Fails if one of them
-   * keeps claiming the group.
+   * keeps claiming the group. The result has the holder's snapshot, or else the first copy, if any.
    */
   void takeGroup(
-      String group,
-      List<BrokerInfo> candidates,
-      Consumer<Result<Optional<GroupSnapshot>>> callback) {
+      String group, List<BrokerInfo> candidates, Consumer<Result<GroupRelease>> callback) {
     askCandidates(group, candidates, MAX_RETRY_COUNT, callback);
   }
 
@@ -92,10 +88,10 @@ final class HolderSearch {
       String group,
       List<BrokerInfo> candidates,
       int retryCount,
-      Consumer<Result<Optional<GroupSnapshot>>> callback) {
+      Consumer<Result<GroupRelease>> callback) {
     Result<Empty> ownership = locator.checkLocalCoordinator(group);
     if (ownership.isFailure() || candidates.isEmpty()) {
-      callback.accept(ownership.map(_ -> Optional.empty()));
+      callback.accept(ownership.map(_ -> GroupRelease.getDefaultInstance()));
       return;
     }
     BrokerInfo localInfo = locator.membership().getLocalMember().info();
@@ -108,6 +104,11 @@ final class HolderSearch {
         result -> {
           GroupRelease release =
               result.isSuccess() ? result.getValue() : GroupRelease.getDefaultInstance();
+          Consumer<Result<GroupRelease>> addCopy =
+              later ->
+                  callback.accept(
+                      later.map(
+                          value -> release.hasCopy() && !value.hasSnapshot() ? release : value));
           if (release.hasNextHolder()
               && release.getNextHolder().getBrokerId() != localInfo.getBrokerId()
               && retryCount > 0) {
@@ -115,15 +116,11 @@ final class HolderSearch {
                 group,
                 Stream.concat(Stream.of(release.getNextHolder()), others.stream()).toList(),
                 retryCount - 1,
-                callback);
+                addCopy);
           } else if (release.hasSnapshot() || release.getIsEstablished()) {
-            callback.accept(
-                Result.ofValue(
-                    Optional.of(release)
-                        .filter(GroupRelease::hasSnapshot)
-                        .map(GroupRelease::getSnapshot)));
+            callback.accept(Result.ofValue(release));
           } else if (!result.hasErrorCode(ErrorCode.NOT_COORDINATOR)) {
-            askCandidates(group, others, retryCount, callback);
+            askCandidates(group, others, retryCount, addCopy);
           } else if (retryCount == 0) {
             callback.accept(Result.ofFailure(result.getFailure()));
           } else {

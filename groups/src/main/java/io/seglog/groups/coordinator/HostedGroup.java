@@ -172,6 +172,13 @@ public final class HostedGroup implements GroupStateMachine.Owner {
         .anyMatch(member -> members.getSubscription(member.memberId()).topics().isEmpty());
   }
 
+  /**
+   * Returns whether another broker's {@code generation} replaces a group that no shard can fence.
+   */
+  boolean isSupersededBy(int generation) {
+    return listSubscribedTopics().isEmpty() && generation > stateMachine.getClassicGeneration();
+  }
+
   /** Returns whether the offset sessions were opened by another broker. */
   boolean isInherited() {
     return isInherited;
@@ -210,7 +217,8 @@ public final class HostedGroup implements GroupStateMachine.Owner {
 
   /**
    * Fences the coordinator that made {@code copy}, and continues with its members if every shard
-   * shows that they were its last ones. Otherwise the group stays empty.
+   * shows that they were its last ones. Otherwise the group stays empty. A copy without topics may
+   * be stale, so its members cannot commit until they have joined again.
    */
   void restoreCopy(GroupSnapshot copy, Runnable callback) {
     topics.awaitTopics(
@@ -219,7 +227,12 @@ public final class HostedGroup implements GroupStateMachine.Owner {
           if (!isDiscarded && copy.getTopicsList().stream().allMatch(this::hasSuccessorSession)) {
             GroupSnapshot.Builder snapshot = copy.toBuilder().clearTopics();
             long idleNanos = computeIdleNanos(copy.getTopicsList());
-            snapshot.getMembersBuilderList().forEach(member -> member.setCommitAgeNanos(idleNanos));
+            snapshot
+                .getMembersBuilderList()
+                .forEach(member ->
+                    member
+                        .setCommitAgeNanos(idleNanos)
+                        .setIsUnvalidated(copy.getTopicsCount() == 0));
             restoreSnapshot(snapshot.build());
             copy.getTopicsList()
                 .forEach(topic ->

@@ -46,6 +46,11 @@ record OffsetCommit(CoordinatorContext context, HostedGroup group, GroupCommitRe
       CommittingMember sender = request.getMember();
       group.getStateMachine().checkMember(sender);
       GroupMembers.MemberState member = group.getMembers().getMember(sender.getMemberId());
+      if (member.isUnvalidated) {
+        // A crashed coordinator may have removed the member after it sent the copy.
+        group.discardGroup();
+        throw Errors.UNKNOWN_MEMBER_ID.exception("the member has not joined on this coordinator");
+      }
       if (sender.getSequence() < member.lastCommitSequence) {
         throw Errors.INVALID_REQUEST.exception(
             "commit sequence=%d must be at least %d"

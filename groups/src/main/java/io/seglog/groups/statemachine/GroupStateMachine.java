@@ -267,6 +267,11 @@ public final class GroupStateMachine {
     return memberId.equals(log.findLeader(group));
   }
 
+  /** Returns the generation of a classic group's last assignment, or 0. */
+  public int getClassicGeneration() {
+    return log.getGeneration(group);
+  }
+
   public int getSessionTimeoutMillis() {
     return config.consumerGroupSessionTimeoutMs();
   }

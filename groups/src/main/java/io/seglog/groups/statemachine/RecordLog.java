@@ -70,6 +70,11 @@ final class RecordLog {
     return record == null ? null : ((GroupMetadataValue) record.value().message()).leader();
   }
 
+  int getGeneration(String group) {
+    CoordinatorRecord record = recordsByKey.get(new GroupMetadataKey().setGroup(group));
+    return record == null ? 0 : ((GroupMetadataValue) record.value().message()).generation();
+  }
+
   List<StateMachineSnapshot.Record> encodeRecords() {
     return recordsByKey.values().stream()
         .map(record ->

@@ -39,7 +39,6 @@ class CoordinatorLossTest {
   }
 
   @Test
-  @ExpectedToFail(withExceptions = MultipleFailuresError.class)
   void keepsConsumerGenerationIfCoordinatorRestartsAtOnce() {
     ClassicMember member = startConsumer(JAVA);
 
@@ -52,7 +51,6 @@ class CoordinatorLossTest {
   }
 
   @Test
-  @ExpectedToFail(withExceptions = MultipleFailuresError.class)
   void keepsConnectGenerationIfCoordinatorStaysDown() {
     ClassicMember worker = startConnectWorker();
 
@@ -92,6 +90,39 @@ class CoordinatorLossTest {
 
     assertAll(
         () -> assertThat(error).isIn(Errors.NOT_COORDINATOR, Errors.COORDINATOR_NOT_AVAILABLE));
+  }
+
+  /** No shard can tell whether the crashed coordinator had removed the member. */
+  @Test
+  void refusesCommitOfMemberRestoredWithoutTopics() {
+    ClassicMember worker = startConnectWorker();
+    cluster.getCoordinator().getMachine().killProcess();
+    assertThat(sendHeartbeatAfterFailover(worker)).isEqualTo(Errors.NONE);
+
+    assertThat(worker.commitOffset(TOPIC, 1)).isEqualTo(Errors.UNKNOWN_MEMBER_ID);
+    assertThat(cluster.fetchOffsets(TOPIC)).isEmpty();
+  }
+
+  @Test
+  void keepsLaterConnectGenerationAfterIsolatedCoordinatorReturns() {
+    ClassicMember worker = startConnectWorker();
+    List<SimulatedBroker> others = isolateBroker(cluster.getCoordinator());
+    cluster.simulator.runFor(Duration.ofSeconds(20));
+    var lookup = new FindCoordinatorRequestData().setKey(GroupCluster.GROUP);
+    var successor =
+        (FindCoordinatorResponseData)
+            cluster.connectKafkaClient(others.getFirst(), JAVA).callApi(lookup, 3);
+    worker.client =
+        cluster.connectKafkaClient(
+            cluster.brokers.findBroker(successor.nodeId()).orElseThrow(), JAVA);
+    worker.client.sendRequest(ClassicJoins.createJoin(worker, "connect", "sessioned"), 5);
+    worker.awaitJoin();
+    worker.syncGroup(new byte[0]);
+
+    cluster.simulator.getNetwork().healPartitions();
+    cluster.simulator.runFor(Duration.ofSeconds(30));
+
+    assertThat(sendHeartbeatAfterFailover(worker)).isEqualTo(Errors.NONE);
   }
 
   /** A member cannot send heartbeats while no broker names a coordinator. */
