@@ -1,6 +1,6 @@
 # A shard without a quorum trusts copies that no audit has confirmed
 
-**Status:** open
+**Status:** fixed
 
 **Found by:** the model-run check of the disk fixes, by reading. The simulator confirms it; it was not tried on real processes.
 
@@ -9,10 +9,12 @@ The volume with the last copy is excluded after `disk.replacement.delay`.
 
 **Cause:** `ShardLogInspector` takes the complete replicas from the Raft log. An audit needs the shard's quorum, which in turn waits for the exclusion.
 
-**Fix:** None yet. The other replicas must confirm from their stores that they hold the segments that the newest log lists, which needs a new, paged peer request.
+**Fix:** After its replay, a voter asks the other listed replicas, in pages, whether their stores have each sealed segment of the volume up to its end (`CopyVerifier`).
+One segment without a confirmed copy blocks the exclusion. Active segments are not covered: an absent replica looks like one that never got a batch.
 
 **Failed attempts:** No code was tried. After a power loss every broker is unaudited in such a shard, so distrusting them all would need an operator for each failed disk.
 
-**Cost:** None.
+**Cost:** One new peer request per 2,048 segments, voter and poll. A voter keeps the ids of the volume's segments in memory. If an inspection takes over 1 s, confirmations
+of processes that still run are reused for 30 s, so that its repetition ends in time. A copy on a broker of 0.2 or 0.1 counts as unconfirmed.
 
-**Test:** `UnverifiedCopyTest.keepsVolumeWhoseOtherCopiesAreUnauditedInShardWithoutQuorum` is expected to fail.
+**Test:** `UnverifiedCopyTest.keepsVolumeWhoseOtherCopiesAreUnauditedInShardWithoutQuorum` fails without the fix.

@@ -83,6 +83,11 @@ public interface StoredSegment {
   /** Returns whether synced data of this replica is known to be unreadable. */
   boolean isDamaged();
 
+  /** Returns whether the replica has every batch below {@code endOffset}, and no known damage. */
+  default boolean isIntactUpTo(long endOffset) {
+    return !isDamaged() && getEndOffset() >= endOffset;
+  }
+
   /** Returns whether the replica was deleted or replaced. It then ignores writes. */
   boolean isDeleted();
 }

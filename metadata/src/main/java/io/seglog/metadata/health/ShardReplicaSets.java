@@ -4,22 +4,28 @@ import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
 import io.seglog.metadata.hosting.CapturedLog;
 import io.seglog.metadata.state.ReplicaSet;
-import io.seglog.metadata.state.SealedSegmentCounts;
+import io.seglog.metadata.state.SealedSegments;
 import io.seglog.metadata.state.ShardListener;
 import io.seglog.metadata.state.ShardSnapshots;
 import io.seglog.metadata.state.ShardState;
-import io.seglog.metadata.state.Topic;
 import io.seglog.protocol.message.BrokerIdentity;
+import io.seglog.protocol.message.SegmentEnds;
 import io.seglog.protocol.message.shard.CommandBatch;
-import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
-import java.util.function.Predicate;
+import java.util.stream.Collectors;
 
-/** The distinct replica sets of a shard's segments. */
-public record ShardReplicaSets(Set<ReplicaSet> sealedSets, Set<List<BrokerIdentity>> activeSets) {
+/** The distinct replica sets of a shard that include {@code storageId}. */
+public record ShardReplicaSets(
+    long storageId,
+    Map<ReplicaSet, List<SegmentEnds.Entry>> sealedSegmentsBySet,
+    Set<List<BrokerIdentity>> activeSets) {
+  /** Sealed segments, and the other readable replicas that the log lists as complete. */
+  public record ListedCopies(List<SegmentEnds.Entry> segments, List<BrokerIdentity> replicas) {}
+
   /** Applies the whole log to a temporary state. Blocks for about as long as a snapshot takes. */
-  public static ShardReplicaSets replayLog(int shardId, CapturedLog log)
+  public static ShardReplicaSets replayLog(int shardId, CapturedLog log, long storageId)
       throws InvalidProtocolBufferException {
     ShardState state =
         log.snapshot()
@@ -28,30 +34,40 @@ public record ShardReplicaSets(Set<ReplicaSet> sealedSets, Set<List<BrokerIdenti
     for (ByteString command : log.commands()) {
       state.applyBatch(CommandBatch.parseFrom(command), ShardListener.NONE);
     }
-    var sets = new ShardReplicaSets(new HashSet<>(), new HashSet<>());
-    var sealedCounts = new SealedSegmentCounts(state.getTopics(), _ -> false);
-    for (Topic topic : state.getTopics().listTopics()) {
-      sealedCounts.addTopic(topic);
-      topic
-          .listActiveSegments()
-          .forEach(active -> sets.activeSets.add(active.getSegment().getReplicasList()));
-    }
-    sealedCounts.iterateCounts().forEachRemaining(count -> sets.sealedSets.add(count.replicaSet()));
-    return sets;
+    return new ShardReplicaSets(
+        storageId,
+        new SealedSegments(state.getTopics()).groupSegmentsOnStorage(storageId),
+        state.getTopics().listTopics().stream()
+            .flatMap(topic -> topic.listActiveSegments().stream())
+            .map(active -> active.getSegment().getReplicasList())
+            .filter(replicas ->
+                replicas.stream().anyMatch(replica -> replica.getStorageId() == storageId))
+            .collect(Collectors.toSet()));
   }
 
   /**
-   * Returns whether a sealed segment of {@code storageId} has no other readable copy, or an active
-   * one lacks another of its replicas, all of which its recovery then needs.
+   * Returns whether the log lists no other readable copy of a sealed segment, or an active one
+   * lacks another of its replicas, all of which its recovery then needs.
    */
-  public boolean needsStorage(long storageId, ReplicaClassifier classifier) {
-    Predicate<BrokerIdentity> isOnStorage = replica -> replica.getStorageId() == storageId;
-    return sealedSets.stream()
-            .filter(set -> set.replicas().stream().anyMatch(isOnStorage))
-            .anyMatch(set -> classifier.listReadableCopies(set).stream().allMatch(isOnStorage))
+  public boolean needsStorage(ReplicaClassifier classifier) {
+    return listOtherCopies(classifier).stream().anyMatch(copies -> copies.replicas.isEmpty())
         || activeSets.stream()
-            .filter(replicas -> replicas.stream().anyMatch(isOnStorage))
-            .anyMatch(
-                replicas -> !replicas.stream().allMatch(isOnStorage.or(classifier::isReadable)));
+            .flatMap(List::stream)
+            .anyMatch(replica -> isOnOtherStorage(replica) && !classifier.isReadable(replica));
+  }
+
+  public List<ListedCopies> listOtherCopies(ReplicaClassifier classifier) {
+    return sealedSegmentsBySet.entrySet().stream()
+        .map(entry ->
+            new ListedCopies(
+                entry.getValue(),
+                classifier.listReadableCopies(entry.getKey()).stream()
+                    .filter(this::isOnOtherStorage)
+                    .toList()))
+        .toList();
+  }
+
+  private boolean isOnOtherStorage(BrokerIdentity replica) {
+    return replica.getStorageId() != storageId;
   }
 }

@@ -5,9 +5,12 @@ import io.seglog.protocol.message.BrokerIdentity;
 import io.seglog.protocol.message.ListReplicas;
 import io.seglog.protocol.message.ReplicaPage;
 import io.seglog.protocol.message.SegmentCursor;
+import io.seglog.protocol.message.SegmentEnds;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.function.Function;
 import java.util.function.LongPredicate;
@@ -78,6 +81,34 @@ public record SealedSegments(TopicTable topics) {
       }
     }
     return new Page<>(matches, Optional.empty());
+  }
+
+  /** Returns all segments that list {@code storageId}, by replica set. Scans the whole shard. */
+  public Map<ReplicaSet, List<SegmentEnds.Entry>> groupSegmentsOnStorage(long storageId) {
+    var segmentsBySet = new LinkedHashMap<ReplicaSet, List<SegmentEnds.Entry>>();
+    var setsByPackedSet = new HashMap<Long, ReplicaSet>();
+    for (Topic topic : topics.listTopics()) {
+      for (int rangeIndex = 0; rangeIndex < topic.getRangeCount(); rangeIndex++) {
+        SegmentChain chain = topic.getRange(rangeIndex).getChain();
+        for (int index = 0; chain != null && index < chain.getSegmentCount(); index++) {
+          ReplicaSet set =
+              setsByPackedSet.computeIfAbsent(
+                  chain.getPackedReplicaSet(index), topics.getStorages()::unpackReplicaSet);
+          if (set.findIndex(storageId) >= 0) {
+            var segmentId =
+                new SegmentId(topic.getId().getRangeId(rangeIndex), chain.getEpoch(index));
+            segmentsBySet
+                .computeIfAbsent(set, _ -> new ArrayList<>())
+                .add(
+                    SegmentEnds.Entry.newBuilder()
+                        .setSegment(segmentId.toKey())
+                        .setEndOffset(chain.getEndOffset(index))
+                        .build());
+          }
+        }
+      }
+    }
+    return segmentsBySet;
   }
 
   ReplicaPage listReplicas(ListReplicas request, int limit) {

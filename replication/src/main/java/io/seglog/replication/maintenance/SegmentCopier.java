@@ -82,9 +82,7 @@ final class SegmentCopier {
   }
 
   static boolean isComplete(@Nullable StoredSegment replica, SegmentInfo segment) {
-    return replica != null
-        && !replica.isDamaged()
-        && replica.getEndOffset() >= segment.getEndOffset();
+    return replica != null && replica.isIntactUpTo(segment.getEndOffset());
   }
 
   /** Copies what the local replica lacks, for as long as {@code isNeeded} holds. */

@@ -53,7 +53,11 @@ public final class OperatorServices {
     rpc.registerMethod(
         StorageLossAssessor.ASSESS_STORAGE_LOSS,
         call -> assessor.assessLoss(call.getRequest(), call::sendResult));
-    var inspector = new ShardLogInspector(broker);
+    var copyVerifier = new CopyVerifier(broker, caller);
+    rpc.registerMethod(
+        CopyVerifier.FIND_MISSING_REPLICAS,
+        call -> copyVerifier.findMissingReplicas(call.getRequest(), call::sendResult));
+    var inspector = new ShardLogInspector(broker, copyVerifier);
     rpc.registerMethod(
         ShardLogInspector.INSPECT_SHARD_LOGS,
         call -> inspector.inspectLogs(call.getRequest(), call::sendResult));

@@ -8,18 +8,22 @@ import io.seglog.metadata.hosting.ShardHost;
 import io.seglog.protocol.MessageType;
 import io.seglog.protocol.Result;
 import io.seglog.protocol.RpcMethod;
+import io.seglog.protocol.message.BrokerIdentity;
 import io.seglog.protocol.message.ErrorCode;
 import io.seglog.protocol.message.InspectShardLogsRequest;
 import io.seglog.protocol.message.InspectShardLogsResponse;
 import io.seglog.protocol.message.ShardLogInspection;
 import io.seglog.protocol.message.raft.LogPosition;
+import io.seglog.runtime.Clock;
 import io.seglog.runtime.EventLoop;
 import io.seglog.server.Broker;
 import io.seglog.server.ControlLoop;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.Executor;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -37,20 +41,35 @@ final class ShardLogInspector {
 
   private static final Logger LOG = LoggerFactory.getLogger(ShardLogInspector.class);
 
+  /** Spans a few polls of {@link DiskReplacement}. */
+  private static final long CONFIRMATION_LIFETIME_NANOS = TimeUnit.SECONDS.toNanos(30);
+
   private record Replay(LogPosition lastPosition, ShardReplicaSets replicaSets) {}
 
   private final ShardHost shardHost;
   private final EventLoop eventLoop;
   private final Executor worker;
   private final ReplicaClassifier classifier;
+  private final CopyVerifier copyVerifier;
+  private final Clock clock;
 
   /** A request can time out during a long replay. Its repetition then finds the result here. */
   private final Map<Integer, Replay> replaysByShard = new HashMap<>();
 
+  /**
+   * The processes that confirmed the other copies of a replay's sealed segments. They are asked
+   * again for each request, unless a recent one was so slow that it may have timed out.
+   */
+  private final Map<Integer, Set<BrokerIdentity>> holdersByShard = new HashMap<>();
+
+  private long lastSlowRequestNanos;
   private boolean replaying;
 
-  ShardLogInspector(Broker broker) {
+  ShardLogInspector(Broker broker, CopyVerifier copyVerifier) {
+    this.copyVerifier = copyVerifier;
     ControlLoop control = broker.controlLoop();
+    clock = control.environment().clock();
+    lastSlowRequestNanos = clock.getNanoTime() - CONFIRMATION_LIFETIME_NANOS;
     shardHost = control.shardHost();
     eventLoop = broker.getEventLoop();
     worker = broker.context().host().createWorker("shard-log-replay");
@@ -66,7 +85,20 @@ final class ShardLogInspector {
       callback.accept(Result.ofFailure(ErrorCode.OVERLOADED, "a shard's log is being replayed"));
     } else {
       replaying = true;
-      inspectFrom(0, request, InspectShardLogsResponse.newBuilder(), callback);
+      long startNanos = clock.getNanoTime();
+      if (startNanos - lastSlowRequestNanos >= CONFIRMATION_LIFETIME_NANOS) {
+        holdersByShard.clear();
+      }
+      inspectFrom(
+          0,
+          request,
+          InspectShardLogsResponse.newBuilder(),
+          result -> {
+            if (clock.getNanoTime() - startNanos > BrokerCaller.TIMEOUT_NANOS / 2) {
+              lastSlowRequestNanos = clock.getNanoTime();
+            }
+            callback.accept(result);
+          });
     }
   }
 
@@ -81,39 +113,67 @@ final class ShardLogInspector {
       return;
     }
     int shardId = request.getShardIds(index);
+    Runnable inspectNext = () -> inspectFrom(index + 1, request, response, callback);
     replayLog(
         shardId,
-        eventLoop.bindCallback(result -> {
-          result.ifPresent(replay -> {
-            replaysByShard.put(shardId, replay);
-            response.addShards(
-                ShardLogInspection.newBuilder()
-                    .setShardId(shardId)
-                    .setLastPosition(replay.lastPosition)
-                    .setNeedsStorage(
-                        replay.replicaSets.needsStorage(request.getStorageId(), classifier)));
+        request.getStorageId(),
+        eventLoop.bindCallback(result ->
+            result.ifPresentOrElse(
+                replay -> {
+                  replaysByShard.put(shardId, replay);
+                  checkStorageNeeded(
+                      shardId,
+                      replay.replicaSets,
+                      needsStorage -> {
+                        response.addShards(
+                            ShardLogInspection.newBuilder()
+                                .setShardId(shardId)
+                                .setLastPosition(replay.lastPosition)
+                                .setNeedsStorage(needsStorage));
+                        inspectNext.run();
+                      });
+                },
+                inspectNext)));
+  }
+
+  private void checkStorageNeeded(int shardId, ShardReplicaSets sets, Consumer<Boolean> callback) {
+    Set<BrokerIdentity> knownHolders = holdersByShard.get(shardId);
+    if (sets.needsStorage(classifier)) {
+      callback.accept(true);
+    } else if (knownHolders != null
+        && knownHolders.stream()
+            .allMatch(holder -> classifier.isRunning(holder) && classifier.isReadable(holder))) {
+      callback.accept(false);
+    } else {
+      copyVerifier.verifyCopies(
+          sets.listOtherCopies(classifier),
+          result -> {
+            result.ifPresent(holders -> holdersByShard.put(shardId, holders));
+            callback.accept(result.isEmpty());
           });
-          inspectFrom(index + 1, request, response, callback);
-        }));
+    }
   }
 
   /** {@code callback} may run on the worker. */
-  private void replayLog(int shardId, Consumer<Optional<Replay>> callback) {
+  private void replayLog(int shardId, long storageId, Consumer<Optional<Replay>> callback) {
     Optional<LogPosition> position = shardHost.findLastPosition(shardId);
     Optional<Replay> cached =
         Optional.ofNullable(replaysByShard.get(shardId))
+            .filter(replay -> replay.replicaSets.storageId() == storageId)
             .filter(replay -> position.equals(Optional.of(replay.lastPosition)));
     if (position.isEmpty() || cached.isPresent()) {
       callback.accept(cached);
       return;
     }
+    holdersByShard.remove(shardId);
     CapturedLog log = shardHost.captureLog(shardId).orElseThrow();
     worker.execute(() -> {
       Optional<Replay> replay = Optional.empty();
       try {
         replay =
             Optional.of(
-                new Replay(position.orElseThrow(), ShardReplicaSets.replayLog(shardId, log)));
+                new Replay(
+                    position.orElseThrow(), ShardReplicaSets.replayLog(shardId, log, storageId)));
       } catch (InvalidProtocolBufferException | RuntimeException | AssertionError e) {
         LOG.warn("cannot replay the log of shardId={}", shardId, e);
       }
