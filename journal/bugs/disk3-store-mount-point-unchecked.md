@@ -1,6 +1,6 @@
 # A mount point inside the data directory is neither pinned nor probed
 
-**Status:** open
+**Status:** fixed
 
 **Found by:** the model-run check of the disk fixes, by reading. Tests confirm both parts; they were not tried on real processes.
 
@@ -8,10 +8,11 @@
 
 **Cause:** `DiskProbe` reads only files in the data directory itself, and `FileSystemDisk` pins and checks only that directory. By reading, the same holds for `raft/`.
 
-**Fix:** None yet. The probe must read a file of each store and of `raft/`, and `FileSystemDisk` must pin each of these directories.
+**Fix:** The probe also reads a file of each store and of `raft/`. `FileSystemDisk` resolves paths from an open descriptor of each, and the broker exits once one is replaced.
+A start on the empty mount point of one had the same cause: it created an empty store under the old storage id. That start is now refused.
 
-**Failed attempts:** No code was tried.
+**Failed attempts:** None.
 
-**Cost:** None.
+**Cost:** One descriptor and one read every 2 s per subdirectory, and one `stat` per operation by path. Free space is still measured on the data directory's own volume.
 
-**Test:** `UnverifiedCopyTest.reportsIdleStoreWhoseOwnVolumeIsUnreadable` and `ReplacedSubdirectoryTest` are expected to fail.
+**Test:** `UnverifiedCopyTest.reportsIdleStoreWhoseOwnVolumeIsUnreadable` and `ReplacedSubdirectoryTest` fail without the fix. `UnmountedSubdirectoryTest` covers the start.

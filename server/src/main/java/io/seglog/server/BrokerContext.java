@@ -1,5 +1,6 @@
 package io.seglog.server;
 
+import io.seglog.metadata.hosting.store.RaftStore;
 import io.seglog.protocol.message.BrokerIdentity;
 import io.seglog.protocol.message.BrokerInfo;
 import io.seglog.protocol.message.Hello;
@@ -13,8 +14,12 @@ import io.seglog.runtime.limits.MemoryBudget;
 import io.seglog.runtime.rpc.Initialization;
 import io.seglog.runtime.rpc.RpcNode;
 import io.seglog.security.BrokerSecurity;
+import io.seglog.storage.SegmentStores;
 import java.io.IOException;
+import java.util.List;
 import java.util.random.RandomGenerator;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -99,5 +104,13 @@ public record BrokerContext(
 
   Environment secureEnvironment(Environment environment) {
     return security == null ? environment : security.secureEnvironment(environment);
+  }
+
+  /** Returns the subdirectories of a data directory that hold the broker's state. */
+  public static List<String> listSubdirectories(int dataLoopCount) {
+    return Stream.concat(
+            Stream.of(RaftStore.DIRECTORY),
+            IntStream.range(0, dataLoopCount).mapToObj(SegmentStores::getDirectoryName))
+        .toList();
   }
 }

@@ -5,6 +5,7 @@ import io.seglog.protocol.message.StorageIdentity;
 import io.seglog.runtime.config.Settings;
 import io.seglog.runtime.disk.Disk;
 import io.seglog.runtime.disk.MirroredFile;
+import io.seglog.runtime.rpc.Initialization;
 import java.io.IOException;
 import java.util.List;
 import java.util.Optional;
@@ -33,6 +34,9 @@ final class IdentityFile {
       throw new IOException(
           "data directory %s belongs to %s, but the configuration has %s. %s"
               .formatted(disk, formatOwner(identity), formatOwner(newIdentity), RESET_INSTRUCTION));
+    }
+    if (identity.getInitializationId() != Initialization.NONE) {
+      requireMountedSubdirectories(disk, identity);
     }
     // The process that wrote the file may have been killed before it synced the directory.
     disk.syncDirectory("");
@@ -87,6 +91,21 @@ final class IdentityFile {
         throw new IOException(
             "data directory %s has no %s file and is not empty (it contains %s). %s"
                 .formatted(disk, FILE_NAME, name, RESET_INSTRUCTION));
+      }
+    }
+  }
+
+  /**
+   * A broker writes a file in each subdirectory before it meets a cluster. On an empty mount point,
+   * it would deny its replicas under the storage id that acknowledged them.
+   */
+  private static void requireMountedSubdirectories(Disk disk, StorageIdentity identity)
+      throws IOException {
+    for (String name : BrokerContext.listSubdirectories(identity.getDataLoopCount())) {
+      if (disk.exists(name) && disk.listDirectory(name).isEmpty()) {
+        throw new IOException(
+            "%s/%s is empty, although the broker has used it. Mount its volume. If that is lost, empty the whole data directory to join as a new disk."
+                .formatted(disk, name));
       }
     }
   }

@@ -36,7 +36,7 @@ public final class SegmentStores {
       int loopIndex,
       int loopCount,
       Consumer<Result<SegmentStore>> callback) {
-    var directory = new StoreDirectory(disk, "segments-" + loopIndex);
+    var directory = new StoreDirectory(disk, getDirectoryName(loopIndex));
     var context =
         new StoreContext(
             host,
@@ -56,6 +56,10 @@ public final class SegmentStores {
                 Result.ofFailure(
                     ErrorCode.STORAGE_FAILED,
                     "cannot open store %s: %s".formatted(directory.path(), error))));
+  }
+
+  public static String getDirectoryName(int loopIndex) {
+    return "segments-" + loopIndex;
   }
 
   private static Result<RecoveredState> recoverState(StoreContext context, long newSalt)

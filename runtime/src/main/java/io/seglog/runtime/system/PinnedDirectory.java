@@ -21,7 +21,12 @@ final class PinnedDirectory implements Closeable {
   private int descriptor;
 
   PinnedDirectory(Path directory) {
-    originalPath = directory;
+    this(directory, directory);
+  }
+
+  /** Errors name {@code originalPath} instead of {@code directory}. */
+  PinnedDirectory(Path directory, Path originalPath) {
+    this.originalPath = originalPath;
     descriptor =
         Files.isDirectory(DESCRIPTOR_DIRECTORY) ? NativeFileCalls.openDirectory(directory) : -1;
     path = descriptor < 0 ? directory : DESCRIPTOR_DIRECTORY.resolve(descriptor + "/.");

@@ -9,14 +9,12 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Another directory appears at the path of a store, as it does at a late mount there. */
 final class ReplacedSubdirectoryTest {
   @TempDir Path root;
 
   @Test
-  @ExpectedToFail(withExceptions = AssertionError.class)
   void changesNothingInDirectoryThatReplacedStore() throws IOException {
     try (var disk = new FileSystemDisk(root)) {
       disk.createDirectory("segments-0");

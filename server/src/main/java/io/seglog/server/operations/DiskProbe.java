@@ -4,23 +4,35 @@ import io.seglog.runtime.EventLoop;
 import io.seglog.runtime.disk.Disk;
 import io.seglog.runtime.disk.DiskFile;
 import io.seglog.server.Broker;
+import io.seglog.server.BrokerContext;
 import io.seglog.storage.SegmentStore;
 import io.seglog.storage.StorageSettings;
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 
-/** Reads one block from the device every few seconds, because an idle store notices no failure. */
+/** Reads one block from each volume every few seconds, because an idle store notices no failure. */
 final class DiskProbe {
   private static final long INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(2);
+  private static final int MAX_PROBED_FILE_COUNT = 16;
 
   /** Some may be absent or on bad sectors. Files in subdirectories may be on another volume. */
   private static final List<String> PROBED_PATHS =
       List.of("identity", "identity-copy", "membership.hints", "producers-0");
 
   private final Disk disk;
+
+  /** Each may be a volume of its own. */
+  private final List<String> subdirectories;
+
+  /** The last readable file of each subdirectory, which saves a listing. Used on the worker. */
+  private final Map<String, String> probedPathsByDirectory = new HashMap<>();
+
   private final EventLoop eventLoop;
   private final Executor worker;
   private final long hungTimeoutNanos;
@@ -32,6 +44,7 @@ final class DiskProbe {
 
   DiskProbe(Broker broker) {
     disk = broker.context().disk();
+    subdirectories = BrokerContext.listSubdirectories(broker.dataLoops().size());
     eventLoop = broker.getEventLoop();
     worker = broker.context().host().createWorker("disk-probe");
     hungTimeoutNanos = broker.context().settings().getValue(StorageSettings.HUNG_TIMEOUT);
@@ -44,7 +57,9 @@ final class DiskProbe {
       reading = true;
       sinceStartNanos = 0;
       worker.execute(() -> {
-        boolean isReadable = PROBED_PATHS.stream().anyMatch(this::tryRead);
+        boolean isReadable =
+            PROBED_PATHS.stream().anyMatch(this::tryRead)
+                && subdirectories.stream().allMatch(this::tryReadAnyFile);
         eventLoop.execute(() -> {
           reading = false;
           failed = !isReadable;
@@ -61,6 +76,26 @@ final class DiskProbe {
     return reading && sinceStartNanos > hungTimeoutNanos
         ? SegmentStore.Health.HUNG
         : SegmentStore.Health.HEALTHY;
+  }
+
+  private boolean tryReadAnyFile(String directory) {
+    String lastPath = probedPathsByDirectory.get(directory);
+    if (lastPath != null && tryRead(lastPath)) {
+      return true;
+    }
+    try {
+      // The catalogs sort last, and are never deleted.
+      Optional<String> readablePath =
+          disk.listDirectory(directory).reversed().stream()
+              .limit(MAX_PROBED_FILE_COUNT)
+              .map(name -> directory + "/" + name)
+              .filter(this::tryRead)
+              .findFirst();
+      readablePath.ifPresent(path -> probedPathsByDirectory.put(directory, path));
+      return readablePath.isPresent();
+    } catch (IOException e) {
+      return false;
+    }
   }
 
   private boolean tryRead(String path) {

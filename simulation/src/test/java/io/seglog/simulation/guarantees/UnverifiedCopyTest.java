@@ -2,6 +2,7 @@ package io.seglog.simulation.guarantees;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.seglog.protocol.SegmentId;
 import io.seglog.protocol.message.BrokerIdentity;
 import io.seglog.runtime.simulated.SimulatedDisk;
 import io.seglog.server.DataLoop;
@@ -9,18 +10,29 @@ import io.seglog.simulation.cluster.SimulatedBroker;
 import io.seglog.storage.SegmentStore;
 import io.seglog.storage.StoredSegment;
 import java.util.List;
+import java.util.function.BiPredicate;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
-/** Replicas count as copies although neither an audit nor the disk probe has covered them. */
+/** A replica counts as a copy only if its store has confirmed it, and its volume is readable. */
 class UnverifiedCopyTest {
   private final ClusterFixture fixture = new ClusterFixture(3, settings -> settings);
   private final List<SimulatedBroker> brokers = fixture.cluster.getBrokers();
 
   /** Two stores lack replicas that the Raft logs list, as after a restore of both. */
   @Test
-  @ExpectedToFail(withExceptions = AssertionError.class)
   void keepsVolumeWhoseOtherCopiesAreUnauditedInShardWithoutQuorum() {
+    assertThat(isVolumeExcludedAfterDeleting((_, _) -> true)).isFalse();
+  }
+
+  @Test
+  void excludesVolumeIfOtherStoresTogetherHaveEverySegment() {
+    assertThat(
+            isVolumeExcludedAfterDeleting(
+                (broker, segmentId) -> (segmentId.computeDigest() & 1) == broker.getId() % 2))
+        .isTrue();
+  }
+
+  private boolean isVolumeExcludedAfterDeleting(BiPredicate<SimulatedBroker, SegmentId> filter) {
     fixture.appendRecords(100);
     fixture.runSeconds(30);
     for (SimulatedBroker broker : brokers.subList(1, 3)) {
@@ -28,22 +40,22 @@ class UnverifiedCopyTest {
         SegmentStore store = loop.context().store();
         store.listSegments().stream()
             .filter(replica -> replica.getSealedEndOffset() != StoredSegment.NOT_SEALED)
+            .filter(replica -> filter.test(broker, replica.getSegmentId()))
             .forEach(store::deleteSegment);
       }
     }
     fixture.runSeconds(2);
     BrokerIdentity volume = brokers.getFirst().findInstance().orElseThrow().context().identity();
-    brokers.forEach(broker -> broker.getMachine().cutPower());
 
+    brokers.forEach(broker -> broker.getMachine().cutPower());
     brokers.getFirst().unmountDisk();
     brokers.forEach(SimulatedBroker::startIfStopped);
     fixture.runSeconds(150);
 
-    assertThat(brokers.getLast().findMembership().orElseThrow().isLost(volume)).isFalse();
+    return brokers.getLast().findMembership().orElseThrow().isLost(volume);
   }
 
   @Test
-  @ExpectedToFail(withExceptions = AssertionError.class)
   void reportsIdleStoreWhoseOwnVolumeIsUnreadable() {
     fixture.appendRecords(100);
     fixture.runSeconds(30);

@@ -1,0 +1,43 @@
+package io.seglog.server;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatIOException;
+
+import io.seglog.protocol.message.StorageIdentity;
+import io.seglog.runtime.rpc.Initialization;
+import io.seglog.runtime.system.FileSystemDisk;
+import java.io.IOException;
+import java.nio.file.Path;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A broker starts before the volume of one of its subdirectories is mounted. */
+class UnmountedSubdirectoryTest {
+  private static final StorageIdentity NEW_IDENTITY =
+      StorageIdentity.newBuilder()
+          .setClusterId("test")
+          .setBrokerId(1)
+          .setStorageId(7)
+          .setDataLoopCount(2)
+          .setInitializationId(Initialization.NONE)
+          .build();
+
+  @TempDir Path root;
+
+  @ParameterizedTest
+  @ValueSource(strings = {"raft", "segments-0", "segments-1"})
+  void refusesEmptySubdirectoryOnceBrokerHasMetCluster(String name) throws IOException {
+    try (var disk = new FileSystemDisk(root)) {
+      IdentityFile.loadIdentity(disk, NEW_IDENTITY);
+      disk.createDirectory(name);
+      assertThat(IdentityFile.loadIdentity(disk, NEW_IDENTITY)).isEqualTo(NEW_IDENTITY);
+
+      IdentityFile.writeIdentity(disk, NEW_IDENTITY.toBuilder().setInitializationId(99).build());
+
+      assertThatIOException()
+          .isThrownBy(() -> IdentityFile.loadIdentity(disk, NEW_IDENTITY))
+          .withMessageContaining(name + " is empty");
+    }
+  }
+}
