@@ -303,7 +303,10 @@ public final class ClassicMembership {
                 member.hasClassicAssignment = true;
                 callback.accept(
                     response.setAssignment(
-                        ClassicPayloads.removeTopics(response.assignment(), withheldTopics)));
+                        ClassicPayloads.removeTopics(
+                            response.assignment(),
+                            withheldTopics,
+                            member.needsUnmodifiedAssignment)));
               }
             });
   }

@@ -79,11 +79,17 @@ public final class ClassicPayloads {
         .toList();
   }
 
-  static byte[] removeTopics(byte[] payload, Set<String> topics) {
+  static byte[] removeTopics(byte[] payload, Set<String> topics, boolean hasStreamsTasks) {
     ConsumerProtocolAssignment assignment = parseAssignment(payload).orElse(null);
     if (assignment == null
-        || !assignment.assignedPartitions().removeIf(topic -> topics.contains(topic.topic()))) {
+        || assignment.assignedPartitions().stream()
+            .noneMatch(topic -> topics.contains(topic.topic()))) {
       return payload;
+    }
+    if (hasStreamsTasks) {
+      StreamsTasks.removeTasks(assignment, topics);
+    } else {
+      assignment.assignedPartitions().removeIf(topic -> topics.contains(topic.topic()));
     }
     return Utils.toArray(
         ConsumerProtocol.serializeAssignment(

@@ -182,9 +182,17 @@ record OffsetCommit(CoordinatorContext context, HostedGroup group, GroupCommitRe
 
   /** Kafka's KIP-848 consumer treats {@code REBALANCE_IN_PROGRESS} as a fatal error of a commit. */
   private ErrorCode selectWithheldTopicError() {
-    return group.getMembers().usesKafkaConsumerProtocol(request.getMember().getMemberId())
+    String memberId = request.getMember().getMemberId();
+    return group.getMembers().usesKafkaConsumerProtocol(memberId)
         ? ErrorCode.UNKNOWN_MEMBER
-        : ErrorCode.REBALANCE_IN_PROGRESS;
+        : GroupErrors.toFailure(
+                refuseWithheldTopic(group.getMembers().getMember(memberId)).exception())
+            .getCode();
+  }
+
+  /** As after a deletion, the member must drop its positions without a commit. */
+  private static Errors refuseWithheldTopic(GroupMembers.MemberState member) {
+    return member.refuseDeletedTopic();
   }
 
   /** Returns whether the sender is a Kafka member that has not released the absent topic. */
@@ -219,8 +227,8 @@ record OffsetCommit(CoordinatorContext context, HostedGroup group, GroupCommitRe
         throw createDeletedTopicException(topic.name());
       }
       if (member.withheldTopics.contains(topic.name())) {
-        throw Errors.REBALANCE_IN_PROGRESS.exception(
-            "topic " + topic.name() + " was withheld from the member's last assignment");
+        throw refuseWithheldTopic(member)
+            .exception("topic " + topic.name() + " was withheld from the member's last assignment");
       }
       checkAssignmentHistory(request.getMember().getMemberId(), topic, offsets.getOffsetsList());
     } else if (group.hasMembers()) {

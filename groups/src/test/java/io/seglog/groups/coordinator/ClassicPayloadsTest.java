@@ -2,6 +2,8 @@ package io.seglog.groups.coordinator;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.nio.ByteBuffer;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Set;
 import org.apache.kafka.clients.consumer.ConsumerPartitionAssignor.Assignment;
@@ -25,12 +27,38 @@ class ClassicPayloadsTest {
     assertThat(ClassicPayloads.listTopics("connect", MALFORMED, payload)).isEmpty();
     assertThat(
             ClassicPayloads.listTopics(
-                "consumer", MALFORMED, ClassicPayloads.removeTopics(payload, Set.of("a"))))
+                "consumer", MALFORMED, ClassicPayloads.removeTopics(payload, Set.of("a"), false)))
         .containsExactly("b");
   }
 
   @Test
+  void removesEveryPartitionOfStreamsTaskWithWithheldInput() {
+    byte[] payload = encodeStreamsAssignment(List.of("c", "a", "b"), 0, 1, 0);
+
+    assertThat(ClassicPayloads.removeTopics(payload, Set.of("a"), true))
+        .isEqualTo(encodeStreamsAssignment(List.of("b"), 1));
+  }
+
+  @Test
+  void keepsStreamsAssignmentWhoseTasksDoNotMatchPartitions() {
+    byte[] payload = encodeStreamsAssignment(List.of("a", "b"), 0);
+
+    assertThat(ClassicPayloads.removeTopics(payload, Set.of("a"), true)).isEqualTo(payload);
+  }
+
+  @Test
   void keepsMalformedPayloadUnchanged() {
-    assertThat(ClassicPayloads.removeTopics(MALFORMED, Set.of("a"))).isEqualTo(MALFORMED);
+    assertThat(ClassicPayloads.removeTopics(MALFORMED, Set.of("a"), false)).isEqualTo(MALFORMED);
+  }
+
+  /** {@code subtopologies} is in the order of the sorted topics. */
+  private static byte[] encodeStreamsAssignment(List<String> topics, int... subtopologies) {
+    ByteBuffer userData =
+        ByteBuffer.allocate(100).putInt(11).putInt(11).putInt(subtopologies.length);
+    Arrays.stream(subtopologies).forEach(id -> userData.putInt(id).putInt(0).putInt(0));
+    userData.putLong(Long.MAX_VALUE);
+    var partitions = topics.stream().map(topic -> new TopicPartition(topic, 0)).toList();
+    return Utils.toArray(
+        ConsumerProtocol.serializeAssignment(new Assignment(partitions, userData.flip())));
   }
 }
