@@ -31,7 +31,16 @@ without one. That cache was never linearizable, since it answers for five minute
 **A wrong guess:** routes first, so that librdkafka's bindings, which keep the last entry, would show the error. Release 2.14.1 then joined, but
 2.0.2 deletes its cache entry on an error, and failed 8 of 8 times. The routes must come last, so librdkafka gets them only in requests that are
 not lookups: those that name several topics, on a connection that behaves like a consumer's. New members of both releases then read the healthy topic
-after 3.1 to 5.6 s in 12 of 12 starts, with no error, and `kcat -G` kept running. Other libraries get only the error.
+after 3.1 to 5.6 s in 12 of 12 starts, with no error, and `kcat -G` kept running.
+
+Other libraries first got only the error, which stopped their healthy topics. Now the request decides, and not the library's name:
+
+| Request | Entries of an affected topic |
+|---|---|
+| One topic | The error. No healthy topic depends on the response. |
+| Several topics, creation permitted | Only the routes, since KafkaJS discards a response with any error. The admin clients of KafkaJS and sarama never permit creation. |
+| Several topics, from a connection like a consumer's, or in a version without that flag | The error, then the routes with an error on each partition. |
+| Any other | The error. |
 
 The routes come from the shard's remaining replicas, because a producer can start during the outage and ask a broker that has never seen the topic.
 There are none if any replica has applied a delete, or replicas disagree on the id.

@@ -25,7 +25,7 @@ The model-run checks of 0.3 and of its fixes left these. "Seen" means observed i
 - Seen once: KafkaJS failed a trim of a new topic with `NOT_LEADER`, probably from its ListOffsets.
 - Seen: deleting a topic with a blocked range times out and stays pending, and status does not mention it.
 - Read: a cooperative Java member's `commitSync` during revocation retries until its timeout while the topic stays deleted. A second wide pattern group on a full coordinator waits without an error.
-- Read: `<unavailable-shard-N>` may stop MirrorMaker's topic discovery. Java clients before 2.4 get no route hints in a shard outage.
+- Read: `<unavailable-shard-N>` may stop MirrorMaker's topic discovery. The route hints for unrecognized libraries were not run with a Java client before 2.4.
 - Read: `FollowerReplicas.fencedEpochsByRange` and removed quotas in gossip are never pruned. A pack write retries `ENOSPC` without end.
 - Read: with one UDP link cut, status from that broker calls no broker safe to stop. Many console tabs could use up the HTTP connections and block `/healthz`.
 

@@ -1,6 +1,6 @@
 # A shard outage stops a sarama group's healthy topics
 
-**Status:** open.
+**Status:** fixed.
 
 **Found by:** the model-run client2 check.
 
@@ -10,11 +10,11 @@ does not exist. Newer releases were not tested.
 **Cause:** By reading: the coordinator forces a rebalance, and `MetadataHandler` gives sarama no route hints. The group's leader fails the whole assignment for
 a topic without partitions.
 
-**Fix:** None yet.
+**Fix:** That of [kafka-kafkajs-shard-outage](kafka-kafkajs-shard-outage.md): sarama's consumers permit the creation of topics, and its admin client does not.
 
-**Failed attempts:** None; not attempted yet.
+**Failed attempts:** None.
 
-**Cost:** None.
+**Cost:** sarama can get the outdated routes of [K8](k08-topics-in-shard-outage.md).
 
-**Test:** `ShardOutageClientsTest.requiresNoRebalanceThatSaramaCannotComplete` is marked as expected to fail. It shows the forced rebalance and the topic
-without partitions.
+**Test:** `ShardOutageClientsTest.requiresNoRebalanceThatSaramaCannotComplete`. A sarama 1.22.1 group kept receiving its healthy topic, and resumed the other
+after the outage.

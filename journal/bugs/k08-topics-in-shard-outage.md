@@ -16,6 +16,9 @@ topic unknown.
 **Failed attempts:** None was built. Without the routes, clients stop their healthy topics; with routes for a single topic, librdkafka's lookups would
 return them as current. [kafka-shard-outages.md](../kafka-shard-outages.md) has the argument and the options.
 
+In the test, the remaining replica receives the same messages as if the other voters had lost power before the change. Any rule that withholds the old
+count therefore withholds the routes after every power loss of a majority.
+
 **Cost:** None.
 
 **Test:** `StaleRouteHintTest.givesNoOutdatedPartitionCountFromLaggingReplica` is expected to fail. The librdkafka report has no test.

@@ -1,6 +1,6 @@
 # A shard outage stops a KafkaJS group's healthy topics
 
-**Status:** open.
+**Status:** fixed for the default `allowAutoTopicCreation`.
 
 **Found by:** the model-run kafka check.
 
@@ -10,11 +10,13 @@ this topic-partition".
 **Cause:** The coordinator forces a rebalance to withhold the topic. The KafkaJS leader needs metadata for that, and fails a whole response in which any topic
 has an error. The affected topic has `LEADER_NOT_AVAILABLE` throughout the outage.
 
-**Fix:** None yet.
+**Fix:** A request of an unrecognized library that names several topics and permits their creation is no admin lookup. `HintPolicy` gives it the last known
+routes without any error.
 
-**Failed attempts:** None; not attempted yet.
+**Failed attempts:** Routes with `LEADER_NOT_AVAILABLE` on a partition whose leader was down: KafkaJS discards that response too.
 
-**Cost:** None.
+**Cost:** Such a client can get the outdated routes of [K8](k08-topics-in-shard-outage.md). A KafkaJS consumer with `allowAutoTopicCreation: false` sends the
+same request as its admin client, gets the error, and still stops until the outage ends.
 
-**Test:** `ShardOutageClientsTest.requiresNoRebalanceThatKafkaJsCannotComplete` is marked as expected to fail. It shows the forced rebalance and the error in
-the metadata.
+**Test:** `ShardOutageClientsTest.requiresNoRebalanceThatKafkaJsCannotComplete` and `reportsNoPartitionErrorToKafkaJsIfRangeHasNoLeader`. A KafkaJS 2.2.4 group
+received 298 of 298 records of its healthy topic.

@@ -1,6 +1,6 @@
 # A librdkafka consumer with its own software name reads nothing in a shard outage
 
-**Status:** open.
+**Status:** fixed.
 
 **Found by:** the model-run specs check.
 
@@ -10,11 +10,12 @@
 **Cause:** `ClientLibrary` recognizes librdkafka only by two strings that applications can override. Other libraries get no route hints, without which
 librdkafka does not join.
 
-**Fix:** None yet.
+**Fix:** `HintPolicy` gives routes to unrecognized libraries too, by the shape of the request. Each partition of that entry has an error that routing caches
+ignore, so a lookup that keeps only the last entry still gets one.
 
-**Failed attempts:** None; not attempted yet.
+**Failed attempts:** None.
 
-**Cost:** None.
+**Cost:** Such a client can get the outdated routes of [K8](k08-topics-in-shard-outage.md).
 
-**Test:** `ShardOutageClientsTest.givesRoutesToLibrdkafkaConsumerWithOwnSoftwareName` is marked as expected to fail. Its control, with the default name, gets
-the routes. A fix that recognizes librdkafka by other fields must add those to the test.
+**Test:** `ShardOutageClientsTest.givesRoutesToLibrdkafkaConsumerWithOwnSoftwareName` and `reportsErrorInEachEntryToLookupOfUnknownLibrary`. With librdkafka
+2.0.2, 10 of 10 renamed consumers received the healthy topic.

@@ -18,7 +18,7 @@ enum ListingDetail {
    */
   NAMES_WITH_FATAL_ERROR;
 
-  private static final int FIRST_AUTO_CREATION_VERSION = 4;
+  static final int FIRST_AUTO_CREATION_VERSION = 4;
   private static final String JAVA_ADMIN_CLIENT_ID_PREFIX = "adminclient-";
 
   /**

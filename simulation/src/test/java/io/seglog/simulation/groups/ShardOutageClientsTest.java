@@ -20,8 +20,6 @@ import org.apache.kafka.common.message.MetadataResponseData.MetadataResponseTopi
 import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.common.utils.Utils;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
-import org.opentest4j.MultipleFailuresError;
 
 /** Classic groups of particular libraries, with one topic on a shard that has no quorum. */
 class ShardOutageClientsTest {
@@ -52,7 +50,6 @@ class ShardOutageClientsTest {
 
   /** Streams fails if its partitions differ from the tasks in the assignment's user data. */
   @Test
-  @ExpectedToFail(withExceptions = MultipleFailuresError.class)
   void removesNoPartitionFromStreamsAssignment() {
     ClassicMember member = createMember(JAVA);
     byte[] assignment = encodeAssignment(ByteBuffer.wrap(new byte[] {1, 2, 3}));
@@ -67,7 +64,6 @@ class ShardOutageClientsTest {
 
   /** librdkafka joins only if the last entry of each subscribed topic has routes. */
   @Test
-  @ExpectedToFail(withExceptions = MultipleFailuresError.class)
   void givesRoutesToLibrdkafkaConsumerWithOwnSoftwareName() {
     stopShard();
     assertThat(
@@ -82,7 +78,6 @@ class ShardOutageClientsTest {
 
   /** The leader of a KafkaJS group cannot assign anything if any entry has an error. */
   @Test
-  @ExpectedToFail(withExceptions = MultipleFailuresError.class)
   void requiresNoRebalanceThatKafkaJsCannotComplete() {
     ClassicMember member = startMember("kafkajs");
 
@@ -99,7 +94,6 @@ class ShardOutageClientsTest {
 
   /** The leader of a sarama 1.22 group, which sends no name, needs partitions for each topic. */
   @Test
-  @ExpectedToFail(withExceptions = MultipleFailuresError.class)
   void requiresNoRebalanceThatSaramaCannotComplete() {
     ClassicMember member = startMember("unnamed");
 
@@ -109,6 +103,43 @@ class ShardOutageClientsTest {
           describeAffectedTopic(cluster.connectKafkaClient("unnamed")).getLast();
       assertAll(() -> assertThat(entry.partitions()).hasSize(1));
     }
+  }
+
+  /** Streams survives only this refusal of a commit. */
+  @Test
+  void fencesStreamsMemberThatCommitsWithheldTopic() {
+    ClassicMember member = createMember(JAVA);
+    syncStreamsMember(member, encodeAssignment(ByteBuffer.allocate(0)));
+
+    stopShard();
+
+    assertThat(member.commitOffset(AFFECTED_TOPIC, 0)).isEqualTo(Errors.ILLEGAL_GENERATION);
+  }
+
+  @Test
+  void reportsErrorInEachEntryToLookupOfUnknownLibrary() {
+    stopShard();
+
+    List<MetadataResponseTopic> entries =
+        describeAffectedTopic(cluster.connectKafkaClient("unnamed"), false);
+
+    assertThat(entries).hasSize(2);
+    assertThat(entries.getFirst().errorCode()).isEqualTo(Errors.LEADER_NOT_AVAILABLE.code());
+    assertThat(entries.getLast().partitions())
+        .singleElement()
+        .satisfies(partition -> assertThat(partition.errorCode()).isNotZero());
+  }
+
+  @Test
+  void reportsNoPartitionErrorToKafkaJsIfRangeHasNoLeader() {
+    stopShard();
+
+    assertThat(describeAffectedTopic(cluster.connectKafkaClient("kafkajs")).getLast().partitions())
+        .singleElement()
+        .satisfies(partition -> {
+          assertThat(partition.leaderId()).isEqualTo(-1);
+          assertThat(partition.errorCode()).isZero();
+        });
   }
 
   private void stopShard() {
@@ -159,8 +190,14 @@ class ShardOutageClientsTest {
 
   /** Asks for both topics, as a consumer does, and returns the entries of the affected one. */
   private List<MetadataResponseTopic> describeAffectedTopic(SimulatedKafkaClient client) {
+    return describeAffectedTopic(client, true);
+  }
+
+  private List<MetadataResponseTopic> describeAffectedTopic(
+      SimulatedKafkaClient client, boolean allowsCreation) {
     var request =
         new MetadataRequestData()
+            .setAllowAutoTopicCreation(allowsCreation)
             .setTopics(
                 List.of(
                     new MetadataRequestTopic().setName(AFFECTED_TOPIC),

@@ -1,0 +1,64 @@
+package io.seglog.kafka.metadata;
+
+import io.seglog.kafka.connection.KafkaConnection;
+import org.apache.kafka.common.message.MetadataResponseData.MetadataResponsePartition;
+import org.apache.kafka.common.protocol.ApiKeys;
+import org.apache.kafka.common.protocol.Errors;
+import org.apache.kafka.common.requests.MetadataRequest;
+
+/**
+ * Decides whether a request may get route hints. The Java client's lookups report the error of a
+ * topic that has two entries, but librdkafka's do not. Those either name one topic, or come from an
+ * admin client, which neither asks for a coordinator nor names topics as soon as it connects.
+ */
+record HintPolicy(KafkaConnection connection, boolean firstRequestNamedTopics) {
+  /** The entries of an unavailable topic whose last routes are known. */
+  enum Format {
+    ERROR_ONLY,
+    ERROR_AND_ROUTES,
+
+    /**
+     * Each partition also has {@code REPLICA_NOT_AVAILABLE}, which routing caches ignore. A lookup
+     * thus gets an error whichever entry it keeps.
+     */
+    ERROR_AND_MARKED_ROUTES,
+
+    /**
+     * KafkaJS discards a response that has any error, including its healthy topics. A partition
+     * without a leader therefore has only the leader id -1.
+     */
+    ROUTES_ONLY;
+
+    void setPartitionError(MetadataResponsePartition partition) {
+      if (this == ROUTES_ONLY) {
+        partition.setErrorCode(Errors.NONE.code());
+      } else if (this == ERROR_AND_MARKED_ROUTES && partition.errorCode() == Errors.NONE.code()) {
+        partition.setErrorCode(Errors.REPLICA_NOT_AVAILABLE.code());
+      }
+    }
+  }
+
+  Format selectFormat(MetadataRequest request, int topicCount) {
+    return switch (connection.getClientLibrary()) {
+      case JAVA -> Format.ERROR_AND_ROUTES;
+      case LIBRDKAFKA ->
+          topicCount > 1 && isRoutingConnection() ? Format.ERROR_AND_ROUTES : Format.ERROR_ONLY;
+      case SARAMA, OTHER -> topicCount > 1 ? selectGenericFormat(request) : Format.ERROR_ONLY;
+    };
+  }
+
+  /** An admin client's lookup does not permit the creation of the topics that it names. */
+  private Format selectGenericFormat(MetadataRequest request) {
+    if (request.version() < ListingDetail.FIRST_AUTO_CREATION_VERSION) {
+      return Format.ERROR_AND_MARKED_ROUTES;
+    }
+    if (request.allowAutoTopicCreation()) {
+      return Format.ROUTES_ONLY;
+    }
+    return isRoutingConnection() ? Format.ERROR_AND_MARKED_ROUTES : Format.ERROR_ONLY;
+  }
+
+  private boolean isRoutingConnection() {
+    return firstRequestNamedTopics || connection.hasUsedApi(ApiKeys.FIND_COORDINATOR);
+  }
+}
