@@ -1,5 +1,7 @@
 package io.seglog.kafka;
 
+import org.jspecify.annotations.Nullable;
+import io.seglog.kafka.connection.FrameMemory;
 import static java.util.Objects.requireNonNull;
 
 import io.netty.buffer.ByteBuf;
@@ -48,7 +50,7 @@ final class KafkaAdapter {
   private final ApiRegistry registry = new ApiRegistry();
   private final long memoryBytes;
   private final MemoryBudget requestMemory;
-  private final MemoryBudget waitingFrameMemory;
+  private final FrameMemory frameMemory;
   private final TopicCatalog catalog;
   private final LoopAppenders appenders;
   private final ProducerDrain producerDrain;
@@ -66,7 +68,7 @@ final class KafkaAdapter {
     new GroupApis(registry, context.getEventLoop(), broker.groups()).registerApis();
     memoryBytes = context.getSettings().getValue(KafkaSettings.MEMORY_BYTES);
     requestMemory = broker.requestMemory();
-    waitingFrameMemory = new MemoryBudget(context.getLoopMemoryBytes());
+    frameMemory = new FrameMemory(context.getLoopMemoryBytes());
     var directory = new TopicDirectory(context);
     var operations = new AdminOperations(context, directory, context.createTopicAdmin());
     var metadata =
@@ -97,16 +99,19 @@ final class KafkaAdapter {
     return producerDrain;
   }
 
-  /** Starts serving {@code connection}, and releases {@code firstFrame}. */
+  /** Starts serving {@code connection}, and releases {@code firstFrame} if it has been read. */
   ConnectionHandler adoptConnection(
-      Connection connection, ByteBuf firstFrame, Runnable closeListener) {
+      Connection connection, @Nullable ByteBuf firstFrame, Runnable closeListener) {
     var handler =
         new KafkaConnection(
-            environment, connection, registry, memoryBytes, requestMemory, waitingFrameMemory);
+            environment, connection, registry, memoryBytes, requestMemory, frameMemory);
     connections.add(handler);
     handler.setFinishListener(() -> connections.remove(handler));
     handler.addCloseListener(closeListener);
     connectionInitializer.accept(handler);
+    if (firstFrame == null) {
+      return handler;
+    }
     try {
       handler.onFrame(firstFrame);
     } catch (RuntimeException e) {

@@ -1,5 +1,6 @@
 package io.seglog.kafka;
 
+import io.seglog.kafka.connection.FrameGate;
 import static java.util.Objects.requireNonNull;
 
 import io.netty.buffer.ByteBuf;
@@ -168,7 +169,21 @@ public final class KafkaListener {
     limiter.beginHandshake(connection);
     return new ConnectionHandler() {
       @Override
+      public boolean admitFrame(int sizeBytes) {
+        if (sizeBytes <= FrameGate.GUARANTEED_FRAME_BYTES) {
+          return true;
+        }
+        // Only a data loop can reserve memory for it.
+        transferConnection(null);
+        return false;
+      }
+
+      @Override
       public void onFrame(ByteBuf frame) {
+        transferConnection(frame);
+      }
+
+      private void transferConnection(@Nullable ByteBuf frame) {
         timeout.cancel();
         limiter.endHandshake(connection);
         if (draining || limiter.admitClient() != null) {
@@ -176,7 +191,7 @@ public final class KafkaListener {
           connection.close();
           return;
         }
-        ByteBuf firstFrame = frame.copy();
+        ByteBuf firstFrame = frame == null ? null : frame.copy();
         connection.transferTo(
             broker.dataLoops().get(loopIndex).getEventLoop(),
             moved ->

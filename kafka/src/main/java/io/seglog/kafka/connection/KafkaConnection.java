@@ -52,6 +52,7 @@ public final class KafkaConnection implements ConnectionHandler, AppendGate.Sour
   private final long maxRequestHeapBytes;
   private final MemoryBudget requestMemory;
   private final ResponseQueue responses;
+  private final FrameGate frameGate;
   private final RequestGate requestGate;
   private final Map<Class<?>, Object> statesByClass = new LinkedHashMap<>(4);
   private final List<Runnable> closeListeners = new ArrayList<>(0);
@@ -76,19 +77,19 @@ public final class KafkaConnection implements ConnectionHandler, AppendGate.Sour
       ApiRegistry registry,
       long maxRequestHeapBytes,
       MemoryBudget requestMemory,
-      MemoryBudget waitingFrameMemory) {
+      FrameMemory frameMemory) {
     this.requestMemory = requestMemory;
     this.connection = connection;
     this.registry = registry;
     this.maxRequestHeapBytes = maxRequestHeapBytes;
     startNanos = environment.clock().getNanoTime();
     responses = new ResponseQueue(connection);
+    frameGate = new FrameGate(environment.eventLoop(), frameMemory, this::updateReading);
     requestGate =
         new RequestGate(
             environment.eventLoop(),
             responses,
             requestMemory,
-            waitingFrameMemory,
             this::handleDelayedRequest);
     this.environment = environment;
     sendTimeBound = new SendTimeBound(environment, responses, startNanos);
@@ -118,6 +119,7 @@ public final class KafkaConnection implements ConnectionHandler, AppendGate.Sour
   /** Lifts the size limit of the handshake, and applies the quotas of the client's principal. */
   public void setAuthenticated(TopicAuthorizer authorizer) {
     this.authorizer = authorizer;
+    frameGate.setPrincipal(authorizer.getPrincipal().getName());
     requestGate.setPrincipal(authorizer.getPrincipal().getName());
     connection.setMaxFrameBytes(Frames.MAX_SIZE_BYTES);
     appendGate = new AppendGate(environment, authorizer.getPrincipal(), this);
@@ -134,7 +136,17 @@ public final class KafkaConnection implements ConnectionHandler, AppendGate.Sour
 
   /** Returns whether requests may wait unread because of this broker's backpressure. */
   public boolean isReadingPaused() {
-    return pauseCount > 0 || responses.isFull() || hasDelayedRequest();
+    return pauseCount > 0 || responses.isFull() || hasDelayedRequest() || frameGate.isAwaitingMemory();
+  }
+
+  /** Returns whether a large frame, which may be a Produce, waits for memory or is arriving. */
+  public boolean isExpectingLargeFrame() {
+    return frameGate.isAwaitingMemory() || frameGate.isReceivingReservedFrame();
+  }
+
+  /** Keeps up the backpressure after the client has closed. See {@link Connection}. */
+  public void deferPeerClose() {
+    connection.deferPeerClose();
   }
 
   /** Returns whether a request has been read, but waits for {@code request.memory.bytes}. */
@@ -239,7 +251,13 @@ public final class KafkaConnection implements ConnectionHandler, AppendGate.Sour
   }
 
   @Override
+  public boolean admitFrame(int sizeBytes) {
+    return frameGate.admitFrame(sizeBytes);
+  }
+
+  @Override
   public void onFrame(ByteBuf frame) {
+    frameGate.completeFrame();
     Consumer<byte[]> handler = tokenHandler;
     if (handler != null) {
       tokenHandler = null;
@@ -287,6 +305,8 @@ public final class KafkaConnection implements ConnectionHandler, AppendGate.Sour
       appendGate.releaseHeldFrame();
     }
     requestGate.close();
+    frameGate.completeFrame();
+    releaseHandledFrame();
     if (hasDelayedRequest()) {
       closePending = true;
       responses.close();
@@ -400,7 +420,7 @@ public final class KafkaConnection implements ConnectionHandler, AppendGate.Sour
 
   private void delayRequest(RequestHeader header, ByteBuffer frame, long heapBytes) {
     boolean isProduce = header.apiKey() == ApiKeys.PRODUCE;
-    if (!requestGate.tryDelayFrame(frame, heapBytes, isProduce)) {
+    if (!frameGate.tryRetainFrame(frame.remaining())) {
       logRefusal(
           header,
           new ApiException(
@@ -408,7 +428,10 @@ public final class KafkaConnection implements ConnectionHandler, AppendGate.Sour
                   .formatted(
                       requestMemory.getLimitBytes(), heapBytes, KafkaSettings.MEMORY_BYTES.key())));
       connection.close();
-    } else if (isProduce) {
+      return;
+    }
+    requestGate.delayFrame(frame, heapBytes, isProduce);
+    if (isProduce) {
       // A graceful stop waits only for the connections of producers.
       usedApis.add(ApiKeys.PRODUCE);
     }
@@ -425,11 +448,19 @@ public final class KafkaConnection implements ConnectionHandler, AppendGate.Sour
     }
   }
 
+  private void releaseHandledFrame() {
+    if (frameGate.isIdle() && !hasDelayedRequest()) {
+      frameGate.releaseFrame();
+    }
+  }
+
   private void updateReading() {
+    releaseHandledFrame();
     boolean isPaused = isReadingPaused() || !connection.isWritable();
     if (isPaused) {
       sendTimeBound.recordReadPause();
     }
-    connection.setReadingPaused(isPaused);
+    // A pause within a reserved frame would withhold its memory from other connections.
+    connection.setReadingPaused(isPaused && !frameGate.isReceivingReservedFrame());
   }
 }

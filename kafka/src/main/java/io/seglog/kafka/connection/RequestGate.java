@@ -28,21 +28,16 @@ final class RequestGate {
   /** The same for Produce, which the write pipeline throttles. */
   private static final int GUARANTEED_PRODUCE_HEAP_BYTES = 256 << 10;
 
-  /** Like its read buffer, a connection can always have a waiting frame of this size. */
-  private static final int GUARANTEED_FRAME_BYTES = 256 << 10;
-
   private static final long RETRY_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(10);
 
   private record WaitingFrame(
-      ByteBuffer bytes, long heapBytes, boolean isProduce, Reservation frameReservation) {}
+      ByteBuffer bytes, long heapBytes, boolean isProduce) {}
 
   private final EventLoop eventLoop;
   private final ResponseQueue responses;
   private final MemoryBudget requestMemory;
-  private final MemoryBudget frameMemory;
   private final BiConsumer<ByteBuffer, Reservation> handler;
   private MemoryBudget.Account requestAccount;
-  private MemoryBudget.Account frameAccount;
   private @Nullable WaitingFrame waitingFrame;
   private boolean closed;
 
@@ -51,21 +46,17 @@ final class RequestGate {
       EventLoop eventLoop,
       ResponseQueue responses,
       MemoryBudget requestMemory,
-      MemoryBudget frameMemory,
       BiConsumer<ByteBuffer, Reservation> handler) {
     this.eventLoop = eventLoop;
     this.responses = responses;
     this.requestMemory = requestMemory;
-    this.frameMemory = frameMemory;
     this.handler = handler;
     requestAccount = requestMemory.createAccount();
-    frameAccount = frameMemory.createAccount();
   }
 
   /** Counts later requests together with those of the principal's other connections. */
   void setPrincipal(String name) {
     requestAccount = requestMemory.getAccount(name);
-    frameAccount = frameMemory.getAccount(name);
   }
 
   Reservation openReservation() {
@@ -93,25 +84,18 @@ final class RequestGate {
     return reservation;
   }
 
-  /** Keeps a copy of {@code frame} until it is admitted, or returns false for lack of memory. */
-  boolean tryDelayFrame(ByteBuffer frame, long heapBytes, boolean isProduce) {
-    Reservation frameReservation = frameAccount.openReservation();
-    if (frame.remaining() > GUARANTEED_FRAME_BYTES
-        && !frameReservation.tryGrow(
-            Math.min(frame.remaining(), frameMemory.getLimitBytes() / 2))) {
-      return false;
-    }
+  /** Keeps a copy of {@code frame} until it is admitted. */
+  void delayFrame(ByteBuffer frame, long heapBytes, boolean isProduce) {
     ByteBuffer copy = ByteBuffer.allocate(frame.remaining()).put(frame).flip();
-    waitingFrame = new WaitingFrame(copy, heapBytes, isProduce, frameReservation);
+    waitingFrame = new WaitingFrame(copy, heapBytes, isProduce);
     eventLoop.schedule(RETRY_INTERVAL_NANOS, this::retryFrame);
-    return true;
   }
 
   /** Discards a waiting frame, except a Produce, which a client with acks=0 does not repeat. */
   void close() {
     closed = true;
     if (waitingFrame != null && !waitingFrame.isProduce()) {
-      removeFrame();
+      waitingFrame = null;
     }
   }
 
@@ -124,13 +108,8 @@ final class RequestGate {
     if (reservation == null) {
       eventLoop.schedule(RETRY_INTERVAL_NANOS, this::retryFrame);
     } else {
-      removeFrame();
+      waitingFrame = null;
       handler.accept(frame.bytes(), reservation);
     }
-  }
-
-  private void removeFrame() {
-    requireNonNull(waitingFrame).frameReservation().release();
-    waitingFrame = null;
   }
 }

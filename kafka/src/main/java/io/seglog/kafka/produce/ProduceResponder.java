@@ -113,7 +113,10 @@ final class ProduceResponder {
     var produce = new PendingProduce(context, call, this, appendersByLoop);
     pipelining = !produces.isEmpty();
     produces.add(produce);
-    unacknowledgedRequestCount += produce.expectsResponse() ? 0 : 1;
+    if (!produce.expectsResponse() && ++unacknowledgedRequestCount == 1) {
+      // The backlogs of producers that close would otherwise exceed the connections' memory.
+      connection.deferPeerClose();
+    }
     if (!mayBeKafkaJs && produce.expectsResponse() && produce.isRetriedByBroker()) {
       mayBeKafkaJs = true;
       needsCloseDelay = produce.hasPythonClientId();
@@ -232,7 +235,7 @@ final class ProduceResponder {
   }
 
   private boolean isBusy() {
-    return !produces.isEmpty() || connection.isReadingPaused();
+    return !produces.isEmpty() || connection.isReadingPaused() || connection.isExpectingLargeFrame();
   }
 
   /**

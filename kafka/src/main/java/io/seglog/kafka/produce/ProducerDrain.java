@@ -87,6 +87,7 @@ public final class ProducerDrain {
     boolean hasProducers = false;
     boolean hasBacklog = forwarder.hasDetachedBatches();
     for (KafkaConnection connection : connections) {
+      hasBacklog |= connection.isExpectingLargeFrame();
       if (connection.hasUsedApi(ApiKeys.PRODUCE)) {
         hasProducers = true;
         hasBacklog |= handler.getResponder(connection).pollBacklog();

@@ -41,6 +41,12 @@ public interface Connection {
    */
   default void enableDrainOnPeerClose() {}
 
+  /**
+   * Leaves unread bytes in the socket while reading is paused, even after the peer has closed.
+   * Without this call they are buffered at once, so that the close is noticed during the pause.
+   */
+  default void deferPeerClose() {}
+
   /** Makes the peer get a TCP reset if this process exits before it calls {@link #close}. */
   default void enableResetOnExit() {}
 

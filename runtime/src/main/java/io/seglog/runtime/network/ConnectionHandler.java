@@ -6,6 +6,15 @@ import io.seglog.protocol.message.Failure;
 /** Receives the events of one connection. */
 public interface ConnectionHandler {
   /**
+   * Returns whether the next frame, of {@code sizeBytes}, may be buffered and delivered. It can be
+   * called repeatedly for one frame. A handler that returns false must have paused reading, and is
+   * asked again once it resumes.
+   */
+  default boolean admitFrame(int sizeBytes) {
+    return true;
+  }
+
+  /**
    * Handles a frame without its length prefix. The handler may modify {@code frame}, which is valid
    * only during the call. A {@link RuntimeException} closes this connection; an {@link Error} is
    * fatal to the process.

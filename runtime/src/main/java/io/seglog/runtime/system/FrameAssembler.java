@@ -33,7 +33,7 @@ final class FrameAssembler {
     }
   }
 
-  /** Passes the next frame to {@code handler}. Returns false if no frame is complete. */
+  /** Passes the next frame to {@code handler}. Returns false if none is complete and admitted. */
   boolean deliverFrame(int maxFrameBytes, ConnectionHandler handler) {
     if (frameSizeBytes == UNKNOWN_SIZE) {
       if (bufferedBytes < LENGTH_PREFIX_BYTES) {
@@ -47,7 +47,7 @@ final class FrameAssembler {
             "frame sizeBytes=%d is outside [1, %d]".formatted(frameSizeBytes, maxFrameBytes));
       }
     }
-    if (bufferedBytes < frameSizeBytes) {
+    if (!handler.admitFrame(frameSizeBytes) || bufferedBytes < frameSizeBytes) {
       return false;
     }
     int sizeBytes = frameSizeBytes;

@@ -39,8 +39,6 @@ final class NettyConnection extends ChannelInboundHandlerAdapter implements Conn
   private static final WriteBufferWaterMark WATER_MARK =
       new WriteBufferWaterMark(WRITE_LIMIT_BYTES / 2, WRITE_LIMIT_BYTES);
   private static final short TLS_ALERT_PREFIX = 0x1503;
-  private static final int MIN_READ_BYTES = 2 << 10;
-  private static final int MAX_READ_BYTES = 256 << 10;
 
   /** Under overload, long iterations would accept more appends than they push to consumers. */
   private static final int MAX_READS_PER_ITERATION = 4;
@@ -67,6 +65,7 @@ final class NettyConnection extends ChannelInboundHandlerAdapter implements Conn
   private volatile boolean transferring;
   private boolean dataReceived;
   private boolean drainEnabled;
+  private boolean peerCloseDeferred;
 
   /** Whether the socket is closed, and received frames wait for reading to resume. */
   private boolean draining;
@@ -108,7 +107,7 @@ final class NettyConnection extends ChannelInboundHandlerAdapter implements Conn
         .setWriteBufferWaterMark(WATER_MARK)
         .setAutoRead(!readingPaused)
         .setRecvByteBufAllocator(
-            new AdaptiveRecvByteBufAllocator(MIN_READ_BYTES, MIN_READ_BYTES, MAX_READ_BYTES)
+            new ReadSizePolicy(this::isUnderMemoryPressure)
                 .maxMessagesPerRead(MAX_READS_PER_ITERATION));
     connectedChannel.pipeline().addLast(this);
     framesBeforeConnect.forEach(this::sendFrame);
@@ -152,7 +151,7 @@ final class NettyConnection extends ChannelInboundHandlerAdapter implements Conn
         flushRequested = true;
         eventLoop.execute(flushTask);
       }
-      if (bufferMonitor != null && bufferMonitor.isUnderMemoryPressure()) {
+      if (isUnderMemoryPressure()) {
         // One iteration may write to thousands of connections before the first of them is flushed.
         channel.flush();
       }
@@ -184,7 +183,13 @@ final class NettyConnection extends ChannelInboundHandlerAdapter implements Conn
     }
     readingPaused = paused;
     if (channel != null && !closed) {
+      if (peerCloseDeferred && paused) {
+        Transport.setEdgeTriggered(channel, true);
+      }
       channel.config().setAutoRead(!paused);
+      if (peerCloseDeferred && !paused) {
+        Transport.setEdgeTriggered(channel, false);
+      }
       if (!paused) {
         eventLoop.execute(this::deliverFrames);
       }
@@ -194,6 +199,15 @@ final class NettyConnection extends ChannelInboundHandlerAdapter implements Conn
   @Override
   public void enableDrainOnPeerClose() {
     drainEnabled = true;
+  }
+
+  @Override
+  public void deferPeerClose() {
+    peerCloseDeferred = true;
+    Transport.setEdgeTriggered(requireNonNull(channel), readingPaused);
+    // A transfer delivers its first frames before it enables reading.
+    channel.config().setAutoRead(!readingPaused);
+    Transport.disablePeerCloseEvent(channel);
   }
 
   @Override
@@ -363,6 +377,10 @@ final class NettyConnection extends ChannelInboundHandlerAdapter implements Conn
     if (bufferMonitor != null) {
       bufferMonitor.updateUsage(closed);
     }
+  }
+
+  private boolean isUnderMemoryPressure() {
+    return bufferMonitor != null && bufferMonitor.isUnderMemoryPressure();
   }
 
   private boolean hasPausedFrames() {

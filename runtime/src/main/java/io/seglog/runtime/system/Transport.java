@@ -1,5 +1,8 @@
 package io.seglog.runtime.system;
 
+import java.util.function.IntSupplier;
+import java.lang.reflect.Method;
+import io.netty.channel.epoll.Native;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelException;
 import io.netty.channel.ChannelOption;
@@ -51,6 +54,37 @@ final class Transport {
           .config()
           .setTcpKeepIdle(KEEPALIVE_IDLE_SECONDS)
           .setTcpKeepIntvl(KEEPALIVE_INTERVAL_SECONDS);
+    }
+  }
+
+  /**
+   * Unsubscribes from EPOLLRDHUP, at which Netty reads the whole socket buffer although reading is
+   * paused. Netty has no option for that. A read still reports the end of the stream, as with NIO.
+   */
+  static void disablePeerCloseEvent(Channel channel) {
+    setEpollFlag(channel, () -> Native.EPOLLRDHUP, false);
+  }
+
+  /**
+   * A channel without EPOLLRDHUP must be edge-triggered while it is paused. Otherwise EPOLLHUP
+   * would wake its loop continuously, and Netty cannot resume a channel that has no flag.
+   */
+  static void setEdgeTriggered(Channel channel, boolean enabled) {
+    setEpollFlag(channel, () -> Native.EPOLLET, enabled);
+  }
+
+  /** {@code flag} is evaluated only with epoll, because it needs the native library. */
+  private static void setEpollFlag(Channel channel, IntSupplier flag, boolean enabled) {
+    if (channel instanceof EpollSocketChannel && channel.isActive()) {
+      try {
+        Method method =
+            Class.forName("io.netty.channel.epoll.AbstractEpollChannel")
+                .getDeclaredMethod(enabled ? "setFlag" : "clearFlag", int.class);
+        method.setAccessible(true);
+        method.invoke(channel, flag.getAsInt());
+      } catch (ReflectiveOperationException e) {
+        throw new IllegalStateException("cannot change the epoll flags of channel=" + channel, e);
+      }
     }
   }
 

@@ -1,5 +1,8 @@
 package io.seglog.runtime.system;
 
+import java.nio.ByteBuffer;
+import java.util.Queue;
+import java.util.concurrent.LinkedBlockingQueue;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.netty.buffer.ByteBuf;
@@ -111,6 +114,76 @@ class ConnectionMemoryTest {
         assertThat(socket.getInputStream().readNBytes(2 * MIB)).hasSize(2 * MIB);
       }
     }
+  }
+
+  /** The backlogs together, and also one full-sized read of each, exceed the limit. */
+  @Test
+  void deliversBacklogsOfPeersThatCloseDuringPause() throws Exception {
+    int peerCount = 100;
+    var receivers = new LinkedBlockingQueue<PausingReceiver>();
+    address = RpcOverSocketsTest.findFreeAddress();
+    Environment environment = host.createEnvironment("receiver");
+    var task =
+        new FutureTask<>(() ->
+            environment
+                .network()
+                .listen(address, connection -> new PausingReceiver(connection, receivers)));
+    environment.eventLoop().execute(task);
+    task.get();
+
+    List<PausingReceiver> pausedReceivers = new ArrayList<>();
+    while (pausedReceivers.size() < peerCount) {
+      try (Socket socket = openSocket()) {
+        sendSmallFrames(socket, PausingReceiver.PAUSE_FRAME_COUNT + 1);
+        pausedReceivers.add(receivers.take());
+        sendSmallFrames(socket, 99);
+      }
+    }
+
+    for (PausingReceiver receiver : pausedReceivers) {
+      environment.eventLoop().execute(() -> receiver.connection.setReadingPaused(false));
+      assertThat(receiver.finalFrameCount.get()).isEqualTo(PausingReceiver.PAUSE_FRAME_COUNT + 100);
+    }
+  }
+
+  /** Pauses and ends its output, as a stopping broker under backpressure does. */
+  private static final class PausingReceiver implements ConnectionHandler {
+    static final int PAUSE_FRAME_COUNT = 1000;
+
+    final Connection connection;
+    final CompletableFuture<Integer> finalFrameCount = new CompletableFuture<>();
+    private final Queue<PausingReceiver> pausedReceivers;
+    private int frameCount;
+
+    PausingReceiver(Connection connection, Queue<PausingReceiver> pausedReceivers) {
+      this.connection = connection;
+      this.pausedReceivers = pausedReceivers;
+      connection.enableDrainOnPeerClose();
+      connection.deferPeerClose();
+    }
+
+    @Override
+    public void onFrame(ByteBuf frame) {
+      if (++frameCount == PAUSE_FRAME_COUNT) {
+        connection.setReadingPaused(true);
+        connection.closeOutput();
+        pausedReceivers.add(this);
+      }
+    }
+
+    @Override
+    public void onClose(Failure cause) {
+      finalFrameCount.complete(frameCount);
+    }
+  }
+
+  private static void sendSmallFrames(Socket socket, int frameCount) throws IOException {
+    int frameBytes = 1 << 10;
+    ByteBuffer frames = ByteBuffer.allocate(frameCount * frameBytes);
+    for (int index = 0; index < frameCount; index++) {
+      frames.putInt(index * frameBytes, frameBytes - Integer.BYTES);
+    }
+    socket.getOutputStream().write(frames.array());
   }
 
   private Socket openSocket() throws IOException {

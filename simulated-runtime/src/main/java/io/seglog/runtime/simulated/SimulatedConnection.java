@@ -208,6 +208,12 @@ final class SimulatedConnection implements Connection {
       handler.onWritable();
     }
     while (handler != null && input != null && !closed) {
+      byte[] nextPayload = readingPaused ? null : input.peekFrame();
+      if (nextPayload != null
+          && nextPayload.length <= maxFrameBytes
+          && !handler.admitFrame(nextPayload.length)) {
+        break;
+      }
       byte[] payload = readingPaused ? null : input.pollFrame();
       if (payload != null) {
         deliverFrame(handler, payload);

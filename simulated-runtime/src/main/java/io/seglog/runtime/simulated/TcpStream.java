@@ -73,6 +73,10 @@ final class TcpStream {
     sendEndOfStream();
   }
 
+  byte @Nullable [] peekFrame() {
+    return receivedFrames.peek();
+  }
+
   byte @Nullable [] pollFrame() {
     byte[] payload = receivedFrames.poll();
     if (payload != null) {

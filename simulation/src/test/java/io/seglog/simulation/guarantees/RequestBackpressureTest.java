@@ -97,7 +97,6 @@ class RequestBackpressureTest {
    * The frames of all connections together exceed a data loop's part of {@code kafka.memory.bytes}.
    */
   @Test
-  @ExpectedToFail(withExceptions = MultipleFailuresError.class)
   void storesLargeUnacknowledgedBatchesOfManyDelayedProducers() {
     int producerCount = 160;
     String topic = "unacknowledged";
