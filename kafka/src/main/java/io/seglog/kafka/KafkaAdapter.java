@@ -1,7 +1,5 @@
 package io.seglog.kafka;
 
-import org.jspecify.annotations.Nullable;
-import io.seglog.kafka.connection.FrameMemory;
 import static java.util.Objects.requireNonNull;
 
 import io.netty.buffer.ByteBuf;
@@ -15,6 +13,7 @@ import io.seglog.kafka.cluster.BrokerServices;
 import io.seglog.kafka.cluster.RangeServices;
 import io.seglog.kafka.cluster.TopicDirectory;
 import io.seglog.kafka.connection.ApiRegistry;
+import io.seglog.kafka.connection.FrameMemory;
 import io.seglog.kafka.connection.KafkaConnection;
 import io.seglog.kafka.connection.KafkaSettings;
 import io.seglog.kafka.fetch.FetchHandler;
@@ -39,6 +38,7 @@ import java.util.LinkedHashSet;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.IntFunction;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 

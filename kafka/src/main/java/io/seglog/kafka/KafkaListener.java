@@ -1,20 +1,18 @@
 package io.seglog.kafka;
 
-import io.seglog.kafka.connection.FrameGate;
 import static java.util.Objects.requireNonNull;
 
 import io.netty.buffer.ByteBuf;
 import io.seglog.groups.statemachine.StateMachineFactory;
 import io.seglog.kafka.cluster.BrokerServices;
 import io.seglog.kafka.cluster.RangeServices;
+import io.seglog.kafka.connection.FrameGate;
 import io.seglog.kafka.metadata.TopicCatalog;
 import io.seglog.kafka.produce.AppendForwarder;
 import io.seglog.kafka.produce.ProducerDrain;
 import io.seglog.kafka.produce.RedirectedBatches;
 import io.seglog.kafka.produce.UpgradeWindow;
-import io.seglog.membership.Member;
 import io.seglog.protocol.Frames;
-import io.seglog.protocol.message.BrokerState;
 import io.seglog.protocol.message.Failure;
 import io.seglog.runtime.Address;
 import io.seglog.runtime.Cancellable;
@@ -26,24 +24,16 @@ import io.seglog.runtime.network.Network;
 import io.seglog.runtime.rpc.RpcAcceptor;
 import io.seglog.security.BrokerSecurity;
 import java.io.IOException;
-import java.util.concurrent.TimeUnit;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import org.apache.kafka.common.protocol.ApiKeys;
 import org.jspecify.annotations.Nullable;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /**
  * Spreads accepted connections over the data loops. A loop creates its adapter for its first
  * connection, so a broker without Kafka clients loads no Kafka class.
  */
 public final class KafkaListener {
-  private static final Logger LOG = LoggerFactory.getLogger(KafkaListener.class);
-  private static final long RESUME_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
-
-  private record Binding(Network network, Address address) {}
-
   private final BrokerServices broker;
   private final ConnectionLimiter limiter;
   private final RedirectedBatches redirectedBatches = new RedirectedBatches();
@@ -56,7 +46,6 @@ public final class KafkaListener {
 
   private Cancellable socket = Cancellable.NONE;
   private int nextLoopIndex;
-  private @Nullable Binding binding;
   private boolean draining;
 
   public KafkaListener(BrokerServices broker, ConnectionLimiter limiter) {
@@ -95,44 +84,30 @@ public final class KafkaListener {
   /**
    * Disconnects the producers whose batches this broker forwards, once it leads nothing. {@code
    * callback} learns on the control loop whether batches of theirs may still arrive or await their
-   * leader. If one may be KafkaJS, which would reconnect with its old metadata, connections are
-   * refused for the rest of the decommission.
+   * leader.
+   *
+   * <p>KafkaJS would reconnect with its old metadata unless the port closes, but other clients need
+   * the port of each listed broker. Producers that may be KafkaJS therefore stay until {@code
+   * isRemovalStarted}, which cannot be cancelled.
    */
-  public void disconnectUnacknowledgedProducers(Consumer<Boolean> callback) {
+  public void disconnectUnacknowledgedProducers(
+      boolean isRemovalStarted, Consumer<Boolean> callback) {
     queryDrains(
-        (drain, done) -> done.accept(drain.mayHaveKafkaJsProducer()),
-        mayHaveKafkaJs -> {
-          Binding current = binding;
-          if (mayHaveKafkaJs && current != null) {
-            binding = null;
+        (drain, done) -> done.accept(isRemovalStarted && drain.mayHaveKafkaJsProducer()),
+        includesKafkaJs -> {
+          if (includesKafkaJs) {
             socket.cancel();
-            resumeAfterDecommission(current);
+            socket = Cancellable.NONE;
           }
-          queryDrains((drain, done) -> done.accept(drain.disconnectForwardedProducers()), callback);
+          queryDrains(
+              (drain, done) -> done.accept(drain.disconnectForwardedProducers(includesKafkaJs)),
+              callback);
         });
   }
 
   /** Binds the listener's socket. Call it on the control loop. */
   public void listen(Network network, Address address) throws IOException {
     socket = network.listen(address, this::acceptConnection);
-    binding = new Binding(network, address);
-  }
-
-  /** Listens again if the decommission is cancelled. */
-  private void resumeAfterDecommission(Binding previous) {
-    if (draining) {
-      return;
-    }
-    Member localMember = broker.dataLoops().getFirst().context().membership().getLocalMember();
-    if (localMember.state() != BrokerState.DECOMMISSIONING) {
-      try {
-        listen(previous.network(), previous.address());
-        return;
-      } catch (IOException e) {
-        LOG.warn("cannot listen on {} again yet: {}", previous.address(), e.toString());
-      }
-    }
-    broker.controlLoop().schedule(RESUME_INTERVAL_NANOS, () -> resumeAfterDecommission(previous));
   }
 
   private void drainLoops(Runnable callback) {

@@ -87,10 +87,7 @@ public final class KafkaConnection implements ConnectionHandler, AppendGate.Sour
     frameGate = new FrameGate(environment.eventLoop(), frameMemory, this::updateReading);
     requestGate =
         new RequestGate(
-            environment.eventLoop(),
-            responses,
-            requestMemory,
-            this::handleDelayedRequest);
+            environment.eventLoop(), responses, requestMemory, this::handleDelayedRequest);
     this.environment = environment;
     sendTimeBound = new SendTimeBound(environment, responses, startNanos);
     // A producer with acks=0 closes as soon as its socket has taken the last request.
@@ -136,7 +133,10 @@ public final class KafkaConnection implements ConnectionHandler, AppendGate.Sour
 
   /** Returns whether requests may wait unread because of this broker's backpressure. */
   public boolean isReadingPaused() {
-    return pauseCount > 0 || responses.isFull() || hasDelayedRequest() || frameGate.isAwaitingMemory();
+    return pauseCount > 0
+        || responses.isFull()
+        || hasDelayedRequest()
+        || frameGate.isAwaitingMemory();
   }
 
   /** Returns whether a large frame, which may be a Produce, waits for memory or is arriving. */

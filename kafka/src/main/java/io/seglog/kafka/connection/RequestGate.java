@@ -1,7 +1,5 @@
 package io.seglog.kafka.connection;
 
-import static java.util.Objects.requireNonNull;
-
 import io.seglog.runtime.EventLoop;
 import io.seglog.runtime.limits.MemoryBudget;
 import io.seglog.runtime.limits.MemoryBudget.Reservation;
@@ -30,8 +28,7 @@ final class RequestGate {
 
   private static final long RETRY_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(10);
 
-  private record WaitingFrame(
-      ByteBuffer bytes, long heapBytes, boolean isProduce) {}
+  private record WaitingFrame(ByteBuffer bytes, long heapBytes, boolean isProduce) {}
 
   private final EventLoop eventLoop;
   private final ResponseQueue responses;

@@ -235,7 +235,9 @@ final class ProduceResponder {
   }
 
   private boolean isBusy() {
-    return !produces.isEmpty() || connection.isReadingPaused() || connection.isExpectingLargeFrame();
+    return !produces.isEmpty()
+        || connection.isReadingPaused()
+        || connection.isExpectingLargeFrame();
   }
 
   /**

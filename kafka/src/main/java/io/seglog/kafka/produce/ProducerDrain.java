@@ -65,14 +65,15 @@ public final class ProducerDrain {
    * Disconnects only the producers whose batches this broker forwards, and returns whether a batch
    * of theirs may still arrive or is not stored yet.
    */
-  public boolean disconnectForwardedProducers() {
+  public boolean disconnectForwardedProducers(boolean includesKafkaJs) {
     boolean hasBacklog = forwarder.hasDetachedBatches();
     for (KafkaConnection connection : List.copyOf(connections)) {
       if (!connection.hasUsedApi(ApiKeys.PRODUCE)) {
+        hasBacklog |= connection.isExpectingLargeFrame();
         continue;
       }
       ProduceResponder responder = handler.getResponder(connection);
-      if (responder.hasUnacknowledgedRequests() || responder.mayBeKafkaJs()) {
+      if (responder.mayBeKafkaJs() ? includesKafkaJs : responder.hasUnacknowledgedRequests()) {
         hasBacklog |= !responder.isClosingOutput();
         connection.liftWriteQuota();
         responder.closeOutputBetweenRequests();

@@ -1,8 +1,5 @@
 package io.seglog.runtime.system;
 
-import java.util.function.IntSupplier;
-import java.lang.reflect.Method;
-import io.netty.channel.epoll.Native;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelException;
 import io.netty.channel.ChannelOption;
@@ -14,10 +11,13 @@ import io.netty.channel.epoll.EpollIoHandler;
 import io.netty.channel.epoll.EpollServerSocketChannel;
 import io.netty.channel.epoll.EpollSocketChannel;
 import io.netty.channel.epoll.EpollTcpInfo;
+import io.netty.channel.epoll.Native;
 import io.netty.channel.nio.NioIoHandler;
 import io.netty.channel.socket.nio.NioDatagramChannel;
 import io.netty.channel.socket.nio.NioServerSocketChannel;
 import io.netty.channel.socket.nio.NioSocketChannel;
+import java.lang.reflect.Method;
+import java.util.function.IntSupplier;
 
 /** Selects Netty's epoll transport where its native library loads, and NIO elsewhere. */
 final class Transport {

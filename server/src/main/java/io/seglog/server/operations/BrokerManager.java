@@ -29,6 +29,8 @@ record BrokerManager(
       Result.ofValue(ManageBrokerResponse.getDefaultInstance());
   private static final Result<ManageBrokerResponse> NEWER_DIRECTORY =
       describeRemainingWork("it has a newer data directory");
+  private static final Result<ManageBrokerResponse> PRODUCER_BACKLOG =
+      describeRemainingWork("Kafka batches to forward");
 
   void manageBroker(Command command) {
     ManageBrokerRequest request = command.getRequest();
@@ -212,7 +214,17 @@ record BrokerManager(
                   createStateRequest(brokerId, BrokerState.DECOMMISSIONING, status)
                       .setStartsRemoval(true),
                   Result.forwardFailure(
-                      command::sendResult, _ -> removeMember(command, member.identity()))));
+                      command::sendResult,
+                      lastStatus -> completeRemoval(command, member, lastStatus))));
+    }
+  }
+
+  /** The start of the removal disconnects the last producers, whose batches must be stored. */
+  private void completeRemoval(Command command, Member member, BrokerStatus status) {
+    if (status.getHasProducerBacklog()) {
+      reportProgress(command, status, PRODUCER_BACKLOG);
+    } else {
+      removeMember(command, member.identity());
     }
   }
 
@@ -265,7 +277,7 @@ record BrokerManager(
       return describeDrainProgress(brokerId, status);
     }
     if (status.getHasProducerBacklog()) {
-      return describeRemainingWork("Kafka batches to forward");
+      return PRODUCER_BACKLOG;
     }
     if (status.getPendingPredecessorCount() > 0) {
       // Only this broker excludes them. After its removal, gossip would list one as a dead member.

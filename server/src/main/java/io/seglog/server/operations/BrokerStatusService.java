@@ -68,9 +68,11 @@ record BrokerStatusService(
     }
     broker
         .kafkaListener()
-        .disconnectUnacknowledgedProducers(hasBacklog ->
-            callback.accept(
-                Result.ofValue(status.toBuilder().setHasProducerBacklog(hasBacklog).build())));
+        .disconnectUnacknowledgedProducers(
+            broker.controlLoop().membership().isRemovalStarted(),
+            hasBacklog ->
+                callback.accept(
+                    Result.ofValue(status.toBuilder().setHasProducerBacklog(hasBacklog).build())));
   }
 
   private BrokerStatus buildStatus(

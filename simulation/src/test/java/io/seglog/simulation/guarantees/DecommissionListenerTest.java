@@ -4,21 +4,24 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.junit.jupiter.api.Assertions.assertAll;
 
+import io.seglog.client.admin.AdminCore;
+import io.seglog.client.common.ClientConfig;
+import io.seglog.client.common.ClientContext;
 import io.seglog.protocol.message.ManageBrokerRequest;
+import io.seglog.protocol.message.ManageBrokerResponse;
 import io.seglog.replication.maintenance.MaintenanceSettings;
+import io.seglog.runtime.rpc.Endpoint;
 import io.seglog.simulation.cluster.SimulatedBroker;
+import java.util.List;
 import org.apache.kafka.common.compress.Compression;
 import org.apache.kafka.common.message.MetadataRequestData;
 import org.apache.kafka.common.message.MetadataResponseData;
 import org.apache.kafka.common.record.internal.MemoryRecords;
 import org.apache.kafka.common.record.internal.SimpleRecord;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
-import org.opentest4j.MultipleFailuresError;
 
 class DecommissionListenerTest {
   @Test
-  @ExpectedToFail(withExceptions = MultipleFailuresError.class)
   void acceptsKafkaConnectionsForAsLongAsMetadataListsTheBroker() {
     var fixture =
         new ClusterFixture(
@@ -28,7 +31,8 @@ class DecommissionListenerTest {
     var topic = new KafkaTopicProbe(fixture, ClusterFixture.TOPIC);
     MemoryRecords batch =
         MemoryRecords.withRecords(Compression.NONE, new SimpleRecord(new byte[1]));
-    topic.connectTo(target, "unnamed").callApi(topic.createRequest(-1, batch), 7);
+    var producer = topic.connectTo(target, "unnamed");
+    producer.callApi(topic.createRequest(-1, batch), 7);
     fixture.cluster.getOperator().startAction(target, ManageBrokerRequest.Action.DECOMMISSION);
     fixture.runSeconds(10);
     assertThat(fixture.cluster.getBrokers()).contains(target);
@@ -41,5 +45,30 @@ class DecommissionListenerTest {
       assertAll(() ->
           assertThatCode(() -> topic.connectTo(target, "unnamed")).doesNotThrowAnyException());
     }
+    producer.sendRequest(topic.createRequest(-1, batch), 7);
+    assertThat(KafkaTopicProbe.awaitResult(producer).errorCode()).isZero();
+  }
+
+  /** The target exits at its removal, possibly before it has relayed the last response. */
+  @Test
+  void confirmsDecommissionOfOnlyBootstrapBroker() {
+    var fixture = new ClusterFixture(4, settings -> settings);
+    SimulatedBroker target = fixture.cluster.getBrokers().getLast();
+    var info = target.findMembership().orElseThrow().getLocalMember().info();
+    var admin =
+        new AdminCore(
+            new ClientContext(
+                fixture.client.getEnvironment(),
+                ClientConfig.of(List.of(Endpoint.ofControlLoop(info).address()))));
+    var action = ManageBrokerRequest.Action.DECOMMISSION;
+    fixture.cluster.getOperator().startAction(target, action);
+    fixture.<ManageBrokerResponse>requireSuccess(
+        done -> admin.manageBroker(target.getId(), action, done));
+    fixture.waitUntil(() -> !fixture.cluster.getBrokers().contains(target));
+
+    ManageBrokerResponse response =
+        fixture.requireSuccess(done -> admin.manageBroker(target.getId(), action, done));
+
+    assertThat(response.getRemainingWork()).isEmpty();
   }
 }

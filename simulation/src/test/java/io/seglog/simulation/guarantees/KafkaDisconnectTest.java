@@ -121,15 +121,14 @@ class KafkaDisconnectTest {
 
   /** KafkaJS would reconnect without refreshing its metadata. */
   @Test
-  void refusesConnectionsUntilDecommissionIsCancelled() {
+  void refusesConnectionsOnlyOnceDecommissionCannotBeCancelled() {
     assertThat(produceValue(connection, 0, "first")).isEqualTo(Errors.NONE);
     manageForwarder(Action.DECOMMISSION);
     assertThatThrownBy(() -> topic.connectTo(forwarder, "unnamed"))
         .isInstanceOf(NoSuchElementException.class);
-    manageForwarder(Action.ACTIVATE);
-    fixture.runSeconds(1);
-    assertThat(produceValue(topic.connectTo(forwarder, "unnamed"), 1, "second"))
-        .isEqualTo(Errors.NONE);
+    assertThat(forwarder.findInstance().orElseThrow().controlLoop().membership().isRemovalStarted())
+        .isTrue();
+    assertThat(connection.awaitResponse()).as("the end of the connection").isEmpty();
   }
 
   /** KafkaJS omits it from the retry if its new leader has answered another part of the send. */

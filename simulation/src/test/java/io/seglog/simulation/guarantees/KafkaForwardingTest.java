@@ -2,6 +2,7 @@ package io.seglog.simulation.guarantees;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assertions.assertAll;
 
 import io.seglog.protocol.message.ManageBrokerRequest;
 import io.seglog.server.Broker;
@@ -20,6 +21,8 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
+import org.opentest4j.MultipleFailuresError;
 
 /** Planned changes and stalls lose no batch of a producer that does not retry it. */
 class KafkaForwardingTest {
@@ -137,6 +140,21 @@ class KafkaForwardingTest {
 
     assertThat(fixture.cluster.getBrokers()).doesNotContain(forwarder);
     assertThat(topic.storedValues.subList(0, earlyValues.size())).isEqualTo(earlyValues);
+  }
+
+  @Test
+  @ExpectedToFail(withExceptions = MultipleFailuresError.class)
+  void keepsOrderOfProducerWithoutAcknowledgementsThatChangesBrokers() {
+    sendValue(0, false);
+    fixture.runSeconds(1);
+    SimulatedKafkaClient leaderConnection = connection;
+    connection = topic.connectTo(findUnusedBroker(), "unnamed");
+    sendBacklog(500);
+    connection = leaderConnection;
+    sendValue(0, false);
+    fixture.waitUntil(() -> topic.storedValues.size() == sentValues.size());
+
+    assertAll(() -> assertThat(topic.storedValues).isEqualTo(sentValues));
   }
 
   private void sendValuesForSeconds(int seconds) {
