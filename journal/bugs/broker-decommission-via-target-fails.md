@@ -1,18 +1,18 @@
 # A completed decommission can exit with 75
 
-**Status:** open.
+**Status:** fixed
 
 **Found by:** the model-run check of the broker command fixes.
 
 **Symptom:** With `--bootstrap` naming only the decommissioned broker, the command exited with 75 in 6 of 17 runs, and in 1 of 15 on release 0.2. With
 another bootstrap broker it did in none of 10.
 
-**Cause:** By the code, the broker halts before it relays the last reply.
+**Cause:** The broker halts before it relays the last reply, and the client knew no other broker for its retry.
 
-**Fix:** None yet.
+**Fix:** `AdminCore` describes the cluster before it starts a decommission. Any other broker confirms a completed removal.
 
 **Failed attempts:** None; not attempted yet.
 
-**Cost:** None.
+**Cost:** One more request.
 
-**Test:** None yet: it is a race between a real process exit and a socket write.
+**Test:** `DecommissionListenerTest.confirmsDecommissionOfOnlyBootstrapBroker` failed without the fix.

@@ -15,3 +15,4 @@
 **Cost:** A producer that is never idle uses two hops until its periodic metadata refresh, or until the former leader stops.
 
 **Test:** `KafkaForwardingTest.keepsConnectionAndOrderOfBusyProducerWithoutAcknowledgementsAtMove` failed without the fix, at the early disconnect.
+`keepsOrderOfProducerWithoutAcknowledgementsThatChangesBrokers` shows the open case, and is expected to fail.

@@ -12,10 +12,12 @@ leader answers as a retry. A stop also exited after 2 s with a request pending, 
 
 **Fix:** Once a connection is to be closed, `ProduceSession` refuses new batches that expect a response, and the close and the exit wait for the earlier ones. A batch without
 a producer id is still stored if it may be from KafkaJS, which may never resend it. A decommission disconnects these producers as a stop does, and refuses
-connections until it ends or is cancelled, because only a refused connection makes KafkaJS refresh its metadata safely. kafka-python
+connections from the start of the removal, because only a refused connection makes KafkaJS refresh its metadata safely. kafka-python
 discards a response that it reads together with the end of the stream, so its connection ends 500 ms later.
 
 **Failed attempts:** Refusing every such batch was rejected on reading the client: its default, non-idempotent sends to several partitions would lose records.
+A reset instead of the end of the stream, and a non-retriable error before it, were rejected in the same way: the next send can still cross the close.
+Metadata that keeps naming the departed node id, at another broker's address, was not tried; KafkaJS shares one object among all ids at its seed's address.
 
 **Cost:** Non-idempotent KafkaJS, and kafka-python or aiokafka with their own client id, can store a batch twice at a stop. A stop can wait for a request's retries.
 An idempotent send to several brokers can still omit the refused batch from its retry, as on release 0.2: 3 records in one of two runs of two decommissions.

@@ -1,19 +1,20 @@
 # During a decommission, new Kafka clients cannot list groups
 
-**Status:** open. It is a regression from 0.2.
+**Status:** fixed
 
 **Found by:** the second model-run check of the produce fixes.
 
 **Symptom:** With one kafka-python producer connected, the broker closed its Kafka port 5 s into a decommission that took minutes. Java, librdkafka,
 KafkaJS and kafka-python then failed to list groups.
 
-**Cause:** `KafkaListener.disconnectUnacknowledgedProducers` closes the port once no active replica remains, before the sealed segments are copied,
-while Metadata still lists the broker. Closing it only as the last step, or omitting the broker from Metadata, should fix it.
+**Cause:** `KafkaListener.disconnectUnacknowledgedProducers` closed the port once no active replica remained, before the sealed segments were copied,
+while Metadata still listed the broker.
 
-**Fix:** None yet. The fix that caused it stays, because its bug lost or skipped records, and this one does not.
+**Fix:** Producers that may be KafkaJS stay connected, and the port stays open, until the removal starts. The removal then waits for their last batches.
 
 **Failed attempts:** None; not attempted yet.
 
-**Cost:** None.
+**Cost:** These producers use two hops for the whole decommission. The port of a listed broker is still closed for the last polls, which are 500 ms apart, or until an
+interrupted command is repeated.
 
-**Test:** `DecommissionListenerTest` is marked as expected to fail.
+**Test:** `DecommissionListenerTest.acceptsKafkaConnectionsForAsLongAsMetadataListsTheBroker` was an expected failure, and passes.

@@ -273,14 +273,11 @@ public final class AdminCore {
 
   public void manageBroker(
       ManageBrokerRequest request, Consumer<Result<ManageBrokerResponse>> callback) {
-    Runnable call =
-        () -> control.call(OperatorMethods.MANAGE_BROKER, request, timeoutNanos, callback);
     if (request.getAction() == ManageBrokerRequest.Action.DECOMMISSION && !request.getPoll()) {
       // The target may exit before its last response, so the retry needs another broker's address.
-      describeCluster(Result.forwardFailure(callback, _ -> call.run()));
-    } else {
-      call.run();
+      describeCluster(_ -> {});
     }
+    control.call(OperatorMethods.MANAGE_BROKER, request, timeoutNanos, callback);
   }
 
   public void sealUncleanly(TopicRange range, Consumer<Result<Empty>> callback) {

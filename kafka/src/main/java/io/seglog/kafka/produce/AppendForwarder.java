@@ -5,6 +5,7 @@ import io.seglog.kafka.cluster.AdapterContext;
 import io.seglog.kafka.cluster.RangeServices;
 import io.seglog.membership.Member;
 import io.seglog.protocol.BatchView;
+import io.seglog.protocol.Failures;
 import io.seglog.protocol.Frames;
 import io.seglog.protocol.MessageType;
 import io.seglog.protocol.RangeId;
@@ -22,12 +23,17 @@ import java.util.HashMap;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Appends, on one loop, the batches whose producers cannot be trusted to retry: those with {@code
  * acks=0}, and those that may be from KafkaJS. This broker retries for them, also at other brokers.
  */
 public final class AppendForwarder {
+  private static final Logger LOG = LoggerFactory.getLogger(AppendForwarder.class);
+  private static final long LOG_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(10);
+
   private static final RpcMethod<RangeKey, ForwardedAppend> FORWARD_APPEND =
       new RpcMethod<>(MessageType.FORWARD_APPEND, RangeKey.parser(), ForwardedAppend.parser());
 
@@ -39,8 +45,11 @@ public final class AppendForwarder {
   /** The size of the batches that await a retry after their requests have completed. */
   private long detachedBytes;
 
+  private long nextLogNanos;
+
   AppendForwarder(AdapterContext context) {
     this.context = context;
+    nextLogNanos = context.getNanoTime();
   }
 
   /** Serves the batches that other brokers forward to {@code loop}. Call it on that loop. */
@@ -53,6 +62,18 @@ public final class AppendForwarder {
     queuesByRange
         .computeIfAbsent(rangeId, _ -> new RetryQueue(context, this, rangeId))
         .addBatch(batch, group, tag);
+  }
+
+  /** Logs, at a limited rate, a failure of which a producer with {@code acks=0} never learns. */
+  void logDroppedBatch(RangeId rangeId, Failure failure) {
+    if (context.getNanoTime() - nextLogNanos >= 0) {
+      nextLogNanos = context.getNanoTime() + LOG_INTERVAL_NANOS;
+      LOG.warn(
+          "a batch with acks=0 for range={} may not be stored: code={}, message={}",
+          rangeId,
+          failure.getCode(),
+          Failures.quoteText(failure.getMessage()));
+    }
   }
 
   void removeQueue(RangeId rangeId) {

@@ -264,6 +264,9 @@ final class RetryQueue {
     }
 
     private void reportFailure(Failure failure) {
+      if (group == null || !group.expectsResponse()) {
+        forwarder.logDroppedBatch(rangeId, failure);
+      }
       if (group == null) {
         forwarder.releaseBytes(bytes.capacity());
       } else {
