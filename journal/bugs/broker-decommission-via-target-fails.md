@@ -11,7 +11,8 @@ another bootstrap broker it did in none of 10.
 
 **Fix:** `AdminCore` describes the cluster before it starts a decommission. Any other broker confirms a completed removal.
 
-**Failed attempts:** None; not attempted yet.
+**Failed attempts:** Doing so also in the overload without a request, which cannot mark a poll, failed `BrokerCommandTest`: a retry at another broker restarted a
+cancelled decommission.
 
 **Cost:** One more request.
 

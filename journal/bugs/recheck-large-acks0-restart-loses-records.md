@@ -9,8 +9,9 @@
 
 **Cause:** There were three causes of closes. A large frame was read before it had memory, so only a close could free it. Netty reads a whole socket buffer when its
 peer closes (`EPOLLRDHUP`), although reading is paused. Each paused connection also retained a read of up to 256 KiB.
-With 100 producers, records of 4,000 bytes and `request.memory.bytes=8MiB`, 13 evictions lost 4,459 of 180,000 records. That run lost 445 more without a log line, 6 to 17
-per producer. That is less than a request, so the broker probably dropped single batches. The failure that made it do so is not known.
+With 100 producers, records of 4,000 bytes and `request.memory.bytes=8MiB`, 13 evictions lost 4,459 of 180,000 records. That run lost 445 more without a warning, 6 to 17
+per producer. That is less than a request, and two overloaded leaders had closed their link to a follower.
+Probably batches in flight got an unknown outcome, which `RetryQueue` does not retry without a producer id. That is not confirmed.
 
 **Fix:** `FrameGate` reserves memory at the length prefix of a frame above 256 KiB, in arrival order, and leaves the frame in the socket until then. A connection
 with `acks=0` does not subscribe to `EPOLLRDHUP`. Reads shrink to 8 KiB above half of the limit on connection buffers. A broker now logs the cause when it drops a batch.

@@ -267,8 +267,13 @@ public final class AdminCore {
       int brokerId,
       ManageBrokerRequest.Action action,
       Consumer<Result<ManageBrokerResponse>> callback) {
-    manageBroker(
-        ManageBrokerRequest.newBuilder().setBrokerId(brokerId).setAction(action).build(), callback);
+    // This request cannot be marked as a poll, so a retry at a newly learned broker would restart
+    // it.
+    control.call(
+        OperatorMethods.MANAGE_BROKER,
+        ManageBrokerRequest.newBuilder().setBrokerId(brokerId).setAction(action).build(),
+        timeoutNanos,
+        callback);
   }
 
   public void manageBroker(

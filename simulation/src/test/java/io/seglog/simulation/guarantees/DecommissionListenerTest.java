@@ -62,12 +62,13 @@ class DecommissionListenerTest {
                 ClientConfig.of(List.of(Endpoint.ofControlLoop(info).address()))));
     var action = ManageBrokerRequest.Action.DECOMMISSION;
     fixture.cluster.getOperator().startAction(target, action);
-    fixture.<ManageBrokerResponse>requireSuccess(
-        done -> admin.manageBroker(target.getId(), action, done));
+    var request =
+        ManageBrokerRequest.newBuilder().setBrokerId(target.getId()).setAction(action).build();
+    fixture.<ManageBrokerResponse>requireSuccess(done -> admin.manageBroker(request, done));
     fixture.waitUntil(() -> !fixture.cluster.getBrokers().contains(target));
 
     ManageBrokerResponse response =
-        fixture.requireSuccess(done -> admin.manageBroker(target.getId(), action, done));
+        fixture.requireSuccess(done -> admin.manageBroker(request, done));
 
     assertThat(response.getRemainingWork()).isEmpty();
   }
