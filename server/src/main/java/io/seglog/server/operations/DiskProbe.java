@@ -21,6 +21,9 @@ final class DiskProbe {
   private static final long INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(2);
   private static final int MAX_PROBED_FILE_COUNT = 16;
 
+  /** Fewer files, as in an empty store, can all be on bad sectors of a working volume. */
+  private static final int MIN_CONCLUSIVE_FILE_COUNT = 3;
+
   /** Some may be absent or on bad sectors. Files in subdirectories may be on another volume. */
   private static final List<String> PROBED_PATHS =
       List.of("identity", "identity-copy", "membership.hints", "producers-0");
@@ -84,17 +87,31 @@ final class DiskProbe {
       return true;
     }
     try {
+      List<String> names = disk.listDirectory(directory);
       // The catalogs sort last, and are never deleted.
       Optional<String> readablePath =
-          disk.listDirectory(directory).reversed().stream()
+          names.reversed().stream()
               .limit(MAX_PROBED_FILE_COUNT)
               .map(name -> directory + "/" + name)
               .filter(this::tryRead)
               .findFirst();
       readablePath.ifPresent(path -> probedPathsByDirectory.put(directory, path));
-      return readablePath.isPresent();
+      return readablePath.isPresent()
+          || (names.size() < MIN_CONCLUSIVE_FILE_COUNT
+              && tryWriteAndRead(directory + "/probe.tmp"));
     } catch (IOException e) {
       return false;
+    }
+  }
+
+  private boolean tryWriteAndRead(String path) throws IOException {
+    try (DiskFile file =
+        disk.openFile(
+            path, Disk.OpenOption.CREATE, Disk.OpenOption.DIRECT, Disk.OpenOption.SYNC_WRITES)) {
+      file.write(block.clear().limit(Disk.BLOCK_SIZE_BYTES), 0);
+      return tryRead(path);
+    } finally {
+      disk.deleteFile(path);
     }
   }
 

@@ -56,6 +56,18 @@ class UnverifiedCopyTest {
   }
 
   @Test
+  void countsVolumeOfEmptyStoreWithBadSectorsInBothCatalogs() {
+    SimulatedDisk disk = fixture.cluster.addBroker().getMachine().getDisk();
+    fixture.runSeconds(30);
+    disk.createBadSector("segments-0/catalog", 0);
+    disk.createBadSector("segments-0/catalog-copy", 0);
+
+    fixture.runSeconds(30);
+
+    assertThat(fixture.getHealth().getProblemsList()).isEmpty();
+  }
+
+  @Test
   void reportsIdleStoreWhoseOwnVolumeIsUnreadable() {
     fixture.appendRecords(100);
     fixture.runSeconds(30);
