@@ -4,7 +4,6 @@ The model-run checks of 0.3 and of its fixes left these. "Seen" means observed i
 
 ## Possible loss or wrong answer
 
-- Seen once: after two of six brokers were lost, status said "healthy" while six shards still had three or four voters. A second loss of two disks ended them.
 - Seen once: a log file that was recycled while `tar` read it apparently passed `SpanVerifier`. Damaged segments rose after "safe to stop"; nothing was lost.
 - Seen once each: 144 KafkaJS `acks=0` records were lost while brokers of 0.2 stopped for the upgrade, and 171 `acks=0` records in a drain with pauses of 350 ms.
 - Seen once: a non-idempotent KafkaJS producer lost one acknowledged record at a decommission, and three with `acks=0`.
@@ -20,7 +19,6 @@ The model-run checks of 0.3 and of its fixes left these. "Seen" means observed i
 
 - Seen: idempotent sarama 1.22 reported 14 errors in a graceful restart, and two partitions stopped getting acknowledgements.
 - Seen once, before the fix of `read3-kafkajs-pinned-to-former-leader`: under faults, librdkafka with `client.rack` fetched from a non-leader for over 60 s.
-- Read: `DiskProbe` counts any `IOException` as a failed disk, possibly also a lack of descriptors.
 - Read: `OffsetCommit.mayHoldPosition` may recreate a departed member's state. A Java admin client with `retries=0` may fail when the fence closes its connection.
 - Seen once: KafkaJS failed a trim of a new topic with `NOT_LEADER`, probably from its ListOffsets.
 - Seen: deleting a topic with a blocked range times out and stays pending, and status does not mention it.

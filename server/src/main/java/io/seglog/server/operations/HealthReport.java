@@ -4,6 +4,7 @@ import io.seglog.membership.Member;
 import io.seglog.membership.Membership;
 import io.seglog.membership.placement.FailureDomains;
 import io.seglog.metadata.health.ShardHealthScanner;
+import io.seglog.metadata.hosting.placement.ShardPlacement;
 import io.seglog.metadata.state.ReplicaSet;
 import io.seglog.protocol.message.ClusterHealth;
 import io.seglog.protocol.message.Liveness;
@@ -19,6 +20,7 @@ import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
@@ -41,6 +43,7 @@ final class HealthReport {
   private final Set<Long> soleCopyStorageIds = new TreeSet<>();
   private final Set<Integer> unauditedBrokerIds = new TreeSet<>();
   private final Map<Integer, Set<Integer>> auditedShardIdsByBroker;
+  private final Map<Integer, Integer> voterCountsByShard = new TreeMap<>();
   private boolean hasUnknownMembers;
 
   /** {@code auditedShardIdsByBroker} has the brokers whose audit was incomplete before the scan. */
@@ -106,6 +109,11 @@ final class HealthReport {
     if (voters.size() % 2 == 0 && (voters.size() == 2 || voters.size() < members.size())) {
       degradedShardIds.add(shard.getShardId());
     }
+    if (members.isEmpty()) {
+      degradedShardIds.add(shard.getShardId());
+    } else {
+      voterCountsByShard.put(shard.getShardId(), voters.size());
+    }
     addVoters(shard, voters);
   }
 
@@ -159,6 +167,7 @@ final class HealthReport {
           "read its log; if its volume is not mounted, mount it and restart the broker");
     }
     addShardProblems();
+    addVoterCountProblem(ShardPlacement.computeVoterCount(acceptingIds.size()));
     addAuditProblem();
     stalledRanges.stream()
         .limit(ShardHealthScanner.MAX_STALLED_RANGE_COUNT)
@@ -191,6 +200,20 @@ final class HealthReport {
         .addAllSoleCopyStorageIds(soleCopyStorageIds)
         .addAllUnauditedBrokerIds(unauditedBrokerIds)
         .build();
+  }
+
+  private void addVoterCountProblem(int expectedVoterCount) {
+    List<Integer> shardIds =
+        voterCountsByShard.entrySet().stream()
+            .filter(entry -> entry.getValue() < expectedVoterCount)
+            .map(Map.Entry::getKey)
+            .toList();
+    if (!shardIds.isEmpty()) {
+      addProblem(
+          false,
+          "shards with fewer than %d voters: %s".formatted(expectedVoterCount, formatIds(shardIds)),
+          "wait until they have added voters; see: seglog shard list");
+    }
   }
 
   private void addAuditProblem() {

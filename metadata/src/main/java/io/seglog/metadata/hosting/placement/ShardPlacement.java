@@ -49,13 +49,17 @@ public final class ShardPlacement {
   /** Returns the voters of each shard of a new cluster, with the intended leader first. */
   public static List<List<MemberId>> assignInitialVoters(List<Member> brokers, int shardCount) {
     var placement = new ShardPlacement(List.of());
-    int voterCount =
-        brokers.size() < BROKER_COUNT_FOR_MAX_VOTERS ? MIN_VOTER_COUNT : MAX_VOTER_COUNT;
+    int voterCount = computeVoterCount(brokers.size());
     List<List<MemberId>> votersByShard = new ArrayList<>();
     while (votersByShard.size() < shardCount) {
       votersByShard.add(placement.assignVoters(brokers, voterCount));
     }
     return votersByShard;
+  }
+
+  /** Returns the number of voters that each shard reaches with {@code brokerCount} brokers. */
+  public static int computeVoterCount(int brokerCount) {
+    return brokerCount < BROKER_COUNT_FOR_MAX_VOTERS ? MIN_VOTER_COUNT : MAX_VOTER_COUNT;
   }
 
   public static MemberId toMemberId(BrokerIdentity broker) {

@@ -64,7 +64,7 @@ public final class ShardSupervisor {
       Configuration configuration = shard.configuration();
       boolean isMoving =
           configuration.getLearnersCount() > 0 || configuration.getVotersCount() % 2 == 0;
-      if (isMoving || !leavingMembers.isEmpty()) {
+      if (isMoving || !leavingMembers.isEmpty() || lacksVoters(configuration)) {
         createPlanner(shard, leavingMembers)
             .planRequiredChange()
             .ifPresent(shard.leader()::proposeConfiguration);
@@ -94,6 +94,12 @@ public final class ShardSupervisor {
             placement.countLeader(successor.getBrokerId());
           });
     }
+  }
+
+  private boolean lacksVoters(Configuration configuration) {
+    int voterCount = configuration.getVotersCount();
+    return voterCount < ShardPlacement.MAX_VOTER_COUNT
+        && voterCount < ShardPlacement.computeVoterCount(listEligibleBrokers().size());
   }
 
   /** Starts a move in every shard that depends on one failure domain. Returns whether any did. */
