@@ -13,6 +13,10 @@
 **Failed attempts:** None. For the open part, the intact voter cannot prove that it has every committed entry, so electing it could lose one. Only a second copy of the
 journal and the snapshots would help, at twice their writes. That was not built.
 
+**Why no election is safe:** Voters A and B have lost the block, and C is intact. In one history, A and B committed an entry that never reached C; in another, that entry never existed.
+The readable bytes of all three disks are equal in both, so a rule that elects C in the second also does in the first, and loses an acknowledged change. The other damaged
+copy cannot supply the bytes in general, because a bad sector returns none.
+
 **Cost:** A few bytes per block. Earlier releases ignore both fields, so the version is unchanged.
 
 **Test:** `JournalDamageTest.recoversWhenEachBrokerHasDamagedBlockOfAnotherShard` fails without the fix. `recoversShardWhoseRecordsAreDamagedOnTwoOfThreeVoters` is

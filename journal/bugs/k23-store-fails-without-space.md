@@ -1,17 +1,19 @@
 # K23: a store stays failed after another program took its space
 
-**Status:** open.
+**Status:** not a bug of real brokers for a failed write. Open for a failed fsync, and on the simulated disk.
 
-**Found by:** the project's own documents, by reading; the simulator confirms it.
+**Found by:** the project's own documents, by reading.
 
-**Symptom:** Appends fail until the brokers restart, although the space is free again.
+**Symptom:** In the simulator, appends fail until the brokers restart, although the space is free again.
 
-**Cause:** A log write that fails with `ENOSPC` stops the log like any other I/O error.
+**Cause:** `FileSystemDisk` repeats a write that fails with `ENOSPC` (`ExhaustionRetrier`), so the store sees a hung disk. The simulated disk cannot block, and passes the error on.
+Three real brokers on a tmpfs that another program filled for 7 s retried their log writes, and took appends again without a restart. A lack of descriptors for 10 s
+ended the same way, so `DiskProbe` does not take it for a lasting failure either.
 
-**Fix:** None yet.
+**Fix:** The storage format's page was out of date. A file system that reports `ENOSPC` only at an fsync still stops the store, because a repeated fsync can succeed without writing.
 
-**Failed attempts:** None; not attempted yet.
+**Failed attempts:** None.
 
 **Cost:** None.
 
-**Test:** `ForeignDiskUseTest` shows it, and is marked as expected to fail.
+**Test:** `ExhaustionRetrierTest` covers the retry. `ForeignDiskUseTest` shows a store that the error reaches, and is expected to fail.
