@@ -1,9 +1,13 @@
 package io.seglog.runtime.rpc;
 
+import io.seglog.protocol.message.BrokerIdentity;
 import io.seglog.runtime.metrics.Metrics;
 import java.io.IOException;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -30,6 +34,22 @@ public final class Initialization {
     void writeId(long id) throws IOException;
   }
 
+  /** What a broker knows of its cluster's data directories. Thread-safe. */
+  public interface KnownStorages {
+    /** Returns whether the local directory has been a member of an initialized cluster. */
+    boolean isAdmitted();
+
+    /** Returns whether this process has joined, after other brokers stored its record. */
+    boolean isReady();
+
+    /** Returns whether the directory of {@code broker} belongs to a member, or is lost. */
+    boolean isKnownStorage(BrokerIdentity broker);
+  }
+
+  /** The directories that announced {@link #NONE} while the local id was {@link #PENDING}. */
+  private final Set<Long> joiningStorageIds = ConcurrentHashMap.newKeySet();
+
+  private volatile @Nullable KnownStorages knownStorages;
   private final Store store;
   private final LongAdder mismatchCount;
   private volatile long id;
@@ -60,6 +80,40 @@ public final class Initialization {
 
   public long getId() {
     return id;
+  }
+
+  public void setKnownStorages(KnownStorages storages) {
+    knownStorages = storages;
+  }
+
+  /** Returns the id for peers. A broker claims {@link #PENDING} only once the members know it. */
+  public long getAnnouncedId() {
+    long localId = id;
+    KnownStorages storages = knownStorages;
+    return localId == PENDING && storages != null && !storages.isAdmitted() && !storages.isReady()
+        ? NONE
+        : localId;
+  }
+
+  /**
+   * Returns whether {@code peer} must be refused before {@link #admitBroker}. Every cluster of
+   * release 0.1 has the id {@link #PENDING}, so a match that depends on it also needs a known data
+   * directory. A peer of release 0.1 cannot say whether it is new, and is never refused.
+   */
+  public boolean isForeignBroker(long peerId, BrokerIdentity peer) {
+    long localId = id;
+    if (localId == PENDING && peerId == NONE) {
+      joiningStorageIds.add(peer.getStorageId());
+    }
+    boolean isAmbiguous =
+        localId == PENDING ? peerId == PENDING || peerId < 0 : localId < 0 && peerId == PENDING;
+    KnownStorages storages = knownStorages;
+    return isAmbiguous
+        && storages != null
+        && storages.isAdmitted()
+        && !checkMatch(
+            storages.isKnownStorage(peer) || joiningStorageIds.contains(peer.getStorageId()),
+            peerId);
   }
 
   /**
