@@ -98,4 +98,4 @@ Over 100,000 new seeds from 10,000,000 ran on successive commits. None gave a wr
 | 10421161, 14851430, 20822605 | With tiny segments, rolls limited a range's rate. Each handover by size restarted the measurement, and one enlarged segment per second was too little. The first fix looked only at the leader's queue, and missed a backlog that waits in the producer. | `RollTest` |
 | 12420638 | An isolated compactor put all three replicas in its own data center. | `DatacenterOutageTest` |
 | 14840493, 15452519, 21441445 | See [unknown-directories.md](unknown-directories.md). | |
-| 30138009 | An omission of the simulated operator. A broker ran on a mount point, returned to its volume, and was destroyed 1.3 s later, before it had excluded the mount point. `declare-lost` excluded the volume, and another broker then gossiped the mount point's record. Status listed the broker with `declare-lost` as the remedy, but the operator repeated that only if the last directory was a mount point or not excluded. It now also does so for a listed mount point of a lost broker; any other directory that reappears still fails the seed. | `UnmountedVolumeTest` |
+| 30138009 | The record of a mount point spread after `declare-lost` had excluded its volume. See [K7](bugs/k07-declare-lost-misses-mount-point.md). | `UnmountedVolumeTest` |

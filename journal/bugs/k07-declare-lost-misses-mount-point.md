@@ -1,6 +1,6 @@
 # A broker can reappear after `declare-lost`
 
-**Status:** open.
+**Status:** fixed, except for records that pass through a broker before release 0.3, which drops the flag.
 
 **Found by:** the project's own test runs (seed 30138009).
 
@@ -9,13 +9,12 @@ lists the lost broker as unreachable again, until the command is repeated.
 
 **Cause:** An exclusion names a data directory, and the command can name only those that running brokers know.
 
-**Fix:** None for this case, so the simulated operator still repeats the command. The related race is closed: a directory now saves its admission as
-soon as it knows every shard, instead of at the next gossip tick.
+**Fix:** The record of a directory that was never admitted, and knows no lost storage id of its broker id, is `provisional`. Any such lost id deletes that record from every table.
+Nothing is excluded by this: a process that still runs learns of the loss and announces a new record. The simulated operator no longer repeats the command for a mount point.
 
 **Failed attempts:** No code was tried. Excluding every later dead directory of a lost broker id would also exclude a replacement disk during its
 restart.
 
-**Cost:** None.
+**Cost:** One field in `MemberRecord`, and one rumor when a directory is admitted.
 
-**Test:** `UnmountedVolumeTest.declareLostAlsoCoversMountPointThatAppearsLater` is expected to fail. `excludesUnusedMountPointsThatNewBrokerHasMet`
-failed for a fifth of its seeds before the change to the admission.
+**Test:** `UnmountedVolumeTest.declareLostAlsoCoversMountPointThatAppearsLater` fails without the fix.

@@ -37,9 +37,6 @@ public final class Operator {
    */
   private final Set<SimulatedBroker> rejoinedBrokers = new LinkedHashSet<>();
 
-  /** Brokers that were declared lost, and so cannot exclude their own earlier mount points. */
-  private final Set<SimulatedBroker> lostBrokers = new LinkedHashSet<>();
-
   Operator(SimulatedCluster cluster) {
     this.cluster = cluster;
     admin = new AdminCore(cluster.addClient(REQUEST_TIMEOUT));
@@ -106,15 +103,6 @@ public final class Operator {
   /** Excludes the removed brokers that are listed with a disk that their removal did not name. */
   public void repeatExclusions() {
     rejoinedBrokers.forEach(this::declareLostIfListed);
-    lostBrokers.stream().filter(this::isMountPointListed).forEach(this::declareLostIfListed);
-  }
-
-  private boolean isMountPointListed(SimulatedBroker broker) {
-    return streamViews()
-        .flatMap(view -> Stream.ofNullable(view.findMember(broker.getId())))
-        .map(Member::identity)
-        .filter(identity -> broker.isMountPoint(identity.getStorageId()))
-        .anyMatch(identity -> streamViews().noneMatch(view -> view.isLost(identity)));
   }
 
   private void declareLostIfListed(SimulatedBroker broker) {
@@ -151,9 +139,6 @@ public final class Operator {
             remainingWorkByBroker.remove(broker);
             if (action == ManageBrokerRequest.Action.DECOMMISSION) {
               cluster.removeBroker(broker);
-            } else if (action == ManageBrokerRequest.Action.DECLARE_LOST
-                && !cluster.getBrokers().contains(broker)) {
-              lostBrokers.add(broker);
             }
             rejoinedBrokers.remove(broker);
             if (!cluster.getBrokers().contains(broker)

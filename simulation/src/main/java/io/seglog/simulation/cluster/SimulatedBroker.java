@@ -16,10 +16,8 @@ import io.seglog.server.Broker;
 import io.seglog.server.BrokerSettings;
 import io.seglog.storage.StoredSegment;
 import java.time.Duration;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
-import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -37,7 +35,6 @@ public final class SimulatedBroker {
   private final SimulatedMachine machine;
   private final Settings settings;
   private final int id;
-  private final Set<Long> mountPointStorageIds = new HashSet<>();
   private @Nullable Broker broker;
   private boolean diskFailing;
   private boolean diskCorrupted;
@@ -177,11 +174,6 @@ public final class SimulatedBroker {
     return unmounted;
   }
 
-  /** Returns whether a process of this broker created {@code storageId} on a mount point. */
-  boolean isMountPoint(long storageId) {
-    return mountPointStorageIds.contains(storageId);
-  }
-
   void expectRemoval() {
     removalExpected = true;
   }
@@ -196,9 +188,6 @@ public final class SimulatedBroker {
   private void handleStartup(Result<Broker> result) {
     if (result.isSuccess()) {
       broker = result.getValue();
-      if (unmounted) {
-        mountPointStorageIds.add(broker.context().identity().getStorageId());
-      }
       return;
     }
     LOG.info("startup failed: {}", result);

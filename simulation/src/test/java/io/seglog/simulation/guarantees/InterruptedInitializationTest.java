@@ -37,7 +37,17 @@ class InterruptedInitializationTest {
     Result<Empty> result = initializeWithFault(List.of());
 
     assertThat(result).matches(Result::isSuccess);
-    assertThat(cluster.getShardMap().listShards()).hasSize(4);
+    // A broker that did not answer the call can learn of a shard by gossip after it.
+    assertThat(listKnownShardCounts()).contains(4);
+    simulator.runFor(Duration.ofSeconds(1));
+    assertThat(listKnownShardCounts()).hasSize(5).containsOnly(4);
+  }
+
+  private List<Integer> listKnownShardCounts() {
+    return brokers.stream()
+        .flatMap(broker -> broker.findInstance().stream())
+        .map(broker -> broker.controlLoop().membership().getShardMap().listShards().size())
+        .toList();
   }
 
   @Test

@@ -107,6 +107,19 @@ public final class LocalMember {
 
   public void markAdmitted() {
     admitted = true;
+    endProvisionalState();
+  }
+
+  /** Announces a new record if the last one is provisional, and the directory no longer is. */
+  public void endProvisionalState() {
+    if (getEntry().provisional() && !isProvisional()) {
+      announceRecord(getEntry().toRecordBuilder(), /* urgent= */ false);
+    }
+  }
+
+  /** See {@code MemberRecord.provisional}. */
+  public boolean isProvisional() {
+    return !admitted && !table.hasLostStorage(getBrokerId());
   }
 
   public void failProcess(String message) {
@@ -173,7 +186,8 @@ public final class LocalMember {
   }
 
   private void announceRecord(MemberRecord.Builder builder, boolean urgent) {
-    MemberRecord record = builder.setVersion(builder.getVersion() + 1).build();
+    MemberRecord record =
+        builder.setVersion(builder.getVersion() + 1).setProvisional(isProvisional()).build();
     table.putRecord(record);
     announcedLoad = record.getLoad();
     if (joined) {

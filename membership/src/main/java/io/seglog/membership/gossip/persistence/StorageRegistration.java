@@ -52,7 +52,12 @@ public final class StorageRegistration {
     running = true;
     GossipState.Builder state =
         GossipState.newBuilder()
-            .addMembers(local.getEntry().toRecordBuilder().setLiveness(Liveness.DEAD));
+            .addMembers(
+                local
+                    .getEntry()
+                    .toRecordBuilder()
+                    .setLiveness(Liveness.DEAD)
+                    .setProvisional(local.isProvisional()));
     table.getLostStorages().stream()
         .filter(lost -> lost.getBrokerId() == local.getBrokerId())
         .forEach(state::addLostStorages);

@@ -94,8 +94,11 @@ public final class StateMerger {
                   lostStorage.getBrokerId(),
                   lostStorage.getStorageId(),
                   lostStorage.getRemoved() ? "removed from the cluster" : "declared lost"));
-    } else if (table.addLostStorage(lostStorage) && isRumor) {
-      disseminator.spreadLostStorage(lostStorage);
+    } else if (table.addLostStorage(lostStorage)) {
+      if (isRumor) {
+        disseminator.spreadLostStorage(lostStorage);
+      }
+      local.endProvisionalState();
     }
   }
 
@@ -129,6 +132,9 @@ public final class StateMerger {
           && (known == null || (isLost(known) && isNewer(record, known)))) {
         table.putRecord(record.toBuilder().setLiveness(Liveness.DEAD).build());
       }
+    } else if (record.getProvisional() && table.hasLostStorage(identity.getBrokerId())) {
+      // It predates the exclusion. A running process learns of that, and announces a new record.
+      return;
     } else if (known == null) {
       storeRecord(record, isRumor, /* urgent= */ false);
     } else if (hasStorageConflict(known, record)) {

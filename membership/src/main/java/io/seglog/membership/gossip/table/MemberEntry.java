@@ -14,8 +14,10 @@ import org.jspecify.annotations.Nullable;
  * A row of the member table: a member and the version of its record.
  *
  * @param restartState as in {@code MemberRecord}, or null if absent
+ * @param provisional as in {@code MemberRecord}
  */
-public record MemberEntry(Member member, long version, @Nullable BrokerState restartState) {
+public record MemberEntry(
+    Member member, long version, @Nullable BrokerState restartState, boolean provisional) {
   public int getBrokerId() {
     return member.getBrokerId();
   }
@@ -54,6 +56,7 @@ public record MemberEntry(Member member, long version, @Nullable BrokerState res
         .setIdentity(member.identity())
         .setInfo(member.info())
         .setVersion(version)
+        .setProvisional(provisional)
         .setLiveness(member.liveness())
         .setState(member.state())
         .setLoad(member.load());
