@@ -17,7 +17,8 @@ import org.jspecify.annotations.Nullable;
  * <p>Each range is delivered in offset order, without omissions or duplicates, and only committed
  * records with a valid checksum are delivered. The consumer retries through broker failures for as
  * long as a range is assigned. A failure that a retry cannot fix, such as a deleted topic or an
- * offset that retention has removed, ends that assignment; the consumer never skips by itself.
+ * offset that retention has removed, ends that assignment; the consumer never skips a record by
+ * itself. It crosses offsets that hold no record, which compaction or an unclean seal has left.
  */
 public final class Consumer implements ClientLoop.Resource {
   private final ClientLoop loop;

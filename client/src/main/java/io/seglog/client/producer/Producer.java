@@ -78,7 +78,7 @@ public final class Producer implements ClientLoop.Resource {
    * Sends a record. While its topic has used its share of the buffer, this method blocks, for at
    * most the delivery timeout; the record then fails with {@code OVERLOADED}. On the event loop,
    * and on an interrupted thread, it fails without waiting. So it does once a range of the topic
-   * has acknowledged nothing for 5 seconds while the producer has other topics, which a blocked
+   * has acknowledged nothing for 5 seconds while the producer has available topics, which a blocked
    * thread would delay.
    *
    * @throws IllegalStateException if the producer is closed
