@@ -117,6 +117,10 @@ final class HostedShard implements ShardApplication<List<Result<Reply>>> {
     return leader == null ? 0 : leader.getListener().getBlockedRecoveryCount();
   }
 
+  boolean isLeader() {
+    return leader != null;
+  }
+
   boolean hasLeader() {
     return leader != null || group.getShardInfo().hasLeaderId();
   }

@@ -82,6 +82,12 @@ public final class ShardServer implements ShardApplication.Factory<List<Result<R
     return shard != null && shard.hasLeader();
   }
 
+  /** Returns whether the local replica leads the shard, and so has applied all earlier terms. */
+  public boolean isShardLeader(int shardId) {
+    HostedShard shard = shardsById.get(shardId);
+    return shard != null && shard.isLeader();
+  }
+
   private void dispatchRequest(RpcCall<ShardRequest, ShardResponse> call) {
     HostedShard shard = shardsById.get(call.getRequest().getShardId());
     if (shard == null) {

@@ -20,6 +20,10 @@ final class ActiveSegment {
     Arrays.setAll(incarnations, index -> replicas.get(index).getIncarnation());
   }
 
+  long getLeaderIncarnation() {
+    return incarnations[0];
+  }
+
   /** Returns the followers without their incarnations. */
   List<BrokerIdentity> listFollowers() {
     return storages.unpackReplicas(packedReplicas).subList(1, incarnations.length);

@@ -13,6 +13,7 @@ import io.seglog.protocol.message.TopicConfig;
 import io.seglog.protocol.message.shard.ChainRecord;
 import io.seglog.protocol.message.shard.RangeRecord;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.function.Consumer;
@@ -80,6 +81,11 @@ public final class Range {
   /** Returns whether the range has no active segment. */
   public boolean isIdle() {
     return activeSegment == null;
+  }
+
+  /** Returns the incarnation of the active segment's leader. The range must not be idle. */
+  public long getLeaderIncarnation() {
+    return Objects.requireNonNull(activeSegment).getLeaderIncarnation();
   }
 
   public int getSealedSegmentCount() {

@@ -105,6 +105,11 @@ public final class Topic {
     return sizeBytes;
   }
 
+  /** Returns an upper bound on an active segment. A full shard raises a small size limit. */
+  public long getMaxSegmentBytes() {
+    return Math.max(config.getSegmentBytes(), TopicConfigs.DEFAULT_CONFIG.getSegmentBytes());
+  }
+
   public boolean isCompacted() {
     return config.hasCompaction();
   }

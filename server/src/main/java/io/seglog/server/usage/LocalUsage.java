@@ -1,6 +1,8 @@
 package io.seglog.server.usage;
 
+import io.seglog.membership.Member;
 import io.seglog.metadata.leader.ShardServer;
+import io.seglog.metadata.state.Range;
 import io.seglog.metadata.state.Topic;
 import io.seglog.metadata.state.TopicTable;
 import io.seglog.protocol.TopicPrefixes;
@@ -21,6 +23,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.Executor;
 import java.util.function.BiFunction;
+import java.util.function.BiPredicate;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Predicate;
@@ -49,6 +52,20 @@ final class LocalUsage {
       if (rowName != null) {
         sums.addFigures(rowName, storedBytes, appendRate, readRate);
       }
+    }
+  }
+
+  /** The figures of one loop or of the shards, or their sum. See {@code UsageTables}. */
+  private static final class Measurement {
+    final UsageSums stored = new UsageSums();
+    final UsageSums sealing = new UsageSums();
+    final UsageSums leaderless = new UsageSums();
+
+    Measurement addMeasurement(Measurement other) {
+      stored.addSums(other.stored, name -> name);
+      sealing.addSums(other.sealing, name -> name);
+      leaderless.addSums(other.leaderless, name -> name);
+      return this;
     }
   }
 
@@ -83,10 +100,10 @@ final class LocalUsage {
     }
     measureTopics(
         TopicFilter.ofPredicate(counts),
-        shardIds,
+        listMissingShardIds(shardIds, ShardServer::hasCurrentReplica),
         topics,
         /* includesTraffic= */ true,
-        sums -> createTables(query, sums),
+        measurement -> createTables(query, measurement.stored),
         callback);
   }
 
@@ -95,10 +112,14 @@ final class LocalUsage {
     NavigableSet<String> prefixes = listQuotaPrefixes();
     measureTopics(
         name -> TopicPrefixes.findLongestPrefix(prefixes, name),
-        shardIds,
+        listMissingShardIds(shardIds, ShardServer::isShardLeader),
         listTopics(shardIds, TopicTable::listTopics),
         /* includesTraffic= */ false,
-        this::sumQuotas,
+        measurement ->
+            UsageTables.newBuilder()
+                .setQuotas(sumQuotas(measurement.stored))
+                .setSealingQuotas(sumQuotas(measurement.sealing))
+                .setLeaderlessQuotas(sumQuotas(measurement.leaderless)),
         callback);
   }
 
@@ -114,30 +135,33 @@ final class LocalUsage {
     return name;
   }
 
+  private List<Integer> listMissingShardIds(
+      List<Integer> shardIds, BiPredicate<ShardServer, Integer> isCurrent) {
+    ShardServer shards = broker.controlLoop().shardServer();
+    return shardIds.stream().filter(shardId -> !isCurrent.test(shards, shardId)).toList();
+  }
+
   private void measureTopics(
       TopicFilter filter,
-      List<Integer> shardIds,
+      List<Integer> missingShardIds,
       List<Topic> shardTopics,
       boolean includesTraffic,
-      Function<UsageSums, UsageTables.Builder> summarizer,
+      Function<Measurement, UsageTables.Builder> summarizer,
       Consumer<UsageTables> callback) {
-    ShardServer shards = broker.controlLoop().shardServer();
-    List<Integer> missingShardIds =
-        shardIds.stream().filter(shardId -> !shards.hasCurrentReplica(shardId)).toList();
     // In this order, a segment that is sealed meanwhile is missed instead of counted twice.
     measureShards(
         shardTopics,
         filter,
         sealedSums ->
-            broker.<UsageSums>queryDataLoops(
+            broker.<Measurement>queryDataLoops(
                 (loop, done) -> measureLoop(loop, filter, includesTraffic, done),
                 loopSums ->
                     worker.execute(() -> {
-                      UsageSums topics =
+                      Measurement topics =
                           loopSums.stream()
-                              .reduce((sums, other) -> sums.addSums(other, name -> name))
+                              .reduce(Measurement::addMeasurement)
                               .orElseThrow()
-                              .addSums(sealedSums, name -> name);
+                              .addMeasurement(sealedSums);
                       UsageTables tables =
                           summarizer.apply(topics).addAllMissingShardIds(missingShardIds).build();
                       broker.getEventLoop().execute(() -> callback.accept(tables));
@@ -158,8 +182,9 @@ final class LocalUsage {
     return topics;
   }
 
-  private void measureShards(List<Topic> topics, TopicFilter filter, Consumer<UsageSums> callback) {
-    var sums = new UsageSums();
+  private void measureShards(
+      List<Topic> topics, TopicFilter filter, Consumer<Measurement> callback) {
+    var sums = new Measurement();
     SlicedIteration.visitSmallItems(
         broker.getEventLoop(),
         topics.iterator(),
@@ -170,21 +195,34 @@ final class LocalUsage {
           }
           long sizeBytes = topic.sumSealedBytes();
           if (sizeBytes > 0) {
-            sums.addFigures(rowName, sizeBytes, 0, 0);
+            sums.stored.addFigures(rowName, sizeBytes, 0, 0);
+          }
+          for (int index = 0; index < topic.getRangeCount(); index++) {
+            Range range = topic.getRange(index);
+            if (!range.isIdle() && !hasRunningLeader(range)) {
+              sums.leaderless.addFigures(rowName, topic.getMaxSegmentBytes(), 0, 0);
+            }
           }
           return topic.getRangeCount();
         },
         () -> callback.accept(sums));
   }
 
+  private boolean hasRunningLeader(Range range) {
+    Member leader = broker.controlLoop().membership().findMember(range.getLeaderId());
+    return leader != null
+        && !leader.isDead()
+        && leader.identity().getIncarnation() == range.getLeaderIncarnation();
+  }
+
   private static void measureLoop(
-      DataLoop loop, TopicFilter filter, boolean includesTraffic, Consumer<UsageSums> callback) {
-    var sums = new UsageSums();
+      DataLoop loop, TopicFilter filter, boolean includesTraffic, Consumer<Measurement> callback) {
+    var sums = new Measurement();
     Runnable finish = () -> callback.accept(sums);
     ToIntFunction<TrafficCounter> addTraffic =
         counter -> {
           filter.addFigures(
-              sums,
+              sums.stored,
               counter.getTopicName(),
               0,
               counter.getAppendBytesPerSecond(),
@@ -200,7 +238,7 @@ final class LocalUsage {
                         loop.getEventLoop(), counters.iterator(), addTraffic, finish));
     loop.replication()
         .visitActiveSegments(
-            (name, sizeBytes) -> filter.addFigures(sums, name, sizeBytes, 0, 0),
+            (name, sizeBytes) -> filter.addFigures(sums.stored, name, sizeBytes, 0, 0),
             includesTraffic ? measureTraffic : finish);
   }
 
@@ -216,17 +254,16 @@ final class LocalUsage {
     BiFunction<UsageSums, UsageTable, UsageTable> reducer =
         (sums, selectedRows) ->
             query.hasSelection() ? sums.selectRows(selectedRows) : sums.rankRows(query.getLimit());
-    return sumQuotas(topics)
+    return UsageTables.newBuilder()
+        .setQuotas(sumQuotas(topics))
         .setTotal(new UsageSums().addSums(prefixes, _ -> "").getRow(""))
         .setTopics(reducer.apply(topics, selection.getTopics()))
         .setPrefixes(reducer.apply(prefixes, selection.getPrefixes()))
         .setPrincipals(reducer.apply(principalSums, selection.getPrincipals()));
   }
 
-  private UsageTables.Builder sumQuotas(UsageSums topics) {
-    return UsageTables.newBuilder()
-        .setQuotas(
-            UsageTable.newBuilder().addAllRows(topics.sumByPrefix(listQuotaPrefixes()).listRows()));
+  private UsageTable sumQuotas(UsageSums topics) {
+    return topics.sumByPrefix(listQuotaPrefixes()).toTable();
   }
 
   private NavigableSet<String> listQuotaPrefixes() {

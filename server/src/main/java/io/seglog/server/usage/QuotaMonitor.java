@@ -1,98 +1,171 @@
 package io.seglog.server.usage;
 
-import static java.util.Objects.requireNonNullElse;
-
-import io.seglog.membership.Membership;
-import io.seglog.protocol.Failures;
+import io.seglog.membership.Member;
+import io.seglog.membership.gossip.MembershipService;
+import io.seglog.protocol.message.ClusterSetting;
 import io.seglog.protocol.message.CollectUsageRequest;
-import io.seglog.protocol.message.ErrorCode;
-import io.seglog.protocol.message.Failure;
 import io.seglog.protocol.message.Liveness;
 import io.seglog.protocol.message.QuotaCheck;
-import io.seglog.protocol.message.Usage;
 import io.seglog.protocol.message.UsageTable;
 import io.seglog.protocol.message.UsageTables;
 import io.seglog.server.Broker;
-import io.seglog.server.DataLoop;
 import java.util.List;
 import java.util.Map;
-import java.util.NavigableMap;
 import java.util.Set;
 import java.util.TreeMap;
-import java.util.TreeSet;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /**
- * Makes this broker's leaders refuse the topics whose storage quota is reached. While quotas exist,
- * the live broker with the lowest id measures them, and each of its checks carries its last result.
- * That role has no durable state, and no append waits for it.
+ * Measures the storage quotas. While quotas exist, the live broker with the lowest id does that,
+ * and each of its checks carries its last result. So does a broker that gets no check.
  */
 final class QuotaMonitor {
-  private static final Logger LOG = LoggerFactory.getLogger(QuotaMonitor.class);
   private static final long INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(2);
+  private static final long POLL_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
 
-  /** Outlasts a failover. After that, a failed shard no longer blocks the topics of others. */
-  private static final int MAX_INCOMPLETE_CHECK_COUNT = 10;
+  /** Exceeds the interval plus the longest measurement. */
+  private static final long SILENCE_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(6);
+
+  /** Spreads the timeouts, so that the first broker's check precedes most of the others. */
+  private static final long JITTER_NANOS_PER_MEMBER = TimeUnit.MILLISECONDS.toNanos(2);
 
   private final Broker broker;
-  private final Membership membership;
+  private final MembershipService membership;
   private final UsageCollector collector;
+  private final QuotaRefusals refusals;
+  private final long startEpochMillis;
 
-  /** The stored bytes of each exceeded quota. Null until this process has a result. */
-  private @Nullable Map<String, Long> exceededBytesByPrefix;
+  /** Empty unless this broker has a recent result of its own. */
+  private final Map<String, QuotaEstimate> estimatesByPrefix = new TreeMap<>();
 
-  private Set<String> unconfirmedPrefixes = Set.of();
-  private NavigableMap<String, Failure> refusalsByPrefix = new TreeMap<>();
-  private int incompleteCheckCount;
+  /** The estimates of another measuring broker, which may reach what this one does not. */
+  private Map<String, Long> peerBytesByPrefix = Map.of();
+
+  private List<Integer> missingBrokerIds = List.of();
+  private long resultStartNanos;
+
+  /** The time from which this broker measures although it is not the first one. */
+  private long takeoverNanos;
+
+  /** The sender of the last applied result, and the time of its arrival. */
+  private @Nullable Integer resultSenderId;
+
+  private long resultArrivalNanos;
+  private boolean waitedForReadiness = true;
   private boolean running;
 
   QuotaMonitor(Broker broker, UsageCollector collector) {
     this.broker = broker;
     this.collector = collector;
     membership = broker.controlLoop().membership();
-  }
-
-  static Map<String, Long> indexStoredBytes(UsageTable table) {
-    var storedBytesByPrefix = new TreeMap<String, Long>();
-    table
-        .getRowsList()
-        .forEach(row -> storedBytesByPrefix.put(row.getName(), row.getStoredBytes()));
-    return storedBytesByPrefix;
+    refusals = new QuotaRefusals(broker);
+    startEpochMillis = broker.controlLoop().environment().clock().getEpochMillis();
   }
 
   /** Call this at the start, and after each change of the cluster's settings. */
   void applySettings() {
-    updateRefusals();
+    estimatesByPrefix.keySet().retainAll(getLimitBytesByPrefix().keySet());
+    if (!running && areAllQuotasNew()) {
+      // The first quota applies from its first measurement, and refuses nothing before it.
+      refusals.renewLease();
+      postponeTakeover(SILENCE_TIMEOUT_NANOS);
+    }
+    refusals.applySettings();
     if (!running) {
       checkQuotas();
     }
   }
 
-  void applyCheck(QuotaCheck check) {
-    if (check.hasExceededQuotas()) {
-      exceededBytesByPrefix = indexStoredBytes(check.getExceededQuotas());
-      updateRefusals();
+  /** Returns the stored estimates, unless {@code check} replaces them. */
+  UsageTable applyCheck(QuotaCheck check) {
+    Integer senderId = check.hasSenderId() ? check.getSenderId() : null;
+    boolean local = senderId != null && senderId == getBrokerId();
+    if (check.getMissingBrokerIdsList().contains(getBrokerId())) {
+      return UsageTable.getDefaultInstance();
     }
+    if (!local) {
+      postponeTakeover(SILENCE_TIMEOUT_NANOS);
+    }
+    if (!check.hasExceededQuotas() || (senderId != null && hasResultOfLowerId(senderId))) {
+      return UsageSums.createTable(refusals.getEstimatedBytesByPrefix());
+    }
+    resultSenderId = senderId;
+    resultArrivalNanos = getNanoTime();
+    refusals.applyResult(check);
+    return UsageTable.getDefaultInstance();
+  }
+
+  /** Of two measuring brokers, the one with the lower id decides wherever its checks arrive. */
+  private boolean hasResultOfLowerId(int senderId) {
+    if (resultSenderId == null
+        || resultSenderId >= senderId
+        || getNanoTime() - resultArrivalNanos >= SILENCE_TIMEOUT_NANOS) {
+      return false;
+    }
+    Member sender = membership.findMember(resultSenderId);
+    return sender != null && sender.liveness() == Liveness.ALIVE;
+  }
+
+  /** Returns whether quotas exist, and all were set while this process was running. */
+  private boolean areAllQuotasNew() {
+    return !getLimitBytesByPrefix().isEmpty()
+        && membership.isReady()
+        && membership.getSettingTable().listSettings().stream()
+            .filter(setting -> setting.getKind() == ClusterSetting.Kind.STORAGE_QUOTA)
+            .allMatch(setting ->
+                setting.getValue().isEmpty() || setting.getVersion() >= startEpochMillis);
   }
 
   private Map<String, Long> getLimitBytesByPrefix() {
     return membership.getClusterSettings().quotaBytesByPrefix();
   }
 
+  private int getBrokerId() {
+    return broker.context().identity().getBrokerId();
+  }
+
+  private long getNanoTime() {
+    return broker.controlLoop().environment().clock().getNanoTime();
+  }
+
+  private void postponeTakeover(long delayNanos) {
+    long maxJitterNanos = JITTER_NANOS_PER_MEMBER * membership.listMembers().size();
+    takeoverNanos =
+        getNanoTime()
+            + delayNanos
+            + broker.controlLoop().environment().random().nextLong(maxJitterNanos + 1);
+    waitedForReadiness = false;
+  }
+
   private void checkQuotas() {
     running = !getLimitBytesByPrefix().isEmpty();
     if (!running) {
-      exceededBytesByPrefix = null;
-    } else if (collector.isReady() && isFirstLiveBroker()) {
+      return;
+    }
+    refusals.checkLease();
+    if (!collector.isReady()) {
+      waitedForReadiness = true;
+      broker.getEventLoop().schedule(POLL_NANOS, this::checkQuotas);
+      return;
+    }
+    if (waitedForReadiness) {
+      postponeTakeover(0);
+    }
+    long startNanos = getNanoTime();
+    if (startNanos - resultStartNanos > SILENCE_TIMEOUT_NANOS) {
+      estimatesByPrefix.clear();
+    }
+    if (startNanos - takeoverNanos >= 0 || isFirstLiveBroker()) {
       collector.collectUsage(
           CollectUsageRequest.newBuilder().setQuotaCheck(createCheck()),
           List.of(),
-          this::handleMeasurement);
+          tables -> handleMeasurement(tables, startNanos));
     } else {
-      broker.getEventLoop().schedule(INTERVAL_NANOS, this::checkQuotas);
+      broker
+          .getEventLoop()
+          .schedule(Math.min(INTERVAL_NANOS, takeoverNanos - startNanos), this::checkQuotas);
     }
   }
 
@@ -100,81 +173,108 @@ final class QuotaMonitor {
     return membership.listMembers().stream()
         .filter(member -> member.liveness() == Liveness.ALIVE && member.isUpgraded())
         .limit(1)
-        .anyMatch(member -> member.getBrokerId() == broker.context().identity().getBrokerId());
+        .anyMatch(member -> member.getBrokerId() == getBrokerId());
   }
 
   private QuotaCheck createCheck() {
-    var check = QuotaCheck.newBuilder();
-    if (exceededBytesByPrefix != null) {
-      UsageTable.Builder table = check.getExceededQuotasBuilder();
-      exceededBytesByPrefix.forEach((prefix, storedBytes) ->
-          table.addRows(Usage.newBuilder().setName(prefix).setStoredBytes(storedBytes)));
+    var check = QuotaCheck.newBuilder().setSenderId(getBrokerId());
+    if (!estimatesByPrefix.isEmpty()) {
+      var exceeded = new TreeMap<String, Long>();
+      var estimated = new TreeMap<String, Long>();
+      estimatesByPrefix.forEach((prefix, estimate) -> {
+        estimated.put(
+            prefix,
+            Math.max(estimate.getEstimatedBytes(), peerBytesByPrefix.getOrDefault(prefix, 0L)));
+        if (estimate.getStoredBytes()
+            >= getLimitBytesByPrefix().getOrDefault(prefix, Long.MAX_VALUE)) {
+          exceeded.put(prefix, estimate.getStoredBytes());
+        }
+      });
+      check
+          .setExceededQuotas(UsageSums.createTable(exceeded))
+          .setEstimates(UsageSums.createTable(estimated))
+          .addAllMissingBrokerIds(missingBrokerIds);
     }
     return check.build();
   }
 
-  private void handleMeasurement(UsageTables tables) {
-    boolean complete = tables.getMissingBrokerIdsCount() + tables.getMissingShardIdsCount() == 0;
-    incompleteCheckCount =
-        complete ? 0 : Math.min(incompleteCheckCount, MAX_INCOMPLETE_CHECK_COUNT) + 1;
-    Map<String, Long> previous = requireNonNullElse(exceededBytesByPrefix, Map.of());
-    Map<String, Long> measured = indexStoredBytes(tables.getQuotas());
-    boolean keepsResults = !complete && incompleteCheckCount <= MAX_INCOMPLETE_CHECK_COUNT;
-    if (keepsResults) {
-      previous.forEach((prefix, storedBytes) -> measured.merge(prefix, storedBytes, Math::max));
+  private void handleMeasurement(UsageTables tables, long startNanos) {
+    QuotaCheck previous = createCheck();
+    List<Member> members =
+        membership.listMembers().stream()
+            .filter(member -> !membership.isLost(member.identity()))
+            .toList();
+    Set<Integer> unansweredIds = Set.copyOf(tables.getMissingBrokerIdsList());
+    Set<Integer> answeredIds =
+        members.stream()
+            .filter(member -> !member.isDead() && !unansweredIds.contains(member.getBrokerId()))
+            .map(Member::getBrokerId)
+            .collect(Collectors.toSet());
+    Set<Integer> missingShardIds = Set.copyOf(tables.getMissingShardIdsList());
+    if (!missingShardIds.isEmpty() && 2 * answeredIds.size() < members.size()) {
+      // The other brokers may be using the remaining space.
+      estimatesByPrefix.clear();
+      broker.getEventLoop().schedule(computeRetryDelayNanos(), this::checkQuotas);
+      return;
     }
-    var exceeded = new TreeMap<String, Long>();
-    var unconfirmed = new TreeSet<String>();
-    getLimitBytesByPrefix()
-        .forEach((prefix, limitBytes) -> {
-          long storedBytes = measured.getOrDefault(prefix, 0L);
-          if (storedBytes < limitBytes) {
-            return;
-          }
-          // One measurement can count a segment twice, if it is sealed between two brokers'
-          // answers.
-          if (previous.containsKey(prefix) || unconfirmedPrefixes.contains(prefix)) {
-            exceeded.put(prefix, storedBytes);
-          } else {
-            unconfirmed.add(prefix);
-          }
-        });
-    if (exceededBytesByPrefix != null || !exceeded.isEmpty() || unconfirmed.isEmpty()) {
-      exceededBytesByPrefix = exceeded;
-    }
-    // A check that misses a broker does not disprove the previous one.
-    if (keepsResults) {
-      unconfirmedPrefixes.stream()
-          .filter(prefix -> !exceeded.containsKey(prefix))
-          .forEach(unconfirmed::add);
-    }
-    unconfirmedPrefixes = unconfirmed;
-    boolean unchanged = unconfirmed.isEmpty() && exceeded.keySet().equals(previous.keySet());
-    broker.getEventLoop().schedule(unchanged ? INTERVAL_NANOS : 0, this::checkQuotas);
+    var coverage =
+        new QuotaEstimate.Coverage(
+            answeredIds,
+            missingShardIds,
+            unansweredIds.isEmpty() && missingShardIds.isEmpty(),
+            2 * answeredIds.size() > members.size());
+    boolean unconfirmed = addSamples(tables, coverage);
+    peerBytesByPrefix =
+        coverage.complete() ? Map.of() : UsageSums.indexStoredBytes(tables.getStoredEstimates());
+    missingBrokerIds = tables.getMissingBrokerIdsList();
+    resultStartNanos = startNanos;
+    boolean changed = !listRefusedPrefixes(previous).equals(listRefusedPrefixes(createCheck()));
+    boolean urgent = unconfirmed || changed || !previous.hasExceededQuotas();
+    broker.getEventLoop().schedule(urgent ? 0 : INTERVAL_NANOS, this::checkQuotas);
   }
 
-  private void updateRefusals() {
-    var refusals = new TreeMap<String, Failure>();
-    requireNonNullElse(exceededBytesByPrefix, Map.<String, Long>of())
-        .forEach((prefix, storedBytes) -> {
-          Long limitBytes = getLimitBytesByPrefix().get(prefix);
-          if (limitBytes != null && storedBytes >= limitBytes) {
-            refusals.put(
-                prefix,
-                Failures.create(
-                    ErrorCode.STORAGE_QUOTA_EXCEEDED,
-                    "the topics with prefix %s store %d bytes, and their storage quota is %d bytes; delete or trim topics, or lower their retention"
-                        .formatted(Failures.quoteText(prefix), storedBytes, limitBytes)));
-          }
-        });
-    if (!refusals.keySet().equals(refusalsByPrefix.keySet())) {
-      LOG.info("topic prefixes at their storage quota: {}", refusals.keySet());
-    }
-    if (!refusals.equals(refusalsByPrefix)) {
-      refusalsByPrefix = refusals;
-      for (DataLoop loop : broker.dataLoops()) {
-        loop.getEventLoop().execute(() -> loop.replication().setQuotaRefusals(refusals));
+  /** Appends wait for a result only after the lease has ended, as at the start of a cluster. */
+  private long computeRetryDelayNanos() {
+    return refusals.hasLease() ? INTERVAL_NANOS : INTERVAL_NANOS / 4;
+  }
+
+  /** Returns whether an estimate needs a second measurement. */
+  private boolean addSamples(UsageTables tables, QuotaEstimate.Coverage coverage) {
+    Map<String, Long> stored = UsageSums.indexStoredBytes(tables.getQuotas());
+    Map<String, Long> sealing = UsageSums.indexStoredBytes(tables.getSealingQuotas());
+    Map<String, Long> leaderless = UsageSums.indexStoredBytes(tables.getLeaderlessQuotas());
+    Map<String, Long> previous =
+        refusals.hasLease()
+            ? refusals.getEstimatedBytesByPrefix()
+            : UsageSums.indexStoredBytes(tables.getStoredEstimates());
+    boolean unconfirmed = false;
+    for (Map.Entry<String, Long> quota : getLimitBytesByPrefix().entrySet()) {
+      String prefix = quota.getKey();
+      var sample =
+          new QuotaEstimate.Sample(
+              coverage,
+              stored.getOrDefault(prefix, 0L),
+              sealing.getOrDefault(prefix, 0L),
+              leaderless.getOrDefault(prefix, 0L));
+      QuotaEstimate estimate = estimatesByPrefix.get(prefix);
+      if (estimate == null) {
+        estimate = new QuotaEstimate(previous.getOrDefault(prefix, 0L), sample);
+        estimatesByPrefix.put(prefix, estimate);
+      } else {
+        estimate.addSample(sample);
       }
+      unconfirmed |= estimate.needsConfirmation(quota.getValue());
     }
+    return unconfirmed;
+  }
+
+  /** Returns the prefixes that {@code check} reports as exceeded, and those that may be. */
+  private List<Set<String>> listRefusedPrefixes(QuotaCheck check) {
+    Map<String, Long> estimated = UsageSums.indexStoredBytes(check.getEstimates());
+    getLimitBytesByPrefix()
+        .forEach((prefix, limitBytes) ->
+            estimated.computeIfPresent(prefix, (_, bytes) -> bytes >= limitBytes ? bytes : null));
+    return List.of(
+        UsageSums.indexStoredBytes(check.getExceededQuotas()).keySet(), estimated.keySet());
   }
 }

@@ -136,7 +136,7 @@ final class UsageReporter {
             selectTopRows(figures.getPrefixes(), candidates.getPrefixes(), limit, report))
         .addAllPrincipals(
             selectTopRows(figures.getPrincipals(), candidates.getPrincipals(), limit, report));
-    Map<String, Long> storedBytesByPrefix = QuotaMonitor.indexStoredBytes(figures.getQuotas());
+    Map<String, Long> storedBytesByPrefix = UsageSums.indexStoredBytes(figures.getQuotas());
     membership
         .getClusterSettings()
         .quotaBytesByPrefix()

@@ -11,6 +11,7 @@ import io.seglog.protocol.message.Failure;
 import io.seglog.protocol.message.UsageReport;
 import io.seglog.protocol.message.UsageRequest;
 import io.seglog.protocol.message.UsageSource;
+import io.seglog.protocol.message.UsageTable;
 import io.seglog.protocol.message.UsageTables;
 import io.seglog.runtime.rpc.Endpoint;
 import io.seglog.runtime.rpc.RpcCall;
@@ -107,8 +108,16 @@ public final class UsageServices {
       case QUERY ->
           localUsage.answerQuery(request.getQuery(), source.getShardIdsList(), call::sendResponse);
       case QUOTA_CHECK -> {
-        quotas.applyCheck(request.getQuotaCheck());
-        localUsage.measureQuotas(source.getShardIdsList(), call::sendResponse);
+        if (membership.isReady()) {
+          UsageTable estimates = quotas.applyCheck(request.getQuotaCheck());
+          localUsage.measureQuotas(
+              source.getShardIdsList(),
+              tables ->
+                  call.sendResponse(tables.toBuilder().setStoredEstimates(estimates).build()));
+        } else {
+          // The shards may still expect this broker's previous incarnation to report its segments.
+          call.sendResult(Result.ofFailure(Operations.SHARD_MAP_INCOMPLETE));
+        }
       }
       case CHANGED_SETTINGS -> {
         request.getChangedSettings().getSettingsList().stream()

@@ -10,7 +10,9 @@ import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableMap;
 import java.util.NavigableSet;
+import java.util.TreeMap;
 import java.util.function.Function;
 import java.util.function.UnaryOperator;
 
@@ -51,7 +53,10 @@ final class UsageSums {
 
   static UsageTables mergeTables(List<UsageTables> parts, int limit) {
     var merged = UsageTables.newBuilder();
+    var estimates = new TreeMap<String, Long>();
     for (UsageTables part : parts) {
+      indexStoredBytes(part.getStoredEstimates())
+          .forEach((prefix, storedBytes) -> estimates.merge(prefix, storedBytes, Math::max));
       merged
           .setTotal(sumRows(merged.getTotal(), part.getTotal()))
           .addAllMissingBrokerIds(part.getMissingBrokerIdsList())
@@ -61,9 +66,24 @@ final class UsageSums {
         .setTopics(sumTables(parts, UsageTables::getTopics).rankRows(limit))
         .setPrefixes(sumTables(parts, UsageTables::getPrefixes).rankRows(limit))
         .setPrincipals(sumTables(parts, UsageTables::getPrincipals).rankRows(limit))
-        .setQuotas(
-            UsageTable.newBuilder().addAllRows(sumTables(parts, UsageTables::getQuotas).listRows()))
+        .setQuotas(sumTables(parts, UsageTables::getQuotas).toTable())
+        .setSealingQuotas(sumTables(parts, UsageTables::getSealingQuotas).toTable())
+        .setLeaderlessQuotas(sumTables(parts, UsageTables::getLeaderlessQuotas).toTable())
+        .setStoredEstimates(createTable(estimates))
         .build();
+  }
+
+  static NavigableMap<String, Long> indexStoredBytes(UsageTable table) {
+    var storedBytesByName = new TreeMap<String, Long>();
+    table.getRowsList().forEach(row -> storedBytesByName.put(row.getName(), row.getStoredBytes()));
+    return storedBytesByName;
+  }
+
+  static UsageTable createTable(Map<String, Long> storedBytesByName) {
+    var table = UsageTable.newBuilder();
+    storedBytesByName.forEach((name, storedBytes) ->
+        table.addRows(Usage.newBuilder().setName(name).setStoredBytes(storedBytes)));
+    return table.build();
   }
 
   void addFigures(String name, long storedBytes, long appendRate, long readRate) {
@@ -91,7 +111,11 @@ final class UsageSums {
     return sumsByName.getOrDefault(name, new Sum(name)).toRow();
   }
 
-  List<Usage> listRows() {
+  UsageTable toTable() {
+    return UsageTable.newBuilder().addAllRows(listRows()).build();
+  }
+
+  private List<Usage> listRows() {
     return sumsByName.values().stream().map(Sum::toRow).toList();
   }
 

@@ -10,12 +10,9 @@ import java.time.Duration;
 import java.util.Map;
 import java.util.Set;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
-import org.opentest4j.MultipleFailuresError;
 
 class QuotaRestartTest {
   @Test
-  @ExpectedToFail(withExceptions = MultipleFailuresError.class)
   void keepsRefusingAppendsWhileAllBrokersRestart() {
     var fixture = new ClusterFixture(3, settings -> settings);
     fixture.appendRecords(100);

@@ -84,6 +84,7 @@ public final class HintStore {
     hints.getState().getLostStoragesList().forEach(digest.table()::addLostStorage);
     hints.getState().getShardsList().forEach(digest.shards()::storeShard);
     hints.getState().getSettingsList().forEach(digest.settings()::storeSetting);
+    digest.settings().setQuotaEstimates(hints.getQuotaEstimatesMap());
     if (hints.getState().getShardsCount() > 0 && !hints.getUnadmitted()) {
       local.markAdmitted();
     }
@@ -125,6 +126,7 @@ public final class HintStore {
         digest.table().getTopologyVersion()
             + digest.shards().getVersion()
             + digest.settings().getVersion()
+            + digest.settings().getQuotaEstimateVersion()
             + local.getEntry().version()
             + (local.isAdmitted() ? 1 : 0);
     if (writing || remainingIntervalTicks > 0 || version == savedVersion) {
@@ -142,6 +144,7 @@ public final class HintStore {
             .setLocalVersion(local.getEntry().version())
             .setLocalState(local.getPersistentState())
             .setRemovalStarted(local.isRemovalStarted())
+            .putAllQuotaEstimates(digest.settings().getQuotaEstimates())
             .setUnadmitted(!local.isAdmitted())
             .build();
     worker.execute(() -> writeHints(hints));

@@ -23,6 +23,8 @@ public final class SettingTable {
   private final VersionedCache<ClusterSettings> view =
       new VersionedCache<>(changeCount::sum, () -> ClusterSettings.fromSettings(listSettings()));
   private long checksum;
+  private Map<String, Long> quotaEstimates = Map.of();
+  private long quotaEstimateVersion;
 
   public static String getKey(ClusterSetting setting) {
     return setting.getKindValue() + ":" + setting.getName();
@@ -78,6 +80,21 @@ public final class SettingTable {
 
   public long getVersion() {
     return changeCount.sum();
+  }
+
+  /** Returns the last known stored bytes by quota prefix. They are persisted, and not gossiped. */
+  public Map<String, Long> getQuotaEstimates() {
+    return quotaEstimates;
+  }
+
+  /** {@code bytesByPrefix} must not change. */
+  public void setQuotaEstimates(Map<String, Long> bytesByPrefix) {
+    quotaEstimates = bytesByPrefix;
+    quotaEstimateVersion++;
+  }
+
+  public long getQuotaEstimateVersion() {
+    return quotaEstimateVersion;
   }
 
   long getChecksum() {

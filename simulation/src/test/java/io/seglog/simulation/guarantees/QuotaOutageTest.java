@@ -1,0 +1,159 @@
+package io.seglog.simulation.guarantees;
+
+import static io.seglog.simulation.guarantees.ClusterFixture.RECORD_BYTES;
+import static java.util.Objects.requireNonNull;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.seglog.metadata.hosting.HostingSettings;
+import io.seglog.protocol.Failures;
+import io.seglog.protocol.TopicNames;
+import io.seglog.protocol.message.ClusterSetting;
+import io.seglog.protocol.message.Route;
+import io.seglog.protocol.message.TopicInfo;
+import io.seglog.simulation.cluster.SimulatedBroker;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.Predicate;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A storage quota holds while a measurement cannot reach every broker and shard. */
+class QuotaOutageTest {
+  private static final int QUOTA_RECORD_COUNT = 200;
+  private static final int RECORDS_PER_SECOND = 4;
+
+  private final ClusterFixture fixture =
+      new ClusterFixture(
+          12, 4, settings -> settings.withValue(HostingSettings.REBALANCE_INTERVAL, "1h"));
+
+  @ParameterizedTest(name = "restartsBrokers={0}")
+  @ValueSource(booleans = {false, true})
+  void countsLastKnownBytesOfDeadShardAndStopsNoOtherTeam(boolean restartsBrokers) {
+    List<Integer> deadIds = fixture.getShard(0).getVoterIdsList();
+    Predicate<List<Integer>> keepsQuorum =
+        ids -> ids.stream().filter(deadIds::contains).count() < 3;
+    String deadTopic = findTopicName("team.", deadIds::equals);
+    String liveTopic = findTopicName("team.", keepsQuorum);
+    String smallTopic = findTopicName("small.", keepsQuorum);
+    fixture.createTopic(deadTopic);
+    setQuotas(Map.of("team.", QUOTA_RECORD_COUNT, "small.", 100 * QUOTA_RECORD_COUNT));
+    sendRecords(deadTopic, 150);
+
+    deadIds.forEach(id -> getBroker(id).getMachine().cutPower());
+    fixture.runSeconds(30);
+    if (restartsBrokers) {
+      for (SimulatedBroker broker : fixture.cluster.getBrokers()) {
+        if (!deadIds.contains(broker.getId())) {
+          broker.restartProcess();
+          fixture.runSeconds(5);
+        }
+      }
+    }
+    List<String> topics = List.of(liveTopic, smallTopic);
+    topics.forEach(fixture::createTopic);
+    appendForSeconds(topics, 60);
+
+    assertThat(fixture.getRecordIds(liveTopic).size()).isBetween(45, 50 + 5 * RECORDS_PER_SECOND);
+    assertThat(fixture.getRecordIds(smallTopic)).hasSize(60 * RECORDS_PER_SECOND);
+    assertThat(fixture.appendFailures).allMatch(Failures::isRetryable);
+  }
+
+  @Test
+  void minorityOfBrokersKeepsRefusingUntilItReachesTheOthers() {
+    String topic = "team.active";
+    fixture.<TopicInfo>requireSuccess(
+        callback -> fixture.admin.createTopic(topic, 1, Map.of(), callback));
+    fixture.createTopic("team.full");
+    setQuotas(Map.of("team.", QUOTA_RECORD_COUNT));
+    sendRecords(topic, 1);
+    sendRecords("team.full", QUOTA_RECORD_COUNT - 20);
+    Route route =
+        fixture
+            .<TopicInfo>requireSuccess(callback -> fixture.admin.lookupTopic(topic, callback))
+            .getRoutes(0);
+    Predicate<SimulatedBroker> isReplica =
+        broker ->
+            broker.getId() == route.getLeaderId()
+                || route.getFollowerIdsList().contains(broker.getId());
+    fixture
+        .simulator
+        .getNetwork()
+        .partitionHosts(listHostNames(isReplica), listHostNames(isReplica.negate()));
+    fixture.runSeconds(20);
+
+    appendForSeconds(List.of(topic), 60);
+
+    assertThat(fixture.getRecordIds(topic)).hasSize(1);
+    assertThat(fixture.appendFailures).allMatch(Failures::isRetryable);
+    fixture.simulator.getNetwork().healPartitions();
+    sendRecords(topic, 1);
+    assertThat(fixture.getRecordIds(topic)).hasSize(2);
+  }
+
+  @Test
+  void brokersThatMissTheChecksMeasureByThemselves() {
+    fixture.createTopic("team.a");
+    setQuotas(Map.of("team.", 100 * QUOTA_RECORD_COUNT));
+    List<SimulatedBroker> brokers = fixture.cluster.getBrokers();
+    brokers.subList(1, 5).forEach(broker -> fixture.blockLink(brokers.getFirst(), broker));
+
+    appendForSeconds(List.of("team.a"), 120);
+
+    assertThat(fixture.appendFailures).isEmpty();
+    assertThat(fixture.sumCounter("replication_quota_refusals")).isZero();
+  }
+
+  private List<String> listHostNames(Predicate<SimulatedBroker> filter) {
+    return fixture.cluster.getBrokers().stream()
+        .filter(filter)
+        .map(broker -> broker.getMachine().getHostName())
+        .toList();
+  }
+
+  private SimulatedBroker getBroker(int brokerId) {
+    return fixture.cluster.findBroker(brokerId).orElseThrow();
+  }
+
+  private String findTopicName(String prefix, Predicate<List<Integer>> acceptsVoterIds) {
+    return IntStream.range(0, 100)
+        .mapToObj(index -> prefix + index)
+        .filter(name ->
+            acceptsVoterIds.test(
+                requireNonNull(
+                        fixture.cluster.getShardMap().findShardByHash(TopicNames.hashName(name)))
+                    .getVoterIdsList()))
+        .findFirst()
+        .orElseThrow();
+  }
+
+  /** Also waits for the measurements that count the records. */
+  private void sendRecords(String topic, int recordCount) {
+    IntStream.range(0, recordCount).forEach(_ -> fixture.sendRecord(topic));
+    fixture.awaitAppends();
+    fixture.runSeconds(7);
+  }
+
+  private void appendForSeconds(List<String> topics, int seconds) {
+    for (int tick = 0; tick < seconds * RECORDS_PER_SECOND; tick++) {
+      topics.forEach(fixture::sendRecord);
+      fixture.simulator.runFor(Duration.ofSeconds(1).dividedBy(RECORDS_PER_SECOND));
+    }
+    fixture.awaitAppends();
+  }
+
+  private void setQuotas(Map<String, Integer> recordCountsByPrefix) {
+    recordCountsByPrefix.keySet().stream()
+        .sorted()
+        .forEach(prefix ->
+            fixture.<Map<String, String>>requireSuccess(callback ->
+                fixture.admin.changeClusterSettings(
+                    ClusterSetting.Kind.STORAGE_QUOTA,
+                    Map.of(prefix, String.valueOf(recordCountsByPrefix.get(prefix) * RECORD_BYTES)),
+                    Set.of(),
+                    callback)));
+  }
+}
