@@ -14,6 +14,7 @@ import io.seglog.runtime.limits.LruCache;
 import io.seglog.security.TopicAuthorizer;
 import io.seglog.security.policy.Permission;
 import io.seglog.security.policy.ResourceKind;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -145,6 +146,47 @@ public final class TopicDirectory {
       callback.accept(Result.ofValue(cachedId));
     } else {
       lookUpId(topic, callback);
+    }
+  }
+
+  /**
+   * Runs {@code read} with the result of {@link #resolveId}. If that id is deleted, runs it once
+   * more with the name's current id.
+   */
+  public <T> void readTopic(
+      TopicSelector topic,
+      BiConsumer<TopicId, Consumer<Result<T>>> read,
+      Consumer<Result<T>> callback) {
+    Consumer<Result<T>> reportResult =
+        result ->
+            callback.accept(
+                result.isSuccess()
+                    ? result
+                    : Result.ofFailure(handleRangeFailure(topic, result.getFailure())));
+    Consumer<Result<TopicId>> readAgain =
+        Result.forwardFailure(callback, topicId -> read.accept(topicId, reportResult));
+    resolveId(
+        topic,
+        Result.forwardFailure(
+            callback,
+            topicId ->
+                read.accept(
+                    topicId,
+                    result -> {
+                      if (result.hasErrorCode(ErrorCode.UNKNOWN_TOPIC)) {
+                        removeCachedId(topic, topicId);
+                        resolveId(topic, readAgain);
+                      } else {
+                        callback.accept(result);
+                      }
+                    })));
+  }
+
+  /** Makes the next request for {@code topic} look its name up, if that has {@code deletedId}. */
+  public void removeCachedId(TopicSelector topic, TopicId deletedId) {
+    CachedTopic cached = topicsByName.findValue(topic.name());
+    if (cached != null && cached.topicId().equals(deletedId)) {
+      topicsByName.removeValue(topic.name());
     }
   }
 

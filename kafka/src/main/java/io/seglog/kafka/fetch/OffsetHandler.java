@@ -125,18 +125,17 @@ public record OffsetHandler(AdapterContext context, TopicDirectory directory) {
       TopicSelector topic,
       ListOffsetsPartition request,
       Consumer<Result<FindOffsetResponse>> callback) {
-    directory.resolveId(
+    directory.readTopic(
         topic,
-        Result.forwardFailure(
-            callback,
-            topicId ->
-                context
-                    .createTopicAdmin()
-                    .findOffset(
-                        topicId.getRangeId(request.partitionIndex()).toKey(),
-                        request.timestamp(),
-                        ShardMonitor.LOOKUP_TIMEOUT_NANOS,
-                        callback)));
+        (topicId, done) ->
+            context
+                .createTopicAdmin()
+                .findOffset(
+                    topicId.getRangeId(request.partitionIndex()).toKey(),
+                    request.timestamp(),
+                    ShardMonitor.LOOKUP_TIMEOUT_NANOS,
+                    done),
+        callback);
   }
 
   private static ListOffsetsPartitionResponse describeOffset(
@@ -206,10 +205,7 @@ public record OffsetHandler(AdapterContext context, TopicDirectory directory) {
         topic,
         request.partition(),
         result ->
-            callback.accept(
-                result.isSuccess()
-                    ? Result.ofValue(computeEpochEnd(result.getValue(), request.leaderEpoch()))
-                    : Result.ofFailure(directory.handleRangeFailure(topic, result.getFailure()))));
+            callback.accept(result.map(page -> computeEpochEnd(page, request.leaderEpoch()))));
   }
 
   /**
@@ -228,21 +224,20 @@ public record OffsetHandler(AdapterContext context, TopicDirectory directory) {
 
   private void listFirstSegment(
       TopicSelector topic, int partitionIndex, Consumer<Result<SegmentPage>> callback) {
-    directory.resolveId(
+    directory.readTopic(
         topic,
-        Result.forwardFailure(
-            callback,
-            topicId -> {
-              var request =
-                  ListSegments.newBuilder()
-                      .setRange(topicId.getRangeId(partitionIndex).toKey())
-                      .setLimit(1);
-              directory
-                  .getShardMonitor()
-                  .submitRead(
-                      Operation.newBuilder().setListSegments(request).build(),
-                      result -> callback.accept(result.map(OperationResult::getSegmentPage)));
-            }));
+        (topicId, done) -> {
+          var request =
+              ListSegments.newBuilder()
+                  .setRange(topicId.getRangeId(partitionIndex).toKey())
+                  .setLimit(1);
+          directory
+              .getShardMonitor()
+              .submitRead(
+                  Operation.newBuilder().setListSegments(request).build(),
+                  result -> done.accept(result.map(OperationResult::getSegmentPage)));
+        },
+        callback);
   }
 
   private void findOffset(
@@ -250,24 +245,20 @@ public record OffsetHandler(AdapterContext context, TopicDirectory directory) {
       int partitionIndex,
       long timestamp,
       Consumer<Result<FindOffsetResponse>> callback) {
-    directory.resolveId(
+    directory.readTopic(
         topic,
-        Result.forwardFailure(
-            callback,
-            topicId ->
-                new OffsetSearch(topic, callback)
-                    .startSearch(topicId.getRangeId(partitionIndex), timestamp)));
+        (topicId, done) ->
+            new OffsetSearch(done).startSearch(topicId.getRangeId(partitionIndex), timestamp),
+        callback);
   }
 
   /** Reports the answer of the range's loop, or fails earlier if the range's shard is down. */
   private final class OffsetSearch {
-    private final TopicSelector topic;
     private final Consumer<Result<FindOffsetResponse>> callback;
     private Cancellable probeTimer = Cancellable.NONE;
     private boolean reported;
 
-    OffsetSearch(TopicSelector topic, Consumer<Result<FindOffsetResponse>> callback) {
-      this.topic = topic;
+    OffsetSearch(Consumer<Result<FindOffsetResponse>> callback) {
       this.callback = callback;
     }
 
@@ -302,10 +293,7 @@ public record OffsetHandler(AdapterContext context, TopicDirectory directory) {
       if (!reported) {
         reported = true;
         probeTimer.cancel();
-        callback.accept(
-            result.isSuccess()
-                ? result
-                : Result.ofFailure(directory.handleRangeFailure(topic, result.getFailure())));
+        callback.accept(result);
       }
     }
   }

@@ -13,9 +13,11 @@ import io.seglog.protocol.Result;
 import io.seglog.protocol.RpcMethod;
 import io.seglog.protocol.message.ErrorCode;
 import io.seglog.protocol.message.Failure;
+import io.seglog.protocol.message.ForwardAppend;
 import io.seglog.protocol.message.ForwardedAppend;
 import io.seglog.protocol.message.RangeKey;
 import io.seglog.replication.AppendListener;
+import io.seglog.replication.BatchOrder;
 import io.seglog.replication.LeaderRange;
 import io.seglog.runtime.rpc.Endpoint;
 import io.seglog.runtime.rpc.RpcCall;
@@ -34,8 +36,8 @@ public final class AppendForwarder {
   private static final Logger LOG = LoggerFactory.getLogger(AppendForwarder.class);
   private static final long LOG_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(10);
 
-  private static final RpcMethod<RangeKey, ForwardedAppend> FORWARD_APPEND =
-      new RpcMethod<>(MessageType.FORWARD_APPEND, RangeKey.parser(), ForwardedAppend.parser());
+  private static final RpcMethod<ForwardAppend, ForwardedAppend> FORWARD_APPEND =
+      new RpcMethod<>(MessageType.FORWARD_APPEND, ForwardAppend.parser(), ForwardedAppend.parser());
 
   private static final long TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(5);
 
@@ -103,6 +105,7 @@ public final class AppendForwarder {
       RangeId rangeId,
       ByteBuf batch,
       boolean needsOffset,
+      boolean isOldest,
       Consumer<Result<ForwardedAppend>> callback) {
     Member leader = context.getMembership().findMember(leaderId);
     if (leader == null || leader.isDead()) {
@@ -117,6 +120,7 @@ public final class AppendForwarder {
               "leaderId=" + leaderId + " runs an earlier release, and needs a direct connection"));
       return;
     }
+    RangeKey key = rangeId.toKey();
     context
         .localLoop()
         .context()
@@ -124,19 +128,35 @@ public final class AppendForwarder {
         .getPooledChannel(Endpoint.ofRange(leader.info(), rangeId))
         .call(
             FORWARD_APPEND,
-            rangeId.toKey(),
+            ForwardAppend.newBuilder()
+                .setTopicHigh(key.getTopicHigh())
+                .setTopicLow(key.getTopicLow())
+                .setIndex(key.getIndex())
+                .setIsOldest(isOldest)
+                .build(),
             batch,
             TIMEOUT_NANOS,
             (result, _) -> callback.accept(result));
   }
 
   private static void appendForwardedBatch(
-      RangeServices loop, RpcCall<RangeKey, ForwardedAppend> call) {
+      RangeServices loop, RpcCall<ForwardAppend, ForwardedAppend> call) {
+    ForwardAppend request = call.getRequest();
     var batch = new BatchView();
     Frames.readBatch(call.getAttachment(), batch);
     var response = ForwardedAppend.newBuilder();
     var responder =
         new AppendListener() {
+          @Override
+          public BatchOrder getBatchOrder(int tag) {
+            return request.getIsOldest() ? BatchOrder.OLDEST : BatchOrder.UNCHECKED;
+          }
+
+          @Override
+          public boolean maySkipSequences(int tag) {
+            return request.getIsOldest();
+          }
+
           @Override
           public void onAppendTime(int tag, long timeMillis) {
             response.setAppendTimeMillis(timeMillis);
@@ -153,6 +173,7 @@ public final class AppendForwarder {
             call.sendFailure(failure);
           }
         };
-    loop.leaders().appendBatch(RangeId.fromKey(call.getRequest()), batch, responder, 0);
+    var rangeId = new RangeId(request.getTopicHigh(), request.getTopicLow(), request.getIndex());
+    loop.leaders().appendBatch(rangeId, batch, responder, 0);
   }
 }

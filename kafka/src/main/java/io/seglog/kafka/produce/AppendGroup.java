@@ -2,6 +2,7 @@ package io.seglog.kafka.produce;
 
 import static java.util.Objects.requireNonNull;
 
+import io.netty.buffer.ByteBuf;
 import io.seglog.kafka.cluster.AdapterContext;
 import io.seglog.kafka.cluster.RangeServices;
 import io.seglog.kafka.connection.KafkaCall;
@@ -15,7 +16,6 @@ import io.seglog.replication.LeaderRange;
 import io.seglog.replication.RangeLeaders;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.concurrent.TimeUnit;
 import java.util.function.IntFunction;
 import org.apache.kafka.common.requests.ProduceRequest;
 
@@ -24,8 +24,6 @@ import org.apache.kafka.common.requests.ProduceRequest;
  * results return in one task.
  */
 final class AppendGroup implements AppendListener {
-  private static final int MAX_RETRY_MILLIS = 30_000;
-
   private final AdapterContext context;
   private final IntFunction<LoopAppenders> appendersByLoop;
   private final RangeServices owner;
@@ -33,6 +31,8 @@ final class AppendGroup implements AppendListener {
   private final String clientId;
   private final boolean mayOvertake;
   private final ProduceRequest request;
+  private final boolean isFromKafkaJs;
+  private final long retryTimeoutNanos;
   private final List<PartitionAppend> appends = new ArrayList<>();
 
   // Confined to the loop of the owner.
@@ -42,11 +42,14 @@ final class AppendGroup implements AppendListener {
   AppendGroup(
       AdapterContext context,
       RangeServices owner,
-      KafkaCall<ProduceRequest> call,
+      PendingProduce produce,
       IntFunction<LoopAppenders> appendersByLoop) {
     this.appendersByLoop = appendersByLoop;
     this.context = context;
     this.owner = owner;
+    isFromKafkaJs = produce.isFromKafkaJs();
+    retryTimeoutNanos = produce.getRetryTimeoutNanos();
+    KafkaCall<ProduceRequest> call = produce.getCall();
     connection = call.getConnection();
     mayOvertake = connection.getClientLibrary().handlesAllRetries();
     clientId = call.getHeader().clientId();
@@ -57,12 +60,23 @@ final class AppendGroup implements AppendListener {
     return request.acks() != 0;
   }
 
-  /** Returns for how long this broker may retry a batch. A response must precede a timeout. */
+  boolean isFromKafkaJs() {
+    return isFromKafkaJs;
+  }
+
+  /** Returns for how long this broker may retry a batch. */
   long getRetryTimeoutNanos() {
-    return TimeUnit.MILLISECONDS.toNanos(
-        expectsResponse()
-            ? Math.min(request.timeout() / 2, MAX_RETRY_MILLIS / 3)
-            : MAX_RETRY_MILLIS);
+    return retryTimeoutNanos;
+  }
+
+  /** The result of a batch whose topic id is deleted. {@code batch} is an unpooled copy. */
+  void onTopicDeleted(int tag, Failure failure, ByteBuf batch) {
+    addReport(() -> appends.get(tag).handleDeletedTopic(failure, batch));
+  }
+
+  /** The result of a batch that only its producer can send to the leader in {@code failure}. */
+  void onRedirectRequired(int tag, Failure failure) {
+    addReport(() -> appends.get(tag).reportRedirect(failure));
   }
 
   /** The result of a batch that another broker has committed. */

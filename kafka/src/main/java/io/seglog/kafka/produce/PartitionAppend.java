@@ -28,20 +28,29 @@ final class PartitionAppend {
   private final PendingProduce produce;
   private final TopicSelector topic;
   private final PartitionProduceResponse response;
+  private final long arrivalIndex;
   private ByteBuf batch;
   private boolean copied;
   private @Nullable RangeId rangeId;
   private @Nullable BatchSequence sequence;
   private @Nullable SequenceTracker tracker;
   private @Nullable CompletedOffsets completedOffsets;
-  private boolean shardUnavailable;
+  private @Nullable SubmittedAppends submission;
+  private volatile boolean shardUnavailable;
   private BatchOrder order = BatchOrder.UNCHECKED;
   private @Nullable Route resendRoute;
   private boolean reported;
   private boolean forwarded;
+  private boolean redirected;
   private @Nullable Failure failure;
 
-  PartitionAppend(PendingProduce produce, TopicSelector topic, int partitionIndex, ByteBuf batch) {
+  PartitionAppend(
+      PendingProduce produce,
+      TopicSelector topic,
+      int partitionIndex,
+      ByteBuf batch,
+      long arrivalIndex) {
+    this.arrivalIndex = arrivalIndex;
     this.produce = produce;
     this.topic = topic;
     this.batch = batch;
@@ -54,6 +63,11 @@ final class PartitionAppend {
 
   TopicSelector getTopic() {
     return topic;
+  }
+
+  /** Returns the index of the batch among those of its connection. */
+  long getArrivalIndex() {
+    return arrivalIndex;
   }
 
   PartitionProduceResponse getResponse() {
@@ -85,6 +99,10 @@ final class PartitionAppend {
 
   boolean isForwarded() {
     return forwarded;
+  }
+
+  boolean isRedirected() {
+    return redirected;
   }
 
   BatchOrder getOrder() {
@@ -126,11 +144,34 @@ final class PartitionAppend {
     }
   }
 
+  /** Counts this append in {@code submission} until it has a result from its range. */
+  void joinSubmission(SubmittedAppends submission) {
+    this.submission = submission;
+    submission.addAppend();
+  }
+
+  /** Returns the append to the state before its submission, if its name may have a newer id. */
+  void handleDeletedTopic(Failure cause, ByteBuf retainedBatch) {
+    SubmittedAppends current = submission;
+    if (current == null || topic.hasId() || produce.getRemainingRetryNanos() <= 0) {
+      reportFailure(cause);
+      return;
+    }
+    submission = null;
+    batch = retainedBatch;
+    copied = false;
+    rangeId = null;
+    sequence = null;
+    current.resubmitAppend(this);
+  }
+
   /** Appends and releases the batch. Called on the loop of {@code owner}. */
   void submitBatch(
       RangeServices owner, IntFunction<LoopAppenders> appendersByLoop, AppendGroup group, int tag) {
     RangeId range = requireNonNull(rangeId);
     BatchView view = createView();
+    // A result can replace the batch before this method returns.
+    ByteBuf copy = copied ? batch : null;
     int loopIndex = owner.context().loopIndex();
     if (completedOffsets != null) {
       appendersByLoop
@@ -142,7 +183,9 @@ final class PartitionAppend {
     } else {
       owner.leaders().appendBatch(range, view, group, tag);
     }
-    releaseBatch();
+    if (copy != null) {
+      copy.release();
+    }
   }
 
   /** Makes the batch outlive the request's frame, until {@link #releaseBatch}. */
@@ -161,9 +204,8 @@ final class PartitionAppend {
 
   void reportCommit(long baseOffset, long startOffset) {
     if (!reported) {
-      reported = true;
       response.setBaseOffset(baseOffset).setLogStartOffset(startOffset);
-      produce.completeStep();
+      completeAppend();
     }
   }
 
@@ -188,13 +230,34 @@ final class PartitionAppend {
     }
   }
 
+  void reportRedirect(Failure cause) {
+    if (!reported) {
+      redirected = true;
+      reportFailure(cause);
+    }
+  }
+
+  /** Also ends this broker's retries of the batch. */
+  void reportShardOutage(Failure cause) {
+    shardUnavailable = true;
+    reportFailure(cause);
+  }
+
   /** Only the first report counts: the leader's result may follow a timeout. */
   void reportFailure(Failure cause) {
     if (!reported) {
-      reported = true;
       failure = cause;
-      produce.completeStep();
+      completeAppend();
     }
+  }
+
+  private void completeAppend() {
+    reported = true;
+    if (submission != null) {
+      submission.removeAppend();
+      submission = null;
+    }
+    produce.completeStep();
   }
 
   private BatchView createView() {

@@ -10,10 +10,14 @@ import io.seglog.metadata.admin.ShardMonitor;
 import io.seglog.protocol.BatchView;
 import io.seglog.protocol.Failures;
 import io.seglog.protocol.RangeId;
+import io.seglog.protocol.TopicId;
 import io.seglog.protocol.message.ErrorCode;
 import io.seglog.protocol.message.Failure;
 import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.concurrent.TimeUnit;
 import java.util.function.IntFunction;
 import org.apache.kafka.common.message.ProduceResponseData;
 import org.apache.kafka.common.message.ProduceResponseData.TopicProduceResponse;
@@ -28,9 +32,19 @@ final class PendingProduce {
   /** KafkaJS sends no name, so only its newest Produce version tells it from some other clients. */
   private static final int MAX_KAFKAJS_VERSION = 7;
 
+  private static final int MAX_RETRY_MILLIS = 10_000;
+  private static final int UNACKNOWLEDGED_RETRY_MILLIS = 30_000;
+
+  /** Limits the request timeout that this broker waits for on behalf of idempotent KafkaJS. */
+  private static final int MAX_HELD_TIMEOUT_MILLIS = 35_000;
+
+  private static final int HOLD_MARGIN_MILLIS = 2000;
+
   /** The default client ids of unnamed libraries that resend every unanswered batch. */
   private static final List<String> PYTHON_CLIENT_ID_PREFIXES =
       List.of("kafka-python-", "aiokafka-");
+
+  private static final String SARAMA_CLIENT_ID = "sarama";
 
   private final AdapterContext context;
   private final IntFunction<LoopAppenders> appendersByLoop;
@@ -47,7 +61,11 @@ final class PendingProduce {
   /** The appends without a result, plus one until the whole request is read. */
   private int pendingStepCount = 1;
 
+  private final long startNanos;
   private int maxBatchBytes;
+  private boolean fromKafkaJs;
+  private boolean idempotent;
+  private boolean outageProbed;
 
   PendingProduce(
       AdapterContext context,
@@ -58,6 +76,7 @@ final class PendingProduce {
     this.context = context;
     this.call = call;
     this.responder = responder;
+    startNanos = context.getNanoTime();
     followsOutputClose = responder.isClosingOutput();
     groups = new AppendGroup[context.broker().dataLoops().size()];
   }
@@ -90,6 +109,59 @@ final class PendingProduce {
     return !expectsResponse()
         || (call.getVersion() <= MAX_KAFKAJS_VERSION
             && call.getConnection().getClientLibrary() == ClientLibrary.OTHER);
+  }
+
+  /** Identifies the producer by a valid {@code batch}, before that is submitted. */
+  void identifyProducer(ByteBuf batch) {
+    if (!expectsResponse() || !isRetriedByBroker() || call.getVersion() != MAX_KAFKAJS_VERSION) {
+      return;
+    }
+    var view = new BatchView();
+    view.wrapBuffer(batch, 0);
+    idempotent = view.getProducerId() != BatchView.NO_PRODUCER_ID;
+    // Other libraries write -1 as the leader epoch or, without idempotence, as the producer epoch.
+    // Only idempotent sarama has the same header.
+    fromKafkaJs =
+        view.getLeaderEpoch() == 0
+            && view.getProducerEpoch() == 0
+            && !call.getHeader().clientId().equals(SARAMA_CLIENT_ID);
+  }
+
+  /**
+   * Returns whether the request should get no retriable error. KafkaJS then refreshes its metadata,
+   * partitions the whole send again, and omits the brokers that have answered it.
+   */
+  boolean isFromKafkaJs() {
+    return fromKafkaJs;
+  }
+
+  /**
+   * Returns whether a failure must fail the KafkaJS send. An idempotent producer would give the
+   * sequences of a failed send to other records, which a leader can mistake for a retry.
+   */
+  boolean needsFinalError() {
+    return fromKafkaJs && !idempotent;
+  }
+
+  /** Returns for how long this broker may retry a batch that is submitted now. */
+  long getRetryTimeoutNanos() {
+    return expectsResponse()
+        ? getRemainingRetryNanos()
+        : TimeUnit.MILLISECONDS.toNanos(UNACKNOWLEDGED_RETRY_MILLIS);
+  }
+
+  /** Returns for how much longer this broker may submit a batch again. */
+  long getRemainingRetryNanos() {
+    int timeoutMillis;
+    if (!expectsResponse()) {
+      timeoutMillis = UNACKNOWLEDGED_RETRY_MILLIS;
+    } else if (fromKafkaJs && idempotent) {
+      timeoutMillis = getHeldTimeoutMillis() * 3 / 4;
+    } else {
+      // A response must precede the client's timeout.
+      timeoutMillis = Math.min(call.getRequest().timeout() / 2, MAX_RETRY_MILLIS);
+    }
+    return getRemainingNanos(timeoutMillis);
   }
 
   /** Returns whether the end of the connection's output must wait for this request's response. */
@@ -127,8 +199,9 @@ final class PendingProduce {
     return topicResponse;
   }
 
-  PartitionAppend addAppend(TopicSelector topic, int partitionIndex, ByteBuf batch) {
-    var append = new PartitionAppend(this, topic, partitionIndex, batch);
+  PartitionAppend addAppend(
+      TopicSelector topic, int partitionIndex, ByteBuf batch, long arrivalIndex) {
+    var append = new PartitionAppend(this, topic, partitionIndex, batch, arrivalIndex);
     appends.add(append);
     pendingStepCount++;
     maxBatchBytes = Math.max(maxBatchBytes, batch.readableBytes());
@@ -142,7 +215,7 @@ final class PendingProduce {
     int loopIndex = owner.context().loopIndex();
     AppendGroup group = groups[loopIndex];
     if (group == null) {
-      group = new AppendGroup(context, owner, call, appendersByLoop);
+      group = new AppendGroup(context, owner, this, appendersByLoop);
       groups[loopIndex] = group;
     }
     group.addAppend(append);
@@ -160,21 +233,75 @@ final class PendingProduce {
   }
 
   void completeStep() {
-    if (--pendingStepCount == 0) {
+    if (--pendingStepCount > 0) {
+      return;
+    }
+    long holdNanos = computeHoldNanos();
+    if (holdNanos > 0) {
+      pendingStepCount++;
+      context.getEventLoop().schedule(holdNanos, this::completeStep);
+    } else {
       responder.handleCompleteProduce();
     }
   }
 
   /** A slow append keeps waiting unless its shard is down, because a timeout causes a retry. */
-  void probeShards(ShardMonitor shards) {
+  void probeShards(ShardMonitor shards, ShardOutageProbe outageProbe) {
     List<AppendGroup> slowGroups = List.copyOf(submittedGroups);
     submittedGroups.clear();
     slowGroups.forEach(AppendGroup::stopHoldingReports);
+    if (fromKafkaJs) {
+      probeOutages(outageProbe);
+      return;
+    }
     for (PartitionAppend append : appends) {
       RangeId rangeId = append.getRangeId();
       if (rangeId != null && !append.isReported() && !slowGroups.isEmpty()) {
         shards.probeShard(rangeId.getTopicId(), () -> append.reportFailure(SHARD_TIMEOUT));
       }
     }
+  }
+
+  private void probeOutages(ShardOutageProbe outageProbe) {
+    if (outageProbed) {
+      return;
+    }
+    outageProbed = true;
+    Map<String, List<PartitionAppend>> slowAppendsByName = new LinkedHashMap<>();
+    for (PartitionAppend append : appends) {
+      if (!append.isReported()) {
+        slowAppendsByName
+            .computeIfAbsent(append.getTopic().name(), _ -> new ArrayList<>())
+            .add(append);
+      }
+    }
+    // The name may be unresolved, and any id with its hash reaches its shard.
+    slowAppendsByName.forEach((name, slowAppends) ->
+        outageProbe.probeShard(
+            TopicId.generate(name, context.getEnvironment().random()),
+            () -> slowAppends.forEach(append -> append.reportShardOutage(SHARD_TIMEOUT))));
+  }
+
+  /**
+   * Returns the delay of the response. No error is safe for idempotent KafkaJS, but after its own
+   * timeout it repeats the request without a metadata refresh, and ignores the late response.
+   */
+  private long computeHoldNanos() {
+    boolean hasExpiredBatch =
+        fromKafkaJs
+            && idempotent
+            && getRemainingRetryNanos() <= 0
+            && appends.stream()
+                .map(PartitionAppend::getFailure)
+                .anyMatch(failure -> failure != null && Failures.isRetryable(failure));
+    return hasExpiredBatch ? getRemainingNanos(getHeldTimeoutMillis() + HOLD_MARGIN_MILLIS) : 0;
+  }
+
+  private int getHeldTimeoutMillis() {
+    return Math.clamp(call.getRequest().timeout(), 0, MAX_HELD_TIMEOUT_MILLIS);
+  }
+
+  private long getRemainingNanos(int timeoutMillis) {
+    return TimeUnit.MILLISECONDS.toNanos(timeoutMillis) - (context.getNanoTime() - startNanos);
   }
 }

@@ -24,6 +24,7 @@ import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.IntFunction;
+import org.apache.kafka.common.errors.RetriableException;
 import org.apache.kafka.common.message.ProduceResponseData;
 import org.apache.kafka.common.message.ProduceResponseData.PartitionProduceResponse;
 import org.apache.kafka.common.protocol.Errors;
@@ -62,6 +63,7 @@ final class ProduceResponder {
   private final LruCache<TrackerKey, SequenceTracker> trackersByKey;
   private final long connectionNumber;
   private final CoalescedTask pacedResponseTask;
+  private final ShardOutageProbe outageProbe;
   private boolean progressCheckScheduled;
   private boolean combinesPartitions;
   private boolean closesAfterResponses;
@@ -98,6 +100,7 @@ final class ProduceResponder {
     this.context = context;
     this.directory = directory;
     this.connection = connection;
+    outageProbe = new ShardOutageProbe(directory.getShardMonitor());
     pacedResponseTask = new CoalescedTask(responseExecutor, this::sendCompleteResponses);
     resendRequestCount =
         context.registerCounter(
@@ -176,6 +179,10 @@ final class ProduceResponder {
         || connection.hasDelayedRequest()
         || (hasUnacknowledgedRequests() && isBusy())
         || produces.stream().anyMatch(PendingProduce::isRetriedByBroker);
+  }
+
+  ShardOutageProbe getOutageProbe() {
+    return outageProbe;
   }
 
   SequenceTracker getTracker(RangeId rangeId) {
@@ -281,7 +288,8 @@ final class ProduceResponder {
               progressCheckScheduled = false;
               if (!oldest.isComplete()) {
                 List.copyOf(produces)
-                    .forEach(produce -> produce.probeShards(directory.getShardMonitor()));
+                    .forEach(
+                        produce -> produce.probeShards(directory.getShardMonitor(), outageProbe));
               }
               scheduleProgressCheck();
             });
@@ -373,6 +381,15 @@ final class ProduceResponder {
     }
     if (append.isResendRequested() && connection.getClientLibrary() == ClientLibrary.LIBRDKAFKA) {
       error = SequenceTracker.UNCOUNTED_RETRY_ERROR;
+    }
+    // Only a redirect makes KafkaJS connect to a leader of an earlier release.
+    if (append.getProduce().needsFinalError()
+        && !append.isRedirected()
+        && error.exception() instanceof RetriableException) {
+      error =
+          Failures.isRetryable(failure)
+              ? Errors.BROKER_NOT_AVAILABLE
+              : Errors.INVALID_TOPIC_EXCEPTION;
     }
     BatchSequence sequence = append.getSequence();
     return sequence == null ? error : append.getTracker().recordFailure(sequence, error);

@@ -34,6 +34,12 @@ final class RetryQueue {
   /** Longer than a planned move. A reported failure disconnects the producer. */
   private static final long DETACH_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
 
+  /** How long a KafkaJS batch waits for a missing predecessor: that client's first backoff. */
+  private static final long GAP_TIMEOUT_NANOS = TimeUnit.MILLISECONDS.toNanos(300);
+
+  private static final Failure PREDECESSOR_MISSING =
+      Failures.createOverloaded("the batch waits for an earlier one of its producer", 0);
+
   private final AdapterContext context;
   private final AppendForwarder forwarder;
   private final RangeId rangeId;
@@ -119,11 +125,15 @@ final class RetryQueue {
     private final ByteBuf bytes;
     private final int tag;
     private final boolean isIdempotent;
+    private final boolean isFromKafkaJs;
     private final long startNanos = context.getNanoTime();
     private final long timeoutNanos;
 
     /** Null once the request has its result, while a batch with {@code acks=0} is still retried. */
     private @Nullable AppendGroup group;
+
+    /** Whether the attempts from now on may skip the sequence numbers that the leader lacks. */
+    private boolean skipsGap;
 
     RetriedAppend(BatchView batch, AppendGroup group, int tag) {
       this.group = group;
@@ -131,6 +141,7 @@ final class RetryQueue {
       bytes = Unpooled.buffer(batch.getSizeBytes());
       batch.copyBytesTo(bytes);
       isIdempotent = batch.getProducerId() != BatchView.NO_PRODUCER_ID;
+      isFromKafkaJs = group.isFromKafkaJs();
       timeoutNanos = group.getRetryTimeoutNanos();
     }
 
@@ -146,6 +157,9 @@ final class RetryQueue {
 
     @Override
     public BatchOrder getBatchOrder(int tag) {
+      if (skipsGap) {
+        return BatchOrder.OLDEST;
+      }
       return group == null ? BatchOrder.UNCHECKED : group.getBatchOrder(tag);
     }
 
@@ -157,6 +171,10 @@ final class RetryQueue {
 
     @Override
     public void onResendRequired(int tag, LeaderRange range) {
+      if (isFromKafkaJs) {
+        awaitPredecessor();
+        return;
+      }
       if (followsWaitingBatch()) {
         waitingAppendsByIndex.put(index, this);
       } else {
@@ -199,6 +217,7 @@ final class RetryQueue {
             rangeId,
             bytes,
             group != null && group.expectsResponse(),
+            skipsGap,
             result -> handleResponse(target, result));
       }
     }
@@ -227,8 +246,11 @@ final class RetryQueue {
     private void handleResponse(Route target, Result<ForwardedAppend> result) {
       if (result.isFailure()) {
         Failure failure = result.getFailure();
-        if (needsDirectConnection(failure) && !followsWaitingBatch()) {
-          reportFailure(failure.toBuilder().setCode(ErrorCode.NOT_LEADER).setRoute(target).build());
+        if (isFromKafkaJs && isSequenceGap(failure) && !skipsGap) {
+          awaitPredecessor();
+        } else if (needsDirectConnection(failure) && !followsWaitingBatch()) {
+          reportRedirect(
+              failure.toBuilder().setCode(ErrorCode.NOT_LEADER).setRoute(target).build());
           completeAttempt();
         } else {
           handleFailure(failure, /* isLocal= */ false);
@@ -243,16 +265,27 @@ final class RetryQueue {
       completeAttempt();
     }
 
+    /** Takes over the resend that a gap in the sequence requires of other producers. */
+    private void awaitPredecessor() {
+      skipsGap = !followsWaitingBatch() && context.getNanoTime() - startNanos >= GAP_TIMEOUT_NANOS;
+      lastRefusal = PREDECESSOR_MISSING;
+      waitingAppendsByIndex.put(index, this);
+      completeAttempt();
+    }
+
     private void handleFailure(Failure failure, boolean isLocal) {
       if (Failures.isRetryable(failure)) {
         recordRefusal(failure, isLocal);
       }
+      // KafkaJS would itself repeat a batch whose outcome is unknown.
       boolean mayRetry =
           Failures.isRetryable(failure)
-              ? isIdempotent || !Failures.isOutcomeUnknown(failure)
+              ? isIdempotent || isFromKafkaJs || !Failures.isOutcomeUnknown(failure)
               : needsDirectConnection(failure) && followsWaitingBatch();
       if (mayRetry) {
         waitingAppendsByIndex.put(index, this);
+      } else if (group != null && failure.getCode() == ErrorCode.UNKNOWN_TOPIC) {
+        group.onTopicDeleted(tag, failure, bytes);
       } else {
         reportFailure(failure);
       }
@@ -261,6 +294,14 @@ final class RetryQueue {
 
     private boolean followsWaitingBatch() {
       return waitingAppendsByIndex.lowerKey(index) != null;
+    }
+
+    private void reportRedirect(Failure failure) {
+      if (group != null && group.expectsResponse()) {
+        group.onRedirectRequired(tag, failure);
+      } else {
+        reportFailure(failure);
+      }
     }
 
     private void reportFailure(Failure failure) {

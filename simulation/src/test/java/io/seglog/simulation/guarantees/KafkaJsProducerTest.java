@@ -1,0 +1,277 @@
+package io.seglog.simulation.guarantees;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assertions.assertAll;
+
+import io.seglog.protocol.TopicNames;
+import io.seglog.protocol.message.Empty;
+import io.seglog.simulation.SimulatedKafkaClient;
+import io.seglog.simulation.cluster.SimulatedBroker;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.apache.kafka.common.compress.Compression;
+import org.apache.kafka.common.errors.RetriableException;
+import org.apache.kafka.common.message.ListOffsetsRequestData;
+import org.apache.kafka.common.message.ListOffsetsRequestData.ListOffsetsPartition;
+import org.apache.kafka.common.message.ListOffsetsRequestData.ListOffsetsTopic;
+import org.apache.kafka.common.message.ListOffsetsResponseData;
+import org.apache.kafka.common.protocol.Errors;
+import org.apache.kafka.common.record.internal.MemoryRecords;
+import org.apache.kafka.common.record.internal.SimpleRecord;
+import org.apache.kafka.common.requests.ListOffsetsRequest;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
+import org.opentest4j.MultipleFailuresError;
+
+/** KafkaJS can omit records from the retry of a send, so it must get no retriable error. */
+class KafkaJsProducerTest {
+  private static final int KAFKAJS_VERSION = 7;
+  private static final int SHARD_COUNT = 4;
+  private static final Duration CLIENT_TIMEOUT = Duration.ofSeconds(30);
+
+  private final ClusterFixture fixture = createFixture();
+  private final KafkaTopicProbe topic = new KafkaTopicProbe(fixture, ClusterFixture.TOPIC);
+  private final SimulatedBroker leader = topic.findLeader();
+  private SimulatedKafkaClient connection = topic.connectTo(leader, "unnamed");
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void continuesInRecreatedTopicAtEachBroker(boolean isIdempotent) {
+    int sequence = 0;
+    for (SimulatedBroker broker : fixture.cluster.getBrokers()) {
+      connection = topic.connectTo(broker, "unnamed");
+      assertThat(produceBatch(isIdempotent, sequence++)).isEqualTo(Errors.NONE);
+      recreateTopic();
+      assertThat(produceBatch(isIdempotent, sequence++)).isEqualTo(Errors.NONE);
+    }
+    assertThat(readValues()).containsExactly(String.valueOf(sequence - 1));
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {-1, 0})
+  void keepsOrderOfPipelinedBatchesInRecreatedTopic(int acks) {
+    assertThat(produceBatch(false, 0)).isEqualTo(Errors.NONE);
+    recreateTopic();
+    for (int sequence = 0; sequence < 200; sequence++) {
+      connection.sendRequest(
+          topic.createRequest(acks, createBatch(false, sequence)), KAFKAJS_VERSION);
+      fixture.simulator.runFor(Duration.ofNanos(100_000));
+    }
+    assertThat(readValues()).isEqualTo(IntStream.range(0, 200).mapToObj(String::valueOf).toList());
+  }
+
+  @Test
+  void answersFirstOffsetSearchInRecreatedTopic() {
+    List<SimulatedKafkaClient> clients = new ArrayList<>();
+    for (SimulatedBroker broker : fixture.cluster.getBrokers()) {
+      clients.add(topic.connectTo(broker, SimulatedKafkaClient.JAVA));
+      listEndOffset(clients.getLast());
+    }
+    recreateTopic();
+    int leaderIndex = fixture.cluster.getBrokers().indexOf(topic.findLeader());
+    assertThat(listEndOffset(clients.get(leaderIndex))).isEqualTo(Errors.NONE);
+  }
+
+  @Test
+  void failsSendToDeletedTopic() {
+    assertThat(produceBatch(false, 0)).isEqualTo(Errors.NONE);
+    deleteTopic();
+    assertThat(produceBatch(false, 1)).isEqualTo(Errors.INVALID_TOPIC_EXCEPTION);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"false, 3", "true, 3", "false, 8", "true, 20"})
+  void storesBatchOfIsolatedLeaderOnceItReturns(boolean isIdempotent, int isolationSeconds) {
+    produceToOtherShard(isIdempotent);
+    assertThat(produceBatch(isIdempotent, 0)).isEqualTo(Errors.NONE);
+    isolateLeader();
+    sendBatch(isIdempotent, 1);
+    fixture.runSeconds(isolationSeconds);
+    fixture.simulator.getNetwork().healPartitions();
+    assertThat(awaitError()).isEqualTo(Errors.NONE);
+    assertThat(readValues()).containsExactly("0", "1");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void storesBatchThatIsForwardedToPausedLeader(boolean isIdempotent) {
+    connection = topic.connectTo(listOtherBrokers().getFirst(), "unnamed");
+    assertThat(produceBatch(isIdempotent, 0)).isEqualTo(Errors.NONE);
+    ClusterFixture.setPaused(List.of(leader), true);
+    assertThat(produceBatch(isIdempotent, 1)).isEqualTo(Errors.NONE);
+    ClusterFixture.setPaused(List.of(leader), false);
+    assertThat(readValues()).containsExactly("0", "1");
+  }
+
+  @Test
+  void awaitsFirstLookupOfIsolatedBroker() {
+    isolateLeader();
+    sendBatch(false, 0);
+    fixture.runSeconds(4);
+    fixture.simulator.getNetwork().healPartitions();
+    assertThat(awaitError()).isEqualTo(Errors.NONE);
+    assertThat(readValues()).containsExactly("0");
+  }
+
+  @Test
+  void failsSendAtLeaderThatStaysIsolated() {
+    assertThat(produceBatch(false, 0)).isEqualTo(Errors.NONE);
+    isolateLeader();
+    sendBatch(false, 1);
+    fixture.simulator.runUntil(connection::hasResponse, CLIENT_TIMEOUT);
+    assertThat(awaitError()).isEqualTo(Errors.BROKER_NOT_AVAILABLE);
+  }
+
+  /** After its own timeout, KafkaJS repeats the request at the same broker. */
+  @Test
+  void letsIdempotentRequestTimeOutAtLeaderThatStaysIsolated() {
+    assertThat(produceBatch(true, 0)).isEqualTo(Errors.NONE);
+    isolateLeader();
+    sendBatch(true, 1);
+    fixture.simulator.runFor(CLIENT_TIMEOUT.plusMillis(500));
+    assertThat(connection.hasResponse()).isFalse();
+    sendBatch(true, 1);
+    assertThat(awaitError()).as("the ignored response").isNotEqualTo(Errors.NONE);
+    fixture.simulator.getNetwork().healPartitions();
+    assertThat(awaitError()).isEqualTo(Errors.NONE);
+    assertThat(readValues()).containsExactly("0", "1");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void delaysOtherTopicsOnlyBrieflyInShardOutage(boolean isIdempotent) {
+    startShardOutage(isIdempotent);
+    sendBatch(isIdempotent, 0);
+    fixture.simulator.runUntil(connection::hasResponse, Duration.ofMillis(1700));
+    assertThat(awaitError()).isNotEqualTo(Errors.NONE);
+  }
+
+  /** A final error would make the producer reuse its sequences. */
+  @Test
+  @ExpectedToFail(withExceptions = MultipleFailuresError.class)
+  void givesIdempotentProducerOfSeveralShardsNoRetriableErrorInShardOutage() {
+    startShardOutage(true);
+    Errors error = produceBatch(true, 0);
+    assertAll(() -> assertThat(error.exception() instanceof RetriableException).isFalse());
+  }
+
+  private static ClusterFixture createFixture() {
+    var fixture = new ClusterFixture(9, SHARD_COUNT, settings -> settings);
+    fixture.createTopic(ClusterFixture.TOPIC);
+    return fixture;
+  }
+
+  /** Returns a batch with the header fields of KafkaJS, whose value is {@code sequence}. */
+  private static MemoryRecords createBatch(boolean isIdempotent, int sequence) {
+    var record = new SimpleRecord(1, String.valueOf(sequence).getBytes(UTF_8));
+    return MemoryRecords.withIdempotentRecords(
+        0,
+        Compression.NONE,
+        isIdempotent ? 1 : -1,
+        (short) 0,
+        isIdempotent ? sequence : 0,
+        /* partitionLeaderEpoch= */ 0,
+        record);
+  }
+
+  private static Errors listEndOffset(SimulatedKafkaClient client) {
+    var partition = new ListOffsetsPartition().setTimestamp(ListOffsetsRequest.LATEST_TIMESTAMP);
+    var request = new ListOffsetsRequestData().setReplicaId(-1);
+    request
+        .topics()
+        .add(
+            new ListOffsetsTopic().setName(ClusterFixture.TOPIC).setPartitions(List.of(partition)));
+    var response = (ListOffsetsResponseData) client.callApi(request, 6);
+    return Errors.forCode(response.topics().getFirst().partitions().getFirst().errorCode());
+  }
+
+  /** Connects to a broker that reaches the shard of another topic, but not that of the topic. */
+  private void startShardOutage(boolean isIdempotent) {
+    List<Integer> voterIds = fixture.getShard(getShardId(ClusterFixture.TOPIC)).getVoterIdsList();
+    List<SimulatedBroker> brokers = fixture.cluster.getBrokers();
+    SimulatedBroker survivor =
+        brokers.stream()
+            .filter(broker -> !voterIds.contains(broker.getId()))
+            .findFirst()
+            .orElseThrow();
+    connection = topic.connectTo(survivor, "unnamed");
+    List<Integer> otherVoterIds =
+        fixture.getShard(produceToOtherShard(isIdempotent)).getVoterIdsList();
+    List<SimulatedBroker> pausedVoters =
+        brokers.stream()
+            .filter(broker -> voterIds.contains(broker.getId()))
+            .sorted(Comparator.comparing(broker -> otherVoterIds.contains(broker.getId())))
+            .limit(voterIds.size() / 2 + 1)
+            .toList();
+    ClusterFixture.setPaused(pausedVoters, true);
+    fixture.runSeconds(5);
+  }
+
+  /** Returns the id of the shard that owns the new topic. */
+  private int produceToOtherShard(boolean isIdempotent) {
+    String name =
+        IntStream.range(0, 100)
+            .mapToObj(index -> "other-" + index)
+            .filter(other -> getShardId(other) != getShardId(ClusterFixture.TOPIC))
+            .findFirst()
+            .orElseThrow();
+    fixture.createTopic(name);
+    connection.sendRequest(
+        new KafkaTopicProbe(fixture, name).createRequest(-1, createBatch(isIdempotent, 0)),
+        KAFKAJS_VERSION);
+    assertThat(awaitError()).isEqualTo(Errors.NONE);
+    return getShardId(name);
+  }
+
+  private int getShardId(String name) {
+    return fixture.cluster.getShardMap().getShardId(TopicNames.hashName(name));
+  }
+
+  private List<SimulatedBroker> listOtherBrokers() {
+    return fixture.cluster.getBrokers().stream().filter(broker -> !broker.equals(leader)).toList();
+  }
+
+  private void isolateLeader() {
+    for (SimulatedBroker broker : listOtherBrokers()) {
+      fixture.blockLink(leader, broker);
+      fixture.blockLink(broker, leader);
+    }
+  }
+
+  private void deleteTopic() {
+    fixture.<Empty>requireSuccess(
+        callback -> fixture.admin.deleteTopic(ClusterFixture.TOPIC, callback));
+  }
+
+  private void recreateTopic() {
+    deleteTopic();
+    fixture.createTopic(ClusterFixture.TOPIC);
+  }
+
+  private void sendBatch(boolean isIdempotent, int sequence) {
+    connection.sendRequest(
+        topic.createRequest(-1, createBatch(isIdempotent, sequence)), KAFKAJS_VERSION);
+  }
+
+  private Errors produceBatch(boolean isIdempotent, int sequence) {
+    sendBatch(isIdempotent, sequence);
+    return awaitError();
+  }
+
+  private Errors awaitError() {
+    return Errors.forCode(KafkaTopicProbe.awaitResult(connection).errorCode());
+  }
+
+  private List<String> readValues() {
+    topic.startReading();
+    fixture.runSeconds(10);
+    return topic.storedValues;
+  }
+}
