@@ -1,6 +1,6 @@
 # A classic Java group with `client.rack` rebalances in planned changes
 
-**Status:** open.
+**Status:** fixed for clusters of up to three data centers. With more, a new segment can really move to other ones.
 
 **Found by:** the model-run reports check.
 
@@ -10,10 +10,12 @@
 stopped broker disappears, whereas Kafka keeps it as an offline replica. For an idle range, it lists the next two broker ids without regard to their data
 centers.
 
-**Fix:** None yet.
+**Fix:** `ReplicaLister` completes each list to three data centers, or to all if there are fewer, with the most available broker of each missing one. That
+broker is out of sync, or offline if it is dead, as a stopped replica is on Kafka.
 
-**Failed attempts:** None; not attempted yet.
+**Failed attempts:** None.
 
-**Cost:** None.
+**Cost:** While a data center takes no segments, a list can have more than three replicas, and Kafka tools report it as under-replicated.
 
-**Test:** `ReplicaRacksTest.reportsSameRacksAfterDrainOfFollower` is marked as expected to fail. It covers the drain.
+**Test:** `ReplicaRacksTest.reportsSameRacksAfterDrainOfFollower` failed without the fix. `listsStoppedFollowerAsOfflineReplica` and
+`reportsAllRacksForIdlePartitions` cover the other triggers.

@@ -37,8 +37,6 @@ func main() {
 	isOldRelease := library != "CURRENT_SARAMA"
 	if isOldRelease {
 		config.Version = sarama.V2_1_0_0
-		// Without a retention, release 1.22 sends OffsetCommit version 1, which Kafka 4 has removed.
-		config.Consumer.Offsets.Retention = 24 * time.Hour
 	}
 	if library == "SARAMA_SHORT_BACKOFF" {
 		config.Consumer.Retry.Backoff = 100 * time.Millisecond

@@ -43,7 +43,7 @@ public final class ApiRegistry {
 
   boolean isSupported(ApiKeys key, short version) {
     Api<?> api = apisByKey.get(key);
-    return api != null && version >= key.oldestVersion() && version <= api.maxVersion();
+    return api != null && version >= getMinVersion(key) && version <= api.maxVersion();
   }
 
   void dispatchCall(KafkaCall<?> call) {
@@ -54,7 +54,7 @@ public final class ApiRegistry {
     var response = new ApiVersionsResponseData().setErrorCode(error.code());
     apisByKey.forEach((key, api) -> {
       // librdkafka disables gzip, snappy and lz4 unless Produce is advertised from version 0.
-      short minVersion = key == ApiKeys.PRODUCE ? 0 : key.oldestVersion();
+      short minVersion = key == ApiKeys.PRODUCE ? 0 : getMinVersion(key);
       response
           .apiKeys()
           .add(
@@ -64,6 +64,10 @@ public final class ApiRegistry {
                   .setMaxVersion((short) api.maxVersion()));
     });
     return response;
+  }
+
+  private static short getMinVersion(ApiKeys key) {
+    return key == ApiKeys.OFFSET_COMMIT ? LegacyOffsetCommit.VERSION : key.oldestVersion();
   }
 
   private void negotiateVersions(KafkaCall<ApiVersionsRequest> call) {

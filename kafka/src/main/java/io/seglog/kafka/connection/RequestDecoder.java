@@ -12,6 +12,9 @@ final class RequestDecoder {
   private RequestDecoder() {}
 
   static AbstractRequest decodeRequest(ApiKeys key, short version, RequestReader reader) {
+    if (LegacyOffsetCommit.matchesRequest(key, version)) {
+      return LegacyOffsetCommit.decodeRequest(reader);
+    }
     return key == ApiKeys.CREATE_TOPICS
         ? decodeCreateTopics(version, reader)
         : AbstractRequest.parseRequest(key, version, reader).request;

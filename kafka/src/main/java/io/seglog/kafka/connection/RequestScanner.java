@@ -74,7 +74,12 @@ final class RequestScanner {
     }
     var scanner = new RequestScanner(key, body.remaining(), maxHeapBytes);
     scanner.scanStruct(
-        key.messageType.requestSchemas()[version], body.duplicate(), getKeyFields(key), List.of());
+        LegacyOffsetCommit.matchesRequest(key, version)
+            ? LegacyOffsetCommit.SCHEMA
+            : key.messageType.requestSchemas()[version],
+        body.duplicate(),
+        getKeyFields(key),
+        List.of());
     return scanner.heapBytes;
   }
 

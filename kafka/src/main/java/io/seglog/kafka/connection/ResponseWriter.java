@@ -13,7 +13,10 @@ final class ResponseWriter {
   private ResponseWriter() {}
 
   static ByteBuf encodeResponse(
-      Connection connection, int correlationId, ApiMessage response, short version) {
+      Connection connection, int correlationId, ApiMessage response, short requestVersion) {
+    // The response to a LegacyOffsetCommit has the format of the oldest version that the codec
+    // knows.
+    short version = (short) Math.max(requestVersion, response.lowestSupportedVersion());
     var header = new ResponseHeaderData().setCorrelationId(correlationId);
     short headerVersion = ApiKeys.forId(response.apiKey()).responseHeaderVersion(version);
     var cache = new ObjectSerializationCache();

@@ -8,7 +8,6 @@ import io.seglog.kafka.cluster.TopicDirectory;
 import io.seglog.kafka.cluster.TopicSelector;
 import io.seglog.membership.Member;
 import io.seglog.protocol.Result;
-import io.seglog.protocol.Searches;
 import io.seglog.protocol.message.Liveness;
 import io.seglog.protocol.message.Route;
 import io.seglog.protocol.message.TopicInfo;
@@ -23,10 +22,17 @@ import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.common.requests.MetadataResponse;
 
 /** Describes one topic from a linearizable lookup. */
-record TopicDescriber(AdapterContext context, TopicDirectory directory, TopicCreator creator) {
-  private static final int FOLLOWER_COUNT = 2;
+record TopicDescriber(
+    AdapterContext context,
+    TopicDirectory directory,
+    TopicCreator creator,
+    ReplicaLister replicas) {
   private static final long FAILOVER_RETRY_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
   private static final long FAILOVER_TIMEOUT_NANOS = TimeUnit.MILLISECONDS.toNanos(1500);
+
+  TopicDescriber(AdapterContext context, TopicDirectory directory, TopicCreator creator) {
+    this(context, directory, creator, new ReplicaLister(context.getMembership()));
+  }
 
   /** Reports never inline. */
   void lookUpTopic(TopicSelector topic, Consumer<TopicLookup> callback) {
@@ -113,15 +119,14 @@ record TopicDescriber(AdapterContext context, TopicDirectory directory, TopicCre
   }
 
   private MetadataResponsePartition describeRoute(Route route) {
-    var replicaIds = new ArrayList<Integer>(1 + route.getFollowerIdsCount());
-    replicaIds.add(route.getLeaderId());
-    replicaIds.addAll(
-        route.getFollowerIdsCount() > 0
-            ? route.getFollowerIdsList()
-            : listEligibleFollowerIds(route.getLeaderId()));
+    List<Integer> replicaIds = replicas.listReplicaIds(route);
     MetadataResponsePartition partition = describeLeader(route).setReplicaNodes(replicaIds);
     for (Integer brokerId : replicaIds) {
-      (isOffline(brokerId) ? partition.offlineReplicas() : partition.isrNodes()).add(brokerId);
+      if (isOffline(brokerId)) {
+        partition.offlineReplicas().add(brokerId);
+      } else if (replicas.isInSync(route, brokerId)) {
+        partition.isrNodes().add(brokerId);
+      }
     }
     return partition;
   }
@@ -142,25 +147,5 @@ record TopicDescriber(AdapterContext context, TopicDirectory directory, TopicCre
           .setErrorCode(Errors.LEADER_NOT_AVAILABLE.code());
     }
     return partition;
-  }
-
-  /**
-   * A range without an active segment has no followers, which Kafka's tools would report as below
-   * {@code min.insync.replicas}. The next two brokers that could follow its leader stand in for
-   * them.
-   */
-  private List<Integer> listEligibleFollowerIds(int leaderId) {
-    List<Member> members = context.getMembership().listMembers();
-    int firstIndex =
-        Searches.findFirstIndex(
-            members.size(), index -> members.get(index).getBrokerId() > leaderId);
-    var followerIds = new ArrayList<Integer>(FOLLOWER_COUNT);
-    for (int step = 0; step < members.size() && followerIds.size() < FOLLOWER_COUNT; step++) {
-      Member member = members.get((firstIndex + step) % members.size());
-      if (member.getBrokerId() != leaderId && member.mayAcceptSegments()) {
-        followerIds.add(member.getBrokerId());
-      }
-    }
-    return followerIds;
   }
 }

@@ -4,6 +4,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assertions.assertAll;
 
 import io.seglog.simulation.groups.GroupCluster.TestMember;
+import java.io.ByteArrayOutputStream;
+import java.io.DataOutputStream;
+import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.List;
 import org.apache.kafka.clients.consumer.ConsumerPartitionAssignor;
@@ -52,7 +55,6 @@ class ClassicCompatibilityTest {
 
   /** sarama 1.22 commits with version 1 unless {@code Consumer.Offsets.Retention} is set. */
   @Test
-  @ExpectedToFail(withExceptions = MultipleFailuresError.class)
   void supportsDefaultCommitVersionOfOldSarama() {
     var response =
         (ApiVersionsResponseData)
@@ -60,5 +62,31 @@ class ClassicCompatibilityTest {
     int minVersion = response.apiKeys().find(ApiKeys.OFFSET_COMMIT.id).minVersion();
 
     assertAll(() -> assertThat(minVersion).isLessThanOrEqualTo(1));
+  }
+
+  @Test
+  void storesCommitOfVersion1() throws IOException {
+    cluster.createTopic(TOPIC, 2);
+    var body = new ByteArrayOutputStream();
+    var output = new DataOutputStream(body);
+    output.writeUTF(GroupCluster.GROUP);
+    output.writeInt(-1); // generation
+    output.writeUTF(""); // member id
+    output.writeInt(1); // topic count
+    output.writeUTF(TOPIC);
+    output.writeInt(2); // partition count
+    for (int index = 0; index < 2; index++) {
+      output.writeInt(index);
+      output.writeLong(40L + index); // offset
+      output.writeLong(-1); // timestamp
+      output.writeUTF("metadata");
+    }
+    var client = cluster.connectKafkaClient("unnamed");
+    client.disableDecoding();
+
+    client.sendBody(ApiKeys.OFFSET_COMMIT, (short) 1, ByteBuffer.wrap(body.toByteArray()));
+
+    assertThat(client.awaitResponse()).isPresent();
+    assertThat(cluster.fetchOffsets(TOPIC)).containsExactly(40L, 41L);
   }
 }

@@ -12,35 +12,73 @@ import org.apache.kafka.common.message.MetadataRequestData;
 import org.apache.kafka.common.message.MetadataRequestData.MetadataRequestTopic;
 import org.apache.kafka.common.message.MetadataResponseData;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
-import org.opentest4j.MultipleFailuresError;
 
 /** A classic Java group with {@code client.rack} rebalances when a partition's racks change. */
 class ReplicaRacksTest {
-  private final ClusterFixture fixture = new ClusterFixture(3, settings -> settings);
 
   @Test
-  @ExpectedToFail(withExceptions = MultipleFailuresError.class)
   void reportsSameRacksAfterDrainOfFollower() {
+    var fixture = new ClusterFixture(3, settings -> settings);
     fixture.appendRecords(1);
     List<SimulatedBroker> replicas = fixture.listActiveReplicas();
-    List<String> initialRacks = listReplicaRacks(replicas.getFirst());
+    List<String> initialRacks = listReplicaRacks(fixture, replicas.getFirst());
     assertThat(initialRacks).doesNotHaveDuplicates().hasSize(3);
 
     fixture.cluster.getOperator().startAction(replicas.getLast(), ManageBrokerRequest.Action.DRAIN);
     fixture.runSeconds(30);
     fixture.appendRecords(1);
-    List<String> racks = listReplicaRacks(replicas.getFirst());
+    List<String> racks = listReplicaRacks(fixture, replicas.getFirst());
 
     assertAll(() -> assertThat(racks).hasSameElementsAs(initialRacks));
   }
 
-  private List<String> listReplicaRacks(SimulatedBroker broker) {
+  /** The client accepts a missing rack only if the same broker is listed as offline. */
+  @Test
+  void listsStoppedFollowerAsOfflineReplica() {
+    var fixture = new ClusterFixture(3, settings -> settings);
+    fixture.appendRecords(1);
+    List<SimulatedBroker> replicas = fixture.listActiveReplicas();
+
+    replicas.getLast().getMachine().killProcess();
+    fixture.runSeconds(30);
+    fixture.appendRecords(1);
+
+    var partition =
+        fetchMetadata(fixture, replicas.getFirst(), TOPIC)
+            .topics()
+            .find(TOPIC)
+            .partitions()
+            .getFirst();
+    assertThat(partition.replicaNodes()).hasSize(3);
+    assertThat(partition.isrNodes()).hasSize(2);
+    assertThat(partition.offlineReplicas()).containsExactly(replicas.getLast().getId());
+  }
+
+  @Test
+  void reportsAllRacksForIdlePartitions() {
+    var fixture = new ClusterFixture(4, settings -> settings);
+    for (int index = 0; index < 12; index++) {
+      String topic = fixture.createTopic("idle-" + index).getName();
+
+      var response = fetchMetadata(fixture, fixture.cluster.getBrokers().getFirst(), topic);
+
+      assertThat(response.topics().find(topic).partitions().getFirst().isrNodes())
+          .map(id -> response.brokers().find(id).rack())
+          .doesNotHaveDuplicates()
+          .hasSize(3);
+    }
+  }
+
+  private static MetadataResponseData fetchMetadata(
+      ClusterFixture fixture, SimulatedBroker broker, String topic) {
     var request =
-        new MetadataRequestData().setTopics(List.of(new MetadataRequestTopic().setName(TOPIC)));
-    var response =
-        (MetadataResponseData)
-            new KafkaTopicProbe(fixture, TOPIC).connectTo(broker, JAVA).callApi(request, 12);
+        new MetadataRequestData().setTopics(List.of(new MetadataRequestTopic().setName(topic)));
+    return (MetadataResponseData)
+        new KafkaTopicProbe(fixture, TOPIC).connectTo(broker, JAVA).callApi(request, 12);
+  }
+
+  private static List<String> listReplicaRacks(ClusterFixture fixture, SimulatedBroker broker) {
+    MetadataResponseData response = fetchMetadata(fixture, broker, TOPIC);
     return response.topics().find(TOPIC).partitions().getFirst().replicaNodes().stream()
         .map(id -> response.brokers().find(id).rack())
         .toList();
