@@ -44,6 +44,9 @@ public final class ClassicMembership {
   /** A report can be lost, but an assignor may also omit a topic on purpose. */
   private static final int MAX_OMISSION_REPORT_COUNT = 3;
 
+  /** A leader overlooks a failed generation that has the number of its last completed one. */
+  private static final int MAX_REFUSED_CONNECT_GENERATION = 2;
+
   /** Two bytes of a payload can become an object when it is parsed. */
   private static final int HEAP_BYTES_PER_PAYLOAD_BYTE = 16;
 
@@ -134,7 +137,12 @@ public final class ClassicMembership {
             GroupMembers.MemberState member = group.getMembers().getMember(request.memberId());
             member.unassignedTopics = findUnassignedTopics(request);
             member.omissionReportCount = 0;
-            releaseAssignment(request.memberId(), groupType, response, callback);
+            if (!member.hasClassicAssignment && isAwaitingLostWorkers(request)) {
+              callback.accept(
+                  new SyncGroupResponseData().setErrorCode(Errors.REBALANCE_IN_PROGRESS.code()));
+            } else {
+              releaseAssignment(request.memberId(), groupType, response, callback);
+            }
           } else {
             callback.accept(response);
           }
@@ -212,6 +220,18 @@ public final class ClassicMembership {
                     .setMembers(List.of(identity)));
       }
     }
+  }
+
+  /**
+   * After the loss of a group, its Connect leader reserves the tasks of the former member ids for
+   * minutes, although those cannot return. A failed sync makes it forget them.
+   */
+  private boolean isAwaitingLostWorkers(SyncGroupRequestData request) {
+    return request.generationId() <= MAX_REFUSED_CONNECT_GENERATION
+        && !request.assignments().isEmpty()
+        && ClassicPayloads.hasConnectDelay(
+            group.getStateMachine().describeClassicGroup().protocolType(),
+            request.assignments().getFirst().assignment());
   }
 
   /** A leader may assign the topics of an unavailable shard as if they had no partitions. */

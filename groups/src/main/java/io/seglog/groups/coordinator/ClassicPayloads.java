@@ -23,12 +23,22 @@ import org.apache.kafka.common.utils.Utils;
  */
 public final class ClassicPayloads {
   private static final String STREAMS_PROTOCOL_NAME = "stream";
+  private static final String CONNECT_PROTOCOL_TYPE = "connect";
 
   private ClassicPayloads() {}
 
   /** Kafka Streams compares its partitions with the tasks in the assignment's user data. */
   static boolean needsUnmodifiedAssignment(JoinGroupRequestData request) {
     return request.protocols().find(STREAMS_PROTOCOL_NAME) != null;
+  }
+
+  /** From version 1, a Connect assignment ends with the time for which tasks stay unassigned. */
+  static boolean hasConnectDelay(String protocolType, byte[] assignment) {
+    ByteBuffer buffer = ByteBuffer.wrap(assignment);
+    return protocolType.equals(CONNECT_PROTOCOL_TYPE)
+        && assignment.length >= Short.BYTES + Integer.BYTES
+        && buffer.getShort() >= 1
+        && buffer.getInt(assignment.length - Integer.BYTES) > 0;
   }
 
   /** Returns the topics in which a cooperative member keeps its positions during the rebalance. */

@@ -60,7 +60,7 @@ class CoordinatorLossTest {
     assertAll(() -> assertThat(error).isEqualTo(Errors.NONE));
   }
 
-  /** Connect's assignor withholds the tasks of a member id that has vanished for 5 minutes. */
+  /** A worker that has lost its member id must rebalance. */
   @Test
   @ExpectedToFail(withExceptions = MultipleFailuresError.class)
   void keepsConnectMemberIdIfAllBrokersRestart() {
