@@ -6,7 +6,8 @@ import io.seglog.protocol.BatchView;
 
 /**
  * Packs the records that survive a compaction into batches that leave no offset uncovered, so that
- * stores and readers need not know about gaps. Each record keeps its offset, codec and timestamp.
+ * stores and readers need not know about gaps. Each record keeps its offset, codec, timestamp and
+ * leader epoch: librdkafka commits no position whose epoch is below that of its last commit.
  *
  * <p>A batch is empty or ends with a record, because some Kafka clients fetch next after the last
  * record that they got, and would get the same batch again.
@@ -17,7 +18,6 @@ public final class SparseBatchWriter {
 
   private static final long NO_APPEND_TIME = Long.MIN_VALUE;
 
-  private final int leaderEpoch;
   private final int maxBatchBytes;
   private final int maxUnsplitBytes;
   private final ByteBuf openBatch = Unpooled.buffer();
@@ -26,12 +26,16 @@ public final class SparseBatchWriter {
   private BatchBuilder builder = new BatchBuilder(openBatch, 0);
   private Compression compression = Compression.NONE;
   private long appendTime = NO_APPEND_TIME;
+  private int leaderEpoch;
   private long baseOffset;
   private long recordEndOffset;
   private long closedBytes;
   private long maxTimestamp = -1;
 
-  /** Only a batch with one record exceeds {@code maxBatchBytes} before compression. */
+  /**
+   * Only a batch with one record exceeds {@code maxBatchBytes} before compression. {@code
+   * leaderEpoch} is for the empty batches that precede the first record.
+   */
   public SparseBatchWriter(long baseOffset, int leaderEpoch, int maxBatchBytes) {
     this(baseOffset, leaderEpoch, maxBatchBytes, maxBatchBytes);
   }
@@ -65,6 +69,7 @@ public final class SparseBatchWriter {
     boolean fits =
         sourceCompression == compression
             && sourceAppendTime == appendTime
+            && source.getLeaderEpoch() == leaderEpoch
             && builder.getSizeBytes() + recordBytes
                 <= (continuesSource ? maxUnsplitBytes : maxBatchBytes);
     long offset = cursor.getOffset();
@@ -78,6 +83,7 @@ public final class SparseBatchWriter {
     }
     compression = sourceCompression;
     appendTime = sourceAppendTime;
+    leaderEpoch = source.getLeaderEpoch();
     builder.copyRecord(cursor, (int) (offset - baseOffset));
     recordEndOffset = offset + 1;
   }
