@@ -8,6 +8,7 @@ import io.seglog.protocol.message.ClassicHeartbeatRequest;
 import io.seglog.protocol.message.ClassicHeartbeatResponse;
 import io.seglog.protocol.message.CommittingMember;
 import io.seglog.runtime.EventLoop;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -135,8 +136,7 @@ public final class ClassicMembership {
             assignmentMemory.setSizeBytes(
                 Math.max(assignmentBytes, assignmentMemory.getTotalBytes()));
             GroupMembers.MemberState member = group.getMembers().getMember(request.memberId());
-            member.unassignedTopics = findUnassignedTopics(request);
-            member.omissionReportCount = 0;
+            recordUnassignedTopics(request, member);
             if (!member.hasClassicAssignment && isAwaitingLostWorkers(request)) {
               callback.accept(
                   new SyncGroupResponseData().setErrorCode(Errors.REBALANCE_IN_PROGRESS.code()));
@@ -234,12 +234,27 @@ public final class ClassicMembership {
             request.assignments().getFirst().assignment());
   }
 
+  /**
+   * A leader may never assign the topics of other members, for example if it may not describe them.
+   * A report can cause a rebalance, so theirs are counted across generations.
+   */
+  private void recordUnassignedTopics(
+      SyncGroupRequestData request, GroupMembers.MemberState member) {
+    Set<String> topics = findUnassignedTopics(request);
+    if (!topics.equals(member.unassignedTopics)
+        || !Collections.disjoint(
+            topics, group.getMembers().getSubscription(request.memberId()).topics())) {
+      member.omissionReportCount = 0;
+    }
+    member.unassignedTopics = topics;
+  }
+
   /** A leader may assign the topics of an unavailable shard as if they had no partitions. */
   private Set<String> findUnassignedTopics(SyncGroupRequestData request) {
     if (request.assignments().isEmpty()) {
       return Set.of();
     }
-    var topics = new TreeSet<>(group.getMembers().getSubscription(request.memberId()).topics());
+    var topics = new TreeSet<>(group.listSubscribedTopics());
     request.assignments().stream()
         .flatMap(member ->
             ClassicPayloads.readAssignment(ConsumerProtocol.PROTOCOL_TYPE, member.assignment())
@@ -256,18 +271,29 @@ public final class ClassicMembership {
       response.setKafkaErrorCode(member.refuseDeletedTopic().code());
     } else if (!withheldTopics.equals(member.withheldTopics)) {
       response.setKafkaErrorCode(Errors.REBALANCE_IN_PROGRESS.code());
-    } else if (!withheldTopics.containsAll(member.unassignedTopics)
+    } else if (!group
+            .getTopics()
+            .selectWithheldTopics(member.unassignedTopics)
+            .containsAll(member.unassignedTopics)
         && member.omissionReportCount < MAX_OMISSION_REPORT_COUNT) {
       member.omissionReportCount++;
       response.setHasOmittedTopic(true);
-    } else if (group.getStateMachine().isClassicLeader(memberId)) {
-      response.setHasOmittedRange(checkAddedRanges());
+    }
+    if (group.getStateMachine().isClassicLeader(memberId)) {
+      response.setHasOmittedRange(
+          checkAddedRanges(member, response.getKafkaErrorCode() != Errors.NONE.code()));
     }
   }
 
-  /** Returns whether the assignment lacks a range that was added to a subscribed topic. */
-  private boolean checkAddedRanges() {
-    List<TrackedTopic> grownTopics = group.getTopics().listGrownTopics();
+  /**
+   * Returns whether the assignment lacks a range that was added to a subscribed topic. The check of
+   * a topic stays pending while it is unassigned, or while the leader {@code mustRejoin}.
+   */
+  private boolean checkAddedRanges(GroupMembers.MemberState leader, boolean mustRejoin) {
+    List<TrackedTopic> grownTopics =
+        group.getTopics().listGrownTopics().stream()
+            .filter(topic -> !leader.unassignedTopics.contains(topic.getName()))
+            .toList();
     if (grownTopics.isEmpty()) {
       return false;
     }
@@ -287,7 +313,10 @@ public final class ClassicMembership {
     boolean hasOmittedRange = false;
     for (TrackedTopic topic : grownTopics) {
       int assignedCount = rangeCountsByTopic.getOrDefault(topic.getName(), topic.getRangeCount());
-      hasOmittedRange |= topic.recordGrowthCheck(assignedCount >= topic.getRangeCount());
+      boolean isLastRangeAssigned = assignedCount >= topic.getRangeCount();
+      if (!isLastRangeAssigned || !mustRejoin) {
+        hasOmittedRange |= topic.recordGrowthCheck(isLastRangeAssigned);
+      }
     }
     return hasOmittedRange;
   }

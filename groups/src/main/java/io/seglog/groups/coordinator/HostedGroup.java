@@ -234,9 +234,6 @@ public final class HostedGroup implements GroupStateMachine.Owner {
                         .setCommitAgeNanos(idleNanos)
                         .setIsUnvalidated(copy.getTopicsCount() == 0));
             restoreSnapshot(snapshot.build());
-            copy.getTopicsList()
-                .forEach(topic ->
-                    topics.trackTopic(topic.getName()).detectAddedRanges(topic.getRangeCount()));
             topics.storeMemberPresence();
           }
           callback.run();

@@ -120,13 +120,6 @@ final class TrackedTopic {
     memory.setSizeBytes(estimateSizeBytes(rangeCount));
   }
 
-  /** {@code previousRangeCount} is 0 if it is unknown. */
-  void detectAddedRanges(int previousRangeCount) {
-    if (previousRangeCount > 0 && getRangeCount() > previousRangeCount) {
-      growthReportCount = MAX_GROWTH_REPORT_COUNT;
-    }
-  }
-
   boolean hasUnassignedRanges() {
     return growthReportCount > 0 && isAssignable();
   }
@@ -399,9 +392,12 @@ final class TrackedTopic {
       closeDeletedTopic();
       adoptSession(current.session());
     }
-    int previousRangeCount = getRangeCount();
+    // A newly opened topic counts as grown: a classic leader may know any earlier range count of
+    // its name, also that of a deleted topic.
+    if (current.topic().partitionCount() > getRangeCount()) {
+      growthReportCount = MAX_GROWTH_REPORT_COUNT;
+    }
     openTopic = current;
-    detectAddedRanges(previousRangeCount);
     failure = null;
     failedRefreshCount = 0;
     storeMemberPresence();

@@ -8,6 +8,7 @@ import io.seglog.protocol.message.Empty;
 import io.seglog.protocol.message.TopicInfo;
 import io.seglog.simulation.SimulatedKafkaClient;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -207,6 +208,77 @@ class GroupTopicChangeTest {
     member.reconnect(library);
     member.takeRanges(TOPIC, 2);
     assertThat(List.of(member.sendHeartbeat(), member.sendHeartbeat())).containsOnly(Errors.NONE);
+  }
+
+  /** The leader's metadata keeps the deleted topic's range count through both rebalances. */
+  @ParameterizedTest
+  @ValueSource(ints = {0, 6})
+  void tellsClassicLeaderOfRangesThatRecreationHasAdded(int absenceSeconds) {
+    var member = new ClassicMember(cluster, "librdkafka", TOPIC);
+    member.takeRanges(TOPIC, 1);
+    assertThat(member.sendHeartbeat()).isEqualTo(Errors.NONE);
+    deleteTopic();
+    cluster.simulator.runFor(Duration.ofSeconds(absenceSeconds));
+    cluster.createTopic(TOPIC, 3);
+    cluster.simulator.runFor(Duration.ofSeconds(6));
+    assertThat(member.takeRanges(TOPIC, 1)).isEmpty();
+    assertThat(member.takeRanges(TOPIC, 1)).hasSize(1);
+
+    assertThat(member.sendHeartbeat()).isEqualTo(Errors.REBALANCE_IN_PROGRESS);
+
+    member.takeRanges(TOPIC, 3);
+    assertThat(member.sendHeartbeat()).isEqualTo(Errors.NONE);
+  }
+
+  /** The disconnect refreshes the leader's metadata before the recreated topic is assigned. */
+  @Test
+  void disconnectsJavaLeaderAtFirstHeartbeatAfterRecreationWithMoreRanges() {
+    var member = new ClassicMember(cluster, JAVA, TOPIC);
+    member.takeRanges(TOPIC, 1);
+    assertThat(member.sendHeartbeat()).isEqualTo(Errors.NONE);
+    deleteTopic();
+    cluster.createTopic(TOPIC, 3);
+    cluster.simulator.runFor(Duration.ofSeconds(6));
+
+    assertThat(member.sendHeartbeat()).isEqualTo(Errors.REBALANCE_IN_PROGRESS);
+
+    member.client.sendRequest(new ApiVersionsRequestData(), 0);
+    assertThat(member.client.awaitResponse()).isEmpty();
+  }
+
+  @Test
+  void tellsClassicLeaderOfRangeThatWasAddedBeforeItsFirstJoin() {
+    var member = new ClassicMember(cluster, "librdkafka", TOPIC);
+    cluster.<TopicInfo>awaitValue(
+        callback -> cluster.admin.alterTopic(TOPIC, 2, Map.of(), Set.of(), callback));
+    member.takeRanges(TOPIC, 1);
+
+    assertThat(member.sendHeartbeat()).isEqualTo(Errors.REBALANCE_IN_PROGRESS);
+  }
+
+  /** The reports end, because the leader may be unable to describe that topic. */
+  @Test
+  void tellsClassicLeaderOfUnassignedTopicOfFollower() {
+    cluster.createTopic("views", 1);
+    var leader = new ClassicMember(cluster, "librdkafka", TOPIC);
+    leader.takeRanges(TOPIC, 1);
+    var follower = new ClassicMember(cluster, "librdkafka", "views");
+    var errors = new ArrayList<Errors>();
+
+    for (int round = 0; round < 4; round++) {
+      // A new member or the leader starts the rebalance.
+      for (var member : round == 0 ? List.of(follower, leader) : List.of(leader, follower)) {
+        member.client.sendRequest(member.createJoin(), 5);
+        cluster.simulator.runFor(Duration.ofSeconds(1));
+      }
+      leader.awaitJoin();
+      leader.syncGroup(ClassicMember.encodeAssignment(TOPIC, 1));
+      follower.awaitJoin();
+      errors.add(leader.sendHeartbeat());
+    }
+
+    assertThat(errors.subList(0, 3)).containsOnly(Errors.REBALANCE_IN_PROGRESS);
+    assertThat(errors.getLast()).isEqualTo(Errors.NONE);
   }
 
   private void deleteTopic() {
