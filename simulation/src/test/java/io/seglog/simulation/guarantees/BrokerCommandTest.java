@@ -12,6 +12,7 @@ import io.seglog.client.admin.AdminCore;
 import io.seglog.client.common.ClientConfig;
 import io.seglog.client.common.ClientContext;
 import io.seglog.membership.Member;
+import io.seglog.membership.Membership;
 import io.seglog.protocol.Failures;
 import io.seglog.protocol.Frames;
 import io.seglog.protocol.MessageType;
@@ -43,6 +44,23 @@ class BrokerCommandTest {
   private final List<SimulatedBroker> brokers = List.copyOf(fixture.cluster.getBrokers());
   private final SimulatedBroker target = brokers.getLast();
   private int adminCount;
+
+  @Test
+  void storesExclusionOnOtherBrokersIfTheReceiversDiskHangs() {
+    BrokerIdentity lostDisk = getMember(target).identity();
+    target.getMachine().cutPower();
+    fixture.runSeconds(20);
+    brokers.getFirst().getMachine().getDisk().setHung(true);
+    AdminCore admin = createAdmin(brokers.getFirst());
+
+    assertThat(callAction(admin, DECLARE_LOST)).matches(Result::isSuccess);
+
+    brokers.subList(0, 3).forEach(broker -> broker.getMachine().cutPower());
+    brokers.get(1).startIfStopped();
+    fixture.runSeconds(1);
+    Membership membership = brokers.get(1).findMembership().orElseThrow();
+    assertThat(membership.isLost(lostDisk)).isTrue();
+  }
 
   @Test
   void lateDeclareLostKeepsNewDisk() {

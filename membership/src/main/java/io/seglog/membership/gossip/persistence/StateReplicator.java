@@ -69,16 +69,25 @@ public final class StateReplicator {
     sendState(state, addresses, callback);
   }
 
-  /** Succeeds once two brokers have written {@code state}, which the local tables must hold. */
+  /**
+   * Succeeds once two brokers have written {@code state}, which the local tables must hold. The
+   * local disk may hang, so it is awaited only if the other copies are too few.
+   */
   public void persistState(
       GossipState state, String description, Consumer<Result<Empty>> callback) {
-    hints.awaitDurability(localWrite ->
-        replicateState(
-            state,
-            List.of(),
-            remoteCount ->
+    hints.saveImmediately();
+    replicateState(
+        state,
+        List.of(),
+        remoteCount -> {
+          if (remoteCount >= TARGET_COPY_COUNT) {
+            callback.accept(Result.DONE);
+          } else {
+            hints.awaitDurability(localWrite ->
                 callback.accept(
-                    checkCopyCount(remoteCount + (localWrite.isSuccess() ? 1 : 0), description))));
+                    checkCopyCount(remoteCount + (localWrite.isSuccess() ? 1 : 0), description)));
+          }
+        });
   }
 
   private Result<Empty> checkCopyCount(int copyCount, String description) {
