@@ -6,16 +6,18 @@ import io.seglog.metadata.admin.Listing;
 import io.seglog.protocol.Failures;
 import io.seglog.protocol.RangeId;
 import io.seglog.protocol.Result;
+import io.seglog.protocol.Segments;
 import io.seglog.protocol.TopicId;
 import io.seglog.protocol.message.CommittedOffset;
 import io.seglog.protocol.message.ErrorCode;
-import io.seglog.protocol.message.GetRange;
 import io.seglog.protocol.message.GroupDescription;
 import io.seglog.protocol.message.GroupMember;
 import io.seglog.protocol.message.GroupSummary;
 import io.seglog.protocol.message.GroupTopicSummary;
+import io.seglog.protocol.message.ListSegments;
 import io.seglog.protocol.message.Operation;
 import io.seglog.protocol.message.RangeLag;
+import io.seglog.protocol.message.SegmentPage;
 import io.seglog.protocol.message.TopicAssignment;
 import io.seglog.protocol.message.TopicOffsets;
 import io.seglog.runtime.limits.ConcurrencyLimiter;
@@ -159,12 +161,12 @@ public final class LagReader {
                 return;
               }
               range.setEndOffset(result.getValue().getOffset());
-              findResumeOffset(
+              computeLag(
                   range,
                   rangeId,
-                  start -> {
-                    if (start.isSuccess()) {
-                      range.setLag(Math.max(0, range.getEndOffset() - start.getValue()));
+                  lag -> {
+                    if (lag.isSuccess()) {
+                      range.setLag(Math.max(0, lag.getValue()));
                     }
                     callback.accept(range.build());
                   });
@@ -172,20 +174,37 @@ public final class LagReader {
   }
 
   /** A group that has not committed a range has processed none of its retained records. */
-  private void findResumeOffset(
+  private void computeLag(
       RangeLag.Builder range, RangeId rangeId, Consumer<Result<Long>> callback) {
-    if (range.hasCommittedOffset() || range.getEndOffset() == 0) {
-      callback.accept(Result.ofValue(range.getCommittedOffset()));
+    long endOffset = range.getEndOffset();
+    long committedOffset = range.getCommittedOffset();
+    boolean mayHaveGap = endOffset >= Segments.MAX_RECORD_COUNT;
+    if (committedOffset >= endOffset || (range.hasCommittedOffset() && !mayHaveGap)) {
+      callback.accept(Result.ofValue(endOffset - committedOffset));
       return;
     }
     shards
         .metadata()
         .submitOperation(
             Operation.newBuilder()
-                .setGetRange(GetRange.newBuilder().setRange(rangeId.toKey()))
+                .setListSegments(ListSegments.newBuilder().setRange(rangeId.toKey()).setLimit(1))
                 .build(),
             ShardAccess.TIMEOUT_NANOS,
-            result -> callback.accept(result.map(value -> value.getRange().getStartOffset())));
+            result ->
+                callback.accept(
+                    result.map(value ->
+                        countOffsets(value.getSegmentPage(), committedOffset, endOffset))));
+  }
+
+  /** Counts the retained offsets in an interval that lie in no gap of an unclean seal. */
+  private static long countOffsets(SegmentPage page, long fromOffset, long endOffset) {
+    long startOffset = Math.max(fromOffset, page.getStartOffset());
+    long offsetCount = endOffset - startOffset;
+    for (long gapEndOffset : page.getGapEndOffsetsList()) {
+      long gapStartOffset = Math.max(startOffset, gapEndOffset - Segments.MAX_RECORD_COUNT);
+      offsetCount -= Math.max(0, Math.min(endOffset, gapEndOffset) - gapStartOffset);
+    }
+    return offsetCount;
   }
 
   private RangeLag.Builder getRange(String topic, int index) {

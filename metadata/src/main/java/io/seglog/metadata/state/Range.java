@@ -216,8 +216,15 @@ public final class Range {
 
   SegmentPage.Builder listPage(ListSegments request, int limit) {
     List<SegmentInfo> segments = streamSegments(request).limit(limit + 1L).toList();
-    return SegmentPage.newBuilder()
-        .setRoute(toRoute())
+    var page = SegmentPage.newBuilder();
+    if (chain != null) {
+      // The start offset can lie in the gap that followed a deleted segment.
+      if (startOffset < chain.getBaseOffset(0)) {
+        page.addGapEndOffsets(chain.getBaseOffset(0));
+      }
+      page.addAllGapEndOffsets(chain.listGapEndOffsets());
+    }
+    return page.setRoute(toRoute())
         .setStartOffset(startOffset)
         .setSealedEndOffset(getSealedEndOffset())
         .addAllSegments(segments.subList(0, Math.min(limit, segments.size())))

@@ -94,6 +94,14 @@ final class SegmentChain {
     return gapCount > 0;
   }
 
+  /** Returns the exclusive end of each gap that follows a segment of the chain. */
+  List<Long> listGapEndOffsets() {
+    return IntStream.range(0, hasAnyGap() ? segmentCount : 0)
+        .filter(this::hasGap)
+        .mapToObj(index -> getBaseOffset(index + 1))
+        .toList();
+  }
+
   int getSegmentCount() {
     return segmentCount;
   }

@@ -3,11 +3,16 @@ package io.seglog.simulation.guarantees;
 import static io.seglog.simulation.guarantees.ClusterFixture.TOPIC;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.protobuf.MessageLite;
 import io.seglog.client.common.ClientContext;
 import io.seglog.client.common.TopicRange;
 import io.seglog.client.consumer.ConsumerConfig;
 import io.seglog.client.consumer.StartPosition;
+import io.seglog.protocol.GroupMethods;
+import io.seglog.protocol.RpcMethod;
 import io.seglog.protocol.message.Empty;
+import io.seglog.protocol.message.GroupCommitRequest;
+import io.seglog.protocol.message.GroupName;
 import io.seglog.protocol.message.SegmentInfo;
 import io.seglog.runtime.simulated.SimulatedProcess;
 import io.seglog.simulation.SimulatedKafkaClient;
@@ -26,6 +31,7 @@ import org.apache.kafka.common.record.internal.RecordBatch;
 import org.apache.kafka.common.requests.FetchResponse;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** A reader at offset 5 must get every record that follows an unclean seal at offset 2. */
@@ -82,6 +88,35 @@ class PositionAfterUncleanSealTest {
     fixture.runSeconds(10);
 
     assertThat(readIds).isEqualTo(fixture.getRecordIds(TOPIC).tailMap(2L));
+  }
+
+  @ParameterizedTest(name = "committedOffset={0}")
+  @CsvSource({"1, 7", "2, 6", "5, 6", "1000000004, 4"})
+  void excludesGapFromLag(long committedOffset, long expectedLag) {
+    truncateAndExtendRange(() -> {});
+    var commit = GroupCommitRequest.newBuilder().setGroup("group");
+    commit.addTopicsBuilder().setTopic(TOPIC).addOffsetsBuilder().setOffset(committedOffset);
+    callMethod(GroupMethods.COMMIT_OFFSETS, commit.build());
+
+    assertThat(describeLag()).isEqualTo(expectedLag);
+    fixture.<Long>requireSuccess(
+        callback -> fixture.admin.trimRange(new TopicRange(TOPIC, 0), 2, callback));
+    assertThat(describeLag()).isEqualTo(Math.min(expectedLag, 6));
+  }
+
+  private long describeLag() {
+    return callMethod(GroupMethods.DESCRIBE_GROUP, GroupName.newBuilder().setGroup("group").build())
+        .getRanges(0)
+        .getLag();
+  }
+
+  private <Q extends MessageLite, R extends MessageLite> R callMethod(
+      RpcMethod<Q, R> method, Q request) {
+    return fixture.requireSuccess(callback ->
+        fixture
+            .client
+            .getControlClient()
+            .call(method, request, Duration.ofSeconds(10).toNanos(), callback));
   }
 
   /** KIP-320: a consumer keeps its position unless the end of its epoch is lower. */
