@@ -107,11 +107,11 @@ class KafkaListenerTest {
   }
 
   /**
-   * G3 and G4: routes never replace the error, and there are none once a replica has applied a
-   * delete.
+   * G3 and G4: routes never replace the error of a lookup, and there are none once a replica has
+   * applied a delete.
    */
   @Test
-  void addsRoutesToErrorOfUnavailableTopicOnlyForKnownLibraries() {
+  void keepsErrorOfUnavailableTopicInLookups() {
     fixture.createTopic("deleted");
     SimulatedBroker survivor = fixture.cluster.getBrokers().getFirst();
     assertThat(describeTopics(survivor, SimulatedKafkaClient.JAVA))
@@ -124,16 +124,27 @@ class KafkaListenerTest {
     assertThat(describeTopics(survivor, SimulatedKafkaClient.JAVA))
         .containsExactly(
             "events LEADER_NOT_AVAILABLE 0", "deleted LEADER_NOT_AVAILABLE 0", "events NONE 1");
-    assertThat(describeTopics(survivor, "other"))
+    SimulatedKafkaClient admin = openConnection(survivor, "other");
+    admin.callApi(createMetadataRequest(), 12);
+    assertThat(describeTopics(admin, /* allowsCreation= */ false))
         .containsExactly("events LEADER_NOT_AVAILABLE 0", "deleted LEADER_NOT_AVAILABLE 0");
+    // Only producers and consumers permit the creation of the topics that they name.
+    assertThat(describeTopics(survivor, "other"))
+        .containsExactly("deleted LEADER_NOT_AVAILABLE 0", "events NONE 1");
   }
 
   private List<String> describeTopics(SimulatedBroker broker, String softwareName) {
+    return describeTopics(openConnection(broker, softwareName), /* allowsCreation= */ true);
+  }
+
+  private static List<String> describeTopics(SimulatedKafkaClient client, boolean allowsCreation) {
     // An isolated broker closes the connection if it can answer for no topic, so one is invalid.
     var response =
         (MetadataResponseData)
-            openConnection(broker, softwareName)
-                .callApi(createMetadataRequest("?", ClusterFixture.TOPIC, "deleted"), 12);
+            client.callApi(
+                createMetadataRequest("?", ClusterFixture.TOPIC, "deleted")
+                    .setAllowAutoTopicCreation(allowsCreation),
+                12);
     return response.topics().stream()
         .skip(1)
         .map(topic ->
