@@ -174,15 +174,15 @@ public final class GroupStateMachine {
       MemberClient client, ConsumerGroupHeartbeatRequestData request) {
     RequestChecks.checkEncodable("the client id", client.clientId());
     RequestChecks.checkHeartbeat(request, client.requestVersion(), config);
-    if (request.memberEpoch() == GroupMethods.JOIN_EPOCH && isAwaitingClassicJoins()) {
-      // This join converts the group, for which the library needs the members' chosen protocol.
-      throw Errors.COORDINATOR_LOAD_IN_PROGRESS.exception("the classic group is rebalancing");
-    }
     Supplier<ConsumerGroupHeartbeatResponseData> operation =
         () -> applyResult(shard.consumerGroupHeartbeat(client, request));
-    return request.memberEpoch() == GroupMethods.JOIN_EPOCH
-        ? runOperation(operation)
-        : runMemberOperation(operation);
+    if (request.memberEpoch() != GroupMethods.JOIN_EPOCH) {
+      return runMemberOperation(operation);
+    }
+    return runOperation(() -> {
+      prepareConversion();
+      return operation.get();
+    });
   }
 
   public void applyClassicJoin(
@@ -289,9 +289,28 @@ public final class GroupStateMachine {
     timer.cancelTimers();
   }
 
-  private boolean isAwaitingClassicJoins() {
-    String state = ClassicGroupState.PREPARING_REBALANCE.toString();
-    return findListing().filter(listing -> listing.groupState().equals(state)).isPresent();
+  /**
+   * A KIP-848 join converts a classic group, for which the library needs the members' chosen
+   * protocol, and assignments without user data. Only a stable group can be reloaded from its
+   * record.
+   */
+  private void prepareConversion() {
+    Optional<CoordinatorRecord> convertibleRecord =
+        log.findClassicRecord(group).flatMap(StickyAssignments::removeUserData);
+    if (hasClassicState(ClassicGroupState.PREPARING_REBALANCE)
+        || (convertibleRecord.isPresent()
+            && hasClassicState(ClassicGroupState.COMPLETING_REBALANCE))) {
+      throw Errors.COORDINATOR_LOAD_IN_PROGRESS.exception("the classic group is rebalancing");
+    }
+    if (convertibleRecord.isPresent() && hasClassicState(ClassicGroupState.STABLE)) {
+      applyResult(new CoordinatorResult<Void, CoordinatorRecord>(List.of(convertibleRecord.get())));
+    }
+  }
+
+  private boolean hasClassicState(ClassicGroupState state) {
+    return findListing()
+        .filter(listing -> listing.groupState().equals(state.toString()))
+        .isPresent();
   }
 
   private void checkCommitTopics(CommittingMember member, List<OffsetCommitRequestTopic> topics) {

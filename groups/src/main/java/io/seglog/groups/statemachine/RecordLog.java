@@ -7,6 +7,7 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import org.apache.kafka.common.protocol.ApiMessage;
 import org.apache.kafka.coordinator.common.runtime.CoordinatorRecord;
@@ -63,6 +64,10 @@ final class RecordLog {
         .setGeneration(Math.max(generation, value.generation()))
         .setLeader(null);
     return !members.isEmpty();
+  }
+
+  Optional<CoordinatorRecord> findClassicRecord(String group) {
+    return Optional.ofNullable(recordsByKey.get(new GroupMetadataKey().setGroup(group)));
   }
 
   @Nullable String findLeader(String group) {

@@ -8,6 +8,7 @@ import java.io.ByteArrayOutputStream;
 import java.io.DataOutputStream;
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.time.Duration;
 import java.util.List;
 import org.apache.kafka.clients.consumer.ConsumerPartitionAssignor;
 import org.apache.kafka.clients.consumer.internals.ConsumerProtocol;
@@ -18,8 +19,8 @@ import org.apache.kafka.common.protocol.ApiKeys;
 import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.common.utils.Utils;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
-import org.opentest4j.MultipleFailuresError;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Assignors and request versions that supported libraries use in classic groups. */
 class ClassicCompatibilityTest {
@@ -29,28 +30,37 @@ class ClassicCompatibilityTest {
       new GroupCluster(Long.getLong("simulation.seed", 1), 3, "64MiB");
 
   /** librdkafka's cooperative-sticky assignor puts user data in each assignment. */
-  @Test
-  @ExpectedToFail(withExceptions = MultipleFailuresError.class)
-  void admitsNativeMemberToCooperativeStickyGroup() {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void admitsNativeMemberToCooperativeStickyGroup(boolean joinsDuringRebalance) {
     cluster.createTopic(TOPIC, 2);
     var classicMember = new ClassicMember(cluster, "librdkafka", TOPIC);
-    classicMember.client.sendRequest(
-        ClassicJoins.createJoin(
-            classicMember, ConsumerProtocol.PROTOCOL_TYPE, "cooperative-sticky"),
-        5);
-    classicMember.awaitJoin();
+    classicMember.protocolName = "cooperative-sticky";
+    classicMember.joinGroup();
     var assignment =
         new ConsumerPartitionAssignor.Assignment(
             List.of(new TopicPartition(TOPIC, 0), new TopicPartition(TOPIC, 1)),
             ByteBuffer.allocate(8));
-    classicMember.syncGroup(Utils.toArray(ConsumerProtocol.serializeAssignment(assignment)));
+    byte[] payload = Utils.toArray(ConsumerProtocol.serializeAssignment(assignment));
+    classicMember.syncGroup(payload);
     assertThat(classicMember.sendHeartbeat()).isEqualTo(Errors.NONE);
+    if (joinsDuringRebalance) {
+      classicMember.joinGroup();
+    }
 
     TestMember nativeMember = cluster.addMember(TOPIC);
-    cluster.runUntil(
-        () -> nativeMember.refusal != null || !nativeMember.assignment.memberId().isEmpty());
+    if (joinsDuringRebalance) {
+      cluster.simulator.runFor(Duration.ofSeconds(2));
+      assertThat(classicMember.syncGroup(payload).assignment()).isEqualTo(payload);
+    }
+    cluster.simulator.runFor(Duration.ofSeconds(3));
 
-    assertAll(() -> assertThat(nativeMember.refusal).isNull());
+    assertThat(nativeMember.refusal).isNull();
+    assertThat(nativeMember.getRanges()).as("ranges before their revocation").isEmpty();
+    assertThat(classicMember.sendHeartbeat()).isEqualTo(Errors.REBALANCE_IN_PROGRESS);
+    classicMember.joinGroup();
+    classicMember.syncGroup(new byte[0]);
+    nativeMember.awaitRangeCount(1);
   }
 
   /** sarama 1.22 commits with version 1 unless {@code Consumer.Offsets.Retention} is set. */
