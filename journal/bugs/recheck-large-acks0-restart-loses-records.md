@@ -1,6 +1,6 @@
 # A graceful restart can still lose `acks=0` records of many wide producers
 
-**Status:** fixed for the closes at memory limits. A smaller loss, without a closed connection, is open.
+**Status:** fixed. The smaller loss, without a warning, has [its own entry](acks0-uncommitted-batches-dropped.md).
 
 **Found by:** the second model-run check of the memory fixes.
 
@@ -11,7 +11,6 @@
 peer closes (`EPOLLRDHUP`), although reading is paused. Each paused connection also retained a read of up to 256 KiB.
 With 100 producers, records of 4,000 bytes and `request.memory.bytes=8MiB`, 13 evictions lost 4,459 of 180,000 records. That run lost 445 more without a warning, 6 to 17
 per producer. That is less than a request, and two overloaded leaders had closed their link to a follower.
-Probably batches in flight got an unknown outcome, which `RetryQueue` does not retry without a producer id. That is not confirmed.
 
 **Fix:** `FrameGate` reserves memory at the length prefix of a frame above 256 KiB, in arrival order, and leaves the frame in the socket until then. A connection
 with `acks=0` does not subscribe to `EPOLLRDHUP`. Reads shrink to 8 KiB above half of the limit on connection buffers. A broker now logs the cause when it drops a batch.

@@ -11,6 +11,15 @@ public interface AppendListener {
   void onAppendFailed(int tag, Failure failure);
 
   /**
+   * The result of a batch that the leader has written at {@code baseOffset} of the segment with
+   * {@code epoch}, and will not commit. It is stored if and only if that segment's seal includes
+   * it.
+   */
+  default void onAppendUncommitted(int tag, int epoch, long baseOffset, Failure failure) {
+    onAppendFailed(tag, failure);
+  }
+
+  /**
    * Called before the first batch of a producer's higher epoch is stored, or refused for a quota or
    * the topic's config. Returning false withdraws the append, which then gets no result.
    */

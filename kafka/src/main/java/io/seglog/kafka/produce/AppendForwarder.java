@@ -133,6 +133,7 @@ public final class AppendForwarder {
                 .setTopicLow(key.getTopicLow())
                 .setIndex(key.getIndex())
                 .setIsOldest(isOldest)
+                .setAwaitsSeal(true)
                 .build(),
             batch,
             TIMEOUT_NANOS,
@@ -166,6 +167,16 @@ public final class AppendForwarder {
           public void onAppendCommitted(int tag, long baseOffset, LeaderRange range) {
             call.sendResponse(
                 response.setBaseOffset(baseOffset).setStartOffset(range.getStartOffset()).build());
+          }
+
+          @Override
+          public void onAppendUncommitted(int tag, int epoch, long baseOffset, Failure failure) {
+            if (request.getAwaitsSeal()) {
+              call.sendResponse(
+                  response.setBaseOffset(baseOffset).setUncommittedEpoch(epoch).build());
+            } else {
+              call.sendFailure(failure);
+            }
           }
 
           @Override

@@ -12,12 +12,18 @@ import io.seglog.protocol.Result;
 import io.seglog.protocol.message.ErrorCode;
 import io.seglog.protocol.message.Failure;
 import io.seglog.protocol.message.ForwardedAppend;
+import io.seglog.protocol.message.ListSegments;
+import io.seglog.protocol.message.Operation;
+import io.seglog.protocol.message.OperationResult;
 import io.seglog.protocol.message.Route;
+import io.seglog.protocol.message.SegmentPage;
 import io.seglog.replication.AppendListener;
 import io.seglog.replication.BatchOrder;
 import io.seglog.replication.LeaderRange;
 import java.util.List;
 import java.util.NavigableMap;
+import java.util.Objects;
+import java.util.OptionalLong;
 import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
@@ -26,7 +32,8 @@ import org.jspecify.annotations.Nullable;
  * The incomplete batches of one range in an {@link AppendForwarder}.
  *
  * <p>After a refusal, batches are sent in rounds. A round starts once none is in flight, and sends
- * all that wait to one broker in arrival order, so that no batch overtakes a redirected one.
+ * all that wait to one broker in arrival order, so that no batch overtakes a redirected one. While
+ * a batch without a producer id awaits the seal of its segment, a round only reads the segments.
  */
 final class RetryQueue {
   private static final long RETRY_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(20);
@@ -39,6 +46,13 @@ final class RetryQueue {
 
   private static final Failure PREDECESSOR_MISSING =
       Failures.createOverloaded("the batch waits for an earlier one of its producer", 0);
+
+  private static final Failure NOT_COMMITTED =
+      Failures.create(ErrorCode.OUTCOME_UNKNOWN, "the leader did not commit the batch");
+
+  private static final long LIST_TIMEOUT_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
+  private static final long LIST_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(200);
+  private static final int LISTED_SEGMENT_COUNT = 2;
 
   private final AdapterContext context;
   private final AppendForwarder forwarder;
@@ -58,11 +72,13 @@ final class RetryQueue {
   private boolean routeAdvanced;
 
   private boolean roundScheduled;
+  private long nextListNanos;
 
   RetryQueue(AdapterContext context, AppendForwarder forwarder, RangeId rangeId) {
     this.context = context;
     this.forwarder = forwarder;
     this.rangeId = rangeId;
+    nextListNanos = context.getNanoTime();
   }
 
   void addBatch(BatchView batch, AppendGroup group, int tag) {
@@ -96,15 +112,52 @@ final class RetryQueue {
   }
 
   private void startRound() {
-    List<RetriedAppend> appends = List.copyOf(waitingAppendsByIndex.values());
-    waitingAppendsByIndex.clear();
     roundScheduled = false;
     routeAdvanced = false;
+    OptionalLong uncommittedOffset =
+        waitingAppendsByIndex.values().stream()
+            .map(append -> append.uncommitted)
+            .filter(Objects::nonNull)
+            .mapToLong(UncommittedBatch::baseOffset)
+            .min();
+    if (uncommittedOffset.isPresent()) {
+      readSeals(uncommittedOffset.getAsLong());
+      return;
+    }
+    List<RetriedAppend> appends = List.copyOf(waitingAppendsByIndex.values());
+    waitingAppendsByIndex.clear();
     Route target = route;
     // The extra count keeps inline results from ending the round early.
     inFlightCount = appends.size() + 1;
     appends.forEach(append -> append.sendBatch(target));
     completeAttempt();
+  }
+
+  private void readSeals(long fromOffset) {
+    inFlightCount = 1;
+    if (context.getNanoTime() - nextListNanos < 0) {
+      completeAttempt();
+      return;
+    }
+    nextListNanos = context.getNanoTime() + LIST_INTERVAL_NANOS;
+    // As an append would, this starts the recovery of a segment that no broker is sealing.
+    context.localLoop().leaders().loadRange(rangeId, _ -> {});
+    var request =
+        ListSegments.newBuilder()
+            .setRange(rangeId.toKey())
+            .setFromOffset(fromOffset)
+            .setLimit(LISTED_SEGMENT_COUNT);
+    context
+        .getMetadata()
+        .submitOperation(
+            Operation.newBuilder().setListSegments(request).build(),
+            LIST_TIMEOUT_NANOS,
+            result -> {
+              for (RetriedAppend append : List.copyOf(waitingAppendsByIndex.values())) {
+                append.resolveOutcome(result.map(OperationResult::getSegmentPage));
+              }
+              completeAttempt();
+            });
   }
 
   private void recordRefusal(Failure failure, boolean isLocal) {
@@ -134,6 +187,9 @@ final class RetryQueue {
 
     /** Whether the attempts from now on may skip the sequence numbers that the leader lacks. */
     private boolean skipsGap;
+
+    /** Set while the outcome of the last attempt depends on a seal. */
+    private @Nullable UncommittedBatch uncommitted;
 
     RetriedAppend(BatchView batch, AppendGroup group, int tag) {
       this.group = group;
@@ -205,6 +261,42 @@ final class RetryQueue {
       handleFailure(failure, /* isLocal= */ true);
     }
 
+    @Override
+    public void onAppendUncommitted(int tag, int epoch, long baseOffset, Failure failure) {
+      awaitSeal(new UncommittedBatch(epoch, baseOffset), /* isLocal= */ true);
+    }
+
+    /**
+     * Completes a waiting batch that a seal includes, and frees one that it excludes to be sent.
+     */
+    void resolveOutcome(Result<SegmentPage> result) {
+      UncommittedBatch batch = uncommitted;
+      if (batch == null) {
+        return;
+      }
+      if (result.isFailure()) {
+        // The next attempt reports a deleted topic.
+        uncommitted = result.hasErrorCode(ErrorCode.UNKNOWN_TOPIC) ? null : batch;
+        return;
+      }
+      switch (batch.findOutcome(result.getValue())) {
+        case STORED -> {
+          waitingAppendsByIndex.remove(index);
+          reportCommit(
+              ForwardedAppend.newBuilder()
+                  .setBaseOffset(batch.baseOffset())
+                  .setStartOffset(result.getValue().getStartOffset())
+                  .build());
+        }
+        case NOT_STORED -> uncommitted = null;
+        case UNKNOWN -> {
+          waitingAppendsByIndex.remove(index);
+          reportFailure(NOT_COMMITTED);
+        }
+        case PENDING -> {}
+      }
+    }
+
     void sendBatch(@Nullable Route target) {
       int localId = context.getMembership().getLocalMember().info().getBrokerId();
       if (target == null || target.getLeaderId() == localId) {
@@ -239,7 +331,7 @@ final class RetryQueue {
         current.onAppendFailed(tag, cause);
       } else if (expired || !mayAwaitSegment(tag)) {
         waitingAppendsByIndex.remove(index);
-        reportFailure(cause);
+        reportFailure(uncommitted == null ? cause : NOT_COMMITTED);
       }
     }
 
@@ -257,12 +349,34 @@ final class RetryQueue {
         }
         return;
       }
+      ForwardedAppend response = result.getValue();
+      if (response.hasUncommittedEpoch()) {
+        if (response.hasAppendTimeMillis()) {
+          onAppendTime(tag, response.getAppendTimeMillis());
+        }
+        awaitSeal(
+            new UncommittedBatch(response.getUncommittedEpoch(), response.getBaseOffset()),
+            /* isLocal= */ false);
+      } else {
+        reportCommit(response);
+        completeAttempt();
+      }
+    }
+
+    /** The leader recognizes the retry of an idempotent batch, which therefore need not wait. */
+    private void awaitSeal(UncommittedBatch batch, boolean isLocal) {
+      uncommitted = isIdempotent ? null : batch;
+      recordRefusal(NOT_COMMITTED, isLocal);
+      waitingAppendsByIndex.put(index, this);
+      completeAttempt();
+    }
+
+    private void reportCommit(ForwardedAppend result) {
       if (group == null) {
         forwarder.releaseBytes(bytes.capacity());
       } else {
-        group.onAppendForwarded(tag, result.getValue());
+        group.onAppendForwarded(tag, result);
       }
-      completeAttempt();
     }
 
     /** Takes over the resend that a gap in the sequence requires of other producers. */

@@ -20,6 +20,7 @@ import org.apache.kafka.common.record.internal.SimpleRecord;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 import org.opentest4j.MultipleFailuresError;
@@ -99,6 +100,51 @@ class KafkaForwardingTest {
     fixture.runSeconds(6);
     setOthersPaused(false);
     requireAllStoredInOrder();
+  }
+
+  /**
+   * If only the followers' acknowledgements are lost, a recovery can seal the segment with batches
+   * that the leader has not committed.
+   */
+  @ParameterizedTest
+  @CsvSource({"false, false", "false, true", "true, false", "true, true"})
+  void storesUncommittedBatchesWithoutAcknowledgementsOnce(
+      boolean isForwarded, boolean reachesFollowers) {
+    sendValue(0, false);
+    fixture.runSeconds(1);
+    if (isForwarded) {
+      connection = topic.connectTo(findUnusedBroker(), "unnamed");
+      sendValue(0, false);
+    }
+    // The stall ends the broker's output, at which this client would stop sending.
+    connection.pauseReading();
+    List<SimulatedBroker> followers = fixture.listActiveReplicas().subList(1, 3);
+    for (int index = 0; index < 600; index++) {
+      if (index == 10) {
+        followers.forEach(follower -> fixture.blockLink(follower, leader));
+        if (!reachesFollowers) {
+          followers.forEach(follower -> fixture.blockLink(leader, follower));
+        }
+      } else if (index == 400) {
+        fixture.simulator.getNetwork().healPartitions();
+      }
+      sendValue(0, false);
+      fixture.simulator.runFor(Duration.ofMillis(10));
+    }
+    requireAllStoredInOrder();
+  }
+
+  /** Only a producer id would make a second attempt safe. */
+  @Test
+  void endsConnectionIfForwardedBatchWithoutAcknowledgementsGetsNoResponse() {
+    sendValue(0, false);
+    fixture.runSeconds(1);
+    connection = topic.connectTo(findUnusedBroker(), "unnamed");
+    sendValue(-1, false);
+    KafkaTopicProbe.awaitResult(connection);
+    ClusterFixture.setPaused(List.of(leader), true);
+    sendValue(0, false);
+    assertThat(connection.awaitResponse()).as("the end of the connection").isEmpty();
   }
 
   @Test
