@@ -94,7 +94,13 @@ record LossVerifier(Membership membership, BrokerCaller caller) {
       BrokerIdentity storage, BrokerIdentity process, Liveness liveness, BrokerLoad load) {
     return process.getStorageId() == storage.getStorageId()
         && liveness == Liveness.ALIVE
-        && !load.getRefusesSegments();
+        && !isDiskDown(load);
+  }
+
+  /** A failed Raft journal, and any failure in an earlier release, only refuse segments. */
+  private static boolean isDiskDown(BrokerLoad load) {
+    return load.getStorageDown()
+        || (load.getRefusesSegments() && !load.getDiskFull() && !load.getMemoryExhausted());
   }
 
   private static Result<Empty> createRunningResult(int brokerId) {

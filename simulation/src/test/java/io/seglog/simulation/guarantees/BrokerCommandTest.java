@@ -208,6 +208,18 @@ class BrokerCommandTest {
     assertThat(isLost(storage)).isFalse();
   }
 
+  @Test
+  void refusesToDeclareRunningBrokerLostWhoseDiskIsFull() {
+    BrokerIdentity storage = getMember(target).identity();
+    target.getMachine().getDisk().setFull(true);
+    fixture.waitUntil(() -> getMember(target).load().getDiskFull());
+    fixture.runSeconds(5);
+
+    assertThat(callAction(fixture.admin, DECLARE_LOST)).matches(Result::isFailure);
+
+    assertThat(isLost(storage)).isFalse();
+  }
+
   private void completeAction(Action action) {
     fixture.waitUntil(() -> {
       Result<ManageBrokerResponse> result = callAction(fixture.admin, action);
