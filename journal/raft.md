@@ -28,6 +28,7 @@ the module. All seven cases are scripted tests.
    a candidate. The committed entry makes that candidate's log too short.
 4. Votes and responses are bound to the requester's incarnation, because a rolled-back candidate reuses a term.
 5. A member is a broker id and a storage id. An empty disk is a new learner, and its former identity is lost.
+6. Only the incarnation of a member's last `Rejoin` is `RECOVERED`. A paused process can [outlive a restored copy](bugs/operator5-superseded-process-resumes.md) of itself.
 
 Safety needs rolled-back and lost members to be a minority of each configuration. The price: if two of three voters fail and only one
 returns, the shard waits for the other or for `declare-lost`. Two additions narrow what happens beyond that assumption:

@@ -188,13 +188,14 @@ public final class Leader {
     }
   }
 
-  void handleResponse(MemberId sender, RaftMessage response) {
+  /** A Rejoin entry is due only once the sender's own {@code reportedState} is not recovered. */
+  void handleResponse(MemberId sender, RaftMessage response, RecoveryState reportedState) {
     Replicator replicator = replicatorsByMember.get(sender);
     if (replicator == null) {
       return;
     }
     replicator.handleResponse(response);
-    if (transferTarget == null && replicator.claimRejoinEntry(response)) {
+    if (transferTarget == null && replicator.claimRejoinEntry(reportedState)) {
       appendRejoin(sender, response.getIncarnation());
     }
   }

@@ -6,6 +6,7 @@ import io.seglog.protocol.message.raft.MemberId;
 import io.seglog.protocol.message.raft.RaftEntry;
 import io.seglog.protocol.message.raft.RaftMessage;
 import io.seglog.protocol.message.raft.RecoveryState;
+import io.seglog.protocol.message.raft.Rejoin;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
@@ -72,6 +73,15 @@ final class LocalMember {
 
   void skipRecovery() {
     rejoined = true;
+    committedRejoinIndex = 0;
+  }
+
+  /** Another process may have voted or acknowledged as this member, on a copy of its disk. */
+  void restartRecoveryIfSuperseded() {
+    if (log.rejoins.hasOtherIncarnationAfter(id, incarnation, committedRejoinIndex)) {
+      rejoined = false;
+      committedRejoinIndex = Long.MAX_VALUE;
+    }
   }
 
   /** Returns the quorum rule of the newest configuration. */
@@ -104,7 +114,8 @@ final class LocalMember {
       appliedIndex++;
       RaftEntry entry = log.getEntry(appliedIndex);
       if (entry.getRejoin().getIncarnation() == incarnation
-          && entry.getRejoin().getMember().equals(id)) {
+          && entry.getRejoin().getMember().equals(id)
+          && !log.rejoins.hasOtherIncarnationAfter(id, incarnation, appliedIndex)) {
         committedRejoinIndex = Math.min(committedRejoinIndex, appliedIndex);
       }
       driver.applyEntry(appliedIndex, entry);
@@ -124,8 +135,9 @@ final class LocalMember {
     }
     LogPosition position = log.getPosition(appliedIndex);
     Configuration configuration = log.getConfigurationAt(appliedIndex);
+    List<Rejoin> rejoins = log.rejoins.listRejoinsAt(appliedIndex, configuration);
     driver.encodeSnapshot(chunks -> {
-      var snapshot = new RaftSnapshot(position, configuration, chunks);
+      var snapshot = new RaftSnapshot(position, configuration, rejoins, chunks);
       List<Consumer<RaftSnapshot>> callbacks = List.copyOf(snapshotCallbacks);
       snapshotCallbacks.clear();
       callbacks.forEach(waiter -> waiter.accept(snapshot));

@@ -36,7 +36,7 @@ final class PersistentState {
   PersistentState(RaftDriver driver, RaftLog log, StoredState stored) {
     this.driver = driver;
     this.log = log;
-    log.resetTo(stored.snapshot().lastPosition(), stored.snapshot().configuration());
+    log.resetTo(stored.snapshot());
     stored.checkpoint().getEntriesList().forEach(log::appendEntry);
     hardState = stored.checkpoint().getHardState();
     durableHardState = hardState;
@@ -106,7 +106,7 @@ final class PersistentState {
   void installSnapshot(RaftSnapshot snapshot, long commitIndex) {
     writeSnapshot(snapshot);
     invalidateWritesAfter(commitIndex);
-    log.resetTo(snapshot.lastPosition(), snapshot.configuration());
+    log.resetTo(snapshot);
     writeRecord(log.createCheckpoint(hardState));
   }
 

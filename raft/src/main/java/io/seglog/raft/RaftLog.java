@@ -19,6 +19,8 @@ final class RaftLog {
   /** {@code cumulativeBytes} is the size of all entries up to and including this one. */
   private record Slot(RaftEntry entry, long cumulativeBytes) {}
 
+  final RejoinIndex rejoins = new RejoinIndex();
+
   private final List<Slot> slots = new ArrayList<>();
   private final NavigableMap<Long, Configuration> configurationsByIndex = new TreeMap<>();
   private LogPosition basePosition = LogPositions.ZERO;
@@ -93,12 +95,15 @@ final class RaftLog {
     slots.add(new Slot(entry, startBytes + entry.getSerializedSize() + ENTRY_OVERHEAD_BYTES));
     if (entry.hasConfiguration()) {
       configurationsByIndex.put(getLastIndex(), entry.getConfiguration());
+    } else if (entry.hasRejoin()) {
+      rejoins.addRejoin(getLastIndex(), entry.getRejoin());
     }
   }
 
   void truncateAfter(long index) {
     slots.subList(countSlotsThrough(index), slots.size()).clear();
     configurationsByIndex.tailMap(index, false).clear();
+    rejoins.truncateAfter(index);
   }
 
   /** Discards the entries through {@code index}, which becomes the base. */
@@ -106,6 +111,7 @@ final class RaftLog {
     LogPosition position = getPosition(index);
     baseCumulativeBytes = getCumulativeBytes(index);
     configurationsByIndex.headMap(configurationsByIndex.floorKey(index)).clear();
+    rejoins.compactThrough(index, getConfigurationAt(index));
     slots.subList(0, countSlotsThrough(index)).clear();
     basePosition = position;
   }
@@ -115,7 +121,14 @@ final class RaftLog {
     slots.clear();
     configurationsByIndex.clear();
     configurationsByIndex.put(position.getIndex(), configuration);
+    rejoins.clearRejoins();
     basePosition = position;
+  }
+
+  /** Discards all entries, and continues after {@code snapshot}. */
+  void resetTo(RaftSnapshot snapshot) {
+    resetTo(snapshot.lastPosition(), snapshot.configuration());
+    snapshot.rejoins().forEach(rejoin -> rejoins.addRejoin(snapshot.getLastIndex(), rejoin));
   }
 
   /** Returns a record that replaces all earlier records. */

@@ -176,8 +176,9 @@ public final class RaftNode {
     }
   }
 
-  public void handleMessage(MemberId sender, RaftMessage message) {
-    boolean isResponse = message.hasVoteResponse() || message.hasAppendResponse();
+  public void handleMessage(MemberId sender, RaftMessage received) {
+    boolean isResponse = received.hasVoteResponse() || received.hasAppendResponse();
+    RaftMessage message = isResponse ? limitRecoveryState(sender, received) : received;
     if ((isResponse && message.getRequesterIncarnation() != local.incarnation)
         || message.getRecoveryState() == RecoveryState.UNRECOGNIZED) {
       return;
@@ -206,7 +207,7 @@ public final class RaftNode {
       case APPEND_REQUEST -> handleAppendRequest(sender, message, isCurrentTerm);
       case APPEND_RESPONSE -> {
         if (isCurrentTerm && leader != null) {
-          leader.handleResponse(sender, message);
+          leader.handleResponse(sender, message, received.getRecoveryState());
         }
       }
       case TIMEOUT_NOW -> {
@@ -266,6 +267,14 @@ public final class RaftNode {
         : StoredState.createTombstone(local.storage.getHardState(), removalPosition);
   }
 
+  /** A superseded incarnation does not know that its disk is old until it has caught up. */
+  private RaftMessage limitRecoveryState(MemberId sender, RaftMessage response) {
+    return response.getRecoveryState() == RecoveryState.RECOVERED
+            && log.rejoins.isSuperseded(sender, response.getIncarnation())
+        ? response.toBuilder().setRecoveryState(RecoveryState.RECOVERING).build()
+        : response;
+  }
+
   private boolean hasLiveLeader() {
     return leader != null
         || (follower != null && follower.getSilentTicks() < RaftTimeouts.LEADER_STICKINESS_TICKS);
@@ -285,6 +294,7 @@ public final class RaftNode {
       follower = new Follower(local, sender, message.getIncarnation());
     }
     follower.handleRequest(message.getAppendRequest());
+    local.restartRecoveryIfSuperseded();
     election.onLeaderContact(sender);
   }
 

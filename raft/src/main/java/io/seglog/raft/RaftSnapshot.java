@@ -3,28 +3,38 @@ package io.seglog.raft;
 import com.google.protobuf.ByteString;
 import io.seglog.protocol.message.raft.Configuration;
 import io.seglog.protocol.message.raft.LogPosition;
+import io.seglog.protocol.message.raft.Rejoin;
 import io.seglog.protocol.message.raft.SnapshotHeader;
 import java.util.List;
 
-/** The application's state and the configuration after the entry at {@code lastPosition}. */
+/**
+ * The application's state, the configuration and each member's last Rejoin entry after the entry at
+ * {@code lastPosition}.
+ */
 public record RaftSnapshot(
-    LogPosition lastPosition, Configuration configuration, List<ByteString> chunks) {
+    LogPosition lastPosition,
+    Configuration configuration,
+    List<Rejoin> rejoins,
+    List<ByteString> chunks) {
   /** The state before the first entry. */
   public static final RaftSnapshot EMPTY =
-      new RaftSnapshot(LogPositions.ZERO, Configuration.getDefaultInstance(), List.of());
+      new RaftSnapshot(LogPositions.ZERO, Configuration.getDefaultInstance(), List.of(), List.of());
 
   public RaftSnapshot {
+    rejoins = List.copyOf(rejoins);
     chunks = List.copyOf(chunks);
   }
 
   public static RaftSnapshot fromHeader(SnapshotHeader header, List<ByteString> chunks) {
-    return new RaftSnapshot(header.getLastPosition(), header.getConfiguration(), chunks);
+    return new RaftSnapshot(
+        header.getLastPosition(), header.getConfiguration(), header.getRejoinsList(), chunks);
   }
 
   public SnapshotHeader toHeader() {
     return SnapshotHeader.newBuilder()
         .setLastPosition(lastPosition)
         .setConfiguration(configuration)
+        .addAllRejoins(rejoins)
         .setChunkCount(chunks.size())
         .build();
   }

@@ -51,7 +51,7 @@ public final class RecordReplay {
       log.compactThrough(snapshot.getLastIndex());
     } else {
       // A received snapshot became durable, and the record that discards the old log did not.
-      log.resetTo(snapshot.lastPosition(), snapshot.configuration());
+      log.resetTo(snapshot);
     }
     hardState = StoredState.raiseTerm(hardState, snapshot.lastPosition().getTerm());
     return new StoredState(log.createCheckpoint(hardState), snapshot);

@@ -87,11 +87,8 @@ final class Replicator {
    * Returns true once for each incarnation that is not recovered. It does so again after a
    * snapshot, which may have covered the first Rejoin entry.
    */
-  boolean claimRejoinEntry(RaftMessage response) {
-    boolean isDue =
-        !rejoinAppended
-            && response.getRecoveryState() != RecoveryState.RECOVERED
-            && !needsSnapshot();
+  boolean claimRejoinEntry(RecoveryState reportedState) {
+    boolean isDue = !rejoinAppended && reportedState != RecoveryState.RECOVERED && !needsSnapshot();
     rejoinAppended |= isDue;
     return isDue;
   }

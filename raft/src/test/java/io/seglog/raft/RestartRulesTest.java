@@ -6,6 +6,7 @@ import io.seglog.protocol.message.raft.AppendEntriesRequest;
 import io.seglog.protocol.message.raft.LogPosition;
 import io.seglog.protocol.message.raft.RaftMessage;
 import io.seglog.protocol.message.raft.RecoveryState;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -43,6 +44,57 @@ class RestartRulesTest {
     assertThat(group.replicateCommand('A', "AC", "conflicting")).isFalse();
     assertThat(deposedLeader.getConfirmedReadRound()).isLessThan(readRound);
     group.assertConvergence("ABC");
+  }
+
+  /** Weakened rule: a paused process stays recovered after a copy of its disk has rejoined. */
+  @ParameterizedTest
+  @ValueSource(chars = {'B', 'C'})
+  void supersededIncarnationElectsNoStaleCandidate(char candidate) {
+    var group = new TestGroup("ABC");
+    Runnable resumeOriginal = replaceCByCopy(group);
+    assertThat(group.replicateCommand('A', "AC", "acknowledged")).isTrue();
+
+    resumeOriginal.run();
+
+    assertThat(group.runElection(candidate, "BC")).isFalse();
+    group.assertNoLeaderIsElected("BC");
+    group.assertConvergence("ABC");
+  }
+
+  /** Weakened rule: a snapshot forgets which incarnations its Rejoin entries named. */
+  @Test
+  void snapshotIdentifiesSupersededIncarnation() {
+    var group = new TestGroup("ABCDE", TestGroup.SMALL_LOG_OPTIONS, 1);
+    Runnable resumeOriginal = replaceCByCopy(group);
+    group.commitCommands('A', "ABCDE", 100);
+    for (char name : "BD".toCharArray()) {
+      group.getMember(name).restartNode();
+      group.sendHeartbeats('A', "ABCDE");
+      assertThat(group.getNode(name).getRecoveryState()).isEqualTo(RecoveryState.RECOVERED);
+    }
+    assertThat(group.replicateCommand('A', "ACE", "acknowledged")).isTrue();
+
+    resumeOriginal.run();
+
+    group.assertNoLeaderIsElected("BCD");
+    group.assertConvergence("ABCDE");
+  }
+
+  /** Recovers a second process on a copy of C's disk, and returns what brings the first back. */
+  private static Runnable replaceCByCopy(TestGroup group) {
+    TestMember member = group.getMember('C');
+    RaftNode originalNode = member.node;
+    TestDisk originalDisk = member.disk;
+    List<String> originalEntries = List.copyOf(member.appliedEntries);
+    member.restartNode();
+    group.sendHeartbeats('A', "ABCDE");
+    assertThat(member.node.getRecoveryState()).isEqualTo(RecoveryState.RECOVERED);
+    return () -> {
+      member.node = originalNode;
+      member.disk = originalDisk;
+      member.appliedEntries.clear();
+      member.appliedEntries.addAll(originalEntries);
+    };
   }
 
   /** Weakened rule: there is no fallback quorum. */

@@ -140,10 +140,12 @@ final class BrokerStartup {
     var broker =
         new Broker(
             context, control, dataLoops, createKafkaListener(context, control, dataLoops, limiter));
-    InventoryAudit.startAudits(
-        dataLoops.stream().map(DataLoop::maintenance).toList(),
-        control.membership().getShardMap(),
-        context.isNewStorage());
+    InventoryAudit audit =
+        InventoryAudit.startAudits(
+            dataLoops.stream().map(DataLoop::maintenance).toList(),
+            control.membership().getShardMap(),
+            context.isNewStorage());
+    control.membership().setStorageCopyListener(audit::restartAudits);
     OperatorServices.startServices(broker);
     UsageServices.startServices(broker);
     LoadBalancer.startBalancing(broker);

@@ -70,6 +70,12 @@ public final class InventoryAudit {
   /** The comparison whose step {@code stepQueue} waits for. */
   private @Nullable Comparison awaitedComparison;
 
+  /** Null while an audit runs. */
+  private @Nullable Cancellable auditTimer;
+
+  /** The running audit began before {@link #restartAudits}, so another follows at once. */
+  private boolean isAuditOutdated;
+
   private boolean isQueueIdle = true;
   private long nextIntervalNanos;
 
@@ -90,7 +96,7 @@ public final class InventoryAudit {
   }
 
   /** {@code isNewStorage} says that this process formatted the disk, so no shard lists it yet. */
-  public static void startAudits(
+  public static InventoryAudit startAudits(
       List<ReplicaMaintenance> loops, ShardMap shardMap, boolean isNewStorage) {
     var audit = new InventoryAudit(loops, shardMap);
     if (isNewStorage) {
@@ -98,17 +104,41 @@ public final class InventoryAudit {
       audit.nextIntervalNanos = audit.intervalNanos;
     }
     audit.eventLoop.execute(isNewStorage ? audit::scheduleAudit : audit::startAudit);
+    return audit;
+  }
+
+  /** Discards the results of earlier audits, as a restart does. Thread-safe. */
+  public void restartAudits() {
+    eventLoop.execute(() -> {
+      setProgress(AuditProgress.NONE);
+      auditedShardIds.clear();
+      nextIntervalNanos = Math.min(intervalNanos, FIRST_INTERVAL_NANOS);
+      if (auditTimer == null) {
+        isAuditOutdated = true;
+      } else {
+        auditTimer.cancel();
+        startAudit();
+      }
+    });
   }
 
   private void scheduleAudit() {
+    if (isAuditOutdated) {
+      auditedShardIds.clear();
+      startAudit();
+      return;
+    }
     long delayNanos = nextIntervalNanos;
     nextIntervalNanos =
         Math.min(intervalNanos / INTERVAL_GROWTH_FACTOR, delayNanos) * INTERVAL_GROWTH_FACTOR;
-    eventLoop.schedule(
-        context.environment().random().nextLong(delayNanos / 2, delayNanos), this::startAudit);
+    auditTimer =
+        eventLoop.schedule(
+            context.environment().random().nextLong(delayNanos / 2, delayNanos), this::startAudit);
   }
 
   private void startAudit() {
+    auditTimer = null;
+    isAuditOutdated = false;
     if (shardMap.listShards().isEmpty()) {
       eventLoop.schedule(PAGE_DELAY_NANOS, this::startAudit);
       return;
@@ -148,7 +178,7 @@ public final class InventoryAudit {
 
   private void publishProgress() {
     AuditProgress previous = loops.getFirst().getAuditProgress();
-    if (!previous.complete()) {
+    if (!previous.complete() && !isAuditOutdated) {
       setProgress(
           comparisons.isEmpty()
               ? AuditProgress.COMPLETE

@@ -66,6 +66,30 @@ class ChangedAddressTest {
     assertThat(movedBrokers).singleElement().matches(Broker::isReady);
   }
 
+  /** The original lacks the segments that its restored copy stored meanwhile. */
+  @Test
+  void auditsPausedBrokerThatResumesAfterItsCopyHasRun() {
+    fixture.appendRecords(20);
+    SimulatedBroker original =
+        brokers.get((fixture.getShard(0).getLeaderId() + 1) % brokers.size());
+    ClusterFixture.setPaused(List.of(original), true);
+    SimulatedMachine newHost = fixture.simulator.addMachine("new-host");
+    startBroker(original, original.getMachine().getDisk().createSnapshot(), newHost);
+    fixture.runSeconds(30);
+    fixture.appendRecords(200);
+    fixture.runSeconds(30);
+    assertThat(fixture.getHealth().getCounts().getUnderReplicatedCount()).isZero();
+
+    newHost.cutPower();
+    ClusterFixture.setPaused(List.of(original), false);
+    fixture.runSeconds(30);
+
+    assertThat(ClusterFixture.getMetric(original, "storage_segments"))
+        .isGreaterThanOrEqualTo(fixture.listSealedSegments(original).size());
+    fixture.awaitHealth();
+    fixture.verifyRecords(ClusterFixture.TOPIC);
+  }
+
   @Test
   void refusesConnectionThatIsMeantForAnotherBroker() {
     RpcNode rpc = brokers.getFirst().findInstance().orElseThrow().controlLoop().rpc();

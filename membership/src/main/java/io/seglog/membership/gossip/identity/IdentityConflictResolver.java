@@ -47,6 +47,7 @@ public final class IdentityConflictResolver {
   private final LongAdder replacedStorageCount;
   private final LongAdder duplicateCount;
   private ReplacementGuard guard = (_, _) -> {};
+  private Runnable storageCopyListener = () -> {};
   private boolean localStorageKnown;
 
   public IdentityConflictResolver(
@@ -83,6 +84,10 @@ public final class IdentityConflictResolver {
     this.guard = guard;
   }
 
+  public void setStorageCopyListener(Runnable listener) {
+    storageCopyListener = listener;
+  }
+
   public boolean hasUnresolvedConflict() {
     return !unresolvedIncarnations.isEmpty() || isAwaitingReplacement();
   }
@@ -112,6 +117,12 @@ public final class IdentityConflictResolver {
         || predecessorStorageIds.contains(other.getIdentity().getStorageId())) {
       local.supersedeVersion(other.getVersion());
     } else if (!superseded && unresolvedIncarnations.add(other.getIdentity().getIncarnation())) {
+      if (local.hasJoined() && hasLocalStorage(other)) {
+        // The other process may have stored replicas, on a copy, since this one started.
+        storageCopyListener.run();
+        local.setLoad(
+            local.getEntry().member().load().toBuilder().setReplicasAudited(false).build());
+      }
       identifyListener(other, 0);
     }
   }
