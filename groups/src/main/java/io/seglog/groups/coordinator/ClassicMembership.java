@@ -109,6 +109,7 @@ public final class ClassicMembership {
             group.getMembers().setSubscription(response.memberId(), subscription);
             GroupMembers.MemberState member = group.getMembers().getMember(response.memberId());
             member.isUnvalidated = false;
+            member.joinBrokerId = group.getLocalBrokerId();
             member.needsUnmodifiedAssignment = ClassicPayloads.needsUnmodifiedAssignment(request);
             member.ownedTopics =
                 member.needsUnmodifiedAssignment ? ClassicPayloads.readOwnedTopics(request) : null;

@@ -82,6 +82,9 @@ final class GroupMembers {
     /** Null unless the member is a Kafka client that uses KIP-848. */
     @Nullable AssignmentHistory assignmentHistory;
 
+    /** The broker on which a classic member last joined, or null if that is unknown. */
+    @Nullable Integer joinBrokerId;
+
     long lastCommitSequence;
     final MemberCommitOrder commitOrder = new MemberCommitOrder();
 
@@ -201,6 +204,9 @@ final class GroupMembers {
       if (member.assignmentHistory != null) {
         snapshot.setHistory(member.assignmentHistory.takeSnapshot());
       }
+      if (member.joinBrokerId != null) {
+        snapshot.setJoinBrokerId(member.joinBrokerId);
+      }
       snapshots.add(snapshot.build());
     });
     return snapshots;
@@ -221,6 +227,7 @@ final class GroupMembers {
     member.needsUnmodifiedAssignment = snapshot.getNeedsUnmodifiedAssignment();
     member.isFenced = snapshot.getIsFenced();
     member.isUnvalidated = snapshot.getIsUnvalidated();
+    member.joinBrokerId = snapshot.hasJoinBrokerId() ? snapshot.getJoinBrokerId() : null;
     member.lastCommitSequence = snapshot.getLastCommitSequence();
     member.commitOrder.restoreCommitAge(snapshot.getCommitAgeNanos(), nowNanos);
     if (snapshot.hasHistory()) {

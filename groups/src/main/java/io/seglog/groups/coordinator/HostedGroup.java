@@ -121,6 +121,10 @@ public final class HostedGroup implements GroupStateMachine.Owner {
     return name;
   }
 
+  int getLocalBrokerId() {
+    return context.locator().membership().getLocalMember().getBrokerId();
+  }
+
   MemoryAccount getMemory() {
     return memory;
   }

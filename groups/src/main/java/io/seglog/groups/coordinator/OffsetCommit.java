@@ -51,6 +51,9 @@ record OffsetCommit(CoordinatorContext context, HostedGroup group, GroupCommitRe
         group.discardGroup();
         throw Errors.UNKNOWN_MEMBER_ID.exception("the member has not joined on this coordinator");
       }
+      if (request.getTicket().hasReceiverId()) {
+        checkReceiver(member, request.getTicket());
+      }
       if (sender.getSequence() < member.lastCommitSequence) {
         throw Errors.INVALID_REQUEST.exception(
             "commit sequence=%d must be at least %d"
@@ -63,6 +66,18 @@ record OffsetCommit(CoordinatorContext context, HostedGroup group, GroupCommitRe
             .getTopics()
             .estimateGrowthBytes(
                 request.getTopicsList().stream().map(TopicOffsets::getTopic).toList()));
+  }
+
+  /** A member can keep its generation when it joins on another broker. */
+  private void checkReceiver(GroupMembers.MemberState member, CommitTicket ticket) {
+    if (!context.isLocalTicket(ticket)) {
+      throw Errors.NOT_COORDINATOR.exception("the commit's ticket is of another coordinator");
+    }
+    if (member.joinBrokerId != null && member.joinBrokerId != ticket.getReceiverId()) {
+      throw Errors.REBALANCE_IN_PROGRESS.exception(
+          "the commit has receiverId=%d, but the member has joinBrokerId=%d"
+              .formatted(ticket.getReceiverId(), member.joinBrokerId));
+    }
   }
 
   private Result<Empty> admitMemberTicket() {

@@ -105,7 +105,15 @@ public record GroupApis(ApiRegistry registry, EventLoop connectionLoop, GroupSer
 
   private OffsetCommitHandler getCommitHandler(KafkaCall<?> call) {
     return new OffsetCommitHandler(
-        groups, getCommitSession(call), call.getConnection().getClientLibrary());
+        groups,
+        getCommitSession(call),
+        call.getConnection().getState(CommitForwarder.class, this::createCommitForwarder),
+        call.getConnection().getClientLibrary());
+  }
+
+  private CommitForwarder createCommitForwarder(KafkaConnection connection) {
+    return new CommitForwarder(
+        groups, connection.getStartNanos(), () -> connectionLoop.execute(connection::close));
   }
 
   private CommitSession getCommitSession(KafkaCall<?> call) {

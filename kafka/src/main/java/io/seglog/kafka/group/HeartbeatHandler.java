@@ -8,7 +8,6 @@ import io.seglog.protocol.message.ClassicHeartbeatResponse;
 import io.seglog.protocol.message.CommittingMember;
 import io.seglog.protocol.message.ErrorCode;
 import java.util.Optional;
-import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import org.apache.kafka.common.message.HeartbeatRequestData;
 import org.apache.kafka.common.message.HeartbeatResponseData;
@@ -18,12 +17,10 @@ import org.apache.kafka.common.requests.HeartbeatRequest;
 
 /**
  * The classic Heartbeat. sarama leaves its generation after {@code NOT_COORDINATOR}, so a former
- * coordinator forwards the heartbeats of unknown libraries. Their next commit finds the new one.
+ * coordinator forwards the heartbeats of unknown libraries. Their next commit finds the new one,
+ * unless {@link CommitForwarder} takes it.
  */
 record HeartbeatHandler(GroupService groups, ClientLibrary library, Runnable connectionCloser) {
-  private static final int MAX_RETRY_COUNT = 20;
-  private static final long RETRY_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
-
   void handleHeartbeat(HeartbeatRequest request, Consumer<Result<ApiMessage>> callback) {
     HeartbeatRequestData data = request.data();
     var heartbeat = ClassicHeartbeatRequest.newBuilder().setGroup(data.groupId());
@@ -34,7 +31,11 @@ record HeartbeatHandler(GroupService groups, ClientLibrary library, Runnable con
     if (library.handlesAllRetries()) {
       groups.getLocalCoordinator().handleClassicHeartbeat(heartbeat.build(), respond);
     } else {
-      forwardHeartbeat(heartbeat.build(), MAX_RETRY_COUNT, respond);
+      new CoordinatorRetries<ClassicHeartbeatResponse>(
+              groups.getEventLoop(),
+              done -> groups.sendClassicHeartbeat(heartbeat.build(), done),
+              result -> result.hasErrorCode(ErrorCode.NOT_COORDINATOR))
+          .sendRequest(respond);
     }
   }
 
@@ -57,25 +58,6 @@ record HeartbeatHandler(GroupService groups, ClientLibrary library, Runnable con
         || (hasOmittedRange && library == ClientLibrary.JAVA)) {
       connectionCloser.run();
     }
-  }
-
-  /** During a move, brokers disagree about the coordinator for a moment. */
-  private void forwardHeartbeat(
-      ClassicHeartbeatRequest request,
-      int retryCount,
-      Consumer<Result<ClassicHeartbeatResponse>> callback) {
-    groups.sendClassicHeartbeat(
-        request,
-        result -> {
-          if (result.hasErrorCode(ErrorCode.NOT_COORDINATOR) && retryCount > 0) {
-            groups
-                .getEventLoop()
-                .schedule(
-                    RETRY_DELAY_NANOS, () -> forwardHeartbeat(request, retryCount - 1, callback));
-          } else {
-            callback.accept(result);
-          }
-        });
   }
 
   private static short getErrorCode(Result<ClassicHeartbeatResponse> result) {

@@ -33,7 +33,8 @@ import org.apache.kafka.common.requests.OffsetCommitRequest;
 import org.apache.kafka.common.requests.OffsetDeleteRequest;
 
 /** OffsetCommit, and OffsetDelete, which is a commit of absent offsets. */
-record OffsetCommitHandler(GroupService groups, CommitSession session, ClientLibrary library) {
+record OffsetCommitHandler(
+    GroupService groups, CommitSession session, CommitForwarder forwarder, ClientLibrary library) {
   void commitOffsets(OffsetCommitRequest request, Consumer<Result<ApiMessage>> callback) {
     OffsetCommitRequestData data = request.data();
     var commit =
@@ -56,9 +57,13 @@ record OffsetCommitHandler(GroupService groups, CommitSession session, ClientLib
                   .map(OffsetCommitHandler::toOffset)
                   .toList());
     }
-    session.commitOffsets(
-        commit,
-        result -> callback.accept(result.map(outcome -> createCommitResponse(data, outcome))));
+    Consumer<Result<GroupOffsetsResponse>> respond =
+        result -> callback.accept(result.map(outcome -> createCommitResponse(data, outcome)));
+    if (commit.hasMember() && CommitForwarder.matchesRequest(library, request.version())) {
+      forwarder.commitOffsets(commit.build(), respond);
+    } else {
+      session.commitOffsets(commit, respond);
+    }
   }
 
   /** The offsets of an available topic can be deleted even if the group's existence is unknown. */

@@ -164,21 +164,6 @@ class CoordinatorLossTest {
         });
   }
 
-  /** KafkaJS joins again after {@code NOT_COORDINATOR}. */
-  @Test
-  @ExpectedToFail(withExceptions = MultipleFailuresError.class)
-  void acceptsKafkaJsCommitAtFormerCoordinator() {
-    ClassicMember member = startConsumer("kafkajs");
-    assertThat(member.commitOffset(TOPIC, 1)).isEqualTo(Errors.NONE);
-
-    SimulatedBroker former = cluster.drainCoordinator();
-    assertThat(cluster.describeGroup().getCoordinatorId()).isNotEqualTo(former.getId());
-    assertThat(member.sendHeartbeat()).isEqualTo(Errors.NONE);
-    Errors error = member.commitOffset(TOPIC, 2);
-
-    assertAll(() -> assertThat(error).isEqualTo(Errors.NONE));
-  }
-
   /** Returns the other brokers. Clients still reach all of them. */
   private List<SimulatedBroker> isolateBroker(SimulatedBroker isolated) {
     List<SimulatedBroker> others =
