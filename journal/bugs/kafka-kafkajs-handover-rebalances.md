@@ -1,6 +1,7 @@
 # A graceful restart of its coordinator rebalances a KafkaJS group
 
-**Status:** open.
+**Status:** fixed for a restart, a drain and an added broker. A decommission, or a stop that outlasts the client's retries, still rebalances the group: KafkaJS
+looks for a coordinator only when it joins, so no response can move a member otherwise.
 
 **Found by:** the model-run kafka check.
 
@@ -9,10 +10,15 @@
 **Cause:** KafkaJS treats `NOT_COORDINATOR` as a rebalance. The former coordinator forwards the heartbeats of unknown libraries, but not their commits. sarama
 1.22 needs that very error to find the new coordinator, so a fix must tell them apart.
 
-**Fix:** None yet.
+**Fix:** `CommitForwarder` passes a member's commits to the coordinator if an unnamed library sends OffsetCommit version 5, as KafkaJS does and sarama does not.
+Delayed commits stay fenced. The receiving broker orders the member's connections, each commit has its own ticket, and the coordinator accepts only the broker on
+which the member last joined. A decommissioning broker makes the member join again at once.
 
-**Failed attempts:** None; not attempted yet.
+**Failed attempts:** A prototype forwarded without tickets, and would have let a delayed commit overwrite a later one. With the broker down for 90 s, its members
+restarted after about 40 s.
 
-**Cost:** None.
+**Cost:** Two round trips between brokers per commit, one commit at a time, until the member next joins. While its broker is down, a member commits nothing and reads
+in bursts. With 20 s of downtime, the longest pause was 7.3 s, where the rebalance had taken 3.0 s and repeated 6 records.
 
-**Test:** `CoordinatorLossTest.acceptsKafkaJsCommitAtFormerCoordinator` is marked as expected to fail. It moves the coordinator by a drain.
+**Test:** `ForwardedCommitTest`, of which four cases failed without the fix. In the original reproduction, no member joins again and no record is repeated. In a
+rolling restart of all three brokers, one member joined again once, instead of both twice.
