@@ -18,3 +18,4 @@ does not count, so a backlog in the socket buffers is read first. The removal st
 Only a write error makes it leave, so no broker can avoid that.
 
 **Test:** `KafkaForwardingTest.completesDecommissionWhileProducerIgnoresEndOfStream` failed without the fix. The original reproduction passes.
+`KafkaForwardingTest.storesLastBatchOfProducerThatIgnoresEndOfStream` shows the loss at the close, and is expected to fail: only a failed write tells such a producer of it.

@@ -19,3 +19,4 @@ in the responses to OffsetDelete and DeleteRecords, go into presized tables, whi
 refused, and must be split.
 
 **Test:** `RequestBackpressureTest.answersRequestsWithSequentialKeys` fails without the fix. `RequestCostTest` and the reproduction of the original hang pass.
+`RequestScannerTest.acceptsCreatePartitionsWithManyHexadecimalNames` shows the refusal that remains, and is expected to fail. Its fix needs a decoder for each such API.

@@ -57,6 +57,10 @@ public final class BatchView {
     return PREFIX_SIZE_BYTES + buffer.getInt(startIndex + LENGTH_INDEX);
   }
 
+  public void setSizeBytes(int sizeBytes) {
+    buffer.setInt(startIndex + LENGTH_INDEX, sizeBytes - PREFIX_SIZE_BYTES);
+  }
+
   public long getBaseOffset() {
     return buffer.getLong(startIndex);
   }

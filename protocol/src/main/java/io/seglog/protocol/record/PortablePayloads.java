@@ -6,8 +6,10 @@ import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufInputStream;
 import io.netty.buffer.ByteBufUtil;
 import io.seglog.protocol.Frames;
+import io.seglog.protocol.MalformedDataException;
 import java.io.IOException;
 import java.io.InputStream;
+import java.io.OutputStream;
 import java.util.zip.GZIPInputStream;
 
 /**
@@ -16,6 +18,7 @@ import java.util.zip.GZIPInputStream;
  * records without an error.
  */
 final class PortablePayloads {
+  private static final int GZIP_DEFLATE_PREFIX = 0x1f8b08;
   private static final int SNAPPY_VERSION = 1;
 
   private static final int LZ4_MAGIC = 0x184d2204;
@@ -28,12 +31,47 @@ final class PortablePayloads {
 
   /** As {@link Compression#openDecompressor}. For gzip, the last read reports a violation. */
   static InputStream openDecompressor(Compression compression, ByteBuf payload) throws IOException {
+    if (compression == Compression.GZIP) {
+      return new GzipMemberStream(payload.slice());
+    }
+    checkFraming(compression, payload);
+    return compression.openDecompressor(payload);
+  }
+
+  /** Decompresses only a gzip payload that contains the first bytes of a second member. */
+  static boolean hasOneFrame(Compression compression, ByteBuf payload) {
+    try {
+      checkFraming(compression, payload);
+      if (compression == Compression.GZIP && containsLaterGzipHeader(payload)) {
+        try (var member = new GzipMemberStream(payload.slice())) {
+          member.transferTo(OutputStream.nullOutputStream());
+        }
+      }
+      return true;
+    } catch (IOException | MalformedDataException _) {
+      return false;
+    }
+  }
+
+  private static boolean containsLaterGzipHeader(ByteBuf payload) {
+    int endIndex = payload.writerIndex() - Short.BYTES;
+    for (int index = payload.readerIndex() + 1; index < endIndex; index++) {
+      index = payload.indexOf(index, endIndex, (byte) (GZIP_DEFLATE_PREFIX >> Short.SIZE));
+      if (index < 0) {
+        return false;
+      }
+      if (payload.getUnsignedMedium(index) == GZIP_DEFLATE_PREFIX) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  /** Only decompression finds the end of a gzip member. */
+  private static void checkFraming(Compression compression, ByteBuf payload) throws IOException {
     try {
       switch (compression) {
-        case NONE -> {}
-        case GZIP -> {
-          return new GzipMemberStream(payload.slice());
-        }
+        case NONE, GZIP -> {}
         case SNAPPY -> checkSnappyStream(payload.slice());
         case LZ4 -> checkLz4Frame(payload.slice());
         case ZSTD -> ZstdFrames.checkFrame(payload);
@@ -41,7 +79,6 @@ final class PortablePayloads {
     } catch (LinkageError e) {
       throw new CodecUnavailableException(compression, e);
     }
-    return compression.openDecompressor(payload);
   }
 
   /** A raw block has no framing, and its decoder refuses trailing bytes. */

@@ -46,6 +46,25 @@ class PortablePayloadsTest {
   }
 
   @ParameterizedTest
+  @EnumSource(names = {"GZIP", "SNAPPY", "ZSTD"})
+  void encodesStoredFramesAsOneUnlessBatchIsDamaged(Compression compression) {
+    for (int index = 0; index <= records.readableBytes(); index++) {
+      ByteBuf stored = createBatch(compression, compressInTwoFrames(compression, index));
+      assertThat(PortableBatchEncoder.encodeBatches(stored))
+          .isEqualTo(createBatch(compression, compression.compressBytes(records.slice())));
+      stored.setByte(BatchView.HEADER_SIZE_BYTES - 1, -1);
+      assertThat(PortableBatchEncoder.encodeBatches(stored)).isNull();
+    }
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void leavesPortableBatchUnchanged(Compression compression) {
+    ByteBuf stored = createBatch(compression, compression.compressBytes(records));
+    assertThat(PortableBatchEncoder.encodeBatches(stored)).isNull();
+  }
+
+  @ParameterizedTest
   @EnumSource(mode = EnumSource.Mode.EXCLUDE, names = "NONE")
   void refusesTrailingBytes(Compression compression) {
     assertThat(validatePayload(compression, compression.compressBytes(records.slice()))).isNull();

@@ -188,6 +188,23 @@ class KafkaForwardingTest {
     assertThat(topic.storedValues.subList(0, earlyValues.size())).isEqualTo(earlyValues);
   }
 
+  /** Such a producer learns of the close only from a failed write, after the one that is lost. */
+  @Test
+  @ExpectedToFail(withExceptions = MultipleFailuresError.class)
+  void storesLastBatchOfProducerThatIgnoresEndOfStream() {
+    sendValue(0, false);
+    fixture.runSeconds(1);
+    SimulatedBroker forwarder = findUnusedBroker();
+    connection = topic.connectTo(forwarder, "unnamed");
+    connection.pauseReading();
+    sendValuesForSeconds(1);
+    fixture.decommissionBroker(forwarder);
+    sendValue(0, false);
+    fixture.runSeconds(5);
+
+    assertAll(() -> assertThat(topic.storedValues).isEqualTo(sentValues));
+  }
+
   @Test
   @ExpectedToFail(withExceptions = MultipleFailuresError.class)
   void keepsOrderOfProducerWithoutAcknowledgementsThatChangesBrokers() {
