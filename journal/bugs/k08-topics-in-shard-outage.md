@@ -19,6 +19,9 @@ return them as current. [kafka-shard-outages.md](../kafka-shard-outages.md) has 
 In the test, the remaining replica receives the same messages as if the other voters had lost power before the change. Any rule that withholds the old
 count therefore withholds the routes after every power loss of a majority.
 
+Making an increase wait for every voter would keep all replicas current, but one failed voter would then block it, and a broker's cached routes could still
+be old. Gossiping the change before its acknowledgement only shortens the interval: a broker that is cut off with the lagging replica learns nothing.
+
 **Cost:** None.
 
 **Test:** `StaleRouteHintTest.givesNoOutdatedPartitionCountFromLaggingReplica` is expected to fail. The librdkafka report has no test.

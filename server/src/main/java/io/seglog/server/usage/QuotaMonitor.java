@@ -46,6 +46,11 @@ final class QuotaMonitor {
   private List<Integer> missingBrokerIds = List.of();
   private long resultStartNanos;
 
+  /**
+   * Such a result reports no quota as exceeded, so sending it would end other brokers' refusals.
+   */
+  private boolean firstResultUnconfirmed;
+
   /** The time from which this broker measures although it is not the first one. */
   private long takeoverNanos;
 
@@ -178,7 +183,7 @@ final class QuotaMonitor {
 
   private QuotaCheck createCheck() {
     var check = QuotaCheck.newBuilder().setSenderId(getBrokerId());
-    if (!estimatesByPrefix.isEmpty()) {
+    if (!estimatesByPrefix.isEmpty() && !firstResultUnconfirmed) {
       var exceeded = new TreeMap<String, Long>();
       var estimated = new TreeMap<String, Long>();
       estimatesByPrefix.forEach((prefix, estimate) -> {
@@ -223,7 +228,9 @@ final class QuotaMonitor {
             missingShardIds,
             unansweredIds.isEmpty() && missingShardIds.isEmpty(),
             2 * answeredIds.size() > members.size());
+    boolean firstResult = estimatesByPrefix.isEmpty();
     boolean unconfirmed = addSamples(tables, coverage);
+    firstResultUnconfirmed = firstResult && unconfirmed;
     peerBytesByPrefix =
         coverage.complete() ? Map.of() : UsageSums.indexStoredBytes(tables.getStoredEstimates());
     missingBrokerIds = tables.getMissingBrokerIdsList();
