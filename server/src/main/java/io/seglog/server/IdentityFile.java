@@ -87,7 +87,7 @@ final class IdentityFile {
             .filter(name -> !Quarantine.isUnrelatedEntry(name) && !name.equals(FILE_NAME + ".tmp"))
             .toList();
     for (String name : entries) {
-      if (!Quarantine.isLeftByMove(disk, name)) {
+      if (!Quarantine.isEmptyBrokerDirectory(disk, name) && !Quarantine.isLeftByMove(disk, name)) {
         throw new IOException(
             "data directory %s has no %s file and is not empty (it contains %s). %s"
                 .formatted(disk, FILE_NAME, name, RESET_INSTRUCTION));
@@ -102,7 +102,7 @@ final class IdentityFile {
   private static void requireMountedSubdirectories(Disk disk, StorageIdentity identity)
       throws IOException {
     for (String name : BrokerContext.listSubdirectories(identity.getDataLoopCount())) {
-      if (disk.exists(name) && disk.listDirectory(name).isEmpty()) {
+      if (Quarantine.isEmptyBrokerDirectory(disk, name)) {
         throw new IOException(
             "%s/%s is empty, although the broker has used it. Mount its volume. If that is lost, empty the whole data directory to join as a new disk."
                 .formatted(disk, name));

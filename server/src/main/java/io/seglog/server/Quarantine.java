@@ -170,11 +170,15 @@ final class Quarantine {
     }
   }
 
-  /** Returns whether a completed move had to leave this entry, which holds no current state. */
+  /** Returns whether a completed move had to leave this entry, which the broker did not write. */
   static boolean isLeftByMove(Disk disk, String name) throws IOException {
     return disk.listDirectory("").stream().anyMatch(DIRECTORY_NAME.asMatchPredicate())
-        && (!BROKER_ENTRY_NAME.matcher(name).matches()
-            || (disk.isDirectory(name) && listCurrentEntries(disk, name).isEmpty()));
+        && !BROKER_ENTRY_NAME.matcher(name).matches();
+  }
+
+  /** Returns whether this entry is a subdirectory of the broker without state, as a mount point. */
+  static boolean isEmptyBrokerDirectory(Disk disk, String name) throws IOException {
+    return isBrokerDirectory(disk, name) && listCurrentEntries(disk, name).isEmpty();
   }
 
   private static boolean isBrokerDirectory(Disk disk, String name) {

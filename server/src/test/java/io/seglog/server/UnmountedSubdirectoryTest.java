@@ -26,11 +26,21 @@ class UnmountedSubdirectoryTest {
   @TempDir Path root;
 
   @ParameterizedTest
+  @ValueSource(strings = {"raft", "segments-0"})
+  void formatsDirectoryThatHasOnlyEmptyMountPoint(String name) throws IOException {
+    try (var disk = new FileSystemDisk(root)) {
+      disk.createDirectory(name + "/lost+found");
+
+      assertThat(IdentityFile.loadIdentity(disk, NEW_IDENTITY)).isEqualTo(NEW_IDENTITY);
+    }
+  }
+
+  @ParameterizedTest
   @ValueSource(strings = {"raft", "segments-0", "segments-1"})
   void refusesEmptySubdirectoryOnceBrokerHasMetCluster(String name) throws IOException {
     try (var disk = new FileSystemDisk(root)) {
       IdentityFile.loadIdentity(disk, NEW_IDENTITY);
-      disk.createDirectory(name);
+      disk.createDirectory(name.equals("segments-1") ? name + "/lost+found" : name);
       assertThat(IdentityFile.loadIdentity(disk, NEW_IDENTITY)).isEqualTo(NEW_IDENTITY);
 
       IdentityFile.writeIdentity(disk, NEW_IDENTITY.toBuilder().setInitializationId(99).build());
