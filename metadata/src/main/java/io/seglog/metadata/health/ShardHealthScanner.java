@@ -114,6 +114,10 @@ public final class ShardHealthScanner {
     if (runningIds.size() < ReplicaSet.FULL_SIZE) {
       criticalBrokerIds.addAll(runningIds);
     }
+    if (runningIds.size() < ReplicaSet.FULL_SIZE - 1) {
+      // The recovery, or an unclean seal, also needs the replicas that have restarted.
+      criticalBrokerIds.addAll(listBrokerIds(replicas, classifier::isReadable));
+    }
     if (runningIds.size() == replicas.size() || classifier.isRunning(replicas.getFirst())) {
       return;
     }

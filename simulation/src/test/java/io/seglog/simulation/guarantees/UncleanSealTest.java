@@ -48,6 +48,21 @@ class UncleanSealTest {
   }
 
   @Test
+  void reportsRestartedSurvivorOfActiveSegmentAsUnsafeToStop() {
+    fixture.appendRecords(2);
+    fixture.runSeconds(1);
+    List<SimulatedBroker> replicas = fixture.listActiveReplicas();
+    replicas.subList(0, 2).forEach(SimulatedBroker::wipeDisk);
+    replicas.subList(0, 2).forEach(SimulatedBroker::startIfStopped);
+    fixture.runSeconds(120);
+
+    replicas.getLast().restartProcess();
+    fixture.runSeconds(60);
+
+    assertThat(fixture.getHealth().getStopBlockersMap()).containsKey(replicas.getLast().getId());
+  }
+
+  @Test
   void describesAndRepairsTheEmptySegmentOfAnUncleanSealAtOffsetZero() {
     fixture.appendRecords(1);
     List<BrokerIdentity> oldDisks = fixture.listSegments().getLast().getReplicasList();
