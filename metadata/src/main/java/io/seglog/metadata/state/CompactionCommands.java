@@ -110,7 +110,11 @@ final class CompactionCommands {
           .setTombstoneOffset(
               output.getHasTombstones() || awaitsLaterRecord ? output.getCleanOffset() : 0)
           .setAwaitsLaterRecord(awaitsLaterRecord)
+          .clearHasLaterTombstones()
           .setTombstoneMillis(context.timeMillis());
+    } else if (context.version() >= PASS_RULES_COMMAND_VERSION
+        && (output.getHasTombstones() || output.getHasLastTombstone())) {
+      state.setHasLaterTombstones(true);
     }
     range.setCompaction(state.build());
     endPass(range);

@@ -110,7 +110,9 @@ public final class CompactionSchedule {
   long computeTombstoneExpiryMillis() {
     boolean isLastRecord =
         state.getAwaitsLaterRecord() && findRecordEndOffset() <= state.getTombstoneOffset();
-    return state.getTombstoneOffset() > chain.getBaseOffset(0) && !isLastRecord
+    long endOffset =
+        state.getHasLaterTombstones() ? state.getCleanOffset() : state.getTombstoneOffset();
+    return endOffset > chain.getBaseOffset(0) && !isLastRecord
         ? Expiry.computeExpiryMillis(
             state.getTombstoneMillis() + Segments.TOMBSTONE_MARGIN_MILLIS,
             config.getTombstoneRetentionMillis())

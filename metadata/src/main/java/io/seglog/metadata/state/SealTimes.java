@@ -6,7 +6,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Corrects seal times that lie in the future. A seal gets one from a wrong clock if another voter
- * does not answer, and it would stop the retention of its range.
+ * does not answer, and it would stop the retention of its range. The same holds for the time of a
+ * compaction pass, and its tombstones.
  */
 public final class SealTimes {
   private final TopicTable topics;
@@ -26,8 +27,11 @@ public final class SealTimes {
   public long computeExcessMillis(long nowMillis) {
     if (maxSealMillis == null) {
       long[] maxMillis = {0};
-      visitChains(
-          (_, _, chain) -> maxMillis[0] = Math.max(maxMillis[0], chain.computeMaxSealMillis()));
+      visitChains((topic, rangeIndex, chain) -> {
+        long tombstoneMillis = topic.getRange(rangeIndex).getCompaction().getTombstoneMillis();
+        maxMillis[0] =
+            Math.max(maxMillis[0], Math.max(chain.computeMaxSealMillis(), tombstoneMillis));
+      });
       maxSealMillis = maxMillis[0];
     }
     return maxSealMillis - Math.max(nowMillis, passedMillis);
@@ -43,7 +47,9 @@ public final class SealTimes {
     }
     if (maxSealMillis != null
         && batch.getCommandsList().stream()
-            .anyMatch(command -> command.getOperation().getSealAndOpen().hasSeal())) {
+            .anyMatch(command ->
+                command.getOperation().getSealAndOpen().hasSeal()
+                    || command.getOperation().hasCommitCompaction())) {
       maxSealMillis = Math.max(maxSealMillis, context.timeMillis());
     }
   }
@@ -51,12 +57,21 @@ public final class SealTimes {
   Result<Reply> limitSealTimes(CommandContext context) {
     long limitMillis = Math.max(context.timeMillis(), passedMillis);
     visitChains((topic, rangeIndex, chain) -> {
-      if (chain.limitSealTimes(limitMillis)) {
+      boolean limitedTombstoneTime = limitTombstoneTime(topic.getRange(rangeIndex), limitMillis);
+      if (chain.limitSealTimes(limitMillis) || limitedTombstoneTime) {
         context.reportRangeExpiry(topic, rangeIndex);
       }
     });
     maxSealMillis = limitMillis;
     return Reply.EMPTY;
+  }
+
+  private static boolean limitTombstoneTime(Range range, long limitMillis) {
+    if (range.getCompaction().getTombstoneMillis() <= limitMillis) {
+      return false;
+    }
+    range.setCompaction(range.getCompaction().toBuilder().setTombstoneMillis(limitMillis).build());
+    return true;
   }
 
   private interface ChainVisitor {

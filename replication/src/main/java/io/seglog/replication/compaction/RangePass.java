@@ -124,17 +124,13 @@ final class RangePass {
     }
   }
 
-  private void startOutput(int index) {
+  private void startOutput(int minIndex) {
+    int index = skipEmptySegments(minIndex);
     if (!isWithinPass(index)) {
       callback.accept(Result.ofFailure(ErrorCode.STALE_EPOCH, "no input with records remains"));
       return;
     }
     SegmentInfo input = segments.get(index);
-    if (input.getBaseOffset() == input.getEndOffset()) {
-      // An unclean seal can leave an empty segment.
-      startOutput(index + 1);
-      return;
-    }
     firstInputIndex = index;
     selectSpreadReplicas(
         Result.forwardFailure(
@@ -215,7 +211,7 @@ final class RangePass {
   }
 
   private void commitOutput(CommitCompaction.Builder commit, int nextIndex) {
-    boolean isLast = !isWithinPass(nextIndex);
+    boolean isLast = !isWithinPass(skipEmptySegments(nextIndex));
     if (isLast) {
       commit
           .setCleanOffset(selector.getEndOffset())
@@ -235,6 +231,16 @@ final class RangePass {
                 startOutput(nextIndex);
               }
             }));
+  }
+
+  /** An unclean seal can leave an empty segment, which no output replaces. */
+  private int skipEmptySegments(int minIndex) {
+    int index = minIndex;
+    while (index < segments.size()
+        && segments.get(index).getBaseOffset() == segments.get(index).getEndOffset()) {
+      index++;
+    }
+    return index;
   }
 
   private boolean isWithinPass(int index) {

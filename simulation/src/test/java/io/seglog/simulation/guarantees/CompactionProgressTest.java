@@ -7,6 +7,8 @@ import io.seglog.client.common.TopicRange;
 import io.seglog.client.producer.ProducerConfig;
 import io.seglog.client.producer.ProducerCore;
 import io.seglog.client.producer.ProducerRecord;
+import io.seglog.protocol.message.BrokerIdentity;
+import io.seglog.protocol.message.Empty;
 import io.seglog.protocol.message.SegmentInfo;
 import io.seglog.protocol.record.Compression;
 import io.seglog.replication.compaction.CompactionSettings;
@@ -50,6 +52,79 @@ class CompactionProgressTest extends CompactedTopicScenario {
     appendRecords("b=1");
     fixture.runSeconds(2 * (1 + MARGIN_SECONDS));
     assertThat(readRecords()).hasSize(2).endsWith("3:b=1");
+  }
+
+  @Test
+  void removesLaterTombstoneAfterTrimOfEarlierOne() {
+    startCluster(
+        "0s", "cleanup.policy=compact,delete", "delete.retention.ms=20000", "segment.bytes=65536");
+    appendRecords("a", FILLER);
+    fixture.runSeconds(5);
+    appendRecords("c", "d=1");
+    fixture.runSeconds(5);
+    fixture.<Long>requireSuccess(
+        callback -> fixture.admin.trimRange(new TopicRange(TOPIC, 0), 2, callback));
+    assertThat(readRecords()).containsExactly("2:c", "3:d=1");
+
+    fixture.runSeconds(2 * (20 + MARGIN_SECONDS));
+
+    assertThat(readRecords()).containsExactly("3:d=1");
+  }
+
+  @Test
+  void removesTombstoneWhosePassHadWrongClock() {
+    startCluster("0s", "delete.retention.ms=1000");
+    fixture.runSeconds(5);
+    int leaderId = fixture.getShard(0).getLeaderId();
+    SimulatedBroker leader = fixture.cluster.findBroker(leaderId).orElseThrow();
+    SimulatedBroker wrongBroker =
+        fixture.getShard(0).getVoterIdsList().stream()
+            .filter(id -> id != leaderId)
+            .flatMap(id -> fixture.cluster.findBroker(id).stream())
+            .findFirst()
+            .orElseThrow();
+    wrongBroker.getMachine().shiftWallClock(Duration.ofDays(365));
+    leader.getMachine().killProcess();
+    fixture.runSeconds(8);
+    appendRecords("a=1", "a", "b=1");
+    awaitRecords("1:a", "2:b=1");
+
+    leader.startIfStopped();
+    fixture.runSeconds(10 + 2 * (1 + MARGIN_SECONDS));
+
+    assertThat(readRecords()).containsExactly("2:b=1");
+  }
+
+  @Test
+  void compactsBeyondEmptySegmentOfUncleanSeal() {
+    startCluster(
+        9,
+        settings ->
+            settings
+                .withValue(CompactionSettings.PRODUCER_DELAY, "0s")
+                .withValue(CompactionSettings.INDEX_BYTES, "1MiB"),
+        "cleanup.policy=delete",
+        "segment.ms=20000");
+    appendRecords("a=1");
+    fixture.runSeconds(14);
+    appendRecords("a=2");
+    fixture.waitUntil(() -> describeRange().segments().size() == 2);
+    SegmentInfo emptySegment = describeRange().segments().getLast();
+    for (BrokerIdentity replica : emptySegment.getReplicasList().subList(0, 2)) {
+      SimulatedBroker broker = fixture.cluster.findBroker(replica.getBrokerId()).orElseThrow();
+      broker.wipeDisk();
+      broker.startIfStopped();
+    }
+    fixture.runSeconds(5);
+    fixture.<Empty>requireSuccess(
+        callback -> fixture.admin.sealUncleanly(new TopicRange(TOPIC, 0), callback));
+    appendRecords("a=3", "a=4");
+    fixture.runSeconds(60);
+
+    alterTopic("cleanup.policy", "compact");
+    fixture.runSeconds(60);
+
+    assertThat(readRecords()).singleElement().asString().endsWith("a=4");
   }
 
   @ParameterizedTest
