@@ -20,6 +20,9 @@ import java.util.Queue;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import org.apache.kafka.common.message.MetadataResponseData.MetadataResponseTopic;
+import java.util.Set;
+import java.util.TreeSet;
+import io.seglog.membership.Member;
 import org.apache.kafka.common.protocol.Errors;
 
 /**
@@ -55,6 +58,7 @@ final class CatalogScan {
   private final ShardMonitor shardMonitor;
   private final TopicDescriber describer;
   private final ListingDetail detail;
+  private final boolean hasRouteHints;
   private final long maxBytes;
   private final EncodedListing listing;
   private final ListedNames previousNames;
@@ -89,6 +93,7 @@ final class CatalogScan {
     shardMonitor = describer.directory().getShardMonitor();
     listing = new EncodedListing(context.getEnvironment().allocator(), format.version());
     detail = format.detail();
+    hasRouteHints = format.hasRouteHints();
   }
 
   /** {@code shards} must not be empty. */
@@ -163,7 +168,6 @@ final class CatalogScan {
                 queuePage(new ReceivedPage(cursor.shardId(), result.getValue().getTopicPage()));
               } else {
                 addUnavailableShard(cursor);
-                completePage();
               }
             });
   }
@@ -228,13 +232,7 @@ final class CatalogScan {
    * an idle range, and a shard leader of release 0.1 lists no routes.
    */
   private boolean addDescribedTopic(TopicSummary topic) {
-    MetadataResponseTopic description =
-        describeRoutes(
-            TopicInfo.newBuilder()
-                .setName(topic.getName())
-                .setTopicId(topic.getTopicId())
-                .addAllRoutes(topic.getRoutesList())
-                .build());
+    MetadataResponseTopic description = describeSummary(topic);
     boolean complete =
         topic.getRoutesCount() == topic.getRangeCount()
             && description.partitions().stream().allMatch(partition -> partition.errorCode() == 0);
@@ -242,6 +240,15 @@ final class CatalogScan {
       listing.addTopic(description);
     }
     return complete;
+  }
+
+  private MetadataResponseTopic describeSummary(TopicSummary topic) {
+    return describeRoutes(
+        TopicInfo.newBuilder()
+            .setName(topic.getName())
+            .setTopicId(topic.getTopicId())
+            .addAllRoutes(topic.getRoutesList())
+            .build());
   }
 
   /** Bypasses the directory, whose cache would retain every topic. */
@@ -266,10 +273,45 @@ final class CatalogScan {
   private void addUnavailableShard(Cursor cursor) {
     listing.addTopic(describeUnavailableTopic(formatUnavailableShard(cursor.shardId())));
     // The shard's topics must not look deleted.
-    List<String> remainingNames =
-        previousNames.listNamesAfter(cursor.shardId(), cursor.afterName());
+    var remainingNames =
+        new TreeSet<>(previousNames.listNamesAfter(cursor.shardId(), cursor.afterName()));
     remainingNames.forEach(name -> listing.addTopic(describeUnavailableTopic(name)));
-    names.addNames(cursor.shardId(), remainingNames);
+    List<Member> voters =
+        context.broker().shardMap().listShards().stream()
+            .filter(shard -> hasRouteHints && shard.getShardId() == cursor.shardId())
+            .flatMap(shard -> RouteHints.listLiveVoters(context, shard).stream())
+            .toList();
+    new ReplicaListing(
+            context,
+            topics -> addRouteHints(topics, remainingNames),
+            () -> {
+              names.addNames(cursor.shardId(), List.copyOf(remainingNames));
+              completePage();
+            })
+        .listTopics(
+            voters,
+            ListTopics.newBuilder()
+                .setShardId(cursor.shardId())
+                .setAfterName(cursor.afterName())
+                .setLimit(PAGE_TOPIC_COUNT)
+                .setRouteLimit(PAGE_ROUTE_COUNT)
+                .build());
+  }
+
+  /**
+   * {@code listedNames} are the topics that have an entry with an error. Returns whether more
+   * topics fit.
+   */
+  private boolean addRouteHints(List<TopicSummary> topics, Set<String> listedNames) {
+    for (TopicSummary topic : topics) {
+      if (listedNames.add(topic.getName())) {
+        listing.addTopic(describeUnavailableTopic(topic.getName()));
+      }
+      if (topic.getRoutesCount() == topic.getRangeCount()) {
+        listing.addTopic(describeSummary(topic));
+      }
+    }
+    return !isOversized();
   }
 
   private void completePage() {

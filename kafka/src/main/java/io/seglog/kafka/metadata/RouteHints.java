@@ -24,6 +24,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
+import io.seglog.protocol.message.ShardInfo;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -32,7 +33,8 @@ import org.jspecify.annotations.Nullable;
  * request.
  */
 final class RouteHints {
-  private static final long REPLICA_TIMEOUT_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
+  static final long REPLICA_TIMEOUT_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
+
   private static final long HINT_LIFETIME_NANOS = TimeUnit.SECONDS.toNanos(5);
   private static final int BYTES_PER_HINT = 256;
 
@@ -104,6 +106,13 @@ final class RouteHints {
         .max(Comparator.comparingLong(TopicInfo::getVersion));
   }
 
+  static List<Member> listLiveVoters(AdapterContext context, ShardInfo shard) {
+    return shard.getVoterIdsList().stream()
+        .flatMap(brokerId -> Stream.ofNullable(context.getMembership().findMember(brokerId)))
+        .filter(member -> !member.isDead())
+        .toList();
+  }
+
   /** Requests share a running query, because each reply is a copy of all the topic's routes. */
   private void queryReplicas(String name, Consumer<Optional<TopicInfo>> callback) {
     List<Consumer<Optional<TopicInfo>>> waiters =
@@ -115,9 +124,7 @@ final class RouteHints {
     LookupTopic lookup = LookupTopic.newBuilder().setName(name).build();
     List<Member> voters =
         Stream.ofNullable(context.broker().shardMap().findShardByHash(TopicNames.hashName(name)))
-            .flatMap(shard -> shard.getVoterIdsList().stream())
-            .flatMap(brokerId -> Stream.ofNullable(context.getMembership().findMember(brokerId)))
-            .filter(member -> !member.isDead())
+            .flatMap(shard -> listLiveVoters(context, shard).stream())
             .toList();
     RpcNode rpc = context.localLoop().context().rpc();
     FanOut.<Member, Result<TopicInfo>>collectValues(

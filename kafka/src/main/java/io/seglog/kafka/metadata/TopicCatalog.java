@@ -28,7 +28,8 @@ public final class TopicCatalog {
     void readListing(Result<EncodedListing> listing, Runnable done);
   }
 
-  record Format(short version, ListingDetail detail) {}
+  /** With {@code hasRouteHints}, each topic of an unavailable shard has a second entry. */
+  record Format(short version, ListingDetail detail, boolean hasRouteHints) {}
 
   private static final Logger LOG = LoggerFactory.getLogger(TopicCatalog.class);
 
@@ -80,7 +81,7 @@ public final class TopicCatalog {
                     memoryBytes);
                 scan.getListing().releaseChunks();
                 runScan(
-                    new Format(format.version(), ListingDetail.NAMES_WITH_FATAL_ERROR), readers);
+                    new Format(format.version(), ListingDetail.NAMES_WITH_FATAL_ERROR, false), readers);
               } else {
                 reportToNextReader(readers.iterator(), scan, evaluateScan(scan));
               }

@@ -97,7 +97,12 @@ final class HostedShard implements ShardApplication<List<Result<Reply>>> {
   void handleRequest(RpcCall<ShardRequest, ShardResponse> call) {
     var response = new PendingResponse(call, group.getShardInfo());
     ShardLeader currentLeader = leader;
-    if (currentLeader == null) {
+    ShardRequest request = call.getRequest();
+    if (request.getAllowsStaleListing()
+        && request.getOperationsCount() == 1
+        && request.getOperations(0).hasListTopics()) {
+      response.encodeOutcome(0, state.executeRead(request.getOperations(0)), page -> page);
+    } else if (currentLeader == null) {
       response.sendRefusal(ShardLeader.NOT_LEADER);
     } else {
       group.runGuarded(

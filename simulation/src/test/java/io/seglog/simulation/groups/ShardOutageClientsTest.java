@@ -142,6 +142,21 @@ class ShardOutageClientsTest {
         });
   }
 
+  /** A Java consumer removes a topic without partitions from its pattern subscription. */
+  @Test
+  void listsRoutesOfUnavailableTopicForJavaConsumer() {
+    stopShard();
+
+    var listing =
+        (MetadataResponseData)
+            cluster.connectKafkaClient(JAVA).callApi(new MetadataRequestData().setTopics(null), 12);
+
+    assertThat(listing.topics())
+        .filteredOn(entry -> entry.name().equals(AFFECTED_TOPIC))
+        .map(entry -> Errors.forCode(entry.errorCode()) + " " + entry.partitions().size())
+        .containsExactly("LEADER_NOT_AVAILABLE 0", "NONE 1");
+  }
+
   private void stopShard() {
     failingIds.forEach(
         id -> cluster.brokers.findBroker(id).orElseThrow().getMachine().killProcess());
