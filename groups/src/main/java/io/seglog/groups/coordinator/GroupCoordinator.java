@@ -132,12 +132,16 @@ public final class GroupCoordinator {
         request.getGroup(),
         Result.forwardFailure(
             callback,
-            hosted ->
-                hosted
-                    .map(group ->
-                        new OffsetReader(context.shards(), group.getTopics()::awaitCommits))
-                    .orElse(new OffsetReader(context.shards()))
-                    .fetchOffsets(request, callback)));
+            hosted -> {
+              if (hosted.isEmpty()) {
+                new OffsetReader(context.shards()).fetchOffsets(request, callback);
+                return;
+              }
+              GroupTopics topics = hosted.get().getTopics();
+              new OffsetReader(context.shards(), topics::awaitCommits)
+                  .fetchOffsets(
+                      request, result -> callback.accept(result.map(topics::markRecreatedTopics)));
+            }));
   }
 
   /**

@@ -169,6 +169,16 @@ final class GroupMembers {
     }
   }
 
+  /** Returns whether a current Kafka member may have been assigned the topic {@code name}. */
+  boolean hasKafkaReader(String name) {
+    return GroupDescriptions.listMemberIds(group.getStateMachine()).stream()
+        .flatMap(memberId -> findMember(memberId).stream())
+        .anyMatch(member ->
+            member.assignmentHistory == null
+                ? member.hasClassicAssignment && member.subscription.topics().contains(name)
+                : member.assignmentHistory.containsTopic(name));
+  }
+
   List<String> listFencedMemberIds() {
     return membersById.entrySet().stream()
         .filter(entry -> entry.getValue().isFenced)

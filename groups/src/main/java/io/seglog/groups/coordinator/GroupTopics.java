@@ -19,6 +19,7 @@ import java.util.TreeSet;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
 import org.slf4j.Logger;
+import io.seglog.protocol.message.GroupOffsetsResponse;
 import org.slf4j.LoggerFactory;
 
 /** The topics to which one group subscribes or has recently committed. */
@@ -87,6 +88,21 @@ final class GroupTopics {
     }
   }
 
+  /** Marks the topics of {@code offsets} for which {@link TrackedTopic#startsAtFirstRecord}. */
+  GroupOffsetsResponse markRecreatedTopics(GroupOffsetsResponse offsets) {
+    GroupOffsetsResponse.Builder response = offsets.toBuilder();
+    for (int index = 0; index < offsets.getTopicsCount(); index++) {
+      TrackedTopic topic = topicsByName.get(offsets.getTopics(index).getTopic());
+      if (topic != null
+          && topic.startsAtFirstRecord()
+          && !offsets.getTopics(index).hasFailure()
+          && group.isActive()) {
+        response.getTopicsBuilder(index).setStartsAtFirstRecord(true);
+      }
+    }
+    return response.build();
+  }
+
   /**
    * Returns whether {@code names} would not fit even without other groups. Otherwise a withheld
    * topic only waits for those to free memory.
@@ -142,6 +158,7 @@ final class GroupTopics {
     }
     for (String name : List.copyOf(topicsByName.keySet())) {
       TrackedTopic topic = trackTopic(name);
+      topic.countRestartTick();
       if (topic.countUnusedTicks(
               usesAllTopics || subscribedNames.contains(name) || matchingNames.contains(name))
           < HostedGroup.MAX_IDLE_TICKS) {

@@ -48,6 +48,12 @@ final class TrackedTopic {
   /** A report can be lost, but an assignor may also omit a range on purpose. */
   private static final int MAX_GROWTH_REPORT_COUNT = 5;
 
+  /**
+   * Five minutes, Kafka's default rebalance timeout. Without a limit, a member that never commits
+   * would read the whole topic after every rebalance.
+   */
+  private static final int MAX_RESTART_TICK_COUNT = 60;
+
   private static final long RETRY_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
 
   /** One creation of the topic. */
@@ -77,6 +83,9 @@ final class TrackedTopic {
 
   /** How often a classic leader may still be told that it has not assigned an added range. */
   private int growthReportCount;
+
+  /** For how many more ticks with an assignable topic {@link #startsAtFirstRecord} holds. */
+  private int restartTickCount;
 
   /** The growth for which the last lookup had no capacity. */
   private long missingBytes;
@@ -128,6 +137,20 @@ final class TrackedTopic {
   boolean recordGrowthCheck(boolean isLastRangeAssigned) {
     growthReportCount = isLastRangeAssigned ? 0 : growthReportCount - 1;
     return !isLastRangeAssigned;
+  }
+
+  /**
+   * Returns whether the group has taken a deleted topic of this name from its Kafka members. They
+   * have lost their positions, and {@code auto.offset.reset} could skip the new topic's records.
+   */
+  boolean startsAtFirstRecord() {
+    return restartTickCount > 0;
+  }
+
+  void countRestartTick() {
+    if (restartTickCount > 0 && isAssignable()) {
+      restartTickCount--;
+    }
   }
 
   boolean isLoading() {
@@ -271,7 +294,8 @@ final class TrackedTopic {
         TopicSnapshot.newBuilder()
             .setName(name)
             .setFailedRefreshCount(failedRefreshCount)
-            .setGrowthReportCount(growthReportCount);
+            .setGrowthReportCount(growthReportCount)
+            .setRestartTickCount(restartTickCount);
     if (openTopic != null) {
       snapshot
           .setSession(openTopic.session().releaseSession())
@@ -290,6 +314,7 @@ final class TrackedTopic {
   void restoreSnapshot(TopicSnapshot snapshot) {
     failure = snapshot.hasFailure() ? snapshot.getFailure() : null;
     failedRefreshCount = snapshot.getFailedRefreshCount();
+    restartTickCount = snapshot.getRestartTickCount();
     if (snapshot.hasSession()) {
       TopicId topicId = TopicId.fromKey(snapshot.getSession().getWriter().getKey().getTopicId());
       var topic = new AssignableTopic(name, topicId, snapshot.getRangeCount());
@@ -433,6 +458,9 @@ final class TrackedTopic {
   private void closeDeletedTopic() {
     if (openTopic != null) {
       group.getMembers().recordDeletedTopic(name);
+      if (group.getMembers().hasKafkaReader(name)) {
+        restartTickCount = MAX_RESTART_TICK_COUNT;
+      }
     }
     closeSession();
   }

@@ -160,6 +160,8 @@ record OffsetFetchHandler(
       }
       var offsetsByIndex = new TreeMap<Integer, CommittedOffset>();
       topic.getOffsetsList().forEach(offset -> offsetsByIndex.put(offset.getRangeIndex(), offset));
+      CommittedOffset defaultOffset =
+          topic.getStartsAtFirstRecord() ? CommittedOffset.newBuilder().setOffset(0).build() : null;
       response
           .topics()
           .add(
@@ -172,7 +174,7 @@ record OffsetFetchHandler(
                           .map(index ->
                               isFailed
                                   ? createUnstablePartition(index)
-                                  : createPartition(index, offsetsByIndex.get(index)))
+                                  : createPartition(index, offsetsByIndex.getOrDefault(index, defaultOffset)))
                           .toList()));
     }
     return Result.ofValue(response);

@@ -2,6 +2,7 @@ package io.seglog.simulation.groups;
 
 import java.util.List;
 import org.apache.kafka.common.message.ConsumerGroupHeartbeatRequestData;
+import org.apache.kafka.common.message.OffsetFetchRequestData;
 import org.apache.kafka.common.message.OffsetDeleteRequestData;
 
 /** Kafka requests for {@link GroupCluster#GROUP}. */
@@ -18,6 +19,16 @@ final class GroupRequests {
                 .setPartitions(
                     List.of(new OffsetDeleteRequestData.OffsetDeleteRequestPartition())));
     return request;
+  }
+
+  static OffsetFetchRequestData createOffsetFetch(String topic) {
+    return new OffsetFetchRequestData()
+        .setGroupId(GroupCluster.GROUP)
+        .setTopics(
+            List.of(
+                new OffsetFetchRequestData.OffsetFetchRequestTopic()
+                    .setName(topic)
+                    .setPartitionIndexes(List.of(0))));
   }
 
   /** Returns a KIP-848 heartbeat of the member {@code m}, which owns nothing. */

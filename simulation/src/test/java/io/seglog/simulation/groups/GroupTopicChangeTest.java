@@ -26,6 +26,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.apache.kafka.common.message.OffsetFetchResponseData;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Kafka members name their topics, and must notice that one was recreated or has grown. */
@@ -60,6 +61,65 @@ class GroupTopicChangeTest {
     assertThat(member.sendHeartbeat()).isEqualTo(Errors.REBALANCE_IN_PROGRESS);
     assertThat(member.takeRanges(TOPIC, 1)).hasSize(1);
     assertThat(member.commitOffset(TOPIC, 1)).isEqualTo(Errors.NONE);
+  }
+
+  /** Without an offset, the member would apply {@code auto.offset.reset=latest}. */
+  @ParameterizedTest
+  @CsvSource({"0, false", "400, false", "6, true"})
+  void startsClassicMemberAtFirstRecordOfRecreatedTopic(
+      int absenceSeconds, boolean movesCoordinator) {
+    var member = new ClassicMember(cluster, JAVA, TOPIC);
+    member.takeRanges(TOPIC, 1);
+    assertThat(fetchKafkaOffset()).isEqualTo(-1);
+    deleteTopic();
+    cluster.simulator.runFor(Duration.ofSeconds(absenceSeconds));
+    cluster.createTopic(TOPIC, 1);
+    if (movesCoordinator) {
+      cluster.drainCoordinator();
+    }
+    member.reconnect(JAVA);
+    assertThat(member.takeRanges(TOPIC, 1)).isEmpty();
+    assertThat(member.takeRanges(TOPIC, 1)).hasSize(1);
+
+    assertThat(fetchKafkaOffset()).isZero();
+
+    assertThat(member.commitOffset(TOPIC, 7)).isEqualTo(Errors.NONE);
+    assertThat(fetchKafkaOffset()).isEqualTo(7);
+  }
+
+  @Test
+  void startsKip848MemberAtFirstRecordOfRecreatedTopic() {
+    SimulatedKafkaClient client = cluster.connectKafkaClient();
+    var heartbeat = GroupRequests.createJoin().setSubscribedTopicNames(List.of(TOPIC));
+    client.callApi(heartbeat, 1);
+    cluster.simulator.runFor(Duration.ofSeconds(2));
+    client.callApi(heartbeat, 1);
+    recreateTopic();
+    cluster.simulator.runFor(Duration.ofSeconds(6));
+
+    assertThat(fetchKafkaOffset()).isZero();
+  }
+
+  @Test
+  void stopsStartingUncommittedRangeAtFirstRecordAfterFiveMinutes() {
+    new ClassicMember(cluster, JAVA, TOPIC).takeRanges(TOPIC, 1);
+    recreateTopic();
+
+    cluster.simulator.runFor(Duration.ofSeconds(290));
+    assertThat(fetchKafkaOffset()).isZero();
+    cluster.simulator.runFor(Duration.ofSeconds(30));
+    assertThat(fetchKafkaOffset()).isEqualTo(-1);
+  }
+
+  @Test
+  void givesNoOffsetToMemberThatJoinedAfterRecreation() {
+    var formerMember = new ClassicMember(cluster, JAVA, TOPIC);
+    formerMember.takeRanges(TOPIC, 1);
+    formerMember.leaveGroup();
+    recreateTopic();
+    new ClassicMember(cluster, JAVA, TOPIC).takeRanges(TOPIC, 1);
+
+    assertThat(fetchKafkaOffset()).isEqualTo(-1);
   }
 
   @Test
@@ -279,6 +339,14 @@ class GroupTopicChangeTest {
 
     assertThat(errors.subList(0, 3)).containsOnly(Errors.REBALANCE_IN_PROGRESS);
     assertThat(errors.getLast()).isEqualTo(Errors.NONE);
+  }
+
+  private long fetchKafkaOffset() {
+    var response =
+        (OffsetFetchResponseData)
+            cluster.connectKafkaClient().callApi(GroupRequests.createOffsetFetch(TOPIC), 5);
+    assertThat(Errors.forCode(response.errorCode())).isEqualTo(Errors.NONE);
+    return response.topics().getFirst().partitions().getFirst().committedOffset();
   }
 
   private void deleteTopic() {
