@@ -269,7 +269,12 @@ public final class ClassicMembership {
     GroupMembers.MemberState member = group.getMembers().getMember(memberId);
     Set<String> withheldTopics = selectWithheldTopics(memberId);
     if (!member.deletedTopics.isEmpty()) {
-      response.setKafkaErrorCode(member.refuseDeletedTopic().code());
+      // A Streams thread may be revoking an absent topic, and fails if it is fenced meanwhile.
+      Errors error =
+          Collections.disjoint(member.deletedTopics, withheldTopics)
+              ? member.refuseDeletedTopic()
+              : Errors.REBALANCE_IN_PROGRESS;
+      response.setKafkaErrorCode(error.code());
     } else if (!withheldTopics.equals(member.withheldTopics)) {
       response.setKafkaErrorCode(Errors.REBALANCE_IN_PROGRESS.code());
     } else if (!group

@@ -124,6 +124,15 @@ record OffsetCommit(CoordinatorContext context, HostedGroup group, GroupCommitRe
       long commitNumber,
       TopicOffsets offsets,
       Consumer<Result<Integer>> callback) {
+    if (isStreamsCommitOfDeletedTopic(topic)) {
+      callback.accept(
+          Result.ofValue(
+              offsets.getOffsetsList().stream()
+                  .mapToInt(offset -> offset.getRangeIndex() + 1)
+                  .max()
+                  .orElse(0)));
+      return;
+    }
     Result<TrackedTopic.OpenTopic> open = topic.getOpenTopic();
     Result<List<CommittedOffset>> result =
         open.flatMap(current -> admitOffsets(topic, commitNumber, current.topic(), offsets));
@@ -158,6 +167,24 @@ record OffsetCommit(CoordinatorContext context, HostedGroup group, GroupCommitRe
     } else {
       callback.accept(Result.ofFailure(result.getFailure()));
     }
+  }
+
+  /**
+   * Such a commit succeeds, and shares the deletion of its topic's other offsets. Streams sends it
+   * when a topic leaves its pattern. A final refusal then stops the job, and a retryable one blocks
+   * all its tasks for a minute.
+   */
+  private boolean isStreamsCommitOfDeletedTopic(TrackedTopic topic) {
+    return request.hasMember()
+        && !group.isDiscarded()
+        && group
+            .getMembers()
+            .findMember(request.getMember().getMemberId())
+            .filter(member -> member.needsUnmodifiedAssignment)
+            .filter(member ->
+                member.deletedTopics.contains(topic.getName())
+                    || (topic.isAbsent() && member.withheldTopics.contains(topic.getName())))
+            .isPresent();
   }
 
   /** The member is checked again, because a rebalance may have happened while the topic loaded. */

@@ -153,6 +153,10 @@ final class TrackedTopic {
     }
   }
 
+  boolean isAbsent() {
+    return failure != null && failure.getCode() == ErrorCode.UNKNOWN_TOPIC;
+  }
+
   boolean isLoading() {
     return openTopic == null && failure == null;
   }

@@ -145,13 +145,15 @@ class GroupTopicChangeTest {
       member.reconnect(JAVA);
     }
 
-    assertThat(member.commitOffset(TOPIC, 100)).isEqualTo(Errors.ILLEGAL_GENERATION);
+    assertThat(member.commitOffset(TOPIC, 100)).isEqualTo(Errors.NONE);
+    assertThat(cluster.fetchOffsets(TOPIC)).isEmpty();
+    assertThat(member.sendHeartbeat()).isEqualTo(Errors.ILLEGAL_GENERATION);
 
     member.subscription =
         Utils.toArray(
             ConsumerProtocol.serializeSubscription(new Subscription(List.of(TOPIC), null, ranges)));
     assertThat(member.takeRanges(TOPIC, 1)).isEqualTo(ranges);
-    assertThat(member.commitOffset(TOPIC, 100)).isEqualTo(Errors.ILLEGAL_GENERATION);
+    assertThat(member.commitOffset(TOPIC, 100)).isEqualTo(Errors.NONE);
     assertThat(member.sendHeartbeat()).isEqualTo(Errors.ILLEGAL_GENERATION);
     assertThat(cluster.fetchOffsets(TOPIC)).isEmpty();
 
@@ -159,16 +161,36 @@ class GroupTopicChangeTest {
     assertThat(member.takeRanges(TOPIC, 1)).isEqualTo(ranges);
     assertThat(member.sendHeartbeat()).isEqualTo(Errors.NONE);
     assertThat(member.commitOffset(TOPIC, 1)).isEqualTo(Errors.NONE);
+    assertThat(cluster.fetchOffsets(TOPIC)).containsExactly(1L);
   }
 
-  /** After that error for a commit, Streams drops its member id without leaving the group. */
+  /** Streams commits a topic that leaves its pattern, and fails on a refusal or a fence then. */
+  @Test
+  void letsStreamsMemberRevokeDeletedTopic() {
+    var member = new ClassicMember(cluster, JAVA, TOPIC);
+    member.protocolName = "stream";
+    member.takeRanges(TOPIC, 1);
+    deleteTopic();
+
+    assertThat(member.commitOffset(TOPIC, 100)).isEqualTo(Errors.NONE);
+    assertThat(member.sendHeartbeat()).isEqualTo(Errors.REBALANCE_IN_PROGRESS);
+    member.takeRanges(TOPIC, 1);
+    assertThat(member.commitOffset(TOPIC, 100)).isEqualTo(Errors.NONE);
+
+    cluster.createTopic(TOPIC, 1);
+    assertThat(member.commitOffset(TOPIC, 100)).isEqualTo(Errors.ILLEGAL_GENERATION);
+    assertThat(cluster.fetchOffsets(TOPIC)).isEmpty();
+  }
+
+  /** After that error, Streams drops its member id without leaving the group. */
   @Test
   void rebalancesPromptlyAfterFencedStreamsMemberJoinsWithNewId() {
     var member = new ClassicMember(cluster, JAVA, TOPIC);
     member.protocolName = "stream";
     member.takeRanges(TOPIC, 1);
     recreateTopic();
-    Errors error = member.commitOffset(TOPIC, 100);
+    member.commitOffset(TOPIC, 100);
+    Errors error = member.sendHeartbeat();
     assertThat(error).isNotEqualTo(Errors.NONE);
 
     if (error == Errors.ILLEGAL_GENERATION) {
