@@ -48,6 +48,12 @@ public final class ClassicMembership {
   /** A leader overlooks a failed generation that has the number of its last completed one. */
   private static final int MAX_REFUSED_CONNECT_GENERATION = 2;
 
+  /** A Streams leader refreshes its metadata within seconds after a shard has returned. */
+  private static final int MAX_MISSING_INPUT_COUNT = 5;
+
+  /** A member joins again without a backoff. */
+  private static final long MISSING_INPUT_DELAY_NANOS = TimeUnit.SECONDS.toNanos(1);
+
   /** Two bytes of a payload can become an object when it is parsed. */
   private static final int HEAP_BYTES_PER_PAYLOAD_BYTE = 16;
 
@@ -350,6 +356,13 @@ public final class ClassicMembership {
                 // now.
                 callback.accept(
                     new SyncGroupResponseData().setErrorCode(Errors.REBALANCE_IN_PROGRESS.code()));
+              } else if (isStreamsInputWronglyMissing(memberId, response.assignment())) {
+                eventLoop.schedule(
+                    MISSING_INPUT_DELAY_NANOS,
+                    () ->
+                        callback.accept(
+                            new SyncGroupResponseData()
+                                .setErrorCode(Errors.REBALANCE_IN_PROGRESS.code())));
               } else {
                 GroupMembers.MemberState member = group.getMembers().getMember(memberId);
                 var withheldTopics = new TreeSet<>(selectWithheldTopics(memberId));
@@ -364,6 +377,28 @@ public final class ClassicMembership {
                             member.needsUnmodifiedAssignment)));
               }
             });
+  }
+
+  /**
+   * A Streams leader takes an unavailable input without route hints as deleted, and its assignment
+   * would stop the job permanently. Counts the cases in which every topic is available.
+   */
+  private boolean isStreamsInputWronglyMissing(String memberId, byte[] assignment) {
+    GroupMembers.MemberState member = group.getMembers().getMember(memberId);
+    if (!member.needsUnmodifiedAssignment || !ClassicPayloads.hasMissingStreamsInput(assignment)) {
+      member.missingInputCount = 0;
+      return false;
+    }
+    List<TrackedTopic> topics =
+        group.getMembers().getSubscription(memberId).topics().stream()
+            .map(group.getTopics()::trackTopic)
+            .toList();
+    if (topics.stream().anyMatch(TrackedTopic::isShardUnavailable)) {
+      member.missingInputCount = 0;
+      return true;
+    }
+    return topics.stream().noneMatch(TrackedTopic::isAbsent)
+        && ++member.missingInputCount <= MAX_MISSING_INPUT_COUNT;
   }
 
   /**

@@ -32,6 +32,11 @@ public final class ClassicPayloads {
     return request.protocols().find(STREAMS_PROTOCOL_NAME) != null;
   }
 
+  /** As {@link StreamsTasks#hasMissingInputError}. */
+  static boolean hasMissingStreamsInput(byte[] assignment) {
+    return parseAssignment(assignment).filter(StreamsTasks::hasMissingInputError).isPresent();
+  }
+
   /** From version 1, a Connect assignment ends with the time for which tasks stay unassigned. */
   static boolean hasConnectDelay(String protocolType, byte[] assignment) {
     ByteBuffer buffer = ByteBuffer.wrap(assignment);

@@ -79,6 +79,9 @@ final class GroupMembers {
     /** How many heartbeat responses have reported {@link #unassignedTopics}. */
     int omissionReportCount;
 
+    /** How many consecutive syncs have lacked a Streams input although no shard was down. */
+    int missingInputCount;
+
     /** Null unless the member is a Kafka client that uses KIP-848. */
     @Nullable AssignmentHistory assignmentHistory;
 

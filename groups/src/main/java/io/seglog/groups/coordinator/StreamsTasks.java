@@ -21,7 +21,29 @@ final class StreamsTasks {
   private static final int MAX_VERSION = 11;
   private static final int HEADER_SIZE_BYTES = 2 * Integer.BYTES;
 
+  private static final int FIRST_VERSION_WITH_ERROR_CODE = 4;
+  private static final int FIRST_VERSION_WITH_REBALANCE_TIME = 7;
+  private static final int INCOMPLETE_SOURCE_TOPIC_METADATA = 1;
+
   private StreamsTasks() {}
+
+  /**
+   * Returns whether the leader's metadata lacked an input, on which every thread stops. The user
+   * data ends with an error code and, later, the time of the next rebalance.
+   */
+  static boolean hasMissingInputError(ConsumerProtocolAssignment assignment) {
+    if (assignment.userData() == null
+        || assignment.userData().remaining() < HEADER_SIZE_BYTES + Integer.BYTES + Long.BYTES) {
+      return false;
+    }
+    ByteBuffer input = assignment.userData().slice();
+    int version = input.getInt();
+    int trailerBytes = version >= FIRST_VERSION_WITH_REBALANCE_TIME ? Long.BYTES : 0;
+    return version >= FIRST_VERSION_WITH_ERROR_CODE
+        && version <= MAX_VERSION
+        && input.getInt(input.limit() - trailerBytes - Integer.BYTES)
+            == INCOMPLETE_SOURCE_TOPIC_METADATA;
+  }
 
   /**
    * Removes each task that reads one of {@code topics}, with all its partitions: a join that lacks

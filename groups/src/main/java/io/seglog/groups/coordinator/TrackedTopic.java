@@ -157,6 +157,12 @@ final class TrackedTopic {
     return failure != null && failure.getCode() == ErrorCode.UNKNOWN_TOPIC;
   }
 
+  boolean isShardUnavailable() {
+    return failure != null
+        && Failures.isRetryable(failure)
+        && !failure.equals(MemoryAccount.EXHAUSTED);
+  }
+
   boolean isLoading() {
     return openTopic == null && failure == null;
   }
@@ -180,10 +186,8 @@ final class TrackedTopic {
    * fetch.
    */
   void awaitCommits(Consumer<Result<Empty>> callback) {
-    if (failure != null
-        && Failures.isRetryable(failure)
-        && !failure.equals(MemoryAccount.EXHAUSTED)) {
-      callback.accept(Result.ofFailure(failure));
+    if (isShardUnavailable()) {
+      callback.accept(Result.ofFailure(requireNonNull(failure)));
     } else if (openTopic != null && openTopic.session().hasPendingCommits()) {
       commitOffsets(openTopic.session(), List.of(), callback);
     } else {

@@ -19,6 +19,7 @@ import org.apache.kafka.common.message.MetadataResponseData;
 import org.apache.kafka.common.message.MetadataResponseData.MetadataResponseTopic;
 import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.common.utils.Utils;
+import io.seglog.protocol.message.Empty;
 import org.junit.jupiter.api.Test;
 
 /** Classic groups of particular libraries, with one topic on a shard that has no quorum. */
@@ -155,6 +156,40 @@ class ShardOutageClientsTest {
         .filteredOn(entry -> entry.name().equals(AFFECTED_TOPIC))
         .map(entry -> Errors.forCode(entry.errorCode()) + " " + entry.partitions().size())
         .containsExactly("LEADER_NOT_AVAILABLE 0", "NONE 1");
+  }
+
+  /** That assignment stops a job permanently, which is right only if an input is deleted. */
+  @Test
+  void refusesStreamsAssignmentThatReportsUnavailableInputAsMissing() {
+    // Version 11, without tasks and hosts, and with INCOMPLETE_SOURCE_TOPIC_METADATA.
+    ByteBuffer userData = ByteBuffer.allocate(40).putInt(0, 11).putInt(4, 11).putInt(28, 1);
+    byte[] assignment =
+        Utils.toArray(
+            ConsumerProtocol.serializeAssignment(
+                new ConsumerPartitionAssignor.Assignment(List.of(), userData)));
+    ClassicMember member = createMember(JAVA);
+    member.protocolName = "stream";
+    stopShard();
+
+    for (int attempt = 0; attempt < 10; attempt++) {
+      member.joinGroup();
+      assertThat(Errors.forCode(member.syncGroup(assignment).errorCode()))
+          .isEqualTo(Errors.REBALANCE_IN_PROGRESS);
+    }
+
+    restartShard();
+    member.joinGroup();
+    assertThat(Errors.forCode(member.syncGroup(assignment).errorCode()))
+        .isEqualTo(Errors.REBALANCE_IN_PROGRESS);
+    cluster.<Empty>awaitValue(callback -> cluster.admin.deleteTopic(healthyTopic, callback));
+    member.joinGroup();
+    assertThat(member.syncGroup(assignment).assignment()).isEqualTo(assignment);
+  }
+
+  private void restartShard() {
+    failingIds.forEach(id -> cluster.brokers.findBroker(id).orElseThrow().restartProcess());
+    cluster.simulator.runFor(Duration.ofSeconds(20));
+    assertThat(cluster.fetchTopic(AFFECTED_TOPIC).hasFailure()).isFalse();
   }
 
   private void stopShard() {
