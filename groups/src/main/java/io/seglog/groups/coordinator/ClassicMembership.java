@@ -182,7 +182,7 @@ public final class ClassicMembership {
       response.setKafkaErrorCode(Errors.forException(e).code());
     }
     if (response.getKafkaErrorCode() == Errors.NONE.code()) {
-      checkAssignment(member.getMemberId(), response);
+      checkAssignment(member.getMemberId(), request.getToleratesUnavailableRanges(), response);
     }
     return response.build();
   }
@@ -198,6 +198,8 @@ public final class ClassicMembership {
           .getMember(member.memberId())
           .withheldTopics
           .containsAll(selectWithheldTopics(member.memberId()))) {
+        selectWithheldTopics(member.memberId())
+            .forEach(name -> group.getTopics().trackTopic(name).requireRebalance());
         throw Errors.COORDINATOR_LOAD_IN_PROGRESS.exception(
             "a classic member may own ranges of a topic that is loading or withheld");
       }
@@ -271,7 +273,16 @@ public final class ClassicMembership {
     return topics;
   }
 
-  private void checkAssignment(String memberId, ClassicHeartbeatResponse.Builder response) {
+  private boolean defersWithholding(GroupMembers.MemberState member, Set<String> withheldTopics) {
+    return withheldTopics.containsAll(member.withheldTopics)
+        && group
+            .getTopics()
+            .defersWithholding(
+                withheldTopics.stream().filter(name -> !member.withheldTopics.contains(name)).toList());
+  }
+
+  private void checkAssignment(
+      String memberId, boolean toleratesUnavailableRanges, ClassicHeartbeatResponse.Builder response) {
     GroupMembers.MemberState member = group.getMembers().getMember(memberId);
     Set<String> withheldTopics = selectWithheldTopics(memberId);
     if (!member.deletedTopics.isEmpty()) {
@@ -281,7 +292,8 @@ public final class ClassicMembership {
               ? member.refuseDeletedTopic()
               : Errors.REBALANCE_IN_PROGRESS;
       response.setKafkaErrorCode(error.code());
-    } else if (!withheldTopics.equals(member.withheldTopics)) {
+    } else if (!withheldTopics.equals(member.withheldTopics)
+        && !(toleratesUnavailableRanges && defersWithholding(member, withheldTopics))) {
       response.setKafkaErrorCode(Errors.REBALANCE_IN_PROGRESS.code());
     } else if (!group
             .getTopics()

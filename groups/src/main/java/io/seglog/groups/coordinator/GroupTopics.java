@@ -126,6 +126,17 @@ final class GroupTopics {
         .collect(Collectors.toSet());
   }
 
+  /**
+   * Returns whether members should keep {@code names}, which are withheld from new assignments. A
+   * rebalance would discard the position in a range without a commit, and {@code
+   * auto.offset.reset=latest} would then skip the records that follow it.
+   */
+  boolean defersWithholding(Collection<String> names) {
+    return names.stream().map(this::trackTopic).allMatch(TrackedTopic::isShardUnavailable)
+        && topicsByName.values().stream().anyMatch(TrackedTopic::hasUncommittableRange)
+        && topicsByName.values().stream().noneMatch(TrackedTopic::isRebalanceRequired);
+  }
+
   /** Tracks the topics of the cluster that match a member's pattern. */
   void loadMatchingTopics(Runnable callback) {
     listMatchingTopics("", new LinkedHashMap<>(), callback);

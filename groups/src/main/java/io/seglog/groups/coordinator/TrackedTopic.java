@@ -90,6 +90,9 @@ final class TrackedTopic {
   /** The growth for which the last lookup had no capacity. */
   private long missingBytes;
 
+  /** Whether a request that only a rebalance lets proceed was refused during this outage. */
+  private boolean isRebalanceRequired;
+
   private boolean isRefreshing;
   private boolean isClosed;
   private boolean isReleased;
@@ -163,6 +166,24 @@ final class TrackedTopic {
         && !failure.equals(MemoryAccount.EXHAUSTED);
   }
 
+  /**
+   * Returns whether the shard is unavailable, and a member may have a position for which no offset
+   * is stored.
+   */
+  boolean hasUncommittableRange() {
+    return isShardUnavailable()
+        && openTopic != null
+        && openTopic.session().getCommittedRangeCount() < getRangeCount();
+  }
+
+  void requireRebalance() {
+    isRebalanceRequired = isShardUnavailable();
+  }
+
+  boolean isRebalanceRequired() {
+    return isRebalanceRequired && isShardUnavailable();
+  }
+
   boolean isLoading() {
     return openTopic == null && failure == null;
   }
@@ -187,6 +208,7 @@ final class TrackedTopic {
    */
   void awaitCommits(Consumer<Result<Empty>> callback) {
     if (isShardUnavailable()) {
+      requireRebalance(); // A new owner waits for the offsets of all its ranges together.
       callback.accept(Result.ofFailure(requireNonNull(failure)));
     } else if (openTopic != null && openTopic.session().hasPendingCommits()) {
       commitOffsets(openTopic.session(), List.of(), callback);
@@ -433,6 +455,7 @@ final class TrackedTopic {
     openTopic = current;
     failure = null;
     failedRefreshCount = 0;
+    isRebalanceRequired = false;
     storeMemberPresence();
   }
 

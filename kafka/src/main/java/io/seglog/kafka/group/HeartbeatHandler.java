@@ -29,6 +29,7 @@ record HeartbeatHandler(GroupService groups, ClientLibrary library, Runnable con
     Optional.ofNullable(data.groupInstanceId()).ifPresent(member::setInstanceId);
     Consumer<Result<ClassicHeartbeatResponse>> respond = result -> sendResponse(result, callback);
     if (library.handlesAllRetries()) {
+      heartbeat.setToleratesUnavailableRanges(true);
       groups.getLocalCoordinator().handleClassicHeartbeat(heartbeat.build(), respond);
     } else {
       new CoordinatorRetries<ClassicHeartbeatResponse>(

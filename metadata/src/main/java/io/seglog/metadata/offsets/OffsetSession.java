@@ -31,6 +31,7 @@ import java.util.Objects;
 import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
+import java.util.BitSet;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -68,6 +69,9 @@ public final class OffsetSession {
 
   /** The values that the shard is known to hold. */
   private final Map<Integer, CommittedOffset> confirmedOffsets = new HashMap<>();
+
+  /** The ranges that have had an offset, also while a write makes its value unknown. */
+  private final BitSet committedRanges = new BitSet();
 
   private Cancellable refreshTimer = Cancellable.NONE;
   private long queueBytes;
@@ -235,6 +239,11 @@ public final class OffsetSession {
   /** Returns whether a commit may still take effect. None can once a later one has succeeded. */
   public boolean hasPendingCommits() {
     return isWriteUnresolved || !queue.isEmpty();
+  }
+
+  /** Returns a lower bound. A resumed session knows only its own commits. */
+  public int getCommittedRangeCount() {
+    return committedRanges.cardinality();
   }
 
   /** Returns the last value that this or an earlier session has set. */
@@ -405,5 +414,6 @@ public final class OffsetSession {
 
   private void confirmOffset(CommittedOffset offset) {
     confirmedOffsets.put(offset.getRangeIndex(), offset);
+    committedRanges.set(offset.getRangeIndex(), offset.hasOffset());
   }
 }

@@ -20,6 +20,10 @@ import org.apache.kafka.common.message.MetadataResponseData.MetadataResponseTopi
 import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.common.utils.Utils;
 import io.seglog.protocol.message.Empty;
+import io.seglog.protocol.GroupMethods;
+import io.seglog.protocol.message.GroupFetchRequest;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.junit.jupiter.api.Test;
 
 /** Classic groups of particular libraries, with one topic on a shard that has no quorum. */
@@ -186,6 +190,53 @@ class ShardOutageClientsTest {
     assertThat(member.syncGroup(assignment).assignment()).isEqualTo(assignment);
   }
 
+  /** A rebalance would make the member apply {@code auto.offset.reset} after the outage. */
+  @ParameterizedTest
+  @ValueSource(strings = {JAVA, "librdkafka"})
+  void leavesUncommittedRangeWithItsOwnerDuringOutage(String library) {
+    ClassicMember member = startMember(library);
+
+    stopShard();
+    assertThat(member.sendHeartbeat()).isEqualTo(Errors.NONE);
+    assertThat(member.commitOffset(healthyTopic, 1)).isEqualTo(Errors.NONE);
+
+    restartShard();
+    assertThat(member.sendHeartbeat()).isEqualTo(Errors.NONE);
+    assertThat(member.commitOffset(AFFECTED_TOPIC, 1)).isEqualTo(Errors.NONE);
+  }
+
+  @Test
+  void withholdsTopicWhoseRangesAreAllCommitted() {
+    ClassicMember member = startMember("librdkafka");
+    assertThat(member.commitOffset(AFFECTED_TOPIC, 1)).isEqualTo(Errors.NONE);
+
+    stopShard();
+
+    assertThat(member.sendHeartbeat()).isEqualTo(Errors.REBALANCE_IN_PROGRESS);
+  }
+
+  @Test
+  void withholdsUncommittedRangeWhoseOwnerWaitsForItsOffset() {
+    ClassicMember member = startMember(JAVA);
+    stopShard();
+
+    member.client.callApi(GroupRequests.createOffsetFetch(AFFECTED_TOPIC), 5);
+
+    assertThat(member.sendHeartbeat()).isEqualTo(Errors.REBALANCE_IN_PROGRESS);
+  }
+
+  @Test
+  void withholdsUncommittedRangeSoThatKip848MemberCanJoin() {
+    ClassicMember member = startMember(JAVA);
+    stopShard();
+
+    cluster
+        .connectKafkaClient()
+        .callApi(GroupRequests.createJoin().setSubscribedTopicNames(List.of(healthyTopic)), 1);
+
+    assertThat(member.sendHeartbeat()).isEqualTo(Errors.REBALANCE_IN_PROGRESS);
+  }
+
   private void restartShard() {
     failingIds.forEach(id -> cluster.brokers.findBroker(id).orElseThrow().restartProcess());
     cluster.simulator.runFor(Duration.ofSeconds(20));
@@ -196,7 +247,10 @@ class ShardOutageClientsTest {
     failingIds.forEach(
         id -> cluster.brokers.findBroker(id).orElseThrow().getMachine().killProcess());
     cluster.simulator.runFor(Duration.ofSeconds(20));
-    assertThat(cluster.fetchTopic(AFFECTED_TOPIC).hasFailure()).isTrue();
+    // A fetch of the group's own offsets would tell the coordinator that a member waits for them.
+    var fetch = GroupFetchRequest.newBuilder().setGroup("observer").addTopics(AFFECTED_TOPIC);
+    assertThat(GroupCluster.findError(cluster.callMethod(GroupMethods.FETCH_OFFSETS, fetch.build())))
+        .isPresent();
     assertThat(cluster.fetchTopic(healthyTopic).hasFailure()).isFalse();
   }
 
