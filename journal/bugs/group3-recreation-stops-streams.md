@@ -10,7 +10,8 @@
 `REBALANCE_IN_PROGRESS`. Streams treats that error as fatal, and expects its partitions to match the tasks in the assignment.
 
 **Fix:** A member with the protocol `stream` gets `ILLEGAL_GENERATION` for heartbeats and for commits of the deleted topic, which makes it drop its
-positions. Its assignment is not modified for the deletion. It stays fenced until it joins without owning the topic.
+positions. Its assignment is not modified for the deletion. It stays fenced until it joins without owning the topic. Those commits have succeeded since
+[client5-pattern-streams-dies](client5-pattern-streams-dies.md).
 
 **Failed attempts:** None was built. Using that error for all classic members was rejected: they would lose their uncommitted progress in other topics.
 

@@ -278,11 +278,15 @@ public final class ClassicMembership {
         && group
             .getTopics()
             .defersWithholding(
-                withheldTopics.stream().filter(name -> !member.withheldTopics.contains(name)).toList());
+                withheldTopics.stream()
+                    .filter(name -> !member.withheldTopics.contains(name))
+                    .toList());
   }
 
   private void checkAssignment(
-      String memberId, boolean toleratesUnavailableRanges, ClassicHeartbeatResponse.Builder response) {
+      String memberId,
+      boolean toleratesUnavailableRanges,
+      ClassicHeartbeatResponse.Builder response) {
     GroupMembers.MemberState member = group.getMembers().getMember(memberId);
     Set<String> withheldTopics = selectWithheldTopics(memberId);
     if (!member.deletedTopics.isEmpty()) {

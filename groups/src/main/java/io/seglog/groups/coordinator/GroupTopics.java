@@ -5,6 +5,7 @@ import io.seglog.groups.query.ShardAccess;
 import io.seglog.protocol.Failures;
 import io.seglog.protocol.Result;
 import io.seglog.protocol.message.Empty;
+import io.seglog.protocol.message.GroupOffsetsResponse;
 import io.seglog.protocol.message.TopicSnapshot;
 import io.seglog.protocol.message.TopicSummary;
 import io.seglog.runtime.loop.FanOut;
@@ -19,7 +20,6 @@ import java.util.TreeSet;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
 import org.slf4j.Logger;
-import io.seglog.protocol.message.GroupOffsetsResponse;
 import org.slf4j.LoggerFactory;
 
 /** The topics to which one group subscribes or has recently committed. */

@@ -174,7 +174,8 @@ record OffsetFetchHandler(
                           .map(index ->
                               isFailed
                                   ? createUnstablePartition(index)
-                                  : createPartition(index, offsetsByIndex.getOrDefault(index, defaultOffset)))
+                                  : createPartition(
+                                      index, offsetsByIndex.getOrDefault(index, defaultOffset)))
                           .toList()));
     }
     return Result.ofValue(response);

@@ -3,6 +3,7 @@ package io.seglog.kafka.metadata;
 import io.seglog.groups.statemachine.TopicUuids;
 import io.seglog.kafka.cluster.AdapterContext;
 import io.seglog.kafka.cluster.TopicSelector;
+import io.seglog.membership.Member;
 import io.seglog.metadata.admin.ShardMonitor;
 import io.seglog.protocol.message.ErrorCode;
 import io.seglog.protocol.message.ListTopics;
@@ -17,12 +18,11 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Queue;
+import java.util.Set;
+import java.util.TreeSet;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import org.apache.kafka.common.message.MetadataResponseData.MetadataResponseTopic;
-import java.util.Set;
-import java.util.TreeSet;
-import io.seglog.membership.Member;
 import org.apache.kafka.common.protocol.Errors;
 
 /**

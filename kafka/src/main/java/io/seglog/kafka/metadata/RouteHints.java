@@ -8,6 +8,7 @@ import io.seglog.protocol.Result;
 import io.seglog.protocol.TopicNames;
 import io.seglog.protocol.message.ErrorCode;
 import io.seglog.protocol.message.LookupTopic;
+import io.seglog.protocol.message.ShardInfo;
 import io.seglog.protocol.message.TopicInfo;
 import io.seglog.protocol.message.TopicKey;
 import io.seglog.runtime.limits.LruCache;
@@ -24,7 +25,6 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
-import io.seglog.protocol.message.ShardInfo;
 import org.jspecify.annotations.Nullable;
 
 /**

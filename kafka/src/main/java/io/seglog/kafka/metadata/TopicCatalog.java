@@ -81,7 +81,8 @@ public final class TopicCatalog {
                     memoryBytes);
                 scan.getListing().releaseChunks();
                 runScan(
-                    new Format(format.version(), ListingDetail.NAMES_WITH_FATAL_ERROR, false), readers);
+                    new Format(format.version(), ListingDetail.NAMES_WITH_FATAL_ERROR, false),
+                    readers);
               } else {
                 reportToNextReader(readers.iterator(), scan, evaluateScan(scan));
               }

@@ -22,6 +22,7 @@ import io.seglog.runtime.EventLoop;
 import io.seglog.runtime.loop.CoalescedTask;
 import io.seglog.runtime.loop.SharedCallbacks;
 import java.util.ArrayDeque;
+import java.util.BitSet;
 import java.util.Collection;
 import java.util.Deque;
 import java.util.HashMap;
@@ -31,7 +32,6 @@ import java.util.Objects;
 import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
-import java.util.BitSet;
 import org.jspecify.annotations.Nullable;
 
 /**

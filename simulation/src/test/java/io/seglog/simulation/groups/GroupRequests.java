@@ -2,8 +2,8 @@ package io.seglog.simulation.groups;
 
 import java.util.List;
 import org.apache.kafka.common.message.ConsumerGroupHeartbeatRequestData;
-import org.apache.kafka.common.message.OffsetFetchRequestData;
 import org.apache.kafka.common.message.OffsetDeleteRequestData;
+import org.apache.kafka.common.message.OffsetFetchRequestData;
 
 /** Kafka requests for {@link GroupCluster#GROUP}. */
 final class GroupRequests {

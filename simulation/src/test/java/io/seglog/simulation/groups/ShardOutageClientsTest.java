@@ -4,6 +4,9 @@ import static io.seglog.simulation.SimulatedKafkaClient.JAVA;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assertions.assertAll;
 
+import io.seglog.protocol.GroupMethods;
+import io.seglog.protocol.message.Empty;
+import io.seglog.protocol.message.GroupFetchRequest;
 import io.seglog.protocol.message.ShardInfo;
 import io.seglog.simulation.SimulatedKafkaClient;
 import java.nio.ByteBuffer;
@@ -13,18 +16,18 @@ import java.util.stream.IntStream;
 import org.apache.kafka.clients.consumer.ConsumerPartitionAssignor;
 import org.apache.kafka.clients.consumer.internals.ConsumerProtocol;
 import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.message.ConsumerGroupHeartbeatResponseData;
 import org.apache.kafka.common.message.MetadataRequestData;
 import org.apache.kafka.common.message.MetadataRequestData.MetadataRequestTopic;
 import org.apache.kafka.common.message.MetadataResponseData;
 import org.apache.kafka.common.message.MetadataResponseData.MetadataResponseTopic;
 import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.common.utils.Utils;
-import io.seglog.protocol.message.Empty;
-import io.seglog.protocol.GroupMethods;
-import io.seglog.protocol.message.GroupFetchRequest;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
+import org.opentest4j.MultipleFailuresError;
 
 /** Classic groups of particular libraries, with one topic on a shard that has no quorum. */
 class ShardOutageClientsTest {
@@ -206,6 +209,24 @@ class ShardOutageClientsTest {
   }
 
   @Test
+  @ExpectedToFail(withExceptions = MultipleFailuresError.class)
+  void leavesUncommittedRangeWithKip848OwnerDuringOutage() {
+    SimulatedKafkaClient client = cluster.connectKafkaClient();
+    var heartbeat = GroupRequests.createJoin().setSubscribedTopicNames(List.of(AFFECTED_TOPIC));
+    client.callApi(heartbeat, 1);
+    cluster.simulator.runFor(Duration.ofSeconds(2));
+    var joined = (ConsumerGroupHeartbeatResponseData) client.callApi(heartbeat, 1);
+    assertThat(joined.assignment().topicPartitions()).hasSize(1);
+    heartbeat.setMemberEpoch(joined.memberEpoch()).setTopicPartitions(null);
+
+    stopShard();
+
+    var response = (ConsumerGroupHeartbeatResponseData) client.callApi(heartbeat, 1);
+    assertThat(Errors.forCode(response.errorCode())).isEqualTo(Errors.NONE);
+    assertAll(() -> assertThat(response.assignment()).isNull());
+  }
+
+  @Test
   void withholdsTopicWhoseRangesAreAllCommitted() {
     ClassicMember member = startMember("librdkafka");
     assertThat(member.commitOffset(AFFECTED_TOPIC, 1)).isEqualTo(Errors.NONE);
@@ -249,7 +270,8 @@ class ShardOutageClientsTest {
     cluster.simulator.runFor(Duration.ofSeconds(20));
     // A fetch of the group's own offsets would tell the coordinator that a member waits for them.
     var fetch = GroupFetchRequest.newBuilder().setGroup("observer").addTopics(AFFECTED_TOPIC);
-    assertThat(GroupCluster.findError(cluster.callMethod(GroupMethods.FETCH_OFFSETS, fetch.build())))
+    assertThat(
+            GroupCluster.findError(cluster.callMethod(GroupMethods.FETCH_OFFSETS, fetch.build())))
         .isPresent();
     assertThat(cluster.fetchTopic(healthyTopic).hasFailure()).isFalse();
   }
