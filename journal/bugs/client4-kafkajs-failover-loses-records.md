@@ -19,9 +19,10 @@ another shard of the connection answers (`ShardOutageProbe`).
 acknowledges new records as a retry. A comparison of checksums cannot detect that, because a real retry has new timestamps. No final error refreshes the metadata.
 
 **Cost:** A final error causes no refresh. The default producer's sends to an isolated broker, or to a partition that a recreated topic lacks, therefore fail until the link
-returns or `metadataMaxAge` (5 min) expires. Its sends to a deleted topic fail at once. An idempotent producer waits as long for an isolated broker.
+returns or `metadataMaxAge` (5 min) expires. An idempotent producer waits as long for an isolated broker.
 It can still lose records: when a retry after its own timeout has keyless records, follows a periodic refresh or races with another send, in a shard outage if it uses several
-shards, and when a send names a deleted topic or partition.
+shards, and when a send names a missing partition or a topic that stays deleted.
 
 **Test:** In `KafkaJsProducerTest`, the tests of isolated and paused leaders failed without the fix, except the idempotent batch for a paused leader.
 `givesIdempotentProducerOfSeveralShardsNoRetriableErrorInShardOutage` is expected to fail. On real processes, pauses of 3 s and isolations of 4 s and 15 s lose nothing.
+An isolation of 40 s lost 4 records of the idempotent producer with keyless records, and none of the three other producers.

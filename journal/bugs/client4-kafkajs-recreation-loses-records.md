@@ -1,6 +1,6 @@
 # A KafkaJS send to a recreated topic succeeds without some records
 
-**Status:** fixed. An idempotent producer can still lose records of a send that names a deleted topic or partition: see [the failover bug](client4-kafkajs-failover-loses-records.md).
+**Status:** fixed. An idempotent producer can still lose records of a send that names a missing partition, or a topic that stays deleted for 10 s: see [the failover bug](client4-kafkajs-failover-loses-records.md).
 
 **Found by:** The model-run client check.
 
@@ -12,11 +12,14 @@ one, because the new range had no state for it. [KafkaJS mishandles](kafka-kafka
 
 **Fix:** `ProduceSession` looks the name up again and resubmits the batches that the broker retries, including those with `acks=0`. `SubmittedAppends` keeps later batches
 behind them. `RetryQueue` takes over the resend after a gap in a KafkaJS sequence, and `FORWARD_APPEND` has a flag for it. ListOffsets and OffsetForLeaderEpoch repeat
-their read with the new id (`TopicDirectory.readTopic`). Fetch keeps its error, because a consumer's position belongs to the old topic.
+their read with the new id (`TopicDirectory.readTopic`). A KafkaJS batch that arrives between the delete and the create waits up to 10 s for the topic.
+Fetch keeps its error, because a consumer's position belongs to the old topic.
 
-**Failed attempts:** None.
+**Failed attempts:** Without that wait, the sends between the delete and the create failed for the default producer, and an idempotent one got retriable errors. The new topic
+lacked 10 of its records, but that check also counted sends that overlapped the delete, so it proves no loss.
 
-**Cost:** An idempotent KafkaJS producer's first send to the new topic takes 300 ms. The request of `FORWARD_APPEND` has one more field.
+**Cost:** An idempotent KafkaJS producer's first send to the new topic takes 300 ms. A topic that stays deleted delays a connection's other topics by 10 s, once in 5 min.
+The request of `FORWARD_APPEND` has one more field.
 
-**Test:** `KafkaJsProducerTest.continuesInRecreatedTopicAtEachBroker`, `keepsOrderOfPipelinedBatchesInRecreatedTopic` and `answersFirstOffsetSearchInRecreatedTopic`
+**Test:** `KafkaJsProducerTest.continuesInRecreatedTopicAtEachBroker`, `awaitsRecreationOfDeletedTopic`, `keepsOrderOfPipelinedBatchesInRecreatedTopic` and `answersFirstOffsetSearchInRecreatedTopic`
 failed without the fix. On real processes, four KafkaJS producers (idempotent or not, keyless or with partitions) now get no error, and lose and repeat nothing.

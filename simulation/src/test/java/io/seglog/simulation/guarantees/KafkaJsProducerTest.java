@@ -79,6 +79,32 @@ class KafkaJsProducerTest {
     assertThat(listEndOffset(clients.get(leaderIndex))).isEqualTo(Errors.NONE);
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void awaitsRecreationOfDeletedTopic(boolean isIdempotent) {
+    assertThat(produceBatch(isIdempotent, 0)).isEqualTo(Errors.NONE);
+    for (int sequence = 1; sequence <= 3; sequence++) {
+      deleteTopic();
+      sendBatch(isIdempotent, sequence);
+      fixture.runSeconds(5);
+      fixture.createTopic(ClusterFixture.TOPIC);
+      assertThat(awaitError()).isEqualTo(Errors.NONE);
+    }
+    assertThat(readValues()).containsExactly("3");
+  }
+
+  /** The wait delays the other topics of the connection. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void waitsOnlyOnceForTopicThatStaysDeleted(boolean isIdempotent) {
+    deleteTopic();
+    for (int timeoutSeconds : List.of(11, 1)) {
+      sendBatch(isIdempotent, 0);
+      fixture.simulator.runUntil(connection::hasResponse, Duration.ofSeconds(timeoutSeconds));
+      assertThat(awaitError()).isNotEqualTo(Errors.NONE);
+    }
+  }
+
   @Test
   void failsSendToDeletedTopic() {
     assertThat(produceBatch(false, 0)).isEqualTo(Errors.NONE);
