@@ -55,6 +55,7 @@ public final class HostedGroup implements GroupStateMachine.Owner {
   private final GroupMembers members;
   private final ClassicMembership classicMembership;
   private final CopySender copySender;
+  private final PauseDetector pauseDetector;
   private final Cancellable tickTimer;
   private final CoalescedTask activityCheck;
   private int idleTickCount;
@@ -73,6 +74,7 @@ public final class HostedGroup implements GroupStateMachine.Owner {
     this.name = name;
     this.discardListener = discardListener;
     memory = context.memory().openChild(BASE_SIZE_BYTES);
+    pauseDetector = new PauseDetector(context);
     stateMachine = new GroupStateMachine(name, factory, context.getEventLoop(), this, origin);
     topics = new GroupTopics(context, this);
     members = new GroupMembers(this);
@@ -101,7 +103,8 @@ public final class HostedGroup implements GroupStateMachine.Owner {
 
   @Override
   public long getAvailableNanos() {
-    return context.locator().isolation().getConnectedNanos();
+    return Math.min(
+        context.locator().isolation().getConnectedNanos(), pauseDetector.getRunningNanos());
   }
 
   @Override
@@ -271,6 +274,7 @@ public final class HostedGroup implements GroupStateMachine.Owner {
       isDiscarded = true;
       discardListener.run();
       tickTimer.cancel();
+      pauseDetector.close();
       memory.close();
       stateMachine.close();
       classicMembership.close();

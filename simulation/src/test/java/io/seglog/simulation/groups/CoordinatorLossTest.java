@@ -60,6 +60,29 @@ class CoordinatorLossTest {
     assertAll(() -> assertThat(error).isEqualTo(Errors.NONE));
   }
 
+  /** Connect's assignor withholds the tasks of a member id that has vanished for 5 minutes. */
+  @Test
+  void keepsConnectMemberIdIfMajorityPausesBeyondSessionTimeout() {
+    var worker = new ClassicMember(cluster, JAVA, new byte[0]);
+    worker.client.sendRequest(
+        ClassicJoins.createJoin(worker, "connect", "sessioned").setSessionTimeoutMs(10_000), 5);
+    worker.awaitJoin();
+    worker.syncGroup(new byte[0]);
+    awaitGroupCopy(worker);
+    SimulatedBroker coordinator = cluster.getCoordinator();
+    List<SimulatedBroker> majority =
+        List.of(coordinator, cluster.brokers.getBrokers().get((coordinator.getId() + 1) % 3));
+
+    majority.forEach(broker -> broker.getMachine().getProcess().setPaused(true));
+    cluster.simulator.runFor(Duration.ofSeconds(30));
+    majority.forEach(broker -> broker.getMachine().getProcess().setPaused(false));
+    cluster.simulator.runFor(Duration.ofSeconds(5));
+
+    assertThat(worker.sendHeartbeat()).isEqualTo(Errors.NONE);
+    cluster.simulator.runFor(Duration.ofSeconds(11));
+    assertThat(worker.sendHeartbeat()).isEqualTo(Errors.UNKNOWN_MEMBER_ID);
+  }
+
   /** A worker that has lost its member id must rebalance. */
   @Test
   @ExpectedToFail(withExceptions = MultipleFailuresError.class)
