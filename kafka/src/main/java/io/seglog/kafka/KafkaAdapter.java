@@ -16,6 +16,7 @@ import io.seglog.kafka.connection.ApiRegistry;
 import io.seglog.kafka.connection.FrameMemory;
 import io.seglog.kafka.connection.KafkaConnection;
 import io.seglog.kafka.connection.KafkaSettings;
+import io.seglog.kafka.connection.PauseDetector;
 import io.seglog.kafka.fetch.FetchHandler;
 import io.seglog.kafka.fetch.OffsetHandler;
 import io.seglog.kafka.group.GroupApis;
@@ -55,6 +56,7 @@ final class KafkaAdapter {
   private final LoopAppenders appenders;
   private final ProducerDrain producerDrain;
   private final Environment environment;
+  private final PauseDetector pauseDetector;
   private final Consumer<KafkaConnection> connectionInitializer;
 
   KafkaAdapter(
@@ -63,9 +65,11 @@ final class KafkaAdapter {
       MetadataHandler.CatalogAccess sharedCatalog,
       RedirectedBatches redirectedBatches,
       UpgradeWindow upgradeWindow,
+      PauseDetector pauseDetector,
       IntFunction<LoopAppenders> appendersByLoop) {
-    var context = new AdapterContext(broker, localLoop);
-    new GroupApis(registry, context.getEventLoop(), broker.groups()).registerApis();
+    this.pauseDetector = pauseDetector;
+    var context = new AdapterContext(broker, localLoop, pauseDetector);
+    new GroupApis(registry, context.getEventLoop(), broker.groups(), pauseDetector).registerApis();
     memoryBytes = context.getSettings().getValue(KafkaSettings.MEMORY_BYTES);
     requestMemory = broker.requestMemory();
     frameMemory = new FrameMemory(context.getLoopMemoryBytes());
@@ -102,6 +106,7 @@ final class KafkaAdapter {
   /** Starts serving {@code connection}, and releases {@code firstFrame} if it has been read. */
   ConnectionHandler adoptConnection(
       Connection connection, @Nullable ByteBuf firstFrame, Runnable closeListener) {
+    pauseDetector.recordRun();
     var handler =
         new KafkaConnection(
             environment, connection, registry, memoryBytes, requestMemory, frameMemory);

@@ -7,6 +7,7 @@ import io.seglog.groups.statemachine.StateMachineFactory;
 import io.seglog.kafka.cluster.BrokerServices;
 import io.seglog.kafka.cluster.RangeServices;
 import io.seglog.kafka.connection.FrameGate;
+import io.seglog.kafka.connection.PauseDetector;
 import io.seglog.kafka.metadata.TopicCatalog;
 import io.seglog.kafka.produce.AppendForwarder;
 import io.seglog.kafka.produce.ProducerDrain;
@@ -44,6 +45,9 @@ public final class KafkaListener {
   /** Element i is confined to data loop i. */
   private final @Nullable UpgradeWindow[] upgradeWindows;
 
+  /** Element i is confined to data loop i. A pause may precede the creation of its adapter. */
+  private final @Nullable PauseDetector[] pauseDetectors;
+
   private Cancellable socket = Cancellable.NONE;
   private int nextLoopIndex;
   private boolean draining;
@@ -53,10 +57,13 @@ public final class KafkaListener {
     this.broker = broker;
     adapters = new KafkaAdapter[broker.dataLoops().size()];
     upgradeWindows = new UpgradeWindow[adapters.length];
+    pauseDetectors = new PauseDetector[adapters.length];
     for (RangeServices loop : broker.dataLoops()) {
       loop.getEventLoop()
           .execute(() -> {
             upgradeWindows[loop.context().loopIndex()] = new UpgradeWindow(loop);
+            pauseDetectors[loop.context().loopIndex()] =
+                new PauseDetector(loop.context().environment());
             AppendForwarder.registerReceiver(loop);
             redirectedBatches.registerReceiver(loop);
           });
@@ -206,6 +213,7 @@ public final class KafkaListener {
               this::runOnCatalogLoop,
               redirectedBatches,
               requireNonNull(upgradeWindows[loopIndex]),
+              requireNonNull(pauseDetectors[loopIndex]),
               ownerIndex -> getAdapter(ownerIndex).getAppenders());
       adapters[loopIndex] = adapter;
     }

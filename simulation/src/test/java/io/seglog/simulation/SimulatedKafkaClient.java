@@ -51,15 +51,21 @@ public final class SimulatedKafkaClient implements ConnectionHandler {
       Environment environment,
       SimulatedBroker broker,
       String softwareName) {
-    simulator = cluster.getSimulator();
-    BrokerInfo info = broker.findInstance().orElseThrow().context().info();
-    connection =
-        environment.network().connect(new Address(info.getHost(), info.getKafkaPort()), this);
+    this(cluster, environment, broker);
     callApi(
         new ApiVersionsRequestData()
             .setClientSoftwareName(softwareName)
             .setClientSoftwareVersion("1"),
         3);
+  }
+
+  /** Sends no ApiVersions request, like the further connections of kafka-python and KafkaJS. */
+  public SimulatedKafkaClient(
+      SimulatedCluster cluster, Environment environment, SimulatedBroker broker) {
+    simulator = cluster.getSimulator();
+    BrokerInfo info = broker.findInstance().orElseThrow().context().info();
+    connection =
+        environment.network().connect(new Address(info.getHost(), info.getKafkaPort()), this);
   }
 
   public ApiMessage callApi(ApiMessage request, int version) {

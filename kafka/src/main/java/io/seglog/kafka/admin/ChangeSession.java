@@ -18,7 +18,7 @@ final class ChangeSession {
   }
 
   ChangeOrigin.Builder createOrigin() {
-    return ChangeOrigin.newBuilder().setSessionId(sessionId).setClientRetries(clientRetries);
+    return ChangeOrigin.newBuilder().setSessionId(sessionId);
   }
 
   boolean isRetryingClient() {

@@ -21,6 +21,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.OptionalLong;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 
@@ -54,6 +55,11 @@ final class FencedCall {
   private final ChangeOrigin.Kind kind;
   private final ChangeSession session;
   private final long notBeforeNanos;
+
+  /** The time after {@code notBeforeNanos} in which the request had not reached this machine. */
+  private final long idleNanos;
+
+  private final boolean followsPause;
   private final Map<Target, Result<ChangeOrigin>> originsByTarget = new HashMap<>();
   private final Map<Integer, Long> shardMillisByNameHash = new HashMap<>();
   private boolean isLate;
@@ -65,7 +71,13 @@ final class FencedCall {
     session =
         call.getConnection()
             .getState(ChangeSession.class, connection -> new ChangeSession(context, connection));
-    notBeforeNanos = call.getConnection().getNotBeforeNanos();
+    OptionalLong pauseStartNanos =
+        context.pauseDetector().findPauseStartNanos(call.getConnection());
+    long arrivalNanos = pauseStartNanos.orElse(context.getNanoTime());
+    notBeforeNanos = Math.min(call.getConnection().getNotBeforeNanos(), arrivalNanos);
+    // A client that retries does not show a refusal, so it can also be fenced in the network.
+    idleNanos = session.isRetryingClient() ? 0 : arrivalNanos - notBeforeNanos;
+    followsPause = pauseStartNanos.isPresent();
   }
 
   /**
@@ -108,10 +120,21 @@ final class FencedCall {
       if (origin == null || !OperationClass.classifyOperation(operation).isWrite()) {
         metadata.submitOperation(operation, timeoutNanos, callback);
       } else {
+        if (isTrimAfterPause()) {
+          isLate = true;
+          origin = Result.ofFailure(POSSIBLY_LATE);
+        }
         submitChange(
             metadata, addIssueTime(operation), origin, MAX_ATTEMPT_COUNT, timeoutNanos, callback);
       }
     };
+  }
+
+  /** Its offset may include appends that followed its call, which the shard does not see. */
+  private boolean isTrimAfterPause() {
+    return kind == ChangeOrigin.Kind.TRIM
+        && (followsPause
+            || context.pauseDetector().findPauseStartNanos(call.getConnection()).isPresent());
   }
 
   /** Replaces this broker's time, with which a wrong clock would be refused, by the shard's. */
@@ -170,14 +193,18 @@ final class FencedCall {
 
   private ChangeOrigin createOrigin(Change change) {
     ChangeOrigin.Builder origin =
-        session.createOrigin().setKind(kind).setNameHash(TopicNames.hashName(change.topicName()));
+        session
+            .createOrigin()
+            .setKind(kind)
+            .setIdleNanos(idleNanos)
+            .setNameHash(TopicNames.hashName(change.topicName()));
     TopicAuthorizer authorizer = call.getConnection().getAuthorizer();
     // Java numbers its instances in the client id, and an application may repeat a trim on another.
     int senderHash =
         Objects.hash(
             kind.getNumber(),
             authorizer == null ? "" : authorizer.getPrincipal().getName(),
-            origin.getClientRetries() && kind == ChangeOrigin.Kind.TRIM
+            session.isRetryingClient() && kind == ChangeOrigin.Kind.TRIM
                 ? ""
                 : call.getHeader().clientId());
     long contentBits = ((long) origin.getNameHash() << Integer.SIZE) + change.contentHash();

@@ -1,6 +1,7 @@
 package io.seglog.kafka.cluster;
 
 import io.seglog.kafka.connection.KafkaSettings;
+import io.seglog.kafka.connection.PauseDetector;
 import io.seglog.membership.Membership;
 import io.seglog.metadata.MetadataService;
 import io.seglog.metadata.admin.TopicAdmin;
@@ -14,7 +15,8 @@ import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.LongAdder;
 
 /** The broker as seen from {@code localLoop}, the data loop on which a handler runs. */
-public record AdapterContext(BrokerServices broker, RangeServices localLoop) {
+public record AdapterContext(
+    BrokerServices broker, RangeServices localLoop, PauseDetector pauseDetector) {
   public Environment getEnvironment() {
     return localLoop.context().environment();
   }

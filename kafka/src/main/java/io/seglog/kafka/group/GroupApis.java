@@ -9,6 +9,7 @@ import io.seglog.kafka.connection.ApiRegistry;
 import io.seglog.kafka.connection.ClientLibrary;
 import io.seglog.kafka.connection.KafkaCall;
 import io.seglog.kafka.connection.KafkaConnection;
+import io.seglog.kafka.connection.PauseDetector;
 import io.seglog.protocol.Result;
 import io.seglog.protocol.message.CommitTicket;
 import io.seglog.protocol.message.ErrorCode;
@@ -41,7 +42,11 @@ import org.apache.kafka.common.requests.OffsetFetchRequest;
 import org.apache.kafka.common.requests.SyncGroupRequest;
 
 /** Registers the group APIs, and runs their handlers on the control loop. */
-public record GroupApis(ApiRegistry registry, EventLoop connectionLoop, GroupService groups) {
+public record GroupApis(
+    ApiRegistry registry,
+    EventLoop connectionLoop,
+    GroupService groups,
+    PauseDetector pauseDetector) {
 
   /** May throw an {@link ApiException} instead of responding. */
   private interface MembershipHandler<R> {
@@ -117,14 +122,22 @@ public record GroupApis(ApiRegistry registry, EventLoop connectionLoop, GroupSer
   }
 
   private CommitSession getCommitSession(KafkaCall<?> call) {
-    return call.getConnection().getState(CommitSession.class, this::createCommitSession);
+    return call.getConnection().getState(CommitSession.class, _ -> createCommitSession(call));
   }
 
-  private CommitSession createCommitSession(KafkaConnection connection) {
+  private CommitSession createCommitSession(KafkaCall<?> call) {
+    KafkaConnection connection = call.getConnection();
+    long startNanos = connection.getStartNanos();
+    if (!(call.getRequest() instanceof OffsetCommitRequest commit)
+        || commit.data().memberId().isEmpty()) {
+      // No generation fences this request, and its connection may have waited to be accepted.
+      startNanos =
+          Math.min(startNanos, pauseDetector.findPauseStartNanos(connection).orElse(startNanos));
+    }
     // librdkafka's admin client does not repeat a commit after a disconnect.
     GroupCoordinator coordinator = groups.getLocalCoordinator();
     CommitTicket.Builder ticket =
-        coordinator.createTicket(connection.getStartNanos()).toBuilder()
+        coordinator.createTicket(startNanos).toBuilder()
             .setIsOfConnection(true)
             .setUsesShardClock(connection.getClientLibrary() != ClientLibrary.JAVA);
     if (!connection.getClientLibrary().handlesAllRetries()) {

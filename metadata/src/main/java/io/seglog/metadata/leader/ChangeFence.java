@@ -91,7 +91,7 @@ final class ChangeFence {
     long expiryNanos = checkedNanos + CHECK_VALIDITY_NANOS;
     if (getNowNanos() < expiryNanos) {
       // Other topics of the request may be changed by now, so its client cannot repeat it.
-      origin = origin.toBuilder().clearClientRetries().build();
+      origin = origin.toBuilder().clearIdleNanos().build();
     }
     boolean isLate = computeConflictNanos(origin, expiryNanos) >= origin.getNotBeforeNanos();
     return isLate ? REFUSAL : null;
@@ -160,9 +160,11 @@ final class ChangeFence {
             : supersededRequests.getKnownUseNanos(origin.getFingerprint(), sessionId);
     long forgottenNanos =
         Math.min(getHorizonNanos(requests, sessionId, minHorizonNanos), conflictNanos);
-    // A client that retries needs no repetition, because its application does not see the refusal.
+    // A call that has timed out may never be repeated.
     long assumedNanos =
-        origin.getClientRetries() ? Math.max(forgottenNanos, changeNanos) : forgottenNanos;
+        origin.hasIdleNanos()
+            ? Math.max(forgottenNanos, changeNanos - origin.getIdleNanos())
+            : forgottenNanos;
     return Math.max(knownNanos, assumedNanos - MIN_CALL_NANOS);
   }
 

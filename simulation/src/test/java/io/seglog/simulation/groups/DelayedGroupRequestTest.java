@@ -24,6 +24,7 @@ import org.apache.kafka.common.protocol.Errors;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
@@ -149,6 +150,34 @@ class DelayedGroupRequestTest {
   @ExpectedToFail("the request cannot be told from a new one of a client that does not retry")
   void refusesTimedOutLibrdkafkaResetThatPrecedesMemberCommit() {
     checkResetAfterMemberCommit("librdkafka");
+  }
+
+  /** The members commit on another coordinator while the requests wait in the paused one. */
+  @ParameterizedTest
+  @CsvSource({"true, true", "true, false", "false, true", "false, false"})
+  void keepsCommitsThatFollowRequestToPausedCoordinator(boolean isDeletion, boolean isConnected) {
+    commitAsMember(1);
+    SimulatedBroker coordinator = cluster.getCoordinator();
+    SimulatedKafkaClient connected = cluster.connectKafkaClient("librdkafka");
+    coordinator.getMachine().getProcess().setPaused(true);
+    SimulatedKafkaClient delayed =
+        isConnected
+            ? connected
+            : new SimulatedKafkaClient(
+                cluster.brokers, cluster.simulator.createEnvironment("late"), coordinator);
+    if (isDeletion) {
+      delayed.sendRequest(new DeleteGroupsRequestData().setGroupsNames(List.of(GROUP)), 2);
+    } else {
+      delayed.sendRequest(createReset(2), 8);
+    }
+    cluster.simulator.runFor(Duration.ofSeconds(20));
+    commitAsMember(10);
+    cluster.simulator.runFor(Duration.ofSeconds(2));
+
+    coordinator.getMachine().getProcess().setPaused(false);
+    cluster.simulator.runFor(Duration.ofSeconds(20));
+
+    assertThat(cluster.fetchOffsets(TOPIC)).containsExactly(10L);
   }
 
   @ParameterizedTest

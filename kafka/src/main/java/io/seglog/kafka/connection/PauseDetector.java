@@ -1,0 +1,60 @@
+package io.seglog.kafka.connection;
+
+import io.seglog.runtime.Clock;
+import io.seglog.runtime.Environment;
+import java.util.OptionalLong;
+import java.util.concurrent.TimeUnit;
+import org.apache.kafka.common.protocol.ApiKeys;
+
+/**
+ * Detects the pauses of one event loop. The kernel accepts connections and requests during a pause,
+ * so a request that the loop reads right after it may belong to a call that has timed out.
+ */
+public final class PauseDetector {
+  private static final long TICK_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
+  private static final long MIN_PAUSE_NANOS = TimeUnit.MILLISECONDS.toNanos(1500);
+
+  /** How long after a pause the loop may still read requests that arrived during it. */
+  private static final long BACKLOG_NANOS = TimeUnit.SECONDS.toNanos(2);
+
+  private final Clock clock;
+  private long lastRunNanos;
+  private long pauseStartNanos;
+  private long pauseEndNanos;
+
+  /** Call this on the loop of {@code environment}. */
+  public PauseDetector(Environment environment) {
+    clock = environment.clock();
+    lastRunNanos = clock.getNanoTime();
+    pauseEndNanos = lastRunNanos - BACKLOG_NANOS;
+    environment.eventLoop().scheduleRepeating(TICK_NANOS, this::recordRun);
+  }
+
+  /** Returns the start of the pause through which the current request may have waited unread. */
+  public OptionalLong findPauseStartNanos(KafkaConnection connection) {
+    recordRun();
+    // A client waits for the response to ApiVersions before it sends another request.
+    boolean isSentAfterPause =
+        connection.hasUsedApi(ApiKeys.API_VERSIONS)
+            && connection.getStartNanos() - pauseEndNanos >= 0;
+    return isReadingBacklog() && !isSentAfterPause
+        ? OptionalLong.of(pauseStartNanos)
+        : OptionalLong.empty();
+  }
+
+  /** Call this before a connection starts, so that a pause that it follows ends before it. */
+  public void recordRun() {
+    long nowNanos = clock.getNanoTime();
+    if (nowNanos - lastRunNanos > MIN_PAUSE_NANOS) {
+      if (!isReadingBacklog()) {
+        pauseStartNanos = lastRunNanos;
+      }
+      pauseEndNanos = nowNanos;
+    }
+    lastRunNanos = nowNanos;
+  }
+
+  private boolean isReadingBacklog() {
+    return lastRunNanos - pauseEndNanos < BACKLOG_NANOS;
+  }
+}
