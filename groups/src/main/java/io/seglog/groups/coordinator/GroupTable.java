@@ -68,6 +68,10 @@ final class GroupTable {
     inheritedGroupCount =
         metrics.registerCounter(
             "group_handovers", "Groups received from another broker with their members.");
+    context
+        .locator()
+        .isolation()
+        .addListener(() -> listGroups().forEach(this::failRequestsIfIsolated));
   }
 
   Collection<HostedGroup> listGroups() {
@@ -240,6 +244,14 @@ final class GroupTable {
   private void resumeRequests(String name, Result<Empty> result) {
     for (Consumer<Result<Empty>> waiter : requireNonNull(waitersByName.remove(name))) {
       awaitGroup(name, next -> SharedCallbacks.completeCaller(waiter, result.flatMap(_ -> next)));
+    }
+    findLocalGroup(name).ifPresent(this::failRequestsIfIsolated);
+  }
+
+  /** A rebalance cannot complete while the requests of its other members are refused. */
+  private void failRequestsIfIsolated(HostedGroup group) {
+    if (context.locator().isolation().isIsolated()) {
+      group.getClassicMembership().close();
     }
   }
 }

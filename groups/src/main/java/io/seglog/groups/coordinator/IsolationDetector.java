@@ -6,6 +6,8 @@ import io.seglog.membership.ShardMap;
 import io.seglog.protocol.message.ShardInfo;
 import io.seglog.runtime.Environment;
 import io.seglog.runtime.loop.CoalescedTask;
+import java.util.ArrayList;
+import java.util.List;
 
 /**
  * Detects that this broker sees neither a majority of the brokers nor a quorum of any shard. It can
@@ -15,6 +17,7 @@ public final class IsolationDetector {
   private final Environment environment;
   private final Membership membership;
   private final ShardMap shardMap;
+  private final List<Runnable> listeners = new ArrayList<>();
   private boolean isIsolated;
   private long connectedSinceNanos;
 
@@ -32,17 +35,26 @@ public final class IsolationDetector {
     return isIsolated;
   }
 
+  /** {@code listener} runs at the start of each isolation. */
+  void addListener(Runnable listener) {
+    listeners.add(listener);
+  }
+
   /** Returns the time since the last isolation ended, or 0 during one. */
   long getConnectedNanos() {
     return isIsolated ? 0 : environment.clock().getNanoTime() - connectedSinceNanos;
   }
 
   private void updateState() {
-    if (isIsolated) {
+    boolean wasIsolated = isIsolated;
+    if (wasIsolated) {
       connectedSinceNanos = environment.clock().getNanoTime();
     }
     isIsolated =
         shardMap.listShards().stream().noneMatch(this::hasLiveQuorum) && !hasLiveMajority();
+    if (isIsolated && !wasIsolated) {
+      listeners.forEach(Runnable::run);
+    }
   }
 
   private boolean hasLiveMajority() {

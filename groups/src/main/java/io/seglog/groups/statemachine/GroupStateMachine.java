@@ -107,8 +107,8 @@ public final class GroupStateMachine {
     this.group = group;
     this.owner = owner;
     config = factory.getConfig();
-    timer = new LoopTimer(eventLoop, owner::getAvailableNanos, this::runDeferredOperation);
     time = factory.createTime(origin.getClockNanos());
+    timer = new LoopTimer(eventLoop, time, owner::getAvailableNanos, this::runDeferredOperation);
     image = new TopicImage(origin.getImageVersion());
     shard =
         factory.createShard(time, timer, new PatternExecutor(owner, this::runDeferredOperation));
@@ -181,6 +181,7 @@ public final class GroupStateMachine {
     }
     return runOperation(() -> {
       prepareConversion();
+      timer.cancelExtensions();
       return operation.get();
     });
   }
@@ -191,6 +192,9 @@ public final class GroupStateMachine {
       CompletableFuture<JoinGroupResponseData> response) {
     RequestChecks.checkEncodable("the client id", client.clientId());
     RequestChecks.checkJoin(request, config);
+    if (request.memberId().isEmpty() && request.groupInstanceId() == null) {
+      timer.cancelExtensions();
+    }
     var _ =
         response.thenAccept(joined -> {
           if (joined.errorCode() == Errors.NONE.code()) {
@@ -322,7 +326,7 @@ public final class GroupStateMachine {
             .setGenerationIdOrMemberEpoch(Math.max(0, member.getEpoch()))
             .setGroupInstanceId(member.hasInstanceId() ? member.getInstanceId() : null)
             .setTopics(topics);
-    runMemberOperation(() -> shard.commitOffset(COMMIT_CLIENT, request));
+    runMemberOperation(() -> timer.runCommit(() -> shard.commitOffset(COMMIT_CLIENT, request)));
   }
 
   private void runDeferredOperation(

@@ -9,24 +9,30 @@ import java.util.Map;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
+import java.util.function.Supplier;
+import org.apache.kafka.common.utils.Time;
 import org.apache.kafka.coordinator.common.runtime.CoordinatorRecord;
 import org.apache.kafka.coordinator.common.runtime.CoordinatorTimer;
 
 /**
  * The library's keyed timers, on an event loop. Nothing is written, so nothing is retried. A timer
- * expires only after the coordinator has served members for its whole delay.
+ * is extended until the coordinator has served members for its whole delay.
  */
 final class LoopTimer implements CoordinatorTimer<CoordinatorRecord> {
   private final EventLoop eventLoop;
+  private final Time time;
   private final LongSupplier availableNanos;
   private final Consumer<TimeoutOperation<CoordinatorRecord>> operationRunner;
-  private final Map<String, Cancellable> timersByKey = new LinkedHashMap<>();
+  private final Map<String, Timer> timersByKey = new LinkedHashMap<>();
+  private boolean isRunningCommit;
 
   LoopTimer(
       EventLoop eventLoop,
+      Time time,
       LongSupplier availableNanos,
       Consumer<TimeoutOperation<CoordinatorRecord>> operationRunner) {
     this.eventLoop = eventLoop;
+    this.time = time;
     this.availableNanos = availableNanos;
     this.operationRunner = operationRunner;
   }
@@ -38,9 +44,15 @@ final class LoopTimer implements CoordinatorTimer<CoordinatorRecord> {
       TimeUnit unit,
       boolean retry,
       TimeoutOperation<CoordinatorRecord> operation) {
+    Timer previous = timersByKey.get(key);
+    if (isRunningCommit && previous != null && previous.predatesAvailability()) {
+      return;
+    }
     cancel(key);
     long timeoutNanos = unit.toNanos(Math.max(0, delay));
-    scheduleCheck(key, timeoutNanos, timeoutNanos, operation);
+    var timer = new Timer(key, timeoutNanos, operation);
+    timersByKey.put(key, timer);
+    timer.scheduleCheck(timeoutNanos);
   }
 
   @Override
@@ -81,27 +93,76 @@ final class LoopTimer implements CoordinatorTimer<CoordinatorRecord> {
   }
 
   void cancelTimers() {
-    timersByKey.values().forEach(Cancellable::cancel);
+    timersByKey.values().forEach(Timer::cancel);
     timersByKey.clear();
   }
 
-  private void scheduleCheck(
-      String key,
-      long delayNanos,
-      long timeoutNanos,
-      TimeoutOperation<CoordinatorRecord> operation) {
-    timersByKey.put(
-        key,
-        eventLoop.schedule(
-            delayNanos,
-            () -> {
-              long remainingNanos = timeoutNanos - availableNanos.getAsLong();
-              if (remainingNanos > 0) {
-                scheduleCheck(key, remainingNanos, timeoutNanos, operation);
-              } else {
-                timersByKey.remove(key);
-                operationRunner.accept(operation);
-              }
-            }));
+  /**
+   * Makes the current timers expire after their original delay. Call it for a new member, which may
+   * have given up its former id while its requests were refused, and would wait for that id.
+   */
+  void cancelExtensions() {
+    timersByKey.values().forEach(Timer::cancelExtension);
+  }
+
+  /**
+   * Runs a commit, which renews no session that started before an interruption: librdkafka still
+   * retries a refused commit after it has given up that member id.
+   */
+  <T> T runCommit(Supplier<T> commit) {
+    isRunningCommit = true;
+    try {
+      return commit.get();
+    } finally {
+      isRunningCommit = false;
+    }
+  }
+
+  private final class Timer implements Cancellable {
+    private final long startNanos = time.nanoseconds();
+    private final String key;
+    private final long timeoutNanos;
+    private final TimeoutOperation<CoordinatorRecord> operation;
+    private Cancellable check = Cancellable.NONE;
+    private boolean isExtensible = true;
+    private boolean isExtended;
+
+    Timer(String key, long timeoutNanos, TimeoutOperation<CoordinatorRecord> operation) {
+      this.key = key;
+      this.timeoutNanos = timeoutNanos;
+      this.operation = operation;
+    }
+
+    @Override
+    public void cancel() {
+      check.cancel();
+    }
+
+    void scheduleCheck(long delayNanos) {
+      check = eventLoop.schedule(delayNanos, this::checkExpiry);
+    }
+
+    boolean predatesAvailability() {
+      return time.nanoseconds() - startNanos > availableNanos.getAsLong();
+    }
+
+    void cancelExtension() {
+      isExtensible = false;
+      if (isExtended) {
+        cancel();
+        scheduleCheck(0);
+      }
+    }
+
+    private void checkExpiry() {
+      long remainingNanos = timeoutNanos - availableNanos.getAsLong();
+      isExtended = isExtensible && remainingNanos > 0;
+      if (isExtended) {
+        scheduleCheck(remainingNanos);
+      } else {
+        timersByKey.remove(key);
+        operationRunner.accept(operation);
+      }
+    }
   }
 }
