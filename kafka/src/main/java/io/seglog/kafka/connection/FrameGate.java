@@ -1,7 +1,8 @@
 package io.seglog.kafka.connection;
 
+import io.seglog.kafka.connection.FrameMemory.SenderSpeed;
 import io.seglog.runtime.Cancellable;
-import io.seglog.runtime.EventLoop;
+import io.seglog.runtime.Environment;
 import io.seglog.runtime.limits.MemoryBudget.Account;
 import io.seglog.runtime.limits.MemoryBudget.Reservation;
 import java.util.concurrent.TimeUnit;
@@ -17,6 +18,11 @@ public final class FrameGate {
   /** A frame that is still incomplete then loses its reservation, so that it blocks no other. */
   private static final long RESERVATION_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(2);
 
+  private static final long MAX_FAST_FRAME_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
+
+  /** One fast frame proves little, because it may have reached the socket while it waited. */
+  private static final int SLOW_FRAME_SCORE = -2;
+
   private enum State {
     IDLE,
     AWAITING_MEMORY,
@@ -24,16 +30,20 @@ public final class FrameGate {
     RECEIVING_UNRESERVED
   }
 
-  private final EventLoop eventLoop;
+  private final Environment environment;
   private final FrameMemory memory;
   private final Runnable stateListener;
   private Account account;
   private Reservation reservation;
   private Cancellable timeout = Cancellable.NONE;
   private State state = State.IDLE;
+  private long receiveStartNanos;
 
-  FrameGate(EventLoop eventLoop, FrameMemory memory, Runnable stateListener) {
-    this.eventLoop = eventLoop;
+  /** {@link #SLOW_FRAME_SCORE} after a slow frame. Each fast frame adds 1, up to 1. */
+  private int speedScore;
+
+  FrameGate(Environment environment, FrameMemory memory, Runnable stateListener) {
+    this.environment = environment;
     this.memory = memory;
     this.stateListener = stateListener;
     account = memory.getBudget().createAccount();
@@ -63,7 +73,7 @@ public final class FrameGate {
       releaseFrame();
       reservation = account.openReservation();
       state = State.AWAITING_MEMORY;
-      memory.reserveFrame(reservation, sizeBytes, this::startReceiving);
+      memory.reserveFrame(reservation, sizeBytes, estimateSpeed(), this::startReceiving);
       stateListener.run();
     }
     return !isAwaitingMemory();
@@ -71,6 +81,11 @@ public final class FrameGate {
 
   /** Records that the frame has arrived. Its reservation lasts until {@link #releaseFrame}. */
   void completeFrame() {
+    if (state == State.RECEIVING || state == State.RECEIVING_UNRESERVED) {
+      boolean isFast =
+          environment.clock().getNanoTime() - receiveStartNanos <= MAX_FAST_FRAME_NANOS;
+      speedScore = isFast ? Math.min(speedScore + 1, 1) : SLOW_FRAME_SCORE;
+    }
     timeout.cancel();
     timeout = Cancellable.NONE;
     state = State.IDLE;
@@ -85,9 +100,17 @@ public final class FrameGate {
     memory.releaseFrame(reservation);
   }
 
+  private SenderSpeed estimateSpeed() {
+    if (speedScore == 0) {
+      return SenderSpeed.UNKNOWN;
+    }
+    return speedScore > 0 ? SenderSpeed.FAST : SenderSpeed.SLOW;
+  }
+
   private void startReceiving() {
+    receiveStartNanos = environment.clock().getNanoTime();
     state = State.RECEIVING;
-    timeout = eventLoop.schedule(RESERVATION_TIMEOUT_NANOS, this::expireReservation);
+    timeout = environment.eventLoop().schedule(RESERVATION_TIMEOUT_NANOS, this::expireReservation);
     stateListener.run();
   }
 

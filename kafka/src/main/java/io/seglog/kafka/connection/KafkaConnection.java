@@ -32,6 +32,7 @@ import org.apache.kafka.common.protocol.ApiKeys;
 import org.apache.kafka.common.protocol.ApiMessage;
 import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.common.requests.AbstractRequest;
+import org.apache.kafka.common.requests.ProduceRequest;
 import org.apache.kafka.common.requests.RequestHeader;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -46,6 +47,9 @@ public final class KafkaConnection implements ConnectionHandler, AppendGate.Sour
 
   /** The API key, the version and the correlation id, which start every header version. */
   static final int HEADER_PREFIX_BYTES = 8;
+
+  /** The copy that is kept for retries, and that of the current attempt or of a delayed frame. */
+  private static final int RETRIED_BATCH_COPY_COUNT = 2;
 
   private final Connection connection;
   private ApiRegistry registry;
@@ -84,7 +88,7 @@ public final class KafkaConnection implements ConnectionHandler, AppendGate.Sour
     this.maxRequestHeapBytes = maxRequestHeapBytes;
     startNanos = environment.clock().getNanoTime();
     responses = new ResponseQueue(connection);
-    frameGate = new FrameGate(environment.eventLoop(), frameMemory, this::updateReading);
+    frameGate = new FrameGate(environment, frameMemory, this::updateReading);
     requestGate =
         new RequestGate(
             environment.eventLoop(), responses, requestMemory, this::handleDelayedRequest);
@@ -394,6 +398,9 @@ public final class KafkaConnection implements ConnectionHandler, AppendGate.Sour
       throw new MalformedDataException(
           RequestNames.describeFrame(buffer) + " is malformed: " + Failures.quoteText(e.toString()),
           e);
+    }
+    if (request instanceof ProduceRequest produce && clientLibrary.needsBrokerRetries(produce)) {
+      handlerBytes += (long) RETRIED_BATCH_COPY_COUNT * buffer.limit();
     }
     long heapBytes = reader.getHeapBytes() + handlerBytes;
     MemoryBudget.Reservation reservation =

@@ -329,10 +329,16 @@ final class RetryQueue {
           && forwarder.tryReserveBytes(bytes.capacity())) {
         group = null;
         current.onAppendFailed(tag, cause);
-      } else if (expired || !mayAwaitSegment(tag)) {
+      } else if (expired || !mayAwaitRetry(cause)) {
         waitingAppendsByIndex.remove(index);
         reportFailure(uncommitted == null ? cause : NOT_COMMITTED);
       }
+    }
+
+    /** An overloaded leader recovers without its shard, and a batch with acks=0 is never resent. */
+    private boolean mayAwaitRetry(Failure cause) {
+      return mayAwaitSegment(tag)
+          || (cause.getCode() == ErrorCode.OVERLOADED && !requireNonNull(group).expectsResponse());
     }
 
     private void handleResponse(Route target, Result<ForwardedAppend> result) {

@@ -1,0 +1,115 @@
+package io.seglog.simulation.guarantees;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.seglog.kafka.connection.KafkaSettings;
+import io.seglog.protocol.message.TopicInfo;
+import io.seglog.replication.ReplicationSettings;
+import io.seglog.runtime.limits.MemoryBudget;
+import io.seglog.server.BrokerSettings;
+import io.seglog.simulation.SimulatedKafkaClient;
+import io.seglog.simulation.cluster.SimulatedBroker;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Stream;
+import org.apache.kafka.common.compress.Compression;
+import org.apache.kafka.common.message.MetadataRequestData;
+import org.apache.kafka.common.message.MetadataRequestData.MetadataRequestTopic;
+import org.apache.kafka.common.message.ProduceRequestData;
+import org.apache.kafka.common.record.internal.MemoryRecords;
+import org.apache.kafka.common.record.internal.SimpleRecord;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** Large batches of which the broker keeps a copy for its own retries. */
+class RetriedBatchMemoryTest {
+  private static final String TOPIC = "large";
+  private static final int VALUE_BYTES = 900_000;
+  private static final int PRODUCER_COUNT = 30;
+
+  private final ClusterFixture fixture =
+      new ClusterFixture(
+          9,
+          settings ->
+              settings
+                  .withValue(BrokerSettings.REQUEST_MEMORY_BYTES, "32MiB")
+                  .withValue(KafkaSettings.MEMORY_BYTES, "16MiB")
+                  .withValue(ReplicationSettings.BUFFER_BYTES, "8MiB"));
+
+  @ParameterizedTest
+  @CsvSource({"librdkafka, 0", "unnamed, -1"})
+  void boundsCopiesByRequestMemory(String library, int acks) {
+    KafkaTopicProbe topic = createTopic();
+    SimulatedBroker leader = topic.findLeader();
+    MemoryBudget budget = leader.findInstance().orElseThrow().context().requestMemory();
+    MemoryBudget.Reservation otherUse = budget.openReservation();
+    otherUse.resize(budget.getLimitBytes());
+
+    ProduceRequestData request = createRequest(topic, acks, VALUE_BYTES);
+    connectProducers(topic, leader, library).forEach(client -> client.sendRequest(request, 7));
+    fixture.runSeconds(5);
+    assertThat(readEndOffset(topic, leader)).isZero();
+
+    otherUse.release();
+    fixture.runSeconds(20);
+    assertThat(readEndOffset(topic, leader)).isEqualTo(PRODUCER_COUNT);
+    assertThat(budget.getReservedBytes()).isZero();
+  }
+
+  @Test
+  void retriesBatchesWithoutAcknowledgementsAtOverloadedLeaderDuringShardOutage() {
+    KafkaTopicProbe topic = createTopic();
+    SimulatedBroker leader = topic.findLeader();
+    List<SimulatedKafkaClient> producers = connectProducers(topic, leader, "librdkafka");
+    ProduceRequestData smallRequest = createRequest(topic, -1, 1);
+    producers.forEach(client -> client.callApi(smallRequest, 7));
+    List<Integer> followerIds = topic.lookUpRoute().getFollowerIdsList();
+    List<SimulatedBroker> voters =
+        fixture.getShard(0).getVoterIdsList().stream()
+            .filter(id -> id != leader.getId() && !followerIds.contains(id))
+            .map(id -> fixture.cluster.findBroker(id).orElseThrow())
+            .toList();
+    assertThat(voters).as("the voters without a replica of the segment").hasSizeGreaterThan(1);
+    ClusterFixture.setPaused(voters, true);
+    fixture.runSeconds(3);
+    var lookup =
+        new MetadataRequestData().setTopics(List.of(new MetadataRequestTopic().setName(TOPIC)));
+    producers.forEach(client -> client.sendRequest(lookup, 12));
+    producers.forEach(SimulatedKafkaClient::awaitResponse);
+    for (SimulatedBroker broker : fixture.cluster.getBrokers()) {
+      broker.getMachine().getDisk().setLatency(Duration.ofMillis(20), Duration.ofMillis(21));
+    }
+
+    ProduceRequestData request = createRequest(topic, 0, VALUE_BYTES);
+    producers.forEach(client -> client.sendRequest(request, 7));
+    fixture.runSeconds(10);
+    ClusterFixture.setPaused(voters, false);
+    fixture.runSeconds(10);
+
+    assertThat(readEndOffset(topic, topic.findLeader())).isEqualTo(2 * PRODUCER_COUNT);
+  }
+
+  private KafkaTopicProbe createTopic() {
+    fixture.<TopicInfo>requireSuccess(done -> fixture.admin.createTopic(TOPIC, 1, Map.of(), done));
+    return new KafkaTopicProbe(fixture, TOPIC);
+  }
+
+  private static List<SimulatedKafkaClient> connectProducers(
+      KafkaTopicProbe topic, SimulatedBroker broker, String library) {
+    return Stream.generate(() -> topic.connectTo(broker, library)).limit(PRODUCER_COUNT).toList();
+  }
+
+  private static ProduceRequestData createRequest(KafkaTopicProbe topic, int acks, int valueBytes) {
+    return topic.createRequest(
+        acks, MemoryRecords.withRecords(Compression.NONE, new SimpleRecord(new byte[valueBytes])));
+  }
+
+  private static long readEndOffset(KafkaTopicProbe topic, SimulatedBroker leader) {
+    return topic
+        .connectTo(leader, SimulatedKafkaClient.JAVA)
+        .fetchPartition(TOPIC, "", 0)
+        .highWatermark();
+  }
+}
