@@ -29,9 +29,6 @@ final class PendingProduce {
   private static final Failure SHARD_TIMEOUT =
       Failures.create(ErrorCode.TIMEOUT, "the append waits for an unavailable metadata shard");
 
-  /** KafkaJS sends no name, so only its newest Produce version tells it from some other clients. */
-  private static final int MAX_KAFKAJS_VERSION = 7;
-
   private static final int MAX_RETRY_MILLIS = 10_000;
   private static final int UNACKNOWLEDGED_RETRY_MILLIS = 30_000;
 
@@ -106,14 +103,14 @@ final class PendingProduce {
    * whose new leader has already answered another part of the same send, and reports success.
    */
   boolean isRetriedByBroker() {
-    return !expectsResponse()
-        || (call.getVersion() <= MAX_KAFKAJS_VERSION
-            && call.getConnection().getClientLibrary() == ClientLibrary.OTHER);
+    return call.getConnection().getClientLibrary().needsBrokerRetries(call.getRequest());
   }
 
   /** Identifies the producer by a valid {@code batch}, before that is submitted. */
   void identifyProducer(ByteBuf batch) {
-    if (!expectsResponse() || !isRetriedByBroker() || call.getVersion() != MAX_KAFKAJS_VERSION) {
+    if (!expectsResponse()
+        || !isRetriedByBroker()
+        || call.getVersion() != ClientLibrary.MAX_KAFKAJS_VERSION) {
       return;
     }
     var view = new BatchView();
@@ -183,6 +180,16 @@ final class PendingProduce {
     return view.getProducerId() != BatchView.NO_PRODUCER_ID
         || !isRetriedByBroker()
         || hasPythonClientId();
+  }
+
+  /**
+   * Returns whether the producer may be KafkaJS, which keeps its metadata while it can reconnect.
+   * Other producers with acks=0 must leave before the port closes, which can take long.
+   */
+  boolean mayNeedClosedPort() {
+    return call.getConnection().getClientLibrary().mayBeKafkaJs(call.getRequest())
+        && (expectsResponse()
+            || !(hasPythonClientId() || call.getHeader().clientId().equals(SARAMA_CLIENT_ID)));
   }
 
   boolean hasPythonClientId() {

@@ -120,7 +120,7 @@ final class ProduceResponder {
       // The backlogs of producers that close would otherwise exceed the connections' memory.
       connection.deferPeerClose();
     }
-    if (!mayBeKafkaJs && produce.expectsResponse() && produce.isRetriedByBroker()) {
+    if (!mayBeKafkaJs && produce.mayNeedClosedPort()) {
       mayBeKafkaJs = true;
       needsCloseDelay = produce.hasPythonClientId();
     }
@@ -155,7 +155,7 @@ final class ProduceResponder {
     }
   }
 
-  /** Returns whether this broker has taken over the retries of a request with a response. */
+  /** Returns whether the producer may reconnect without refreshing its metadata. */
   boolean mayBeKafkaJs() {
     return mayBeKafkaJs;
   }

@@ -62,14 +62,17 @@ record BrokerStatusService(
 
   /** The process exits as soon as it is removed, so its producers must leave before that. */
   private void addProducerBacklog(BrokerStatus status, Consumer<Result<BrokerStatus>> callback) {
-    if (status.getState() != BrokerState.DECOMMISSIONING || status.getActiveReplicaCount() > 0) {
+    boolean isRemovalStarted = broker.controlLoop().membership().isRemovalStarted();
+    // A range counts as active while a forwarded batch looks up its leader.
+    if (status.getState() != BrokerState.DECOMMISSIONING
+        || (status.getActiveReplicaCount() > 0 && !isRemovalStarted)) {
       callback.accept(Result.ofValue(status));
       return;
     }
     broker
         .kafkaListener()
         .disconnectUnacknowledgedProducers(
-            broker.controlLoop().membership().isRemovalStarted(),
+            isRemovalStarted,
             hasBacklog ->
                 callback.accept(
                     Result.ofValue(status.toBuilder().setHasProducerBacklog(hasBacklog).build())));

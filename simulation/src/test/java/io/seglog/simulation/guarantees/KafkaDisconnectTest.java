@@ -4,6 +4,8 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.seglog.protocol.Result;
+import io.seglog.protocol.message.ErrorCode;
 import io.seglog.protocol.message.ManageBrokerRequest.Action;
 import io.seglog.protocol.message.ManageBrokerResponse;
 import io.seglog.protocol.message.Route;
@@ -126,9 +128,50 @@ class KafkaDisconnectTest {
     manageForwarder(Action.DECOMMISSION);
     assertThatThrownBy(() -> topic.connectTo(forwarder, "unnamed"))
         .isInstanceOf(NoSuchElementException.class);
-    assertThat(forwarder.findInstance().orElseThrow().controlLoop().membership().isRemovalStarted())
-        .isTrue();
+    Result<ManageBrokerResponse> activation =
+        fixture.simulator.awaitResult(
+            callback -> fixture.admin.manageBroker(forwarder.getId(), Action.ACTIVATE, callback));
+    assertThat(activation.hasErrorCode(ErrorCode.INVALID_REQUEST)).as("%s", activation).isTrue();
     assertThat(connection.awaitResponse()).as("the end of the connection").isEmpty();
+    fixture.decommissionBroker(forwarder);
+  }
+
+  @Test
+  void servesProducersAfterDecommissionIsCancelled() {
+    assertThat(produceValue(connection, 0, "first")).isEqualTo(Errors.NONE);
+    // The backlog of this producer keeps the first poll from starting the removal.
+    sendUnacknowledgedValue(topic.connectTo(forwarder, "librdkafka"), "backlog");
+    fixture.simulator.runFor(Duration.ofMillis(50));
+    manageForwarder(Action.DECOMMISSION);
+    manageForwarder(Action.ACTIVATE);
+    fixture.runSeconds(1);
+    assertThat(produceValue(connection, 1, "second")).isEqualTo(Errors.NONE);
+    assertThat(produceValue(topic.connectTo(forwarder, "unnamed"), 2, "third"))
+        .isEqualTo(Errors.NONE);
+  }
+
+  /** KafkaJS reconnects to the same broker until that refuses a connection. */
+  @Test
+  void completesDecommissionWhileKafkaJsReconnectsWithoutAcknowledgements() {
+    fixture.cluster.getOperator().startAction(forwarder, Action.DECOMMISSION);
+    SimulatedKafkaClient current = connection;
+    int sentCount = 0;
+    while (true) {
+      sendUnacknowledgedValue(current, "next");
+      assertThat(++sentCount).as("the requests before the port closes").isLessThan(1000);
+      fixture.simulator.runFor(Duration.ofMillis(20));
+      SimulatedKafkaClient previous = current;
+      try {
+        current = topic.connectTo(forwarder, "unnamed");
+      } catch (NoSuchElementException e) {
+        break;
+      } finally {
+        previous.close();
+      }
+    }
+    fixture.waitUntil(() -> !fixture.cluster.getBrokers().contains(forwarder));
+    fixture.runSeconds(1);
+    assertThat(topic.storedValues).hasSize(sentCount);
   }
 
   /** KafkaJS omits it from the retry if its new leader has answered another part of the send. */
@@ -185,6 +228,11 @@ class KafkaDisconnectTest {
         MemoryRecords.withIdempotentRecords(
             Compression.NONE, 1, (short) 0, sequence, createRecord(value));
     client.sendRequest(topic.createRequest(-1, batch), KAFKAJS_VERSION);
+  }
+
+  private void sendUnacknowledgedValue(SimulatedKafkaClient client, String value) {
+    MemoryRecords batch = MemoryRecords.withRecords(Compression.NONE, createRecord(value));
+    client.sendRequest(topic.createRequest(0, batch), KAFKAJS_VERSION);
   }
 
   private static SimpleRecord createRecord(String value) {
