@@ -1,5 +1,6 @@
 package io.seglog.server;
 
+import io.seglog.membership.BrokerRelay;
 import io.seglog.protocol.Result;
 import io.seglog.replication.DataLoopContext;
 import io.seglog.replication.RangeReader;
@@ -65,6 +66,7 @@ public record DataLoop(
 
   private static DataLoop createServices(
       BrokerContext broker, CompactionResources compaction, DataLoopContext context) {
+    BrokerRelay.registerHandler(context.rpc(), context.membership());
     var replication = new Replication(context, broker.host(), broker.disk());
     var checker = new ReplicaChecker(context, replication.getActiveReplicas());
     var segmentReader =

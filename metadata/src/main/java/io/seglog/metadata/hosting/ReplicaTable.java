@@ -28,6 +28,7 @@ import io.seglog.runtime.rpc.RpcChannel;
 import io.seglog.runtime.rpc.RpcNode;
 import java.io.IOException;
 import java.util.Collection;
+import java.util.List;
 import java.util.Map;
 import java.util.SortedMap;
 import java.util.TreeMap;
@@ -159,7 +160,7 @@ final class ReplicaTable implements RaftStore.Owner {
       if (tick % MEMBERSHIP_QUERY_TICKS == 0
           && !replica.hasLeader()
           && !context.store().hasFailed()) {
-        sendMembershipQuery(replica.getShardId());
+        sendMembershipQueries(replica.getShardId(), tick / MEMBERSHIP_QUERY_TICKS);
       }
     }
   }
@@ -217,17 +218,26 @@ final class ReplicaTable implements RaftStore.Owner {
     return replica;
   }
 
-  private void sendMembershipQuery(int shardId) {
+  /** A broker that is no longer a voter also asks the voters in turn, in case a link is down. */
+  private void sendMembershipQueries(int shardId, long queryNumber) {
     ShardInfo shard = context.shardMap().findShard(shardId);
-    Member leader =
-        shard != null && shard.hasLeaderId()
-            ? context.membership().findMember(shard.getLeaderId())
-            : null;
-    if (leader != null && leader.getBrokerId() != context.localId().getBrokerId()) {
+    if (shard == null || !shard.hasLeaderId()) {
+      return;
+    }
+    sendMembershipQuery(shardId, shard.getLeaderId());
+    List<Integer> voterIds = shard.getVoterIdsList();
+    if (!voterIds.isEmpty() && !voterIds.contains(context.localId().getBrokerId())) {
+      sendMembershipQuery(shardId, voterIds.get(Math.floorMod(queryNumber, voterIds.size())));
+    }
+  }
+
+  private void sendMembershipQuery(int shardId, int brokerId) {
+    Member receiver = context.membership().findMember(brokerId);
+    if (receiver != null && brokerId != context.localId().getBrokerId()) {
       context
           .transport()
           .sendMessage(
-              ShardPlacement.toMemberId(leader.identity()),
+              ShardPlacement.toMemberId(receiver.identity()),
               shardId,
               ShardMessage.newBuilder().setMembershipQuery(true));
     }

@@ -1,6 +1,7 @@
 package io.seglog.metadata.leader;
 
 import com.google.protobuf.MessageLite;
+import io.seglog.membership.BrokerRelay;
 import io.seglog.membership.Membership;
 import io.seglog.membership.Placement;
 import io.seglog.metadata.MetadataSettings;
@@ -20,6 +21,7 @@ import java.util.function.Consumer;
 /** The collaborators and limits that all shards of one broker share. */
 record ShardContext(
     RpcNode rpc,
+    BrokerRelay relay,
     Membership membership,
     Placement placement,
     ReplicaClassifier replicaClassifier,
@@ -37,6 +39,7 @@ record ShardContext(
       ShardCapacity capacity) {
     this(
         rpc,
+        new BrokerRelay(rpc, membership),
         membership,
         placement,
         new ReplicaClassifier(membership, rpc.getEnvironment().clock(), settings),
@@ -50,6 +53,7 @@ record ShardContext(
   ShardContext withGuard(Executor shardGuard) {
     return new ShardContext(
         rpc,
+        relay,
         membership,
         placement,
         replicaClassifier,
@@ -69,12 +73,12 @@ record ShardContext(
 
   <Q extends MessageLite, R extends MessageLite> void callReplica(
       Endpoint endpoint, RpcMethod<Q, R> method, Q request, Consumer<Result<R>> callback) {
-    rpc.call(
+    relay.callBroker(
         endpoint,
         method,
         request,
         REPLICA_CALL_TIMEOUT_NANOS,
-        result -> guard.execute(() -> callback.accept(result)));
+        (result, _) -> guard.execute(() -> callback.accept(result)));
   }
 
   private record GuardedEventLoop(EventLoop delegate, Executor guard) implements EventLoop {

@@ -1,7 +1,7 @@
 package io.seglog.replication.read;
 
 import io.netty.buffer.ByteBuf;
-import io.netty.buffer.Unpooled;
+import io.seglog.membership.BrokerRelay;
 import io.seglog.membership.Member;
 import io.seglog.protocol.BatchView;
 import io.seglog.protocol.ClientMethods;
@@ -49,6 +49,7 @@ public final class SegmentReader {
   private final ActiveReplicas activeReplicas;
   private final RepairThrottle repairThrottle;
   private final LocalReplicaReader localReader;
+  private final BrokerRelay relay;
   private final LongAdder failoverCounter;
 
   /** Tried last, since gossip does not report a hung disk that nobody writes to. */
@@ -63,6 +64,7 @@ public final class SegmentReader {
     this.activeReplicas = activeReplicas;
     this.repairThrottle = repairThrottle;
     localReader = new LocalReplicaReader(context.store(), activeReplicas, checker);
+    relay = new BrokerRelay(context.rpc(), context.membership());
     failoverCounter =
         context
             .environment()
@@ -232,15 +234,12 @@ public final class SegmentReader {
     }
     Endpoint endpoint =
         Endpoint.ofRange(source.info(), RangeId.fromKey(request.getSegment().getRange()));
-    context
-        .rpc()
-        .getPooledChannel(endpoint)
-        .call(
-            ClientMethods.READ_SEGMENT,
-            request,
-            Unpooled.EMPTY_BUFFER,
-            READ_TIMEOUT_NANOS,
-            (result, batches) -> callback.accept(result.map(_ -> batches)));
+    relay.callBroker(
+        endpoint,
+        ClientMethods.READ_SEGMENT,
+        request,
+        READ_TIMEOUT_NANOS,
+        (result, batches) -> callback.accept(result.map(_ -> batches)));
   }
 
   private void readLocalReplica(ReadSegmentRequest request, Consumer<Result<ByteBuf>> callback) {
