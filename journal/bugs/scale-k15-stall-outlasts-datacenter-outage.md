@@ -1,20 +1,20 @@
-# Appends stall when a data center returns from an outage (K15)
+# Appends stalled when a data center returned from an outage (K15)
 
-**Status:** open.
+**Status:** fixed on one machine. The run at 1,000 brokers has not been repeated.
 
 **Found by:** the project's own test runs at 1,000 brokers (K15), and the model-run scale check on one machine.
 
 **Symptom:** With 91,000 active segments on 12 brokers that share two CPUs, appends waited for 28 to 48 s after a pause of 15 s had ended. At 1,000 brokers,
 they stalled for 120 s, 20 failed, and 21 shards were still unavailable 70 s after the return. That run had no final check of the records.
 
-**Cause:** From the code and metrics, not confirmed by a fix: a resumed leader seals all its segments at once (`LedRange.onReplicaLoss`), without the window and
-the priority for waiting appends that recoveries have. The saturated CPUs then cause timeouts, retries and elections.
+**Cause:** A resumed leader sealed all its segments at once (`LedRange.onReplicaLoss`), without the window and the priority for waiting appends that
+recoveries have. The commands timed out in the shards' queues and were retried, which saturated the CPUs.
 
-**Fix:** None yet.
+**Fix:** `SealWindow` limits the concurrent seals of quiet ranges. The seal of a range that was just written, or for which a client waits, is sent at once.
 
-**Failed attempts:** None; not attempted yet.
+**Failed attempts:** None.
 
-**Cost:** None.
+**Cost:** Quiet segments of a leader that lost its followers are sealed later. In the same scenario, the longest append waited 7.3 s after the return,
+which still misses the target of 5 s: the rolls of all segments kept both CPUs busy for the observed minute.
 
-**Test:** `ResumedLeaderSealsTest.limitsConcurrentSealsOfIdleRanges` is marked as expected to fail. It shows the burst of seals. It cannot show the stall,
-because the simulator charges no CPU time.
+**Test:** `ResumedLeaderSealsTest` shows the burst of seals. It cannot show the stall, because the simulator charges no CPU time.

@@ -29,6 +29,8 @@ public record Member(
         && first.getDiskFull() == second.getDiskFull()
         && first.getRefusesProducers() == second.getRefusesProducers()
         && first.getMemoryExhausted() == second.getMemoryExhausted()
+        && first.getRefusesRanges() == second.getRefusesRanges()
+        && first.getAtRangeLimit() == second.getAtRangeLimit()
         && first.getStorageFailed() == second.getStorageFailed()
         && first.getStorageDown() == second.getStorageDown()
         && first.getReplicasAudited() == second.getReplicasAudited();
@@ -62,6 +64,11 @@ public record Member(
   /** Returns whether new segments should be placed on this broker. */
   public boolean acceptsSegments() {
     return liveness == Liveness.ALIVE && mayAcceptSegments();
+  }
+
+  /** Returns whether this broker should become the leader of another range. */
+  public boolean acceptsRanges() {
+    return acceptsSegments() && !load.getAtRangeLimit();
   }
 
   /** Like {@link #acceptsSegments}, but also true while the broker is only suspected. */

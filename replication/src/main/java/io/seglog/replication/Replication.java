@@ -91,6 +91,11 @@ public final class Replication {
     return leaders.isDiskSlow();
   }
 
+  /** Returns whether this loop has no memory to lead another range. */
+  public boolean isAtRangeLimit() {
+    return leaders.isAtRangeLimit();
+  }
+
   public List<RangeLoad> listRangeLoads() {
     return leaders.listRangeLoads();
   }

@@ -84,7 +84,7 @@ public final class ReplicationSettings {
           "8GiB",
           "4KiB",
           "Memory for the ranges that a broker leads, divided among the data loops. A range that is"
-              + " read or has an active segment takes about 4 KiB. More are refused at the limit.");
+              + " read or has an active segment takes about 4 KiB. More move to other brokers.");
 
   public static final List<Setting<?>> ALL =
       List.of(

@@ -60,6 +60,8 @@ final class BackpressureTest {
             1,
             3,
             TestCluster.DEFAULT_SETTINGS.withValue(ReplicationSettings.RANGE_STATE_BYTES, "4KiB"));
+    smallCluster.getBroker(1).reportRangeLimit();
+    smallCluster.getBroker(2).reportRangeLimit();
     RangeId loadedId = smallCluster.createRange();
     for (RangeId id : List.of(loadedId, smallCluster.createRange(), loadedId)) {
       smallCluster.getBroker(0).submitAppend(id, batch, results::add);
@@ -68,6 +70,24 @@ final class BackpressureTest {
 
     assertThat(results).map(Result::isSuccess).containsExactly(true, false, true);
     assertThat(results.get(1).getFailure().getCode()).isEqualTo(ErrorCode.OVERLOADED);
+  }
+
+  @Test
+  void redirectsAdditionalRangeToBrokerWithMemory() {
+    var smallCluster =
+        new TestCluster(
+            1,
+            3,
+            TestCluster.DEFAULT_SETTINGS.withValue(ReplicationSettings.RANGE_STATE_BYTES, "4KiB"));
+    smallCluster.getBroker(1).reportRangeLimit();
+    for (RangeId id : List.of(smallCluster.createRange(), smallCluster.createRange())) {
+      smallCluster.getBroker(0).submitAppend(id, batch, results::add);
+      smallCluster.runForMillis(200);
+    }
+
+    assertThat(results).map(Result::isSuccess).containsExactly(true, false);
+    assertThat(results.get(1).getFailure().getRoute().getLeaderId()).isEqualTo(2);
+    assertThat(smallCluster.getBroker(0).getMetric("replication_loaded_ranges")).isOne();
   }
 
   @Test

@@ -141,11 +141,8 @@ final class AppendAdmission {
     return rangeCount <= maxRangeCount / SPARE_MEMORY_DIVISOR && !membership.isMemoryExhausted();
   }
 
-  /** Returns why a client may not add a range to {@code rangeCount} loaded ones, or null. */
-  @Nullable Failure admitRange(int rangeCount) {
-    if (!isAtLoadLimit(rangeCount)) {
-      return null;
-    }
+  /** Counts and returns the refusal to add a range to {@code rangeCount} loaded ones. */
+  Failure refuseRange(int rangeCount) {
     overloadCount.increment();
     return Failures.createOverloaded(
         "the leader has rangeCount=%d in use, the limit of replication.range.state.bytes or state.bytes"

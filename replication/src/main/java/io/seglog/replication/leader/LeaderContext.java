@@ -17,6 +17,7 @@ record LeaderContext(
     AppendAdmission admission,
     SuccessorPlanner planner,
     ShardCalls shard,
+    SealWindow sealWindow,
     LeaderCounters counters,
     ProducerExpiry producerExpiry) {
 

@@ -12,6 +12,7 @@ final class LeaderCounters {
   final LongAdder supersededSeals;
   final LongAdder plannedRolls;
   final LongAdder expiredWaits;
+  final LongAdder refusedRanges;
 
   private final LongAdder committedBytesCounter;
   private final LongAdder committedRecordsCounter;
@@ -45,6 +46,9 @@ final class LeaderCounters {
         context.registerCounter(
             "replication_expired_waits",
             "Times that a range refused the requests that waited for it.");
+    refusedRanges =
+        context.registerCounter(
+            "replication_refused_ranges", "Ranges for which no broker had memory to lead them.");
     committedBytesCounter = context.registerCounter("appended_bytes", "Bytes committed as leader.");
     committedRecordsCounter =
         context.registerCounter("appended_records", "Records committed as leader.");

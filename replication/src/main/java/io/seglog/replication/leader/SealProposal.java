@@ -40,6 +40,7 @@ final class SealProposal {
   private int sealedProducerCount;
   private int retryCount;
   private boolean refusalLogged;
+  private boolean urgent;
 
   /** {@code writer} is null if this incarnation did not lead the segment. */
   SealProposal(
@@ -63,9 +64,30 @@ final class SealProposal {
     empty = seal.getEndOffset() == segment.getBaseOffset();
   }
 
+  boolean isUrgent() {
+    return urgent;
+  }
+
+  /** Exempts this proposal from the limit of the {@link SealWindow}. */
+  void markUrgent() {
+    urgent = true;
+    context.sealWindow().prioritizeProposal(this);
+  }
+
   void submitCommand() {
+    context.sealWindow().submitProposal(this);
+  }
+
+  void sendCommand() {
     SealAndOpen command = range.planNextState(!empty).setSeal(seal).build();
-    context.shard().sealAndOpen(command, result -> onResult(command, result));
+    context
+        .shard()
+        .sealAndOpen(
+            command,
+            result -> {
+              context.sealWindow().onCommandCompleted();
+              onResult(command, result);
+            });
   }
 
   private static Seal addProducerState(LeaderContext context, Seal seal, ProducerTable producers) {

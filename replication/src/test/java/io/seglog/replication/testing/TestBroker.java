@@ -172,6 +172,12 @@ public final class TestBroker {
             context.identity(), info, Liveness.ALIVE, 0, state, BrokerLoad.getDefaultInstance());
   }
 
+  /** Makes every member table list this broker as unable to lead another range. */
+  public void reportRangeLimit() {
+    BrokerLoad load = BrokerLoad.newBuilder().setAtRangeLimit(true).build();
+    member = new Member(context.identity(), info, Liveness.ALIVE, 0, member.state(), load);
+  }
+
   /** Kills the process, and makes every member table list it as dead. */
   public void killAndMarkDead() {
     kill();

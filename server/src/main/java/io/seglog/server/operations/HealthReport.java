@@ -172,6 +172,7 @@ final class HealthReport {
     stalledRanges.stream()
         .limit(ShardHealthScanner.MAX_STALLED_RANGE_COUNT)
         .forEach(this::addRangeProblem);
+    addRangeLimitProblem();
     addSegmentProblems(health.getCounts());
     addColocationProblem();
     addBrokerProblem(
@@ -303,6 +304,18 @@ final class HealthReport {
           "wait for the recovery; if this persists, run for each replica: seglog broker status ID");
     }
     health.getProblemsBuilderList().getLast().setTopicName(range.getTopicName());
+  }
+
+  private void addRangeLimitProblem() {
+    List<Integer> brokerIds =
+        listBrokerIds(member -> !member.isDead() && member.load().getRefusesRanges());
+    if (!brokerIds.isEmpty()) {
+      addProblem(
+          true,
+          "brokers that refuse appends and reads of ranges for which no broker has memory: "
+              + formatIds(brokerIds),
+          "add brokers, raise the heap size, or delete topics");
+    }
   }
 
   private void addSegmentProblems(SegmentCounts counts) {

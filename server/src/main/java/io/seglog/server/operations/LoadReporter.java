@@ -113,6 +113,8 @@ final class LoadReporter {
                 .setDiskFull(
                     health == SegmentStore.Health.NEARLY_FULL || health == SegmentStore.Health.FULL)
                 .setMemoryExhausted(stateMemory.sampleExhaustion())
+                .setAtRangeLimit(statuses.stream().anyMatch(LoopStatus::atRangeLimit))
+                .setRefusesRanges(stateMemory.sampleRangeRefusals())
                 .setRefusesProducers(stateMemory.sampleProducerRefusals())
                 .setStorageDown(isStorageDown)
                 .setStorageFailed(storageDownNanos > gracePeriodNanos)

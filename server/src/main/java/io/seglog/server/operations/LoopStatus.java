@@ -12,6 +12,7 @@ import java.util.function.Consumer;
 record LoopStatus(
     SegmentStore.Health health,
     boolean diskSlow,
+    boolean atRangeLimit,
     long freeBytes,
     long totalBytes,
     int activeReplicaCount,
@@ -37,6 +38,7 @@ record LoopStatus(
     return new LoopStatus(
         store.getHealth(),
         replication.isDiskSlow(),
+        replication.isAtRangeLimit(),
         store.getFreeBytes(),
         store.getTotalBytes(),
         replication.getActiveReplicaCount(),

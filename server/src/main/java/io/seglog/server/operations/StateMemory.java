@@ -30,14 +30,33 @@ final class StateMemory {
           new Cost("group_memory_bytes", 1));
   private static final int SAMPLES_PER_WARNING = 120;
 
-  /** Covers several retries of a refused producer. */
-  private static final int PRODUCER_REFUSAL_SAMPLE_COUNT = 60;
+  /** Covers several retries of a refused client. */
+  private static final int REFUSAL_SAMPLE_COUNT = 60;
+
+  /** Tracks whether a counter of refusals has grown in the last half minute. */
+  private final class RecentRefusals {
+    private final String counterName;
+    private long refusalCount;
+    private long samplesSinceRefusal = REFUSAL_SAMPLE_COUNT;
+
+    RecentRefusals(String counterName) {
+      this.counterName = counterName;
+    }
+
+    boolean sampleCounter() {
+      long count = metrics.getValue(counterName);
+      samplesSinceRefusal = count > refusalCount ? 0 : samplesSinceRefusal + 1;
+      refusalCount = count;
+      return samplesSinceRefusal < REFUSAL_SAMPLE_COUNT;
+    }
+  }
 
   private final Metrics metrics;
   private final long limitBytes;
+  private final RecentRefusals producerRefusals =
+      new RecentRefusals("replication_throttled_producers");
+  private final RecentRefusals rangeRefusals = new RecentRefusals("replication_refused_ranges");
   private long exhaustedSampleCount;
-  private long refusedProducerCount;
-  private long samplesSinceProducerRefusal = PRODUCER_REFUSAL_SAMPLE_COUNT;
 
   StateMemory(Metrics metrics, long limitBytes) {
     this.metrics = metrics;
@@ -62,11 +81,12 @@ final class StateMemory {
 
   /** Returns whether a range of this broker has refused a new producer in the last half minute. */
   boolean sampleProducerRefusals() {
-    long count = metrics.getValue("replication_throttled_producers");
-    samplesSinceProducerRefusal =
-        count > refusedProducerCount ? 0 : samplesSinceProducerRefusal + 1;
-    refusedProducerCount = count;
-    return samplesSinceProducerRefusal < PRODUCER_REFUSAL_SAMPLE_COUNT;
+    return producerRefusals.sampleCounter();
+  }
+
+  /** Returns whether this broker has found no leader for a range in the last half minute. */
+  boolean sampleRangeRefusals() {
+    return rangeRefusals.sampleCounter();
   }
 
   /**

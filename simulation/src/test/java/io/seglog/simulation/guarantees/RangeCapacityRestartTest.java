@@ -1,12 +1,12 @@
 package io.seglog.simulation.guarantees;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.junit.jupiter.api.Assertions.assertAll;
 
 import io.seglog.client.admin.AdminCore;
 import io.seglog.client.consumer.ConsumerConfig;
 import io.seglog.protocol.Result;
 import io.seglog.protocol.message.Empty;
+import io.seglog.protocol.message.Problem;
 import io.seglog.protocol.message.TopicInfo;
 import io.seglog.replication.ReplicationSettings;
 import io.seglog.server.Broker;
@@ -17,15 +17,12 @@ import java.util.ArrayList;
 import java.util.Map;
 import java.util.TreeMap;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
-import org.opentest4j.MultipleFailuresError;
 
 /** Brokers that lead over half of the ranges that their memory allows are restarted in turn. */
 class RangeCapacityRestartTest {
   private static final int TOPIC_COUNT = 270;
 
   @Test
-  @ExpectedToFail(withExceptions = MultipleFailuresError.class)
   void appendsToEveryRangeAfterRollingRestart() {
     var fixture =
         new ClusterFixture(
@@ -60,6 +57,24 @@ class RangeCapacityRestartTest {
     topics.forEach(fixture::sendRecord);
     fixture.awaitAppends();
 
-    assertAll(() -> assertThat(fixture.appendFailures).isEmpty());
+    assertThat(fixture.appendFailures).isEmpty();
+  }
+
+  @Test
+  void reportsUnavailabilityWhileNoBrokerHasMemoryForRange() {
+    var fixture =
+        new ClusterFixture(
+            3, 1, settings -> settings.withValue(ReplicationSettings.RANGE_STATE_BYTES, "64KiB"));
+    for (int index = 0; index < 60; index++) {
+      fixture.createTopic("topic-" + index);
+      fixture.sendRecord("topic-" + index);
+    }
+    fixture.awaitAppends();
+
+    // Each of three brokers leads 16 ranges at most.
+    assertThat(fixture.appendFailures).hasSizeGreaterThanOrEqualTo(12);
+    assertThat(fixture.getHealth().getProblemsList()).anyMatch(Problem::getUnavailable);
+    fixture.runSeconds(35);
+    assertThat(fixture.getHealth().getProblemsList()).isEmpty();
   }
 }

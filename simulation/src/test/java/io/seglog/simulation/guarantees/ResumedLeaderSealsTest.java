@@ -1,7 +1,6 @@
 package io.seglog.simulation.guarantees;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.junit.jupiter.api.Assertions.assertAll;
 
 import io.seglog.server.BrokerSettings;
 import io.seglog.simulation.cluster.SimulatedBroker;
@@ -10,8 +9,6 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
-import org.opentest4j.MultipleFailuresError;
 
 /**
  * Leaders of many idle ranges return from a pause of their data center. The simulator charges no
@@ -24,7 +21,6 @@ class ResumedLeaderSealsTest {
   private final ClusterFixture fixture = new ClusterFixture(6, settings -> settings);
 
   @Test
-  @ExpectedToFail(withExceptions = MultipleFailuresError.class)
   void limitsConcurrentSealsOfIdleRanges() {
     List<String> topics =
         IntStream.range(0, TOPIC_COUNT).mapToObj(index -> "topic-" + index).toList();
@@ -49,7 +45,7 @@ class ResumedLeaderSealsTest {
     ClusterFixture.setPaused(datacenter, false);
     long peakCommandCount = measurePeakCommandCount();
 
-    assertAll(() -> assertThat(peakCommandCount).isLessThan(recoveryCount / 2));
+    assertThat(peakCommandCount).isLessThan(recoveryCount / 2);
   }
 
   /** Returns the most commands in 35 ms. That is below a round trip, so they were concurrent. */
