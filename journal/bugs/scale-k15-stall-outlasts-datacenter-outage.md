@@ -11,8 +11,10 @@ they stalled for 120 s, 20 failed, and 21 shards were still unavailable 70 s aft
 recoveries have. The commands timed out in the shards' queues and were retried, which saturated the CPUs.
 
 **Fix:** `SealWindow` limits the concurrent seals of quiet ranges. The seal of a range that was just written, or for which a client waits, is sent at once.
+The reports of complete replicas, which were the second burst, have a limit of 16 per data loop and shard.
 
-**Failed attempts:** None.
+**Failed attempts:** A limit on seals alone passed on real processes, but left a burst of 373 commands in the simulator. A smaller window did not change that
+number, because 301 of them were replica reports.
 
 **Cost:** Quiet segments of a leader that lost its followers are sealed later. In the same scenario, the longest append waited 7.3 s after the return,
 which still misses the target of 5 s: the rolls of all segments kept both CPUs busy for the observed minute.

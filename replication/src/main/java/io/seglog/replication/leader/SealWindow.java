@@ -27,8 +27,7 @@ final class SealWindow {
 
   /** Sends the command of {@code proposal} at once if it is urgent, and otherwise in FIFO order. */
   void submitProposal(SealProposal proposal) {
-    if (proposal.isUrgent()
-        || (queuedProposals.isEmpty() && runningCount < MAX_RUNNING_COUNT)) {
+    if (proposal.isUrgent() || (queuedProposals.isEmpty() && runningCount < MAX_RUNNING_COUNT)) {
       startCommand(proposal);
     } else {
       queuedProposals.add(proposal);

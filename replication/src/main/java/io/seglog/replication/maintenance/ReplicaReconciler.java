@@ -18,6 +18,8 @@ import io.seglog.runtime.limits.ConcurrencyLimiter;
 import io.seglog.runtime.metrics.Metrics;
 import io.seglog.storage.SegmentStore;
 import io.seglog.storage.StoredSegment;
+import java.util.HashMap;
+import java.util.Map;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Consumer;
@@ -29,6 +31,12 @@ final class ReplicaReconciler {
   private static final Logger LOG = LoggerFactory.getLogger(ReplicaReconciler.class);
   private static final long UPDATE_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(5);
   private static final int MAX_SHARD_REQUEST_COUNT = 256;
+
+  /**
+   * After an outage, most replicas must report that they are complete, and no copy paces them. The
+   * limit is per shard, so that one without a quorum does not hold up the reports to the others.
+   */
+  private static final int MAX_COMPLETION_REPORT_COUNT = 16;
 
   /** What remains after a step. */
   enum Outcome {
@@ -44,6 +52,7 @@ final class ReplicaReconciler {
   private final SegmentCopier copier;
   private final ReplicaClassifier classifier;
   private final ConcurrencyLimiter shardRequests;
+  private final Map<Integer, ConcurrencyLimiter> completionReportsByShard = new HashMap<>();
   private final LongAdder deletionCount;
   private final LongAdder replacementCount;
   private final LongAdder failedStepCount;
@@ -132,7 +141,7 @@ final class ReplicaReconciler {
     int localIndex = ReplicaSet.fromSegment(segment).findIndex(context.identity().getStorageId());
     StoredSegment replica = store.findSegment(segmentId);
     if (segment.hasEndOffset() && localIndex >= 0) {
-      completeListedReplica(segmentId, segment, callback);
+      completeListedReplica(segmentId, segment, /* followsCopy= */ false, callback);
     } else if (segment.hasEndOffset() && isReplacementNeeded(order, segment)) {
       replaceOtherReplica(segmentId, order, segment, callback);
     } else if (status.getDeletable()) {
@@ -156,14 +165,23 @@ final class ReplicaReconciler {
   }
 
   private void completeListedReplica(
-      SegmentId segmentId, SegmentInfo segment, Consumer<Outcome> callback) {
+      SegmentId segmentId, SegmentInfo segment, boolean followsCopy, Consumer<Outcome> callback) {
     boolean isComplete = SegmentCopier.isComplete(store.findSegment(segmentId), segment);
     if (isComplete != ReplicaSet.fromSegment(segment).isComplete(context.identity())) {
-      sendUpdate(
-          segmentId,
-          UpdateReplica.newBuilder().setComplete(isComplete),
+      UpdateReplica.Builder update = UpdateReplica.newBuilder().setComplete(isComplete);
+      Consumer<Result<ReplicaStatus>> stepCallback =
           createStepCallback(
-              segmentId, isComplete ? Outcome.RECONCILED : Outcome.CONTINUE, callback));
+              segmentId, isComplete ? Outcome.RECONCILED : Outcome.CONTINUE, callback);
+      if (isComplete && !followsCopy) {
+        store.awaitDurability(
+            Result.forwardFailure(
+                stepCallback,
+                _ ->
+                    getCompletionLimiter(segmentId)
+                        .submitTask(done -> submitUpdate(segmentId, update, done), stepCallback)));
+      } else {
+        sendUpdate(segmentId, update, stepCallback);
+      }
     } else if (isComplete) {
       callback.accept(Outcome.RECONCILED);
     } else {
@@ -195,7 +213,7 @@ final class ReplicaReconciler {
           // The reply has the new status, which saves the next step's read.
           SegmentInfo updated = result.isSuccess() ? result.getValue().getSegment() : segment;
           if (ReplicaSet.fromSegment(updated).findIndex(context.identity().getStorageId()) >= 0) {
-            completeListedReplica(segmentId, updated, callback);
+            completeListedReplica(segmentId, updated, /* followsCopy= */ true, callback);
           } else {
             stepCallback.accept(result.map(_ -> Empty.getDefaultInstance()));
           }
@@ -221,6 +239,13 @@ final class ReplicaReconciler {
       SegmentId segmentId, UpdateReplica.Builder update, Consumer<Result<ReplicaStatus>> callback) {
     store.awaitDurability(
         Result.forwardFailure(callback, _ -> submitUpdate(segmentId, update, callback)));
+  }
+
+  private ConcurrencyLimiter getCompletionLimiter(SegmentId segmentId) {
+    return completionReportsByShard.computeIfAbsent(
+        context.metadata().getShardId(segmentId.rangeId().getTopicId().getNameHash()),
+        _ ->
+            new ConcurrencyLimiter(context.environment().eventLoop(), MAX_COMPLETION_REPORT_COUNT));
   }
 
   private void submitUpdate(
