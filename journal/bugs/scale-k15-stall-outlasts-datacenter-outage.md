@@ -16,7 +16,7 @@ The reports of complete replicas, which were the second burst, have a limit of 1
 **Failed attempts:** A limit on seals alone passed on real processes, but left a burst of 373 commands in the simulator. A smaller window did not change that
 number, because 301 of them were replica reports.
 
-**Cost:** Quiet segments of a leader that lost its followers are sealed later. In the same scenario, the longest append waited 7.3 s after the return,
+**Cost:** Quiet segments of a leader that lost its followers are sealed later. In the same scenario, the longest append waited 9.9 s after the return (7.3 s with an earlier version; one run each),
 which still misses the target of 5 s: the rolls of all segments kept both CPUs busy for the observed minute.
 
 **Test:** `ResumedLeaderSealsTest` shows the burst of seals. It cannot show the stall, because the simulator charges no CPU time.

@@ -18,4 +18,4 @@ at a time per data loop, and hands it to a broker with memory. Only if there is 
 **Cost:** A refusal takes one shard read. A broker counts as full once one of its data loops is, so the last few percent of a cluster's capacity are
 usable only by ranges that are already placed there. `BrokerLoad` has two new optional fields.
 
-**Test:** `RangeCapacityRestartTest`.
+**Test:** `RangeCapacityRestartTest`, and the redirect in `BackpressureTest`. The original reproduction passes.
