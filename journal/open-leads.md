@@ -30,7 +30,8 @@ The model-run checks of 0.3 and of its fixes left these. "Seen" means observed i
 ## Tests that depend on the seed
 
 `CpuShortageTest.recurringPausesOfAllBrokersMoveLittle` failed at 3 of 20 other seeds, and `LoadBalancingTest` at 1 of 20. Both are deterministic and pass at their own seed,
-but any change that shifts the random stream can flip them. The causes are not known.
+but any change that shifts the random stream can flip them. The causes are not known. The former has 23 recoveries at its seed, against a limit of 24, and 11 to 25 at seeds 1 to 12.
+One more event loop task per replica report raised that to 25, and left the other seeds within 1.
 
 ## Tests that are weaker than before
 

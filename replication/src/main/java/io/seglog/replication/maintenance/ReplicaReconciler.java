@@ -178,7 +178,8 @@ final class ReplicaReconciler {
                 stepCallback,
                 _ ->
                     getCompletionLimiter(segmentId)
-                        .submitTask(done -> submitUpdate(segmentId, update, done), stepCallback)));
+                        .startOrQueueTask(
+                            done -> submitUpdate(segmentId, update, done), stepCallback)));
       } else {
         sendUpdate(segmentId, update, stepCallback);
       }

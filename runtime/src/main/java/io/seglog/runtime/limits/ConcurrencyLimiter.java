@@ -29,6 +29,19 @@ public final class ConcurrencyLimiter {
     startNextTask();
   }
 
+  /** Like {@link #submitTask}, but starts {@code task} inline if a slot is free. */
+  public <T> void startOrQueueTask(Consumer<Consumer<T>> task, Consumer<T> callback) {
+    if (freeSlotCount == 0) {
+      submitTask(task, callback);
+      return;
+    }
+    freeSlotCount--;
+    task.accept(value -> {
+      releaseSlot();
+      callback.accept(value);
+    });
+  }
+
   private void startNextTask() {
     if (freeSlotCount > 0 && !waitingTasks.isEmpty()) {
       freeSlotCount--;
