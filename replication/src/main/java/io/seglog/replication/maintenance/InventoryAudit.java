@@ -24,6 +24,7 @@ import java.util.Queue;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.LongAdder;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -70,11 +71,8 @@ public final class InventoryAudit {
   /** The comparison whose step {@code stepQueue} waits for. */
   private @Nullable Comparison awaitedComparison;
 
-  /** Null while an audit runs. */
+  /** Null while an audit of the available shards runs. */
   private @Nullable Cancellable auditTimer;
-
-  /** The running audit began before {@link #restartAudits}, so another follows at once. */
-  private boolean isAuditOutdated;
 
   private boolean isQueueIdle = true;
   private long nextIntervalNanos;
@@ -113,21 +111,16 @@ public final class InventoryAudit {
       setProgress(AuditProgress.NONE);
       auditedShardIds.clear();
       nextIntervalNanos = Math.min(intervalNanos, FIRST_INTERVAL_NANOS);
-      if (auditTimer == null) {
-        isAuditOutdated = true;
-      } else {
+      comparisons.clear();
+      stepQueue.clear();
+      if (auditTimer != null) {
         auditTimer.cancel();
-        startAudit();
       }
+      startAudit();
     });
   }
 
   private void scheduleAudit() {
-    if (isAuditOutdated) {
-      auditedShardIds.clear();
-      startAudit();
-      return;
-    }
     long delayNanos = nextIntervalNanos;
     nextIntervalNanos =
         Math.min(intervalNanos / INTERVAL_GROWTH_FACTOR, delayNanos) * INTERVAL_GROWTH_FACTOR;
@@ -138,7 +131,6 @@ public final class InventoryAudit {
 
   private void startAudit() {
     auditTimer = null;
-    isAuditOutdated = false;
     if (shardMap.listShards().isEmpty()) {
       eventLoop.schedule(PAGE_DELAY_NANOS, this::startAudit);
       return;
@@ -153,16 +145,21 @@ public final class InventoryAudit {
     var shards = new ArrayList<>(shardMap.listShards());
     // Brokers that start together would otherwise all ask the same shard.
     Collections.rotate(shards, context.identity().getBrokerId());
+    // The comparison of an unavailable shard continues from the previous audit.
+    Set<Integer> pendingShardIds =
+        comparisons.stream().map(Comparison::getShardId).collect(Collectors.toSet());
+    shards.removeIf(shard -> pendingShardIds.contains(shard.getShardId()));
     for (ShardInfo shard : shards) {
-      comparisons.add(
+      var comparison =
           new Comparison(
               shard.getShardId(),
               loopSummaries.stream()
                   .map(summaries -> summaries.get(shard.getShardId()))
                   .filter(Objects::nonNull)
-                  .toList()));
+                  .toList());
+      comparisons.add(comparison);
+      stepQueue.add(comparison);
     }
-    stepQueue.addAll(comparisons);
     if (isQueueIdle) {
       startNextStep();
     }
@@ -178,18 +175,20 @@ public final class InventoryAudit {
 
   private void publishProgress() {
     AuditProgress previous = loops.getFirst().getAuditProgress();
-    if (!previous.complete() && !isAuditOutdated) {
+    if (!previous.complete()) {
       setProgress(
-          comparisons.isEmpty()
+          comparisons.stream().map(Comparison::getShardId).allMatch(auditedShardIds::contains)
               ? AuditProgress.COMPLETE
               : new AuditProgress(
                   false,
-                  previous.coversAvailableShards()
-                      || comparisons.stream()
-                          .allMatch(
-                              comparison -> comparison.failureCount >= UNAVAILABLE_FAILURE_COUNT),
+                  previous.coversAvailableShards() || areAvailableShardsCompared(),
                   Set.copyOf(auditedShardIds)));
     }
+  }
+
+  private boolean areAvailableShardsCompared() {
+    return comparisons.stream()
+        .allMatch(comparison -> comparison.failureCount >= UNAVAILABLE_FAILURE_COUNT);
   }
 
   private void setProgress(AuditProgress progress) {
@@ -220,6 +219,10 @@ public final class InventoryAudit {
                   summaries.stream()
                       .mapToLong(summary -> summary.digest)
                       .reduce(0, (first, second) -> first ^ second));
+    }
+
+    int getShardId() {
+      return request.getShardId();
     }
 
     void startStep() {
@@ -288,6 +291,11 @@ public final class InventoryAudit {
     }
 
     private void finishStep(boolean succeeded, long delayNanos) {
+      if (!comparisons.contains(this)) {
+        // restartAudits has discarded this comparison.
+        resumeQueue(0);
+        return;
+      }
       failureCount = succeeded ? 0 : failureCount + 1;
       if (unreportedIds.isEmpty() && !hasNextPage) {
         auditedShardIds.add(request.getShardId());
@@ -299,7 +307,7 @@ public final class InventoryAudit {
       }
       publishProgress();
       resumeQueue(delayNanos);
-      if (comparisons.isEmpty()) {
+      if (auditTimer == null && areAvailableShardsCompared()) {
         scheduleAudit();
       }
     }
