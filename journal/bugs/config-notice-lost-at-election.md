@@ -14,6 +14,6 @@ Trims need no notice any more: see [history-read-after-trim](history-read-after-
 **Failed attempts:** None.
 
 **Cost:** Repeated notices after an election. A config change is still acknowledged before the range leaders have it, and one that the shard's leader
-cannot reach gets it only when the link returns or the range rolls.
+cannot reach gets it [through a relay](core4-cut-link-blocks-repair.md). A leader that no broker connects to its shard keeps the old config.
 
 **Test:** `ConfigNoticeTest.appliesConfigWhoseNoticeWasLostWithShardLeader` failed without the fix. There was no other reproduction.

@@ -1,17 +1,19 @@
 # K10: `usage` misses or doubles a segment that is sealed during the query
 
-**Status:** open.
+**Status:** fixed
 
 **Found by:** the project's own test runs.
 
-**Symptom:** One answer was off by 16.9%. Separately, a group's lag includes the gap of an unclean seal.
+**Symptom:** One answer was off by 16.9%, without a flag. A segment that awaited its recovery was missing too.
 
-**Cause:** Shards report sealed bytes and range leaders report active bytes, at different times, and the sums do not name the segments.
+**Cause:** Shards report sealed bytes and range leaders report active bytes, at different times, and the sums did not name the segments.
 
-**Fix:** None yet.
+**Fix:** Both sides add a digest of their active segments, and the digests cancel if each segment counts once. Otherwise the round is repeated, and a report
+that stays inconsistent says so. A leader also counts a segment whose seal is only proposed.
 
-**Failed attempts:** None; not attempted yet.
+**Failed attempts:** None was built. Sending every active segment to its shard would always be exact, but needs a link for each pair of broker and shard.
 
-**Cost:** None.
+**Cost:** Up to four rounds instead of one. A cluster that seals a segment during every round gets the flag instead of an exact figure. There is no check while
+a broker of an earlier release is a member.
 
-**Test:** `UsageDuringSealTest` shows it, and is marked as expected to fail.
+**Test:** `UsageDuringSealTest.countsSegmentOnceThatIsSealedDuringTheQuery` failed without the fix.

@@ -13,12 +13,13 @@ recovery. After ten incomplete measurements, that lower bound was taken for the 
 `QuotaEstimate` keeps the bytes that disappeared with a source, and adds the growth of the others, until a measurement is complete. The estimates are in
 every broker's hint file. A minority of the brokers that misses a shard has no result, and exactly half count their growth twice.
 
-**Failed attempts:** None was built. Refusing whenever a shard is missing would stop other shards' topics far below their quota, against G4. A last known
+**Failed attempts:** The first version missed segments whose seal awaited a dead shard, and a starting broker's first, unconfirmed result ended the
+refusals of 0.2 brokers for 15 ms. Refusing whenever a shard is missing would stop other shards' topics far below their quota, against G4. A last known
 figure for each pair of shard and quota would be exact, but has up to a million entries.
 
 **Cost:** Topics with a quota wait for a measurement after a start (3.5 s from the start of all three brokers in one run, including the elections), and stop in a
 minority. Space that is freed while the set of sources changes counts until a measurement is complete. A refusal ends after two measurements instead of one. A team that
 grows by 0.1% of its quota between measurements makes each broker rewrite its hint file. `QuotaCheck`, `UsageTables` and `MembershipHints` have new fields, which 0.2 ignores.
 
-**Test:** `QuotaRestartTest` and three cases of `QuotaOutageTest` failed without the fix. On three processes that restarted under a librdkafka producer, release 0.2 stored
+**Test:** `QuotaRestartTest` and four cases of `QuotaOutageTest` failed without the fix. On three processes that restarted under a librdkafka producer, release 0.2 stored
 490 of 2,450 records above the quota, and the fix none. A topic without a quota had no error.

@@ -23,7 +23,6 @@ import java.util.List;
 import java.util.NavigableMap;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
-import java.util.function.ObjLongConsumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -100,8 +99,8 @@ public final class Replication {
     return leaders.listRangeLoads();
   }
 
-  /** Passes the topic name and size of each led segment to {@code visitor}, over several tasks. */
-  public void visitActiveSegments(ObjLongConsumer<String> visitor, Runnable callback) {
+  /** Passes each led segment to {@code visitor}, over several tasks. */
+  public void visitActiveSegments(ActiveSegmentVisitor visitor, Runnable callback) {
     leaders.visitActiveSegments(visitor, callback);
   }
 

@@ -72,6 +72,6 @@ public final class QuotaCommand {
       @Mixin ClientOptions options) {
     UsageReport report = options.callAdmin(admin -> admin.getUsage(prefix, 1));
     terminal.printRows(options.json, report.getQuotasList().stream().map(QuotaRow::new).toList());
-    UsageCommand.requireCompleteReport(report);
+    UsageCommand.requireCompleteReport(terminal, report);
   }
 }

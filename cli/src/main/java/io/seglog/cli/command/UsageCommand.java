@@ -55,6 +55,7 @@ public final class UsageCommand implements Runnable {
       List<Row> mostAppended,
       List<Row> mostRead,
       boolean approximate,
+      boolean inconsistent,
       List<Integer> missingBrokers,
       List<Integer> missingShards) {}
 
@@ -87,7 +88,12 @@ public final class UsageCommand implements Runnable {
     this.terminal = terminal;
   }
 
-  static void requireCompleteReport(UsageReport report) {
+  static void requireCompleteReport(Terminal terminal, UsageReport report) {
+    if (report.getInconsistent()) {
+      terminal.printMessage(
+          "Segments were being sealed or recovered, so a stored size can miss one or count it"
+              + " twice.");
+    }
     if (report.getMissingBrokerIdsCount() + report.getMissingShardIdsCount() > 0) {
       throw CommandException.createIncompleteOutput(
           "brokers %s and shards %s did not answer"
@@ -115,6 +121,7 @@ public final class UsageCommand implements Runnable {
             rankRows(rows, UsageMeasure.APPEND_RATE),
             rankRows(rows, UsageMeasure.READ_RATE),
             report.getApproximate(),
+            report.getInconsistent(),
             report.getMissingBrokerIdsList(),
             report.getMissingShardIdsList());
     terminal.printResult(options.json, rankings, formatText(rankings));
@@ -122,9 +129,9 @@ public final class UsageCommand implements Runnable {
       terminal.printMessage("Only a secured cluster has principals.");
     }
     if (report.getApproximate()) {
-      terminal.printMessage("The figures are complete, but an unlisted name may rank higher.");
+      terminal.printMessage("An unlisted name may rank higher.");
     }
-    requireCompleteReport(report);
+    requireCompleteReport(terminal, report);
   }
 
   private List<Row> rankRows(List<Usage> rows, UsageMeasure measure) {

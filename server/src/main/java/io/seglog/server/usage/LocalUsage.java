@@ -5,6 +5,7 @@ import io.seglog.metadata.leader.ShardServer;
 import io.seglog.metadata.state.Range;
 import io.seglog.metadata.state.Topic;
 import io.seglog.metadata.state.TopicTable;
+import io.seglog.protocol.SegmentId;
 import io.seglog.protocol.TopicPrefixes;
 import io.seglog.protocol.message.Usage;
 import io.seglog.protocol.message.UsageQuery;
@@ -60,11 +61,13 @@ final class LocalUsage {
     final UsageSums stored = new UsageSums();
     final UsageSums sealing = new UsageSums();
     final UsageSums leaderless = new UsageSums();
+    long activeSegmentDigest;
 
     Measurement addMeasurement(Measurement other) {
       stored.addSums(other.stored, name -> name);
       sealing.addSums(other.sealing, name -> name);
       leaderless.addSums(other.leaderless, name -> name);
+      activeSegmentDigest ^= other.activeSegmentDigest;
       return this;
     }
   }
@@ -103,7 +106,8 @@ final class LocalUsage {
         listMissingShardIds(shardIds, ShardServer::hasCurrentReplica),
         topics,
         /* includesTraffic= */ true,
-        measurement -> createTables(query, measurement.stored),
+        measurement ->
+            createTables(query, measurement.stored.addSums(measurement.sealing, name -> name)),
         callback);
   }
 
@@ -148,7 +152,6 @@ final class LocalUsage {
       boolean includesTraffic,
       Function<Measurement, UsageTables.Builder> summarizer,
       Consumer<UsageTables> callback) {
-    // In this order, a segment that is sealed meanwhile is missed instead of counted twice.
     measureShards(
         shardTopics,
         filter,
@@ -163,7 +166,11 @@ final class LocalUsage {
                               .orElseThrow()
                               .addMeasurement(sealedSums);
                       UsageTables tables =
-                          summarizer.apply(topics).addAllMissingShardIds(missingShardIds).build();
+                          summarizer
+                              .apply(topics)
+                              .setActiveSegmentDigest(topics.activeSegmentDigest)
+                              .addAllMissingShardIds(missingShardIds)
+                              .build();
                       broker.getEventLoop().execute(() -> callback.accept(tables));
                     })));
   }
@@ -199,7 +206,12 @@ final class LocalUsage {
           }
           for (int index = 0; index < topic.getRangeCount(); index++) {
             Range range = topic.getRange(index);
-            if (!range.isIdle() && !hasRunningLeader(range)) {
+            if (range.isIdle()) {
+              continue;
+            }
+            sums.activeSegmentDigest ^=
+                new SegmentId(topic.getId().getRangeId(index), range.getEpoch()).computeDigest();
+            if (!hasRunningLeader(range)) {
               sums.leaderless.addFigures(rowName, topic.getMaxSegmentBytes(), 0, 0);
             }
           }
@@ -238,7 +250,16 @@ final class LocalUsage {
                         loop.getEventLoop(), counters.iterator(), addTraffic, finish));
     loop.replication()
         .visitActiveSegments(
-            (name, sizeBytes) -> filter.addFigures(sums.stored, name, sizeBytes, 0, 0),
+            (topicName, segmentId, sizeBytes, sealing) -> {
+              String rowName = filter.findRowName(topicName);
+              if (rowName == null) {
+                return;
+              }
+              sums.activeSegmentDigest ^= segmentId.computeDigest();
+              if (sizeBytes > 0) {
+                (sealing ? sums.sealing : sums.stored).addFigures(rowName, sizeBytes, 0, 0);
+              }
+            },
             includesTraffic ? measureTraffic : finish);
   }
 

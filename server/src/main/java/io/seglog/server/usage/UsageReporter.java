@@ -16,12 +16,14 @@ import io.seglog.protocol.message.UsageReport;
 import io.seglog.protocol.message.UsageRequest;
 import io.seglog.protocol.message.UsageTable;
 import io.seglog.protocol.message.UsageTables;
+import io.seglog.runtime.Environment;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -36,11 +38,19 @@ final class UsageReporter {
   private static final int MAX_RUNNING_QUERY_COUNT = 4;
   private static final int RETRY_DELAY_MILLIS = 500;
 
+  private static final int MAX_ATTEMPT_COUNT = 4;
+  private static final long ATTEMPT_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(25);
+
+  /** A round that has taken this long is not repeated, so the query stays within its timeout. */
+  private static final long REPETITION_TIMEOUT_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
+
+  private final Environment environment;
   private final Membership membership;
   private final UsageCollector collector;
   private int runningQueryCount;
 
-  UsageReporter(Membership membership, UsageCollector collector) {
+  UsageReporter(Environment environment, Membership membership, UsageCollector collector) {
+    this.environment = environment;
     this.membership = membership;
     this.collector = collector;
   }
@@ -56,8 +66,8 @@ final class UsageReporter {
         UsageQuery.newBuilder()
             .setNamePrefix(request.getNamePrefix())
             .setLimit(Math.max(MIN_CANDIDATE_COUNT, CANDIDATES_PER_ROW * request.getLimit()));
-    collector.collectUsage(
-        CollectUsageRequest.newBuilder().setQuery(query),
+    collectRound(
+        query.build(),
         List.of(),
         candidates ->
             completeFigures(
@@ -109,11 +119,14 @@ final class UsageReporter {
       callback.accept(candidates);
       return;
     }
-    collector.collectUsage(
-        CollectUsageRequest.newBuilder().setQuery(query),
+    collectRound(
+        query.build(),
         candidates.getMissingBrokerIdsList(),
         tables -> {
           updates.forEach(update -> update.accept(tables));
+          if (!isInconsistent(candidates)) {
+            figures.setActiveSegmentDigest(tables.getActiveSegmentDigest());
+          }
           callback.accept(
               figures
                   .addAllMissingBrokerIds(tables.getMissingBrokerIdsList())
@@ -122,13 +135,56 @@ final class UsageReporter {
         });
   }
 
+  /** Repeats the round if a segment was sealed between the answers of its shard and its leader. */
+  private void collectRound(
+      UsageQuery query, List<Integer> skippedIds, Consumer<UsageTables> callback) {
+    long deadlineNanos = environment.clock().getNanoTime() + REPETITION_TIMEOUT_NANOS;
+    attemptRound(query, skippedIds, 1, deadlineNanos, callback);
+  }
+
+  private void attemptRound(
+      UsageQuery query,
+      List<Integer> skippedIds,
+      int attemptNumber,
+      long deadlineNanos,
+      Consumer<UsageTables> callback) {
+    collector.collectUsage(
+        CollectUsageRequest.newBuilder().setQuery(query),
+        skippedIds,
+        tables -> {
+          if (isInconsistent(tables)
+              && attemptNumber < MAX_ATTEMPT_COUNT
+              && environment.clock().getNanoTime() - deadlineNanos < 0) {
+            environment
+                .eventLoop()
+                .schedule(
+                    attemptNumber * ATTEMPT_DELAY_NANOS,
+                    () ->
+                        attemptRound(
+                            query, skippedIds, attemptNumber + 1, deadlineNanos, callback));
+          } else {
+            callback.accept(tables);
+          }
+        });
+  }
+
+  /** The digest is meaningful only if every source has contributed to it. */
+  private boolean isInconsistent(UsageTables tables) {
+    return tables.getActiveSegmentDigest() != 0
+        && tables.getMissingBrokerIdsCount() + tables.getMissingShardIdsCount() == 0
+        && membership.haveAllMembersCurrentProtocol();
+  }
+
   private static boolean hasOmissions(UsageTable table) {
     return !table.getOmittedBound().equals(Usage.getDefaultInstance());
   }
 
   private UsageReport createReport(
       UsageRequest request, UsageTables candidates, UsageTables figures) {
-    var report = UsageReport.newBuilder().setTotal(figures.getTotal());
+    var report =
+        UsageReport.newBuilder()
+            .setTotal(figures.getTotal())
+            .setInconsistent(isInconsistent(figures));
     int limit = request.getLimit();
     report
         .addAllTopics(selectTopRows(figures.getTopics(), candidates.getTopics(), limit, report))

@@ -69,7 +69,7 @@ public final class UsageServices {
   }
 
   private void registerHandlers(RpcNode rpc) {
-    var reporter = new UsageReporter(membership, collector);
+    var reporter = new UsageReporter(rpc.getEnvironment(), membership, collector);
     var settings = new ClusterSettingsService(membership, collector, rpc.getEnvironment().clock());
     rpc.registerMethod(
         OperatorMethods.GET_USAGE,

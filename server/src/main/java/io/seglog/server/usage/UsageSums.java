@@ -59,6 +59,7 @@ final class UsageSums {
           .forEach((prefix, storedBytes) -> estimates.merge(prefix, storedBytes, Math::max));
       merged
           .setTotal(sumRows(merged.getTotal(), part.getTotal()))
+          .setActiveSegmentDigest(merged.getActiveSegmentDigest() ^ part.getActiveSegmentDigest())
           .addAllMissingBrokerIds(part.getMissingBrokerIdsList())
           .addAllMissingShardIds(part.getMissingShardIdsList());
     }

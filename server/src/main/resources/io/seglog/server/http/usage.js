@@ -69,6 +69,7 @@ export async function loadUsage() {
   return [
     createBox("columns", ...totals),
     ...omissions,
+    ...(usage.inconsistent ? [createNote("Segments were being sealed or recovered, so a size can miss one or count it twice.")] : []),
     createNote(`Sizes count one copy.${usage.approximate ? " A name that is not listed may rank higher." : ""}`),
     renderRankings("Topics", usage.topics, createTopicLink),
     renderRankings("Prefixes", usage.prefixes, createPrefixLink),

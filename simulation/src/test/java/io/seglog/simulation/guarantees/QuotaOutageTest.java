@@ -63,6 +63,33 @@ class QuotaOutageTest {
   }
 
   @Test
+  void countsSegmentWhoseSealAwaitsDeadShard() {
+    List<Integer> deadIds = fixture.getShard(0).getVoterIdsList();
+    String liveTopic =
+        findTopicName("team.live", ids -> ids.stream().filter(deadIds::contains).count() < 3);
+    List<String> deadTopics =
+        IntStream.range(0, 12)
+            .mapToObj(index -> findTopicName("team." + index + ".", deadIds::equals))
+            .toList();
+    deadTopics.forEach(fixture::createTopic);
+    setQuotas(Map.of("team.", QUOTA_RECORD_COUNT));
+    deadTopics.forEach(topic -> sendRecords(topic, 14));
+    deadIds.forEach(id -> getBroker(id).getMachine().cutPower());
+    fixture.runSeconds(30);
+
+    // Each remaining segment fills, and its leader proposes the seal.
+    deadTopics.forEach(topic -> IntStream.range(0, 4).forEach(_ -> fixture.sendRecord(topic)));
+    fixture.awaitAppends();
+    int deadRecordCount =
+        deadTopics.stream().mapToInt(topic -> fixture.getRecordIds(topic).size()).sum();
+    fixture.createTopic(liveTopic);
+    appendForSeconds(List.of(liveTopic), 60);
+
+    assertThat(deadRecordCount + fixture.getRecordIds(liveTopic).size())
+        .isLessThanOrEqualTo(QUOTA_RECORD_COUNT + 5 * RECORDS_PER_SECOND);
+  }
+
+  @Test
   void minorityOfBrokersKeepsRefusingUntilItReachesTheOthers() {
     String topic = "team.active";
     fixture.<TopicInfo>requireSuccess(

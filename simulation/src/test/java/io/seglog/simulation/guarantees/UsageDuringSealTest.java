@@ -5,11 +5,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assertions.assertAll;
 
 import io.seglog.protocol.message.UsageReport;
+import io.seglog.simulation.cluster.SimulatedBroker;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.List;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
-import org.opentest4j.MultipleFailuresError;
 
 class UsageDuringSealTest {
   private static final int ROUND_COUNT = 300;
@@ -17,7 +17,6 @@ class UsageDuringSealTest {
 
   /** Every second round seals a segment, at a time that moves through the query. */
   @Test
-  @ExpectedToFail(withExceptions = MultipleFailuresError.class)
   void countsSegmentOnceThatIsSealedDuringTheQuery() {
     var fixture = new ClusterFixture(6, settings -> settings);
     var wrongTotals = new ArrayList<Long>();
@@ -38,10 +37,22 @@ class UsageDuringSealTest {
     assertAll(() -> assertThat(wrongTotals).isEmpty());
   }
 
+  @Test
+  void flagsReportThatLacksSegmentWhoseRecoveryIsBlocked() {
+    var fixture = ClusterFixture.createWithFewVotingReplicas(2);
+    assertThat(getUsage(fixture).getInconsistent()).isFalse();
+    List<SimulatedBroker> replicas = fixture.listActiveReplicas();
+    replicas.subList(0, 2).forEach(broker -> broker.getMachine().cutPower());
+    fixture.runSeconds(30);
+
+    assertThat(getUsage(fixture).getInconsistent()).isTrue();
+  }
+
+  private static UsageReport getUsage(ClusterFixture fixture) {
+    return fixture.requireSuccess(callback -> fixture.admin.getUsage("", 1, callback));
+  }
+
   private static long getStoredBytes(ClusterFixture fixture) {
-    return fixture
-        .<UsageReport>requireSuccess(callback -> fixture.admin.getUsage("", 1, callback))
-        .getTotal()
-        .getStoredBytes();
+    return getUsage(fixture).getTotal().getStoredBytes();
   }
 }
