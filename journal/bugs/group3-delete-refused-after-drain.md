@@ -11,7 +11,11 @@
 
 **Fix:** None. Repeating the deletion succeeds.
 
-**Failed attempts:** None was built. The request has the same bytes as a delayed copy, which would delete acknowledged commits, so the retryable refusal stays.
+**Failed attempts:** None was built, because no answer is right in both of these histories. In each, a connection to broker A opens, the group moves to B, B acknowledges a commit, the group moves to A, and A receives
+the deletion. In one it is new. In the other it was sent before the first move, the network delayed it, and its call returned before the commit. The bytes and their times are equal,
+so serving the first deletes an acknowledged commit in the second. The refusal stays: it loses nothing, needs a move of the group, and its retry succeeds.
+
+Rejected on paper: refusing only after a deletion on B would admit the copy of a call that timed out. Closing idle connections when a group arrives fails the requests that cross the close.
 
 **Cost:** None.
 

@@ -1,20 +1,47 @@
 package io.seglog.kafka.connection;
 
 import io.seglog.runtime.Environment;
+import java.util.EnumSet;
+import java.util.Set;
+import java.util.concurrent.TimeUnit;
 import org.apache.kafka.common.protocol.ApiKeys;
+import org.apache.kafka.common.requests.MetadataRequest;
 import org.jspecify.annotations.Nullable;
 
 /**
  * A time before the client sends its next topic change on a connection. A response advances it only
  * if no other request is unanswered or may wait unread, because that could be a pipelined change.
  */
-final class SendTimeBound {
+public final class SendTimeBound {
+  /** How long the rest of a backlog may take to follow its first request. */
+  private static final long BACKLOG_GAP_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
+
+  /** A request that arrives sooner than this after the bound was not delayed for a timeout. */
+  private static final long MIN_LATE_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
+
+  private static final Set<ApiKeys> CHANGE_APIS =
+      EnumSet.of(
+          ApiKeys.CREATE_TOPICS,
+          ApiKeys.DELETE_TOPICS,
+          ApiKeys.CREATE_PARTITIONS,
+          ApiKeys.DELETE_RECORDS,
+          ApiKeys.ALTER_CONFIGS,
+          ApiKeys.INCREMENTAL_ALTER_CONFIGS);
+
   private final Environment environment;
   private final ResponseQueue responses;
   private long notBeforeNanos;
 
   /** The slot of the newest request, if its response advances the bound. */
   private ResponseQueue.@Nullable Slot advancingSlot;
+
+  /**
+   * librdkafka sends changes without waiting for its Metadata request. If that request may be late,
+   * it counts only if no other one has followed it within {@link #BACKLOG_GAP_NANOS}.
+   */
+  private boolean isBackgroundRequest;
+
+  private long backgroundArrivalNanos;
 
   SendTimeBound(Environment environment, ResponseQueue responses, long startNanos) {
     this.environment = environment;
@@ -26,22 +53,30 @@ final class SendTimeBound {
     return notBeforeNanos;
   }
 
+  /** Returns how long to delay {@code call}, so that its response can advance the bound. */
+  public static long computeMetadataDelayNanos(KafkaCall<MetadataRequest> call, long nowNanos) {
+    KafkaConnection connection = call.getConnection();
+    if (connection.getClientLibrary() != ClientLibrary.LIBRDKAFKA
+        || nowNanos - connection.getNotBeforeNanos() < MIN_LATE_NANOS
+        || connection.hasUsedApi(ApiKeys.PRODUCE)
+        || connection.hasUsedApi(ApiKeys.FETCH)) {
+      return 0;
+    }
+    // Producers and consumers name their topics, and wait for the response in a failover.
+    boolean mayBeAdminClient =
+        call.getRequest().isAllTopics()
+            || call.getRequest().data().topics().isEmpty()
+            || CHANGE_APIS.stream().anyMatch(connection::hasUsedApi);
+    return mayBeAdminClient ? BACKLOG_GAP_NANOS : 0;
+  }
+
   void recordRequest(ResponseQueue.Slot slot, ApiKeys key, ClientLibrary library) {
-    boolean advancesBound =
-        switch (key) {
-          case CREATE_TOPICS,
-              DELETE_TOPICS,
-              CREATE_PARTITIONS,
-              DELETE_RECORDS,
-              ALTER_CONFIGS,
-              INCREMENTAL_ALTER_CONFIGS ->
-              true;
-          // The response names this broker as the controller, so a client may move its changes
-          // here. librdkafka sends the request in the background, and does not wait for it.
-          case METADATA -> library != ClientLibrary.LIBRDKAFKA;
-          default -> false;
-        };
-    advancingSlot = advancesBound ? slot : null;
+    // A Metadata response names this broker as the controller, so changes may move here.
+    advancingSlot = key == ApiKeys.METADATA || CHANGE_APIS.contains(key) ? slot : null;
+    isBackgroundRequest = key == ApiKeys.METADATA && library == ClientLibrary.LIBRDKAFKA;
+    if (isBackgroundRequest) {
+      backgroundArrivalNanos = environment.clock().getNanoTime();
+    }
   }
 
   void recordReadPause() {
@@ -54,12 +89,18 @@ final class SendTimeBound {
       return;
     }
     long nowNanos = environment.clock().getNanoTime();
+    if (isBackgroundRequest
+        && backgroundArrivalNanos - notBeforeNanos >= MIN_LATE_NANOS
+        && nowNanos - backgroundArrivalNanos < BACKLOG_GAP_NANOS) {
+      return;
+    }
+    long boundNanos = isBackgroundRequest ? backgroundArrivalNanos : nowNanos;
     // The task runs after the remaining frames of the current read, and before the flush.
     environment
         .eventLoop()
         .execute(() -> {
           if (slot == advancingSlot && responses.isEmpty()) {
-            notBeforeNanos = nowNanos;
+            notBeforeNanos = boundNanos;
             advancingSlot = null;
           }
         });

@@ -28,7 +28,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
-import org.opentest4j.MultipleFailuresError;
 
 /**
  * A copy undoes nothing that happened after its call returned, a broker's resend gets the first
@@ -103,12 +102,13 @@ class ChangeFenceInvariantTest extends TopicChangeTestBase {
     }
   }
 
-  @Test
-  @ExpectedToFail(withExceptions = MultipleFailuresError.class)
-  void servesLibrdkafkaClientThatChangesControllerWithEachListing() {
+  @ParameterizedTest
+  @ValueSource(ints = {0, 200, 5000})
+  void servesLibrdkafkaClientThatChangesControllerWithEachListing(int intervalMillis) {
     List<SimulatedKafkaClient> connections =
         IntStream.range(0, 3).mapToObj(index -> connectClient(index, LIBRDKAFKA)).toList();
     for (int index = 0; index < 24; index += 2) {
+      fixture.simulator.runFor(Duration.ofMillis(intervalMillis));
       ApiMessage deletion = refreshAndCall(connections.get(index % 3), buildDelete(TOPIC), 5);
       var creation =
           (CreateTopicsResponseData)
@@ -117,6 +117,26 @@ class ChangeFenceInvariantTest extends TopicChangeTestBase {
           () -> requireDeletion(deletion),
           () -> assertThat(creation.topics()).allMatch(topic -> topic.errorCode() == 0));
     }
+  }
+
+  /** After a partition, TCP sends the second request one round trip after the first. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void refusesLibrdkafkaCopyThatFollowsDelayedMetadataRequest(boolean namesTopic) {
+    SimulatedKafkaClient lateClient = connectClient(0, LIBRDKAFKA);
+    fixture.runSeconds(1);
+    repeatDeleteAndRecreate(LIBRDKAFKA);
+    var request = new MetadataRequestData();
+    if (namesTopic) {
+      request.topics().add(new MetadataRequestData.MetadataRequestTopic().setName(TOPIC));
+    }
+
+    lateClient.sendRequest(request, METADATA_VERSION);
+    fixture.simulator.runFor(Duration.ofMillis(80));
+    lateClient.sendRequest(buildDelete(TOPIC), 5);
+    fixture.runSeconds(5);
+
+    assertThat(lookUpTopic(TOPIC)).matches(Result::isSuccess);
   }
 
   @Test
