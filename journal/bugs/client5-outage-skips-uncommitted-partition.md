@@ -1,6 +1,6 @@
 # A shard outage makes a running group member skip records
 
-**Status:** fixed for classic librdkafka and Java members that do not join again during the outage; open for others
+**Status:** fixed for librdkafka and Java members that do not rebalance for another reason during the outage; open for others
 
 **Found by:** the model-run client check.
 
@@ -9,14 +9,16 @@
 **Cause:** The coordinator forced a rebalance to withhold the topic. The member lost its position, found no commit afterwards, and applied `auto.offset.reset=latest`.
 
 **Fix:** While an unavailable topic has a range without a commit, heartbeats of those libraries start no rebalance. One is still forced once an offset fetch for the
-shard is refused, because a new owner waits for all its offsets together, or when a KIP-848 member has to convert the group.
+shard is refused, because a new owner waits for all its offsets together, or when a KIP-848 member has to convert the group. A group with only Kafka's KIP-848
+members keeps such a topic until a fetch or a commit of it is refused.
 
-**Failed attempts:** None was built for the remaining cases: KIP-848, other libraries, and a rebalance for another reason, which skips records on Kafka too. The coordinator knows
+**Failed attempts:** None was built for the remaining cases: other classic libraries, a refused commit of a Java or KIP-848 member, and a rebalance for another reason, which
+skips records on Kafka too. The coordinator knows
 neither a member's position nor its reset policy. The first offset would give a `latest` member the whole history, and the end at the time of the assignment would make an
 `earliest` member skip it.
 
 **Cost:** A librdkafka member keeps reading the active segments, and its commits to them fail for the whole outage. After a handover, each range counts as uncommitted
 until its next commit.
 
-**Test:** `ShardOutageClientsTest.leavesUncommittedRangeWithItsOwnerDuringOutage` failed without the fix, and the original reproduction skips nothing.
-`leavesUncommittedRangeWithKip848OwnerDuringOutage` is expected to fail.
+**Test:** `ShardOutageClientsTest.leavesUncommittedRangeWithItsOwnerDuringOutage` and `leavesUncommittedRangeWithKip848OwnerUntilRequestIsRefused` failed without
+the fix, and the original reproduction skips nothing. `keepsPositionInUncommittedRangeAcrossRebalanceDuringOutage` is expected to fail.

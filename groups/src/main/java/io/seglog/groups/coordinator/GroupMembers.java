@@ -134,6 +134,12 @@ final class GroupMembers {
     return member != null && member.assignmentHistory != null;
   }
 
+  /** Returns false for a group without members. */
+  boolean usesOnlyKafkaConsumerProtocol() {
+    Set<String> memberIds = GroupDescriptions.listMemberIds(group.getStateMachine());
+    return !memberIds.isEmpty() && memberIds.stream().allMatch(this::usesKafkaConsumerProtocol);
+  }
+
   Subscription getSubscription(String memberId) {
     MemberState member = membersById.get(memberId);
     return member == null ? Subscription.NONE : member.subscription;

@@ -158,6 +158,9 @@ record OffsetCommit(CoordinatorContext context, HostedGroup group, GroupCommitRe
         && Failures.isRetryable(result.getFailure())) {
       // A Kafka consumer retries any other refusal before it rebalances, which would stall the
       // group.
+      if (group.getMembers().usesKafkaConsumerProtocol(request.getMember().getMemberId())) {
+        topic.requireRebalance(); // The member must lose the topic, or each later commit fails too.
+      }
       callback.accept(
           Result.ofFailure(
               selectWithheldTopicError(),

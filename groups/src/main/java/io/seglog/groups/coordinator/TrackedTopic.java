@@ -93,6 +93,7 @@ final class TrackedTopic {
   /** Whether a request that only a rebalance lets proceed was refused during this outage. */
   private boolean isRebalanceRequired;
 
+  private boolean isInStateMachine;
   private boolean isRefreshing;
   private boolean isClosed;
   private boolean isReleased;
@@ -177,7 +178,10 @@ final class TrackedTopic {
   }
 
   void requireRebalance() {
-    isRebalanceRequired = isShardUnavailable();
+    if (isShardUnavailable() && !isRebalanceRequired) {
+      isRebalanceRequired = true;
+      updateStateMachine();
+    }
   }
 
   boolean isRebalanceRequired() {
@@ -437,9 +441,17 @@ final class TrackedTopic {
   }
 
   private void updateStateMachine() {
+    isInStateMachine = isAssignable() || (isInStateMachine && defersRevocation());
     group
         .getStateMachine()
-        .setTopic(name, isAssignable() ? requireNonNull(openTopic).topic() : null);
+        .setTopic(name, isInStateMachine ? requireNonNull(openTopic).topic() : null);
+  }
+
+  /** As {@link GroupTopics#defersWithholding}, for KIP-848, which revokes each topic by itself. */
+  private boolean defersRevocation() {
+    return hasUncommittableRange()
+        && !isRebalanceRequired
+        && group.getMembers().usesOnlyKafkaConsumerProtocol();
   }
 
   private void recordSuccess(OpenTopic current) {

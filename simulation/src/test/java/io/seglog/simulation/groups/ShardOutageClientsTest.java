@@ -17,10 +17,15 @@ import org.apache.kafka.clients.consumer.ConsumerPartitionAssignor;
 import org.apache.kafka.clients.consumer.internals.ConsumerProtocol;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.message.ConsumerGroupHeartbeatResponseData;
+import org.apache.kafka.common.message.DescribeTopicPartitionsRequestData;
+import org.apache.kafka.common.message.DescribeTopicPartitionsRequestData.TopicRequest;
+import org.apache.kafka.common.message.DescribeTopicPartitionsResponseData;
 import org.apache.kafka.common.message.MetadataRequestData;
 import org.apache.kafka.common.message.MetadataRequestData.MetadataRequestTopic;
 import org.apache.kafka.common.message.MetadataResponseData;
 import org.apache.kafka.common.message.MetadataResponseData.MetadataResponseTopic;
+import org.apache.kafka.common.message.OffsetCommitRequestData.OffsetCommitRequestPartition;
+import org.apache.kafka.common.message.OffsetFetchResponseData;
 import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.common.utils.Utils;
 import org.junit.jupiter.api.Test;
@@ -208,9 +213,9 @@ class ShardOutageClientsTest {
     assertThat(member.commitOffset(AFFECTED_TOPIC, 1)).isEqualTo(Errors.NONE);
   }
 
-  @Test
-  @ExpectedToFail(withExceptions = MultipleFailuresError.class)
-  void leavesUncommittedRangeWithKip848OwnerDuringOutage() {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void leavesUncommittedRangeWithKip848OwnerUntilRequestIsRefused(boolean sendsCommit) {
     SimulatedKafkaClient client = cluster.connectKafkaClient();
     var heartbeat = GroupRequests.createJoin().setSubscribedTopicNames(List.of(AFFECTED_TOPIC));
     client.callApi(heartbeat, 1);
@@ -223,7 +228,56 @@ class ShardOutageClientsTest {
 
     var response = (ConsumerGroupHeartbeatResponseData) client.callApi(heartbeat, 1);
     assertThat(Errors.forCode(response.errorCode())).isEqualTo(Errors.NONE);
-    assertAll(() -> assertThat(response.assignment()).isNull());
+    assertThat(response.assignment()).isNull();
+
+    if (sendsCommit) {
+      client.callApi(
+          GroupCluster.createKafkaCommit(AFFECTED_TOPIC, new OffsetCommitRequestPartition())
+              .setMemberId(joined.memberId())
+              .setGenerationIdOrMemberEpoch(joined.memberEpoch()),
+          9);
+    } else {
+      client.callApi(GroupRequests.createOffsetFetch(AFFECTED_TOPIC), 5);
+    }
+    cluster.simulator.runFor(Duration.ofSeconds(2));
+    response = (ConsumerGroupHeartbeatResponseData) client.callApi(heartbeat, 1);
+    assertThat(response.assignment().topicPartitions()).isEmpty();
+  }
+
+  /** The member loses its position, and applies {@code auto.offset.reset} without an offset. */
+  @Test
+  @ExpectedToFail(withExceptions = MultipleFailuresError.class)
+  void keepsPositionInUncommittedRangeAcrossRebalanceDuringOutage() {
+    ClassicMember member = startMember("librdkafka");
+    stopShard();
+    member.joinGroup();
+    member.syncGroup(encodeAssignment(ByteBuffer.allocate(0)));
+    restartShard();
+
+    var response =
+        (OffsetFetchResponseData)
+            member.client.callApi(GroupRequests.createOffsetFetch(AFFECTED_TOPIC), 5);
+
+    long offset = response.topics().getFirst().partitions().getFirst().committedOffset();
+    assertAll(() -> assertThat(offset).isZero());
+  }
+
+  /** The Streams leader blocks in each rebalance until it has described its changelog topics. */
+  @Test
+  @ExpectedToFail(withExceptions = MultipleFailuresError.class)
+  void requiresNoRebalanceThatStatefulStreamsJobCannotComplete() {
+    ClassicMember member = createMember(JAVA);
+    syncStreamsMember(member, encodeAssignment(ByteBuffer.allocate(0)));
+    assertThat(member.commitOffset(AFFECTED_TOPIC, 0)).isEqualTo(Errors.NONE);
+
+    stopShard();
+    if (isRebalanceRequired(member)) {
+      var request = new DescribeTopicPartitionsRequestData();
+      request.topics().add(new TopicRequest().setName(AFFECTED_TOPIC));
+      var page = (DescribeTopicPartitionsResponseData) member.client.callApi(request, 0);
+      short errorCode = page.topics().find(AFFECTED_TOPIC).errorCode();
+      assertAll(() -> assertThat(Errors.forCode(errorCode)).isEqualTo(Errors.NONE));
+    }
   }
 
   @Test
