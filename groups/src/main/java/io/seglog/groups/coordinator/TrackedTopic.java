@@ -178,7 +178,7 @@ final class TrackedTopic {
   }
 
   void requireRebalance() {
-    if (isShardUnavailable() && !isRebalanceRequired) {
+    if (isShardUnavailable() && !isRebalanceRequired && !isClosed) {
       isRebalanceRequired = true;
       updateStateMachine();
     }
