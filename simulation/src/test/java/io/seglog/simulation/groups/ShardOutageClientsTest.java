@@ -146,6 +146,13 @@ class ShardOutageClientsTest {
   @Test
   void reportsNoPartitionErrorToKafkaJsIfRangeHasNoLeader() {
     stopShard();
+    // Placement decides whether the range's leader is among the stopped voters.
+    SimulatedKafkaClient client = cluster.connectKafkaClient("kafkajs");
+    cluster
+        .brokers
+        .findBroker(describeAffectedTopic(client).getLast().partitions().getFirst().leaderId())
+        .ifPresent(leader -> leader.getMachine().killProcess());
+    cluster.simulator.runFor(Duration.ofSeconds(20));
 
     assertThat(describeAffectedTopic(cluster.connectKafkaClient("kafkajs")).getLast().partitions())
         .singleElement()
