@@ -11,13 +11,13 @@ the burst, 326 of the 1,200 records were once dropped as `OVERLOADED` within sec
 had missed a lookup was dropped at its first refusal if it did not fit the memory for detached batches, even if the refusal had nothing to do with the shard.
 
 **Fix:** Such a Produce counts twice its size toward `request.memory.bytes`, so further ones wait in their sockets. A batch with `acks=0` is retried after `OVERLOADED` whatever
-the state of its shard. No broker ended in six runs, one of them with a restart.
+the state of its shard. No broker ended in ten runs, four of them with a restart.
 
 **Failed attempts:** None.
 
 **Cost:** Large batches with `acks=0`, and those of KafkaJS, kafka-python 2.0 and aiokafka, now compete with other large requests for that memory.
 A batch with `acks=0` is still dropped before 30 s if its range has no writable segment, its shard has not answered for 1.5 s and the memory for detached batches is full,
 because it would hold up the other topics of its connection. On an overloaded host, one run logged that and lacked 17 records. Three lacked 1 to 3 records 10 s after the
-burst without a warning, for which the cause is unknown. Two runs that counted after 30 s had all 1,200.
+burst without a warning, for which the cause is unknown. Six runs that counted after 30 s, three of them with a restart, had all 1,200.
 
 **Test:** Both methods of `RetriedBatchMemoryTest` failed without the fix.

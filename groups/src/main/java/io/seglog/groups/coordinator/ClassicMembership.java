@@ -438,6 +438,10 @@ public final class ClassicMembership {
   }
 
   void close() {
+    failWaitingRequests();
+  }
+
+  void failWaitingRequests() {
     waitingRequests.values().forEach(request -> request.accept(Errors.NOT_COORDINATOR));
   }
 

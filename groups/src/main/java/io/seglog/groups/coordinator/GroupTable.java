@@ -251,7 +251,7 @@ final class GroupTable {
   /** A rebalance cannot complete while the requests of its other members are refused. */
   private void failRequestsIfIsolated(HostedGroup group) {
     if (context.locator().isolation().isIsolated()) {
-      group.getClassicMembership().close();
+      group.getClassicMembership().failWaitingRequests();
     }
   }
 }
