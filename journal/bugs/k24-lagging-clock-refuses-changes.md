@@ -1,6 +1,6 @@
 # A lagging clock made topic changes fail under churn
 
-**Status:** fixed for Kafka clients; open for a native client of the lagging broker
+**Status:** fixed
 
 **Found by:** the project's own journal.
 
@@ -9,9 +9,10 @@
 **Cause:** Native clients already take the issue time from a broker, so the client's own clock has no effect. A broker with a lagging clock still stamped every Kafka request that it received.
 
 **Fix:** Kafka requests get the shard's time, which a majority of its voters bounds. The message names both clocks.
+A native client asks with `READ_CLUSTER_TIME`, for which its broker takes the median of its own clock and those of two peers.
 
-**Failed attempts:** None.
+**Failed attempts:** Rejected on paper: a new issue time after a refusal. The first attempt may have been applied and evicted, so it could run twice.
 
-**Cost:** A native client that reads its time from the lagging broker is refused, retryably, until its next reading from another one. A shard cannot tell such a request from an evicted one.
+**Cost:** One round trip between brokers per client and minute. A broker that does not get both readings, or that runs an earlier release, reports its own clock.
 
-**Test:** `KafkaTopicChangeTest.createsThroughBrokerWithLaggingClock`. It failed without the fix. There was no separate reproduction.
+**Test:** `KafkaTopicChangeTest.createsThroughBrokerWithLaggingClock` and `createsNativelyWhicheverBrokerHasLaggingClock` failed without the fix. There was no separate reproduction.

@@ -18,6 +18,10 @@ public final class ClientMethods {
   public static final RpcMethod<Empty, PingResponse> PING =
       new RpcMethod<>(MessageType.PING, Empty.parser(), PingResponse.parser());
 
+  /** The median of the wall clocks of three brokers. Served by any control loop since 0.3. */
+  public static final RpcMethod<Empty, PingResponse> READ_CLUSTER_TIME =
+      new RpcMethod<>(MessageType.READ_CLUSTER_TIME, Empty.parser(), PingResponse.parser());
+
   /** Served by the control loop of any broker, which forwards the operation to its shard. */
   public static final RpcMethod<Operation, OperationResult> METADATA =
       new RpcMethod<>(MessageType.METADATA, Operation.parser(), OperationResult.parser());

@@ -22,6 +22,7 @@ public enum MessageType {
   GET_USAGE(30),
   LIST_CLUSTER_SETTINGS(31),
   CHANGE_CLUSTER_SETTINGS(32),
+  READ_CLUSTER_TIME(37),
 
   // Appends and reads.
   READ_SEGMENT(40),

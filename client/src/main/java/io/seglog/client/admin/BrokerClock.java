@@ -2,8 +2,11 @@ package io.seglog.client.admin;
 
 import io.seglog.client.common.ClientContext;
 import io.seglog.protocol.ClientMethods;
+import io.seglog.protocol.MessageType;
 import io.seglog.protocol.Result;
+import io.seglog.protocol.RpcMethod;
 import io.seglog.protocol.message.Empty;
+import io.seglog.protocol.message.ErrorCode;
 import io.seglog.protocol.message.PingResponse;
 import io.seglog.runtime.Clock;
 import io.seglog.runtime.ClockReading;
@@ -14,7 +17,7 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A broker's wall clock, as the issue time of requests. A shard compares the issue times of all
+ * The brokers' wall clock, as the issue time of requests. A shard compares the issue times of all
  * clients, so with its own clock a client that is behind would be refused.
  */
 final class BrokerClock {
@@ -38,14 +41,25 @@ final class BrokerClock {
     }
     waitingCallbacks.add(callback);
     if (waitingCallbacks.size() == 1) {
-      context
-          .getControlClient()
-          .call(
-              ClientMethods.PING,
-              Empty.getDefaultInstance(),
-              context.getConfig().timeout().toNanos(),
-              result -> completeCallbacks(result.map(PingResponse::getEpochMillis)));
+      requestTime(ClientMethods.READ_CLUSTER_TIME);
     }
+  }
+
+  private void requestTime(RpcMethod<Empty, PingResponse> method) {
+    context
+        .getControlClient()
+        .call(
+            method,
+            Empty.getDefaultInstance(),
+            context.getConfig().timeout().toNanos(),
+            result -> {
+              if (result.hasErrorCode(ErrorCode.UNSUPPORTED) && method.type() != MessageType.PING) {
+                // The broker runs an earlier release.
+                requestTime(ClientMethods.PING);
+              } else {
+                completeCallbacks(result.map(PingResponse::getEpochMillis));
+              }
+            });
   }
 
   private void completeCallbacks(Result<Long> epochMillis) {

@@ -35,6 +35,9 @@ public final class MetadataHandler {
     rpc.registerMethod(
         RunSequencer.METHOD, call -> call.sendResponse(sequencer.handleRequest(call.getRequest())));
     rpc.registerMethod(
+        ClientMethods.READ_CLUSTER_TIME,
+        call -> new ClusterTimeRequest(rpc, call).pingPeers(membership));
+    rpc.registerMethod(
         ClientMethods.METADATA,
         call -> handleCall(call, getAdmin.apply(call.getChannel()), membership));
   }

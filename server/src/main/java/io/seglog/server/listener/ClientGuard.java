@@ -67,7 +67,7 @@ public final class ClientGuard implements ChannelGuard, AppendGate.Source {
         };
     switch (type) {
       // restrictAdmin covers METADATA, and filterResponse covers LIST_GROUPS.
-      case PING, DESCRIBE_CLUSTER, METADATA, LIST_GROUPS -> handler.run();
+      case PING, READ_CLUSTER_TIME, DESCRIBE_CLUSTER, METADATA, LIST_GROUPS -> handler.run();
       case READ_SEGMENT ->
           authorizer.authorizeRange(
               Permission.READ,

@@ -28,7 +28,6 @@ import org.apache.kafka.common.protocol.Errors;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Kafka's topic changes are atomic, and their responses tell what happened. */
 class KafkaTopicChangeTest extends TopicChangeTestBase {
@@ -117,7 +116,6 @@ class KafkaTopicChangeTest extends TopicChangeTestBase {
   }
 
   @Test
-  @ExpectedToFail(withExceptions = AssertionError.class)
   void createsNativelyWhicheverBrokerHasLaggingClock() {
     startEvictionOfHistory();
     for (SimulatedBroker broker : fixture.cluster.getBrokers()) {
