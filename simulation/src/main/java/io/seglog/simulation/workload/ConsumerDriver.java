@@ -18,14 +18,14 @@ import java.util.stream.Stream;
 /** Assigns, seeks, pauses and resumes one production consumer. */
 final class ConsumerDriver {
   private final Workload workload;
+  private final int bufferBytes;
   private final ConsumerCore consumer;
   private final Map<TopicRange, RecordingReader> readersByRange = new LinkedHashMap<>();
 
   ConsumerDriver(Workload workload, ClientContext client) {
     this.workload = workload;
-    var config =
-        ConsumerConfig.DEFAULT.withBufferBytes(
-            (int) workload.sampler.drawLogUniform(1 << 10, 1 << 20));
+    bufferBytes = (int) workload.sampler.drawLogUniform(1 << 10, 1 << 20);
+    var config = ConsumerConfig.DEFAULT.withBufferBytes(bufferBytes);
     consumer = new ConsumerCore(client, config, new Dispatcher());
   }
 
@@ -60,7 +60,9 @@ final class ConsumerDriver {
   Stream<String> describeLaggingReaders() {
     return readersByRange.entrySet().stream()
         .filter(entry -> entry.getValue().isLagging())
-        .map(entry -> "reader of " + entry.getKey() + " " + entry.getValue());
+        .map(entry ->
+            "reader of %s with bufferBytes=%d %s"
+                .formatted(entry.getKey(), bufferBytes, entry.getValue()));
   }
 
   private final class Dispatcher implements RecordHandler {

@@ -67,13 +67,17 @@ final class NativeClients implements RecordingClients, ClusterAccess {
     awaitResults();
     forEachWorkload(Workload::lookUpTopics);
     awaitResults();
+  }
+
+  @Override
+  public void awaitReaders() {
     recording.awaitReaders(() -> findProblem(Workload::findLaggingReader));
   }
 
   @Override
   public void readAllRanges() {
     forEachWorkload(Workload::readAllRanges);
-    recording.awaitReaders(() -> findProblem(Workload::findLaggingReader));
+    awaitReaders();
     forEachWorkload(Workload::lookUpTopics);
     awaitResults();
   }
