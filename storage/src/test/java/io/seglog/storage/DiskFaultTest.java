@@ -97,7 +97,11 @@ final class DiskFaultTest {
     fixture.disk.setErrorProbabilities(0.2, 0);
 
     Result<SegmentStore> result = fixture.tryOpenStore();
-    while (result.hasErrorCode(ErrorCode.STORAGE_FAILED)) {
+    // Each catalog copy is read once, so the reads of both fail in 4% of the attempts.
+    for (int retryCount = 0;
+        retryCount < 3 && result.hasErrorCode(ErrorCode.STORAGE_FAILED);
+        retryCount++) {
+      assertThat(result.getFailure().getMessage()).contains("catalog-copy");
       fixture.machine.cutPower();
       result = fixture.tryOpenStore();
     }

@@ -54,23 +54,24 @@ class AppendStallTest {
   @CsvSource({"true, 500", "false, 1500"})
   void rackLossStallsOnlyRangesThatItLed(boolean killed, long limitMillis) {
     List<Route> routes = updateProducerRoutes();
-    int shardLeaderId = fixture.getShard(0).getLeaderId();
-    SimulatedBroker victim = fixture.cluster.findBroker(shardLeaderId).orElseThrow();
-    List<SimulatedBroker> rack =
-        fixture.cluster.listNeighbors(victim, List.of(BrokerSettings.DATACENTER));
-    List<Integer> rackIds = rack.stream().map(SimulatedBroker::getId).toList();
-
-    if (killed) {
-      rack.forEach(broker -> broker.getMachine().killProcess());
-    } else {
-      ClusterFixture.setPaused(rack, true);
-    }
+    List<Integer> rackIds = failRackOfShardLeader(killed);
     runLoad(8);
 
     long ledMillis = getStallMillis(index -> rackIds.contains(routes.get(index).getLeaderId()));
     long otherMillis = getStallMillis(index -> !rackIds.contains(routes.get(index).getLeaderId()));
     assertThat(ledMillis).isBetween(1L, limitMillis);
     assertThat(otherMillis).isLessThanOrEqualTo(100);
+    assertThat(fixture.appendFailures).isEmpty();
+  }
+
+  /** A range also stalls if its previous leader is in the rack, or if it has no active segment. */
+  @ParameterizedTest(name = "killed={0}")
+  @CsvSource({"true, 500", "false, 1500"})
+  void rackLossStallsNoRangeLongerWithStaleRoutes(boolean killed, long limitMillis) {
+    failRackOfShardLeader(killed);
+    runLoad(8);
+
+    assertThat(getStallMillis(_ -> true)).isBetween(1L, limitMillis);
     assertThat(fixture.appendFailures).isEmpty();
   }
 
@@ -171,6 +172,20 @@ class AppendStallTest {
     runLoad(latencyMillis > 1 ? 40 : 0);
     assertThat(countActiveReplicas(leavingId)).isZero();
     assertThat(fixture.appendFailures).isEmpty();
+  }
+
+  /** Returns the ids of the brokers that were killed or paused. */
+  private List<Integer> failRackOfShardLeader(boolean killed) {
+    int shardLeaderId = fixture.getShard(0).getLeaderId();
+    SimulatedBroker victim = fixture.cluster.findBroker(shardLeaderId).orElseThrow();
+    List<SimulatedBroker> rack =
+        fixture.cluster.listNeighbors(victim, List.of(BrokerSettings.DATACENTER));
+    if (killed) {
+      rack.forEach(broker -> broker.getMachine().killProcess());
+    } else {
+      ClusterFixture.setPaused(rack, true);
+    }
+    return rack.stream().map(SimulatedBroker::getId).toList();
   }
 
   private long countActiveReplicas(int brokerId) {

@@ -61,6 +61,7 @@ import java.util.SplittableRandom;
 import java.util.TreeMap;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import java.util.function.LongPredicate;
 import java.util.function.UnaryOperator;
 import org.apache.kafka.common.message.OffsetForLeaderEpochRequestData;
 import org.apache.kafka.common.message.OffsetForLeaderEpochRequestData.OffsetForLeaderPartition;
@@ -120,14 +121,19 @@ final class ClusterFixture {
 
   /** Appends to a segment whose replicas can all fail without costing the shard its quorum. */
   static ClusterFixture createWithFewVotingReplicas(int recordCount) {
+    return createWithVotingReplicas(recordCount, count -> count <= 1);
+  }
+
+  /** Appends to a segment for whose number of replicas on voters {@code countFilter} holds. */
+  static ClusterFixture createWithVotingReplicas(int recordCount, LongPredicate countFilter) {
     for (int brokerCount = 9; ; brokerCount++) {
       var fixture = new ClusterFixture(brokerCount, settings -> settings);
       fixture.appendRecords(recordCount);
       List<Integer> voterIds = fixture.getShard(0).getVoterIdsList();
-      if (fixture.listActiveReplicas().stream()
+      if (countFilter.test(
+          fixture.listActiveReplicas().stream()
               .filter(broker -> voterIds.contains(broker.getId()))
-              .count()
-          <= 1) {
+              .count())) {
         return fixture;
       }
     }

@@ -28,6 +28,7 @@ import org.apache.kafka.common.record.internal.MemoryRecords;
 import org.apache.kafka.common.record.internal.SimpleRecord;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** G2 for Kafka's idempotent producers: resends, new epochs and expired state. */
@@ -97,6 +98,21 @@ class KafkaProducerTest {
     assertThat(List.of(awaitError(connection), awaitError(connection))).containsOnly(Errors.NONE);
   }
 
+  /** Up to version 7, a follower forwards the batches of a client that may be KafkaJS. */
+  @ParameterizedTest
+  @ValueSource(strings = {SimulatedKafkaClient.JAVA, "librdkafka"})
+  void redirectsKnownLibraryAtEveryProduceVersion(String softwareName) {
+    produceValues(connectToLeader(), 0, 0, "first");
+    for (int version = 3; version <= 12; version++) {
+      SimulatedKafkaClient follower = openConnection(lookUpRoute().getFollowerIds(0), softwareName);
+      follower.sendRequest(createProduce(createBatch(0, 1, "second")), version);
+      assertThat(awaitError(follower))
+          .as("version=%d", version)
+          .isEqualTo(Errors.NOT_LEADER_OR_FOLLOWER);
+    }
+    assertThat(countAppendedRecords()).isEqualTo(1);
+  }
+
   /** An acknowledgement would let the client send a sixth batch behind the retry of the first. */
   @ParameterizedTest
   @ValueSource(strings = {SimulatedKafkaClient.JAVA, "librdkafka", OTHER_LIBRARY})
@@ -121,6 +137,29 @@ class KafkaProducerTest {
     assertThat(produceValues(connection, 1, 0, "third")).isEqualTo(Errors.NONE);
     assertThat(produceValues(connection, 1, 1, "fourth")).isEqualTo(Errors.NONE);
     assertThat(countAppendedRecords()).isEqualTo(4);
+  }
+
+  /** The paused followers are also the shard's other voters, so the leader reports a timeout. */
+  @ParameterizedTest
+  @CsvSource({"0, 1", "1, 0"})
+  void reportsBatchBehindTimedOutOneAsTimedOut(int epoch, int sequence) {
+    SimulatedKafkaClient connection = connectToLeader();
+    produceValues(connection, 0, 0, "first");
+    List<SimulatedBroker> followers = fixture.listActiveReplicas().subList(1, 3);
+    ClusterFixture.setPaused(followers, true);
+    sendValues(connection, epoch, sequence, "second");
+    sendValues(connection, epoch, sequence + 1, "third");
+    assertThat(awaitError(connection)).isEqualTo(Errors.REQUEST_TIMED_OUT);
+    ClusterFixture.setPaused(followers, false);
+
+    assertThat(awaitError(connection)).isEqualTo(Errors.REQUEST_TIMED_OUT);
+    fixture.runSeconds(1);
+    // The offsets show that each batch is stored once, whether or not its first attempt was.
+    List<String> values = List.of("second", "third", "fourth");
+    for (int index = 0; index < values.size(); index++) {
+      sendValues(connection, epoch, sequence + index, values.get(index));
+      assertThat(awaitResults(connection).getFirst().baseOffset()).isEqualTo(1 + index);
+    }
   }
 
   @Test
@@ -328,15 +367,7 @@ class KafkaProducerTest {
 
   private void sendValues(
       SimulatedKafkaClient connection, int epoch, int sequence, String... values) {
-    connection.sendRequest(
-        createProduce(
-            new TopicProduceData()
-                .setName(ClusterFixture.TOPIC)
-                .setPartitionData(
-                    List.of(
-                        new PartitionProduceData()
-                            .setRecords(createBatch(epoch, sequence, values))))),
-        12);
+    connection.sendRequest(createProduce(createBatch(epoch, sequence, values)), 12);
   }
 
   private MemoryRecords createBatch(int epoch, int sequence, String... values) {
@@ -348,6 +379,13 @@ class KafkaProducerTest {
         Stream.of(values)
             .map(value -> new SimpleRecord(1, value.getBytes(UTF_8)))
             .toArray(SimpleRecord[]::new));
+  }
+
+  private static ProduceRequestData createProduce(MemoryRecords batch) {
+    return createProduce(
+        new TopicProduceData()
+            .setName(ClusterFixture.TOPIC)
+            .setPartitionData(List.of(new PartitionProduceData().setRecords(batch))));
   }
 
   private static ProduceRequestData createProduce(TopicProduceData topic) {

@@ -28,6 +28,8 @@ import org.apache.kafka.common.message.DescribeLogDirsResponseData;
 import org.apache.kafka.common.message.DescribeLogDirsResponseData.DescribeLogDirsResult;
 import org.apache.kafka.common.protocol.Errors;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** G4 when a majority of one shard's voters fail at the same moment, with all their segments. */
 class ShardIsolationTest {
@@ -37,14 +39,19 @@ class ShardIsolationTest {
       new ClusterFixture(
           12, 4, settings -> settings.withValue(HostingSettings.REBALANCE_INTERVAL, "1h"));
 
-  @Test
-  void rangeOfAnotherShardStallsOnlyIfItLosesItsLeaderAndFollower() {
+  /** The first three voters of shard 0 may hold two replicas of no range, which is a valid case. */
+  @ParameterizedTest(name = "requiresDoubleLoss={0}")
+  @ValueSource(booleans = {false, true})
+  void rangeOfAnotherShardStallsOnlyIfItLosesItsLeaderAndFollower(boolean requiresDoubleLoss) {
     List<String> topics =
         IntStream.range(0, TOPIC_COUNT).mapToObj(index -> "topic-" + index).toList();
     topics.forEach(fixture::createTopic);
     topics.forEach(fixture::sendRecord);
     fixture.awaitAppends();
-    List<Integer> pausedIds = selectMajorityWithLeaderAndFollower(topics);
+    List<Integer> pausedIds =
+        requiresDoubleLoss
+            ? selectMajorityWithLeaderAndFollower(topics)
+            : fixture.getShard(0).getVoterIdsList().subList(0, 3);
     List<String> otherTopics = listTopicsWithQuorum(topics, pausedIds);
     List<String> unrecoverableTopics =
         otherTopics.stream().filter(topic -> losesLeaderAndFollower(topic, pausedIds)).toList();
@@ -55,7 +62,8 @@ class ShardIsolationTest {
     topics.forEach(fixture::sendRecord);
     fixture.runSeconds(5);
 
-    assertThat(unrecoverableTopics).isNotEmpty().hasSizeLessThan(otherTopics.size() / 2);
+    assertThat(unrecoverableTopics)
+        .hasSizeBetween(requiresDoubleLoss ? 1 : 0, otherTopics.size() / 2 - 1);
     assertThat(otherTopics)
         .filteredOn(topic -> fixture.getRecordIds(topic).size() < 2)
         .isEqualTo(unrecoverableTopics);

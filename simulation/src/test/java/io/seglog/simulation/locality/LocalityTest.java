@@ -12,9 +12,10 @@ class LocalityTest {
   private static final int BROKER_COUNT = 15;
 
   @ParameterizedTest
-  @CsvSource({"PLAIN, 2", "SHARED_TOPIC, 8"})
-  void keepsEachTeamOnTwoLeadersNearItsProducers(TeamProfile.Variant variant, int seconds) {
-    LocalitySimulation simulation = createSimulation(variant);
+  @CsvSource({"PLAIN, 2, 15", "SHARED_TOPIC, 8, 15", "PLAIN, 2, 9", "SHARED_TOPIC, 8, 9"})
+  void keepsEachTeamOnTwoLeadersNearItsProducers(
+      TeamProfile.Variant variant, int seconds, int brokerCount) {
+    LocalitySimulation simulation = createSimulation(variant, brokerCount);
     assertThat(simulation.runLoad(2).leadersPerTeam().getMax()).isEqualTo(2);
     simulation.runLoad(seconds);
 
@@ -24,7 +25,7 @@ class LocalityTest {
     assertThat(sample.nearbyShare()).isGreaterThan(0.8);
     assertThat(sample.followerLinksPerBroker()).isLessThan(3);
     assertThat(sample.leaderLoad().getMax()).isLessThan(1.35);
-    assertThat(sample.rollCount()).isLessThan(BROKER_COUNT);
+    assertThat(sample.rollCount()).isLessThan(brokerCount);
   }
 
   @Test
@@ -54,12 +55,16 @@ class LocalityTest {
   }
 
   private static LocalitySimulation createSimulation(TeamProfile.Variant variant) {
+    return createSimulation(variant, BROKER_COUNT);
+  }
+
+  private static LocalitySimulation createSimulation(TeamProfile.Variant variant, int brokerCount) {
     return new LocalitySimulation(
         Long.getLong("simulation.seed", 1),
-        BROKER_COUNT,
+        brokerCount,
         /* loopCount= */ 1,
         new TeamProfile(
-            BROKER_COUNT,
+            brokerCount,
             /* topicsPerTeam= */ 10,
             /* recordsPerSecond= */ 300,
             /* readerCount= */ 0,
