@@ -33,10 +33,7 @@ The model-run checks of 0.3 and of its fixes left these. "Seen" means observed i
 but any change that shifts the random stream can flip them. The causes are not known. The former has 23 recoveries at its seed, against a limit of 24, and 11 to 25 at seeds 1 to 12.
 One more event loop task per replica report raised that to 25, and left the other seeds within 1.
 
-## Tests that are weaker than before
-
-- `KafkaProducerTest` no longer has a pipelined predecessor that really times out, because the forwarder's timeout is gone.
-- The large listing of `KafkaProtocolTest` requires every partition, but no longer checks the memory limit. Its Produce cases check `NOT_LEADER` only above version 7.
+[Eased tests](eased-tests.md) has one more, and judges the fault tests that were changed after they failed.
 
 ## Not checked on real processes
 

@@ -1,0 +1,38 @@
+# Fault tests that were changed after they failed
+
+This is a model-run review, by a reader that made none of the changes. It judges each change from its commits and from today's test. The list came from a partial
+scan of the history, so other such changes may exist. "Seeds" are values of `-Dsimulation.seed`.
+
+## Verdicts
+
+| Commit | Change | Was the original case promised? | Verdict |
+|---|---|---|---|
+| 61a4b564 | The simulated operator repeats `declare-lost` for a mount point | Yes | **Hid K7; already restored** by its fix. `UnmountedVolumeTest.declareLostAlsoCoversMountPointThatAppearsLater` has the case, and seed 30138009 passes, although it no longer has the same trace. The operator still repeats the command in an older case: a removed broker whose last disk was still joining. |
+| c9d5d91d | `DiskFaultTest` retries the opening of a store without a bound | That read errors are not taken for damage: yes. That a start succeeds while 20% of reads fail: no. | **Too weak; bounded now.** The first attempt failed at 1 of 40 seeds, because each of the catalog's two copies is read once. The test allows three retries, and only for that error. |
+| c9d5d91d | `CatalogScaleTest`'s bound rose by 10% | No | **As strict.** It checks an estimate, and no fault. The commit added two fields to each file, and raised the estimate from 160 to 176 bytes. Both bounds rose by as much. |
+| 4e49d7f2 | The stampede scenario draws its topic again if the shard's leader follows it | Yes: appends must keep flowing while machines fail | **Hides K21, which is open.** `SharedBrokerOutageTest.appendsWhileRangeLeaderAndShardLeaderArePaused` has that layout, and is expected to fail. The scenario needs real time, and still avoids it. |
+| dd09f31a, e56fbaf0 | `AppendStallTest` refreshes all routes before the rack loss | That no append fails: yes. The 100 ms for other ranges: no, a failure may cost time. | **Restored** as `rackLossStallsNoRangeLongerWithStaleRoutes`: no append fails, and every range meets the limit of the ranges that the rack led. It passes at seeds 1 to 6. The unchanged original passes at seeds 1 to 3, but only while no range has just moved. |
+| bfb40455 | Its decommission ends with an exit instead of a power cut | Yes: the host may be switched off, and appends must not pause | **Hides K25, which is open.** `VanishedLeaderRouteTest` has the stale route to a vanished host and the same 250 ms, and is expected to fail. |
+| c98e3d47 | `ShardIsolationTest` searches for the three voters to pause | Yes | **Restored** beside the search, at seeds 1 to 7. The search picks a harder layout: the original one cost no range two replicas at 4 of those seeds, so its precondition failed. Both accept the stall of such ranges, which is K27; `SharedBrokerOutageTest` forbids it, and is expected to fail. |
+| dbcd5863 | The double-loss tests search for a segment with at most one replica on a voter | `DamagedActiveSegmentTest`: yes, since one voter is wiped and the others restart. `DelayedRecoveryTest`: only while the shard keeps its quorum. | **Restored** in `sealsUncleanlyWithOneDamagedAndOneLostReplica`, with two or more voters, at seeds 1 to 6. `DelayedRecoveryTest` also passed with two. With three, it takes the shard's quorum away, and so cannot test the late seal of a working shard. |
+| f0f7a96b | The large listing may have no large topic's partitions | Yes, for pattern subscriptions | **Hid K1; already stricter** since its fix: every partition is required. |
+| eaa0d42a | A slowed decommission may leave 95% of the replicas instead of 90% | No: the pace is not promised | **As strict where it matters.** The bound was 95% at first, and the measured time also fell from 8 to 5 s. The lower bound, which ccf4d1f1 cut from 50% to 30%, still fails without slowing, which leaves 0%. Today 72% are left. The end within 40 s and the absence of failures are unchanged. |
+| b3b952f8 | The growth scenario counts moved segments only from the start of the new brokers | Yes, that no sealed data moves | **As strict.** A broker that has not started cannot cause a move. The counter is shared with repair, so `AddedBrokerTest` now checks the promise in a cluster without repairs. |
+| b216e3eb | `RingPlacementTest` lost its assertion on new brokers | Yes, that they get new segments | **Already restored**, as `favorsNewBrokersWithoutOverloadingThem`. Their share of leaders must be at least 1.2, and of followers 0.95 instead of 1.2, because follower pairs are now even by design. `LocalityTest` and `LoadBalancingTest` check the 30 s. No test shows K26, which needed 1,000 brokers. |
+| 58d053a0 | The nearly full simulated disk grows after a restore | No | **The test was wrong.** The restore could put more bytes on the disk than it had, or take the reserve, while the checker required every write to succeed. The disk is still nearly full afterward. A disk that really has no space is K23, whose `ForeignDiskUseTest` is expected to fail. |
+| 9ddd6873 | The sarama 1.22 member calls `RefreshCoordinator` | Yes: a client should need only a new address | **A workaround for K29; not restored.** That release never asks a running broker again, so the test could only time out, in real time. The current release runs without the call. |
+| 5fbeb09b, 46be897f, 6080dfa3 | That member's limit on a pause went from 1 s to none, and then to 5 s | No: the client sleeps for 2 s whatever the broker answers, which is documented | **As strict for the broker.** The same release with a backoff of 100 ms must still meet the 1 s. Neither may rebalance, skip or repeat. |
+| 47f66c88 | `LocalityTest` runs 15 brokers instead of 9 | Yes | **Restored.** `keepsEachTeamOnTwoLeadersNearItsProducers` runs both sizes, with the same limits. |
+| 0d4a0ec8 | It counts only ranges of at least 512 bytes/s | Not for quiet ranges, which [placement](../docs/placement.md) excludes below 256 bytes/s | **Follows a change of design.** The limit has since fallen from 3 to 2 leaders for the shared topic. Ranges between the two rates are not counted. |
+| 67ecac2b, 7fc242a5 | The fault suite asks for more than one core per broker, and the endurance run has fewer clients | No throughput or latency is promised for given hardware | **Not restored**, because both need real hosts and time. No test changed, and [the failed runs](endurance.md) are recorded. Their unexplained timeouts are K20, which is open. |
+| 32ce6f0c | `KafkaProducerTest` lost its predecessor that really times out | Yes | **Restored** as `reportsBatchBehindTimedOutOneAsTimedOut`, for the same and for a new epoch, at seeds 1 to 7. It checks offsets, because a new epoch's first batch is no longer stored after a timeout. Its successor now times out too, so the rule for a stored successor is checked by the two tests beside it, which fail without that rule. |
+| bc0698bf | `KafkaProtocolTest`'s listing no longer exceeds the memory limit | Yes | **Restored** in the simulator, as `KafkaListingTest.listsEveryNameButOmitsPartitionsBeyondMemoryLimit`, for admin clients and consumers. It also checks the response's size. |
+| 52e15566 | Its follower must answer `NOT_LEADER` only above Produce version 7 | For known libraries: yes. Others are now forwarded on purpose. | **Restored** as `KafkaProducerTest.redirectsKnownLibraryAtEveryProduceVersion`. The old test requires the right offset from a forwarded retry. |
+| e789921d, daf2b9bb | `DelayedRecoveryTest` cuts more links, so that no voter forwards the seal | The cuts are only the means of delaying the seal | **As strict.** It still asserts that the seal is late. With its fix removed from `RepairPlanner.checkReplicas`, it fails on its last assertion at seeds 1 to 3. With the fix, it passes at seeds 1 to 5. |
+
+The fix of [K31](bugs/k31-fault-suite-slow-reader.md) changed the fault suite too. This review's reader made that change, so it is not judged here.
+
+## Still dependent on the seed
+
+The searching case of `ShardIsolationTest` fails its precondition at 2 of 7 seeds. At seed 7, no candidate layout has a double loss. At seed 5, the first one that has
+stalls 20 of 41 topics, which is K27.
