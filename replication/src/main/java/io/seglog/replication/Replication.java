@@ -109,7 +109,10 @@ public final class Replication {
     leaders.setQuotaRefusals(refusalsByPrefix);
   }
 
-  /** Returns how many ranges this loop is loading, recovering or rolling. */
+  /**
+   * Returns how many ranges this loop is loading, recovering or rolling. It omits those that wait
+   * for an unavailable shard or for a blocked recovery.
+   */
   public long countRangesInTransition() {
     return leaders.countRangesInTransition();
   }

@@ -6,7 +6,9 @@ import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Comparator;
 import java.util.Iterator;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.PriorityQueue;
 import java.util.Queue;
 import org.jspecify.annotations.Nullable;
@@ -58,6 +60,9 @@ final class RangeSweeper {
   private final Queue<AgeRoll> ageRolls =
       new PriorityQueue<>((first, second) -> Long.signum(first.dueNanos() - second.dueNanos()));
 
+  /** One range of each unavailable shard for which a roll was skipped. */
+  private final Map<ShardActivity, RangeId> skippedRangesByShard = new LinkedHashMap<>();
+
   private final DecommissionPace decommissionPace = new DecommissionPace();
   private @Nullable RollPass pass;
   private int lastRegroupSeconds;
@@ -104,7 +109,7 @@ final class RangeSweeper {
    */
   void planAgeRoll(LedRange range, long dueNanos) {
     if (dueNanos - context.getNanoTime() <= 0) {
-      sweepRequested = true;
+      sweepRequested |= admitRoll(range);
     } else {
       ageRolls.add(new AgeRoll(dueNanos, new DueRoll(range)));
     }
@@ -114,7 +119,7 @@ final class RangeSweeper {
     boolean newSecond = context.getTick() % Ticker.TICKS_PER_SECOND == 0;
     decommissionPace.sampleLatency(context.pipeline(), context.getTick());
     if (newSecond) {
-
+      probeUnavailableShards();
       decommissionPace.advanceSecond(context.getLoop().membership());
       unsettledSecondsLeft = Math.max(0, unsettledSecondsLeft - 1);
       sweepRequested |=
@@ -157,10 +162,39 @@ final class RangeSweeper {
                 MAX_ROLLS_PER_GROUP);
     while (remainingRolls > 0 && !dueRolls.isEmpty()) {
       DueRoll roll = dueRolls.remove();
-      if (roll.range().getEpoch() == roll.epoch() && roll.range().startPlannedRoll(null)) {
+      if (roll.range().getEpoch() == roll.epoch()
+          && admitRoll(roll.range())
+          && roll.range().startPlannedRoll(null)) {
         decommissionPace.recordRollStart(roll.range(), context.getTick());
         remainingRolls--;
       }
+    }
+  }
+
+  /**
+   * Returns false if the shard of {@code range} is unavailable. The roll would only time out, and
+   * delay those of other shards, so it is left to the sweep after that shard's return.
+   */
+  private boolean admitRoll(LedRange range) {
+    ShardActivity activity = context.shard().getActivity(range.getRangeId());
+    if (activity.availability.isUnavailable()) {
+      skippedRangesByShard.putIfAbsent(activity, range.getRangeId());
+      return false;
+    }
+    return true;
+  }
+
+  private void probeUnavailableShards() {
+    for (RangeId rangeId : List.copyOf(skippedRangesByShard.values())) {
+      context
+          .shard()
+          .getRange(
+              rangeId,
+              _ -> {
+                if (!context.shard().getActivity(rangeId).availability.isUnavailable()) {
+                  sweepRequested |= skippedRangesByShard.values().remove(rangeId);
+                }
+              });
     }
   }
 
@@ -186,8 +220,10 @@ final class RangeSweeper {
       for (int count = 0; count < MAX_CHECKED_RANGES_PER_TICK && ranges.hasNext(); count++) {
         LedRange range = ranges.next();
         if (needsRoll(range)) {
-          dueRolls.add(new DueRoll(range));
-        } else if (needsRegrouping(range)) {
+          if (admitRoll(range)) {
+            dueRolls.add(new DueRoll(range));
+          }
+        } else if (needsRegrouping(range) && admitRoll(range)) {
           regroupedRanges.add(range);
         }
       }

@@ -37,6 +37,7 @@ final class SealProposal {
   private final ProducerTable producers;
   private final boolean empty;
   private Seal seal;
+  private SealWindow window;
   private int sealedProducerCount;
   private int retryCount;
   private boolean refusalLogged;
@@ -52,6 +53,7 @@ final class SealProposal {
     this.context = context;
     this.range = range;
     this.writer = writer;
+    window = context.sealWindow();
     segmentId = new SegmentId(range.getRangeId(), segment.getEpoch());
     replicas = segment.getReplicasList();
     producers = end.producers();
@@ -71,11 +73,18 @@ final class SealProposal {
   /** Exempts this proposal from the limit of the {@link SealWindow}. */
   void markUrgent() {
     urgent = true;
-    context.sealWindow().prioritizeProposal(this);
+    window.prioritizeProposal(this);
+  }
+
+  /** Returns the window that limits the next command. */
+  SealWindow selectWindow() {
+    ShardActivity activity = context.shard().getActivity(range.getRangeId());
+    return activity.availability.isUnavailable() ? activity.outageSealWindow : context.sealWindow();
   }
 
   void submitCommand() {
-    context.sealWindow().submitProposal(this);
+    window = selectWindow();
+    window.submitProposal(this);
   }
 
   void sendCommand() {
@@ -85,7 +94,7 @@ final class SealProposal {
         .sealAndOpen(
             command,
             result -> {
-              context.sealWindow().onCommandCompleted();
+              window.onCommandCompleted();
               onResult(command, result);
             });
   }

@@ -7,7 +7,8 @@ import java.util.SequencedSet;
 /**
  * Limits the concurrent seal commands of one data loop. A leader that loses its followers, as after
  * a pause, freezes all its segments at once. Without a limit, their commands would time out in the
- * shards' queues, and their retries would delay the ranges for which clients wait.
+ * shards' queues, and their retries would delay the ranges for which clients wait. Each unavailable
+ * shard has a window of its own, because its commands only time out.
  */
 final class SealWindow {
   /**
@@ -52,10 +53,15 @@ final class SealWindow {
 
   private void drainQueue() {
     drainScheduled = false;
-    for (int freeCount = MAX_RUNNING_COUNT - runningCount;
-        freeCount > 0 && !queuedProposals.isEmpty();
-        freeCount--) {
-      startCommand(queuedProposals.removeFirst());
+    int freeCount = MAX_RUNNING_COUNT - runningCount;
+    while (freeCount > 0 && !queuedProposals.isEmpty()) {
+      SealProposal proposal = queuedProposals.removeFirst();
+      if (proposal.selectWindow().equals(this)) {
+        freeCount--;
+        startCommand(proposal);
+      } else {
+        proposal.submitCommand();
+      }
     }
   }
 

@@ -14,6 +14,9 @@ import io.seglog.protocol.message.OperationResult;
 import io.seglog.protocol.message.RangeState;
 import io.seglog.protocol.message.SealAndOpen;
 import io.seglog.protocol.message.UpdateReplica;
+import io.seglog.runtime.EventLoop;
+import java.util.HashMap;
+import java.util.Map;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 
@@ -22,32 +25,61 @@ import java.util.function.Consumer;
  * seal is invalid. Otherwise it has a retryable code that tells a client that its own request had
  * no effect.
  */
-record ShardCalls(MetadataService metadata) {
+final class ShardCalls {
   private static final long TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(2);
+
+  private final MetadataService metadata;
+  private final EventLoop eventLoop;
+  private final Map<Integer, ShardActivity> activitiesByShard = new HashMap<>();
+
+  ShardCalls(MetadataService metadata, EventLoop eventLoop) {
+    this.metadata = metadata;
+    this.eventLoop = eventLoop;
+  }
+
+  ShardActivity getActivity(RangeId rangeId) {
+    return activitiesByShard.computeIfAbsent(
+        metadata.getShardId(rangeId.getTopicId().getNameHash()), _ -> new ShardActivity(eventLoop));
+  }
+
+  /** Omits the ranges of unavailable shards. */
+  long countRangesInTransition() {
+    return activitiesByShard.values().stream()
+        .filter(activity -> !activity.availability.isUnavailable())
+        .mapToLong(activity -> activity.transitionCount)
+        .sum();
+  }
 
   void getRange(RangeId rangeId, Consumer<Result<RangeState>> callback) {
     submitOperation(
+        rangeId,
         Operation.newBuilder().setGetRange(GetRange.newBuilder().setRange(rangeId.toKey())),
         callback);
   }
 
   void sealAndOpen(SealAndOpen command, Consumer<Result<RangeState>> callback) {
-    submitOperation(Operation.newBuilder().setSealAndOpen(command), callback);
+    submitOperation(
+        RangeId.fromKey(command.getRange()),
+        Operation.newBuilder().setSealAndOpen(command),
+        callback);
   }
 
   /** Ignores a failure, because the shard then orders a repair. */
   void markReplicaComplete(SegmentId segmentId, BrokerIdentity replica) {
     var update = UpdateReplica.newBuilder().setComplete(true);
     update.getReplicaBuilder().setSegment(segmentId.toKey()).setBroker(replica);
-    submitOperation(Operation.newBuilder().setUpdateReplica(update), _ -> {});
+    submitOperation(segmentId.rangeId(), Operation.newBuilder().setUpdateReplica(update), _ -> {});
   }
 
-  private void submitOperation(Operation.Builder operation, Consumer<Result<RangeState>> callback) {
+  private void submitOperation(
+      RangeId rangeId, Operation.Builder operation, Consumer<Result<RangeState>> callback) {
     boolean hasSeal = operation.getSealAndOpen().hasSeal();
     metadata.submitOperation(
         operation.build(),
         TIMEOUT_NANOS,
-        result -> callback.accept(convertResult(result, hasSeal)));
+        getActivity(rangeId)
+            .availability
+            .trackOperation(result -> callback.accept(convertResult(result, hasSeal))));
   }
 
   private static Result<RangeState> convertResult(Result<OperationResult> result, boolean hasSeal) {

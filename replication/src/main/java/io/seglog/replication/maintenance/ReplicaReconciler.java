@@ -30,7 +30,6 @@ import org.slf4j.LoggerFactory;
 final class ReplicaReconciler {
   private static final Logger LOG = LoggerFactory.getLogger(ReplicaReconciler.class);
   private static final long UPDATE_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(5);
-  private static final int MAX_SHARD_REQUEST_COUNT = 256;
 
   /**
    * After an outage, most replicas must report that they are complete, and no copy paces them. The
@@ -51,7 +50,7 @@ final class ReplicaReconciler {
   private final ReplicaChecker checker;
   private final SegmentCopier copier;
   private final ReplicaClassifier classifier;
-  private final ConcurrencyLimiter shardRequests;
+  private final ShardRequestLimiter shardRequests;
   private final Map<Integer, ConcurrencyLimiter> completionReportsByShard = new HashMap<>();
   private final LongAdder deletionCount;
   private final LongAdder replacementCount;
@@ -70,8 +69,7 @@ final class ReplicaReconciler {
     classifier =
         new ReplicaClassifier(
             context.membership(), context.environment().clock(), context.settings());
-    shardRequests =
-        new ConcurrencyLimiter(context.environment().eventLoop(), MAX_SHARD_REQUEST_COUNT);
+    shardRequests = new ShardRequestLimiter(context.environment().eventLoop());
     Metrics metrics = context.environment().metrics();
     deletionCount =
         metrics.registerCounter(
@@ -98,7 +96,8 @@ final class ReplicaReconciler {
   /** Runs a step. The caller must not run two steps for one segment at a time. */
   void runStep(RepairOrder order, Consumer<Outcome> callback) {
     SegmentId segmentId = SegmentId.fromKey(order.getSegment());
-    shardRequests.<Result<ReplicaStatus>>submitTask(
+    shardRequests.<ReplicaStatus>submitRequest(
+        getShardId(segmentId),
         done -> checker.checkReplica(segmentId, done),
         result -> {
           if (result.isSuccess()) {
@@ -114,7 +113,8 @@ final class ReplicaReconciler {
    * The result says whether the replica needs further steps.
    */
   void reportIfIncomplete(SegmentId segmentId, Consumer<Result<Boolean>> callback) {
-    shardRequests.<Result<ReplicaStatus>>submitTask(
+    shardRequests.<ReplicaStatus>submitRequest(
+        getShardId(segmentId),
         done -> checker.checkReplica(segmentId, done),
         Result.forwardFailure(
             callback,
@@ -242,9 +242,13 @@ final class ReplicaReconciler {
         Result.forwardFailure(callback, _ -> submitUpdate(segmentId, update, callback)));
   }
 
+  private int getShardId(SegmentId segmentId) {
+    return context.metadata().getShardId(segmentId.rangeId().getTopicId().getNameHash());
+  }
+
   private ConcurrencyLimiter getCompletionLimiter(SegmentId segmentId) {
     return completionReportsByShard.computeIfAbsent(
-        context.metadata().getShardId(segmentId.rangeId().getTopicId().getNameHash()),
+        getShardId(segmentId),
         _ ->
             new ConcurrencyLimiter(context.environment().eventLoop(), MAX_COMPLETION_REPORT_COUNT));
   }
@@ -253,7 +257,8 @@ final class ReplicaReconciler {
       SegmentId segmentId, UpdateReplica.Builder update, Consumer<Result<ReplicaStatus>> callback) {
     update.getReplicaBuilder().setSegment(segmentId.toKey()).setBroker(context.identity());
     Operation operation = Operation.newBuilder().setUpdateReplica(update).build();
-    shardRequests.<Result<OperationResult>>submitTask(
+    shardRequests.<OperationResult>submitRequest(
+        getShardId(segmentId),
         done -> context.metadata().submitOperation(operation, UPDATE_TIMEOUT_NANOS, done),
         result -> callback.accept(result.map(OperationResult::getReplicaStatus)));
   }

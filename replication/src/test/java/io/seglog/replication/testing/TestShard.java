@@ -16,6 +16,7 @@ import io.seglog.protocol.message.GetRange;
 import io.seglog.protocol.message.ListSegments;
 import io.seglog.protocol.message.Operation;
 import io.seglog.protocol.message.OperationResult;
+import io.seglog.protocol.message.RangeKey;
 import io.seglog.protocol.message.RangeState;
 import io.seglog.protocol.message.SegmentInfo;
 import io.seglog.protocol.message.shard.Command;
@@ -24,9 +25,12 @@ import io.seglog.runtime.EventLoop;
 import io.seglog.runtime.simulated.Simulator;
 import java.time.Duration;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.Consumer;
 
 /** The real shard state machine behind a fake transport whose faults a test controls. */
 public final class TestShard {
@@ -41,6 +45,8 @@ public final class TestShard {
   private final Simulator simulator;
   private final ShardState state = new ShardState(0);
   private final Map<Integer, Access> accessByBrokerId = new HashMap<>();
+  private final Set<Integer> secondShardHashes = new HashSet<>();
+  private boolean secondShardReachable = true;
   private int maxProducerStateBytes = Integer.MAX_VALUE;
   private ErrorCode sealRefusalCode = ErrorCode.INVALID_REQUEST;
   private Duration extraLatency = Duration.ZERO;
@@ -135,13 +141,24 @@ public final class TestShard {
   }
 
   MetadataService connectBroker(int brokerId, EventLoop eventLoop) {
-    return (operation, timeoutNanos, callback) ->
+    return new MetadataService() {
+      @Override
+      public int getShardId(int nameHash) {
+        return secondShardHashes.contains(nameHash) ? 1 : 0;
+      }
+
+      @Override
+      public void submitOperation(
+          Operation operation, long timeoutNanos, Consumer<Result<OperationResult>> callback) {
         simulator.schedule(
             Duration.ofNanos(drawLatencyNanos()),
             () -> {
               Access access = accessByBrokerId.getOrDefault(brokerId, Access.NORMAL);
               Result<OperationResult> result =
-                  access == Access.UNREACHABLE ? null : execute(operation);
+                  access == Access.UNREACHABLE
+                          || (!secondShardReachable && isForSecondShard(operation))
+                      ? null
+                      : execute(operation);
               if (result == null
                   || (access == Access.WRITE_REPLIES_LOST && operation.hasSealAndOpen())) {
                 eventLoop.schedule(
@@ -151,6 +168,25 @@ public final class TestShard {
                 eventLoop.schedule(drawLatencyNanos(), () -> callback.accept(result));
               }
             });
+      }
+    };
+  }
+
+  /** Makes brokers treat a topic that is still unused as that of another shard. */
+  public void assignToSecondShard(TopicId topicId) {
+    secondShardHashes.add(topicId.getNameHash());
+  }
+
+  public void setSecondShardReachable(boolean reachable) {
+    secondShardReachable = reachable;
+  }
+
+  private boolean isForSecondShard(Operation operation) {
+    RangeKey range =
+        operation.hasSealAndOpen()
+            ? operation.getSealAndOpen().getRange()
+            : operation.getGetRange().getRange();
+    return secondShardHashes.contains(RangeId.fromKey(range).getTopicId().getNameHash());
   }
 
   /** Delays each request and each reply by {@code extraLatency}. */

@@ -1,0 +1,19 @@
+package io.seglog.replication.leader;
+
+import io.seglog.replication.peer.ShardAvailability;
+import io.seglog.runtime.EventLoop;
+
+/** The work that the led ranges of one data loop have pending at one shard. */
+final class ShardActivity {
+  final ShardAvailability availability = new ShardAvailability();
+
+  /** Replaces the loop's common window while the shard is unavailable. */
+  final SealWindow outageSealWindow;
+
+  /** The ranges that are being loaded, recovered or rolled. */
+  int transitionCount;
+
+  ShardActivity(EventLoop eventLoop) {
+    outageSealWindow = new SealWindow(eventLoop);
+  }
+}
