@@ -27,7 +27,8 @@ record HeartbeatHandler(GroupService groups, ClientLibrary library, Runnable con
     CommittingMember.Builder member =
         heartbeat.getMemberBuilder().setMemberId(data.memberId()).setEpoch(data.generationId());
     Optional.ofNullable(data.groupInstanceId()).ifPresent(member::setInstanceId);
-    Consumer<Result<ClassicHeartbeatResponse>> respond = result -> sendResponse(result, callback);
+    Consumer<Result<ClassicHeartbeatResponse>> respond =
+        result -> sendResponse(result, member.hasInstanceId(), callback);
     if (library.handlesAllRetries()) {
       heartbeat.setToleratesUnavailableRanges(true);
       groups.getLocalCoordinator().handleClassicHeartbeat(heartbeat.build(), respond);
@@ -44,15 +45,18 @@ record HeartbeatHandler(GroupService groups, ClientLibrary library, Runnable con
    * A leader that has omitted a topic needs new metadata. librdkafka gets it for a rebalance.
    * aiokafka keeps its own for 5 minutes unless a connection closes, and then rebalances by itself.
    * So does the Java client, which matters only for an added range. KafkaJS and sarama find that
-   * only in a rebalance.
+   * only in a rebalance. So does a static Java leader that has restarted: it skips the assignment
+   * (KIP-814), and takes its new metadata as that of the old assignment.
    */
   private void sendResponse(
-      Result<ClassicHeartbeatResponse> result, Consumer<Result<ApiMessage>> callback) {
+      Result<ClassicHeartbeatResponse> result,
+      boolean isStaticMember,
+      Consumer<Result<ApiMessage>> callback) {
     boolean hasOmittedTopic = result.isSuccess() && result.getValue().getHasOmittedTopic();
     boolean hasOmittedRange = result.isSuccess() && result.getValue().getHasOmittedRange();
     boolean needsRebalance =
         (hasOmittedTopic && library == ClientLibrary.LIBRDKAFKA)
-            || (hasOmittedRange && library != ClientLibrary.JAVA);
+            || (hasOmittedRange && (library != ClientLibrary.JAVA || isStaticMember));
     short errorCode = needsRebalance ? Errors.REBALANCE_IN_PROGRESS.code() : getErrorCode(result);
     callback.accept(Result.ofValue(new HeartbeatResponseData().setErrorCode(errorCode)));
     if (((hasOmittedTopic || hasOmittedRange) && library == ClientLibrary.OTHER)

@@ -20,6 +20,7 @@ import org.apache.kafka.common.message.SyncGroupRequestData;
 import org.apache.kafka.common.message.SyncGroupResponseData;
 import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.common.utils.Utils;
+import org.jspecify.annotations.Nullable;
 
 /** A classic member of {@link GroupCluster#GROUP} that speaks Kafka's protocol. */
 final class ClassicMember {
@@ -27,6 +28,7 @@ final class ClassicMember {
   String memberId = "";
   String protocolName = "range";
   byte[] subscription;
+  @Nullable String instanceId;
 
   private final GroupCluster cluster;
   private int generation;
@@ -36,6 +38,14 @@ final class ClassicMember {
     this.subscription = subscription.clone();
     client = cluster.connectKafkaClient(library);
     memberId = ((JoinGroupResponseData) client.callApi(createJoin(), 5)).memberId();
+  }
+
+  /** Creates a static member, which gets its id in its first join. */
+  ClassicMember(GroupCluster cluster, String library, String topic, String instanceId) {
+    this.cluster = cluster;
+    this.instanceId = instanceId;
+    subscription = encodeSubscription(topic);
+    client = cluster.connectKafkaClient(library);
   }
 
   ClassicMember(GroupCluster cluster, String library, String topic) {
@@ -63,6 +73,7 @@ final class ClassicMember {
         new JoinGroupRequestData()
             .setGroupId(GroupCluster.GROUP)
             .setMemberId(memberId)
+            .setGroupInstanceId(instanceId)
             .setProtocolType(ConsumerProtocol.PROTOCOL_TYPE)
             .setSessionTimeoutMs(600_000)
             .setRebalanceTimeoutMs(60_000);
@@ -80,9 +91,27 @@ final class ClassicMember {
     awaitJoin();
   }
 
+  /** Joins as a new process of the static leader, which skips the assignment (KIP-814). */
+  void restartStaticLeader(String library) {
+    reconnect(library);
+    memberId = "";
+    var response = (JoinGroupResponseData) client.callApi(createJoin(), 9);
+    assertThat(response.skipAssignment()).isTrue();
+    memberId = response.memberId();
+    generation = response.generationId();
+    var sync =
+        new SyncGroupRequestData()
+            .setGroupId(GroupCluster.GROUP)
+            .setMemberId(memberId)
+            .setGroupInstanceId(instanceId)
+            .setGenerationId(generation);
+    assertThat(((SyncGroupResponseData) client.callApi(sync, 3)).errorCode()).isZero();
+  }
+
   void awaitJoin() {
     var response = (JoinGroupResponseData) client.awaitResponse().orElseThrow();
     assertThat(Errors.forCode(response.errorCode())).isEqualTo(Errors.NONE);
+    memberId = response.memberId();
     generation = response.generationId();
   }
 
@@ -114,6 +143,7 @@ final class ClassicMember {
         new HeartbeatRequestData()
             .setGroupId(GroupCluster.GROUP)
             .setMemberId(memberId)
+            .setGroupInstanceId(instanceId)
             .setGenerationId(generation);
     return Errors.forCode(((HeartbeatResponseData) client.callApi(request, 4)).errorCode());
   }

@@ -292,6 +292,42 @@ class GroupTopicChangeTest {
     assertThat(List.of(member.sendHeartbeat(), member.sendHeartbeat())).containsOnly(Errors.NONE);
   }
 
+  /** The new process already knows the range, so a refresh of its metadata shows no change. */
+  @Test
+  void rebalancesForRangeAddedDuringRestartOfStaticJavaLeader() {
+    var member = new ClassicMember(cluster, JAVA, TOPIC, "instance");
+    member.takeRanges(TOPIC, 1);
+    assertThat(member.sendHeartbeat()).isEqualTo(Errors.NONE);
+    member.restartStaticLeader(JAVA);
+    assertThat(member.sendHeartbeat()).isEqualTo(Errors.NONE);
+    cluster.<TopicInfo>awaitValue(
+        callback -> cluster.admin.alterTopic(TOPIC, 2, Map.of(), Set.of(), callback));
+    cluster.simulator.runFor(Duration.ofSeconds(6));
+    member.restartStaticLeader(JAVA);
+
+    assertThat(member.sendHeartbeat()).isEqualTo(Errors.REBALANCE_IN_PROGRESS);
+
+    member.reconnect(JAVA);
+    member.takeRanges(TOPIC, 2);
+    assertThat(List.of(member.sendHeartbeat(), member.sendHeartbeat())).containsOnly(Errors.NONE);
+  }
+
+  @Test
+  void rebalancesForTopicCreatedDuringRestartOfStaticJavaLeader() {
+    var member = new ClassicMember(cluster, JAVA, "created", "instance");
+    member.takeRanges("created", 0);
+    assertThat(member.sendHeartbeat()).isEqualTo(Errors.NONE);
+    cluster.createTopic("created", 1);
+    cluster.simulator.runFor(Duration.ofSeconds(6));
+    member.restartStaticLeader(JAVA);
+
+    assertThat(member.sendHeartbeat()).isEqualTo(Errors.REBALANCE_IN_PROGRESS);
+
+    member.reconnect(JAVA);
+    assertThat(member.takeRanges("created", 1)).hasSize(1);
+    assertThat(List.of(member.sendHeartbeat(), member.sendHeartbeat())).containsOnly(Errors.NONE);
+  }
+
   /** The leader's metadata keeps the deleted topic's range count through both rebalances. */
   @ParameterizedTest
   @ValueSource(ints = {0, 6})
