@@ -338,6 +338,8 @@ public final class ClassicMembership {
             .forEach(index -> rangeCountsByTopic.merge(topic.getTopic(), index + 1, Math::max));
       }
     }
+    // A static leader that has skipped the assignment has no unassignedTopics.
+    group.listSubscribedTopics().forEach(name -> rangeCountsByTopic.putIfAbsent(name, 0));
     boolean hasOmittedRange = false;
     for (TrackedTopic topic : grownTopics) {
       int assignedCount = rangeCountsByTopic.getOrDefault(topic.getName(), topic.getRangeCount());
