@@ -1,6 +1,6 @@
 # K18: a restart of all replicas loses the producers' idle time
 
-**Status:** open.
+**Status:** open, with a smaller loss if the leader takes part in the recovery.
 
 **Found by:** the project's own journal and test runs.
 
@@ -10,11 +10,13 @@ minute.
 **Cause:** A snapshot stores idle times relative to its creation. A recovery restores them as if no time had passed since, and treats scanned producers as new.
 A fix needs a lower bound on that time which one wrong clock cannot raise. See [endurance.md](../endurance.md).
 
-**Fix:** None yet.
+**Fix:** Partial. Near a limit on producers, a leader saves its checkpoint every 10 s. A checkpoint has idle times from the monotonic clock, so no wall clock is involved.
+The duration of the outage is still lost, and so is the age of the active segment if the followers recover without the leader. The endurance run was not repeated.
 
-**Failed attempts:** None; not attempted yet.
+**Failed attempts:** None was built. The shard's clock bounds only the time since a seal, not since the append of a scanned producer. Frequent rolls would replicate the idle
+times, but at the limit of a broker they would roll all its ranges.
 
-**Cost:** None.
+**Cost:** Up to 512 KiB/s of checkpoints per data loop, from 16,384 producers in one range or half of `producer.state.bytes`.
 
-**Test:** `ProducerIdleTimeTest.admitsProducerAfterIdleTimeThatSpansPowerLoss` is marked as expected to fail. It uses a limit of 8 producers. Its control,
-without the power loss, passes.
+**Test:** `ProducerIdleTimeTest.admitsProducerAfterIdleTimeThatSpansPowerLoss` fails without the checkpoints. `admitsProducerAfterIdleTimeThatSpansRecoveryWithoutLeader`
+is marked as expected to fail. Both use a limit of 8 producers.

@@ -184,6 +184,12 @@ final class AppendAdmission {
     return isAtLimit(producerCount, maxProducerCount) || isAtRangeLimit(producers);
   }
 
+  /** Returns whether the eviction of idle producers may soon decide the admission of a new one. */
+  boolean isNearProducerLimit(ProducerTable producers) {
+    return isAtLimit(2 * producerCount, maxProducerCount)
+        || producers.getProducerCount() >= ProducerTable.SOFT_PRODUCER_LIMIT;
+  }
+
   /** Corrects the count of entries in all tables, which otherwise only grows. */
   void setProducerCount(long producerCount) {
     this.producerCount = producerCount;

@@ -12,6 +12,7 @@ import java.util.List;
 /**
  * Saves the producer state of all led segments, at most once per second and after a number of
  * appended bytes. That number, and not the size of the segments, bounds what recoveries must read.
+ * Near a limit on producers it also saves them periodically.
  */
 final class CheckpointScheduler {
   /** Limits checkpoints to 1% of the bytes that a broker writes as leader and follower. */
@@ -20,10 +21,20 @@ final class CheckpointScheduler {
   /** Encoding this many bytes takes a few microseconds. */
   private static final int BYTES_PER_WORK_UNIT = 1024;
 
+  /**
+   * A restart of all replicas loses the idle time of producers since the last seal or checkpoint,
+   * so this bounds that loss near a limit on producers.
+   */
+  private static final int IDLE_TIME_INTERVAL_SECONDS = 10;
+
+  /** Extends that interval for a large state. */
+  private static final int MAX_IDLE_TIME_BYTES_PER_SECOND = 512 << 10;
+
   private final LeaderContext context;
   private final ProducerCheckpoints checkpoints;
   private final long minIntervalBytes;
   private long nextCommittedBytes;
+  private long nextIdleTimeSeconds;
   private boolean running;
 
   CheckpointScheduler(LeaderContext context) {
@@ -40,7 +51,7 @@ final class CheckpointScheduler {
     }
     checkpoints.removeObsoleteCheckpoints();
     long committedBytes = context.counters().getCommittedBytes();
-    if (!running && committedBytes >= nextCommittedBytes) {
+    if (!running && (committedBytes >= nextCommittedBytes || isIdleTimeDue(ranges))) {
       running = true;
       var captured = new ArrayList<ProducerCheckpoint>();
       SlicedIteration.visitItems(
@@ -49,6 +60,17 @@ final class CheckpointScheduler {
           range -> captureRange(range, captured),
           () -> saveCheckpoints(captured, committedBytes));
     }
+  }
+
+  private boolean isIdleTimeDue(Collection<LedRange> ranges) {
+    return context.getSeconds() % IDLE_TIME_INTERVAL_SECONDS == 0
+        && context.getSeconds() >= nextIdleTimeSeconds
+        && ranges.stream()
+            .map(LedRange::getSegment)
+            .anyMatch(segment ->
+                segment != null
+                    && segment.getStored().getSizeBytes() > 0
+                    && context.admission().isNearProducerLimit(segment.getProducers()));
   }
 
   private int captureRange(LedRange range, List<ProducerCheckpoint> captured) {
@@ -64,6 +86,7 @@ final class CheckpointScheduler {
     long sizeBytes = captured.stream().mapToLong(ProducerCheckpoint::getSerializedSize).sum();
     nextCommittedBytes =
         committedBytes + Math.max(minIntervalBytes, sizeBytes * APPENDED_BYTES_PER_SAVED_BYTE);
+    nextIdleTimeSeconds = context.getSeconds() + sizeBytes / MAX_IDLE_TIME_BYTES_PER_SECOND;
     checkpoints.saveCheckpoints(captured, () -> running = false);
   }
 }

@@ -9,6 +9,7 @@ import io.seglog.client.producer.ProducerCore;
 import io.seglog.replication.ReplicationSettings;
 import io.seglog.simulation.cluster.SimulatedBroker;
 import java.time.Duration;
+import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junitpioneer.jupiter.ExpectedToFail;
@@ -40,11 +41,27 @@ class ProducerIdleTimeTest {
   }
 
   @Test
-  @ExpectedToFail(withExceptions = MultipleFailuresError.class)
   void admitsProducerAfterIdleTimeThatSpansPowerLoss() {
     fixture.runSeconds(350);
     fixture.cluster.getBrokers().forEach(broker -> broker.getMachine().cutPower());
     fixture.cluster.getBrokers().forEach(SimulatedBroker::startIfStopped);
+    requireAdmissionAfterRemainingIdleTime();
+  }
+
+  /** Only the leader has a checkpoint. */
+  @Test
+  @ExpectedToFail(withExceptions = MultipleFailuresError.class)
+  void admitsProducerAfterIdleTimeThatSpansRecoveryWithoutLeader() {
+    fixture.runSeconds(350);
+    List<SimulatedBroker> replicas = fixture.listActiveReplicas();
+    replicas.forEach(broker -> broker.getMachine().cutPower());
+    replicas.subList(1, replicas.size()).forEach(SimulatedBroker::startIfStopped);
+    fixture.runSeconds(60);
+    replicas.getFirst().startIfStopped();
+    requireAdmissionAfterRemainingIdleTime();
+  }
+
+  private void requireAdmissionAfterRemainingIdleTime() {
     fixture.awaitHealth();
     fixture.runSeconds(350);
     appendWithNewProducer();
