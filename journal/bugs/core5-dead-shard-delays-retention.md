@@ -5,7 +5,7 @@
 **Found by:** the model-run core check.
 
 **Symptom:** While a shard with 3,000 active segments had no quorum, a healthy shard's topic with `retention.ms=5000` kept its records for 109 s. The bound is 12 s.
-Blocked recoveries had the same effect.
+Blocked recoveries had the same effect (86 s).
 
 **Cause:** `RangeSweeper` has one queue and one window for all shards. Each roll of the unavailable shard held the window until its timeout, and a blocked recovery or a
 failing seal held it permanently. `SealWindow` and the request limit of `ReplicaReconciler` had the same mistake.
@@ -18,4 +18,4 @@ apart from 16 that detect its return.
 
 **Cost:** A shard still holds the shared limits for one timeout of 2 s (5 s for a replica update). One read per second, data loop and unavailable shard.
 
-**Test:** The three tests of `SharedLimitsTest` fail without the fix. `ShardRequestLimiterTest` fails if no shard is marked.
+**Test:** The three tests of `SharedLimitsTest` fail without the fix. `ShardRequestLimiterTest` fails if no shard is marked. In the original reproductions, the records are deleted after 11 s in both cases.

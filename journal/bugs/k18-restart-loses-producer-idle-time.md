@@ -18,5 +18,5 @@ times, but at the limit of a broker they would roll all its ranges.
 
 **Cost:** Up to 512 KiB/s of checkpoints per data loop, from 16,384 producers in one range or half of `producer.state.bytes`.
 
-**Test:** `ProducerIdleTimeTest.admitsProducerAfterIdleTimeThatSpansPowerLoss` fails without the checkpoints. `admitsProducerAfterIdleTimeThatSpansRecoveryWithoutLeader`
+**Test:** `ProducerIdleTimeTest.admitsProducerAfterIdleTimeThatSpansPowerLoss` fails without the checkpoints. `admitsProducerAfterIdleTimeThatSpansLossOfLeaderDisk`
 is marked as expected to fail. Both use a limit of 8 producers.

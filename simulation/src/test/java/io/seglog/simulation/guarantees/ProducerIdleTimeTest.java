@@ -45,24 +45,28 @@ class ProducerIdleTimeTest {
     fixture.runSeconds(350);
     fixture.cluster.getBrokers().forEach(broker -> broker.getMachine().cutPower());
     fixture.cluster.getBrokers().forEach(SimulatedBroker::startIfStopped);
+    fixture.awaitHealth();
     requireAdmissionAfterRemainingIdleTime();
   }
 
   /** Only the leader has a checkpoint. */
   @Test
   @ExpectedToFail(withExceptions = MultipleFailuresError.class)
-  void admitsProducerAfterIdleTimeThatSpansRecoveryWithoutLeader() {
+  void admitsProducerAfterIdleTimeThatSpansLossOfLeaderDisk() {
     fixture.runSeconds(350);
     List<SimulatedBroker> replicas = fixture.listActiveReplicas();
     replicas.forEach(broker -> broker.getMachine().cutPower());
-    replicas.subList(1, replicas.size()).forEach(SimulatedBroker::startIfStopped);
-    fixture.runSeconds(60);
-    replicas.getFirst().startIfStopped();
+    replicas.getFirst().wipeDisk();
+    replicas.forEach(SimulatedBroker::startIfStopped);
+    fixture.awaitHealth();
+    // Makes the new leader open a segment, and count the recovered producers.
+    appendWithNewProducer();
+    assertThat(fixture.appendFailures).hasSize(1);
+    fixture.appendFailures.clear();
     requireAdmissionAfterRemainingIdleTime();
   }
 
   private void requireAdmissionAfterRemainingIdleTime() {
-    fixture.awaitHealth();
     fixture.runSeconds(350);
     appendWithNewProducer();
 
