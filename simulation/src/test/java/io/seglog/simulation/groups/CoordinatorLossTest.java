@@ -4,12 +4,14 @@ import static io.seglog.simulation.SimulatedKafkaClient.JAVA;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assertions.assertAll;
 
+import io.seglog.protocol.message.Empty;
 import io.seglog.simulation.cluster.SimulatedBroker;
 import java.time.Duration;
 import java.util.List;
 import java.util.stream.Stream;
 import org.apache.kafka.common.message.FindCoordinatorRequestData;
 import org.apache.kafka.common.message.FindCoordinatorResponseData;
+import org.apache.kafka.common.message.OffsetFetchResponseData;
 import org.apache.kafka.common.protocol.Errors;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -95,6 +97,27 @@ class CoordinatorLossTest {
     Errors error = sendHeartbeatAfterFailover(worker);
 
     assertAll(() -> assertThat(error).isIn(Errors.NONE, Errors.REBALANCE_IN_PROGRESS));
+  }
+
+  /** Without an offset, the member applies {@code auto.offset.reset}. */
+  @Test
+  @ExpectedToFail(withExceptions = MultipleFailuresError.class)
+  void startsMemberAtFirstRecordOfRecreatedTopicAfterCoordinatorCrash() {
+    ClassicMember member = startConsumer(JAVA);
+    cluster.<Empty>awaitValue(callback -> cluster.admin.deleteTopic(TOPIC, callback));
+    cluster.createTopic(TOPIC, 1);
+    cluster.simulator.runFor(Duration.ofSeconds(6));
+    assertThat(member.takeRanges(TOPIC, 1)).isEmpty();
+    assertThat(member.takeRanges(TOPIC, 1)).hasSize(1);
+    awaitGroupCopy(member);
+    assertThat(fetchKafkaOffset()).isZero();
+
+    cluster.getCoordinator().getMachine().killProcess();
+    assertThat(sendHeartbeatAfterFailover(member)).isNotEqualTo(Errors.UNKNOWN_MEMBER_ID);
+    assertThat(member.takeRanges(TOPIC, 1)).hasSize(1);
+    long offset = fetchKafkaOffset();
+
+    assertAll(() -> assertThat(offset).isZero());
   }
 
   /** A member looks for another coordinator only after one of the expected errors. */
@@ -214,6 +237,16 @@ class CoordinatorLossTest {
     worker.syncGroup(new byte[0]);
     awaitGroupCopy(worker);
     return worker;
+  }
+
+  private long fetchKafkaOffset() {
+    var response =
+        (OffsetFetchResponseData)
+            cluster.connectKafkaClient().callApi(GroupRequests.createOffsetFetch(TOPIC), 5);
+    assertThat(Errors.forCode(response.errorCode())).isEqualTo(Errors.NONE);
+    var partition = response.topics().getFirst().partitions().getFirst();
+    assertThat(Errors.forCode(partition.errorCode())).isEqualTo(Errors.NONE);
+    return partition.committedOffset();
   }
 
   private void awaitGroupCopy(ClassicMember member) {

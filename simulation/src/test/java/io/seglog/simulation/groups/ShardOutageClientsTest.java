@@ -105,6 +105,23 @@ class ShardOutageClientsTest {
     }
   }
 
+  /** With {@code allowAutoTopicCreation: false}, its request equals an admin client's lookup. */
+  @Test
+  @ExpectedToFail(withExceptions = MultipleFailuresError.class)
+  void requiresNoRebalanceThatKafkaJsWithoutAutoCreationCannotComplete() {
+    ClassicMember member = startMember("kafkajs");
+
+    stopShard();
+    if (isRebalanceRequired(member)) {
+      List<MetadataResponseTopic> entries =
+          describeAffectedTopic(cluster.connectKafkaClient("kafkajs"), false);
+      assertAll(() ->
+          assertThat(entries)
+              .map(entry -> Errors.forCode(entry.errorCode()))
+              .containsOnly(Errors.NONE));
+    }
+  }
+
   /** The leader of a sarama 1.22 group, which sends no name, needs partitions for each topic. */
   @Test
   void requiresNoRebalanceThatSaramaCannotComplete() {

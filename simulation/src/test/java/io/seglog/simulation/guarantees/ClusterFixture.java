@@ -69,7 +69,10 @@ import org.apache.kafka.common.message.OffsetForLeaderEpochRequestData.OffsetFor
 import org.apache.kafka.common.message.OffsetForLeaderEpochResponseData;
 import org.apache.kafka.common.message.OffsetForLeaderEpochResponseData.EpochEndOffset;
 
-/** Whole simulated brokers in three data centers, and a client of topics that have one range. */
+/**
+ * Whole simulated brokers, by default in three data centers, and a client of topics that have one
+ * range.
+ */
 final class ClusterFixture {
   static final String TOPIC = "events";
   static final int RECORD_BYTES = 4096;
@@ -90,6 +93,11 @@ final class ClusterFixture {
 
   /** {@code overrides} changes settings whose defaults here suit a few MiB of data. */
   ClusterFixture(int brokerCount, int shardCount, UnaryOperator<Settings> overrides) {
+    this(brokerCount, 3, shardCount, overrides);
+  }
+
+  ClusterFixture(
+      int brokerCount, int datacenterCount, int shardCount, UnaryOperator<Settings> overrides) {
     Settings settings =
         Settings.DEFAULTS
             .withValue(StorageSettings.CACHE_BYTES, "256KiB")
@@ -98,7 +106,8 @@ final class ClusterFixture {
     cluster =
         new SimulatedCluster(
             simulator,
-            new ClusterProfile(brokerCount, 3, 2, shardCount, overrides.apply(settings)));
+            new ClusterProfile(
+                brokerCount, datacenterCount, 2, shardCount, overrides.apply(settings)));
     for (int i = 0; i < brokerCount; i++) {
       cluster.addBroker();
     }

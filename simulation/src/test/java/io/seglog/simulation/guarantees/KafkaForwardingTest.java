@@ -220,6 +220,28 @@ class KafkaForwardingTest {
     assertAll(() -> assertThat(topic.storedValues).isEqualTo(sentValues));
   }
 
+  /** The forwarding broker cannot tell whether the leader stored the batch before it crashed. */
+  @Test
+  @ExpectedToFail(withExceptions = MultipleFailuresError.class)
+  void storesForwardedBatchWithoutAcknowledgementsIfLeaderNeverResponds() {
+    sendValue(0, false);
+    fixture.runSeconds(1);
+    connection = topic.connectTo(findUnusedBroker(), "unnamed");
+    sendValue(0, false);
+    requireAllStoredInOrder();
+
+    ClusterFixture.setPaused(List.of(leader), true);
+    sendValue(0, false);
+    fixture.runSeconds(1);
+    leader.getMachine().killProcess();
+    fixture.runSeconds(40);
+    connection = topic.connectTo(topic.findLeader(), "unnamed");
+    sendValue(0, false);
+    fixture.waitUntil(() -> topic.storedValues.contains(sentValues.getLast()));
+
+    assertAll(() -> assertThat(topic.storedValues).isEqualTo(sentValues));
+  }
+
   private void sendValuesForSeconds(int seconds) {
     for (int count = 0; count < 10 * seconds; count++) {
       sendValue(0, false);

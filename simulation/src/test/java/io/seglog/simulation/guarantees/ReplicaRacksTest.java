@@ -12,6 +12,8 @@ import org.apache.kafka.common.message.MetadataRequestData;
 import org.apache.kafka.common.message.MetadataRequestData.MetadataRequestTopic;
 import org.apache.kafka.common.message.MetadataResponseData;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
+import org.opentest4j.MultipleFailuresError;
 
 /** A classic Java group with {@code client.rack} rebalances when a partition's racks change. */
 class ReplicaRacksTest {
@@ -67,6 +69,37 @@ class ReplicaRacksTest {
           .doesNotHaveDuplicates()
           .hasSize(3);
     }
+  }
+
+  @Test
+  void reportsSameRacksAfterRestartOfFollowerInThreeDatacenters() {
+    verifyRacksAfterRestartOfFollower(3);
+  }
+
+  /** The next segment replaces the follower with a broker of the unused data center. */
+  @Test
+  @ExpectedToFail(withExceptions = MultipleFailuresError.class)
+  void reportsSameRacksAfterRestartOfFollowerInFourDatacenters() {
+    verifyRacksAfterRestartOfFollower(4);
+  }
+
+  /** Each data center has one broker. */
+  private static void verifyRacksAfterRestartOfFollower(int datacenterCount) {
+    var fixture = new ClusterFixture(datacenterCount, datacenterCount, 1, settings -> settings);
+    fixture.createTopic(TOPIC);
+    fixture.appendRecords(1);
+    List<SimulatedBroker> replicas = fixture.listActiveReplicas();
+    List<String> initialRacks = listReplicaRacks(fixture, replicas.getFirst());
+    assertThat(initialRacks).doesNotHaveDuplicates().hasSize(3);
+
+    replicas.getLast().getMachine().killProcess();
+    fixture.runSeconds(10);
+    fixture.appendRecords(1);
+    replicas.getLast().restartProcess();
+    fixture.awaitHealth();
+    List<String> racks = listReplicaRacks(fixture, replicas.getFirst());
+
+    assertAll(() -> assertThat(racks).hasSameElementsAs(initialRacks));
   }
 
   private static MetadataResponseData fetchMetadata(

@@ -1,6 +1,7 @@
 package io.seglog.simulation.guarantees;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assertions.assertAll;
 
 import io.seglog.kafka.connection.KafkaSettings;
 import io.seglog.protocol.message.TopicInfo;
@@ -22,6 +23,8 @@ import org.apache.kafka.common.record.internal.SimpleRecord;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
+import org.opentest4j.MultipleFailuresError;
 
 /** Large batches of which the broker keeps a copy for its own retries. */
 class RetriedBatchMemoryTest {
@@ -89,6 +92,47 @@ class RetriedBatchMemoryTest {
     fixture.runSeconds(10);
 
     assertThat(readEndOffset(topic, topic.findLeader())).isEqualTo(2 * PRODUCER_COUNT);
+  }
+
+  @Test
+  void retriesSmallBatchesWithoutAcknowledgementsUntilShardOpensSegment() {
+    assertThat(countStoredBatchesAfterShardOutage(1)).isEqualTo(PRODUCER_COUNT);
+  }
+
+  /** These batches exceed the memory for detached batches. */
+  @Test
+  @ExpectedToFail(withExceptions = MultipleFailuresError.class)
+  void retriesLargeBatchesWithoutAcknowledgementsUntilShardOpensSegment() {
+    long storedCount = countStoredBatchesAfterShardOutage(VALUE_BYTES);
+
+    assertAll(() -> assertThat(storedCount).isEqualTo(PRODUCER_COUNT));
+  }
+
+  /** Sends to a range without a segment, in an outage that is shorter than the retry timeout. */
+  private long countStoredBatchesAfterShardOutage(int valueBytes) {
+    KafkaTopicProbe topic = createTopic();
+    SimulatedBroker leader = topic.findLeader();
+    List<SimulatedKafkaClient> producers = connectProducers(topic, leader, "librdkafka");
+    var lookup =
+        new MetadataRequestData().setTopics(List.of(new MetadataRequestTopic().setName(TOPIC)));
+    producers.forEach(client -> client.callApi(lookup, 12));
+    List<SimulatedBroker> voters =
+        fixture.getShard(0).getVoterIdsList().stream()
+            .filter(id -> id != leader.getId())
+            .limit(3)
+            .map(id -> fixture.cluster.findBroker(id).orElseThrow())
+            .toList();
+    ClusterFixture.setPaused(voters, true);
+    fixture.runSeconds(3);
+    producers.forEach(client -> client.sendRequest(lookup, 12));
+    producers.forEach(SimulatedKafkaClient::awaitResponse);
+
+    ProduceRequestData request = createRequest(topic, 0, valueBytes);
+    producers.forEach(client -> client.sendRequest(request, 7));
+    fixture.runSeconds(10);
+    ClusterFixture.setPaused(voters, false);
+    fixture.runSeconds(40);
+    return readEndOffset(topic, topic.findLeader());
   }
 
   private KafkaTopicProbe createTopic() {

@@ -1,0 +1,94 @@
+package io.seglog.simulation.groups;
+
+import static io.seglog.simulation.SimulatedKafkaClient.JAVA;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assertions.assertAll;
+
+import io.seglog.protocol.message.ShardInfo;
+import java.time.Duration;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.apache.kafka.common.errors.RetriableException;
+import org.apache.kafka.common.message.MetadataRequestData;
+import org.apache.kafka.common.message.MetadataResponseData;
+import org.apache.kafka.common.protocol.Errors;
+import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
+import org.opentest4j.MultipleFailuresError;
+
+/**
+ * A topic that a listing has without partitions leaves a Java consumer's pattern. Kafka Streams
+ * then commits it during the revocation, where every final error stops the job.
+ */
+class PatternOutageTest {
+  private final GroupCluster cluster =
+      new GroupCluster(Long.getLong("simulation.seed", 1), 15, "64MiB");
+  private final List<Integer> voterIds;
+  private final String topic;
+  private final ClassicMember member;
+
+  PatternOutageTest() {
+    List<ShardInfo> shards = cluster.getControlLoop().membership().getShardMap().listShards();
+    int coordinatorId = cluster.getCoordinator().getId();
+    var input =
+        IntStream.range(0, 100)
+            .mapToObj(index -> cluster.createTopic("input-" + index, 1))
+            .filter(
+                info -> !shards.get(info.getShardId()).getVoterIdsList().contains(coordinatorId))
+            .findFirst()
+            .orElseThrow();
+    topic = input.getName();
+    voterIds = shards.get(input.getShardId()).getVoterIdsList();
+    member = new ClassicMember(cluster, JAVA, topic);
+    member.protocolName = "stream";
+    assertThat(member.takeRanges(topic, 1)).hasSize(1);
+    assertThat(member.commitOffset(topic, 0)).isEqualTo(Errors.NONE);
+    assertThat(isTopicListedWithPartitions()).isTrue();
+  }
+
+  @Test
+  void keepsTopicInPatternWhileOneReplicaAnswers() {
+    killBrokers(voterIds.subList(1, voterIds.size()));
+
+    assertThat(isTopicListedWithPartitions()).isTrue();
+  }
+
+  /** A consumer subscribes to the topic again only at its next periodic metadata refresh. */
+  @Test
+  @ExpectedToFail(withExceptions = MultipleFailuresError.class)
+  void keepsTopicInPatternIfNoReplicaAnswers() {
+    killBrokers(voterIds);
+    boolean isListed = isTopicListedWithPartitions();
+
+    assertAll(() -> assertThat(isListed).isTrue());
+  }
+
+  @Test
+  @ExpectedToFail(withExceptions = MultipleFailuresError.class)
+  void causesNoFatalStreamsRevocationIfNoReplicaAnswers() {
+    killBrokers(voterIds);
+
+    if (!isTopicListedWithPartitions()) {
+      Errors error = member.commitOffset(topic, 1);
+      assertAll(() ->
+          assertThat(error)
+              .matches(
+                  code -> code == Errors.NONE || code.exception() instanceof RetriableException,
+                  "NONE or retriable"));
+    }
+  }
+
+  private void killBrokers(List<Integer> brokerIds) {
+    brokerIds.forEach(
+        id -> cluster.brokers.findBroker(id).orElseThrow().getMachine().killProcess());
+    cluster.simulator.runFor(Duration.ofSeconds(20));
+  }
+
+  private boolean isTopicListedWithPartitions() {
+    var listing =
+        (MetadataResponseData)
+            cluster.connectKafkaClient(JAVA).callApi(new MetadataRequestData().setTopics(null), 12);
+    return listing.topics().stream()
+        .anyMatch(entry -> entry.name().equals(topic) && !entry.partitions().isEmpty());
+  }
+}
