@@ -1,6 +1,6 @@
 # A stall of a few seconds loses `acks=0` records
 
-**Status:** fixed for refusals. A stall that causes a failover can still lose the batches in flight.
+**Status:** fixed for refusals. The batches in flight at a failover have [their own entry](acks0-uncommitted-batches-dropped.md).
 
 **Found by:** The model-run history check.
 

@@ -19,3 +19,4 @@ handover, but not a crash between the deletion and the first commit. Group snaps
 
 **Test:** `GroupTopicChangeTest.startsClassicMemberAtFirstRecordOfRecreatedTopic` and `startsKip848MemberAtFirstRecordOfRecreatedTopic` failed without the fix. In the
 original reproduction, neither member skips a record.
+`CoordinatorLossTest.startsMemberAtFirstRecordOfRecreatedTopicAfterCoordinatorCrash` is expected to fail.

@@ -18,3 +18,4 @@ one with its routes, as in a request by name, so it stays subscribed.
 restarted during the outage knows only the topics of its snapshot.
 
 **Test:** `ShardOutageClientsTest.listsRoutesOfUnavailableTopicForJavaConsumer` failed without the fix. The original reproduction resumes at once.
+`PatternOutageTest.keepsTopicInPatternIfNoReplicaAnswers` is expected to fail.

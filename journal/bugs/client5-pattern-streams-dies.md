@@ -1,6 +1,6 @@
 # Deleting one topic of a pattern stopped a Kafka Streams job
 
-**Status:** fixed. It was a regression from 0.2.
+**Status:** fixed, except in an outage in which no replica of the shard answers. It was a regression from 0.2.
 
 **Found by:** the model-run client check.
 
@@ -20,3 +20,4 @@ bring back [the stall after a recreation](recheck-recreation-stalls-streams.md).
 outage in which no replica of the shard answers, because its topics then leave the pattern.
 
 **Test:** `GroupTopicChangeTest.letsStreamsMemberRevokeDeletedTopic` failed without the fix. The original reproduction passes in both forms.
+`PatternOutageTest.causesNoFatalStreamsRevocationIfNoReplicaAnswers` is expected to fail. It shows the listing and the fatal refusal; the simulator does not run Streams.

@@ -1,6 +1,6 @@
 # A shard could outgrow the heap of a smaller follower
 
-**Status:** fixed for topics and ranges. The single heap exhaustion under overload was not reproduced.
+**Status:** fixed for topics and ranges; open for segments and offsets. The single heap exhaustion under overload was not reproduced.
 
 **Found by:** the project's own journal (memory-limits.md, scale-out-runs.md).
 

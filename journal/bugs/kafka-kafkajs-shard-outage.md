@@ -1,6 +1,6 @@
 # A shard outage stops a KafkaJS group's healthy topics
 
-**Status:** fixed for the default `allowAutoTopicCreation`.
+**Status:** fixed for the default `allowAutoTopicCreation`; open if it is false.
 
 **Found by:** the model-run kafka check.
 
@@ -20,3 +20,4 @@ same request as its admin client, gets the error, and still stops until the outa
 
 **Test:** `ShardOutageClientsTest.requiresNoRebalanceThatKafkaJsCannotComplete` and `reportsNoPartitionErrorToKafkaJsIfRangeHasNoLeader`. A KafkaJS 2.2.4 group
 received 298 of 298 records of its healthy topic.
+`requiresNoRebalanceThatKafkaJsWithoutAutoCreationCannotComplete` is expected to fail.

@@ -1,6 +1,6 @@
 # The limit on hash steps refused ordinary requests
 
-**Status:** fixed
+**Status:** fixed for the three requests that showed it; open for other requests with that many such names
 
 **Found by:** the model-run check of the memory fixes.
 

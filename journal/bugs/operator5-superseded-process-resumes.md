@@ -19,3 +19,4 @@ Brokers of earlier releases do not apply the rule, and their snapshots lack the 
 
 **Test:** `RestartRulesTest.supersededIncarnationElectsNoStaleCandidate`, `snapshotIdentifiesSupersededIncarnation` and
 `ChangedAddressTest.auditsPausedBrokerThatResumesAfterItsCopyHasRun` fail without the fix.
+The late audit has no test. In the simulator, the original had all its segments by the time status was healthy, even after a restart of both other brokers while it was cut off.

@@ -1,6 +1,6 @@
 # A burst of large `acks=0` records ends small brokers with `OutOfMemoryError`
 
-**Status:** fixed.
+**Status:** the heap exhaustion is fixed. The early drop under Cost is open.
 
 **Found by:** the model-run check of the fixes.
 
@@ -20,4 +20,5 @@ A batch with `acks=0` is still dropped before 30 s if its range has no writable 
 because it would hold up the other topics of its connection. On an overloaded host, one run logged that and lacked 17 records. Three lacked 1 to 3 records 10 s after the
 burst without a warning, for which the cause is unknown. Six runs that counted after 30 s, three of them with a restart, had all 1,200.
 
-**Test:** Both methods of `RetriedBatchMemoryTest` failed without the fix.
+**Test:** In `RetriedBatchMemoryTest`, `boundsCopiesByRequestMemory` and `retriesBatchesWithoutAcknowledgementsAtOverloadedLeaderDuringShardOutage` failed without the fix.
+`retriesLargeBatchesWithoutAcknowledgementsUntilShardOpensSegment` is expected to fail: an outage of 13 s leaves 1 of 30 large batches, and all 30 small ones.

@@ -19,3 +19,4 @@ broker is out of sync, or offline if it is dead, as a stopped replica is on Kafk
 
 **Test:** `ReplicaRacksTest.reportsSameRacksAfterDrainOfFollower` failed without the fix. `listsStoppedFollowerAsOfflineReplica` and
 `reportsAllRacksForIdlePartitions` cover the other triggers.
+`reportsSameRacksAfterRestartOfFollowerInFourDatacenters` is expected to fail. Twelve rounds of rolls without a fault kept their racks.
