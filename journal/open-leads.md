@@ -8,6 +8,11 @@ The model-run checks of 0.3 and of its fixes left these. "Seen" means observed i
 - Seen once each: 144 KafkaJS `acks=0` records were lost while brokers of 0.2 stopped for the upgrade, and 171 `acks=0` records in a drain with pauses of 350 ms.
 - Seen once: a non-idempotent KafkaJS producer lost one acknowledged record at a decommission, and three with `acks=0`.
 - Seen once: two cooperative librdkafka groups that used batch `consume()` missed one or two records. With `poll()` none did.
+- Seen: three overloaded runs lacked 1 to 3 large `acks=0` records 10 s after their burst, without a warning. Six runs that counted after 30 s had all.
+- Seen once, and not repeated: status was healthy 27 s into the hang of a disk. Later runs named the broker within 5 s, idle and under load.
+- Read: a stale copy of a group without topics can restore departed members.
+- Read: `RangePass.isOvertaken` may use a stale `firstInputIndex` after a resume whose first input is empty.
+- Read: idempotent sarama with its own client id looks like KafkaJS, and gets the Produce errors that are meant for that library.
 - Read: two brokers that are partitioned together can declare a running third one lost. A retry after a lost first reply of `decommission` is a new command, and could undo `activate`.
 - Read: a native request that stays unread for 10 s while heartbeats flow passes `SenderCheck`. Kafka topic changes are not fenced while the shard's leader runs 0.2.
 - Read: a released native client's group deletion on a connection that is accepted late, and a sarama or KafkaJS commit that is its connection's first after the group moved away and back, are not fenced.
@@ -17,8 +22,15 @@ The model-run checks of 0.3 and of its fixes left these. "Seen" means observed i
 
 ## Possible outage
 
+- Seen twice: an idempotent librdkafka producer ended with a fatal error after an unclean seal that lost its records.
 - Seen: idempotent sarama 1.22 reported 14 errors in a graceful restart, and two partitions stopped getting acknowledgements.
-- Seen once, before the fix of `read3-kafkajs-pinned-to-former-leader`: under faults, librdkafka with `client.rack` fetched from a non-leader for over 60 s.
+- Seen, and not traced: a librdkafka reader with `client.rack` stalled for about 60 s in the rolling upgrades from both releases. Once, before the fix of `read3-kafkajs-pinned-to-former-leader`, such a reader fetched from a non-leader for over 60 s under faults.
+- Seen once: `consume --group --max-records` exited with 1 (`UNKNOWN_MEMBER`) after a kill of its coordinator.
+- Seen once: 120 s after the deletion of the only large topic, idle stores still held 104 of 296 MiB.
+- Seen once: on one core, a search by time timed out after `kill_all` in `bin/fault-suite --seed 1 --workloads 2 --brokers 6`. Appends were out for 59 s.
+- Seen once, and not traced: a KafkaJS member joined again in a rolling restart of three brokers, and repeated no record.
+- Seen: status does not report the refusals for a quota whose usage is unknown.
+- Read: `ShardLogInspector` keeps the segment lists that it has replayed.
 - Read: `OffsetCommit.mayHoldPosition` may recreate a departed member's state. A Java admin client with `retries=0` may fail when the fence closes its connection.
 - Seen once: KafkaJS failed a trim of a new topic with `NOT_LEADER`, probably from its ListOffsets.
 - Seen: deleting a topic with a blocked range times out and stays pending, and status does not mention it.
@@ -37,4 +49,7 @@ One more event loop task per replica report raised that to 25, and left the othe
 
 ## Not checked on real processes
 
-Hung disks, wrong clocks with a dead voter, readers during a shard outage, distributed Connect, the console in a browser, the alerts in Prometheus, and every time bound.
+Distributed Connect, the console in a browser, the alerts in Prometheus, and every time bound.
+
+These fixes were not run there in full: the median clock of native topic changes under a clock fault, a group's lag across the gap of an unclean seal, forwarded KafkaJS commits in an
+upgrade from 0.2, and `scale-restart-strands-ranges` with default settings. The cost of checking compressed batches in each Kafka fetch was not measured.
