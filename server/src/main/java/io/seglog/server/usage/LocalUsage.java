@@ -114,10 +114,14 @@ final class LocalUsage {
   /** Runs periodically, so it allocates nothing per topic. */
   void measureQuotas(List<Integer> shardIds, Consumer<UsageTables> callback) {
     NavigableSet<String> prefixes = listQuotaPrefixes();
+    List<Integer> missingShardIds = listMissingShardIds(shardIds, ShardServer::isShardLeader);
+    // A follower may still list deleted topics and segments.
+    List<Integer> ledShardIds =
+        shardIds.stream().filter(shardId -> !missingShardIds.contains(shardId)).toList();
     measureTopics(
         name -> TopicPrefixes.findLongestPrefix(prefixes, name),
-        listMissingShardIds(shardIds, ShardServer::isShardLeader),
-        listTopics(shardIds, TopicTable::listTopics),
+        missingShardIds,
+        listTopics(ledShardIds, TopicTable::listTopics),
         /* includesTraffic= */ false,
         measurement ->
             UsageTables.newBuilder()

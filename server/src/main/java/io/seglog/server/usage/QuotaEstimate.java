@@ -11,9 +11,14 @@ final class QuotaEstimate {
   /** The brokers and shards that answered one measurement, and those that did not. */
   record Coverage(
       Set<Integer> brokerIds, Set<Integer> missingShardIds, boolean complete, boolean majority) {
-    /** Without a majority, the other half of the brokers may be appending as much. */
+    /** Returns whether the brokers that did not answer may be a working cluster of their own. */
+    boolean mayBePartitioned() {
+      return !majority && !missingShardIds.isEmpty();
+    }
+
+    /** The other side of a partition may be appending as much. */
     int getGrowthFactor() {
-      return majority || missingShardIds.isEmpty() ? 1 : 2;
+      return mayBePartitioned() ? 2 : 1;
     }
   }
 

@@ -6,7 +6,6 @@ import io.seglog.protocol.message.ClusterSetting;
 import io.seglog.protocol.message.CollectUsageRequest;
 import io.seglog.protocol.message.Liveness;
 import io.seglog.protocol.message.QuotaCheck;
-import io.seglog.protocol.message.UsageTable;
 import io.seglog.protocol.message.UsageTables;
 import io.seglog.server.Broker;
 import java.util.List;
@@ -45,6 +44,8 @@ final class QuotaMonitor {
 
   private List<Integer> missingBrokerIds = List.of();
   private long resultStartNanos;
+  private long estimateTimestampMillis;
+  private boolean resultMayBePartitioned;
 
   /**
    * Such a result reports no quota as exceeded, so sending it would end other brokers' refusals.
@@ -53,6 +54,9 @@ final class QuotaMonitor {
 
   /** The time from which this broker measures although it is not the first one. */
   private long takeoverNanos;
+
+  /** Of successive remote checks without a result, only the first postpones the takeover. */
+  private boolean lastRemoteCheckHadNoResult;
 
   /** The sender of the last applied result, and the time of its arrival. */
   private @Nullable Integer resultSenderId;
@@ -83,23 +87,28 @@ final class QuotaMonitor {
     }
   }
 
-  /** Returns the stored estimates, unless {@code check} replaces them. */
-  UsageTable applyCheck(QuotaCheck check) {
+  /** Returns the stored estimates, unless those of {@code check} supersede them. */
+  UsageTables applyCheck(QuotaCheck check) {
     Integer senderId = check.hasSenderId() ? check.getSenderId() : null;
     boolean local = senderId != null && senderId == getBrokerId();
     if (check.getMissingBrokerIdsList().contains(getBrokerId())) {
-      return UsageTable.getDefaultInstance();
+      return refusals.hasNewerEstimates(check)
+          ? refusals.getStoredEstimates()
+          : UsageTables.getDefaultInstance();
     }
     if (!local) {
-      postponeTakeover(SILENCE_TIMEOUT_NANOS);
+      if (check.hasExceededQuotas() || !lastRemoteCheckHadNoResult) {
+        postponeTakeover(SILENCE_TIMEOUT_NANOS);
+      }
+      lastRemoteCheckHadNoResult = !check.hasExceededQuotas();
     }
     if (!check.hasExceededQuotas() || (senderId != null && hasResultOfLowerId(senderId))) {
-      return UsageSums.createTable(refusals.getEstimatedBytesByPrefix());
+      return refusals.getStoredEstimates();
     }
     resultSenderId = senderId;
     resultArrivalNanos = getNanoTime();
     refusals.applyResult(check);
-    return UsageTable.getDefaultInstance();
+    return UsageTables.getDefaultInstance();
   }
 
   /** Of two measuring brokers, the one with the lower id decides wherever its checks arrive. */
@@ -198,6 +207,7 @@ final class QuotaMonitor {
       check
           .setExceededQuotas(UsageSums.createTable(exceeded))
           .setEstimates(UsageSums.createTable(estimated))
+          .setEstimateTimestampMillis(estimateTimestampMillis)
           .addAllMissingBrokerIds(missingBrokerIds);
     }
     return check.build();
@@ -216,33 +226,44 @@ final class QuotaMonitor {
             .map(Member::getBrokerId)
             .collect(Collectors.toSet());
     Set<Integer> missingShardIds = Set.copyOf(tables.getMissingShardIdsList());
-    if (!missingShardIds.isEmpty() && 2 * answeredIds.size() < members.size()) {
-      // The other brokers may be using the remaining space.
-      estimatesByPrefix.clear();
-      broker.getEventLoop().schedule(computeRetryDelayNanos(), this::checkQuotas);
-      return;
-    }
     var coverage =
         new QuotaEstimate.Coverage(
             answeredIds,
             missingShardIds,
             unansweredIds.isEmpty() && missingShardIds.isEmpty(),
             2 * answeredIds.size() > members.size());
+    if (resultMayBePartitioned
+        && tables.getStoredEstimateTimestampMillis() > estimateTimestampMillis) {
+      // The other side of the partition had the majority, so its estimates replace these.
+      estimatesByPrefix.clear();
+    }
     boolean firstResult = estimatesByPrefix.isEmpty();
+    if (firstResult) {
+      estimateTimestampMillis = tables.getStoredEstimateTimestampMillis();
+    }
     boolean unconfirmed = addSamples(tables, coverage);
     firstResultUnconfirmed = firstResult && unconfirmed;
     peerBytesByPrefix =
         coverage.complete() ? Map.of() : UsageSums.indexStoredBytes(tables.getStoredEstimates());
-    missingBrokerIds = tables.getMissingBrokerIdsList();
+    resultMayBePartitioned = coverage.mayBePartitioned();
+    if (resultMayBePartitioned) {
+      // A broker that is dead from this side may have newer estimates, which it must keep.
+      missingBrokerIds =
+          members.stream()
+              .map(Member::getBrokerId)
+              .filter(id -> !answeredIds.contains(id))
+              .toList();
+    } else {
+      missingBrokerIds = tables.getMissingBrokerIdsList();
+      estimateTimestampMillis =
+          Math.max(
+              estimateTimestampMillis + 1,
+              broker.controlLoop().environment().clock().getEpochMillis());
+    }
     resultStartNanos = startNanos;
     boolean changed = !listRefusedPrefixes(previous).equals(listRefusedPrefixes(createCheck()));
     boolean urgent = unconfirmed || changed || !previous.hasExceededQuotas();
     broker.getEventLoop().schedule(urgent ? 0 : INTERVAL_NANOS, this::checkQuotas);
-  }
-
-  /** Appends wait for a result only after the lease has ended, as at the start of a cluster. */
-  private long computeRetryDelayNanos() {
-    return refusals.hasLease() ? INTERVAL_NANOS : INTERVAL_NANOS / 4;
   }
 
   /** Returns whether an estimate needs a second measurement. */
@@ -250,10 +271,7 @@ final class QuotaMonitor {
     Map<String, Long> stored = UsageSums.indexStoredBytes(tables.getQuotas());
     Map<String, Long> sealing = UsageSums.indexStoredBytes(tables.getSealingQuotas());
     Map<String, Long> leaderless = UsageSums.indexStoredBytes(tables.getLeaderlessQuotas());
-    Map<String, Long> previous =
-        refusals.hasLease()
-            ? refusals.getEstimatedBytesByPrefix()
-            : UsageSums.indexStoredBytes(tables.getStoredEstimates());
+    Map<String, Long> previous = UsageSums.indexStoredBytes(tables.getStoredEstimates());
     boolean unconfirmed = false;
     for (Map.Entry<String, Long> quota : getLimitBytesByPrefix().entrySet()) {
       String prefix = quota.getKey();

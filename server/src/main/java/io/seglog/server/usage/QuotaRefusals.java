@@ -6,6 +6,7 @@ import io.seglog.protocol.TopicPrefixes;
 import io.seglog.protocol.message.ErrorCode;
 import io.seglog.protocol.message.Failure;
 import io.seglog.protocol.message.QuotaCheck;
+import io.seglog.protocol.message.UsageTables;
 import io.seglog.runtime.Clock;
 import io.seglog.server.Broker;
 import io.seglog.server.DataLoop;
@@ -39,6 +40,7 @@ final class QuotaRefusals {
   private Map<String, Long> estimatedBytesByPrefix;
   private NavigableMap<String, Failure> refusalsByPrefix = new TreeMap<>();
   private Set<String> exceededPrefixes = Set.of();
+  private long estimateTimestampMillis;
   private long leaseEndNanos;
 
   QuotaRefusals(Broker broker) {
@@ -46,15 +48,23 @@ final class QuotaRefusals {
     settings = broker.controlLoop().membership().getSettingTable();
     clock = broker.controlLoop().environment().clock();
     estimatedBytesByPrefix = new TreeMap<>(settings.getQuotaEstimates());
+    estimateTimestampMillis = settings.getQuotaEstimateTimestampMillis();
     leaseEndNanos = clock.getNanoTime();
   }
 
   /** Returns the last known estimates, also after a restart or the end of the lease. */
-  Map<String, Long> getEstimatedBytesByPrefix() {
-    return estimatedBytesByPrefix;
+  UsageTables getStoredEstimates() {
+    return UsageTables.newBuilder()
+        .setStoredEstimates(UsageSums.createTable(estimatedBytesByPrefix))
+        .setStoredEstimateTimestampMillis(estimateTimestampMillis)
+        .build();
   }
 
-  boolean hasLease() {
+  boolean hasNewerEstimates(QuotaCheck check) {
+    return estimateTimestampMillis > check.getEstimateTimestampMillis();
+  }
+
+  private boolean hasLease() {
     return clock.getNanoTime() - leaseEndNanos < 0;
   }
 
@@ -73,6 +83,8 @@ final class QuotaRefusals {
     estimatedBytesByPrefix =
         UsageSums.indexStoredBytes(
             check.hasEstimates() ? check.getEstimates() : check.getExceededQuotas());
+    estimateTimestampMillis =
+        check.hasEstimates() ? check.getEstimateTimestampMillis() : clock.getEpochMillis();
     renewLease();
     applySettings();
   }
@@ -84,7 +96,7 @@ final class QuotaRefusals {
     if (!limitBytesByPrefix.keySet().containsAll(settings.getQuotaEstimates().keySet())
         || limitBytesByPrefix.entrySet().stream()
             .anyMatch(quota -> needsPersistence(quota.getKey(), quota.getValue()))) {
-      settings.setQuotaEstimates(new TreeMap<>(estimatedBytesByPrefix));
+      settings.setQuotaEstimates(new TreeMap<>(estimatedBytesByPrefix), estimateTimestampMillis);
     }
     updateRefusals();
   }

@@ -11,7 +11,6 @@ import io.seglog.protocol.message.Failure;
 import io.seglog.protocol.message.UsageReport;
 import io.seglog.protocol.message.UsageRequest;
 import io.seglog.protocol.message.UsageSource;
-import io.seglog.protocol.message.UsageTable;
 import io.seglog.protocol.message.UsageTables;
 import io.seglog.runtime.rpc.Endpoint;
 import io.seglog.runtime.rpc.RpcCall;
@@ -109,11 +108,10 @@ public final class UsageServices {
           localUsage.answerQuery(request.getQuery(), source.getShardIdsList(), call::sendResponse);
       case QUOTA_CHECK -> {
         if (membership.isReady()) {
-          UsageTable estimates = quotas.applyCheck(request.getQuotaCheck());
+          UsageTables estimates = quotas.applyCheck(request.getQuotaCheck());
           localUsage.measureQuotas(
               source.getShardIdsList(),
-              tables ->
-                  call.sendResponse(tables.toBuilder().setStoredEstimates(estimates).build()));
+              tables -> call.sendResponse(tables.toBuilder().mergeFrom(estimates).build()));
         } else {
           // The shards may still expect this broker's previous incarnation to report its segments.
           call.sendResult(Result.ofFailure(Operations.SHARD_MAP_INCOMPLETE));

@@ -54,9 +54,13 @@ final class UsageSums {
   static UsageTables mergeTables(List<UsageTables> parts, int limit) {
     var merged = UsageTables.newBuilder();
     var estimates = new TreeMap<String, Long>();
+    long newestMillis =
+        parts.stream().mapToLong(UsageTables::getStoredEstimateTimestampMillis).max().orElse(0);
     for (UsageTables part : parts) {
-      indexStoredBytes(part.getStoredEstimates())
-          .forEach((prefix, storedBytes) -> estimates.merge(prefix, storedBytes, Math::max));
+      if (part.getStoredEstimateTimestampMillis() == newestMillis) {
+        indexStoredBytes(part.getStoredEstimates())
+            .forEach((prefix, storedBytes) -> estimates.merge(prefix, storedBytes, Math::max));
+      }
       merged
           .setTotal(sumRows(merged.getTotal(), part.getTotal()))
           .setActiveSegmentDigest(merged.getActiveSegmentDigest() ^ part.getActiveSegmentDigest())
@@ -71,6 +75,7 @@ final class UsageSums {
         .setSealingQuotas(sumTables(parts, UsageTables::getSealingQuotas).toTable())
         .setLeaderlessQuotas(sumTables(parts, UsageTables::getLeaderlessQuotas).toTable())
         .setStoredEstimates(createTable(estimates))
+        .setStoredEstimateTimestampMillis(newestMillis)
         .build();
   }
 

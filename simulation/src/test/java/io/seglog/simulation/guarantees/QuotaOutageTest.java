@@ -8,7 +8,9 @@ import io.seglog.metadata.hosting.HostingSettings;
 import io.seglog.protocol.Failures;
 import io.seglog.protocol.TopicNames;
 import io.seglog.protocol.message.ClusterSetting;
+import io.seglog.protocol.message.Empty;
 import io.seglog.protocol.message.Route;
+import io.seglog.protocol.message.ShardInfo;
 import io.seglog.protocol.message.TopicInfo;
 import io.seglog.simulation.cluster.SimulatedBroker;
 import java.time.Duration;
@@ -65,8 +67,7 @@ class QuotaOutageTest {
   @Test
   void countsSegmentWhoseSealAwaitsDeadShard() {
     List<Integer> deadIds = fixture.getShard(0).getVoterIdsList();
-    String liveTopic =
-        findTopicName("team.live", ids -> ids.stream().filter(deadIds::contains).count() < 3);
+    String liveTopic = findTopicNameWithQuorum(deadIds);
     List<String> deadTopics =
         IntStream.range(0, 12)
             .mapToObj(index -> findTopicName("team." + index + ".", deadIds::equals))
@@ -90,35 +91,110 @@ class QuotaOutageTest {
   }
 
   @Test
-  void minorityOfBrokersKeepsRefusingUntilItReachesTheOthers() {
+  void minorityOfBrokersKeepsRefusingAtTheQuota() {
     String topic = "team.active";
-    fixture.<TopicInfo>requireSuccess(
-        callback -> fixture.admin.createTopic(topic, 1, Map.of(), callback));
-    fixture.createTopic("team.full");
-    setQuotas(Map.of("team.", QUOTA_RECORD_COUNT));
-    sendRecords(topic, 1);
-    sendRecords("team.full", QUOTA_RECORD_COUNT - 20);
-    Route route =
-        fixture
-            .<TopicInfo>requireSuccess(callback -> fixture.admin.lookupTopic(topic, callback))
-            .getRoutes(0);
-    Predicate<SimulatedBroker> isReplica =
-        broker ->
-            broker.getId() == route.getLeaderId()
-                || route.getFollowerIdsList().contains(broker.getId());
-    fixture
-        .simulator
-        .getNetwork()
-        .partitionHosts(listHostNames(isReplica), listHostNames(isReplica.negate()));
-    fixture.runSeconds(20);
+    partitionReplicasFromOtherBrokers(topic, QUOTA_RECORD_COUNT);
+
+    appendForSeconds(List.of(topic), 60);
+    fixture.simulator.getNetwork().healPartitions();
+    appendForSeconds(List.of(topic), 20);
+
+    assertThat(fixture.getRecordIds(topic)).hasSize(1);
+  }
+
+  @Test
+  void minorityOfBrokersUsesHalfOfTheRemainingSpace() {
+    String topic = "team.active";
+    partitionReplicasFromOtherBrokers(topic, QUOTA_RECORD_COUNT - 100);
 
     appendForSeconds(List.of(topic), 60);
 
-    assertThat(fixture.getRecordIds(topic)).hasSize(1);
+    int recordCount = fixture.getRecordIds(topic).size();
+    assertThat(recordCount).isBetween(45, 50 + 5 * RECORDS_PER_SECOND);
     assertThat(fixture.appendFailures).allMatch(Failures::isRetryable);
     fixture.simulator.getNetwork().healPartitions();
     sendRecords(topic, 1);
-    assertThat(fixture.getRecordIds(topic)).hasSize(2);
+    assertThat(fixture.getRecordIds(topic)).hasSize(recordCount + 1);
+  }
+
+  @Test
+  void slowMeasuringBrokerStopsNoAppends() {
+    fixture.createTopic("team.a");
+    setQuotas(Map.of("team.", 100 * QUOTA_RECORD_COUNT));
+    sendRecords("team.a", 1);
+    fixture.cluster.getBrokers().getFirst().getMachine().setNetworkDelay(Duration.ofMillis(900));
+
+    appendForSeconds(List.of("team.a"), 120);
+
+    assertThat(fixture.sumCounter("replication_quota_refusals")).isZero();
+  }
+
+  @Test
+  void ignoresOutdatedEstimateOfReturningBroker() {
+    SimulatedBroker first = fixture.cluster.getBrokers().getFirst();
+    List<Integer> deadIds = findVoterIdsWithout(first);
+    String liveTopic = findTopicNameWithQuorum(deadIds);
+    fillQuota("team.old");
+    first.getMachine().cutPower();
+    fixture.runSeconds(15);
+    deleteTopic("team.old");
+    deadIds.forEach(id -> getBroker(id).getMachine().cutPower());
+    first.startIfStopped();
+    fixture.runSeconds(30);
+
+    fixture.createTopic(liveTopic);
+    appendForSeconds(List.of(liveTopic), 10);
+
+    assertThat(fixture.appendFailures).isEmpty();
+  }
+
+  @Test
+  void ignoresDeletedTopicOfLaggingFollower() {
+    List<Integer> voterIds = fixture.getShard(0).getVoterIdsList();
+    String deletedTopic = findTopicName("team.old", voterIds::equals);
+    String liveTopic = findTopicNameWithQuorum(voterIds);
+    fillQuota(deletedTopic);
+    int leaderId = fixture.getShard(0).getLeaderId();
+    int followerId = voterIds.stream().filter(id -> id != leaderId).toList().getLast();
+    Predicate<SimulatedBroker> isFollower = broker -> broker.getId() == followerId;
+    partitionBrokers(isFollower);
+    deleteTopic(deletedTopic);
+    voterIds.stream()
+        .filter(id -> id != followerId)
+        .forEach(id -> getBroker(id).getMachine().cutPower());
+    fixture
+        .simulator
+        .getNetwork()
+        .resetConnections(getBroker(followerId).getMachine().getHostName(), 1);
+    fixture.simulator.getNetwork().healPartitions();
+    fixture.runSeconds(30);
+
+    fixture.createTopic(liveTopic);
+    appendForSeconds(List.of(liveTopic), 10);
+
+    assertThat(fixture.appendFailures).isEmpty();
+  }
+
+  @Test
+  void keepsEstimateOfMajorityWhenMeasuringBrokerRejoins() {
+    SimulatedBroker first = fixture.cluster.getBrokers().getFirst();
+    List<Integer> deadIds = findVoterIdsWithout(first);
+    String deadTopic = findTopicName("team.dead", deadIds::equals);
+    String liveTopic = findTopicNameWithQuorum(deadIds);
+    setQuotas(Map.of("team.", QUOTA_RECORD_COUNT));
+    fixture.runSeconds(7);
+    partitionBrokers(first::equals);
+    fixture.runSeconds(20);
+    fillQuota(deadTopic);
+    deadIds.forEach(id -> getBroker(id).getMachine().cutPower());
+    fixture.runSeconds(20);
+    fixture.simulator.getNetwork().healPartitions();
+    fixture.runSeconds(30);
+
+    fixture.createTopic(liveTopic);
+    appendForSeconds(List.of(liveTopic), 10);
+
+    assertThat(fixture.getRecordIds(liveTopic)).isEmpty();
   }
 
   @Test
@@ -132,6 +208,57 @@ class QuotaOutageTest {
 
     assertThat(fixture.appendFailures).isEmpty();
     assertThat(fixture.sumCounter("replication_quota_refusals")).isZero();
+  }
+
+  /** Stores {@code otherRecordCount} records in another topic of the team before the partition. */
+  private void partitionReplicasFromOtherBrokers(String topic, int otherRecordCount) {
+    fixture.<TopicInfo>requireSuccess(
+        callback -> fixture.admin.createTopic(topic, 1, Map.of(), callback));
+    fixture.createTopic("team.full");
+    sendRecords(topic, 1);
+    sendRecords("team.full", otherRecordCount);
+    setQuotas(Map.of("team.", QUOTA_RECORD_COUNT));
+    fixture.runSeconds(7);
+    Route route =
+        fixture
+            .<TopicInfo>requireSuccess(callback -> fixture.admin.lookupTopic(topic, callback))
+            .getRoutes(0);
+    partitionBrokers(broker ->
+        broker.getId() == route.getLeaderId()
+            || route.getFollowerIdsList().contains(broker.getId()));
+    fixture.runSeconds(20);
+  }
+
+  private void partitionBrokers(Predicate<SimulatedBroker> isInMinority) {
+    fixture
+        .simulator
+        .getNetwork()
+        .partitionHosts(listHostNames(isInMinority), listHostNames(isInMinority.negate()));
+  }
+
+  private void fillQuota(String topic) {
+    fixture.createTopic(topic);
+    sendRecords(topic, QUOTA_RECORD_COUNT + 50);
+    setQuotas(Map.of("team.", QUOTA_RECORD_COUNT));
+    fixture.runSeconds(10);
+  }
+
+  /** Also waits for the measurements that count the deletion. */
+  private void deleteTopic(String topic) {
+    fixture.<Empty>requireSuccess(callback -> fixture.admin.deleteTopic(topic, callback));
+    fixture.runSeconds(15);
+  }
+
+  private List<Integer> findVoterIdsWithout(SimulatedBroker broker) {
+    return fixture.cluster.getShardMap().listShards().stream()
+        .map(ShardInfo::getVoterIdsList)
+        .filter(ids -> !ids.contains(broker.getId()))
+        .findFirst()
+        .orElseThrow();
+  }
+
+  private String findTopicNameWithQuorum(List<Integer> deadIds) {
+    return findTopicName("team.live", ids -> ids.stream().filter(deadIds::contains).count() < 3);
   }
 
   private List<String> listHostNames(Predicate<SimulatedBroker> filter) {

@@ -84,7 +84,9 @@ public final class HintStore {
     hints.getState().getLostStoragesList().forEach(digest.table()::addLostStorage);
     hints.getState().getShardsList().forEach(digest.shards()::storeShard);
     hints.getState().getSettingsList().forEach(digest.settings()::storeSetting);
-    digest.settings().setQuotaEstimates(hints.getQuotaEstimatesMap());
+    digest
+        .settings()
+        .setQuotaEstimates(hints.getQuotaEstimatesMap(), hints.getQuotaEstimateTimestampMillis());
     if (hints.getState().getShardsCount() > 0 && !hints.getUnadmitted()) {
       local.markAdmitted();
     }
@@ -145,6 +147,7 @@ public final class HintStore {
             .setLocalState(local.getPersistentState())
             .setRemovalStarted(local.isRemovalStarted())
             .putAllQuotaEstimates(digest.settings().getQuotaEstimates())
+            .setQuotaEstimateTimestampMillis(digest.settings().getQuotaEstimateTimestampMillis())
             .setUnadmitted(!local.isAdmitted())
             .build();
     worker.execute(() -> writeHints(hints));

@@ -24,6 +24,7 @@ public final class SettingTable {
       new VersionedCache<>(changeCount::sum, () -> ClusterSettings.fromSettings(listSettings()));
   private long checksum;
   private Map<String, Long> quotaEstimates = Map.of();
+  private long quotaEstimateTimestampMillis;
   private long quotaEstimateVersion;
 
   public static String getKey(ClusterSetting setting) {
@@ -87,8 +88,13 @@ public final class SettingTable {
     return quotaEstimates;
   }
 
+  public long getQuotaEstimateTimestampMillis() {
+    return quotaEstimateTimestampMillis;
+  }
+
   /** {@code bytesByPrefix} must not change. */
-  public void setQuotaEstimates(Map<String, Long> bytesByPrefix) {
+  public void setQuotaEstimates(Map<String, Long> bytesByPrefix, long timestampMillis) {
+    quotaEstimateTimestampMillis = timestampMillis;
     quotaEstimates = bytesByPrefix;
     quotaEstimateVersion++;
   }
