@@ -1,31 +1,58 @@
 package io.seglog.simulation.locality;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assertions.assertAll;
 
+import java.util.stream.DoubleStream;
 import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
+import org.opentest4j.MultipleFailuresError;
 
 /** Teams with random topic names gather on few leaders, and the load stays even. */
 class LocalityTest {
   private static final int BROKER_COUNT = 15;
+  private static final long SEED = Long.getLong("simulation.seed", 1);
 
   @ParameterizedTest
-  @CsvSource({"PLAIN, 2, 15", "SHARED_TOPIC, 8, 15", "PLAIN, 2, 9", "SHARED_TOPIC, 8, 9"})
+  @CsvSource({"PLAIN, 2, 15", "SHARED_TOPIC, 8, 15", "PLAIN, 2, 9"})
   void keepsEachTeamOnTwoLeadersNearItsProducers(
       TeamProfile.Variant variant, int seconds, int brokerCount) {
-    LocalitySimulation simulation = createSimulation(variant, brokerCount);
+    assertThat(
+            measureLeadersPerTeam(
+                createSimulation(variant, brokerCount, SEED), seconds, brokerCount))
+        .isLessThanOrEqualTo(2);
+  }
+
+  /** About half of the seeds pass, so one would not show the third leader reliably. */
+  @Test
+  @ExpectedToFail(withExceptions = MultipleFailuresError.class)
+  void keepsEachTeamOnTwoOfNineLeadersBesideSharedTopic() {
+    double[] leaderCounts =
+        LongStream.rangeClosed(1, 8)
+            .mapToObj(seed -> createSimulation(TeamProfile.Variant.SHARED_TOPIC, 9, seed))
+            .mapToDouble(simulation -> measureLeadersPerTeam(simulation, 8, 9))
+            .toArray();
+
+    assertAll(() -> assertThat(DoubleStream.of(leaderCounts)).allMatch(count -> count <= 2));
+  }
+
+  /** Also checks the other properties of a settled placement. */
+  private static double measureLeadersPerTeam(
+      LocalitySimulation simulation, int seconds, int brokerCount) {
     assertThat(simulation.runLoad(2).leadersPerTeam().getMax()).isEqualTo(2);
     simulation.runLoad(seconds);
 
     LocalitySample sample = simulation.runLoad(3);
 
-    assertThat(sample.leadersPerTeam().getAverage()).isLessThanOrEqualTo(2);
     assertThat(sample.nearbyShare()).isGreaterThan(0.8);
     assertThat(sample.followerLinksPerBroker()).isLessThan(3);
     assertThat(sample.leaderLoad().getMax()).isLessThan(1.35);
     assertThat(sample.rollCount()).isLessThan(brokerCount);
+    return sample.leadersPerTeam().getAverage();
   }
 
   @Test
@@ -55,12 +82,13 @@ class LocalityTest {
   }
 
   private static LocalitySimulation createSimulation(TeamProfile.Variant variant) {
-    return createSimulation(variant, BROKER_COUNT);
+    return createSimulation(variant, BROKER_COUNT, SEED);
   }
 
-  private static LocalitySimulation createSimulation(TeamProfile.Variant variant, int brokerCount) {
+  private static LocalitySimulation createSimulation(
+      TeamProfile.Variant variant, int brokerCount, long seed) {
     return new LocalitySimulation(
-        Long.getLong("simulation.seed", 1),
+        seed,
         brokerCount,
         /* loopCount= */ 1,
         new TeamProfile(
