@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assertions.assertAll;
 
+import io.seglog.kafka.connection.KafkaSettings;
 import io.seglog.protocol.TopicNames;
 import io.seglog.protocol.message.Empty;
 import io.seglog.simulation.SimulatedKafkaClient;
@@ -102,6 +103,22 @@ class KafkaJsProducerTest {
       sendBatch(isIdempotent, 0);
       fixture.simulator.runUntil(connection::hasResponse, Duration.ofSeconds(timeoutSeconds));
       assertThat(awaitError()).isNotEqualTo(Errors.NONE);
+    }
+  }
+
+  /** The client would request the creation only after a retriable error. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void createsDeletedTopicIfAutomaticCreationIsOn(boolean isIdempotent) {
+    var creatingFixture =
+        new ClusterFixture(
+            3, settings -> settings.withValue(KafkaSettings.AUTO_CREATE_TOPICS, "true"));
+    var probe = new KafkaTopicProbe(creatingFixture, ClusterFixture.TOPIC);
+    connection = probe.connectTo(probe.findLeader(), "unnamed");
+    for (int sequence = 0; sequence < 3; sequence++) {
+      assertThat(produceBatch(isIdempotent, sequence)).isEqualTo(Errors.NONE);
+      creatingFixture.<Empty>requireSuccess(
+          callback -> creatingFixture.admin.deleteTopic(ClusterFixture.TOPIC, callback));
     }
   }
 
