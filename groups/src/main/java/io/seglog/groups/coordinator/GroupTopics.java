@@ -19,6 +19,7 @@ import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -30,6 +31,7 @@ final class GroupTopics {
   private final CoordinatorContext context;
   private final HostedGroup group;
   private final Map<String, TrackedTopic> topicsByName = new LinkedHashMap<>();
+  private final RestartMarks restartMarks;
   private Set<String> matchingNames = Set.of();
 
   /** The subscribed patterns whose topics exceeded the limit of one group at the last listing. */
@@ -41,6 +43,7 @@ final class GroupTopics {
   GroupTopics(CoordinatorContext context, HostedGroup group) {
     this.context = context;
     this.group = group;
+    restartMarks = new RestartMarks(group.getMemory().openChild(0));
   }
 
   /** Returns the least memory that tracking {@code names} adds. */
@@ -53,6 +56,7 @@ final class GroupTopics {
     TrackedTopic topic = topicsByName.get(name);
     if (topic == null) {
       topic = new TrackedTopic(context, group, name);
+      topic.setRestartTickCount(restartMarks.removeMark(name));
       topicsByName.put(name, topic);
       if (group.isDiscarded()) {
         topic.close();
@@ -176,6 +180,9 @@ final class GroupTopics {
         topic.refreshTopic();
       } else {
         topicsByName.remove(name);
+        if (topic.startsAtFirstRecord()) {
+          restartMarks.addMark(name, topic.getRestartTickCount());
+        }
         topic.closeAsUnused();
         group.getStateMachine().setTopic(name, null);
       }
@@ -215,7 +222,10 @@ final class GroupTopics {
   }
 
   List<TopicSnapshot> releaseTopics() {
-    return topicsByName.values().stream().map(TrackedTopic::releaseTopic).toList();
+    return Stream.concat(
+            topicsByName.values().stream().map(TrackedTopic::releaseTopic),
+            restartMarks.createSnapshots())
+        .toList();
   }
 
   void restoreSnapshot(TopicSnapshot snapshot) {

@@ -151,6 +151,14 @@ final class TrackedTopic {
     return restartTickCount > 0;
   }
 
+  int getRestartTickCount() {
+    return restartTickCount;
+  }
+
+  void setRestartTickCount(int restartTickCount) {
+    this.restartTickCount = restartTickCount;
+  }
+
   void countRestartTick() {
     if (restartTickCount > 0 && isAssignable()) {
       restartTickCount--;

@@ -87,6 +87,31 @@ class GroupTopicChangeTest {
     assertThat(fetchKafkaOffset()).isEqualTo(7);
   }
 
+  /** librdkafka omits an absent topic from its subscription, until its next metadata refresh. */
+  @ParameterizedTest
+  @CsvSource({"80, 0, false", "10, 400, false", "80, 0, true"})
+  void startsMemberAtFirstRecordOfTopicThatItOmittedWhileAbsent(
+      int absenceSeconds, int refreshSeconds, boolean movesCoordinator) {
+    cluster.createTopic("other", 1);
+    var member = new ClassicMember(cluster, JAVA, TOPIC);
+    member.takeRanges(TOPIC, 1);
+    deleteTopic();
+    cluster.simulator.runFor(Duration.ofSeconds(6));
+    member.subscription = ClassicMember.encodeSubscription("other");
+    member.takeRanges("other", 1);
+    cluster.simulator.runFor(Duration.ofSeconds(absenceSeconds));
+    if (movesCoordinator) {
+      cluster.drainCoordinator();
+    }
+    cluster.createTopic(TOPIC, 1);
+    cluster.simulator.runFor(Duration.ofSeconds(refreshSeconds));
+    member.reconnect(JAVA);
+    member.subscription = ClassicMember.encodeSubscription(TOPIC);
+    member.takeRanges(TOPIC, 1);
+
+    assertThat(fetchKafkaOffset()).isZero();
+  }
+
   @Test
   void startsKip848MemberAtFirstRecordOfRecreatedTopic() {
     SimulatedKafkaClient client = cluster.connectKafkaClient();
