@@ -15,6 +15,8 @@ import io.seglog.protocol.Result;
 import io.seglog.protocol.RpcMethod;
 import io.seglog.protocol.message.ClassicHeartbeatRequest;
 import io.seglog.protocol.message.ClassicHeartbeatResponse;
+import io.seglog.protocol.message.ClassicLeaveRequest;
+import io.seglog.protocol.message.ClassicLeaveResponse;
 import io.seglog.protocol.message.CommitTicket;
 import io.seglog.protocol.message.Empty;
 import io.seglog.protocol.message.ErrorCode;
@@ -52,6 +54,12 @@ public final class GroupService {
               ClassicHeartbeatRequest.parser(),
               ClassicHeartbeatResponse.parser());
 
+  private static final RpcMethod<ClassicLeaveRequest, ClassicLeaveResponse> CLASSIC_LEAVE =
+      new RpcMethod<>(
+          MessageType.COORDINATOR_CLASSIC_LEAVE,
+          ClassicLeaveRequest.parser(),
+          ClassicLeaveResponse.parser());
+
   private final RpcNode rpc;
   private final ShardAccess shards;
   private final CoordinatorLocator locator;
@@ -60,6 +68,7 @@ public final class GroupService {
   private final CoordinatorMethod<GroupHeartbeatRequest, GroupHeartbeatResponse> heartbeatMethod;
   private final CoordinatorMethod<ClassicHeartbeatRequest, ClassicHeartbeatResponse>
       classicHeartbeatMethod;
+  private final CoordinatorMethod<ClassicLeaveRequest, ClassicLeaveResponse> classicLeaveMethod;
   private final CoordinatorMethod<GroupCommitRequest, GroupOffsetsResponse> commitMethod;
   private final CoordinatorMethod<GroupFetchRequest, GroupOffsetsResponse> fetchMethod;
   private final CoordinatorMethod<GroupName, GroupDescription> describeMethod;
@@ -82,6 +91,8 @@ public final class GroupService {
     classicHeartbeatMethod =
         registerMethod(
             CLASSIC_HEARTBEAT.type(), CLASSIC_HEARTBEAT, coordinator::handleClassicHeartbeat);
+    classicLeaveMethod =
+        registerMethod(CLASSIC_LEAVE.type(), CLASSIC_LEAVE, coordinator::handleClassicLeave);
     commitMethod =
         registerMethod(
             MessageType.COORDINATOR_COMMIT,
@@ -137,6 +148,11 @@ public final class GroupService {
   public void sendClassicHeartbeat(
       ClassicHeartbeatRequest request, Consumer<Result<ClassicHeartbeatResponse>> callback) {
     classicHeartbeatMethod.callCoordinator(request.getGroup(), request, callback);
+  }
+
+  public void sendClassicLeave(
+      ClassicLeaveRequest request, Consumer<Result<ClassicLeaveResponse>> callback) {
+    classicLeaveMethod.callCoordinator(request.getGroup(), request, callback);
   }
 
   public void commitOffsets(

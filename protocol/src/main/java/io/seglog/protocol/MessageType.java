@@ -104,6 +104,7 @@ public enum MessageType {
   OFFER_GROUP(227),
   RELEASE_GROUP(228),
   STORE_GROUP_COPY(229),
+  COORDINATOR_CLASSIC_LEAVE(230),
   ;
 
   private static final int FIRST_BROKER_CODE = 100;

@@ -6,6 +6,7 @@ import io.seglog.groups.coordinator.GroupMembers.Subscription;
 import io.seglog.groups.statemachine.MemberClient;
 import io.seglog.protocol.message.ClassicHeartbeatRequest;
 import io.seglog.protocol.message.ClassicHeartbeatResponse;
+import io.seglog.protocol.message.ClassicLeaveRequest;
 import io.seglog.protocol.message.CommittingMember;
 import io.seglog.runtime.EventLoop;
 import java.util.Collections;
@@ -30,6 +31,7 @@ import org.apache.kafka.common.message.LeaveGroupResponseData;
 import org.apache.kafka.common.message.SyncGroupRequestData;
 import org.apache.kafka.common.message.SyncGroupResponseData;
 import org.apache.kafka.common.protocol.Errors;
+import org.apache.kafka.common.requests.LeaveGroupResponse;
 
 /**
  * Kafka's classic protocol for one group. A refused request throws an {@link ApiException}.
@@ -41,6 +43,8 @@ import org.apache.kafka.common.protocol.Errors;
 public final class ClassicMembership {
   private static final int RESERVED_ID_SIZE_BYTES = 512;
   private static final MemberClient HEARTBEAT_CLIENT = new MemberClient("", "", 4);
+
+  private static final MemberClient LEAVE_CLIENT = new MemberClient("", "", 3);
 
   /** A report can be lost, but an assignor may also omit a topic on purpose. */
   private static final int MAX_OMISSION_REPORT_COUNT = 3;
@@ -163,6 +167,28 @@ public final class ClassicMembership {
       Consumer<LeaveGroupResponseData> callback) {
     LeaveGroupResponseData response = group.getStateMachine().applyClassicLeave(client, request);
     group.getTopics().flushAvailableSessions(() -> callback.accept(response));
+  }
+
+  /** Refuses a delayed request of a member that has since joined on another broker. */
+  void handleForwardedLeave(ClassicLeaveRequest request, Consumer<Errors> callback) {
+    if (group
+        .getMembers()
+        .findMember(request.getMemberId())
+        .filter(
+            member -> member.joinBrokerId != null && member.joinBrokerId != request.getReceiverId())
+        .isPresent()) {
+      callback.accept(Errors.NOT_COORDINATOR);
+      return;
+    }
+    var identity = new LeaveGroupRequestData.MemberIdentity().setMemberId(request.getMemberId());
+    try {
+      leaveGroup(
+          LEAVE_CLIENT,
+          new LeaveGroupRequestData().setGroupId(request.getGroup()).setMembers(List.of(identity)),
+          response -> callback.accept(new LeaveGroupResponse(response).error()));
+    } catch (ApiException e) {
+      callback.accept(Errors.forException(e));
+    }
   }
 
   /** Reports a refusal in the response. */

@@ -7,6 +7,8 @@ import io.seglog.protocol.Failures;
 import io.seglog.protocol.Result;
 import io.seglog.protocol.message.ClassicHeartbeatRequest;
 import io.seglog.protocol.message.ClassicHeartbeatResponse;
+import io.seglog.protocol.message.ClassicLeaveRequest;
+import io.seglog.protocol.message.ClassicLeaveResponse;
 import io.seglog.protocol.message.CommitTicket;
 import io.seglog.protocol.message.Empty;
 import io.seglog.protocol.message.ErrorCode;
@@ -90,6 +92,25 @@ public final class GroupCoordinator {
         result ->
             callback.accept(
                 result.map(group -> group.getClassicMembership().handleHeartbeat(request))));
+  }
+
+  public void handleClassicLeave(
+      ClassicLeaveRequest request, Consumer<Result<ClassicLeaveResponse>> callback) {
+    acquireGroup(
+        request.getGroup(),
+        Result.forwardFailure(
+            callback,
+            group ->
+                group
+                    .getClassicMembership()
+                    .handleForwardedLeave(
+                        request,
+                        error ->
+                            callback.accept(
+                                Result.ofValue(
+                                    ClassicLeaveResponse.newBuilder()
+                                        .setKafkaErrorCode(error.code())
+                                        .build())))));
   }
 
   public void commitOffsets(

@@ -217,6 +217,7 @@ public record GroupApis(
         call -> {
           KafkaConnection connection = call.getConnection();
           GroupCoordinator coordinator = groups.getLocalCoordinator();
+          ClientLibrary library = connection.getClientLibrary();
           var client =
               new MemberClient(
                   call.getHeader().clientId(),
@@ -232,12 +233,19 @@ public record GroupApis(
                     .admitConnection(name, listMemberIds(request), connection.getStartNanos())) {
                   coordinator.acquireGroup(
                       name,
-                      Result.forwardFailure(
-                          callback,
-                          group -> {
-                            runMembershipHandler(handler, group, client, request, callback);
-                            releaseHandlerMemory(call);
-                          }));
+                      result -> {
+                        if (result.isSuccess()) {
+                          runMembershipHandler(
+                              handler, result.getValue(), client, request, callback);
+                          releaseHandlerMemory(call);
+                        } else if (result.hasErrorCode(ErrorCode.NOT_COORDINATOR)
+                            && request instanceof LeaveGroupRequest leave
+                            && LeaveForwarder.matchesRequest(library, leave)) {
+                          new LeaveForwarder(groups).forwardLeave(leave, callback);
+                        } else {
+                          callback.accept(Result.ofFailure(result.getFailure()));
+                        }
+                      });
                 } else {
                   connectionLoop.execute(connection::close);
                   callback.accept(

@@ -6,6 +6,9 @@ import io.seglog.protocol.message.BrokerState;
 import io.seglog.simulation.SimulatedKafkaClient;
 import io.seglog.simulation.cluster.SimulatedBroker;
 import java.time.Duration;
+import java.util.List;
+import org.apache.kafka.common.message.LeaveGroupRequestData;
+import org.apache.kafka.common.message.LeaveGroupResponseData;
 import org.apache.kafka.common.protocol.Errors;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -102,6 +105,31 @@ class ForwardedCommitTest {
     assertThat(commitOffset(delayed, 5)).isEqualTo(Errors.REBALANCE_IN_PROGRESS);
 
     assertThat(cluster.fetchOffsets(TOPIC)).containsExactly(10L);
+  }
+
+  @Test
+  void acceptsLeaveAtFormerCoordinator() {
+    cluster.drainCoordinator();
+
+    assertThat(leaveGroup(member.client)).isEqualTo(Errors.NONE);
+    assertThat(member.sendHeartbeat()).isEqualTo(Errors.UNKNOWN_MEMBER_ID);
+  }
+
+  @Test
+  void refusesLeaveAtBrokerOfEarlierJoin() {
+    cluster.drainCoordinator();
+    SimulatedKafkaClient delayed = member.reconnect(LIBRARY);
+    member.takeRanges(TOPIC, 1);
+
+    assertThat(leaveGroup(delayed)).isEqualTo(Errors.NOT_COORDINATOR);
+    assertThat(member.sendHeartbeat()).isEqualTo(Errors.NONE);
+  }
+
+  private Errors leaveGroup(SimulatedKafkaClient client) {
+    var identity = new LeaveGroupRequestData.MemberIdentity().setMemberId(member.memberId);
+    var request =
+        new LeaveGroupRequestData().setGroupId(GroupCluster.GROUP).setMembers(List.of(identity));
+    return Errors.forCode(((LeaveGroupResponseData) client.callApi(request, 3)).errorCode());
   }
 
   private Errors commitOffset(SimulatedKafkaClient client, long offset) {
