@@ -36,3 +36,10 @@ The fix of [K31](bugs/k31-fault-suite-slow-reader.md) changed the fault suite to
 
 The searching case of `ShardIsolationTest` fails its precondition at 2 of 7 seeds. At seed 7, no candidate layout has a double loss. At seed 5, the first one that has
 stalls 20 of 41 topics, which is K27.
+
+## Changed for 0.3
+
+- The fault suite stops all clients before it times its readers ([K31](bugs/k31-fault-suite-slow-reader.md)). A second review called that justified but slightly easier:
+  native readers no longer have to catch up beside Kafka load.
+- `KafkaFailoverTest.servesHealthyTopicOfMixedRequestsWhileShardIsDown` once got no records from its single mixed fetch, and nine more runs did not repeat it. By the code, the
+  other topic's error ends a fetch before an uncached read has finished, which is valid. The test now repeats the fetch in that case only, and also requires that the healthy topic has no error.

@@ -272,10 +272,22 @@ class KafkaFailoverTest {
       fetch.setTopics(
           List.of(
               fetch.topics().getFirst(), healthy.createFetch(List.of(0), 0).topics().getFirst()));
-      var fetched = getFetchResults(leader.callApi(fetch, FETCH_VERSION));
-      assertThat(Errors.forCode(fetched.getFirst().errorCode()))
-          .isIn(Errors.NONE, Errors.NOT_LEADER_OR_FOLLOWER);
-      assertThat(FetchResponse.recordsOrFail(fetched.getLast()).records()).isNotEmpty();
+      // The other topic's error can end a fetch before the read of a sealed segment has finished.
+      TestCluster.waitUntil(
+          "a mixed fetch returns the healthy topic's records",
+          () -> {
+            var fetched = getFetchResults(leader.callApi(fetch, FETCH_VERSION));
+            assertThat(Errors.forCode(fetched.getFirst().errorCode()))
+                .isIn(Errors.NONE, Errors.NOT_LEADER_OR_FOLLOWER);
+            assertThat(Errors.forCode(fetched.getLast().errorCode())).isEqualTo(Errors.NONE);
+            if (FetchResponse.recordsSize(fetched.getLast()) > 0) {
+              return true;
+            }
+            assertThat(fetched.getFirst().errorCode())
+                .as("the cause of an early response")
+                .isNotZero();
+            return false;
+          });
     }
     checkJavaClientsDuringOutage(healthy.name(), affected.name());
     assertThat(
