@@ -67,12 +67,12 @@ class ShardOutageClientsTest {
     ClassicMember member = createMember(JAVA);
     byte[] assignment = encodeAssignment(ByteBuffer.wrap(new byte[] {1, 2, 3}));
     assertThat(syncStreamsMember(member, assignment)).hasSize(2);
+    assertThat(member.commitOffset(AFFECTED_TOPIC, 0)).isEqualTo(Errors.NONE);
 
     stopShard();
-    if (isRebalanceRequired(member)) {
-      List<TopicPartition> partitions = syncStreamsMember(member, assignment);
-      assertAll(() -> assertThat(partitions).hasSize(2));
-    }
+
+    assertThat(isRebalanceRequired(member)).isTrue();
+    assertThat(syncStreamsMember(member, assignment)).hasSize(2);
   }
 
   /** librdkafka joins only if the last entry of each subscribed topic has routes. */
@@ -284,6 +284,20 @@ class ShardOutageClientsTest {
 
     long offset = response.topics().getFirst().partitions().getFirst().committedOffset();
     assertAll(() -> assertThat(offset).isZero());
+  }
+
+  /** Java's {@code commitSync} throws for this refusal, long after the outage has begun. */
+  @Test
+  @ExpectedToFail(withExceptions = MultipleFailuresError.class)
+  void keepsGenerationOfMemberThatCommitsIdleTopicDuringOutage() {
+    ClassicMember member = startMember(JAVA);
+
+    stopShard();
+    if (!isRebalanceRequired(member)) {
+      Errors error = member.commitOffset(AFFECTED_TOPIC, 1);
+      assertAll(
+          () -> assertThat(error).isNotIn(Errors.REBALANCE_IN_PROGRESS, Errors.ILLEGAL_GENERATION));
+    }
   }
 
   /** The Streams leader blocks in each rebalance until it has described its changelog topics. */
