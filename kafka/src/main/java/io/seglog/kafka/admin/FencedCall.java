@@ -2,6 +2,7 @@ package io.seglog.kafka.admin;
 
 import io.seglog.kafka.cluster.AdapterContext;
 import io.seglog.kafka.connection.KafkaCall;
+import io.seglog.kafka.connection.PauseDetector;
 import io.seglog.metadata.MetadataService;
 import io.seglog.metadata.operation.OperationClass;
 import io.seglog.metadata.operation.Operations;
@@ -75,9 +76,10 @@ final class FencedCall {
         context.pauseDetector().findPauseStartNanos(call.getConnection());
     long arrivalNanos = pauseStartNanos.orElse(context.getNanoTime());
     notBeforeNanos = Math.min(call.getConnection().getNotBeforeNanos(), arrivalNanos);
-    // A client that retries does not show a refusal, so it can also be fenced in the network.
-    idleNanos = session.isRetryingClient() ? 0 : arrivalNanos - notBeforeNanos;
     followsPause = pauseStartNanos.isPresent();
+    long idleEndNanos = arrivalNanos + (followsPause ? PauseDetector.TICK_NANOS : 0);
+    // A client that retries does not show a refusal, so it can also be fenced in the network.
+    idleNanos = session.isRetryingClient() ? 0 : idleEndNanos - notBeforeNanos;
   }
 
   /**
@@ -132,9 +134,17 @@ final class FencedCall {
 
   /** Its offset may include appends that followed its call, which the shard does not see. */
   private boolean isTrimAfterPause() {
-    return kind == ChangeOrigin.Kind.TRIM
-        && (followsPause
-            || context.pauseDetector().findPauseStartNanos(call.getConnection()).isPresent());
+    return kind == ChangeOrigin.Kind.TRIM && isAfterPause();
+  }
+
+  /** A pause may also begin after this call has started. */
+  private boolean isAfterPause() {
+    return followsPause
+        || context.pauseDetector().findPauseStartNanos(call.getConnection()).isPresent();
+  }
+
+  private ChangeOrigin addPauseFlag(ChangeOrigin origin) {
+    return origin.toBuilder().setFollowsPause(isAfterPause()).build();
   }
 
   /** Replaces this broker's time, with which a wrong clock would be refused, by the shard's. */
@@ -167,7 +177,7 @@ final class FencedCall {
       context.getEventLoop().execute(() -> callback.accept(Result.ofFailure(failure)));
     } else {
       metadata.submitOperation(
-          operation.toBuilder().setOrigin(origin.getValue()).build(),
+          operation.toBuilder().setOrigin(addPauseFlag(origin.getValue())).build(),
           timeoutNanos,
           result -> {
             if (result.hasErrorCode(ErrorCode.STALE_EPOCH)) {
@@ -221,7 +231,7 @@ final class FencedCall {
     context
         .getMetadata()
         .submitOperation(
-            Operation.newBuilder().setCheckChange(origin).build(),
+            Operation.newBuilder().setCheckChange(addPauseFlag(origin)).build(),
             timeoutNanos,
             Result.forwardFailure(
                 callback,

@@ -22,6 +22,7 @@ import java.util.EnumSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalLong;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -184,6 +185,10 @@ public final class KafkaConnection implements ConnectionHandler, AppendGate.Sour
   /** Returns a time before the client sent the topic change that is being dispatched. */
   public long getNotBeforeNanos() {
     return sendTimeBound.getNotBeforeNanos();
+  }
+
+  OptionalLong findBackpressureStartNanos() {
+    return sendTimeBound.findBackpressureStartNanos();
   }
 
   /** Returns the library that the client named in ApiVersions. */
@@ -464,9 +469,7 @@ public final class KafkaConnection implements ConnectionHandler, AppendGate.Sour
   private void updateReading() {
     releaseHandledFrame();
     boolean isPaused = isReadingPaused() || !connection.isWritable();
-    if (isPaused) {
-      sendTimeBound.recordReadPause();
-    }
+    sendTimeBound.recordReadState(isPaused);
     // A pause within a reserved frame would withhold its memory from other connections.
     connection.setReadingPaused(isPaused && !frameGate.isReceivingReservedFrame());
   }

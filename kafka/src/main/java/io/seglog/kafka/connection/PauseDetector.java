@@ -11,11 +11,13 @@ import org.apache.kafka.common.protocol.ApiKeys;
  * so a request that the loop reads right after it may belong to a call that has timed out.
  */
 public final class PauseDetector {
-  private static final long TICK_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
+  /** The reported start of a pause precedes the real one by up to this much. */
+  public static final long TICK_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
+
   private static final long MIN_PAUSE_NANOS = TimeUnit.MILLISECONDS.toNanos(1500);
 
   /** How long after a pause the loop may still read requests that arrived during it. */
-  private static final long BACKLOG_NANOS = TimeUnit.SECONDS.toNanos(2);
+  static final long BACKLOG_NANOS = TimeUnit.SECONDS.toNanos(2);
 
   private final Clock clock;
   private long lastRunNanos;
@@ -37,9 +39,15 @@ public final class PauseDetector {
     boolean isSentAfterPause =
         connection.hasUsedApi(ApiKeys.API_VERSIONS)
             && connection.getStartNanos() - pauseEndNanos >= 0;
-    return isReadingBacklog() && !isSentAfterPause
-        ? OptionalLong.of(pauseStartNanos)
-        : OptionalLong.empty();
+    long unreadSinceNanos = connection.findBackpressureStartNanos().orElse(lastRunNanos);
+    if (isSentAfterPause || unreadSinceNanos - pauseEndNanos >= BACKLOG_NANOS) {
+      return OptionalLong.empty();
+    }
+    // A backlog that precedes this pause may be that of an earlier one.
+    return OptionalLong.of(
+        unreadSinceNanos - pauseStartNanos < 0
+            ? Math.min(connection.getNotBeforeNanos(), pauseStartNanos)
+            : pauseStartNanos);
   }
 
   /** Call this before a connection starts, so that a pause that it follows ends before it. */

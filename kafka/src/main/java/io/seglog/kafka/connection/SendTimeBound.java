@@ -2,6 +2,7 @@ package io.seglog.kafka.connection;
 
 import io.seglog.runtime.Environment;
 import java.util.EnumSet;
+import java.util.OptionalLong;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import org.apache.kafka.common.protocol.ApiKeys;
@@ -42,6 +43,9 @@ public final class SendTimeBound {
   private boolean isBackgroundRequest;
 
   private long backgroundArrivalNanos;
+  private boolean isReadingPaused;
+  private long readStateChangeNanos;
+  private OptionalLong backpressureStartNanos = OptionalLong.empty();
 
   SendTimeBound(Environment environment, ResponseQueue responses, long startNanos) {
     this.environment = environment;
@@ -79,8 +83,25 @@ public final class SendTimeBound {
     }
   }
 
-  void recordReadPause() {
-    advancingSlot = null;
+  void recordReadState(boolean isPaused) {
+    if (isPaused) {
+      advancingSlot = null;
+    }
+    if (isPaused != isReadingPaused) {
+      long nowNanos = environment.clock().getNanoTime();
+      backpressureStartNanos = OptionalLong.of(findBackpressureStartNanos().orElse(nowNanos));
+      readStateChangeNanos = nowNanos;
+      isReadingPaused = isPaused;
+    }
+  }
+
+  /** Returns since when backpressure may have left requests unread without interruption. */
+  OptionalLong findBackpressureStartNanos() {
+    return isReadingPaused
+            || environment.clock().getNanoTime() - readStateChangeNanos
+                < PauseDetector.BACKLOG_NANOS
+        ? backpressureStartNanos
+        : OptionalLong.empty();
   }
 
   /** Call this before the response is sent. */
@@ -101,6 +122,7 @@ public final class SendTimeBound {
         .execute(() -> {
           if (slot == advancingSlot && responses.isEmpty()) {
             notBeforeNanos = boundNanos;
+            backpressureStartNanos = OptionalLong.empty();
             advancingSlot = null;
           }
         });

@@ -26,8 +26,8 @@ final class ChangeFence {
 
   /**
    * A change this soon after the connection's time counts only if the request is known to have been
-   * repeated. A Java client reconnects and then backs off for up to 1.2 s, so a busy topic would
-   * otherwise starve it.
+   * repeated or follows a pause. A Java client reconnects and then backs off for up to 1.2 s, so a
+   * busy topic would otherwise starve it.
    */
   private static final long MIN_CALL_NANOS = TimeUnit.MILLISECONDS.toNanos(1500);
 
@@ -89,7 +89,10 @@ final class ChangeFence {
       return REFUSAL;
     }
     long expiryNanos = checkedNanos + CHECK_VALIDITY_NANOS;
-    if (getNowNanos() < expiryNanos) {
+    if (getNowNanos() >= expiryNanos) {
+      // Its broker may have paused after submitting it. That broker repeats the check if refused.
+      origin = origin.toBuilder().setFollowsPause(true).build();
+    } else if (!origin.getFollowsPause()) {
       // Other topics of the request may be changed by now, so its client cannot repeat it.
       origin = origin.toBuilder().clearIdleNanos().build();
     }
@@ -165,6 +168,9 @@ final class ChangeFence {
         origin.hasIdleNanos()
             ? Math.max(forgottenNanos, changeNanos - origin.getIdleNanos())
             : forgottenNanos;
+    if (origin.getFollowsPause() && changeNanos != ChangeLog.NEVER) {
+      knownNanos = Math.max(knownNanos, changeNanos - origin.getIdleNanos());
+    }
     return Math.max(knownNanos, assumedNanos - MIN_CALL_NANOS);
   }
 

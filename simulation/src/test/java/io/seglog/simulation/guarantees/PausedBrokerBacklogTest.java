@@ -37,6 +37,40 @@ class PausedBrokerBacklogTest extends TopicChangeTestBase {
     assertThat(awaitDeletion(client)).isEqualTo(Errors.NONE);
   }
 
+  /** The request follows the start of the pause, or the pause interrupts it at each stage. */
+  @Test
+  void keepsTopicThatIsRecreatedEarlyInPause() {
+    for (int delayMicros = 0; delayMicros < 2000; delayMicros += 100) {
+      SimulatedKafkaClient client = connectClient(0, LIBRDKAFKA);
+      client.sendRequest(buildDelete(TOPIC).setTimeoutMs(500), 5);
+      fixture.simulator.runFor(Duration.ofNanos(delayMicros * 1000L));
+
+      ClusterFixture.setPaused(pausedBrokers, true);
+      fixture.simulator.runFor(Duration.ofMillis(500));
+      fixture.simulator.<Result<Empty>>awaitResult(
+          callback -> fixture.admin.deleteTopic(TOPIC, callback));
+      fixture.createTopic(TOPIC);
+      runUntilResume(() -> {});
+
+      assertThat(lookUpTopic(TOPIC)).as("delayMicros=%d", delayMicros).matches(Result::isSuccess);
+    }
+  }
+
+  /** The broker reads 64 requests at a time, and each refusal takes 100 ms. */
+  @Test
+  void refusesBacklogThatTakesSecondsToRead() {
+    int requestCount = 2000;
+    SimulatedKafkaClient client = connectClient(0, LIBRDKAFKA);
+
+    ClusterFixture.setPaused(pausedBrokers, true);
+    for (int index = 0; index < requestCount; index++) {
+      client.sendRequest(buildDelete(TOPIC), 5);
+    }
+    runUntilResume(this::recreateTopic);
+
+    assertThat(lookUpTopic(TOPIC)).matches(Result::isSuccess);
+  }
+
   @Test
   void keepsConfigThatIsSetAfterTimeout() {
     SimulatedKafkaClient client = connectClient(0, LIBRDKAFKA);
