@@ -19,7 +19,7 @@ A timed-out trim to the end removed later records, also for Java.
 **Fix:** A conflicting change more than 1.5 s after a request's arrival refuses it, for every client. `PauseDetector` dates the requests that are read in the 2 s after a pause
 back to its start, and those trims are refused. That closes the first three cases for a paused broker.
 
-No fix exists for a delay in the network, or in a socket that backpressure leaves unread. In each row, the brokers receive the same bytes at the same times in both histories, and no close arrives.
+No fix exists for a delay in the network, or in a socket that backpressure leaves unread without a pause. In each row, the brokers receive the same bytes at the same times in both histories, and no close arrives.
 A broker therefore gives both the same answer. The second history has no fault, and librdkafka and kafka-python report a refusal or a disconnect to the application without a retry.
 
 | Case | The brokers receive | Must be refused | Must be served |

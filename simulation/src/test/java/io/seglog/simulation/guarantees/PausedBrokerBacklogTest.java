@@ -6,6 +6,7 @@ import static io.seglog.simulation.guarantees.KafkaAdminRequests.buildDelete;
 import static io.seglog.simulation.guarantees.KafkaAdminRequests.buildTrim;
 import static io.seglog.simulation.guarantees.KafkaAdminRequests.buildUpdate;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assertions.assertAll;
 
 import io.seglog.protocol.Result;
 import io.seglog.protocol.message.Empty;
@@ -18,6 +19,8 @@ import org.apache.kafka.common.protocol.Errors;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
+import org.opentest4j.MultipleFailuresError;
 
 /** A Kafka topic change waits in a paused broker, while its call times out and is not repeated. */
 class PausedBrokerBacklogTest extends TopicChangeTestBase {
@@ -56,6 +59,22 @@ class PausedBrokerBacklogTest extends TopicChangeTestBase {
     }
   }
 
+  /** The pause is too short to be detected. */
+  @Test
+  @ExpectedToFail(withExceptions = MultipleFailuresError.class)
+  void keepsTopicThatIsRecreatedInShortPause() {
+    SimulatedKafkaClient client = connectClient(0, LIBRDKAFKA);
+
+    ClusterFixture.setPaused(pausedBrokers, true);
+    client.sendRequest(buildDelete(TOPIC).setTimeoutMs(500), 5);
+    fixture.simulator.runFor(Duration.ofMillis(500));
+    recreateTopic();
+    ClusterFixture.setPaused(pausedBrokers, false);
+    fixture.runSeconds(10);
+
+    assertAll(() -> assertThat(lookUpTopic(TOPIC)).matches(Result::isSuccess));
+  }
+
   /** The broker reads 64 requests at a time, and each refusal takes 100 ms. */
   @Test
   void refusesBacklogThatTakesSecondsToRead() {
@@ -69,6 +88,11 @@ class PausedBrokerBacklogTest extends TopicChangeTestBase {
     runUntilResume(this::recreateTopic);
 
     assertThat(lookUpTopic(TOPIC)).matches(Result::isSuccess);
+    for (int index = 0; index < requestCount; index++) {
+      assertThat(awaitDeletion(client)).isIn(Errors.REQUEST_TIMED_OUT, Errors.LEADER_NOT_AVAILABLE);
+    }
+    client.sendRequest(buildDelete(TOPIC), 5);
+    assertThat(awaitDeletion(client)).isEqualTo(Errors.NONE);
   }
 
   @Test
