@@ -12,6 +12,7 @@ import io.seglog.runtime.Environment;
 import io.seglog.runtime.Host;
 import io.seglog.runtime.config.Settings;
 import io.seglog.runtime.disk.Disk;
+import io.seglog.runtime.limits.MemoryBudget;
 import io.seglog.runtime.loop.FanOut;
 import io.seglog.runtime.network.Connection;
 import io.seglog.runtime.network.ConnectionLimiter;
@@ -212,6 +213,7 @@ final class BrokerStartup {
             control.environment().eventLoop(),
             control.groups(),
             context.requestMemory(),
+            new MemoryBudget(context.requestMemory().getLimitBytes()),
             context.security()),
         limiter);
   }

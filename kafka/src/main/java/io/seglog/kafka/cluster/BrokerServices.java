@@ -12,6 +12,8 @@ import org.jspecify.annotations.Nullable;
  * What the adapters of all loops share. Loading this class loads no Kafka class.
  *
  * @param groups confined to {@code controlLoop}
+ * @param recreationWaitMemory counts the part of {@code requestMemory} that Produce requests hold
+ *     while they wait for a deleted topic, and has the same limit
  * @param security null if it is off
  */
 public record BrokerServices(
@@ -21,4 +23,5 @@ public record BrokerServices(
     EventLoop controlLoop,
     GroupService groups,
     MemoryBudget requestMemory,
+    MemoryBudget recreationWaitMemory,
     @Nullable BrokerSecurity security) {}

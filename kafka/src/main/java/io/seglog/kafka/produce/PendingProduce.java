@@ -13,6 +13,8 @@ import io.seglog.protocol.RangeId;
 import io.seglog.protocol.TopicId;
 import io.seglog.protocol.message.ErrorCode;
 import io.seglog.protocol.message.Failure;
+import io.seglog.runtime.limits.MemoryBudget.Reservation;
+import io.seglog.runtime.limits.MemoryBudget.Threshold;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -36,6 +38,14 @@ final class PendingProduce {
   private static final int MAX_HELD_TIMEOUT_MILLIS = 35_000;
 
   private static final int HOLD_MARGIN_MILLIS = 2000;
+
+  /** Leaves a part of {@code request.memory.bytes} for the requests to existing topics. */
+  private static final Threshold LARGE_RECREATION_WAIT = new Threshold(1 / 2.0, 1);
+
+  /** Higher, so that large requests do not end the wait of small ones. */
+  private static final Threshold SMALL_RECREATION_WAIT = new Threshold(5 / 8.0, 1);
+
+  private static final int MAX_SMALL_RESERVATION_BYTES = 256 << 10;
 
   /** The default client ids of unnamed libraries that resend every unanswered batch. */
   private static final List<String> PYTHON_CLIENT_ID_PREFIXES =
@@ -63,6 +73,8 @@ final class PendingProduce {
   private boolean fromKafkaJs;
   private boolean idempotent;
   private boolean outageProbed;
+  private @Nullable Reservation recreationWaitReservation;
+  private boolean recreationWaitRefused;
 
   PendingProduce(
       AdapterContext context,
@@ -161,6 +173,21 @@ final class PendingProduce {
     return getRemainingNanos(timeoutMillis);
   }
 
+  /** Returns whether the request may keep its memory while it waits for a deleted topic. */
+  boolean tryReserveRecreationWait() {
+    if (recreationWaitReservation == null) {
+      recreationWaitReservation = context.broker().recreationWaitMemory().openReservation();
+      long sizeBytes = call.getReservation().getSizeBytes();
+      recreationWaitRefused =
+          !recreationWaitReservation.tryGrowWithin(
+              sizeBytes,
+              sizeBytes > MAX_SMALL_RESERVATION_BYTES
+                  ? LARGE_RECREATION_WAIT
+                  : SMALL_RECREATION_WAIT);
+    }
+    return !recreationWaitRefused;
+  }
+
   /** Returns whether the end of the connection's output must wait for this request's response. */
   boolean delaysOutputClose() {
     return expectsResponse() && isRetriedByBroker() && !followsOutputClose;
@@ -243,8 +270,14 @@ final class PendingProduce {
     if (--pendingStepCount > 0) {
       return;
     }
+    if (recreationWaitReservation != null) {
+      recreationWaitReservation.release();
+    }
     long holdNanos = computeHoldNanos();
     if (holdNanos > 0) {
+      if (recreationWaitRefused) {
+        call.shrinkReservation(call.getDecodedBytes());
+      }
       pendingStepCount++;
       context.getEventLoop().schedule(holdNanos, this::completeStep);
     } else {
@@ -301,7 +334,9 @@ final class PendingProduce {
             && appends.stream()
                 .map(PartitionAppend::getFailure)
                 .anyMatch(failure -> failure != null && Failures.isRetryable(failure));
-    return hasExpiredBatch ? getRemainingNanos(getHeldTimeoutMillis() + HOLD_MARGIN_MILLIS) : 0;
+    return hasExpiredBatch || (recreationWaitRefused && idempotent)
+        ? getRemainingNanos(getHeldTimeoutMillis() + HOLD_MARGIN_MILLIS)
+        : 0;
   }
 
   private int getHeldTimeoutMillis() {

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assertions.assertAll;
 
 import io.seglog.kafka.connection.KafkaSettings;
+import io.seglog.protocol.message.Empty;
 import io.seglog.protocol.message.TopicInfo;
 import io.seglog.replication.ReplicationSettings;
 import io.seglog.runtime.limits.MemoryBudget;
@@ -18,11 +19,13 @@ import org.apache.kafka.common.compress.Compression;
 import org.apache.kafka.common.message.MetadataRequestData;
 import org.apache.kafka.common.message.MetadataRequestData.MetadataRequestTopic;
 import org.apache.kafka.common.message.ProduceRequestData;
+import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.common.record.internal.MemoryRecords;
 import org.apache.kafka.common.record.internal.SimpleRecord;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 import org.opentest4j.MultipleFailuresError;
 
@@ -106,6 +109,65 @@ class RetriedBatchMemoryTest {
     long storedCount = countStoredBatchesAfterShardOutage(VALUE_BYTES);
 
     assertAll(() -> assertThat(storedCount).isEqualTo(PRODUCER_COUNT));
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void servesOtherTopicsWhileKafkaJsBatchesAwaitRecreation(boolean isIdempotent) {
+    KafkaTopicProbe topic = createTopic();
+    var otherTopic = new KafkaTopicProbe(fixture, ClusterFixture.TOPIC);
+    SimulatedBroker broker = otherTopic.findLeader();
+    List<SimulatedKafkaClient> producers = connectProducers(topic, broker, "unnamed");
+    SimulatedKafkaClient smallProducer = topic.connectTo(broker, "unnamed");
+    SimulatedKafkaClient otherProducer = otherTopic.connectTo(broker, "unnamed");
+    fixture.<Empty>requireSuccess(done -> fixture.admin.deleteTopic(TOPIC, done));
+    for (int index = 0; index < PRODUCER_COUNT; index++) {
+      long producerId = isIdempotent ? index : -1;
+      producers.get(index).sendRequest(createKafkaJsRequest(topic, producerId, VALUE_BYTES), 7);
+    }
+    fixture.runSeconds(2);
+
+    smallProducer.sendRequest(createKafkaJsRequest(topic, -1, 100_000), 7);
+    otherProducer.sendRequest(createRequest(otherTopic, -1, VALUE_BYTES), 7);
+    fixture.runSeconds(2);
+
+    assertThat(otherProducer.hasResponse()).as("the response for the other topic").isTrue();
+    assertThat(awaitError(otherProducer)).isEqualTo(Errors.NONE);
+    createTopic();
+    assertThat(awaitError(smallProducer)).isEqualTo(Errors.NONE);
+    fixture.runSeconds(24);
+    List<Errors> errors =
+        producers.stream()
+            .filter(SimulatedKafkaClient::hasResponse)
+            .map(RetriedBatchMemoryTest::awaitError)
+            .toList();
+    assertThat(errors)
+        .as("the errors before the client's timeout")
+        .hasSameElementsAs(
+            isIdempotent
+                ? List.of(Errors.NONE)
+                : List.of(Errors.NONE, Errors.INVALID_TOPIC_EXCEPTION));
+    fixture.runSeconds(10);
+    assertThat(broker.findInstance().orElseThrow().context().requestMemory().getReservedBytes())
+        .isZero();
+  }
+
+  private static ProduceRequestData createKafkaJsRequest(
+      KafkaTopicProbe topic, long producerId, int valueBytes) {
+    return topic.createRequest(
+        -1,
+        MemoryRecords.withIdempotentRecords(
+            0,
+            Compression.NONE,
+            producerId,
+            (short) 0,
+            0,
+            /* partitionLeaderEpoch= */ 0,
+            new SimpleRecord(1, new byte[valueBytes])));
+  }
+
+  private static Errors awaitError(SimulatedKafkaClient client) {
+    return Errors.forCode(KafkaTopicProbe.awaitResult(client).errorCode());
   }
 
   /** Sends to a range without a segment, in an outage that is shorter than the retry timeout. */
