@@ -1,6 +1,7 @@
 package io.seglog.kafka.connection;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assertions.assertAll;
 
 import io.seglog.runtime.Environment;
 import io.seglog.runtime.simulated.Simulator;
@@ -8,6 +9,8 @@ import java.time.Duration;
 import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
+import org.opentest4j.MultipleFailuresError;
 
 class FrameGateTest {
   private static final int FRAME_BYTES = 1 << 20;
@@ -49,6 +52,19 @@ class FrameGateTest {
 
     assertThat(gates.stream().filter(FrameGate::isReceivingReservedFrame).count())
         .isLessThanOrEqualTo(LIMIT_FRAME_COUNT * 7 / 8);
+  }
+
+  /** Frames beyond the limit make the host close connections, which loses batches with acks=0. */
+  @Test
+  @ExpectedToFail(withExceptions = MultipleFailuresError.class)
+  void boundsMediumFramesOfManyConnections() {
+    int frameBytes = 200_000;
+
+    long admittedCount = createGates().stream().filter(gate -> gate.admitFrame(frameBytes)).count();
+
+    assertAll(() ->
+        assertThat(admittedCount * frameBytes)
+            .isLessThanOrEqualTo(memory.getBudget().getLimitBytes()));
   }
 
   private FrameGate createGate() {
