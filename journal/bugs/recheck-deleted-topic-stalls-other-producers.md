@@ -21,3 +21,4 @@ beyond the bound would make an idempotent producer refresh its metadata, which c
 has the [known risk of a request timeout](client4-kafkajs-failover-loses-records.md): a send of keyless records to several brokers can omit some. All principals share the bound.
 
 **Test:** `RetriedBatchMemoryTest.servesOtherTopicsWhileKafkaJsBatchesAwaitRecreation` failed without the fix.
+On real processes, the other topic's longest send took 10.0 s before it, and 0.9, 2.8 and 3.3 s with it, while a test suite shared the CPUs.
