@@ -9,6 +9,7 @@ import io.seglog.protocol.Failures;
 import io.seglog.protocol.TopicNames;
 import io.seglog.protocol.message.ClusterSetting;
 import io.seglog.protocol.message.Empty;
+import io.seglog.protocol.message.ErrorCode;
 import io.seglog.protocol.message.Route;
 import io.seglog.protocol.message.ShardInfo;
 import io.seglog.protocol.message.TopicInfo;
@@ -100,6 +101,10 @@ class QuotaOutageTest {
     appendForSeconds(List.of(topic), 20);
 
     assertThat(fixture.getRecordIds(topic)).hasSize(1);
+    assertThat(fixture.appendFailures)
+        .isNotEmpty()
+        .allMatch(failure ->
+            Failures.isRetryable(failure) || failure.getCode() == ErrorCode.STORAGE_QUOTA_EXCEEDED);
   }
 
   @Test

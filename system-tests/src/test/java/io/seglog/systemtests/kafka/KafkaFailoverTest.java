@@ -18,6 +18,7 @@ import java.util.Map;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
@@ -273,6 +274,7 @@ class KafkaFailoverTest {
           List.of(
               fetch.topics().getFirst(), healthy.createFetch(List.of(0), 0).topics().getFirst()));
       // The other topic's error can end a fetch before the read of a sealed segment has finished.
+      var firstResponseNanos = new AtomicLong();
       TestCluster.waitUntil(
           "a mixed fetch returns the healthy topic's records",
           () -> {
@@ -286,6 +288,9 @@ class KafkaFailoverTest {
             assertThat(fetched.getFirst().errorCode())
                 .as("the cause of an early response")
                 .isNotZero();
+            firstResponseNanos.compareAndSet(0, System.nanoTime());
+            assertThat(Duration.ofNanos(System.nanoTime() - firstResponseNanos.get()))
+                .isLessThan(Duration.ofMillis(1700));
             return false;
           });
     }
