@@ -1,6 +1,7 @@
 package io.seglog.protocol.record;
 
 import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
 import io.seglog.protocol.BatchView;
 import io.seglog.protocol.Failures;
 import io.seglog.protocol.MalformedDataException;
@@ -42,6 +43,9 @@ public final class BatchValidator {
       return Failures.create(ErrorCode.INVALID_BATCH, String.valueOf(e.getMessage()));
     } catch (CodecUnavailableException e) {
       return Failures.create(ErrorCode.UNSUPPORTED, String.valueOf(e.getMessage()));
+    } finally {
+      // Each connection has a validator, which would otherwise keep its last request on the heap.
+      batch.wrapBuffer(Unpooled.EMPTY_BUFFER, 0);
     }
   }
 

@@ -11,6 +11,7 @@ import io.seglog.protocol.message.ErrorCode;
 import io.seglog.protocol.message.Failure;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
+import java.lang.ref.WeakReference;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Random;
@@ -38,6 +39,21 @@ class BatchValidatorTest {
     ByteBuf batch = buildBatch();
 
     assertInvalid(batch.setByte(batch.writerIndex() - 2, 1), "checksum");
+  }
+
+  @Test
+  void retainsNoValidatedBatch() {
+    WeakReference<ByteBuf> batch = validateHeapBatch();
+
+    System.gc();
+
+    assertThat(batch.get()).isNull();
+  }
+
+  private WeakReference<ByteBuf> validateHeapBatch() {
+    ByteBuf batch = Unpooled.wrappedBuffer(ByteBufUtil.getBytes(buildBatch()));
+    assertThat(validator.validateBatch(batch, 0, batch.readableBytes())).isNull();
+    return new WeakReference<>(batch);
   }
 
   @Test
