@@ -10,7 +10,7 @@ the burst, 326 of the 1,200 records were once dropped as `OVERLOADED` within sec
 **Cause:** `RetryQueue` keeps a heap copy of each batch that the broker retries itself. Only the limit of 8 MiB per connection bounded those copies. Separately, a batch whose shard
 had missed a lookup was dropped at its first refusal if it did not fit the memory for detached batches, even if the refusal had nothing to do with the shard.
 
-**Fix:** Such a Produce counts twice its size toward `request.memory.bytes`, so further ones wait in their sockets ([if they exceed 256 KiB](recheck-medium-acks0-burst-loses-records.md)). A batch with `acks=0` is retried after `OVERLOADED` whatever
+**Fix:** Such a Produce counts twice its size toward `request.memory.bytes`, so further ones wait in their sockets (for those of up to 256 KiB, see [the later fix](recheck-medium-acks0-burst-loses-records.md)). A batch with `acks=0` is retried after `OVERLOADED` whatever
 the state of its shard. No broker ended in ten runs, four of them with a restart.
 
 **Failed attempts:** None.

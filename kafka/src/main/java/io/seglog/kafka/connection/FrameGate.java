@@ -8,12 +8,12 @@ import io.seglog.runtime.limits.MemoryBudget.Reservation;
 import java.util.concurrent.TimeUnit;
 
 /**
- * Leaves a connection's large frame in the socket until {@link FrameMemory} can hold it. Once a
- * frame has been read, only a close could free its memory, which loses batches with acks=0.
+ * Leaves a connection's frame in the socket until {@link FrameMemory} can hold it. Once a frame has
+ * been read, only a close could free its memory, which loses batches with acks=0.
  */
 public final class FrameGate {
-  /** Like its read buffer, a connection can always have a frame of this size. */
-  public static final int GUARANTEED_FRAME_BYTES = 256 << 10;
+  /** A connection can always have a frame of this size, like one read under memory pressure. */
+  public static final int GUARANTEED_FRAME_BYTES = 8 << 10;
 
   /** A frame that is still incomplete then loses its reservation, so that it blocks no other. */
   private static final long RESERVATION_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(2);
@@ -30,6 +30,24 @@ public final class FrameGate {
     RECEIVING_UNRESERVED
   }
 
+  /** How fast a connection's frames of one size class arrived. */
+  private static final class SpeedHistory {
+    /** {@link #SLOW_FRAME_SCORE} after a slow frame. Each fast frame adds 1, up to 1. */
+    private int speedScore;
+
+    void recordFrame(long durationNanos) {
+      speedScore =
+          durationNanos <= MAX_FAST_FRAME_NANOS ? Math.min(speedScore + 1, 1) : SLOW_FRAME_SCORE;
+    }
+
+    SenderSpeed estimateSpeed() {
+      if (speedScore == 0) {
+        return SenderSpeed.UNKNOWN;
+      }
+      return speedScore > 0 ? SenderSpeed.FAST : SenderSpeed.SLOW;
+    }
+  }
+
   private final Environment environment;
   private final FrameMemory memory;
   private final Runnable stateListener;
@@ -39,8 +57,11 @@ public final class FrameGate {
   private State state = State.IDLE;
   private long receiveStartNanos;
 
-  /** {@link #SLOW_FRAME_SCORE} after a slow frame. Each fast frame adds 1, up to 1. */
-  private int speedScore;
+  /** Separate, because a slow sender's other frames can arrive fast. */
+  private final SpeedHistory largeFrameHistory = new SpeedHistory();
+
+  private final SpeedHistory otherFrameHistory = new SpeedHistory();
+  private SpeedHistory currentHistory = otherFrameHistory;
 
   FrameGate(Environment environment, FrameMemory memory, Runnable stateListener) {
     this.environment = environment;
@@ -73,7 +94,10 @@ public final class FrameGate {
       releaseFrame();
       reservation = account.openReservation();
       state = State.AWAITING_MEMORY;
-      memory.reserveFrame(reservation, sizeBytes, estimateSpeed(), this::startReceiving);
+      currentHistory =
+          sizeBytes > FrameMemory.MAX_MEDIUM_FRAME_BYTES ? largeFrameHistory : otherFrameHistory;
+      memory.reserveFrame(
+          reservation, sizeBytes, currentHistory.estimateSpeed(), this::startReceiving);
       stateListener.run();
     }
     return !isAwaitingMemory();
@@ -82,29 +106,26 @@ public final class FrameGate {
   /** Records that the frame has arrived. Its reservation lasts until {@link #releaseFrame}. */
   void completeFrame() {
     if (state == State.RECEIVING || state == State.RECEIVING_UNRESERVED) {
-      boolean isFast =
-          environment.clock().getNanoTime() - receiveStartNanos <= MAX_FAST_FRAME_NANOS;
-      speedScore = isFast ? Math.min(speedScore + 1, 1) : SLOW_FRAME_SCORE;
+      currentHistory.recordFrame(environment.clock().getNanoTime() - receiveStartNanos);
     }
     timeout.cancel();
     timeout = Cancellable.NONE;
     state = State.IDLE;
   }
 
-  /** Returns whether the completed frame may stay in memory, which a reserved one always may. */
+  /**
+   * Returns whether the completed frame may stay in memory. Only an unreserved large one may not.
+   */
   boolean tryRetainFrame(int sizeBytes) {
-    return sizeBytes <= GUARANTEED_FRAME_BYTES || memory.tryRetainFrame(reservation, sizeBytes);
+    if (sizeBytes <= FrameMemory.MAX_SMALL_FRAME_BYTES) {
+      releaseFrame();
+    }
+    return sizeBytes <= FrameMemory.MAX_MEDIUM_FRAME_BYTES
+        || memory.tryRetainFrame(reservation, sizeBytes);
   }
 
   void releaseFrame() {
     memory.releaseFrame(reservation);
-  }
-
-  private SenderSpeed estimateSpeed() {
-    if (speedScore == 0) {
-      return SenderSpeed.UNKNOWN;
-    }
-    return speedScore > 0 ? SenderSpeed.FAST : SenderSpeed.SLOW;
   }
 
   private void startReceiving() {

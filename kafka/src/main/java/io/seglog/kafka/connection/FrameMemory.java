@@ -10,15 +10,28 @@ import java.util.List;
 import java.util.Map;
 
 /**
- * Grants, in arrival order, the memory for the large frames that the connections of one loop
- * receive or that wait for {@code request.memory.bytes}. A frame that is expected to arrive fast
- * may instead use a separate priority pool, so that it does not queue behind slow senders.
+ * Grants, in arrival order, the memory for the frames that the connections of one loop receive or
+ * that wait for {@code request.memory.bytes}. Two separate pools bypass that queue. The batch pool
+ * keeps small and medium frames from queuing behind large ones. The priority pool keeps a frame
+ * that is expected to arrive fast from queuing behind slow senders.
  */
 public final class FrameMemory {
+  /** A frame up to this size has a reservation only while it arrives. */
+  static final int MAX_SMALL_FRAME_BYTES = 64 << 10;
+
+  /** A frame above this size is large. */
+  static final int MAX_MEDIUM_FRAME_BYTES = 256 << 10;
+
+  /** The fraction of the limit up to which a small frame may fill the batch pool. */
+  private static final double SMALL_FRAME_FRACTION = 1 / 8.0;
+
+  /** Lower, so that medium frames that wait for request memory cannot block small ones. */
+  private static final double MEDIUM_FRAME_FRACTION = 1 / 16.0;
+
   /** Leaves memory for other principals, and for frames that outlast their reservation. */
   private static final Threshold NEW_FRAME = new Threshold(3 / 4.0, 1 / 2.0);
 
-  /** How fast the earlier large frames of a connection arrived. */
+  /** How fast the earlier frames of a connection arrived. */
   enum SenderSpeed {
     SLOW(0),
     UNKNOWN(1 / 16.0),
@@ -35,13 +48,38 @@ public final class FrameMemory {
   private record Waiter(
       Reservation reservation, long sizeBytes, SenderSpeed speed, Runnable callback) {}
 
+  /** Memory outside the budget. The reservations of its frames stay empty. */
+  private final class Pool {
+    private final Map<Reservation, Long> sizesByReservation = new HashMap<>();
+    private long usedBytes;
+
+    boolean tryAddFrame(Waiter waiter, double limitFraction) {
+      if (usedBytes + waiter.sizeBytes() > budget.getLimitBytes() * limitFraction) {
+        return false;
+      }
+      usedBytes += waiter.sizeBytes();
+      sizesByReservation.put(waiter.reservation(), waiter.sizeBytes());
+      return true;
+    }
+
+    boolean containsFrame(Reservation reservation) {
+      return sizesByReservation.containsKey(reservation);
+    }
+
+    boolean removeFrame(Reservation reservation) {
+      Long sizeBytes = sizesByReservation.remove(reservation);
+      if (sizeBytes == null) {
+        return false;
+      }
+      usedBytes -= sizeBytes;
+      return true;
+    }
+  }
+
   private final MemoryBudget budget;
   private final Map<Reservation, Waiter> waitersByReservation = new LinkedHashMap<>();
-
-  /** The frames in the priority pool, whose reservations stay empty. */
-  private final Map<Reservation, Long> prioritySizesByReservation = new HashMap<>();
-
-  private long priorityBytes;
+  private final Pool batchPool = new Pool();
+  private final Pool priorityPool = new Pool();
 
   public FrameMemory(long limitBytes) {
     budget = new MemoryBudget(limitBytes);
@@ -58,18 +96,16 @@ public final class FrameMemory {
     grantReservations();
   }
 
-  /** Makes {@code reservation} cover a frame that has been received, or returns false. */
+  /** Makes {@code reservation} cover a large frame that has been received, or returns false. */
   boolean tryRetainFrame(Reservation reservation, int frameBytes) {
     return reservation.getSizeBytes() > 0
-        || prioritySizesByReservation.containsKey(reservation)
+        || priorityPool.containsFrame(reservation)
         || reservation.tryGrow(computeCharge(frameBytes));
   }
 
   /** Releases {@code reservation}, or cancels its wait. */
   void releaseFrame(Reservation reservation) {
-    Long prioritySizeBytes = prioritySizesByReservation.remove(reservation);
-    if (prioritySizeBytes != null) {
-      priorityBytes -= prioritySizeBytes;
+    if (batchPool.removeFrame(reservation) || priorityPool.removeFrame(reservation)) {
       grantReservations();
     } else if (reservation.getSizeBytes() > 0 || waitersByReservation.remove(reservation) != null) {
       reservation.release();
@@ -94,7 +130,7 @@ public final class FrameMemory {
       }
     }
     for (Waiter waiter : waitersByReservation.values()) {
-      if (waiter.reservation().getSizeBytes() == 0 && tryReservePriorityBytes(waiter)) {
+      if (waiter.reservation().getSizeBytes() == 0 && tryAddToPool(waiter)) {
         grantedWaiters.add(waiter);
       }
     }
@@ -102,13 +138,11 @@ public final class FrameMemory {
     grantedWaiters.forEach(waiter -> waiter.callback().run());
   }
 
-  private boolean tryReservePriorityBytes(Waiter waiter) {
-    if (priorityBytes + waiter.sizeBytes()
-        > budget.getLimitBytes() * waiter.speed().priorityFraction) {
-      return false;
-    }
-    priorityBytes += waiter.sizeBytes();
-    prioritySizesByReservation.put(waiter.reservation(), waiter.sizeBytes());
-    return true;
+  private boolean tryAddToPool(Waiter waiter) {
+    double batchFraction =
+        waiter.sizeBytes() <= MAX_SMALL_FRAME_BYTES ? SMALL_FRAME_FRACTION : MEDIUM_FRAME_FRACTION;
+    return (waiter.sizeBytes() <= MAX_MEDIUM_FRAME_BYTES
+            && batchPool.tryAddFrame(waiter, batchFraction))
+        || priorityPool.tryAddFrame(waiter, waiter.speed().priorityFraction);
   }
 }

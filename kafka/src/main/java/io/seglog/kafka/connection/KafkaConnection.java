@@ -73,6 +73,7 @@ public final class KafkaConnection implements ConnectionHandler, AppendGate.Sour
   private @Nullable Consumer<byte[]> tokenHandler;
   private Runnable finishListener = () -> {};
   private int pauseCount;
+  private boolean peerCloseDeferred;
   private boolean closePending;
   private boolean closed;
 
@@ -144,14 +145,17 @@ public final class KafkaConnection implements ConnectionHandler, AppendGate.Sour
         || frameGate.isAwaitingMemory();
   }
 
-  /** Returns whether a large frame, which may be a Produce, waits for memory or is arriving. */
+  /** Returns whether a frame that needs a reservation, perhaps a Produce, waits or is arriving. */
   public boolean isExpectingLargeFrame() {
     return frameGate.isAwaitingMemory() || frameGate.isReceivingReservedFrame();
   }
 
   /** Keeps up the backpressure after the client has closed. See {@link Connection}. */
   public void deferPeerClose() {
-    connection.deferPeerClose();
+    if (!peerCloseDeferred) {
+      peerCloseDeferred = true;
+      connection.deferPeerClose();
+    }
   }
 
   /** Returns whether a request has been read, but waits for {@code request.memory.bytes}. */
@@ -261,7 +265,12 @@ public final class KafkaConnection implements ConnectionHandler, AppendGate.Sour
 
   @Override
   public boolean admitFrame(int sizeBytes) {
-    return frameGate.admitFrame(sizeBytes);
+    boolean isAdmitted = frameGate.admitFrame(sizeBytes);
+    if (!isAdmitted) {
+      // The unread frame may be the first Produce with acks=0.
+      deferPeerClose();
+    }
+    return isAdmitted;
   }
 
   @Override
@@ -276,6 +285,10 @@ public final class KafkaConnection implements ConnectionHandler, AppendGate.Sour
     Frames.requireReadable(frame, HEADER_PREFIX_BYTES, "Kafka request header");
     if (appendGate != null && frame.getShort(frame.readerIndex()) == ApiKeys.PRODUCE.id) {
       appendGate.admitFrame(frame, this::handleFrame);
+      if (pauseCount > 0) {
+        // The write quota holds the frame undecoded, and it may be the first with acks=0.
+        deferPeerClose();
+      }
     } else {
       handleFrame(frame);
     }
@@ -413,6 +426,9 @@ public final class KafkaConnection implements ConnectionHandler, AppendGate.Sour
             ? grantedReservation
             : requestGate.tryAdmitRequest(heapBytes, header.apiKey() == ApiKeys.PRODUCE);
     if (reservation == null) {
+      if (request instanceof ProduceRequest produce && produce.acks() == 0) {
+        deferPeerClose();
+      }
       delayRequest(header, buffer.rewind(), heapBytes);
       return;
     }

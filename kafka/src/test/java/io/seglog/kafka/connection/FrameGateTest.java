@@ -9,11 +9,11 @@ import java.time.Duration;
 import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
-import org.opentest4j.MultipleFailuresError;
 
 class FrameGateTest {
   private static final int FRAME_BYTES = 1 << 20;
+  private static final int MEDIUM_FRAME_BYTES = 250_000;
+  private static final int SMALL_FRAME_BYTES = 20_000;
   private static final int LIMIT_FRAME_COUNT = 32;
 
   private final Simulator simulator = new Simulator(1);
@@ -56,7 +56,6 @@ class FrameGateTest {
 
   /** Frames beyond the limit make the host close connections, which loses batches with acks=0. */
   @Test
-  @ExpectedToFail(withExceptions = MultipleFailuresError.class)
   void boundsMediumFramesOfManyConnections() {
     int frameBytes = 200_000;
 
@@ -65,6 +64,58 @@ class FrameGateTest {
     assertAll(() ->
         assertThat(admittedCount * frameBytes)
             .isLessThanOrEqualTo(memory.getBudget().getLimitBytes()));
+  }
+
+  @Test
+  void admitsSmallAndMediumFramesWhileSlowSendersOfLargeFramesQueue() {
+    startFrames(createGates());
+
+    assertThat(createGate().admitFrame(MEDIUM_FRAME_BYTES)).isTrue();
+    assertThat(createGate().admitFrame(SMALL_FRAME_BYTES)).isTrue();
+  }
+
+  @Test
+  void admitsSmallFramesWhileOthersWaitForRequestMemory() {
+    for (FrameGate gate : createGates()) {
+      if (gate.admitFrame(MEDIUM_FRAME_BYTES)) {
+        gate.completeFrame();
+        assertThat(gate.tryRetainFrame(MEDIUM_FRAME_BYTES)).isTrue();
+      }
+    }
+    assertThat(createGate().admitFrame(MEDIUM_FRAME_BYTES)).isFalse();
+
+    for (FrameGate gate : createGates()) {
+      assertThat(gate.admitFrame(SMALL_FRAME_BYTES)).isTrue();
+      gate.completeFrame();
+      assertThat(gate.tryRetainFrame(SMALL_FRAME_BYTES)).isTrue();
+    }
+  }
+
+  @Test
+  void admitsAndRetainsAllMediumFramesOfStalledSenders() {
+    List<FrameGate> gates = createGates();
+    gates.forEach(gate -> gate.admitFrame(MEDIUM_FRAME_BYTES));
+    assertThat(gates).anyMatch(FrameGate::isAwaitingMemory);
+
+    simulator.runFor(Duration.ofSeconds(5));
+
+    assertThat(gates).noneMatch(FrameGate::isAwaitingMemory);
+    gates.forEach(FrameGate::completeFrame);
+    assertThat(gates).allMatch(gate -> gate.tryRetainFrame(MEDIUM_FRAME_BYTES));
+  }
+
+  @Test
+  void estimatesSpeedOfLargeFramesWithoutSmallOnes() {
+    FrameGate fastGate = createGate();
+    receiveFrame(fastGate);
+    List<FrameGate> slowGates = createGates();
+    for (FrameGate gate : slowGates) {
+      gate.admitFrame(SMALL_FRAME_BYTES);
+      gate.completeFrame();
+    }
+    startFrames(slowGates);
+
+    receiveFrame(fastGate);
   }
 
   private FrameGate createGate() {

@@ -184,10 +184,14 @@ final class NettyConnection extends ChannelInboundHandlerAdapter implements Conn
     if (channel != null && !closed) {
       if (peerCloseDeferred && paused) {
         Transport.setEdgeTriggered(channel, true);
+      } else if (drainEnabled && paused) {
+        Transport.setPeerCloseEventEnabled(channel, true);
       }
       channel.config().setAutoRead(!paused);
       if (peerCloseDeferred && !paused) {
         Transport.setEdgeTriggered(channel, false);
+      } else if (drainEnabled && !paused) {
+        Transport.setPeerCloseEventEnabled(channel, false);
       }
       if (!paused) {
         eventLoop.execute(this::deliverFrames);
@@ -198,15 +202,24 @@ final class NettyConnection extends ChannelInboundHandlerAdapter implements Conn
   @Override
   public void enableDrainOnPeerClose() {
     drainEnabled = true;
+    // Only a pause needs the event. If it arrived together with the first frames, it would be too
+    // late for their handler to defer the close.
+    if (channel != null && !readingPaused) {
+      disablePeerCloseEvent(channel);
+    }
   }
 
   @Override
   public void deferPeerClose() {
     peerCloseDeferred = true;
     Transport.setEdgeTriggered(requireNonNull(channel), readingPaused);
+    disablePeerCloseEvent(channel);
+  }
+
+  private void disablePeerCloseEvent(Channel connectedChannel) {
     // A transfer delivers its first frames before it enables reading.
-    channel.config().setAutoRead(!readingPaused);
-    Transport.disablePeerCloseEvent(channel);
+    connectedChannel.config().setAutoRead(!readingPaused);
+    Transport.setPeerCloseEventEnabled(connectedChannel, false);
   }
 
   @Override

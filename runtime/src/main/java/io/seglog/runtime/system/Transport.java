@@ -58,11 +58,12 @@ final class Transport {
   }
 
   /**
-   * Unsubscribes from EPOLLRDHUP, at which Netty reads the whole socket buffer although reading is
-   * paused. Netty has no option for that. A read still reports the end of the stream, as with NIO.
+   * Sets the subscription to EPOLLRDHUP, at which Netty reads the whole socket buffer although
+   * reading is paused. Netty has no option for that. Without it, a read still reports the end of
+   * the stream, as with NIO.
    */
-  static void disablePeerCloseEvent(Channel channel) {
-    setEpollFlag(channel, () -> Native.EPOLLRDHUP, false);
+  static void setPeerCloseEventEnabled(Channel channel, boolean enabled) {
+    setEpollFlag(channel, () -> Native.EPOLLRDHUP, enabled);
   }
 
   /**

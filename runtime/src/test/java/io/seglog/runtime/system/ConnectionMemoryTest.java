@@ -1,8 +1,10 @@
 package io.seglog.runtime.system;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import io.netty.buffer.ByteBuf;
+import io.netty.channel.epoll.Epoll;
 import io.seglog.protocol.message.Failure;
 import io.seglog.runtime.Address;
 import io.seglog.runtime.Environment;
@@ -20,6 +22,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.FutureTask;
 import java.util.concurrent.LinkedBlockingQueue;
+import java.util.function.Function;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -143,6 +146,95 @@ class ConnectionMemoryTest {
     for (PausingReceiver receiver : pausedReceivers) {
       environment.eventLoop().execute(() -> receiver.connection.setReadingPaused(false));
       assertThat(receiver.finalFrameCount.get()).isEqualTo(PausingReceiver.PAUSE_FRAME_COUNT + 100);
+    }
+  }
+
+  @Test
+  void deliversBacklogsOfPeersThatCloseBeforeFirstRead() throws Exception {
+    int frameCount = 48;
+    var acceptedReceivers = new LinkedBlockingQueue<DeferringReceiver>();
+    Environment environment =
+        startReceiver(connection -> new DeferringReceiver(connection, acceptedReceivers));
+    List<Socket> sockets = new ArrayList<>();
+    List<DeferringReceiver> receivers = new ArrayList<>();
+    while (sockets.size() < 150) {
+      sockets.add(openSocket());
+      receivers.add(acceptedReceivers.take());
+    }
+
+    // The task occupies the loop, so that one event reports the data and the close of a peer.
+    var burst =
+        new FutureTask<Void>(() -> {
+          for (Socket socket : sockets) {
+            sendSmallFrames(socket, frameCount);
+            socket.close();
+          }
+          return null;
+        });
+    environment.eventLoop().execute(burst);
+    burst.get();
+    for (DeferringReceiver receiver : receivers) {
+      receiver.firstFrame.get();
+    }
+
+    for (DeferringReceiver receiver : receivers) {
+      environment.eventLoop().execute(() -> receiver.connection.setReadingPaused(false));
+      assertThat(receiver.finalFrameCount.get()).isEqualTo(frameCount);
+    }
+  }
+
+  @Test
+  void reportsPeerCloseDuringPauseUnlessDeferred() throws Exception {
+    assumeTrue(Epoll.isAvailable());
+    var receivers = new LinkedBlockingQueue<DeferringReceiver>();
+    Environment environment =
+        startReceiver(connection -> new DeferringReceiver(connection, receivers));
+    Socket socket = openSocket();
+    DeferringReceiver receiver = receivers.take();
+    var pause = new FutureTask<Void>(() -> receiver.connection.setReadingPaused(true), null);
+    environment.eventLoop().execute(pause);
+    pause.get();
+
+    socket.close();
+
+    assertThat(receiver.finalFrameCount.get()).isZero();
+  }
+
+  private Environment startReceiver(Function<Connection, ConnectionHandler> acceptor)
+      throws Exception {
+    address = RpcOverSocketsTest.findFreeAddress();
+    Environment environment = host.createEnvironment("receiver");
+    var task = new FutureTask<>(() -> environment.network().listen(address, acceptor));
+    environment.eventLoop().execute(task);
+    task.get();
+    return environment;
+  }
+
+  /** Defers the close and pauses at its first frame, as a broker does for a delayed Produce. */
+  private static final class DeferringReceiver implements ConnectionHandler {
+    final Connection connection;
+    final CompletableFuture<Void> firstFrame = new CompletableFuture<>();
+    final CompletableFuture<Integer> finalFrameCount = new CompletableFuture<>();
+    private int frameCount;
+
+    DeferringReceiver(Connection connection, Queue<DeferringReceiver> acceptedReceivers) {
+      this.connection = connection;
+      connection.enableDrainOnPeerClose();
+      acceptedReceivers.add(this);
+    }
+
+    @Override
+    public void onFrame(ByteBuf frame) {
+      if (++frameCount == 1) {
+        connection.deferPeerClose();
+        connection.setReadingPaused(true);
+        firstFrame.complete(null);
+      }
+    }
+
+    @Override
+    public void onClose(Failure cause) {
+      finalFrameCount.complete(frameCount);
     }
   }
 
