@@ -17,6 +17,7 @@ another shard of the connection answers (`ShardOutageProbe`).
 
 **Failed attempts:** Rejected on reading the client: a final error for an idempotent producer, which gives the sequences of the failed request to its next send, so that a leader
 acknowledges new records as a retry. A comparison of checksums cannot detect that, because a real retry has new timestamps. No final error refreshes the metadata.
+A leader [now compares the records](clients-kafkajs-sequence-reuse.md) without their timestamps.
 
 **Cost:** A final error causes no refresh. The default producer's sends to an isolated broker, or to a partition that a recreated topic lacks, therefore fail until the link
 returns or `metadataMaxAge` (5 min) expires. An idempotent producer waits as long for an isolated broker.

@@ -26,6 +26,7 @@ import io.seglog.kafka.produce.LoopAppenders;
 import io.seglog.kafka.produce.ProduceHandler;
 import io.seglog.kafka.produce.ProducerDrain;
 import io.seglog.kafka.produce.RedirectedBatches;
+import io.seglog.kafka.produce.SequenceReuseGuard;
 import io.seglog.kafka.produce.UpgradeWindow;
 import io.seglog.kafka.security.KafkaAuthenticator;
 import io.seglog.runtime.Environment;
@@ -65,6 +66,7 @@ final class KafkaAdapter {
       MetadataHandler.CatalogAccess sharedCatalog,
       RedirectedBatches redirectedBatches,
       UpgradeWindow upgradeWindow,
+      SequenceReuseGuard reuseGuard,
       PauseDetector pauseDetector,
       IntFunction<LoopAppenders> appendersByLoop) {
     this.pauseDetector = pauseDetector;
@@ -78,7 +80,7 @@ final class KafkaAdapter {
     var metadata =
         new MetadataHandler(context, directory, new TopicCreator(operations), sharedCatalog);
     catalog = metadata.getCatalog();
-    appenders = new LoopAppenders(context, upgradeWindow);
+    appenders = new LoopAppenders(context, upgradeWindow, reuseGuard);
     var produceHandler = new ProduceHandler(context, directory, redirectedBatches, appendersByLoop);
     produceHandler.registerApis(registry);
     producerDrain =

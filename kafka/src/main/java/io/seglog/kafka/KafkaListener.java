@@ -12,6 +12,7 @@ import io.seglog.kafka.metadata.TopicCatalog;
 import io.seglog.kafka.produce.AppendForwarder;
 import io.seglog.kafka.produce.ProducerDrain;
 import io.seglog.kafka.produce.RedirectedBatches;
+import io.seglog.kafka.produce.SequenceReuseGuard;
 import io.seglog.kafka.produce.UpgradeWindow;
 import io.seglog.protocol.Frames;
 import io.seglog.protocol.message.Failure;
@@ -45,6 +46,9 @@ public final class KafkaListener {
   /** Element i is confined to data loop i. */
   private final @Nullable UpgradeWindow[] upgradeWindows;
 
+  /** Element i is confined to data loop i. Forwarded batches need it without an adapter. */
+  private final @Nullable SequenceReuseGuard[] reuseGuards;
+
   /** Element i is confined to data loop i. A pause may precede the creation of its adapter. */
   private final @Nullable PauseDetector[] pauseDetectors;
 
@@ -57,6 +61,7 @@ public final class KafkaListener {
     this.broker = broker;
     adapters = new KafkaAdapter[broker.dataLoops().size()];
     upgradeWindows = new UpgradeWindow[adapters.length];
+    reuseGuards = new SequenceReuseGuard[adapters.length];
     pauseDetectors = new PauseDetector[adapters.length];
     for (RangeServices loop : broker.dataLoops()) {
       loop.getEventLoop()
@@ -64,7 +69,9 @@ public final class KafkaListener {
             upgradeWindows[loop.context().loopIndex()] = new UpgradeWindow(loop);
             pauseDetectors[loop.context().loopIndex()] =
                 new PauseDetector(loop.context().environment());
-            AppendForwarder.registerReceiver(loop);
+            var reuseGuard = new SequenceReuseGuard(loop);
+            reuseGuards[loop.context().loopIndex()] = reuseGuard;
+            AppendForwarder.registerReceiver(loop, reuseGuard);
             redirectedBatches.registerReceiver(loop);
           });
     }
@@ -213,6 +220,7 @@ public final class KafkaListener {
               this::runOnCatalogLoop,
               redirectedBatches,
               requireNonNull(upgradeWindows[loopIndex]),
+              requireNonNull(reuseGuards[loopIndex]),
               requireNonNull(pauseDetectors[loopIndex]),
               ownerIndex -> getAdapter(ownerIndex).getAppenders());
       adapters[loopIndex] = adapter;

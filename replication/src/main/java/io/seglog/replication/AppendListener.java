@@ -1,7 +1,11 @@
 package io.seglog.replication;
 
+import io.seglog.protocol.BatchView;
 import io.seglog.protocol.message.Failure;
+import io.seglog.replication.producer.ProducerTable;
 import io.seglog.replication.producer.RetainedBatches;
+import io.seglog.replication.producer.SequenceStatus;
+import org.jspecify.annotations.Nullable;
 
 /** Receives the results of appends. The tag lets one instance serve a request or a connection. */
 public interface AppendListener {
@@ -25,6 +29,16 @@ public interface AppendListener {
    */
   default boolean admitNewEpoch(int tag, LeaderRange range, RetainedBatches retained) {
     return true;
+  }
+
+  /**
+   * Returns the status by which the leader handles {@code batch}, whose sequence alone has {@code
+   * status} in {@code producers}. Returning null withdraws the append, which then gets no result.
+   * It may be called more than once for an append, and must not change {@code producers}.
+   */
+  default @Nullable SequenceStatus reviseSequenceStatus(
+      int tag, LeaderRange range, BatchView batch, SequenceStatus status, ProducerTable producers) {
+    return status;
   }
 
   /** Identifies the writer of a batch to placement, equally for all ranges and brokers. */

@@ -42,6 +42,7 @@ public final class AppendForwarder {
   private static final long TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(5);
 
   private final AdapterContext context;
+  private final SequenceReuseGuard reuseGuard;
   private final Map<RangeId, RetryQueue> queuesByRange = new HashMap<>();
 
   /** The size of the batches that await a retry after their requests have completed. */
@@ -49,20 +50,23 @@ public final class AppendForwarder {
 
   private long nextLogNanos;
 
-  AppendForwarder(AdapterContext context) {
+  AppendForwarder(AdapterContext context, SequenceReuseGuard reuseGuard) {
+    this.reuseGuard = reuseGuard;
     this.context = context;
     nextLogNanos = context.getNanoTime();
   }
 
   /** Serves the batches that other brokers forward to {@code loop}. Call it on that loop. */
-  public static void registerReceiver(RangeServices loop) {
-    loop.context().rpc().registerMethod(FORWARD_APPEND, call -> appendForwardedBatch(loop, call));
+  public static void registerReceiver(RangeServices loop, SequenceReuseGuard reuseGuard) {
+    loop.context()
+        .rpc()
+        .registerMethod(FORWARD_APPEND, call -> appendForwardedBatch(reuseGuard, call));
   }
 
   /** As {@link io.seglog.replication.RangeLeaders#appendBatch}. */
   void appendBatch(RangeId rangeId, BatchView batch, AppendGroup group, int tag) {
     queuesByRange
-        .computeIfAbsent(rangeId, _ -> new RetryQueue(context, this, rangeId))
+        .computeIfAbsent(rangeId, _ -> new RetryQueue(context, this, reuseGuard, rangeId))
         .addBatch(batch, group, tag);
   }
 
@@ -106,6 +110,7 @@ public final class AppendForwarder {
       ByteBuf batch,
       boolean needsOffset,
       boolean isOldest,
+      SequenceReuse reuse,
       Consumer<Result<ForwardedAppend>> callback) {
     Member leader = context.getMembership().findMember(leaderId);
     if (leader == null || leader.isDead()) {
@@ -134,6 +139,8 @@ public final class AppendForwarder {
                 .setIndex(key.getIndex())
                 .setIsOldest(isOldest)
                 .setAwaitsSeal(true)
+                .setMayReuseSequence(reuse != SequenceReuse.NONE)
+                .setFollowsFailedSend(reuse == SequenceReuse.AFTER_FAILED_SEND)
                 .build(),
             batch,
             TIMEOUT_NANOS,
@@ -141,7 +148,7 @@ public final class AppendForwarder {
   }
 
   private static void appendForwardedBatch(
-      RangeServices loop, RpcCall<ForwardAppend, ForwardedAppend> call) {
+      SequenceReuseGuard reuseGuard, RpcCall<ForwardAppend, ForwardedAppend> call) {
     ForwardAppend request = call.getRequest();
     var batch = new BatchView();
     Frames.readBatch(call.getAttachment(), batch);
@@ -185,6 +192,15 @@ public final class AppendForwarder {
           }
         };
     var rangeId = new RangeId(request.getTopicHigh(), request.getTopicLow(), request.getIndex());
-    loop.leaders().appendBatch(rangeId, batch, responder, 0);
+    reuseGuard.appendBatch(rangeId, batch, readSequenceReuse(request), responder, 0);
+  }
+
+  private static SequenceReuse readSequenceReuse(ForwardAppend request) {
+    if (!request.getMayReuseSequence()) {
+      return SequenceReuse.NONE;
+    }
+    return request.getFollowsFailedSend()
+        ? SequenceReuse.AFTER_FAILED_SEND
+        : SequenceReuse.POSSIBLE;
   }
 }

@@ -64,6 +64,10 @@ final class AppendGroup implements AppendListener {
     return isFromKafkaJs;
   }
 
+  SequenceReuse getSequenceReuse(int tag) {
+    return appends.get(tag).getSequenceReuse();
+  }
+
   /** Returns for how long this broker may retry a batch. */
   long getRetryTimeoutNanos() {
     return retryTimeoutNanos;

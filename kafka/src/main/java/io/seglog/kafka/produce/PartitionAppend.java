@@ -38,6 +38,7 @@ final class PartitionAppend {
   private @Nullable SubmittedAppends submission;
   private volatile boolean shardUnavailable;
   private BatchOrder order = BatchOrder.UNCHECKED;
+  private SequenceReuse sequenceReuse = SequenceReuse.NONE;
   private @Nullable Route resendRoute;
   private boolean reported;
   private boolean forwarded;
@@ -109,6 +110,10 @@ final class PartitionAppend {
     return order;
   }
 
+  SequenceReuse getSequenceReuse() {
+    return sequenceReuse;
+  }
+
   /** Returns whether the range's leader must receive the batch again. */
   boolean isResendRequested() {
     return failure != null && failure.equals(RESEND_REQUEST);
@@ -138,6 +143,12 @@ final class PartitionAppend {
       if (order == BatchOrder.MAY_OVERTAKE && redirectedBatches.containsBatch(range, sequence)) {
         // This is the batch's second submission, although the first was to another broker.
         order = tracker.recordSubmission(sequence);
+      }
+      if (produce.isFromKafkaJs()) {
+        sequenceReuse =
+            tracker.followsFailedSend(sequence)
+                ? SequenceReuse.AFTER_FAILED_SEND
+                : SequenceReuse.POSSIBLE;
       }
       completedOffsets =
           sequence.epoch() > 0 ? tracker.getCompletedOffsets(sequence.producerId()) : null;

@@ -146,7 +146,8 @@ final class PendingProduce {
 
   /**
    * Returns whether a failure must fail the KafkaJS send. An idempotent producer would give the
-   * sequences of a failed send to other records, which a leader can mistake for a retry.
+   * sequences of a failed send to other records, which a leader of an earlier release mistakes for
+   * a retry.
    */
   boolean needsFinalError() {
     return fromKafkaJs && !idempotent;

@@ -306,6 +306,9 @@ final class ProduceResponder {
       forwarded |= append.isForwarded();
       describeResult(append, hints);
     }
+    if (produce.isFromKafkaJs()) {
+      recordSendResult(produce);
+    }
     if (call.getRequest().acks() != 0) {
       hints
           .getBrokers()
@@ -320,6 +323,25 @@ final class ProduceResponder {
     call.skipResponse();
     if (forwarded) {
       closeOutputWhenIdle();
+    }
+  }
+
+  /**
+   * KafkaJS acts on the first error of a response, and rewinds the sequences of all its batches.
+   */
+  private static void recordSendResult(PendingProduce produce) {
+    boolean isSendFailed =
+        produce.getAppends().stream()
+            .map(append -> Errors.forCode(append.getResponse().errorCode()))
+            .filter(error -> error != Errors.NONE)
+            .findFirst()
+            .filter(error -> !(error.exception() instanceof RetriableException))
+            .isPresent();
+    for (PartitionAppend append : produce.getAppends()) {
+      BatchSequence sequence = append.getSequence();
+      if (sequence != null) {
+        append.getTracker().recordSendResult(sequence, isSendFailed);
+      }
     }
   }
 

@@ -120,7 +120,7 @@ final class RetainedBatchComparison {
     }
   }
 
-  private static ByteBuf sliceContent(RecordCursor cursor) {
+  static ByteBuf sliceContent(RecordCursor cursor) {
     return cursor.getBuffer().slice(cursor.getKeyIndex(), cursor.getContentBytes());
   }
 }

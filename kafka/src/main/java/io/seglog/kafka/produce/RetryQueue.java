@@ -56,6 +56,7 @@ final class RetryQueue {
 
   private final AdapterContext context;
   private final AppendForwarder forwarder;
+  private final SequenceReuseGuard reuseGuard;
   private final RangeId rangeId;
   private final NavigableMap<Long, RetriedAppend> waitingAppendsByIndex = new TreeMap<>();
   private long appendCount;
@@ -74,9 +75,14 @@ final class RetryQueue {
   private boolean roundScheduled;
   private long nextListNanos;
 
-  RetryQueue(AdapterContext context, AppendForwarder forwarder, RangeId rangeId) {
+  RetryQueue(
+      AdapterContext context,
+      AppendForwarder forwarder,
+      SequenceReuseGuard reuseGuard,
+      RangeId rangeId) {
     this.context = context;
     this.forwarder = forwarder;
+    this.reuseGuard = reuseGuard;
     this.rangeId = rangeId;
     nextListNanos = context.getNanoTime();
   }
@@ -87,7 +93,7 @@ final class RetryQueue {
       waitingAppendsByIndex.put(append.index, append);
     } else {
       inFlightCount++;
-      context.localLoop().leaders().appendBatch(rangeId, batch, append, tag);
+      reuseGuard.appendBatch(rangeId, batch, append.reuse, append, tag);
     }
   }
 
@@ -179,6 +185,7 @@ final class RetryQueue {
     private final int tag;
     private final boolean isIdempotent;
     private final boolean isFromKafkaJs;
+    private final SequenceReuse reuse;
     private final long startNanos = context.getNanoTime();
     private final long timeoutNanos;
 
@@ -198,6 +205,7 @@ final class RetryQueue {
       batch.copyBytesTo(bytes);
       isIdempotent = batch.getProducerId() != BatchView.NO_PRODUCER_ID;
       isFromKafkaJs = group.isFromKafkaJs();
+      reuse = group.getSequenceReuse(tag);
       timeoutNanos = group.getRetryTimeoutNanos();
     }
 
@@ -302,7 +310,7 @@ final class RetryQueue {
       if (target == null || target.getLeaderId() == localId) {
         var batch = new BatchView();
         batch.wrapBuffer(bytes.copy(), 0);
-        context.localLoop().leaders().appendBatch(rangeId, batch, this, tag);
+        reuseGuard.appendBatch(rangeId, batch, reuse, this, tag);
       } else {
         forwarder.forwardBatch(
             target.getLeaderId(),
@@ -310,6 +318,7 @@ final class RetryQueue {
             bytes,
             group != null && group.expectsResponse(),
             skipsGap,
+            reuse,
             result -> handleResponse(target, result));
       }
     }

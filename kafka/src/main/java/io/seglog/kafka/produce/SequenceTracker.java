@@ -40,6 +40,9 @@ final class SequenceTracker {
   /** The first of a run of batches that were refused for a gap before them. */
   private @Nullable BatchSequence awaitedResend;
 
+  /** The batch of the last KafkaJS response, if that response failed its send. */
+  private @Nullable BatchSequence lastOfFailedSend;
+
   private Errors lastError = Errors.NONE;
   private long acknowledgedEndOffset;
 
@@ -83,6 +86,18 @@ final class SequenceTracker {
   /** Returns whether the last response reported a failure of the predecessor of {@code batch}. */
   boolean followsFailure(BatchSequence batch) {
     return batch.isSuccessorOf(lastFailed);
+  }
+
+  /** Records whether the response to the KafkaJS request with {@code batch} fails its send. */
+  void recordSendResult(BatchSequence batch, boolean isSendFailed) {
+    lastOfFailedSend = isSendFailed ? batch : null;
+  }
+
+  /** Returns whether {@code batch} has the sequence of a send that KafkaJS does not retry. */
+  boolean followsFailedSend(BatchSequence batch) {
+    return lastOfFailedSend != null
+        && lastOfFailedSend.producerId() == batch.producerId()
+        && lastOfFailedSend.baseSequence() == batch.baseSequence();
   }
 
   void recordAcknowledgement(BatchSequence batch, long baseOffset) {

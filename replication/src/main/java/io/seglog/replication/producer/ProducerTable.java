@@ -132,6 +132,31 @@ public final class ProducerTable {
     return skippedCount > 0 && skippedCount <= SEQUENCE_MASK / 2;
   }
 
+  /** Returns whether a known producer's epoch has already passed the sequence of {@code batch}. */
+  public boolean repeatsSequence(BatchView batch) {
+    int entry = findEntry(batch.getProducerId());
+    return entry != NO_ENTRY
+        && batch.getProducerEpoch() == getEpoch(entry)
+        && batch.getBaseSequence() != getNextSequence(entry)
+        && !followsGap(batch);
+  }
+
+  /**
+   * Returns the base offset of the retained batch that contains the base sequence of {@code batch}.
+   * Requires {@link #repeatsSequence}.
+   */
+  public OptionalLong findOverlappedOffset(BatchView batch) {
+    int entry = findEntry(batch.getProducerId());
+    for (int i = 0; i < getBatchCount(entry); i++) {
+      int distance =
+          (batch.getBaseSequence() - entries[entry + BASE_SEQUENCES + i]) & SEQUENCE_MASK;
+      if (distance < getRecordCount(entry, i)) {
+        return OptionalLong.of(getBaseOffset(entry, i));
+      }
+    }
+    return OptionalLong.empty();
+  }
+
   /** Returns the base offset of the original of a {@link SequenceStatus#RETRY}. */
   public long getOriginalOffset(BatchView batch) {
     int entry = findEntry(batch.getProducerId());

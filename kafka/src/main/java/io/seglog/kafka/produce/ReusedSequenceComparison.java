@@ -1,0 +1,137 @@
+package io.seglog.kafka.produce;
+
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
+import io.seglog.protocol.BatchView;
+import io.seglog.protocol.Result;
+import io.seglog.protocol.message.ErrorCode;
+import io.seglog.protocol.record.RecordCursor;
+import io.seglog.replication.LeaderRange;
+import io.seglog.replication.RangeReader;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Consumer;
+
+/**
+ * Compares a batch that repeats a sequence with the retained batches of its producer. Unlike in
+ * {@link RetainedBatchComparison}, a retry may have new timestamps, and a match can acknowledge the
+ * batch, so it must cover every record.
+ */
+final class ReusedSequenceComparison {
+  enum Outcome {
+    /** The overlapped batch has the same keys, values and headers. */
+    EQUAL,
+    /**
+     * A retained batch contains the first record, or the overlapped records are removed, or they
+     * are newer, as they are for a delayed request.
+     */
+    POSSIBLE_COPY,
+    DIFFERENT
+  }
+
+  private final RangeReader reader;
+  private final LeaderRange range;
+  private final long[] baseOffsets;
+  private final long overlappedOffset;
+  private final BatchDigest digest;
+  private final long timestamp;
+  private final int keySizeBytes;
+  private final ByteBuf content;
+  private final List<BatchDigest> displacedDigests = new ArrayList<>();
+  private Outcome outcome = Outcome.DIFFERENT;
+
+  /**
+   * {@code baseOffsets} name committed batches. The one at {@code overlappedOffset} contains the
+   * base sequence of {@code batch}.
+   */
+  ReusedSequenceComparison(
+      RangeReader reader,
+      LeaderRange range,
+      BatchView batch,
+      long[] baseOffsets,
+      long overlappedOffset) {
+    this.reader = reader;
+    this.range = range;
+    this.baseOffsets = baseOffsets;
+    this.overlappedOffset = overlappedOffset;
+    digest = BatchDigest.computeDigest(batch);
+    try (var cursor = new RecordCursor()) {
+      cursor.openBatch(batch);
+      cursor.nextRecord();
+      timestamp = cursor.getCreateTimestamp();
+      keySizeBytes = cursor.getKeySizeBytes();
+      content = Unpooled.copiedBuffer(RetainedBatchComparison.sliceContent(cursor));
+    }
+  }
+
+  /** Returns the readable batches from the overlapped one on, unless the outcome is EQUAL. */
+  List<BatchDigest> getDisplacedDigests() {
+    return displacedDigests;
+  }
+
+  /** {@code callback} may run inline. */
+  void compareBatches(Consumer<Result<Outcome>> callback) {
+    compareBatch(baseOffsets.length - 1, callback);
+  }
+
+  /** Starts with the newest batch, which is the usual original of a retry. */
+  private void compareBatch(int index, Consumer<Result<Outcome>> callback) {
+    if (index < 0 || outcome == Outcome.EQUAL) {
+      callback.accept(Result.ofValue(outcome));
+      return;
+    }
+    reader.readBatches(
+        range,
+        baseOffsets[index],
+        /* maxBytes= */ 1,
+        result -> {
+          if (result.isFailure() && !result.hasErrorCode(ErrorCode.OFFSET_OUT_OF_RANGE)) {
+            callback.accept(Result.ofFailure(result.getFailure()));
+            return;
+          }
+          updateOutcome(
+              baseOffsets[index], result.isSuccess() ? result.getValue() : Unpooled.EMPTY_BUFFER);
+          compareBatch(index - 1, callback);
+        });
+  }
+
+  private void updateOutcome(long baseOffset, ByteBuf batches) {
+    var stored = new BatchView();
+    stored.wrapBuffer(batches, batches.readerIndex());
+    boolean isDisplaced = baseOffset >= overlappedOffset;
+    // Compaction regroups records into batches without a producer.
+    if (!batches.isReadable()
+        || stored.getBaseOffset() != baseOffset
+        || stored.getProducerId() == BatchView.NO_PRODUCER_ID) {
+      if (isDisplaced) {
+        outcome = Outcome.POSSIBLE_COPY;
+      }
+      return;
+    }
+    if (isDisplaced) {
+      BatchDigest storedDigest = BatchDigest.computeDigest(stored);
+      if (baseOffset == overlappedOffset && storedDigest.equals(digest)) {
+        outcome = Outcome.EQUAL;
+        return;
+      }
+      displacedDigests.add(storedDigest);
+    }
+    if ((isDisplaced && RetainedBatchComparison.readFirstTimestamp(stored) > timestamp)
+        || containsFirstRecord(stored)) {
+      outcome = Outcome.POSSIBLE_COPY;
+    }
+  }
+
+  private boolean containsFirstRecord(BatchView stored) {
+    try (var cursor = new RecordCursor()) {
+      cursor.openBatch(stored);
+      while (cursor.nextRecord()) {
+        if (cursor.getKeySizeBytes() == keySizeBytes
+            && RetainedBatchComparison.sliceContent(cursor).equals(content)) {
+          return true;
+        }
+      }
+      return false;
+    }
+  }
+}

@@ -1,0 +1,241 @@
+package io.seglog.simulation.guarantees;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assertions.assertAll;
+
+import io.seglog.simulation.SimulatedKafkaClient;
+import io.seglog.simulation.cluster.SimulatedBroker;
+import java.util.Arrays;
+import java.util.List;
+import org.apache.kafka.common.compress.Compression;
+import org.apache.kafka.common.message.ProduceRequestData;
+import org.apache.kafka.common.message.ProduceRequestData.PartitionProduceData;
+import org.apache.kafka.common.message.ProduceRequestData.TopicProduceData;
+import org.apache.kafka.common.message.ProduceResponseData;
+import org.apache.kafka.common.message.ProduceResponseData.PartitionProduceResponse;
+import org.apache.kafka.common.protocol.Errors;
+import org.apache.kafka.common.record.internal.MemoryRecords;
+import org.apache.kafka.common.record.internal.SimpleRecord;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
+import org.opentest4j.MultipleFailuresError;
+
+/** Idempotent KafkaJS gives the sequences of a failed request to its next send. */
+class KafkaJsSequenceReuseTest {
+  private static final int KAFKAJS_VERSION = 7;
+  private static final String OTHER_TOPIC = "other";
+
+  private final ClusterFixture fixture = createFixture();
+  private final KafkaTopicProbe topic = new KafkaTopicProbe(fixture, ClusterFixture.TOPIC);
+  private SimulatedKafkaClient connection = topic.connectTo(topic.findLeader(), "unnamed");
+  private Compression compression = Compression.NONE;
+
+  /** KafkaJS gives each attempt the current time. */
+  private long nextTimestamp = 1000;
+
+  @ParameterizedTest
+  @CsvSource({"false, 1", "true, 1", "false, 2", "true, 2", "false, 3", "true, 3"})
+  void storesNextSendAfterRefusalForOtherTopic(boolean isForwarded, int failedRecordCount) {
+    connectToBroker(isForwarded);
+    requireOffset(0, createBatch(0, "first"));
+    failSend(createBatch(1, Arrays.copyOf(new String[] {"a", "b", "c"}, failedRecordCount)));
+    requireOffset(1 + failedRecordCount, createBatch(1, "x", "y"));
+    requireOffset(3 + failedRecordCount, createBatch(3, "z"));
+    assertThat(readValues()).hasSize(4 + failedRecordCount).endsWith("x", "y", "z");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void storesNewSendsThatShareRecordsWithFailedOne(boolean isForwarded) {
+    connectToBroker(isForwarded);
+    failSend(createBatch(0, "on", "a"));
+    requireOffset(2, createBatch(0, "on", "b"));
+    requireOffset(4, createBatch(2, "on", "a"));
+  }
+
+  @Test
+  void storesRepeatedFailedSendOnce() {
+    failSend(createBatch(0, "a"));
+    failSend(createBatch(0, "a"));
+    requireOffset(0, createBatch(0, "a"));
+    assertThat(readValues()).containsExactly("a");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"false, false", "false, true", "true, false", "true, true"})
+  void acknowledgesRetryWithNewTimestampsAtNewLeader(boolean isForwarded, boolean isCompressed) {
+    compression = isCompressed ? Compression.gzip().build() : Compression.NONE;
+    requireOffset(0, createBatch(0, "a", "b"));
+    replaceLeader();
+    connectToBroker(isForwarded);
+    requireOffset(0, createBatch(0, "a", "b"));
+    assertThat(readValues()).containsExactly("a", "b");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void storesOtherSendAtNewLeaderAndRefusesRetryOfDisplacedOne(boolean isForwarded) {
+    requireOffset(0, createBatch(0, "unanswered"));
+    replaceLeader();
+    connectToBroker(isForwarded);
+    for (int sequence = 0; sequence < 10; sequence++) {
+      requireOffset(sequence + 1, createBatch(sequence, "value-" + sequence));
+    }
+    requireUnknownOutcome(createBatch(10, "unanswered"));
+    requireOffset(11, createBatch(10, "last"));
+    assertThat(readValues()).hasSize(12).doesNotHaveDuplicates();
+  }
+
+  @Test
+  void recoversStateThatRestartedAtReusedSequence() {
+    requireOffset(0, createBatch(0, "a"));
+    failSend(createBatch(1, "b", "c"));
+    requireOffset(3, createBatch(1, "d"));
+    replaceLeader();
+    connectToBroker(/* isForwarded= */ false);
+    requireOffset(3, createBatch(1, "d"));
+    requireOffset(4, createBatch(2, "e"));
+  }
+
+  @Test
+  void comparesWithOriginalThatIsNotCommittedYet() {
+    requireOffset(0, createBatch(0, "a"));
+    for (String value : List.of("b", "b", "c")) {
+      connection.sendRequest(topic.createRequest(-1, createBatch(1, value)), KAFKAJS_VERSION);
+    }
+    assertThat(KafkaTopicProbe.awaitResult(connection).baseOffset()).isEqualTo(1);
+    assertThat(KafkaTopicProbe.awaitResult(connection).baseOffset()).isEqualTo(1);
+    assertThat(KafkaTopicProbe.awaitResult(connection).baseOffset()).isEqualTo(2);
+  }
+
+  @Test
+  void refusesRetryWithAdditionalRecordsAndStoresNextSend() {
+    requireOffset(0, createBatch(0, "a"));
+    requireUnknownOutcome(createBatch(0, "a", "b"));
+    requireOffset(1, createBatch(0, "c"));
+  }
+
+  @Test
+  void refusesBatchWhoseSequenceBelongsToRemovedRecords() {
+    requireOffset(0, createBatch(0, "a"));
+    assertThat(readValues()).containsExactly("a");
+    topic.trimReadRecords();
+    requireUnknownOutcome(createBatch(0, "b"));
+    requireOffset(1, createBatch(0, "c"));
+  }
+
+  @Test
+  void continuesAfterRewindBeyondRetainedBatches() {
+    for (int sequence = 0; sequence < 7; sequence++) {
+      requireOffset(sequence, createBatch(sequence, "value-" + sequence));
+    }
+    requireUnknownOutcome(createBatch(0, "value-0"));
+    requireOffset(7, createBatch(0, "a"));
+  }
+
+  @Test
+  void refusesDelayedRequestWhoseSequenceAnotherSendHasTaken() {
+    MemoryRecords delayedBatch = createBatch(0, "a");
+    requireOffset(0, createBatch(0, "b"));
+    SimulatedKafkaClient currentConnection = connection;
+    connectToBroker(/* isForwarded= */ true);
+    requireUnknownOutcome(delayedBatch);
+    connection = currentConnection;
+    requireOffset(1, createBatch(1, "a"));
+  }
+
+  /** Only the memory of the leader that stored the other send identifies the displaced batch. */
+  @Test
+  @ExpectedToFail(withExceptions = MultipleFailuresError.class)
+  void refusesRetryOfDisplacedBatchAfterAnotherLeaderChange() {
+    requireOffset(0, createBatch(0, "unanswered"));
+    requireOffset(1, createBatch(0, "other"));
+    replaceLeader();
+    connectToBroker(/* isForwarded= */ false);
+    var _ = produceBatch(createBatch(1, "unanswered"));
+    List<String> values = readValues();
+    assertAll(() -> assertThat(values).containsExactly("unanswered", "other"));
+  }
+
+  private static ClusterFixture createFixture() {
+    var fixture = new ClusterFixture(5, 1, settings -> settings);
+    fixture.createTopic(ClusterFixture.TOPIC);
+    fixture.createTopic(OTHER_TOPIC);
+    return fixture;
+  }
+
+  private MemoryRecords createBatch(int sequence, String... values) {
+    long timestamp = nextTimestamp++;
+    return MemoryRecords.withIdempotentRecords(
+        0,
+        compression,
+        /* producerId= */ 1,
+        (short) 0,
+        sequence,
+        /* partitionLeaderEpoch= */ 0,
+        Arrays.stream(values)
+            .map(value -> new SimpleRecord(timestamp, value.getBytes(UTF_8)))
+            .toArray(SimpleRecord[]::new));
+  }
+
+  private void connectToBroker(boolean isForwarded) {
+    SimulatedBroker leader = topic.findLeader();
+    SimulatedBroker target =
+        fixture.cluster.getBrokers().stream()
+            .filter(broker -> broker.equals(leader) != isForwarded)
+            .findFirst()
+            .orElseThrow();
+    connection = topic.connectTo(target, "unnamed");
+  }
+
+  private void replaceLeader() {
+    SimulatedBroker leader = topic.findLeader();
+    ClusterFixture.setPaused(List.of(leader), true);
+    fixture.runSeconds(10);
+    ClusterFixture.setPaused(List.of(leader), false);
+    fixture.runSeconds(2);
+    assertThat(topic.findLeader()).isNotEqualTo(leader);
+  }
+
+  /** Stores {@code batch} in a request that fails for an oversized batch of another topic. */
+  private void failSend(MemoryRecords batch) {
+    MemoryRecords oversizedBatch = createBatch(0, "x".repeat(2 << 20));
+    ProduceRequestData request = topic.createRequest(-1, batch);
+    request
+        .topicData()
+        .add(
+            new TopicProduceData()
+                .setName(OTHER_TOPIC)
+                .setPartitionData(List.of(new PartitionProduceData().setRecords(oversizedBatch))));
+    var response = (ProduceResponseData) connection.callApi(request, KAFKAJS_VERSION);
+    assertThat(response.responses())
+        .extracting(result -> Errors.forCode(result.partitionResponses().getFirst().errorCode()))
+        .containsExactly(Errors.NONE, Errors.MESSAGE_TOO_LARGE);
+  }
+
+  private PartitionProduceResponse produceBatch(MemoryRecords batch) {
+    connection.sendRequest(topic.createRequest(-1, batch), KAFKAJS_VERSION);
+    return KafkaTopicProbe.awaitResult(connection);
+  }
+
+  private void requireOffset(long expectedOffset, MemoryRecords batch) {
+    PartitionProduceResponse result = produceBatch(batch);
+    assertThat(Errors.forCode(result.errorCode())).isEqualTo(Errors.NONE);
+    assertThat(result.baseOffset()).isEqualTo(expectedOffset);
+  }
+
+  private void requireUnknownOutcome(MemoryRecords batch) {
+    assertThat(Errors.forCode(produceBatch(batch).errorCode()))
+        .isEqualTo(Errors.UNKNOWN_SERVER_ERROR);
+  }
+
+  private List<String> readValues() {
+    topic.startReading();
+    fixture.runSeconds(10);
+    return topic.storedValues;
+  }
+}
