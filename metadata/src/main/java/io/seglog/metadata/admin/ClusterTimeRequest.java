@@ -13,8 +13,10 @@ import io.seglog.runtime.rpc.RpcCall;
 import io.seglog.runtime.rpc.RpcNode;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.Stream;
 
 /**
  * Answers with the median of this broker's wall clock and those of two peers, so that one wrong
@@ -40,17 +42,7 @@ final class ClusterTimeRequest {
   }
 
   void pingPeers(Membership membership) {
-    Member local = membership.getLocalMember();
-    List<Member> peers =
-        membership.listMembers().stream()
-            .filter(member -> member.liveness() == Liveness.ALIVE)
-            .filter(member -> member.getBrokerId() != local.getBrokerId())
-            // The brokers of one host share its clock.
-            .sorted(
-                Comparator.comparing(
-                    member -> member.info().getHost().equals(local.info().getHost())))
-            .limit(PEER_COUNT)
-            .toList();
+    List<Member> peers = selectPeers(membership);
     if (peers.size() < PEER_COUNT) {
       sendTime(0);
       return;
@@ -63,6 +55,31 @@ final class ClusterTimeRequest {
           PING_TIMEOUT_NANOS,
           this::handleReading);
     }
+  }
+
+  /**
+   * The brokers of one host share its clock, so another host supplies both peers only if no other
+   * broker is alive. The peers follow the local broker id, so that no two clocks decide for all.
+   */
+  private static List<Member> selectPeers(Membership membership) {
+    Member local = membership.getLocalMember();
+    List<Member> candidates =
+        membership.listMembers().stream()
+            .filter(member -> member.liveness() == Liveness.ALIVE)
+            .filter(member -> member.getBrokerId() != local.getBrokerId())
+            .sorted(Comparator.comparing(member -> member.getBrokerId() < local.getBrokerId()))
+            .toList();
+    var firstMembersByHost = new LinkedHashMap<String, Member>();
+    candidates.forEach(member -> firstMembersByHost.putIfAbsent(member.info().getHost(), member));
+    Member localHostMember = firstMembersByHost.remove(local.info().getHost());
+    return Stream.of(
+            firstMembersByHost.values().stream(),
+            Stream.ofNullable(localHostMember),
+            candidates.stream())
+        .flatMap(members -> members)
+        .distinct()
+        .limit(PEER_COUNT)
+        .toList();
   }
 
   private void handleReading(Result<PingResponse> result) {
