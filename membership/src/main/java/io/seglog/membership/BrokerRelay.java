@@ -46,7 +46,8 @@ public final class BrokerRelay {
           MessageType.RECOVER,
           MessageType.RANGE_CHANGE,
           MessageType.DELETE_REPLICAS,
-          MessageType.REPAIR);
+          MessageType.REPAIR,
+          MessageType.COLLECT_USAGE);
 
   private final RpcNode rpc;
   private final Membership membership;

@@ -87,6 +87,10 @@ final class QuotaMonitor {
     }
   }
 
+  boolean wouldEndRefusal(QuotaCheck check) {
+    return refusals.wouldEndRefusal(check);
+  }
+
   /** Returns the stored estimates, unless those of {@code check} supersede them. */
   UsageTables applyCheck(QuotaCheck check) {
     Integer senderId = check.hasSenderId() ? check.getSenderId() : null;

@@ -64,6 +64,21 @@ final class QuotaRefusals {
     return estimateTimestampMillis > check.getEstimateTimestampMillis();
   }
 
+  /** Returns whether the result of {@code check} lacks a quota that is reached here. */
+  boolean wouldEndRefusal(QuotaCheck check) {
+    Map<String, Long> newBytesByPrefix = indexEstimates(check);
+    return check.hasExceededQuotas()
+        && settings.getView().quotaBytesByPrefix().entrySet().stream()
+            .anyMatch(quota ->
+                estimatedBytesByPrefix.getOrDefault(quota.getKey(), 0L) >= quota.getValue()
+                    && newBytesByPrefix.getOrDefault(quota.getKey(), 0L) < quota.getValue());
+  }
+
+  private static Map<String, Long> indexEstimates(QuotaCheck check) {
+    return UsageSums.indexStoredBytes(
+        check.hasEstimates() ? check.getEstimates() : check.getExceededQuotas());
+  }
+
   private boolean hasLease() {
     return clock.getNanoTime() - leaseEndNanos < 0;
   }
@@ -80,9 +95,7 @@ final class QuotaRefusals {
 
   void applyResult(QuotaCheck check) {
     exceededBytesByPrefix = UsageSums.indexStoredBytes(check.getExceededQuotas());
-    estimatedBytesByPrefix =
-        UsageSums.indexStoredBytes(
-            check.hasEstimates() ? check.getEstimates() : check.getExceededQuotas());
+    estimatedBytesByPrefix = indexEstimates(check);
     estimateTimestampMillis =
         check.hasEstimates() ? check.getEstimateTimestampMillis() : clock.getEpochMillis();
     renewLease();

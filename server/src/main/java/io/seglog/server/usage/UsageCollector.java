@@ -1,5 +1,6 @@
 package io.seglog.server.usage;
 
+import io.seglog.membership.BrokerRelay;
 import io.seglog.membership.Member;
 import io.seglog.protocol.MessageType;
 import io.seglog.protocol.RpcMethod;
@@ -34,10 +35,12 @@ final class UsageCollector {
 
   private final ControlLoop control;
   private final Executor worker;
+  private final BrokerRelay brokerRelay;
 
   UsageCollector(ControlLoop control, Executor worker) {
     this.control = control;
     this.worker = worker;
+    brokerRelay = new BrokerRelay(control.rpc(), control.membership());
   }
 
   /** Returns whether this broker knows the members and the shards that a collection needs. */
@@ -111,16 +114,13 @@ final class UsageCollector {
       callback.accept(listMissingSources(request));
       return;
     }
-    control
-        .rpc()
-        .call(
-            Endpoint.ofControlLoop(relay.info()),
-            COLLECT_USAGE,
-            request,
-            (request.getSourcesCount() == 1 ? 1 : 2) * LEVEL_TIMEOUT_NANOS,
-            result ->
-                callback.accept(
-                    result.isSuccess() ? result.getValue() : listMissingSources(request)));
+    brokerRelay.callBroker(
+        Endpoint.ofControlLoop(relay.info()),
+        COLLECT_USAGE,
+        request,
+        (request.getSourcesCount() == 1 ? 1 : 2) * LEVEL_TIMEOUT_NANOS,
+        (result, _) ->
+            callback.accept(result.isSuccess() ? result.getValue() : listMissingSources(request)));
   }
 
   private static UsageTables listMissingSources(CollectUsageRequest request) {

@@ -15,6 +15,7 @@ import io.seglog.protocol.message.UsageTables;
 import io.seglog.runtime.rpc.Endpoint;
 import io.seglog.runtime.rpc.RpcCall;
 import io.seglog.runtime.rpc.RpcNode;
+import io.seglog.runtime.rpc.SenderCheck;
 import io.seglog.security.Principal;
 import io.seglog.server.Broker;
 import io.seglog.server.ControlLoop;
@@ -83,11 +84,21 @@ public final class UsageServices {
     rpc.registerMethod(
         OperatorMethods.CHANGE_CLUSTER_SETTINGS,
         call -> settings.changeSettings(call.getRequest(), call.getChannel(), call::sendResult));
-    rpc.registerMethod(UsageCollector.COLLECT_USAGE, this::answerCollection);
+    rpc.registerMethod(UsageCollector.COLLECT_USAGE, this::handleCollection);
     membership
         .getSettingTable()
         .addListener(rpc.getEnvironment().eventLoop(), quotas::applySettings);
     quotas.applySettings();
+  }
+
+  /** A check that waited in a connection throughout a partition has an outdated result. */
+  private void handleCollection(RpcCall<CollectUsageRequest, UsageTables> call) {
+    if (quotas.wouldEndRefusal(call.getRequest().getQuotaCheck())) {
+      SenderCheck.confirmSender(
+          call.getChannel(), Result.forwardFailure(call::sendResult, _ -> answerCollection(call)));
+    } else {
+      answerCollection(call);
+    }
   }
 
   private void answerCollection(RpcCall<CollectUsageRequest, UsageTables> call) {

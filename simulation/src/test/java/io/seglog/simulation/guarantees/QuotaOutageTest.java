@@ -15,6 +15,7 @@ import io.seglog.protocol.message.ShardInfo;
 import io.seglog.protocol.message.TopicInfo;
 import io.seglog.simulation.cluster.SimulatedBroker;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -22,7 +23,9 @@ import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A storage quota holds while a measurement cannot reach every broker and shard. */
 class QuotaOutageTest {
@@ -123,6 +126,66 @@ class QuotaOutageTest {
   }
 
   @Test
+  void bothSidesOfPartitionUseAtMostOneAndAHalfOfTheRemainingSpace() {
+    int remainingCount = 100;
+    int overshootCount = 5 * RECORDS_PER_SECOND;
+    String minorityTopic = "team.active";
+    List<Integer> minorityIds =
+        partitionReplicasFromOtherBrokers(minorityTopic, QUOTA_RECORD_COUNT - remainingCount);
+    String majorityTopic = findTopicNameWithQuorum(minorityIds);
+    fixture.createTopic(majorityTopic);
+
+    appendForSeconds(List.of(minorityTopic, majorityTopic), 90);
+
+    int minorityCount = fixture.getRecordIds(minorityTopic).size();
+    int majorityCount = fixture.getRecordIds(majorityTopic).size();
+    assertThat(minorityCount).isBetween(45, remainingCount / 2 + overshootCount);
+    assertThat(majorityCount).isBetween(90, remainingCount + overshootCount);
+    fixture.simulator.getNetwork().healPartitions();
+    appendForSeconds(List.of(minorityTopic, majorityTopic), 30);
+    assertThat(fixture.getRecordIds(minorityTopic)).hasSize(minorityCount);
+    assertThat(fixture.getRecordIds(majorityTopic)).hasSize(majorityCount);
+  }
+
+  /**
+   * The quota is reached after 50 s, so the later cuts precede that by less than a relay's start.
+   */
+  @ParameterizedTest(name = "secondsBeforeCut={0}, maxOvershootSeconds={1}")
+  @CsvSource({"0, 5", "47, 9", "48, 9"})
+  void countsShardWhoseLeaderHasNoLinkToMeasuringBroker(
+      int secondsBeforeCut, int maxOvershootSeconds) {
+    SimulatedBroker first = fixture.cluster.getBrokers().getFirst();
+    String topic = createTopicWithQuotaOutside(first);
+    SimulatedBroker shardLeader = getShardLeader(topic);
+    appendForSeconds(List.of(topic), secondsBeforeCut);
+    fixture.blockLink(first, shardLeader);
+    fixture.blockLink(shardLeader, first);
+
+    appendForSeconds(List.of(topic), 120);
+
+    assertThat(fixture.getRecordIds(topic).size())
+        .isBetween(
+            QUOTA_RECORD_COUNT - 10, QUOTA_RECORD_COUNT + maxOvershootSeconds * RECORDS_PER_SECOND);
+    assertThat(fixture.appendFailures.getLast().getCode())
+        .isEqualTo(ErrorCode.STORAGE_QUOTA_EXCEEDED);
+  }
+
+  @Test
+  @ExpectedToFail("a segment that is sealed into an unmeasured shard counts as freed space")
+  void countsShardWhoseLeaderHasSlowLinkToMeasuringBroker() {
+    SimulatedBroker first = fixture.cluster.getBrokers().getFirst();
+    String topic = createTopicWithQuotaOutside(first);
+    // Only between these two does a round trip exceed the timeout of a measurement.
+    first.getMachine().setNetworkDelay(Duration.ofMillis(700));
+    getShardLeader(topic).getMachine().setNetworkDelay(Duration.ofMillis(100));
+
+    appendForSeconds(List.of(topic), 120);
+
+    assertThat(fixture.getRecordIds(topic).size())
+        .isLessThanOrEqualTo(QUOTA_RECORD_COUNT + 9 * RECORDS_PER_SECOND);
+  }
+
+  @Test
   void slowMeasuringBrokerStopsNoAppends() {
     fixture.createTopic("team.a");
     setQuotas(Map.of("team.", 100 * QUOTA_RECORD_COUNT));
@@ -215,8 +278,40 @@ class QuotaOutageTest {
     assertThat(fixture.sumCounter("replication_quota_refusals")).isZero();
   }
 
-  /** Stores {@code otherRecordCount} records in another topic of the team before the partition. */
-  private void partitionReplicasFromOtherBrokers(String topic, int otherRecordCount) {
+  /**
+   * Returns a topic whose shard and range have different leaders, neither of them {@code broker}.
+   */
+  private String createTopicWithQuotaOutside(SimulatedBroker broker) {
+    List<Integer> voterIds = findVoterIdsWithout(broker);
+    setQuotas(Map.of("team.", QUOTA_RECORD_COUNT));
+    for (int index = 0; ; index++) {
+      String topic = findTopicName("team." + index + ".", voterIds::equals);
+      fixture.createTopic(topic);
+      sendRecords(topic, 1);
+      int leaderId = lookUpRoute(topic).getLeaderId();
+      if (leaderId != broker.getId() && leaderId != getShardLeader(topic).getId()) {
+        return topic;
+      }
+    }
+  }
+
+  private SimulatedBroker getShardLeader(String topic) {
+    return getBroker(
+        requireNonNull(fixture.cluster.getShardMap().findShardByHash(TopicNames.hashName(topic)))
+            .getLeaderId());
+  }
+
+  private Route lookUpRoute(String topic) {
+    return fixture
+        .<TopicInfo>requireSuccess(callback -> fixture.admin.lookupTopic(topic, callback))
+        .getRoutes(0);
+  }
+
+  /**
+   * Stores {@code otherRecordCount} records in another topic of the team before the partition.
+   * Returns the broker ids of the minority.
+   */
+  private List<Integer> partitionReplicasFromOtherBrokers(String topic, int otherRecordCount) {
     fixture.<TopicInfo>requireSuccess(
         callback -> fixture.admin.createTopic(topic, 1, Map.of(), callback));
     fixture.createTopic("team.full");
@@ -224,14 +319,12 @@ class QuotaOutageTest {
     sendRecords("team.full", otherRecordCount);
     setQuotas(Map.of("team.", QUOTA_RECORD_COUNT));
     fixture.runSeconds(7);
-    Route route =
-        fixture
-            .<TopicInfo>requireSuccess(callback -> fixture.admin.lookupTopic(topic, callback))
-            .getRoutes(0);
-    partitionBrokers(broker ->
-        broker.getId() == route.getLeaderId()
-            || route.getFollowerIdsList().contains(broker.getId()));
+    Route route = lookUpRoute(topic);
+    List<Integer> replicaIds = new ArrayList<>(route.getFollowerIdsList());
+    replicaIds.add(route.getLeaderId());
+    partitionBrokers(broker -> replicaIds.contains(broker.getId()));
     fixture.runSeconds(20);
+    return replicaIds;
   }
 
   private void partitionBrokers(Predicate<SimulatedBroker> isInMinority) {
