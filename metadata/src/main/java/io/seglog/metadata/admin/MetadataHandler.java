@@ -53,7 +53,8 @@ public final class MetadataHandler {
             checkedAdmin.executeOperation(
                 operation.hasOrigin() ? operation.toBuilder().clearOrigin().build() : operation,
                 TIMEOUT_NANOS,
-                result -> call.sendResult(result.map(value -> addBrokers(value, membership))));
+                result ->
+                    call.sendResult(result.map(value -> addBrokers(operation, value, membership))));
     if (call.getRequest().hasCreateTopic()) {
       // While a broker of an earlier release runs, all attempts must keep the requested id.
       boolean derivesId =
@@ -95,8 +96,11 @@ public final class MetadataHandler {
     return request.toBuilder().setTopicId(topicId.toKey()).build();
   }
 
-  private static OperationResult addBrokers(OperationResult result, Membership membership) {
-    var brokerIds = new LinkedHashSet<Integer>();
+  private static OperationResult addBrokers(
+      Operation operation, OperationResult result, Membership membership) {
+    // The client may have the address or data_loop_count of a replaced broker, and the result of a
+    // lookup with the current known_version has no route that would name that broker.
+    var brokerIds = new LinkedHashSet<>(operation.getLookupTopic().getUnreachableBrokerIdsList());
     List<Route> routes =
         result.hasSegmentPage()
             ? List.of(result.getSegmentPage().getRoute())

@@ -5,6 +5,7 @@ import io.netty.buffer.Unpooled;
 import io.seglog.membership.Member;
 import io.seglog.protocol.BatchView;
 import io.seglog.protocol.ClientMethods;
+import io.seglog.protocol.MessageType;
 import io.seglog.protocol.RangeId;
 import io.seglog.protocol.Result;
 import io.seglog.protocol.SegmentId;
@@ -225,8 +226,14 @@ public final class RangeReadService implements RangeReader {
 
   private void handleFindOffset(RpcCall<FindOffsetRequest, FindOffsetResponse> call) {
     FindOffsetRequest request = call.getRequest();
+    RangeId rangeId = RangeId.fromKey(request.getRange());
+    if (!context.ownsRange(rangeId) && call.getChannel().getPeerBroker() == null) {
+      // The client has the data_loop_count of a replaced broker. Brokers learn it from gossip.
+      call.getChannel()
+          .sendMessage(MessageType.BROKER_INFO, context.membership().getLocalMember().info());
+    }
     leaders.loadRange(
-        RangeId.fromKey(request.getRange()),
+        rangeId,
         Result.forwardFailure(
             call::sendResult,
             range -> findOffset(range, request.getTimestamp(), call::sendResult)));

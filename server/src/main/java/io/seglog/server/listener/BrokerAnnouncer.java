@@ -4,6 +4,7 @@ import io.seglog.membership.Member;
 import io.seglog.membership.Membership;
 import io.seglog.protocol.MessageType;
 import io.seglog.protocol.message.BrokerInfo;
+import io.seglog.protocol.message.ErrorCode;
 import io.seglog.protocol.message.Failure;
 import io.seglog.protocol.message.Route;
 import io.seglog.runtime.rpc.RpcChannel;
@@ -30,6 +31,10 @@ final class BrokerAnnouncer {
   void announceBrokers(Failure failure) {
     if (failure.hasRoute()) {
       announceBrokers(failure.getRoute());
+    } else if (failure.getCode() == ErrorCode.NOT_LEADER) {
+      // The client may have selected this loop by the data_loop_count of a replaced broker. An
+      // earlier announcement does not suffice, because a lagging broker's lookup can overwrite it.
+      channel.sendMessage(MessageType.BROKER_INFO, membership.getLocalMember().info());
     }
   }
 
