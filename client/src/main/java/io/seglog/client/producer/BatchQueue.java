@@ -51,6 +51,14 @@ abstract class BatchQueue extends ExpiryMonitor.RecordQueue {
     batchCount++;
   }
 
+  final void addFirstBatch(PendingBatch batch) {
+    batch.next = firstBatch;
+    firstBatch = batch;
+    if (batchCount++ == 0) {
+      lastBatch = batch;
+    }
+  }
+
   final PendingBatch removeFirstBatch() {
     PendingBatch batch = getFirstBatch();
     firstBatch = batch.next;

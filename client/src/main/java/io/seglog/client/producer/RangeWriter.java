@@ -7,6 +7,7 @@ import io.seglog.protocol.message.Failure;
 import io.seglog.protocol.message.Route;
 import io.seglog.runtime.Cancellable;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
@@ -258,6 +259,13 @@ final class RangeWriter extends BatchQueue {
           discardFirstBatch(failure);
         }
       }
+      case INVALID_BATCH -> {
+        if (!failure.getInvalidRecordBitmap().isEmpty() && canSplitFirstBatch()) {
+          discardInvalidRecords(failure);
+        } else {
+          discardFirstBatch(failure);
+        }
+      }
       default -> {
         if (Failures.isRetryable(failure)) {
           scheduleRetry(failure);
@@ -297,6 +305,27 @@ final class RangeWriter extends BatchQueue {
     List<PendingRecord> records = new ArrayList<>();
     removeBatches(failure, records);
     records.forEach(record -> appendRecord(record, maxBatchBytes));
+    resumeSending();
+  }
+
+  /** Fails the records of the first batch that {@code failure} names, and resends the others. */
+  private void discardInvalidRecords(Failure failure) {
+    BitSet invalidIndexes = BitSet.valueOf(failure.getInvalidRecordBitmap().asReadOnlyByteBuffer());
+    List<PendingRecord> records = new ArrayList<>();
+    removeFirstBatch().extractRecords(records);
+    PendingBatch validBatch = null;
+    for (int index = 0; index < records.size(); index++) {
+      PendingRecord record = records.get(index);
+      if (invalidIndexes.get(index)) {
+        context.tracker().failRecords(record, failure);
+      } else if (validBatch == null) {
+        validBatch = new PendingBatch(this, record);
+        addFirstBatch(validBatch);
+      } else {
+        validBatch.appendRecord(record);
+      }
+    }
+    restartSequence(failure);
     resumeSending();
   }
 

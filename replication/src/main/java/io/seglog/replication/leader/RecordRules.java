@@ -1,5 +1,6 @@
 package io.seglog.replication.leader;
 
+import com.google.protobuf.ByteString;
 import io.seglog.metadata.operation.TopicConfigs;
 import io.seglog.protocol.BatchView;
 import io.seglog.protocol.Failures;
@@ -9,6 +10,7 @@ import io.seglog.protocol.message.TopicConfig;
 import io.seglog.protocol.record.RecordCursor;
 import io.seglog.replication.AppendListener;
 import io.seglog.runtime.Clock;
+import java.util.BitSet;
 import org.jspecify.annotations.Nullable;
 
 /** What a topic's config requires of keys and timestamps. Most topics have no instance. */
@@ -20,7 +22,7 @@ record RecordRules(TopicConfig config, Clock clock) {
     return TopicConfigs.hasRecordRules(config) ? new RecordRules(config, clock) : null;
   }
 
-  /** Returns why a validated batch must be refused, or null. */
+  /** Returns why a validated batch must be refused, and for which of its records, or null. */
   @Nullable Failure checkRecords(BatchView batch) {
     boolean checksTimestamps =
         !config.getLogAppendTime()
@@ -29,23 +31,37 @@ record RecordRules(TopicConfig config, Clock clock) {
       return null;
     }
     long nowMillis = clock.getEpochMillis();
+    var keylessIndexes = new BitSet(0);
+    var invalidTimestampIndexes = new BitSet(0);
+    long invalidTimestamp = NO_TIMESTAMP;
     try (var cursor = new RecordCursor()) {
       cursor.openBatch(batch);
-      while (cursor.nextRecord()) {
+      for (int index = 0; cursor.nextRecord(); index++) {
         if (config.hasCompaction() && cursor.getKeySizeBytes() < 0) {
-          return Failures.create(
-              ErrorCode.INVALID_BATCH,
-              "a record has no key, which cleanup.policy=compact requires");
-        }
-        if (checksTimestamps && !isTimestampAllowed(cursor.getCreateTimestamp(), nowMillis)) {
-          return Failures.create(
-              ErrorCode.INVALID_BATCH,
-              "timestamp=%d is further from the leader's time=%d than message.timestamp.before.max.ms or message.timestamp.after.max.ms allows"
-                  .formatted(cursor.getCreateTimestamp(), nowMillis));
+          keylessIndexes.set(index);
+        } else if (checksTimestamps
+            && !isTimestampAllowed(cursor.getCreateTimestamp(), nowMillis)) {
+          invalidTimestampIndexes.set(index);
+          invalidTimestamp = cursor.getCreateTimestamp();
         }
       }
     }
-    return null;
+    if (!keylessIndexes.isEmpty()) {
+      return createRefusal(
+          keylessIndexes, "a record has no key, which cleanup.policy=compact requires");
+    }
+    return invalidTimestampIndexes.isEmpty()
+        ? null
+        : createRefusal(
+            invalidTimestampIndexes,
+            "a record's timestamp is further from the leader's time=%d than message.timestamp.before.max.ms or message.timestamp.after.max.ms allows; the last such record of the batch has timestamp=%d"
+                .formatted(nowMillis, invalidTimestamp));
+  }
+
+  private static Failure createRefusal(BitSet recordIndexes, String message) {
+    return Failures.create(ErrorCode.INVALID_BATCH, message).toBuilder()
+        .setInvalidRecordBitmap(ByteString.copyFrom(recordIndexes.toByteArray()))
+        .build();
   }
 
   /** Applies {@code LogAppendTime}, if it is set, to a batch that is about to be stored. */
