@@ -33,9 +33,11 @@ import io.seglog.runtime.rpc.RpcNode;
 import io.seglog.runtime.simulated.SimulatedMachine;
 import io.seglog.runtime.simulated.Simulator;
 import java.io.IOException;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.BiConsumer;
+import java.util.function.BiFunction;
 import java.util.function.Consumer;
 
 /**
@@ -115,6 +117,9 @@ final class ScriptedCluster {
 
   /** May modify the batches that a broker is about to return for a read. */
   BiConsumer<Integer, ByteBuf> readScript = (_, _) -> {};
+
+  /** Returns the delay of a read's response from its broker id and size in bytes. */
+  BiFunction<Integer, Integer, Duration> readDelayScript = (_, _) -> Duration.ZERO;
 
   int lookupCount;
   int maxBatchBytes = 1 << 20;
@@ -254,7 +259,13 @@ final class ScriptedCluster {
     }
     readBrokerIds.add(brokerId);
     readScript.accept(brokerId, response);
-    call.sendResponse(Empty.getDefaultInstance(), response);
+    Duration delay = readDelayScript.apply(brokerId, response.readableBytes());
+    Runnable reply = () -> call.sendResponse(Empty.getDefaultInstance(), response);
+    if (delay.isZero()) {
+      reply.run();
+    } else {
+      call.getChannel().getEventLoop().schedule(delay.toNanos(), reply);
+    }
   }
 
   /** Treats every stored record as sealed, and pushes nothing. */

@@ -38,11 +38,11 @@ import org.jspecify.annotations.Nullable;
  */
 final class CatchUpReader implements Cancellable {
   static final int PIPELINE_DEPTH = 4;
+  static final long READ_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(10);
 
   private static final int PAGE_SEGMENT_COUNT = 64;
   private static final int MIN_SURPLUS_BYTES = 4 << 10;
   private static final long LIST_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(5);
-  private static final long READ_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(10);
 
   /** The offsets {@code [startOffset, endOffset)} of one segment. */
   private static final class Interval {
@@ -138,7 +138,7 @@ final class CatchUpReader implements Cancellable {
     context.flowControl().reserveReadBytes(maxBytes);
     advanceRequestedEnd(interval.endOffset);
     requestMoreReads();
-    sendRead(interval);
+    sendRead(interval, maxBytes);
   }
 
   @Override
@@ -209,14 +209,26 @@ final class CatchUpReader implements Cancellable {
   }
 
   private void requestMoreReads() {
-    if (!segments.isEmpty() && intervals.size() < PIPELINE_DEPTH) {
+    if (!segments.isEmpty() && intervals.size() < PIPELINE_DEPTH && !mayOverlapLastRead()) {
       context.flowControl().requestRead(this);
     } else {
       context.flowControl().cancelRequest(this);
     }
   }
 
-  private void sendRead(Interval interval) {
+  /** Responses hold whole batches, so short reads of one segment would return the same ones. */
+  private boolean mayOverlapLastRead() {
+    Interval last = intervals.peekLast();
+    return last != null
+        && last.endOffset < last.segment.getEndOffset()
+        && context.flowControl().areReadsShortened();
+  }
+
+  private void resendRead(Interval interval) {
+    sendRead(interval, context.flowControl().limitReadBytes(interval.maxBytes));
+  }
+
+  private void sendRead(Interval interval, int maxBytes) {
     var segmentId = new SegmentId(route.getRangeId(), interval.segment.getEpoch());
     var request =
         ReadSegmentRequest.newBuilder()
@@ -224,18 +236,22 @@ final class CatchUpReader implements Cancellable {
             .setOffset(
                 Math.clamp(
                     assignment.getNextOffset(), interval.startOffset, interval.endOffset - 1))
-            .setMaxBytes(interval.maxBytes)
+            .setMaxBytes(maxBytes)
             .build();
     for (int brokerId : interval.brokerIds) {
       BrokerLink link = route.findAvailableLink(context.client().getCallLinks(), brokerId);
       if (link != null) {
         interval.brokerId = brokerId;
         interval.requestedOffset = request.getOffset();
+        ReadWindow.Read read = context.flowControl().beginRead(maxBytes);
         link.call(
             ClientMethods.READ_SEGMENT,
             request,
             READ_TIMEOUT_NANOS,
-            (result, batches) -> handleRead(interval, result, batches));
+            (result, batches) -> {
+              context.flowControl().endRead(read, result);
+              handleRead(interval, result, batches);
+            });
         return;
       }
     }
@@ -286,7 +302,7 @@ final class CatchUpReader implements Cancellable {
     } else if (failure != null || assignment.getNextOffset() <= interval.requestedOffset) {
       readFromNextReplica(interval);
     } else {
-      sendRead(interval);
+      resendRead(interval);
     }
     return false;
   }
@@ -303,6 +319,6 @@ final class CatchUpReader implements Cancellable {
   private void readFromNextReplica(Interval interval) {
     context.replicaFailoverCount().increment();
     interval.brokerIds.remove(Integer.valueOf(interval.brokerId));
-    sendRead(interval);
+    resendRead(interval);
   }
 }

@@ -25,7 +25,7 @@ public final class ConsumerCore implements AutoCloseable {
   public ConsumerCore(ClientContext client, ConsumerConfig config, RecordHandler defaultHandler) {
     this.defaultHandler = defaultHandler;
     Environment environment = client.getEnvironment();
-    var flowControl = new FlowControl(environment.eventLoop(), config);
+    var flowControl = new FlowControl(environment, config);
     context =
         new ConsumerContext(
             client,

@@ -1,6 +1,7 @@
 package io.seglog.client.consumer;
 
-import io.seglog.runtime.EventLoop;
+import io.seglog.protocol.Result;
+import io.seglog.runtime.Environment;
 import io.seglog.runtime.loop.CoalescedTask;
 import java.util.LinkedHashSet;
 import java.util.Set;
@@ -12,15 +13,17 @@ final class FlowControl {
   private static final int MAX_READ_BYTES = 1 << 20;
 
   private final int bufferBytes;
+  private final ReadWindow readWindow;
   private final CoalescedTask readTask;
   private final Set<CatchUpReader> waitingReaders = new LinkedHashSet<>();
   private long reservedReadBytes;
   private int connectedLinkCount;
   private boolean paused;
 
-  FlowControl(EventLoop eventLoop, ConsumerConfig config) {
+  FlowControl(Environment environment, ConsumerConfig config) {
     bufferBytes = config.bufferBytes();
-    readTask = new CoalescedTask(eventLoop, this::startReads);
+    readWindow = new ReadWindow(environment.clock(), bufferBytes);
+    readTask = new CoalescedTask(environment.eventLoop(), this::startReads);
   }
 
   void setPaused(boolean paused) {
@@ -48,10 +51,30 @@ final class FlowControl {
   }
 
   int getMaxReadBytes() {
-    return Math.min(MAX_READ_BYTES, bufferBytes / CatchUpReader.PIPELINE_DEPTH);
+    return (int) Math.min(getFullReadBytes(), readWindow.getWindowBytes());
   }
 
-  /** Lets {@code reader} start one read when memory is free. Readers take turns. */
+  /** Returns whether the window, and not {@code bufferBytes}, limits the size of a read. */
+  boolean areReadsShortened() {
+    return readWindow.getWindowBytes() < getFullReadBytes();
+  }
+
+  /** See {@link ReadWindow#limitReadBytes}. */
+  int limitReadBytes(int maxBytes) {
+    return readWindow.limitReadBytes(maxBytes);
+  }
+
+  ReadWindow.Read beginRead(int maxBytes) {
+    return readWindow.beginRead(maxBytes);
+  }
+
+  /** Call this also for a cancelled reader, whose responses use the network all the same. */
+  void endRead(ReadWindow.Read read, Result<?> result) {
+    readWindow.endRead(read, result);
+    readTask.requestRun();
+  }
+
+  /** Lets {@code reader} start one read when memory and the window allow. Readers take turns. */
   void requestRead(CatchUpReader reader) {
     waitingReaders.add(reader);
     readTask.requestRun();
@@ -70,8 +93,15 @@ final class FlowControl {
     reservedReadBytes += sizeBytes;
   }
 
+  private int getFullReadBytes() {
+    return Math.min(MAX_READ_BYTES, bufferBytes / CatchUpReader.PIPELINE_DEPTH);
+  }
+
   private void startReads() {
-    while (!paused && reservedReadBytes < bufferBytes && !waitingReaders.isEmpty()) {
+    while (!paused
+        && reservedReadBytes < bufferBytes
+        && !readWindow.isFull()
+        && !waitingReaders.isEmpty()) {
       CatchUpReader reader = waitingReaders.iterator().next();
       waitingReaders.remove(reader);
       reader.startRead();
