@@ -55,6 +55,7 @@ public final class AdminCore {
   private final Environment environment;
   private final ControlClient control;
   private final BrokerClock brokerClock;
+  private final SharedLookups rangeLookups;
   private final long timeoutNanos;
 
   /** Lets concurrent offset requests for one topic share a lookup. */
@@ -65,6 +66,7 @@ public final class AdminCore {
     environment = context.getEnvironment();
     control = context.getControlClient();
     brokerClock = new BrokerClock(context);
+    rangeLookups = new SharedLookups(environment.eventLoop(), this::lookupTopic);
     timeoutNanos = context.getConfig().timeout().toNanos();
   }
 
@@ -91,6 +93,8 @@ public final class AdminCore {
   }
 
   public void deleteTopic(TopicId topicId, Consumer<Result<Empty>> callback) {
+    // An earlier call whose lookup followed this delete could find a recreated topic.
+    rangeLookups.flushLookups();
     var request =
         DeleteTopic.newBuilder()
             .setTopicId(topicId.toKey())
@@ -141,14 +145,11 @@ public final class AdminCore {
   }
 
   public void trimRange(TopicRange range, long startOffset, Consumer<Result<Long>> callback) {
-    resolveTopic(
-        range.topic(),
+    resolveRange(
+        range,
         callback,
-        topic -> {
-          var request =
-              TrimRange.newBuilder()
-                  .setRange(createRangeKey(topic, range))
-                  .setStartOffset(startOffset);
+        rangeKey -> {
+          var request = TrimRange.newBuilder().setRange(rangeKey).setStartOffset(startOffset);
           executeOperation(
               Operation.newBuilder().setTrimRange(request),
               OperationResult::getStartOffset,
@@ -286,15 +287,10 @@ public final class AdminCore {
   }
 
   public void sealUncleanly(TopicRange range, Consumer<Result<Empty>> callback) {
-    resolveTopic(
-        range.topic(),
+    resolveRange(
+        range,
         callback,
-        topic ->
-            control.call(
-                OperatorMethods.SEAL_UNCLEANLY,
-                createRangeKey(topic, range),
-                timeoutNanos,
-                callback));
+        rangeKey -> control.call(OperatorMethods.SEAL_UNCLEANLY, rangeKey, timeoutNanos, callback));
   }
 
   public void initializeCluster(
@@ -344,6 +340,14 @@ public final class AdminCore {
   private <T> void resolveTopic(
       String name, Consumer<Result<T>> callback, Consumer<TopicInfo> nextStep) {
     lookupTopic(name, Result.forwardFailure(callback, nextStep));
+  }
+
+  /** As {@link #resolveTopic}, but concurrent calls for one topic share lookups. */
+  private <T> void resolveRange(
+      TopicRange range, Consumer<Result<T>> callback, Consumer<RangeKey> nextStep) {
+    rangeLookups.lookUpTopic(
+        range.topic(),
+        Result.forwardFailure(callback, topic -> nextStep.accept(createRangeKey(topic, range))));
   }
 
   private void findOffsetUntil(
