@@ -147,6 +147,7 @@ final class BrokerStartup {
             control.membership().getShardMap(),
             context.isNewStorage());
     control.membership().setStorageCopyListener(audit::restartAudits);
+    control.membership().setRefutationListener(audit::requestEarlyAudit);
     OperatorServices.startServices(broker);
     UsageServices.startServices(broker);
     LoadBalancer.startBalancing(broker);

@@ -28,7 +28,7 @@ import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Compares a broker's stores with the shards in both directions, after a restart and then
+ * Compares a broker's stores with the shards in both directions, after a restart or a rejoin, and
  * periodically. A store may hold replicas whose deletion it missed, and an old disk lacks replicas
  * that it is listed for. Each shard gets one digest, and lists its segments only if its own
  * differs. Runs on the first data loop.
@@ -55,6 +55,12 @@ public final class InventoryAudit {
 
   private static final int INTERVAL_GROWTH_FACTOR = 8;
 
+  /**
+   * Lets gossip tell all shard leaders of a rejoin first, and limits the audits of a broker that is
+   * suspected repeatedly.
+   */
+  private static final long EARLY_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(40);
+
   private final List<ReplicaMaintenance> loops;
   private final Set<Integer> auditedShardIds = new HashSet<>();
   private final List<LoopInventory> inventories;
@@ -76,6 +82,8 @@ public final class InventoryAudit {
 
   private boolean isQueueIdle = true;
   private long nextIntervalNanos;
+  private long auditDueNanos;
+  private boolean isEarlyAuditRequested;
 
   private InventoryAudit(List<ReplicaMaintenance> loops, ShardMap shardMap) {
     this.loops = loops;
@@ -120,13 +128,37 @@ public final class InventoryAudit {
     });
   }
 
+  /**
+   * Audits soon, because this broker was unreachable and deletion notices are sent only once. An
+   * audit that is running or about to start may precede the last lost notice, so another follows
+   * it. Thread-safe.
+   */
+  public void requestEarlyAudit() {
+    eventLoop.execute(() -> {
+      isEarlyAuditRequested = true;
+      if (auditTimer != null && auditDueNanos - getNanoTime() > EARLY_INTERVAL_NANOS) {
+        auditTimer.cancel();
+        scheduleAudit();
+      }
+    });
+  }
+
   private void scheduleAudit() {
-    long delayNanos = nextIntervalNanos;
-    nextIntervalNanos =
-        Math.min(intervalNanos / INTERVAL_GROWTH_FACTOR, delayNanos) * INTERVAL_GROWTH_FACTOR;
-    auditTimer =
-        eventLoop.schedule(
-            context.environment().random().nextLong(delayNanos / 2, delayNanos), this::startAudit);
+    long maxDelayNanos = nextIntervalNanos;
+    if (isEarlyAuditRequested && maxDelayNanos > EARLY_INTERVAL_NANOS) {
+      maxDelayNanos = EARLY_INTERVAL_NANOS;
+    } else {
+      nextIntervalNanos =
+          Math.min(intervalNanos / INTERVAL_GROWTH_FACTOR, maxDelayNanos) * INTERVAL_GROWTH_FACTOR;
+    }
+    isEarlyAuditRequested = false;
+    long delayNanos = context.environment().random().nextLong(maxDelayNanos / 2, maxDelayNanos);
+    auditDueNanos = getNanoTime() + delayNanos;
+    auditTimer = eventLoop.schedule(delayNanos, this::startAudit);
+  }
+
+  private long getNanoTime() {
+    return context.environment().clock().getNanoTime();
   }
 
   private void startAudit() {

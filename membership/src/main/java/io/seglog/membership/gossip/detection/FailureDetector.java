@@ -64,6 +64,7 @@ public final class FailureDetector {
   private final LongAdder probeTimeoutCount;
   private final LongAdder refusalCount;
   private final LongAdder refutationCount;
+  private Runnable refutationListener = () -> {};
 
   public FailureDetector(
       LocalMember local,
@@ -161,10 +162,15 @@ public final class FailureDetector {
     }
   }
 
+  public void setRefutationListener(Runnable listener) {
+    refutationListener = listener;
+  }
+
   public void refuteSuspicion(long version) {
     if (local.supersedeVersion(version)) {
       refutationCount.increment();
       health.recordDelay();
+      refutationListener.run();
     }
   }
 
