@@ -46,7 +46,7 @@ public final class MaintenanceSettings {
           "1h",
           "1s",
           "Pause between comparisons of all stored replicas with the shards. One also follows each"
-              + " restart.");
+              + " restart, and each time that gossip has suspected the broker.");
 
   public static final List<Setting<?>> ALL =
       List.of(
