@@ -295,12 +295,12 @@ public final class GroupStateMachine {
 
   /**
    * A KIP-848 join converts a classic group, for which the library needs the members' chosen
-   * protocol, and assignments without user data. Only a stable group can be reloaded from its
-   * record.
+   * protocol, and assignments without user data or repeated topics. Only a stable group can be
+   * reloaded from its record.
    */
   private void prepareConversion() {
     Optional<CoordinatorRecord> convertibleRecord =
-        log.findClassicRecord(group).flatMap(StickyAssignments::removeUserData);
+        log.findClassicRecord(group).flatMap(StickyAssignments::normalizeRecord);
     if (hasClassicState(ClassicGroupState.PREPARING_REBALANCE)
         || (convertibleRecord.isPresent()
             && hasClassicState(ClassicGroupState.COMPLETING_REBALANCE))) {

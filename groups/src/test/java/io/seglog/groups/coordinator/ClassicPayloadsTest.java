@@ -9,6 +9,7 @@ import java.util.Set;
 import org.apache.kafka.clients.consumer.ConsumerPartitionAssignor.Assignment;
 import org.apache.kafka.clients.consumer.internals.ConsumerProtocol;
 import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.message.ConsumerProtocolAssignment;
 import org.apache.kafka.common.utils.Utils;
 import org.junit.jupiter.api.Test;
 
@@ -29,6 +30,22 @@ class ClassicPayloadsTest {
             ClassicPayloads.listTopics(
                 "consumer", MALFORMED, ClassicPayloads.removeTopics(payload, Set.of("a"), false)))
         .containsExactly("b");
+  }
+
+  @Test
+  void removesEveryEntryOfRepeatedTopic() {
+    var assignment = new ConsumerProtocolAssignment();
+    for (String topic : List.of("a", "b", "a", "b")) {
+      assignment
+          .assignedPartitions()
+          .add(new ConsumerProtocolAssignment.TopicPartition().setTopic(topic));
+    }
+    byte[] payload = Utils.toArray(ConsumerProtocol.serializeAssignment(assignment, (short) 0));
+
+    assertThat(
+            ClassicPayloads.listTopics(
+                "consumer", MALFORMED, ClassicPayloads.removeTopics(payload, Set.of("a"), false)))
+        .containsExactly("b", "b");
   }
 
   @Test

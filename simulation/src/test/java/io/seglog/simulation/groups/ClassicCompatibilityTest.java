@@ -15,6 +15,7 @@ import org.apache.kafka.clients.consumer.internals.ConsumerProtocol;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.message.ApiVersionsRequestData;
 import org.apache.kafka.common.message.ApiVersionsResponseData;
+import org.apache.kafka.common.message.ConsumerProtocolAssignment;
 import org.apache.kafka.common.protocol.ApiKeys;
 import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.common.utils.Utils;
@@ -61,6 +62,37 @@ class ClassicCompatibilityTest {
     classicMember.joinGroup();
     classicMember.syncGroup(new byte[0]);
     nativeMember.awaitRangeCount(1);
+  }
+
+  /** librdkafka starts a new entry whenever the topic changes in its list of partitions. */
+  @ParameterizedTest
+  @ValueSource(strings = {"cooperative-sticky", "roundrobin"})
+  void keepsOwnerOfRepeatedTopicEntriesAtConversion(String protocolName) {
+    cluster.createTopic(TOPIC, 4);
+    var classicMember = new ClassicMember(cluster, "librdkafka", TOPIC);
+    classicMember.protocolName = protocolName;
+    classicMember.joinGroup();
+    var assignment = new ConsumerProtocolAssignment();
+    for (List<Integer> indexes : List.of(List.of(0, 2, 3), List.of(1))) {
+      assignment
+          .assignedPartitions()
+          .add(
+              new ConsumerProtocolAssignment.TopicPartition()
+                  .setTopic(TOPIC)
+                  .setPartitions(indexes));
+    }
+    classicMember.syncGroup(
+        Utils.toArray(ConsumerProtocol.serializeAssignment(assignment, (short) 0)));
+
+    TestMember nativeMember = cluster.addMember(TOPIC);
+    cluster.simulator.runFor(Duration.ofSeconds(3));
+
+    assertThat(nativeMember.refusal).isNull();
+    assertThat(nativeMember.getRanges()).as("ranges before their revocation").isEmpty();
+    assertThat(classicMember.sendHeartbeat()).isEqualTo(Errors.REBALANCE_IN_PROGRESS);
+    classicMember.joinGroup();
+    classicMember.syncGroup(new byte[0]);
+    nativeMember.awaitRangeCount(2);
   }
 
   /** sarama 1.22 commits with version 1 unless {@code Consumer.Offsets.Retention} is set. */
