@@ -1,6 +1,6 @@
 # A librdkafka member skipped the first records of a topic that was absent for over a minute
 
-**Status:** fixed while the group keeps a member.
+**Status:** fixed.
 
 **Found by:** the model-run check of the fixes.
 
@@ -14,6 +14,6 @@
 **Failed attempts:** None was built. Keeping the topic tracked was rejected: a group with a pattern would look up each deleted topic every 5 s, for ever.
 
 **Cost:** A group keeps its latest 1,000 marks, of 384 bytes each. A member that subscribes to such a name much later also starts at the first record. A group without
-members for a minute is discarded with its marks. In one run, KafkaJS and sarama members of a single topic skipped a record after an absence of 75 s; that was not traced or rerun.
+members for a minute was discarded with its marks, which is [another bug](recheck10-idle-group-skips-recreated-topic.md).
 
 **Test:** `GroupTopicChangeTest.startsMemberAtFirstRecordOfTopicThatItOmittedWhileAbsent` failed without the fix.

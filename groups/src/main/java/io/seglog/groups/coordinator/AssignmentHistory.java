@@ -85,6 +85,11 @@ final class AssignmentHistory {
     return topicIdsByName.containsKey(name);
   }
 
+  /** Returns a view of the names for which {@link #containsTopic} holds. */
+  Set<String> getTopicNames() {
+    return topicIdsByName.keySet();
+  }
+
   /** Returns whether the member was last assigned a predecessor of {@code topic}. */
   boolean containsPredecessor(AssignableTopic topic) {
     return !topicIdsByName.getOrDefault(topic.name(), topic.id()).equals(topic.id());

@@ -166,6 +166,7 @@ public final class ClassicMembership {
       LeaveGroupRequestData request,
       Consumer<LeaveGroupResponseData> callback) {
     LeaveGroupResponseData response = group.getStateMachine().applyClassicLeave(client, request);
+    group.removeDepartedMembers();
     group.getTopics().flushAvailableSessions(() -> callback.accept(response));
   }
 

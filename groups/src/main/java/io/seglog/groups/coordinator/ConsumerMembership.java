@@ -57,7 +57,10 @@ public record ConsumerMembership(HostedGroup group) {
   private ConsumerGroupHeartbeatResponseData applyHeartbeat(
       MemberClient client, ConsumerGroupHeartbeatRequestData request) {
     if (request.memberEpoch() < GroupMethods.JOIN_EPOCH) {
-      return group.getStateMachine().applyHeartbeat(client, request);
+      ConsumerGroupHeartbeatResponseData response =
+          group.getStateMachine().applyHeartbeat(client, request);
+      group.removeDepartedMembers();
+      return response;
     }
     if (request.memberEpoch() == GroupMethods.JOIN_EPOCH) {
       group.getClassicMembership().checkConvertible();

@@ -26,6 +26,7 @@ record CoordinatorContext(
     long rejoinTimeoutNanos,
     MemoryAccount memory,
     CommitOrderCache commitOrders,
+    RestartMarkCache restartMarkCache,
     LongAdder committedOffsetCount,
     LongAdder refusedCommitCount,
     LongAdder fencedGroupCount,
@@ -46,6 +47,7 @@ record CoordinatorContext(
         settings.getValue(GroupSettings.SESSION_TIMEOUT) / 2 * 3,
         memory,
         new CommitOrderCache(memory.getLimitBytes() / 16),
+        new RestartMarkCache(memory.getLimitBytes() / 16),
         metrics.registerCounter(
             "group_committed_offsets", "Range offsets in acknowledged commits."),
         metrics.registerCounter(

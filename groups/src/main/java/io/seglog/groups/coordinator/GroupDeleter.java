@@ -112,6 +112,9 @@ final class GroupDeleter {
         ticket,
         result -> {
           deletingNames.remove(name);
+          if (result.isSuccess()) {
+            context.restartMarkCache().removeMarks(name);
+          }
           callback.accept(
               result.flatMap(hadOffsets ->
                   wasListed || hadOffsets

@@ -95,6 +95,14 @@ final class GroupMembers {
       this.memory = memory;
     }
 
+    /** Returns the topics that the member may have been assigned as a Kafka client. */
+    private Set<String> getKafkaTopics() {
+      if (assignmentHistory != null) {
+        return assignmentHistory.getTopicNames();
+      }
+      return hasClassicAssignment ? subscription.topics() : Set.of();
+    }
+
     /**
      * Records the refusal of a member that has a position in a deleted topic, and returns its
      * error. The member must not retry it, because it cannot release the topic meanwhile.
@@ -163,6 +171,11 @@ final class GroupMembers {
 
   void setSubscription(String memberId, Subscription subscription) {
     MemberState member = getMember(memberId);
+    if (member.assignmentHistory == null) {
+      member.getKafkaTopics().stream()
+          .filter(name -> !subscription.topics().contains(name))
+          .forEach(group.getTopics()::recordDeparture);
+    }
     member.subscription = subscription;
     member.memory.setSizeBytes(subscription.sizeBytes());
     subscription.topics().forEach(group.getTopics()::trackTopic);
@@ -178,14 +191,12 @@ final class GroupMembers {
     }
   }
 
-  /** Returns whether a current Kafka member may have been assigned the topic {@code name}. */
+  /**
+   * Returns whether a Kafka member may have been assigned the topic {@code name}. An expired one
+   * counts until {@link #retainMembers} records its departure.
+   */
   boolean hasKafkaReader(String name) {
-    return GroupDescriptions.listMemberIds(group.getStateMachine()).stream()
-        .flatMap(memberId -> findMember(memberId).stream())
-        .anyMatch(member ->
-            member.assignmentHistory == null
-                ? member.hasClassicAssignment && member.subscription.topics().contains(name)
-                : member.assignmentHistory.containsTopic(name));
+    return membersById.values().stream().anyMatch(member -> member.getKafkaTopics().contains(name));
   }
 
   List<String> listFencedMemberIds() {
@@ -198,7 +209,9 @@ final class GroupMembers {
   void retainMembers(Set<String> memberIds) {
     for (String memberId : List.copyOf(membersById.keySet())) {
       if (!memberIds.contains(memberId)) {
-        requireNonNull(membersById.remove(memberId)).memory.close();
+        MemberState member = requireNonNull(membersById.remove(memberId));
+        member.memory.close();
+        member.getKafkaTopics().forEach(group.getTopics()::recordDeparture);
       }
     }
   }

@@ -129,6 +129,7 @@ final class GroupTable {
         .ifPresent(release::setSnapshot);
     hosted.ifPresent(HostedGroup::discardGroup);
     if (release.hasSnapshot()) {
+      context.restartMarkCache().removeMarks(name);
       nextHoldersByName.put(name, coordinator);
       context
           .getEventLoop()

@@ -44,6 +44,7 @@ final class GroupTopics {
     this.context = context;
     this.group = group;
     restartMarks = new RestartMarks(group.getMemory().openChild(0));
+    context.restartMarkCache().takeMarks(group.getName()).forEach(restartMarks::addMark);
   }
 
   /** Returns the least memory that tracking {@code names} adds. */
@@ -89,6 +90,14 @@ final class GroupTopics {
       callback.accept(Result.DONE);
     } else {
       topic.awaitCommits(callback);
+    }
+  }
+
+  /** As {@link TrackedTopic#recordDeparture}, for a topic that may not be tracked. */
+  void recordDeparture(String name) {
+    TrackedTopic topic = topicsByName.get(name);
+    if (topic != null) {
+      topic.recordDeparture();
     }
   }
 
@@ -180,9 +189,7 @@ final class GroupTopics {
         topic.refreshTopic();
       } else {
         topicsByName.remove(name);
-        if (topic.startsAtFirstRecord()) {
-          restartMarks.addMark(name, topic.getRestartTickCount());
-        }
+        retainMark(topic);
         topic.closeAsUnused();
         group.getStateMachine().setTopic(name, null);
       }
@@ -231,6 +238,7 @@ final class GroupTopics {
   void restoreSnapshot(TopicSnapshot snapshot) {
     var topic = new TrackedTopic(context, group, snapshot.getName());
     topicsByName.put(snapshot.getName(), topic);
+    restartMarks.removeMark(snapshot.getName());
     topic.restoreSnapshot(snapshot);
   }
 
@@ -239,7 +247,15 @@ final class GroupTopics {
   }
 
   void close() {
+    topicsByName.values().forEach(this::retainMark);
+    context.restartMarkCache().storeMarks(group.getName(), restartMarks.copyMarks());
     List.copyOf(topicsByName.values()).forEach(TrackedTopic::close);
+  }
+
+  private void retainMark(TrackedTopic topic) {
+    if (topic.startsAtFirstRecord()) {
+      restartMarks.addMark(topic.getName(), topic.getRestartTickCount());
+    }
   }
 
   /**

@@ -164,9 +164,13 @@ public final class HostedGroup implements GroupStateMachine.Owner {
     activityCheck.requestRun();
   }
 
+  void removeDepartedMembers() {
+    members.retainMembers(GroupDescriptions.listMemberIds(stateMachine));
+  }
+
   /** Forgets the members that have left or expired, and returns the topics of the others. */
   Set<String> listSubscribedTopics() {
-    members.retainMembers(GroupDescriptions.listMemberIds(stateMachine));
+    removeDepartedMembers();
     return members.listSubscribedTopics();
   }
 
@@ -209,7 +213,7 @@ public final class HostedGroup implements GroupStateMachine.Owner {
    */
   Optional<GroupSnapshot.Builder> captureMembers() {
     try {
-      members.retainMembers(GroupDescriptions.listMemberIds(stateMachine));
+      removeDepartedMembers();
       return Optional.of(
           GroupSnapshot.newBuilder()
               .setVersion(SNAPSHOT_VERSION)

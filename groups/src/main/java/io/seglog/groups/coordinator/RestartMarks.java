@@ -15,7 +15,7 @@ final class RestartMarks {
   private static final int MAX_MARK_COUNT = 1000;
 
   /** Includes a name of the maximum length. */
-  private static final int MARK_SIZE_BYTES = 384;
+  static final int MARK_SIZE_BYTES = 384;
 
   private final MemoryAccount memory;
   private final SequencedMap<String, Integer> tickCountsByName = new LinkedHashMap<>();
@@ -40,6 +40,11 @@ final class RestartMarks {
     }
     updateMemory();
     return tickCount;
+  }
+
+  /** Returns the tick count of each name, oldest first. */
+  SequencedMap<String, Integer> copyMarks() {
+    return new LinkedHashMap<>(tickCountsByName);
   }
 
   /** The next coordinator tracks these topics until it finds them unused. */

@@ -87,6 +87,12 @@ final class TrackedTopic {
   /** For how many more ticks with an assignable topic {@link #startsAtFirstRecord} holds. */
   private int restartTickCount;
 
+  /** How often a Kafka member has dropped the topic or left the group. */
+  private long departureCount;
+
+  /** How many of those departures a later write has shown to precede any deletion. */
+  private long confirmedDepartureCount;
+
   /** The growth for which the last lookup had no capacity. */
   private long missingBytes;
 
@@ -162,6 +168,17 @@ final class TrackedTopic {
   void countRestartTick() {
     if (restartTickCount > 0 && isAssignable()) {
       restartTickCount--;
+    }
+  }
+
+  /**
+   * Counts a Kafka member that has stopped reading the topic as a reader until the shard shows that
+   * the topic outlived it. A member can learn of a deletion before the coordinator does.
+   */
+  void recordDeparture() {
+    if (openTopic != null) {
+      departureCount++;
+      refreshTopic();
     }
   }
 
@@ -287,6 +304,7 @@ final class TrackedTopic {
   /** Commits through {@code session}, and reacts to what a failure reveals. */
   void commitOffsets(
       OffsetSession session, List<CommittedOffset> offsets, Consumer<Result<Empty>> callback) {
+    long earlierDepartureCount = departureCount;
     session.commitOffsets(
         offsets,
         result -> {
@@ -302,6 +320,8 @@ final class TrackedTopic {
           }
           if (result.isFailure()) {
             refreshTopic();
+          } else {
+            confirmedDepartureCount = Math.max(confirmedDepartureCount, earlierDepartureCount);
           }
           callback.accept(result);
         });
@@ -509,9 +529,10 @@ final class TrackedTopic {
   private void closeDeletedTopic() {
     if (openTopic != null) {
       group.getMembers().recordDeletedTopic(name);
-      if (group.getMembers().hasKafkaReader(name)) {
+      if (departureCount > confirmedDepartureCount || group.getMembers().hasKafkaReader(name)) {
         restartTickCount = MAX_RESTART_TICK_COUNT;
       }
+      confirmedDepartureCount = departureCount;
     }
     closeSession();
   }

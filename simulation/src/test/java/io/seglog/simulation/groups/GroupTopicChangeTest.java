@@ -17,6 +17,7 @@ import org.apache.kafka.clients.consumer.internals.ConsumerProtocol;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.message.ApiVersionsRequestData;
 import org.apache.kafka.common.message.ConsumerGroupHeartbeatResponseData;
+import org.apache.kafka.common.message.DeleteGroupsRequestData;
 import org.apache.kafka.common.message.JoinGroupResponseData;
 import org.apache.kafka.common.message.OffsetCommitRequestData;
 import org.apache.kafka.common.message.OffsetCommitRequestData.OffsetCommitRequestPartition;
@@ -28,6 +29,8 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
+import org.opentest4j.MultipleFailuresError;
 
 /** Kafka members name their topics, and must notice that one was recreated or has grown. */
 class GroupTopicChangeTest {
@@ -110,6 +113,134 @@ class GroupTopicChangeTest {
     member.takeRanges(TOPIC, 1);
 
     assertThat(fetchKafkaOffset()).isZero();
+  }
+
+  /** The member learns of the deletion from its fetch, before the coordinator's next lookup. */
+  @Test
+  void startsMemberAtFirstRecordOfTopicThatItDroppedBeforeNextLookup() {
+    cluster.createTopic("other", 1);
+    var member = new ClassicMember(cluster, JAVA, TOPIC);
+    member.takeRanges(TOPIC, 1);
+    deleteTopic();
+    member.subscription = ClassicMember.encodeSubscription("other");
+    member.takeRanges("other", 1);
+    cluster.simulator.runFor(Duration.ofSeconds(10));
+    cluster.createTopic(TOPIC, 1);
+    member.subscription = ClassicMember.encodeSubscription(TOPIC);
+    member.takeRanges(TOPIC, 1);
+
+    assertThat(fetchKafkaOffset()).isZero();
+  }
+
+  @Test
+  void givesNoOffsetToMemberThatDroppedTopicBeforeDeletion() {
+    cluster.createTopic("other", 1);
+    var member = new ClassicMember(cluster, JAVA, TOPIC);
+    member.takeRanges(TOPIC, 1);
+    member.subscription = ClassicMember.encodeSubscription("other");
+    member.takeRanges("other", 1);
+    cluster.simulator.runFor(Duration.ofMillis(200));
+    recreateTopic();
+    cluster.simulator.runFor(Duration.ofSeconds(6));
+    member.subscription = ClassicMember.encodeSubscription(TOPIC);
+    member.takeRanges(TOPIC, 1);
+
+    assertThat(fetchKafkaOffset()).isEqualTo(-1);
+  }
+
+  /** sarama and KafkaJS cannot join while their topic is absent. */
+  @ParameterizedTest
+  @CsvSource({"6, 80", "6, 900", "0, 10", "0, 80"})
+  void startsMemberAtFirstRecordAfterGroupWasEmptyDuringAbsence(
+      int leaveDelaySeconds, int absenceSeconds) {
+    leaveGroupAfterDeletion(leaveDelaySeconds);
+    cluster.simulator.runFor(Duration.ofSeconds(absenceSeconds));
+    cluster.createTopic(TOPIC, 1);
+    assertThat(fetchKafkaOffset()).as("offset of the group without members").isEqualTo(-1);
+    new ClassicMember(cluster, JAVA, TOPIC).takeRanges(TOPIC, 1);
+
+    assertThat(fetchKafkaOffset()).isZero();
+  }
+
+  /** A group without members is not handed over. */
+  @Test
+  @ExpectedToFail(withExceptions = MultipleFailuresError.class)
+  void startsMemberAtFirstRecordAfterEmptyGroupMovedDuringAbsence() {
+    leaveGroupAfterDeletion(6);
+    cluster.drainCoordinator();
+    cluster.createTopic(TOPIC, 1);
+    new ClassicMember(cluster, JAVA, TOPIC).takeRanges(TOPIC, 1);
+    long offset = fetchKafkaOffset();
+
+    assertAll(() -> assertThat(offset).isZero());
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 80})
+  void givesNoOffsetAfterDeletionOfGroup(int idleSeconds) {
+    leaveGroupAfterDeletion(6);
+    cluster.simulator.runFor(Duration.ofSeconds(idleSeconds));
+    cluster
+        .connectKafkaClient(JAVA)
+        .callApi(new DeleteGroupsRequestData().setGroupsNames(List.of(GroupCluster.GROUP)), 2);
+    cluster.createTopic(TOPIC, 1);
+    new ClassicMember(cluster, JAVA, TOPIC).takeRanges(TOPIC, 1);
+
+    assertThat(fetchKafkaOffset()).isEqualTo(-1);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"false, -1", "true, 0"})
+  void startsAtFirstRecordOnlyIfKip848MemberLeftAfterDeletion(
+      boolean leavesAfterDeletion, long expectedOffset) {
+    SimulatedKafkaClient client = cluster.connectKafkaClient();
+    var heartbeat = GroupRequests.createJoin().setSubscribedTopicNames(List.of(TOPIC));
+    client.callApi(heartbeat, 1);
+    cluster.simulator.runFor(Duration.ofSeconds(2));
+    client.callApi(heartbeat, 1);
+    if (leavesAfterDeletion) {
+      deleteTopic();
+    }
+    client.callApi(heartbeat.duplicate().setMemberEpoch(-1), 1);
+    cluster.simulator.runFor(Duration.ofMillis(200));
+    if (!leavesAfterDeletion) {
+      deleteTopic();
+    }
+    cluster.createTopic(TOPIC, 1);
+    cluster.simulator.runFor(Duration.ofSeconds(6));
+    client.callApi(heartbeat, 1);
+
+    assertThat(fetchKafkaOffset()).isEqualTo(expectedOffset);
+  }
+
+  /** librdkafka omits an absent topic from its subscription, and refreshes it after 5 minutes. */
+  @Test
+  @ExpectedToFail(withExceptions = MultipleFailuresError.class)
+  void tellsLibrdkafkaMemberOfCreatedTopicThatItOmits() {
+    var member = new ClassicMember(cluster, "librdkafka", TOPIC);
+    member.takeRanges(TOPIC, 1);
+    cluster.createTopic("created", 1);
+    cluster.simulator.runFor(Duration.ofSeconds(6));
+    Errors error = member.sendHeartbeat();
+
+    assertAll(() -> assertThat(error).isEqualTo(Errors.REBALANCE_IN_PROGRESS));
+  }
+
+  @Test
+  @ExpectedToFail(withExceptions = MultipleFailuresError.class)
+  void tellsLibrdkafkaMemberOfRecreatedTopicThatItOmits() {
+    cluster.createTopic("other", 1);
+    var member = new ClassicMember(cluster, "librdkafka", TOPIC);
+    member.takeRanges(TOPIC, 1);
+    deleteTopic();
+    member.subscription = ClassicMember.encodeSubscription("other");
+    member.takeRanges("other", 1);
+    cluster.simulator.runFor(Duration.ofSeconds(10));
+    cluster.createTopic(TOPIC, 1);
+    cluster.simulator.runFor(Duration.ofSeconds(6));
+    Errors error = member.sendHeartbeat();
+
+    assertAll(() -> assertThat(error).isEqualTo(Errors.REBALANCE_IN_PROGRESS));
   }
 
   @Test
@@ -422,6 +553,14 @@ class GroupTopicChangeTest {
 
     assertThat(errors.subList(0, 3)).containsOnly(Errors.REBALANCE_IN_PROGRESS);
     assertThat(errors.getLast()).isEqualTo(Errors.NONE);
+  }
+
+  private void leaveGroupAfterDeletion(int delaySeconds) {
+    var member = new ClassicMember(cluster, JAVA, TOPIC);
+    member.takeRanges(TOPIC, 1);
+    deleteTopic();
+    cluster.simulator.runFor(Duration.ofSeconds(delaySeconds));
+    member.leaveGroup();
   }
 
   private long fetchKafkaOffset() {
