@@ -84,30 +84,33 @@ public record DeletionHandler(AdminOperations operations) {
 
   private void deleteTopic(
       TopicSelector topic, Options options, Consumer<DeletableTopicResult> callback) {
-    Consumer<Result<OperationResult>> done =
-        result -> {
-          ApiError error = options.toError(result, topic);
-          callback.accept(
-              new UnkeyedTopicResult()
-                  .setName(topic.name())
-                  .setTopicId(topic.id())
-                  .setErrorCode(error.error().code())
-                  .setErrorMessage(error.message()));
-        };
     operations
         .directory()
         .lookUpTopic(
             topic,
-            Result.forwardFailure(
-                done,
-                info -> {
-                  var deletion =
-                      DeleteTopic.newBuilder()
-                          .setTopicId(info.getTopicId())
-                          .setRequestId(operations.generateRequestId());
-                  operations.executeOperation(
-                      Operation.newBuilder().setDeleteTopic(deletion).build(), options, done);
-                }));
+            lookup -> {
+              Consumer<Result<OperationResult>> done =
+                  result -> {
+                    ApiError error = options.toError(result, topic);
+                    callback.accept(
+                        new UnkeyedTopicResult()
+                            .setName(
+                                result.isSuccess() ? lookup.getValue().getName() : topic.findName())
+                            .setTopicId(topic.id())
+                            .setErrorCode(error.error().code())
+                            .setErrorMessage(error.message()));
+                  };
+              if (lookup.isFailure()) {
+                done.accept(Result.ofFailure(lookup.getFailure()));
+                return;
+              }
+              var deletion =
+                  DeleteTopic.newBuilder()
+                      .setTopicId(lookup.getValue().getTopicId())
+                      .setRequestId(operations.generateRequestId());
+              operations.executeOperation(
+                  Operation.newBuilder().setDeleteTopic(deletion).build(), options, done);
+            });
   }
 
   private void deleteRecords(KafkaCall<DeleteRecordsRequest> call) {

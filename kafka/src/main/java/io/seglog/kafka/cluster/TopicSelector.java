@@ -28,6 +28,11 @@ public record TopicSelector(String name, Uuid id) implements Comparable<TopicSel
     return !id.equals(Uuid.ZERO_UUID);
   }
 
+  /** Returns null for a topic that is selected by its id. */
+  public @Nullable String findName() {
+    return hasId() ? null : name;
+  }
+
   public TopicId getTopicId() {
     return TopicUuids.toTopicId(id);
   }

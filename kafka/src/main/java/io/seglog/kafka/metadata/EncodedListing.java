@@ -19,6 +19,7 @@ import org.jspecify.annotations.Nullable;
 final class EncodedListing {
   static final int FIRST_FLEXIBLE_VERSION = 9;
 
+  private static final int FIRST_NULLABLE_NAME_VERSION = 12;
   private static final int CHUNK_BYTES = 512 << 10;
 
   /** Consecutive entries, and the 32-bit index at which each ends. */
@@ -46,6 +47,9 @@ final class EncodedListing {
   }
 
   void addTopic(MetadataResponseTopic topic) {
+    if (topic.name() == null && version < FIRST_NULLABLE_NAME_VERSION) {
+      topic.setName("");
+    }
     var cache = new ObjectSerializationCache();
     int entryBytes = topic.size(cache, version);
     if (chunks.isEmpty() || !chunks.getLast().entries().isWritable(entryBytes)) {

@@ -62,7 +62,7 @@ record TopicDescriber(
 
   static MetadataResponseTopic describeError(TopicSelector topic, Errors error) {
     return new MetadataResponseTopic()
-        .setName(topic.name())
+        .setName(topic.findName())
         .setTopicId(topic.id())
         .setErrorCode(error.code());
   }

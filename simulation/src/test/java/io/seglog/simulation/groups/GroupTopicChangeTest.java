@@ -2,8 +2,10 @@ package io.seglog.simulation.groups;
 
 import static io.seglog.simulation.SimulatedKafkaClient.JAVA;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.tuple;
 import static org.junit.jupiter.api.Assertions.assertAll;
 
+import io.seglog.groups.statemachine.TopicUuids;
 import io.seglog.protocol.message.Empty;
 import io.seglog.protocol.message.TopicInfo;
 import io.seglog.simulation.SimulatedKafkaClient;
@@ -12,18 +14,27 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.stream.Stream;
 import org.apache.kafka.clients.consumer.ConsumerPartitionAssignor.Subscription;
 import org.apache.kafka.clients.consumer.internals.ConsumerProtocol;
 import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.Uuid;
 import org.apache.kafka.common.message.ApiVersionsRequestData;
 import org.apache.kafka.common.message.ConsumerGroupHeartbeatResponseData;
 import org.apache.kafka.common.message.DeleteGroupsRequestData;
+import org.apache.kafka.common.message.DeleteTopicsRequestData;
+import org.apache.kafka.common.message.DeleteTopicsResponseData;
 import org.apache.kafka.common.message.JoinGroupResponseData;
+import org.apache.kafka.common.message.MetadataRequestData;
+import org.apache.kafka.common.message.MetadataRequestData.MetadataRequestTopic;
+import org.apache.kafka.common.message.MetadataResponseData;
 import org.apache.kafka.common.message.OffsetCommitRequestData;
 import org.apache.kafka.common.message.OffsetCommitRequestData.OffsetCommitRequestPartition;
 import org.apache.kafka.common.message.OffsetFetchResponseData;
 import org.apache.kafka.common.protocol.Errors;
+import org.apache.kafka.common.requests.MetadataResponse;
 import org.apache.kafka.common.utils.Utils;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -241,6 +252,61 @@ class GroupTopicChangeTest {
     Errors error = member.sendHeartbeat();
 
     assertAll(() -> assertThat(error).isEqualTo(Errors.REBALANCE_IN_PROGRESS));
+  }
+
+  @ParameterizedTest
+  @CsvSource({"10, ''", "11, ''", "12,", "13,"})
+  void describesDeletedTopicIdWithoutName(int version, @Nullable String expectedName) {
+    Uuid topicId = TopicUuids.toUuid(cluster.createTopic("other", 1).getTopicId());
+    cluster.<Empty>awaitValue(callback -> cluster.admin.deleteTopic("other", callback));
+    var request = new MetadataRequestData();
+    request.topics().add(new MetadataRequestTopic().setName(null).setTopicId(topicId));
+
+    var response =
+        (MetadataResponseData) cluster.connectKafkaClient("librdkafka").callApi(request, version);
+
+    assertThat(response.topics())
+        .extracting(topic -> topic.name(), topic -> topic.topicId(), topic -> topic.errorCode())
+        .containsExactly(tuple(expectedName, topicId, Errors.UNKNOWN_TOPIC_ID.code()));
+  }
+
+  /** A KIP-848 member with a pattern learns the names of its assigned topics in this way. */
+  @Test
+  void letsJavaConsumerResolveOnlyExistingTopicIds() {
+    Uuid keptId = TopicUuids.toUuid(cluster.createTopic("kept", 1).getTopicId());
+    Uuid deletedId = TopicUuids.toUuid(cluster.createTopic("other", 1).getTopicId());
+    cluster.<Empty>awaitValue(callback -> cluster.admin.deleteTopic("other", callback));
+    var request = new MetadataRequestData();
+    for (Uuid topicId : List.of(deletedId, keptId)) {
+      request.topics().add(new MetadataRequestTopic().setTopicId(topicId));
+    }
+
+    var response =
+        new MetadataResponse(
+            (MetadataResponseData) cluster.connectKafkaClient(JAVA).callApi(request, 13),
+            (short) 13);
+
+    // The consumer calls errors(), which throws for a null name.
+    assertThat(response.errors()).isEmpty();
+    assertThat(response.topicMetadata())
+        .extracting(topic -> topic.topicId(), topic -> topic.topic())
+        .containsExactly(tuple(keptId, "kept"));
+  }
+
+  @Test
+  void namesTopicInDeletionByIdOnlyIfItExisted() {
+    Uuid topicId = TopicUuids.toUuid(cluster.createTopic("other", 1).getTopicId());
+    var request = new DeleteTopicsRequestData().setTimeoutMs(10_000);
+    request.topics().add(new DeleteTopicsRequestData.DeleteTopicState().setTopicId(topicId));
+    SimulatedKafkaClient client = cluster.connectKafkaClient(JAVA);
+    client.callApi(new MetadataRequestData(), 12);
+
+    var first = (DeleteTopicsResponseData) client.callApi(request, 6);
+    var second = (DeleteTopicsResponseData) client.callApi(request, 6);
+
+    assertThat(Stream.concat(first.responses().stream(), second.responses().stream()))
+        .extracting(topic -> topic.name(), topic -> Errors.forCode(topic.errorCode()))
+        .containsExactly(tuple("other", Errors.NONE), tuple(null, Errors.UNKNOWN_TOPIC_ID));
   }
 
   @Test
