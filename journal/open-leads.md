@@ -4,7 +4,7 @@ The model-run checks of 0.3 and of its fixes left these. "Seen" means observed i
 
 ## Possible loss or wrong answer
 
-- Seen once: a log file that was recycled while `tar` read it apparently passed `SpanVerifier`. Damaged segments rose after "safe to stop"; nothing was lost.
+- Read: a backup tool that does not read a file from start to end can copy the original tail of a log file and recycled blocks before it, which [recovery trusts](bugs/operator-torn-backup-loses-records.md).
 - Seen once each: 144 KafkaJS `acks=0` records were lost while brokers of 0.2 stopped for the upgrade, and 171 `acks=0` records in a drain with pauses of 350 ms.
 - Seen once: a non-idempotent KafkaJS producer lost one acknowledged record at a decommission, and three with `acks=0`.
 - Seen once: two cooperative librdkafka groups that used batch `consume()` missed one or two records. With `poll()` none did.

@@ -10,6 +10,7 @@
 
 **Fix:** `SpanVerifier` follows each span that overlaps an absent, short, uncataloged or unindexed file through the indexes, and marks the replica as damaged at a gap. A
 store that opens with damage is scrubbed at once. That finds a file whose index was copied before its contents were deleted; without other damage, the regular scrub does.
+That was too late: see [operator-torn-backup-loses-records](operator-torn-backup-loses-records.md).
 
 **Failed attempts:** Suspecting every pack file without an index read all of them at a start (`CatalogScaleTest`). Now only one that ends in zeros is suspect.
 

@@ -59,10 +59,7 @@ class IncompleteCopyTest {
           StoredSegment segment = fixture.getSegment(index);
           boolean marked = segment.isDamaged();
           boolean unreadable = fixture.readSegment(segment).isFailure();
-          // A truncated file counts as absent.
-          if (unreadable || defect != Defect.TRUNCATED) {
-            assertThat(marked).as("file=%s, segment=%d", name, index).isEqualTo(unreadable);
-          }
+          assertThat(marked).as("file=%s, segment=%d", name, index).isEqualTo(unreadable);
           damagedCount += unreadable ? 1 : 0;
         }
       }

@@ -71,7 +71,11 @@ public record Catalog(Header header, List<SegmentState> segments, List<FileState
     }
   }
 
-  /** The space accounting of one data file, which saves a start from reading the file's index. */
+  /**
+   * The space accounting of one data file, which saves a start from reading the file's index.
+   *
+   * @param tailChecksum that of its {@link FileTail}; entries of release 0.2 and earlier have none
+   */
   public record FileState(
       long number,
       long firstLogNumber,
@@ -80,7 +84,9 @@ public record Catalog(Header header, List<SegmentState> segments, List<FileState
       int liveExtentCount,
       int liveBytes,
       long uncountedDeletedBytes,
-      boolean hasUnpunchedGarbage) {
+      boolean hasUnpunchedGarbage,
+      int tailChecksum) {
+    /** Consumes all of {@code buffer}. */
     static FileState readFrom(ByteBuf buffer) {
       return new FileState(
           buffer.readLong(),
@@ -90,13 +96,15 @@ public record Catalog(Header header, List<SegmentState> segments, List<FileState
           buffer.readInt(),
           buffer.readInt(),
           buffer.readLong(),
-          buffer.readBoolean());
+          buffer.readBoolean(),
+          buffer.isReadable() ? buffer.readInt() : FileTail.NO_CHECKSUM);
     }
 
     void writeTo(ByteBuf buffer) {
       buffer.writeLong(number).writeLong(firstLogNumber).writeInt(sizeBytes).writeInt(holeBytes);
       buffer.writeInt(liveExtentCount).writeInt(liveBytes);
       buffer.writeLong(uncountedDeletedBytes).writeBoolean(hasUnpunchedGarbage);
+      buffer.writeInt(tailChecksum);
     }
   }
 }

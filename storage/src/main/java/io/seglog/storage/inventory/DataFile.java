@@ -2,6 +2,7 @@ package io.seglog.storage.inventory;
 
 import io.seglog.storage.format.Catalog;
 import io.seglog.storage.format.DataFileName;
+import io.seglog.storage.format.FileTail;
 import io.seglog.storage.format.Frame;
 import io.seglog.storage.index.Extent;
 import io.seglog.storage.index.IndexBuilder;
@@ -35,6 +36,12 @@ public final class DataFile {
 
   /** The end of the durable frames, or the size of a file that recovery scanned. */
   public int sizeBytes;
+
+  /** The checksum of the {@link FileTail}. The worker that writes a frame sets it. */
+  public int tailChecksum = FileTail.NO_CHECKSUM;
+
+  /** Whether this process has built the index from the frames, omitting unreadable chunks. */
+  public boolean hasRebuiltIndex;
 
   /** Worker tasks in progress, which keep the file from being reclaimed. */
   public int readerCount;
@@ -83,6 +90,7 @@ public final class DataFile {
     usage = new Usage(state.liveExtentCount(), state.liveBytes());
     uncountedDeletedBytes = state.uncountedDeletedBytes();
     hasUnpunchedGarbage = state.hasUnpunchedGarbage();
+    tailChecksum = state.tailChecksum();
   }
 
   Catalog.FileState toState() {
@@ -94,7 +102,8 @@ public final class DataFile {
         usage.extentCount,
         usage.sizeBytes,
         uncountedDeletedBytes,
-        hasUnpunchedGarbage);
+        hasUnpunchedGarbage,
+        tailChecksum);
   }
 
   public boolean isRemoved() {

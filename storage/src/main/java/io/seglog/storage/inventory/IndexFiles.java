@@ -130,6 +130,7 @@ public final class IndexFiles {
         frame.chunks().stream().filter(Frame.Chunk::intact).forEach(builder::addChunk);
       }
       writeIndex(file, builder, contents.sizeBytes);
+      file.hasRebuiltIndex = true;
     }
   }
 

@@ -3,12 +3,10 @@ package io.seglog.storage.inventory;
 import io.seglog.storage.index.Extent;
 import java.io.IOException;
 import java.util.ArrayList;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Objects;
-import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
@@ -39,8 +37,6 @@ public final class SpanVerifier {
   /** The first number of each suspect interval, by its last one. The intervals are disjoint. */
   private final NavigableMap<Long, Long> suspectIntervals = new TreeMap<>();
 
-  private final Set<DataFile> truncatedFiles = new HashSet<>();
-
   /** The searches by the first log number of their next file, and by segment number. */
   private final NavigableMap<Long, Map<Long, List<Search>>> searchesByLogNumber = new TreeMap<>();
 
@@ -65,12 +61,6 @@ public final class SpanVerifier {
     suspectIntervals.put(last, first);
   }
 
-  /** Adds a file that is shorter than its catalog entry or index says. */
-  public void addTruncatedFile(DataFile file) {
-    truncatedFiles.add(file);
-    addSuspectInterval(file.name.firstLogNumber(), file.name.lastLogNumber());
-  }
-
   /** Reads each index at most once, and only those of spans that overlap a suspect interval. */
   public void markIncompleteReplicas() throws IOException {
     for (Replica replica : inventory.listReplicas(candidate -> !candidate.damaged)) {
@@ -93,10 +83,8 @@ public final class SpanVerifier {
   private void searchFile(DataFile file, Map<Long, List<Search>> searchesBySegment)
       throws IOException {
     List<Extent> extents =
-        truncatedFiles.contains(file)
-            ? List.of()
-            : inventory.files.indexes.queryIndexFile(
-                file, index -> index.listExtents(searchesBySegment::containsKey));
+        inventory.files.indexes.queryIndexFile(
+            file, index -> index.listExtents(searchesBySegment::containsKey));
     Map<Long, List<Extent>> extentsBySegment =
         extents.stream().collect(Collectors.groupingBy(Extent::segmentNumber));
     searchesBySegment.forEach((segmentNumber, searches) -> {

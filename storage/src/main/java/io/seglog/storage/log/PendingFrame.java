@@ -3,6 +3,7 @@ package io.seglog.storage.log;
 import io.seglog.protocol.BatchView;
 import io.seglog.runtime.disk.DiskFile;
 import io.seglog.storage.context.AlignedBuffer;
+import io.seglog.storage.format.FileTail;
 import io.seglog.storage.format.Frame;
 import io.seglog.storage.format.FrameEncoder;
 import io.seglog.storage.format.SegmentEvent;
@@ -166,7 +167,9 @@ public final class PendingFrame {
     for (PendingChunk chunk : sortedChunks) {
       encoder.finishChunk(chunk.segmentNumber, chunk.payloadBytes, chunk.recordCount);
     }
-    file.write(encoder.finishFrame(), position);
+    ByteBuffer frame = encoder.finishFrame();
+    dataFile.tailChecksum = FileTail.computeChecksum(frame);
+    file.write(frame, position);
     IndexBuilder index = dataFile.getIndexBuilder();
     synchronized (index) {
       for (PendingChunk chunk : sortedChunks) {

@@ -1,8 +1,6 @@
 package io.seglog.storage.recovery;
 
 import io.seglog.protocol.MalformedDataException;
-import io.seglog.runtime.disk.Disk;
-import io.seglog.runtime.disk.DiskFile;
 import io.seglog.storage.context.AlignedBuffer;
 import io.seglog.storage.context.StoreContext;
 import io.seglog.storage.format.Catalog;
@@ -16,8 +14,7 @@ import io.seglog.storage.inventory.IndexFiles;
 import io.seglog.storage.inventory.Inventory;
 import io.seglog.storage.inventory.SpanVerifier;
 import java.io.IOException;
-import java.nio.ByteBuffer;
-import java.util.Arrays;
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -31,9 +28,9 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Rebuilds the inventory from the catalog and the log files after the checkpoint. It reads only the
- * indexes of files that the catalog lacks or contradicts. It ends with a new checkpoint, so no log
- * file is appended to after a restart. Runs on a worker.
+ * Rebuilds the inventory from the catalog and the log files after the checkpoint. Of other files it
+ * reads only the tail, unless the catalog lacks or contradicts them. It ends with a new checkpoint,
+ * so no log file is appended to after a restart. Runs on a worker.
  */
 public final class StoreRecovery {
   private static final Logger LOGGER = LoggerFactory.getLogger(StoreRecovery.class);
@@ -105,8 +102,9 @@ public final class StoreRecovery {
       inventory.validateSpans();
     }
     replayLog(files.stream().filter(this::needsReplay).toList());
+    List<DataFile> suspectFiles = verifyFiles(contents);
     if (contents.hasLocations()) {
-      verifySpans(contents.catalog(), indexNumbers);
+      verifySpans(contents.catalog(), suspectFiles);
     }
     files.forEach(file -> file.checkpointed = true);
     inventory.listReplicas(replica -> !replica.published).forEach(inventory::removeReplica);
@@ -151,13 +149,29 @@ public final class StoreRecovery {
     }
   }
 
+  /** Compares the data files with their indexes. Returns those whose indexes may lack batches. */
+  private List<DataFile> verifyFiles(CatalogFiles.Contents contents) throws IOException {
+    var verifier = new FileVerifier(context, inventory);
+    Set<Long> catalogedNumbers = new HashSet<>();
+    contents.catalog().files().forEach(state -> catalogedNumbers.add(state.number()));
+    List<DataFile> suspectFiles = new ArrayList<>();
+    for (DataFile file : inventory.files.getFiles()) {
+      boolean isRecent = contents.hasLocations() && !catalogedNumbers.contains(file.name.number());
+      if (needsReplay(file)) {
+        verifier.updateTailChecksum(file);
+      } else if (verifier.verifyFile(file, isRecent) || isRecent || file.hasRebuiltIndex) {
+        suspectFiles.add(file);
+      }
+    }
+    return suspectFiles;
+  }
+
   /**
    * Marks the replicas that have batches in an absent or incomplete file. A file that is absent
    * because it was reclaimed after the checkpoint has no batch of an existing replica.
    */
-  private void verifySpans(Catalog catalog, List<Long> indexNumbers) throws IOException {
+  private void verifySpans(Catalog catalog, List<DataFile> suspectFiles) throws IOException {
     var verifier = new SpanVerifier(inventory);
-    Set<Long> catalogedNumbers = new HashSet<>();
     List<Catalog.FileState> states =
         catalog.files().stream()
             .sorted(Comparator.comparingLong(Catalog.FileState::firstLogNumber))
@@ -166,7 +180,6 @@ public final class StoreRecovery {
     long uncatalogedLogNumber = 0;
     for (int index = 0; index < states.size(); index++) {
       Catalog.FileState state = states.get(index);
-      catalogedNumbers.add(state.number());
       List<DataFile> covers =
           inventory.files.findFiles(state.firstLogNumber(), state.firstLogNumber());
       if (covers.isEmpty() || covers.getFirst().name.number() < state.number()) {
@@ -179,34 +192,10 @@ public final class StoreRecovery {
       }
     }
     verifier.addSuspectInterval(uncatalogedLogNumber, replayFileNumber - 1);
-    for (DataFile file : inventory.files.getFiles()) {
-      if (needsReplay(file)) {
-        continue;
-      }
-      if (isTruncated(file)) {
-        verifier.addTruncatedFile(file);
-      } else if (!catalogedNumbers.contains(file.name.number())
-          || (Collections.binarySearch(indexNumbers, file.name.number()) < 0
-              && (file.name.isLog() || endsWithZeros(file)))) {
-        verifier.addSuspectInterval(file.name.firstLogNumber(), file.name.lastLogNumber());
-      }
+    for (DataFile file : suspectFiles) {
+      verifier.addSuspectInterval(file.name.firstLogNumber(), file.name.lastLogNumber());
     }
     verifier.markIncompleteReplicas();
-  }
-
-  /** An archiver pads a file with zeros if its deletion truncates it during the copy. */
-  private boolean endsWithZeros(DataFile dataFile) throws IOException {
-    var block = new byte[Disk.BLOCK_SIZE_BYTES];
-    try (DiskFile file = directory.openDataFile(dataFile.name)) {
-      file.read(ByteBuffer.wrap(block), Math.max(0, dataFile.sizeBytes - block.length));
-    }
-    return Arrays.equals(block, new byte[block.length]);
-  }
-
-  private boolean isTruncated(DataFile dataFile) throws IOException {
-    try (DiskFile file = directory.openDataFile(dataFile.name)) {
-      return file.getSizeBytes() < dataFile.sizeBytes;
-    }
   }
 
   private void replayLog(List<DataFile> files) throws IOException {

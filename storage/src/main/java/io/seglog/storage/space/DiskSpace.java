@@ -1,9 +1,14 @@
 package io.seglog.storage.space;
 
+import io.seglog.runtime.disk.Disk;
+import io.seglog.runtime.disk.Disk.OpenOption;
+import io.seglog.runtime.disk.DiskFile;
 import io.seglog.storage.SegmentStore.Health;
+import io.seglog.storage.context.AlignedBuffer;
 import io.seglog.storage.context.DiskWorker;
 import io.seglog.storage.context.StoreContext;
 import io.seglog.storage.context.StoreLimits;
+import io.seglog.storage.format.FileTail;
 import io.seglog.storage.format.StoreDirectory;
 import io.seglog.storage.format.StoreDirectory.FileType;
 import io.seglog.storage.inventory.DataFile;
@@ -139,18 +144,38 @@ public final class DiskSpace {
   }
 
   private void reclaimFile(DataFile file) {
-    StoreDirectory directory = context.directory();
     file.releaseIndexBuilder();
     context.metrics().reclaimedFiles.increment();
     if (!isLow() && file.name.isLog() && file.sizeBytes >= context.limits().fileBytes()) {
       worker.submitTask(
-          () -> directory.changeFileType(file.name.number(), FileType.LOG, FileType.SPARE),
+          () -> convertToSpareFile(file),
           () -> files.spareNumbers.add(file.name.number()),
           log::failLog);
     } else {
-      deleter.deleteFile(directory.getDataFilePath(file.name));
+      deleter.deleteFile(context.directory().getDataFilePath(file.name));
+      deleteFile(file.name.number(), FileType.INDEX);
     }
-    deleteFile(file.name.number(), FileType.INDEX);
+  }
+
+  /**
+   * A backup in progress may have the index already, and get frames of the next log file. The new
+   * tail shows that to its recovery. A file without an index needs none, because recovery scans it.
+   */
+  private void convertToSpareFile(DataFile dataFile) throws IOException {
+    StoreDirectory directory = context.directory();
+    long number = dataFile.name.number();
+    if (directory.disk().exists(directory.getFilePath(number, FileType.INDEX))) {
+      // A crash must not leave an index that lists the overwritten chunks.
+      directory.deleteFile(number, FileType.INDEX);
+      directory.syncEntries();
+      try (var buffer = new AlignedBuffer(context.environment().allocator());
+          DiskFile file =
+              directory.openDataFile(dataFile.name, OpenOption.DIRECT, OpenOption.SYNC_WRITES)) {
+        FileTail.overwriteTail(
+            file, dataFile.sizeBytes, dataFile.tag, buffer.reserveBytes(Disk.BLOCK_SIZE_BYTES));
+      }
+    }
+    directory.changeFileType(number, FileType.LOG, FileType.SPARE);
   }
 
   private void deleteSurplusSpareFiles() {

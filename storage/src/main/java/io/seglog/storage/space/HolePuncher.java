@@ -5,6 +5,7 @@ import io.seglog.runtime.disk.DiskFile.Region;
 import io.seglog.storage.context.DiskWorker;
 import io.seglog.storage.context.StoreContext;
 import io.seglog.storage.context.StoreLimits;
+import io.seglog.storage.format.FileTail;
 import io.seglog.storage.inventory.DataFile;
 import io.seglog.storage.inventory.FileCursor;
 import io.seglog.storage.inventory.Inventory;
@@ -111,11 +112,19 @@ public final class HolePuncher {
                     return HoleFinder.findHoles(index, isSegmentLive);
                   }),
           holes -> {
-            remainingHoles.addAll(holes);
+            holes.forEach(this::addHole);
             // A crash would otherwise undo the deletes, but not the holes.
             log.awaitDurability(_ -> startStep());
           },
           this::handleError);
+    }
+
+    /** Keeps the tail, without which each start would read the index. */
+    private void addHole(Region hole) {
+      long maxBytes = FileTail.getPosition(file.sizeBytes) - hole.position();
+      if (maxBytes > 0) {
+        remainingHoles.add(new Region(hole.position(), (int) Math.min(hole.sizeBytes(), maxBytes)));
+      }
     }
 
     private void startStep() {

@@ -1,0 +1,259 @@
+package io.seglog.storage;
+
+import static io.seglog.runtime.disk.Disk.BLOCK_SIZE_BYTES;
+import static io.seglog.storage.StoreFixture.FILE_BYTES;
+import static io.seglog.storage.StoreFixture.TIMEOUT;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.seglog.runtime.disk.DiskFile;
+import io.seglog.runtime.simulated.SimulatedDisk;
+import io.seglog.storage.format.Catalog;
+import io.seglog.storage.format.CatalogFiles;
+import io.seglog.storage.format.StoreDirectory;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
+
+/**
+ * A backup has the intact index of a data file that changed while it was copied. The restored store
+ * must mark exactly the unreadable replicas when it opens.
+ */
+final class TornCopyTest {
+  private static final int SEGMENT_COUNT = 8;
+  private static final int SECTOR_BYTES = 512;
+
+  private final StoreFixture fixture = new StoreFixture(1).openStore();
+
+  @ParameterizedTest
+  @CsvSource({
+    ".log, PADDED, true", ".log, PADDED, false", ".log, TRUNCATED, true",
+    ".pack, PADDED, true", ".pack, PADDED, false", ".pack, TRUNCATED, true"
+  })
+  void marksReplicasWithBatchesAfterEndOfCopy(String extension, Defect defect, boolean hasChecksums)
+      throws IOException {
+    appendRecords();
+    if (extension.equals(".pack")) {
+      fixture.simulator.runFor(Duration.ofMinutes(1));
+    }
+    fixture.restartAfterPowerLoss();
+    fixture.closeStore();
+    if (!hasChecksums) {
+      removeTailChecksums();
+    }
+    SimulatedDisk.Snapshot snapshot = fixture.disk.createSnapshot();
+    String path = fixture.listFiles(extension).getFirst();
+    int sizeBytes = readFile(path).length;
+    int damagedCount = 0;
+
+    for (int position = 0; position < sizeBytes; position += SECTOR_BYTES) {
+      fixture.machine.cutPower();
+      fixture.disk.restoreSnapshot(snapshot);
+      try (DiskFile file = fixture.disk.openFile(path)) {
+        switch (defect) {
+          case PADDED -> file.write(ByteBuffer.allocate(sizeBytes - position), position);
+          case TRUNCATED -> file.truncate(position);
+        }
+        file.sync();
+      }
+      damagedCount += openAndCountDamagedReplicas("position=" + position);
+    }
+
+    assertThat(damagedCount).isGreaterThan(100);
+  }
+
+  /** With few frames the writer stops before the end of the file, and the copy overtakes it. */
+  @ParameterizedTest
+  @CsvSource({"6, true", "6, false", "40, true", "40, false"})
+  void marksReplicasOfLogFileThatWasRecycledDuringCopy(int frameCount, boolean isCataloged)
+      throws IOException {
+    appendRecords();
+    if (isCataloged) {
+      fixture.restartAfterPowerLoss();
+    }
+    fixture.closeStore();
+    String path = isCataloged ? fixture.listFiles(".log").getFirst() : findUncatalogedLogFile();
+    SimulatedDisk.Snapshot snapshot = fixture.disk.createSnapshot();
+    byte[] copy = readFile(path);
+
+    fixture.openStore();
+    try (DiskFile file = fixture.disk.openFile(path)) {
+      IntStream.range(0, SEGMENT_COUNT)
+          .forEach(index -> fixture.store.deleteSegment(fixture.getSegment(index)));
+      fixture.simulator.runUntil(() -> !fixture.disk.exists(path), TIMEOUT);
+      ByteBuffer firstBlock = ByteBuffer.wrap(copy, 0, BLOCK_SIZE_BYTES).slice();
+      ByteBuffer currentBlock = ByteBuffer.allocate(BLOCK_SIZE_BYTES);
+      do {
+        fixture.appendRounds(1, 1, 3000);
+        file.read(currentBlock.clear(), 0);
+      } while (currentBlock.flip().equals(firstBlock));
+      fixture.appendRounds(frameCount, 1, 3000);
+      file.read(
+          ByteBuffer.wrap(copy, BLOCK_SIZE_BYTES, copy.length - BLOCK_SIZE_BYTES),
+          BLOCK_SIZE_BYTES);
+    }
+    restoreBackup(snapshot, path, copy);
+
+    assertThat(openAndCountDamagedReplicas(path)).isPositive();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void readsNoChunkOfIntactFiles(boolean punchesHoles) throws IOException {
+    appendInterleavedRecords();
+    if (punchesHoles) {
+      punchHoles(1);
+    }
+    fixture.restartAfterPowerLoss();
+
+    fixture.restartAfterPowerLoss();
+
+    assertThat(fixture.getMetric("read_bytes")).isZero();
+    fixture.assertContents(0, 100);
+  }
+
+  @Test
+  void readsOneChunkOfEachFileOnceIfCatalogHasNoChecksums() throws IOException {
+    appendRecords();
+    fixture.restartAfterPowerLoss();
+    fixture.closeStore();
+    removeTailChecksums();
+
+    fixture.openStore();
+    assertThat(fixture.getMetric("read_bytes"))
+        .isBetween(1L, (long) fixture.listFiles(".log").size() * FILE_BYTES / 8);
+    fixture.restartAfterPowerLoss();
+
+    assertThat(fixture.getMetric("read_bytes")).isZero();
+    assertThat(openAndCountDamagedReplicas("intact store")).isZero();
+  }
+
+  @Test
+  @ExpectedToFail("holes do not change the last block, so only the scrub or a read finds them")
+  void marksReplicaThatWasDeletedAndPunchedAfterCatalogWasCopied() throws IOException {
+    appendInterleavedRecords();
+    fixture.restartAfterPowerLoss();
+    fixture.closeStore();
+    SimulatedDisk.Snapshot snapshot = fixture.disk.createSnapshot();
+    String path = fixture.listFiles(".pack").getFirst();
+    fixture.openStore();
+    punchHoles(0);
+    restoreBackup(snapshot, path, readFile(path));
+
+    assertThat(fixture.openStore().getSegment(0).isDamaged()).isTrue();
+  }
+
+  @Test
+  @ExpectedToFail("release 0.2 keeps the tail of a log file that it recycles")
+  void marksReplicasOfLogFileThatEarlierReleaseRecycledDuringCopy() throws IOException {
+    appendRecords();
+    fixture.restartAfterPowerLoss();
+    fixture.closeStore();
+    removeTailChecksums();
+    List<String> paths = fixture.listFiles(".log");
+    byte[] copy = readFile(paths.getFirst());
+    System.arraycopy(readFile(paths.get(1)), 0, copy, 0, FILE_BYTES / 2);
+    restoreBackup(fixture.disk.createSnapshot(), paths.getFirst(), copy);
+
+    assertThat(openAndCountDamagedReplicas(paths.getFirst())).isPositive();
+  }
+
+  enum Defect {
+    PADDED,
+    TRUNCATED
+  }
+
+  /** Each log file has batches of several replicas, in different parts. */
+  private void appendRecords() {
+    for (int round = 0; round < 100; round++) {
+      fixture.appendRecord(round / 3 % SEGMENT_COUNT, 3000);
+      fixture.awaitDurability();
+    }
+  }
+
+  /** Each pack file has the batches of segment 0, and then those of segment 1. */
+  private void appendInterleavedRecords() {
+    fixture.appendRounds(100, 2, 3000);
+    fixture.simulator.runFor(Duration.ofMinutes(1));
+  }
+
+  private void punchHoles(int rangeIndex) {
+    fixture.store.deleteSegment(fixture.getSegment(rangeIndex));
+    fixture.simulator.runFor(Duration.ofMinutes(2));
+    assertThat(fixture.getMetric("punched_bytes")).isPositive();
+  }
+
+  /** Compares the marks with reads, which set them too. Returns the number of marks. */
+  private int openAndCountDamagedReplicas(String description) {
+    fixture.restartAfterPowerLoss();
+    List<StoredSegment> segments =
+        IntStream.range(0, SEGMENT_COUNT).mapToObj(fixture::getSegment).toList();
+    List<StoredSegment> markedSegments =
+        segments.stream().filter(StoredSegment::isDamaged).toList();
+    assertThat(markedSegments)
+        .as(description)
+        .isEqualTo(
+            segments.stream().filter(segment -> fixture.readSegment(segment).isFailure()).toList());
+    return markedSegments.size();
+  }
+
+  private void restoreBackup(SimulatedDisk.Snapshot snapshot, String path, byte[] contents)
+      throws IOException {
+    fixture.machine.cutPower();
+    fixture.disk.restoreSnapshot(snapshot);
+    try (DiskFile file = fixture.disk.openFile(path)) {
+      file.write(ByteBuffer.wrap(contents), 0);
+      file.sync();
+    }
+  }
+
+  private byte[] readFile(String path) throws IOException {
+    try (DiskFile file = fixture.disk.openFile(path)) {
+      ByteBuffer contents = ByteBuffer.allocate((int) file.getSizeBytes());
+      file.read(contents, 0);
+      return contents.array();
+    }
+  }
+
+  /** The catalog has no entry for the last log file of its checkpoint. */
+  private String findUncatalogedLogFile() throws IOException {
+    var directory = new StoreDirectory(fixture.disk, "segments-0");
+    Catalog catalog =
+        new CatalogFiles(directory, directory.listFiles(), 0).readCatalog().orElseThrow().catalog();
+    long number = catalog.header().replayFileNumber() - 1;
+    assertThat(catalog.files()).noneMatch(state -> state.number() == number);
+    return directory.getFilePath(number, StoreDirectory.FileType.LOG);
+  }
+
+  /** Gives each data file the tail checksum 0, like an entry that release 0.2 wrote. */
+  private void removeTailChecksums() throws IOException {
+    var directory = new StoreDirectory(fixture.disk, "segments-0");
+    var catalogFiles = new CatalogFiles(directory, directory.listFiles(), 0);
+    Catalog catalog = catalogFiles.readCatalog().orElseThrow().catalog();
+    List<Catalog.FileState> states = new ArrayList<>();
+    for (Catalog.FileState state : catalog.files()) {
+      states.add(
+          new Catalog.FileState(
+              state.number(),
+              state.firstLogNumber(),
+              state.sizeBytes(),
+              state.holeBytes(),
+              state.liveExtentCount(),
+              state.liveBytes(),
+              state.uncountedDeletedBytes(),
+              state.hasUnpunchedGarbage(),
+              0));
+    }
+    catalogFiles.writeChanges(
+        new CatalogFiles.Changes(
+            new Catalog(catalog.header(), List.of(), states), List.of(), List.of()),
+        true);
+  }
+}
