@@ -97,7 +97,7 @@ public final class FrameGate {
       currentHistory =
           sizeBytes > FrameMemory.MAX_MEDIUM_FRAME_BYTES ? largeFrameHistory : otherFrameHistory;
       memory.reserveFrame(
-          reservation, sizeBytes, currentHistory.estimateSpeed(), this::startReceiving);
+          account, reservation, sizeBytes, currentHistory.estimateSpeed(), this::startReceiving);
       stateListener.run();
     }
     return !isAwaitingMemory();

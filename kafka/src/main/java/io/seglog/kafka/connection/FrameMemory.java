@@ -1,13 +1,16 @@
 package io.seglog.kafka.connection;
 
 import io.seglog.runtime.limits.MemoryBudget;
+import io.seglog.runtime.limits.MemoryBudget.Account;
 import io.seglog.runtime.limits.MemoryBudget.Reservation;
 import io.seglog.runtime.limits.MemoryBudget.Threshold;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 
 /**
  * Grants, in arrival order, the memory for the frames that the connections of one loop receive or
@@ -46,7 +49,11 @@ public final class FrameMemory {
   }
 
   private record Waiter(
-      Reservation reservation, long sizeBytes, SenderSpeed speed, Runnable callback) {}
+      Account account,
+      Reservation reservation,
+      long sizeBytes,
+      SenderSpeed speed,
+      Runnable callback) {}
 
   /** Memory outside the budget. The reservations of its frames stay empty. */
   private final class Pool {
@@ -90,9 +97,14 @@ public final class FrameMemory {
   }
 
   /** Runs {@code callback}, possibly inline, once the empty {@code reservation} covers a frame. */
-  void reserveFrame(Reservation reservation, int frameBytes, SenderSpeed speed, Runnable callback) {
+  void reserveFrame(
+      Account account,
+      Reservation reservation,
+      int frameBytes,
+      SenderSpeed speed,
+      Runnable callback) {
     waitersByReservation.put(
-        reservation, new Waiter(reservation, computeCharge(frameBytes), speed, callback));
+        reservation, new Waiter(account, reservation, computeCharge(frameBytes), speed, callback));
     grantReservations();
   }
 
@@ -119,14 +131,21 @@ public final class FrameMemory {
 
   private void grantReservations() {
     List<Waiter> grantedWaiters = new ArrayList<>();
+    Set<Account> fullAccounts = new HashSet<>();
     for (Waiter waiter : waitersByReservation.values()) {
-      // Only a frame whose principal is at its limit is overtaken, so a larger one cannot starve.
+      // Only other principals overtake a frame, and only while its own is at its limit. A larger
+      // frame therefore cannot starve.
+      if (fullAccounts.contains(waiter.account())) {
+        continue;
+      }
       if (budget.getReservedBytes() + waiter.sizeBytes()
           > budget.getLimitBytes() * NEW_FRAME.budgetFraction()) {
         break;
       }
       if (waiter.reservation().tryGrowWithin(waiter.sizeBytes(), NEW_FRAME)) {
         grantedWaiters.add(waiter);
+      } else {
+        fullAccounts.add(waiter.account());
       }
     }
     for (Waiter waiter : waitersByReservation.values()) {

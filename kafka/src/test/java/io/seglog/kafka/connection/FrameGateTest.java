@@ -118,6 +118,31 @@ class FrameGateTest {
     receiveFrame(fastGate);
   }
 
+  @Test
+  void admitsLargeFrameWhileItsPrincipalKeepsSendingMediumFrames() {
+    List<FrameGate> mediumGates = createGates();
+    mediumGates.forEach(gate -> gate.setPrincipal("team"));
+    mediumGates.forEach(gate -> gate.admitFrame(MEDIUM_FRAME_BYTES));
+    FrameGate largeGate = createGate();
+    largeGate.setPrincipal("team");
+    assertThat(largeGate.admitFrame(FRAME_BYTES)).isFalse();
+    FrameGate otherGate = createGate();
+    otherGate.setPrincipal("other");
+    receiveFrame(otherGate);
+
+    for (int round = 0; round < 3; round++) {
+      for (FrameGate gate : mediumGates) {
+        if (gate.isReceivingReservedFrame()) {
+          gate.completeFrame();
+          gate.releaseFrame();
+          gate.admitFrame(MEDIUM_FRAME_BYTES);
+        }
+      }
+    }
+
+    assertThat(largeGate.isReceivingReservedFrame()).isTrue();
+  }
+
   private FrameGate createGate() {
     return new FrameGate(environment, memory, () -> {});
   }
