@@ -17,7 +17,9 @@ The model-run checks of 0.3 and of its fixes left these. "Seen" means observed i
 - Read: a native request that stays unread for 10 s while heartbeats flow passes `SenderCheck`. Kafka topic changes are not fenced while the shard's leader runs 0.2.
 - Read: a released native client's group deletion on a connection that is accepted late, and a sarama or KafkaJS commit that is its connection's first after the group moved away and back, are not fenced.
 - Read: a retry of `seal-unclean` after a lost reply can exit with 1 although the seal applied. Its check of the sender has no test.
-- Read: one keyless or badly timestamped record fails the valid records of its native batch.
+- Read: `LeaderStream.applyStartOffset` can lower a follower's start offset. In a shard outage, `QuotaEstimate` may count a recovered segment twice.
+- Read: a native `LATEST` member without `autoCommit` may skip an added range's records after a restart. A delayed KafkaJS send may create a deleted topic again.
+- Seen once: two KIP-848 Java members shared ranges for 0.4 s at their start.
 - Seen: the command line keeps only the last of a repeated `--config` or `--header` key.
 
 ## Possible outage
@@ -29,6 +31,9 @@ The model-run checks of 0.3 and of its fixes left these. "Seen" means observed i
 - Seen once: 120 s after the deletion of the only large topic, idle stores still held 104 of 296 MiB.
 - Seen once: on one core, a search by time timed out after `kill_all` in `bin/fault-suite --seed 1 --workloads 2 --brokers 6`. Appends were out for 59 s.
 - Seen once, and not traced: a KafkaJS member joined again in a rolling restart of three brokers, and repeated no record.
+- Seen twice: a drain of an upgraded cluster made all eight KafkaJS groups join again. With a linger of 8 s and a small buffer, a native producer's healthy topic got `OVERLOADED`.
+- Seen: librdkafka 2.0.2 members appeared to hang in `close()` after a topic's deletion. One replica behind a link of 2 Mbit/s cut a native catch-up by about 90%.
+- Read: over 8,192 requests for a dead shard could fill the window of `ControlClient`, and delay other topics.
 - Seen: status does not report the refusals for a quota whose usage is unknown.
 - Read: `ShardLogInspector` keeps the segment lists that it has replayed.
 - Read: `OffsetCommit.mayHoldPosition` may recreate a departed member's state. A Java admin client with `retries=0` may fail when the fence closes its connection.
@@ -51,5 +56,5 @@ One more event loop task per replica report raised that to 25, and left the othe
 
 Distributed Connect, the console in a browser, the alerts in Prometheus, and every time bound.
 
-These fixes were not run there in full: the median clock of native topic changes under a clock fault, a group's lag across the gap of an unclean seal, forwarded KafkaJS commits in an
+These fixes were not run there in full: a group's lag across the gap of an unclean seal, forwarded KafkaJS commits in an
 upgrade from 0.2, and `scale-restart-strands-ranges` with default settings. The cost of checking compressed batches in each Kafka fetch was not measured.
