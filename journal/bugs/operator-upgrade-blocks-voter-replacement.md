@@ -12,6 +12,6 @@
 
 **Failed attempts:** None.
 
-**Cost:** New shard behavior starts only when the last broker is upgraded or declared lost. A broker of an earlier release that is added afterward cannot hold a shard, and is [refused](operator-lost-disk-ends-upgrade-early.md).
+**Cost:** New shard behavior starts only when the last broker is upgraded or declared lost. A broker of an earlier release that is added afterward cannot hold a shard.
 
 **Test:** `CommandVersionTest`. It failed without the fix. The original reproduction now passes.

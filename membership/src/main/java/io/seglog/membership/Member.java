@@ -21,7 +21,7 @@ public record Member(
   /** The {@code BrokerInfo.peer_protocol_version} of this release. */
   public static final int PEER_PROTOCOL_VERSION = 3;
 
-  public static final int RELEASE_0_2_PEER_PROTOCOL_VERSION = 2;
+  private static final int RELEASE_0_2_PEER_PROTOCOL_VERSION = 2;
 
   /** Compares the parts of two loads whose changes every broker must learn at once. */
   public static boolean hasSameDiskState(BrokerLoad first, BrokerLoad second) {

@@ -144,11 +144,14 @@ public final class MetadataCluster {
   }
 
   public void restartBroker(TestBroker broker) {
+    restartBroker(broker, Member.PEER_PROTOCOL_VERSION);
+  }
+
+  public void restartBroker(TestBroker broker, int peerProtocolVersion) {
     broker.machine.killProcess();
     brokers.set(
         broker.getBrokerId(),
-        new TestBroker(
-            broker.getBrokerId(), broker.machine, settings, Member.PEER_PROTOCOL_VERSION));
+        new TestBroker(broker.getBrokerId(), broker.machine, settings, peerProtocolVersion));
   }
 
   public long sumMetric(String name) {

@@ -1,7 +1,6 @@
 package io.seglog.membership.gossip.persistence;
 
 import io.seglog.membership.gossip.identity.LocalMember;
-import io.seglog.membership.gossip.identity.ReleaseAdmission;
 import io.seglog.membership.gossip.sync.StateMerger;
 import io.seglog.membership.gossip.table.MemberEntry;
 import io.seglog.membership.gossip.table.MemberTable;
@@ -11,7 +10,6 @@ import io.seglog.protocol.Result;
 import io.seglog.protocol.message.BrokerState;
 import io.seglog.protocol.message.Empty;
 import io.seglog.protocol.message.ErrorCode;
-import io.seglog.protocol.message.Failure;
 import io.seglog.protocol.message.GossipState;
 import io.seglog.protocol.message.MemberRecord;
 import io.seglog.protocol.message.SyncGossipStateResponse;
@@ -45,21 +43,14 @@ public final class StateReplicator {
   private final MemberTable table;
   private final StateMerger merger;
   private final HintStore hints;
-  private final ReleaseAdmission releaseAdmission;
   private final RpcNode rpcNode;
 
   public StateReplicator(
-      LocalMember local,
-      MemberTable table,
-      StateMerger merger,
-      HintStore hints,
-      ReleaseAdmission releaseAdmission,
-      RpcNode rpcNode) {
+      LocalMember local, MemberTable table, StateMerger merger, HintStore hints, RpcNode rpcNode) {
     this.local = local;
     this.table = table;
     this.merger = merger;
     this.hints = hints;
-    this.releaseAdmission = releaseAdmission;
     this.rpcNode = rpcNode;
     rpcNode.registerMethod(GossipMethods.STORE_GOSSIP_STATE, this::answerRequest);
   }
@@ -159,12 +150,6 @@ public final class StateReplicator {
     state.getSettingsList().forEach(setting -> merger.mergeSetting(setting, /* isRumor= */ true));
     var response = SyncGossipStateResponse.newBuilder().setResponder(local.getIdentity());
     for (MemberRecord record : state.getMembersList()) {
-      // The request's lost storage ids may have excluded the last member of the sender's release.
-      Failure refusal = releaseAdmission.findRefusal(record);
-      if (refusal != null) {
-        call.sendFailure(refusal);
-        return;
-      }
       MemberRecord previous = hints.addJoiningMember(record);
       if (previous != null && isPredecessor(previous, record)) {
         // No table may have it, and only its successor can declare it lost.

@@ -1,14 +1,11 @@
 package io.seglog.membership.gossip.sync;
 
-import io.seglog.membership.Member;
 import io.seglog.membership.gossip.identity.LocalMember;
-import io.seglog.membership.gossip.identity.ReleaseAdmission;
 import io.seglog.membership.gossip.table.StateDigest;
 import io.seglog.membership.gossip.transport.GossipMethods;
 import io.seglog.protocol.Result;
 import io.seglog.protocol.message.BrokerIdentity;
 import io.seglog.protocol.message.ErrorCode;
-import io.seglog.protocol.message.Failure;
 import io.seglog.protocol.message.GossipDatagram;
 import io.seglog.protocol.message.GossipState;
 import io.seglog.protocol.message.SyncGossipStateRequest;
@@ -34,22 +31,16 @@ public final class StateSynchronizer {
   private final LocalMember local;
   private final StateDigest digest;
   private final StateMerger merger;
-  private final ReleaseAdmission releaseAdmission;
   private final RpcNode rpcNode;
   private final LongAdder syncCount;
   private final LongAdder sentBytes;
   private int remainingIntervalTicks;
 
   public StateSynchronizer(
-      LocalMember local,
-      StateDigest digest,
-      StateMerger merger,
-      ReleaseAdmission releaseAdmission,
-      RpcNode rpcNode) {
+      LocalMember local, StateDigest digest, StateMerger merger, RpcNode rpcNode) {
     this.local = local;
     this.digest = digest;
     this.merger = merger;
-    this.releaseAdmission = releaseAdmission;
     this.rpcNode = rpcNode;
     Metrics metrics = rpcNode.getEnvironment().metrics();
     syncCount = metrics.registerCounter("gossip_syncs", "Requests for another broker's tables.");
@@ -74,10 +65,7 @@ public final class StateSynchronizer {
 
   /** Merges the state of the broker at {@code address}, then reports that broker's identity. */
   void pullState(Address address, Consumer<Result<BrokerIdentity>> callback) {
-    SyncGossipStateRequest request =
-        digest.createRequest().toBuilder()
-            .setPeerProtocolVersion(local.getEntry().member().info().getPeerProtocolVersion())
-            .build();
+    SyncGossipStateRequest request = digest.createRequest();
     syncCount.increment();
     sentBytes.add(request.getSerializedSize());
     rpcNode.callOnNewChannel(
@@ -94,16 +82,6 @@ public final class StateSynchronizer {
       call.sendFailure(
           ErrorCode.INVALID_REQUEST,
           "bucketCount=%d is outside [1, %d]".formatted(bucketCount, StateDigest.MAX_BUCKET_COUNT));
-      return;
-    }
-    Failure refusal =
-        releaseAdmission.findRefusal(
-            call.getChannel().getPeerHello().getBroker(),
-            call.getRequest().hasPeerProtocolVersion()
-                ? call.getRequest().getPeerProtocolVersion()
-                : Member.RELEASE_0_2_PEER_PROTOCOL_VERSION);
-    if (refusal != null) {
-      call.sendFailure(refusal);
       return;
     }
     GossipState state =
