@@ -1,6 +1,7 @@
 # After a failover, an idempotent KafkaJS send to one partition is acknowledged and not stored
 
-**Status:** fixed. [Some retries can still be stored twice](clients-kafkajs-displaced-retry-stored-twice.md).
+**Status:** fixed. [Some retries can still be stored twice](clients-kafkajs-displaced-retry-stored-twice.md). The rules for [delayed requests](sequence-delayed-request-after-failed-send-stored-twice.md)
+and [digests](sequence-timed-out-attempt-consumes-digest.md) have changed since.
 
 **Found by:** The model-run client check.
 

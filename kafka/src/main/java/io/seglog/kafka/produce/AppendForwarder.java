@@ -25,6 +25,7 @@ import java.util.HashMap;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -110,7 +111,7 @@ public final class AppendForwarder {
       ByteBuf batch,
       boolean needsOffset,
       boolean isOldest,
-      SequenceReuse reuse,
+      @Nullable SequenceReuse reuse,
       Consumer<Result<ForwardedAppend>> callback) {
     Member leader = context.getMembership().findMember(leaderId);
     if (leader == null || leader.isDead()) {
@@ -133,14 +134,12 @@ public final class AppendForwarder {
         .getPooledChannel(Endpoint.ofRange(leader.info(), rangeId))
         .call(
             FORWARD_APPEND,
-            ForwardAppend.newBuilder()
+            describeSequenceReuse(reuse)
                 .setTopicHigh(key.getTopicHigh())
                 .setTopicLow(key.getTopicLow())
                 .setIndex(key.getIndex())
                 .setIsOldest(isOldest)
                 .setAwaitsSeal(true)
-                .setMayReuseSequence(reuse != SequenceReuse.NONE)
-                .setFollowsFailedSend(reuse == SequenceReuse.AFTER_FAILED_SEND)
                 .build(),
             batch,
             TIMEOUT_NANOS,
@@ -195,12 +194,23 @@ public final class AppendForwarder {
     reuseGuard.appendBatch(rangeId, batch, readSequenceReuse(request), responder, 0);
   }
 
-  private static SequenceReuse readSequenceReuse(ForwardAppend request) {
-    if (!request.getMayReuseSequence()) {
-      return SequenceReuse.NONE;
+  private static ForwardAppend.Builder describeSequenceReuse(@Nullable SequenceReuse reuse) {
+    ForwardAppend.Builder request = ForwardAppend.newBuilder();
+    if (reuse != null) {
+      request.setMayReuseSequence(true).setFollowsFailedSend(reuse.followsFailedSend());
+      if (reuse.failedSendOffset() != SequenceReuse.NO_OFFSET) {
+        request.setFailedSendOffset(reuse.failedSendOffset());
+      }
     }
-    return request.getFollowsFailedSend()
-        ? SequenceReuse.AFTER_FAILED_SEND
-        : SequenceReuse.POSSIBLE;
+    return request;
+  }
+
+  private static @Nullable SequenceReuse readSequenceReuse(ForwardAppend request) {
+    if (!request.getMayReuseSequence()) {
+      return null;
+    }
+    return new SequenceReuse(
+        request.getFollowsFailedSend(),
+        request.hasFailedSendOffset() ? request.getFailedSendOffset() : SequenceReuse.NO_OFFSET);
   }
 }

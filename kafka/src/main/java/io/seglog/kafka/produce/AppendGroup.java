@@ -18,6 +18,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.function.IntFunction;
 import org.apache.kafka.common.requests.ProduceRequest;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The appends of one request that one loop owns. They reach that loop in one task, and their
@@ -64,7 +65,7 @@ final class AppendGroup implements AppendListener {
     return isFromKafkaJs;
   }
 
-  SequenceReuse getSequenceReuse(int tag) {
+  @Nullable SequenceReuse getSequenceReuse(int tag) {
     return appends.get(tag).getSequenceReuse();
   }
 

@@ -38,7 +38,7 @@ final class PartitionAppend {
   private @Nullable SubmittedAppends submission;
   private volatile boolean shardUnavailable;
   private BatchOrder order = BatchOrder.UNCHECKED;
-  private SequenceReuse sequenceReuse = SequenceReuse.NONE;
+  private @Nullable SequenceReuse sequenceReuse;
   private @Nullable Route resendRoute;
   private boolean reported;
   private boolean forwarded;
@@ -110,7 +110,8 @@ final class PartitionAppend {
     return order;
   }
 
-  SequenceReuse getSequenceReuse() {
+  /** Returns null if the sequence identifies the records, or the batch has no producer id. */
+  @Nullable SequenceReuse getSequenceReuse() {
     return sequenceReuse;
   }
 
@@ -145,10 +146,7 @@ final class PartitionAppend {
         order = tracker.recordSubmission(sequence);
       }
       if (produce.isFromKafkaJs()) {
-        sequenceReuse =
-            tracker.followsFailedSend(sequence)
-                ? SequenceReuse.AFTER_FAILED_SEND
-                : SequenceReuse.POSSIBLE;
+        sequenceReuse = tracker.describeSequenceReuse(sequence);
       }
       completedOffsets =
           sequence.epoch() > 0 ? tracker.getCompletedOffsets(sequence.producerId()) : null;

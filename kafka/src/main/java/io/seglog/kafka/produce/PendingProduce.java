@@ -129,11 +129,12 @@ final class PendingProduce {
     view.wrapBuffer(batch, 0);
     idempotent = view.getProducerId() != BatchView.NO_PRODUCER_ID;
     // Other libraries write -1 as the leader epoch or, without idempotence, as the producer epoch.
-    // Only idempotent sarama has the same header.
+    // Only idempotent sarama and kafka-python have the same header.
     fromKafkaJs =
         view.getLeaderEpoch() == 0
             && view.getProducerEpoch() == 0
-            && !call.getHeader().clientId().equals(SARAMA_CLIENT_ID);
+            && !call.getHeader().clientId().equals(SARAMA_CLIENT_ID)
+            && !hasPythonClientId();
   }
 
   /**

@@ -340,7 +340,9 @@ final class ProduceResponder {
     for (PartitionAppend append : produce.getAppends()) {
       BatchSequence sequence = append.getSequence();
       if (sequence != null) {
-        append.getTracker().recordSendResult(sequence, isSendFailed);
+        append
+            .getTracker()
+            .recordSendResult(sequence, append.getResponse().baseOffset(), isSendFailed);
       }
     }
   }

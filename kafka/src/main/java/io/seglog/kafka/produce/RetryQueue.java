@@ -185,7 +185,7 @@ final class RetryQueue {
     private final int tag;
     private final boolean isIdempotent;
     private final boolean isFromKafkaJs;
-    private final SequenceReuse reuse;
+    private final @Nullable SequenceReuse reuse;
     private final long startNanos = context.getNanoTime();
     private final long timeoutNanos;
 

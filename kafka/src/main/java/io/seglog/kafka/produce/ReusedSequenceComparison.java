@@ -10,6 +10,7 @@ import io.seglog.replication.LeaderRange;
 import io.seglog.replication.RangeReader;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.OptionalLong;
 import java.util.function.Consumer;
 
 /**
@@ -22,12 +23,15 @@ final class ReusedSequenceComparison {
     /** The overlapped batch has the same keys, values and headers. */
     EQUAL,
     /**
-     * A retained batch contains the first record, or the overlapped records are removed, or they
-     * are newer, as they are for a delayed request.
+     * A retained batch contains the first record, or the overlapped records are not retained, are
+     * removed, or are newer, as they are for a delayed request.
      */
     POSSIBLE_COPY,
     DIFFERENT
   }
+
+  /** The overlapped offset of a batch whose sequence is older than the retained ones. */
+  static final long NOT_RETAINED = Long.MAX_VALUE;
 
   private final RangeReader reader;
   private final LeaderRange range;
@@ -38,7 +42,8 @@ final class ReusedSequenceComparison {
   private final int keySizeBytes;
   private final ByteBuf content;
   private final List<BatchDigest> displacedDigests = new ArrayList<>();
-  private Outcome outcome = Outcome.DIFFERENT;
+  private Outcome outcome;
+  private OptionalLong maxReadTimestamp = OptionalLong.empty();
 
   /**
    * {@code baseOffsets} name committed batches. The one at {@code overlappedOffset} contains the
@@ -54,6 +59,7 @@ final class ReusedSequenceComparison {
     this.range = range;
     this.baseOffsets = baseOffsets;
     this.overlappedOffset = overlappedOffset;
+    outcome = overlappedOffset == NOT_RETAINED ? Outcome.POSSIBLE_COPY : Outcome.DIFFERENT;
     digest = BatchDigest.computeDigest(batch);
     try (var cursor = new RecordCursor()) {
       cursor.openBatch(batch);
@@ -62,6 +68,22 @@ final class ReusedSequenceComparison {
       keySizeBytes = cursor.getKeySizeBytes();
       content = Unpooled.copiedBuffer(RetainedBatchComparison.sliceContent(cursor));
     }
+  }
+
+  BatchDigest getDigest() {
+    return digest;
+  }
+
+  Outcome getOutcome() {
+    return outcome;
+  }
+
+  /**
+   * Returns whether the batch is certainly newer than those that its producer has stored. If {@code
+   * maxTimestamp} of the producer state is empty, the readable retained batches decide.
+   */
+  boolean isNewerThan(OptionalLong maxTimestamp) {
+    return timestamp > maxTimestamp.orElse(maxReadTimestamp.orElse(Long.MAX_VALUE));
   }
 
   /** Returns the readable batches from the overlapped one on, unless the outcome is EQUAL. */
@@ -116,8 +138,10 @@ final class ReusedSequenceComparison {
       }
       displacedDigests.add(storedDigest);
     }
-    if ((isDisplaced && RetainedBatchComparison.readFirstTimestamp(stored) > timestamp)
-        || containsFirstRecord(stored)) {
+    long storedTimestamp = RetainedBatchComparison.readFirstTimestamp(stored);
+    maxReadTimestamp =
+        OptionalLong.of(Math.max(storedTimestamp, maxReadTimestamp.orElse(Long.MIN_VALUE)));
+    if ((isDisplaced && storedTimestamp > timestamp) || containsFirstRecord(stored)) {
       outcome = Outcome.POSSIBLE_COPY;
     }
   }

@@ -19,8 +19,8 @@ import io.seglog.runtime.limits.LruCache;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.OptionalLong;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BiPredicate;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -33,15 +33,15 @@ import org.jspecify.annotations.Nullable;
  * at its sequence on every replica, and displaces the batch that had the sequence.
  *
  * <p>A batch that may be a copy fails with an unknown outcome, as in {@link EpochGuard}. That error
- * fails the send, so the producer's next batch is {@link SequenceReuse#AFTER_FAILED_SEND}, and is
- * stored.
+ * fails the send, so the producer's next batch {@link SequenceReuse#followsFailedSend}, and can be
+ * stored. KafkaJS ignores the response to an attempt that has timed out, so no refusal proves that
+ * the attempts of a send have ended.
  */
 public final class SequenceReuseGuard {
   /** {@link ProduceResponder} reports it as {@link EpochGuard#POSSIBLE_DUPLICATE}. */
   private static final Failure POSSIBLE_COPY =
       Failures.create(ErrorCode.DUPLICATE_SEQUENCE, "an earlier attempt may have stored the batch");
 
-  private static final long NO_OFFSET = -1;
   private static final long DISPLACED_RETENTION_NANOS =
       TimeUnit.SECONDS.toNanos(Range.MIN_PRODUCER_RETENTION_SECONDS);
 
@@ -53,8 +53,8 @@ public final class SequenceReuseGuard {
   private final RangeServices loop;
 
   /**
-   * When each batch was displaced whose send may still retry it under a later sequence. The maps
-   * are immutable and not empty.
+   * The batches that have competed for a sequence and may be stored, with the time of that. Their
+   * sends may still retry them under any sequence. The maps are immutable and not empty.
    */
   private final LruCache<Key, Map<BatchDigest, Long>> displacedNanosByProducer =
       new LruCache<>(DISPLACED_CACHE_BYTES, batches -> (batches.size() + 1L) * BYTES_PER_DIGEST);
@@ -65,9 +65,13 @@ public final class SequenceReuseGuard {
 
   /** As {@link io.seglog.replication.RangeLeaders#appendBatch}. */
   void appendBatch(
-      RangeId rangeId, BatchView batch, SequenceReuse reuse, AppendListener listener, int tag) {
+      RangeId rangeId,
+      BatchView batch,
+      @Nullable SequenceReuse reuse,
+      AppendListener listener,
+      int tag) {
     AppendListener guarded =
-        reuse == SequenceReuse.NONE
+        reuse == null
             ? listener
             : new GuardedAppend(new Key(rangeId, batch.getProducerId()), reuse, listener);
     loop.leaders().appendBatch(rangeId, batch, guarded, tag);
@@ -80,20 +84,22 @@ public final class SequenceReuseGuard {
     setDisplacedBatches(key, displaced);
   }
 
-  /** Returns whether {@code batch} equals a displaced one, which then matches no further batch. */
-  private boolean removeDisplacedBatch(Key key, BatchView batch) {
+  private void removeDisplacedBatches(Key key, BiPredicate<BatchDigest, Long> filter) {
     Map<BatchDigest, Long> known = displacedNanosByProducer.findValue(key);
-    if (known == null) {
-      return false;
+    if (known != null) {
+      var displaced = new HashMap<>(known);
+      displaced.entrySet().removeIf(entry -> filter.test(entry.getKey(), entry.getValue()));
+      setDisplacedBatches(key, displaced);
     }
-    var displaced = new HashMap<>(known);
-    long nowNanos = getNanoTime();
-    displaced.values().removeIf(nanos -> nowNanos - nanos > DISPLACED_RETENTION_NANOS);
-    boolean isCopy =
-        displaced.keySet().stream().anyMatch(other -> other.recordCount() == batch.getRecordCount())
-            && displaced.remove(BatchDigest.computeDigest(batch)) != null;
-    setDisplacedBatches(key, displaced);
-    return isCopy;
+  }
+
+  private boolean equalsDisplacedBatch(Key key, BatchView batch) {
+    removeDisplacedBatches(key, (_, nanos) -> getNanoTime() - nanos > DISPLACED_RETENTION_NANOS);
+    Map<BatchDigest, Long> displaced = displacedNanosByProducer.findValue(key);
+    return displaced != null
+        && displaced.keySet().stream()
+            .anyMatch(other -> other.recordCount() == batch.getRecordCount())
+        && displaced.containsKey(BatchDigest.computeDigest(batch));
   }
 
   private void setDisplacedBatches(Key key, Map<BatchDigest, Long> displaced) {
@@ -104,25 +110,32 @@ public final class SequenceReuseGuard {
     }
   }
 
+  private static long findNewestOffset(long[] offsets) {
+    return offsets.length == 0 ? SequenceReuse.NO_OFFSET : offsets[offsets.length - 1];
+  }
+
   private long getNanoTime() {
     return loop.context().environment().clock().getNanoTime();
   }
 
   private final class GuardedAppend implements AppendListener {
     private final Key key;
-    private final boolean followsFailedSend;
+    private final SequenceReuse reuse;
     private final AppendListener listener;
 
-    /** The base offset of the producer's newest batch when {@link #outcome} was determined. */
-    private long comparedOffset = NO_OFFSET;
+    /** The base offset of the producer's newest batch when {@link #comparison} was started. */
+    private long comparedOffset;
 
-    private Outcome outcome = Outcome.POSSIBLE_COPY;
-    private List<BatchDigest> displacedDigests = List.of();
+    /** The last complete comparison. */
+    private @Nullable ReusedSequenceComparison comparison;
+
+    /** The digest of this batch, if its admission has added that to the displaced ones. */
+    private @Nullable BatchDigest admittedDigest;
 
     GuardedAppend(Key key, SequenceReuse reuse, AppendListener listener) {
       this.key = key;
+      this.reuse = reuse;
       this.listener = listener;
-      followsFailedSend = reuse == SequenceReuse.AFTER_FAILED_SEND;
     }
 
     @Override
@@ -132,28 +145,39 @@ public final class SequenceReuseGuard {
         BatchView batch,
         SequenceStatus status,
         ProducerTable producers) {
+      // A batch that waits for a new segment is checked again.
+      revokeAdmission();
       if (!producers.repeatsSequence(batch)) {
-        return removeDisplacedBatch(key, batch) ? refuseBatch(tag) : status;
+        return equalsDisplacedBatch(key, batch) ? refuseBatch(tag) : status;
       }
       long[] offsets = producers.listRetainedOffsets(key.producerId());
-      long newestOffset = offsets.length == 0 ? NO_OFFSET : offsets[offsets.length - 1];
+      long newestOffset = findNewestOffset(offsets);
       if (newestOffset >= range.getCommitOffset()) {
         requestRetry(tag, "an earlier batch is still pending");
         return null;
       }
-      OptionalLong overlappedOffset = producers.findOverlappedOffset(batch);
-      if (overlappedOffset.isEmpty()) {
-        return admitBatch(tag, batch, /* mayBeCopy= */ true);
-      }
+      long overlappedOffset =
+          producers.findOverlappedOffset(batch).orElse(ReusedSequenceComparison.NOT_RETAINED);
       // A delayed batch may have been stored during the comparison.
-      if (newestOffset != comparedOffset) {
-        startComparison(tag, range, batch, offsets, overlappedOffset.getAsLong());
+      if (comparison == null || newestOffset != comparedOffset) {
+        startComparison(tag, range, batch, offsets, overlappedOffset);
         return null;
       }
-      if (outcome == Outcome.EQUAL && status == SequenceStatus.RETRY) {
+      if (comparison.getOutcome() == Outcome.EQUAL && status == SequenceStatus.RETRY) {
         return status;
       }
-      return admitBatch(tag, batch, outcome != Outcome.DIFFERENT);
+      if (equalsDisplacedBatch(key, batch)) {
+        return refuseBatch(tag);
+      }
+      boolean displacesNewest = overlappedOffset == newestOffset;
+      if (displacesNewest && newestOffset == reuse.failedSendOffset()) {
+        // The producer has stored nothing since a send that it does not retry.
+        return SequenceStatus.NEXT;
+      }
+      boolean isNewer = comparison.isNewerThan(producers.findMaxTimestamp(key.producerId()));
+      return admitBatch(comparison, displacesNewest, isNewer)
+          ? SequenceStatus.NEXT
+          : refuseBatch(tag);
     }
 
     @Override
@@ -198,17 +222,37 @@ public final class SequenceReuseGuard {
 
     @Override
     public void onAppendFailed(int tag, Failure failure) {
+      if (!Failures.isOutcomeUnknown(failure)) {
+        revokeAdmission();
+      }
       listener.onAppendFailed(tag, failure);
     }
 
-    /** Returns NEXT for a repeated sequence that must be stored, or refuses it and returns null. */
-    private @Nullable SequenceStatus admitBatch(int tag, BatchView batch, boolean mayBeCopy) {
-      boolean isRefused = removeDisplacedBatch(key, batch) || (mayBeCopy && !followsFailedSend);
-      // A failed send has no retry. After a refusal, the next batch displaces the same ones.
-      if (!followsFailedSend) {
-        addDisplacedBatches(key, displacedDigests);
+    /** Returns whether a repeated sequence must be stored, and adds the digests for its retries. */
+    private boolean admitBatch(
+        ReusedSequenceComparison comparison, boolean displacesNewest, boolean isNewer) {
+      // A delayed request can follow a failed send too. If a later attempt has stored its records,
+      // they are in a displaced batch or after the overlapped one, and the request is not newer.
+      boolean isAdmitted =
+          comparison.getOutcome() == Outcome.DIFFERENT
+              || (reuse.followsFailedSend() && (displacesNewest || isNewer));
+      if (isAdmitted) {
+        addDisplacedBatches(key, comparison.getDisplacedDigests());
+        admittedDigest = comparison.getDigest();
       }
-      return isRefused ? refuseBatch(tag) : SequenceStatus.NEXT;
+      // If this attempt has timed out, the next one must not be stored as a new send.
+      if (isAdmitted || isNewer) {
+        addDisplacedBatches(key, List.of(comparison.getDigest()));
+      }
+      return isAdmitted;
+    }
+
+    /** Lets another attempt store a batch that was admitted but not stored. */
+    private void revokeAdmission() {
+      if (admittedDigest != null) {
+        removeDisplacedBatches(key, (digest, _) -> digest.equals(admittedDigest));
+        admittedDigest = null;
+      }
     }
 
     private void startComparison(
@@ -216,7 +260,7 @@ public final class SequenceReuseGuard {
       var copy = new BatchView();
       copy.wrapBuffer(Unpooled.buffer(batch.getSizeBytes()), 0);
       batch.copyBytesTo(copy.getBuffer());
-      var comparison =
+      var started =
           new ReusedSequenceComparison(loop.reader(), range, copy, offsets, overlappedOffset);
       Consumer<Result<Outcome>> callback =
           result -> {
@@ -224,12 +268,11 @@ public final class SequenceReuseGuard {
               requestRetry(tag, result.getFailure().getMessage());
               return;
             }
-            comparedOffset = offsets[offsets.length - 1];
-            outcome = result.getValue();
-            displacedDigests = comparison.getDisplacedDigests();
+            comparedOffset = findNewestOffset(offsets);
+            comparison = started;
             loop.leaders().appendBatch(key.rangeId(), copy, this, tag);
           };
-      loop.getEventLoop().execute(() -> comparison.compareBatches(callback));
+      loop.getEventLoop().execute(() -> started.compareBatches(callback));
     }
 
     private @Nullable SequenceStatus refuseBatch(int tag) {

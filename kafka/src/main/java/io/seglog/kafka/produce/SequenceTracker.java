@@ -43,6 +43,8 @@ final class SequenceTracker {
   /** The batch of the last KafkaJS response, if that response failed its send. */
   private @Nullable BatchSequence lastOfFailedSend;
 
+  private long failedSendOffset = SequenceReuse.NO_OFFSET;
+
   private Errors lastError = Errors.NONE;
   private long acknowledgedEndOffset;
 
@@ -88,16 +90,23 @@ final class SequenceTracker {
     return batch.isSuccessorOf(lastFailed);
   }
 
-  /** Records whether the response to the KafkaJS request with {@code batch} fails its send. */
-  void recordSendResult(BatchSequence batch, boolean isSendFailed) {
+  /**
+   * Records whether the response to the KafkaJS request with {@code batch} fails its send. {@code
+   * baseOffset} is negative unless that response reports the batch as stored.
+   */
+  void recordSendResult(BatchSequence batch, long baseOffset, boolean isSendFailed) {
     lastOfFailedSend = isSendFailed ? batch : null;
+    if (isSendFailed && baseOffset >= 0) {
+      failedSendOffset = baseOffset;
+    }
   }
 
-  /** Returns whether {@code batch} has the sequence of a send that KafkaJS does not retry. */
-  boolean followsFailedSend(BatchSequence batch) {
-    return lastOfFailedSend != null
-        && lastOfFailedSend.producerId() == batch.producerId()
-        && lastOfFailedSend.baseSequence() == batch.baseSequence();
+  SequenceReuse describeSequenceReuse(BatchSequence batch) {
+    boolean followsFailedSend =
+        lastOfFailedSend != null
+            && lastOfFailedSend.producerId() == batch.producerId()
+            && lastOfFailedSend.baseSequence() == batch.baseSequence();
+    return new SequenceReuse(followsFailedSend, failedSendOffset);
   }
 
   void recordAcknowledgement(BatchSequence batch, long baseOffset) {

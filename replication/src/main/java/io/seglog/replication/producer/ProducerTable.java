@@ -171,6 +171,14 @@ public final class ProducerTable {
     return offsets;
   }
 
+  /** Returns {@link RetainedBatches#maxTimestamp} of a known producer, unless it is unknown. */
+  public OptionalLong findMaxTimestamp(long producerId) {
+    long timestamp = getMaxTimestamp(findEntry(producerId));
+    return timestamp == RetainedBatches.UNKNOWN_TIMESTAMP
+        ? OptionalLong.empty()
+        : OptionalLong.of(timestamp);
+  }
+
   /** Requires a known producer that has a retained batch. */
   public RetainedBatches describeRetainedBatches(long producerId, int nowSeconds) {
     int entry = findEntry(producerId);

@@ -37,6 +37,9 @@ class KafkaJsSequenceReuseTest {
   /** KafkaJS gives each attempt the current time. */
   private long nextTimestamp = 1000;
 
+  /** An application can set other timestamps. */
+  private int timestampStep = 1;
+
   @ParameterizedTest
   @CsvSource({"false, 1", "true, 1", "false, 2", "true, 2", "false, 3", "true, 3"})
   void storesNextSendAfterRefusalForOtherTopic(boolean isForwarded, int failedRecordCount) {
@@ -148,6 +151,125 @@ class KafkaJsSequenceReuseTest {
     requireOffset(1, createBatch(1, "a"));
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void refusesDelayedAttemptsAfterFailedSend(boolean isForwarded) {
+    connectToBroker(isForwarded);
+    requireOffset(0, createBatch(0, "first"));
+    failSend(createBatch(1, "failed"));
+    SimulatedKafkaClient delayedConnection = connection;
+    List<MemoryRecords> delayedBatches = List.of(createBatch(1, "1"), createBatch(1, "1"));
+    connectToBroker(/* isForwarded= */ false);
+    for (int sequence = 1; sequence < 10; sequence++) {
+      requireOffset(sequence + 1, createBatch(sequence, String.valueOf(sequence)));
+    }
+    connection = delayedConnection;
+    delayedBatches.forEach(this::requireUnknownOutcome);
+    requireOffset(11, createBatch(10, "last"));
+    assertThat(readValues()).hasSize(12).doesNotHaveDuplicates();
+  }
+
+  /** The sequence of the delayed batch is beyond the retained ones, so no digest refuses it. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void refusesDelayedAttemptsAfterRefusedOne(boolean hasEqualTimestamps) {
+    timestampStep = hasEqualTimestamps ? 0 : 1;
+    List<MemoryRecords> delayedBatches = List.of(createBatch(0, "0"), createBatch(0, "0"));
+    for (int sequence = 0; sequence < 7; sequence++) {
+      requireOffset(sequence, createBatch(sequence, String.valueOf(sequence)));
+    }
+    connectToBroker(/* isForwarded= */ true);
+    delayedBatches.forEach(this::requireUnknownOutcome);
+    assertThat(readValues()).hasSize(7);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void storesTimedOutAttemptsOfConcurrentSendsOnce(boolean isPipelined) {
+    List<String> attempts = List.of("a", "b", "c", "a", "b", "c", "a", "b", "c");
+    for (String value : attempts) {
+      connection.sendRequest(topic.createRequest(-1, createBatch(0, value)), KAFKAJS_VERSION);
+      if (!isPipelined) {
+        var _ = KafkaTopicProbe.awaitResult(connection);
+      }
+    }
+    if (isPipelined) {
+      attempts.forEach(_ -> KafkaTopicProbe.awaitResult(connection));
+    }
+    requireOffset(3, createBatch(1, "last"));
+    assertThat(readValues()).containsExactly("a", "b", "c", "last");
+  }
+
+  @Test
+  void refusesRetryOfDelayedRequestThatWasStored() {
+    requireOffset(0, createBatch(0, "a"));
+    MemoryRecords delayedBatch = createBatch(0, "b");
+    requireOffset(0, createBatch(0, "a"));
+    SimulatedKafkaClient currentConnection = connection;
+    connectToBroker(/* isForwarded= */ true);
+    requireOffset(1, delayedBatch);
+    connection = currentConnection;
+    requireUnknownOutcome(createBatch(1, "b"));
+    requireOffset(2, createBatch(1, "c"));
+  }
+
+  @Test
+  void refusesRetryOfDelayedRequestThatWasStoredAfterFailedSend() {
+    failSend(createBatch(0, "failed"));
+    SimulatedKafkaClient delayedConnection = connection;
+    MemoryRecords delayedBatch = createBatch(0, "a");
+    connectToBroker(/* isForwarded= */ true);
+    requireOffset(1, createBatch(0, "b"));
+    connection = delayedConnection;
+    requireOffset(2, delayedBatch);
+    requireUnknownOutcome(createBatch(1, "a"));
+    requireUnknownOutcome(createBatch(1, "b"));
+  }
+
+  @Test
+  void refusesEveryRetryOfRemovedBatch() {
+    requireOffset(0, createBatch(0, "a"));
+    assertThat(readValues()).containsExactly("a");
+    topic.trimReadRecords();
+    requireUnknownOutcome(createBatch(0, "a"));
+    requireUnknownOutcome(createBatch(0, "a"));
+    requireOffset(1, createBatch(0, "b"));
+  }
+
+  @Test
+  void storesSendsWithDecreasingTimestampsAfterFailedSend() {
+    timestampStep = -1;
+    failSend(createBatch(0, "a"));
+    requireOffset(1, createBatch(0, "b"));
+    requireOffset(2, createBatch(1, "b"));
+    requireUnknownOutcome(createBatch(1, "c"));
+    requireOffset(3, createBatch(1, "d"));
+  }
+
+  @Test
+  void storesRecordsOfDisplacedBatchAfterDigestExpires() {
+    requireOffset(0, createBatch(0, "a"));
+    requireOffset(1, createBatch(0, "b"));
+    fixture.runSeconds(500);
+    connectToBroker(/* isForwarded= */ false);
+    requireUnknownOutcome(createBatch(1, "a"));
+    fixture.runSeconds(101);
+    requireOffset(2, createBatch(1, "a"));
+  }
+
+  @Test
+  void acknowledgesKafkaPythonRetryOfRemovedBatch() {
+    assertThat(retryRemovedBatch("kafka-python-producer-1")).isEqualTo(Errors.NONE);
+  }
+
+  /** Only its default client id distinguishes idempotent kafka-python from KafkaJS. */
+  @Test
+  @ExpectedToFail(withExceptions = MultipleFailuresError.class)
+  void acknowledgesKafkaPythonRetryOfRemovedBatchWithOwnClientId() {
+    Errors error = retryRemovedBatch("application");
+    assertAll(() -> assertThat(error).isEqualTo(Errors.NONE));
+  }
+
   /** Only the memory of the leader that stored the other send identifies the displaced batch. */
   @Test
   @ExpectedToFail(withExceptions = MultipleFailuresError.class)
@@ -169,7 +291,8 @@ class KafkaJsSequenceReuseTest {
   }
 
   private MemoryRecords createBatch(int sequence, String... values) {
-    long timestamp = nextTimestamp++;
+    long timestamp = nextTimestamp;
+    nextTimestamp += timestampStep;
     return MemoryRecords.withIdempotentRecords(
         0,
         compression,
@@ -180,6 +303,15 @@ class KafkaJsSequenceReuseTest {
         Arrays.stream(values)
             .map(value -> new SimpleRecord(timestamp, value.getBytes(UTF_8)))
             .toArray(SimpleRecord[]::new));
+  }
+
+  private Errors retryRemovedBatch(String clientId) {
+    connection.setClientId(clientId);
+    timestampStep = 0;
+    requireOffset(0, createBatch(0, "a"));
+    assertThat(readValues()).containsExactly("a");
+    topic.trimReadRecords();
+    return Errors.forCode(produceBatch(createBatch(0, "a")).errorCode());
   }
 
   private void connectToBroker(boolean isForwarded) {

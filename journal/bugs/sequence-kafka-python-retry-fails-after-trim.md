@@ -1,0 +1,21 @@
+# Idempotent kafka-python counts as KafkaJS, so its retry of a trimmed batch fails
+
+**Status:** fixed for the default client id, and open for others. It is a regression of [the comparison of reused sequences](clients-kafkajs-sequence-reuse.md), and neither loses
+nor duplicates a record.
+
+**Found by:** The model-run check of the fixes.
+
+**Symptom:** kafka-python 2.3.0 with `enable_idempotence=True` and `api_version=(2, 1)` lost a response, and the topic was trimmed past that batch. The retry got `UnknownError`,
+although the batch had been stored. The producer continued.
+
+**Cause:** The broker recognizes KafkaJS by Produce 7 and a leader epoch of 0, which kafka-python writes too. The leader cannot compare a repeated sequence with removed records.
+
+**Fix:** A default client id of kafka-python rules out KafkaJS, as that of sarama does.
+
+**Failed attempts:** Both were rejected on reading. Acknowledging a retry whose timestamp is the producer's greatest would lose a KafkaJS send with a fixed timestamp. Keeping the
+comparison to the client id `kafkajs` would lose the sends of every application that sets its own. Undoing the comparison would lose acknowledged records, which is worse.
+
+**Cost:** A KafkaJS producer whose client id starts with `kafka-python-` or `aiokafka-` is no longer recognized.
+
+**Test:** `KafkaJsSequenceReuseTest.acknowledgesKafkaPythonRetryOfRemovedBatch` failed without the fix. `acknowledgesKafkaPythonRetryOfRemovedBatchWithOwnClientId` is expected to
+fail. The original reproduction sets its own client id and still fails. With the default one, it passes.
