@@ -19,7 +19,7 @@ import java.util.Set;
  * that is expected to arrive fast from queuing behind slow senders.
  */
 public final class FrameMemory {
-  /** A frame up to this size has a reservation only while it arrives. */
+  /** A frame up to this size has a reservation only while it arrives, unless it is a Produce. */
   static final int MAX_SMALL_FRAME_BYTES = 64 << 10;
 
   /** A frame above this size is large. */

@@ -448,7 +448,9 @@ public final class KafkaConnection implements ConnectionHandler, AppendGate.Sour
 
   private void delayRequest(RequestHeader header, ByteBuffer frame, long heapBytes) {
     boolean isProduce = header.apiKey() == ApiKeys.PRODUCE;
-    if (!frameGate.tryRetainFrame(frame.remaining())) {
+    // Thousands of producers may wait at once, so even their small frames keep a reservation.
+    boolean isSmallProduce = isProduce && frame.remaining() <= FrameMemory.MAX_SMALL_FRAME_BYTES;
+    if (!isSmallProduce && !frameGate.tryRetainFrame(frame.remaining())) {
       logRefusal(
           header,
           new ApiException(

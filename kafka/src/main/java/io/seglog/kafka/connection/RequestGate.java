@@ -23,8 +23,11 @@ final class RequestGate {
   /** The largest request that is admitted beyond the thresholds. */
   private static final int GUARANTEED_HEAP_BYTES = 16 << 10;
 
-  /** The same for Produce, which the write pipeline throttles. */
-  private static final int GUARANTEED_PRODUCE_HEAP_BYTES = 256 << 10;
+  /** The largest Produce that is admitted up to {@link #SMALL_PRODUCE}. */
+  private static final int MAX_SMALL_PRODUCE_HEAP_BYTES = 256 << 10;
+
+  /** Above the limit, so that appends continue while other requests fill it. */
+  private static final Threshold SMALL_PRODUCE = new Threshold(3 / 2.0, 1);
 
   private static final long RETRY_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(10);
 
@@ -73,10 +76,13 @@ final class RequestGate {
         closed || responses.isEmpty() ? ONLY_REQUEST : PIPELINED_REQUEST)) {
       return reservation;
     }
-    if (heapBytes > (isProduce ? GUARANTEED_PRODUCE_HEAP_BYTES : GUARANTEED_HEAP_BYTES)) {
+    if (heapBytes <= GUARANTEED_HEAP_BYTES) {
+      reservation.resize(heapBytes);
+    } else if (!isProduce
+        || heapBytes > MAX_SMALL_PRODUCE_HEAP_BYTES
+        || !reservation.tryGrowWithin(heapBytes, SMALL_PRODUCE)) {
       return null;
     }
-    reservation.resize(heapBytes);
     responses.markOverBudget();
     return reservation;
   }

@@ -32,7 +32,8 @@ record TlsHandshaker(TlsPolicy policy, Executor worker) {
   void secureAcceptedChannel(Channel channel, Address peer) {
     // The engine of newHandler decrypts many records at once, and discards them all if the last is
     // an alert. OpenSSL clients answer the end of the stream with one, after their last request.
-    var handler = new SslHandler(policy.getServerContext().newEngine(channel.alloc()), worker);
+    var handler =
+        new CompactingSslHandler(policy.getServerContext().newEngine(channel.alloc()), worker);
     handler
         .handshakeFuture()
         .addListener(handshake -> {
