@@ -216,10 +216,11 @@ public final class ClassicMembership {
 
   /**
    * Throws unless a KIP-848 join may convert the group now. The conversion forgets who owns the
-   * ranges of a withheld topic, so they would later get a second owner.
+   * ranges of a withheld topic and those that are being revoked, so they would get a second owner.
    */
   void checkConvertible() {
-    for (var member : group.getStateMachine().describeClassicGroup().members()) {
+    var classicGroup = group.getStateMachine().describeClassicGroup();
+    for (var member : classicGroup.members()) {
       if (!group
           .getMembers()
           .getMember(member.memberId())
@@ -230,6 +231,9 @@ public final class ClassicMembership {
         throw Errors.COORDINATOR_LOAD_IN_PROGRESS.exception(
             "a classic member may own ranges of a topic that is loading or withheld");
       }
+    }
+    if (ClassicPayloads.hasPendingRevocation(classicGroup)) {
+      throw Errors.COORDINATOR_LOAD_IN_PROGRESS.exception("a classic member is revoking ranges");
     }
   }
 

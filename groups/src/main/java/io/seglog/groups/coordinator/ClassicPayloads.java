@@ -3,6 +3,8 @@ package io.seglog.groups.coordinator;
 import io.seglog.groups.statemachine.RequestChecks;
 import io.seglog.protocol.message.TopicAssignment;
 import java.nio.ByteBuffer;
+import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
@@ -13,6 +15,7 @@ import java.util.stream.Stream;
 import org.apache.kafka.clients.consumer.internals.ConsumerProtocol;
 import org.apache.kafka.common.message.ConsumerProtocolAssignment;
 import org.apache.kafka.common.message.ConsumerProtocolSubscription;
+import org.apache.kafka.common.message.DescribeGroupsResponseData;
 import org.apache.kafka.common.message.JoinGroupRequestData;
 import org.apache.kafka.common.protocol.types.SchemaException;
 import org.apache.kafka.common.utils.Utils;
@@ -53,6 +56,31 @@ public final class ClassicPayloads {
         .flatMap(subscription -> subscription.ownedPartitions().stream())
         .map(topic -> topic.topic())
         .collect(Collectors.toSet());
+  }
+
+  /**
+   * Returns whether a member of a stable group owned a range at its last join that no assignment
+   * has. A cooperative member is revoking such a range, and joins again afterwards.
+   */
+  static boolean hasPendingRevocation(DescribeGroupsResponseData.DescribedGroup group) {
+    if (!isConsumerProtocol(group.protocolType())) {
+      return false;
+    }
+    var assignedIndexesByTopic = new HashMap<String, Set<Integer>>();
+    for (var member : group.members()) {
+      for (var topic : readAssignment(group.protocolType(), member.memberAssignment())) {
+        assignedIndexesByTopic
+            .computeIfAbsent(topic.getTopic(), _ -> new HashSet<>())
+            .addAll(topic.getRangeIndexesList());
+      }
+    }
+    return group.members().stream()
+        .flatMap(member -> parseSubscription(member.memberMetadata()).stream())
+        .flatMap(subscription -> subscription.ownedPartitions().stream())
+        .anyMatch(topic ->
+            !assignedIndexesByTopic
+                .getOrDefault(topic.topic(), Set.of())
+                .containsAll(topic.partitions()));
   }
 
   /**

@@ -6,6 +6,7 @@ import io.seglog.protocol.message.CommittingMember;
 import io.seglog.protocol.message.StateMachineSnapshot;
 import io.seglog.runtime.EventLoop;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
@@ -44,6 +45,7 @@ import org.apache.kafka.coordinator.common.runtime.CoordinatorTimer;
 import org.apache.kafka.coordinator.group.GroupCoordinatorConfig;
 import org.apache.kafka.coordinator.group.GroupCoordinatorShard;
 import org.apache.kafka.coordinator.group.classic.ClassicGroupState;
+import org.apache.kafka.coordinator.group.generated.GroupMetadataKey;
 import org.apache.kafka.timeline.SnapshotRegistry;
 import org.jspecify.annotations.Nullable;
 
@@ -92,6 +94,12 @@ public final class GroupStateMachine {
   private final Time time;
   private final TopicImage image;
   private final RecordLog log = new RecordLog();
+
+  /**
+   * The members' epochs at the conversion to the classic type, while its rebalance awaits joins.
+   */
+  private Map<String, Integer> convertedEpochsByMemberId = Map.of();
+
   private String lastState = "";
   private int lastGeneration;
   private long recordCount;
@@ -208,11 +216,13 @@ public final class GroupStateMachine {
       MemberClient client,
       SyncGroupRequestData request,
       CompletableFuture<SyncGroupResponseData> response) {
+    request.setGenerationId(resolveGeneration(request.memberId(), request.generationId()));
     runMemberOperation(() -> applyResult(shard.classicGroupSync(client, request, response)));
   }
 
   public HeartbeatResponseData applyClassicHeartbeat(
       MemberClient client, HeartbeatRequestData request) {
+    request.setGenerationId(resolveGeneration(request.memberId(), request.generationId()));
     return runMemberOperation(() -> applyResult(shard.classicGroupHeartbeat(client, request)));
   }
 
@@ -311,6 +321,17 @@ public final class GroupStateMachine {
     }
   }
 
+  /**
+   * The conversion to the classic type makes the group's epoch the generation, although a member's
+   * valid epoch can be lower. No range gets a new owner while the rebalance awaits joins, so that
+   * epoch counts as the generation until then.
+   */
+  private int resolveGeneration(String memberId, int epoch) {
+    return Objects.equals(convertedEpochsByMemberId.get(memberId), epoch)
+        ? getClassicGeneration()
+        : epoch;
+  }
+
   private boolean hasClassicState(ClassicGroupState state) {
     return findListing()
         .filter(listing -> listing.groupState().equals(state.toString()))
@@ -323,7 +344,8 @@ public final class GroupStateMachine {
             .setGroupId(group)
             .setMemberId(member.getMemberId())
             // The library accepts a negative epoch from anybody while the group is empty.
-            .setGenerationIdOrMemberEpoch(Math.max(0, member.getEpoch()))
+            .setGenerationIdOrMemberEpoch(
+                Math.max(0, resolveGeneration(member.getMemberId(), member.getEpoch())))
             .setGroupInstanceId(member.hasInstanceId() ? member.getInstanceId() : null)
             .setTopics(topics);
     runMemberOperation(() -> timer.runCommit(() -> shard.commitOffset(COMMIT_CLIENT, request)));
@@ -367,6 +389,9 @@ public final class GroupStateMachine {
 
   /** Applies the records as if they had been written to Kafka's log. */
   private <T> T applyResult(CoordinatorResult<T, CoordinatorRecord> result) {
+    if (result.records().stream().anyMatch(record -> record.key() instanceof GroupMetadataKey)) {
+      convertedEpochsByMemberId = log.collectMemberEpochs();
+    }
     result.records().forEach(log::appendRecord);
     if (result.replayRecords()) {
       for (CoordinatorRecord record : result.records()) {
@@ -380,6 +405,9 @@ public final class GroupStateMachine {
     // The start of a classic rebalance has no record.
     String previousState = lastState;
     lastState = findListing().map(listing -> listing.groupState()).orElse("");
+    if (!lastState.equals(ClassicGroupState.PREPARING_REBALANCE.toString())) {
+      convertedEpochsByMemberId = Map.of();
+    }
     if (!result.records().isEmpty() || !lastState.equals(previousState)) {
       owner.onStateChange();
     }

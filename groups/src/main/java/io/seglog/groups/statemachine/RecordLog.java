@@ -4,6 +4,7 @@ import com.google.protobuf.ByteString;
 import io.seglog.protocol.message.StateMachineSnapshot;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -12,6 +13,8 @@ import java.util.Set;
 import org.apache.kafka.common.protocol.ApiMessage;
 import org.apache.kafka.coordinator.common.runtime.CoordinatorRecord;
 import org.apache.kafka.coordinator.group.GroupCoordinatorRecordSerde;
+import org.apache.kafka.coordinator.group.generated.ConsumerGroupCurrentMemberAssignmentKey;
+import org.apache.kafka.coordinator.group.generated.ConsumerGroupCurrentMemberAssignmentValue;
 import org.apache.kafka.coordinator.group.generated.GroupMetadataKey;
 import org.apache.kafka.coordinator.group.generated.GroupMetadataValue;
 import org.jspecify.annotations.Nullable;
@@ -68,6 +71,18 @@ final class RecordLog {
 
   Optional<CoordinatorRecord> findClassicRecord(String group) {
     return Optional.ofNullable(recordsByKey.get(new GroupMetadataKey().setGroup(group)));
+  }
+
+  /** Returns the epochs by member id, which only a group of the consumer type has. */
+  Map<String, Integer> collectMemberEpochs() {
+    var epochsByMemberId = new HashMap<String, Integer>();
+    for (CoordinatorRecord record : recordsByKey.values()) {
+      if (record.key() instanceof ConsumerGroupCurrentMemberAssignmentKey key
+          && record.value().message() instanceof ConsumerGroupCurrentMemberAssignmentValue value) {
+        epochsByMemberId.put(key.memberId(), value.memberEpoch());
+      }
+    }
+    return epochsByMemberId;
   }
 
   @Nullable String findLeader(String group) {
