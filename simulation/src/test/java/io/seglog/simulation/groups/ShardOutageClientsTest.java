@@ -268,6 +268,56 @@ class ShardOutageClientsTest {
     assertThat(response.assignment().topicPartitions()).isEmpty();
   }
 
+  /** Java's consumer retries the refused OffsetFetch for 60 s, and then throws from poll. */
+  @Test
+  @ExpectedToFail(withExceptions = MultipleFailuresError.class)
+  void assignsNoUnavailableRangeToKip848MemberThatJoinsDuringOutage() {
+    SimulatedKafkaClient client = cluster.connectKafkaClient(JAVA);
+    var owner = GroupRequests.createJoin().setSubscribedTopicNames(List.of(AFFECTED_TOPIC));
+    client.callApi(owner, 1);
+    cluster.simulator.runFor(Duration.ofSeconds(2));
+    var joined = (ConsumerGroupHeartbeatResponseData) client.callApi(owner, 1);
+    assertThat(joined.assignment().topicPartitions()).hasSize(1);
+    stopShard();
+    var newMember = owner.duplicate().setMemberId("new");
+    client.callApi(newMember, 1);
+
+    // The topic has one range, so it moves only if its owner leaves.
+    client.callApi(owner.setMemberEpoch(-1), 1);
+    cluster.simulator.runFor(Duration.ofSeconds(2));
+
+    var response = (ConsumerGroupHeartbeatResponseData) client.callApi(newMember, 1);
+    assertThat(Errors.forCode(response.errorCode())).isEqualTo(Errors.NONE);
+    assertAll(() -> assertThat(response.assignment().topicPartitions()).isEmpty());
+  }
+
+  /** Java's admin client reports an id as not found unless it has an entry without an error. */
+  @Test
+  @ExpectedToFail(withExceptions = MultipleFailuresError.class)
+  void reportsNoUnavailableTopicIdAsAbsentToJavaAdminClient() {
+    SimulatedKafkaClient client = cluster.connectKafkaClient(JAVA);
+    var request = new MetadataRequestData().setAllowAutoTopicCreation(false);
+    request.setTopics(List.of(new MetadataRequestTopic().setName(AFFECTED_TOPIC)));
+    var topicId =
+        ((MetadataResponseData) client.callApi(request, 12))
+            .topics()
+            .find(AFFECTED_TOPIC)
+            .topicId();
+    request.setTopics(List.of(new MetadataRequestTopic().setTopicId(topicId)));
+    assertThat(((MetadataResponseData) client.callApi(request, 12)).topics()).hasSize(1);
+    stopShard();
+
+    client.sendRequest(request, 12);
+
+    // The client retries if it gets no response.
+    client
+        .awaitResponse()
+        .map(MetadataResponseData.class::cast)
+        .ifPresent(response ->
+            assertAll(
+                () -> assertThat(response.topics()).anyMatch(entry -> entry.errorCode() == 0)));
+  }
+
   /** The member loses its position, and applies {@code auto.offset.reset} without an offset. */
   @Test
   @ExpectedToFail(withExceptions = MultipleFailuresError.class)
