@@ -5,8 +5,10 @@ import static io.seglog.storage.StoreFixture.FILE_BYTES;
 import static io.seglog.storage.StoreFixture.TIMEOUT;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.seglog.runtime.disk.Disk;
 import io.seglog.runtime.disk.DiskFile;
 import io.seglog.runtime.simulated.SimulatedDisk;
+import io.seglog.runtime.simulated.UnsyncedDataPolicy;
 import io.seglog.storage.format.Catalog;
 import io.seglog.storage.format.CatalogFiles;
 import io.seglog.storage.format.StoreDirectory;
@@ -15,6 +17,9 @@ import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -105,6 +110,87 @@ final class TornCopyTest {
   }
 
   @ParameterizedTest
+  @CsvSource({
+    ".log, TRUNCATED, ABSENT, false", ".log, TRUNCATED, ABSENT, true",
+    ".log, PADDED, ABSENT, false", ".log, PADDED, ABSENT, true",
+    ".log, PADDED, INVALID, false", ".log, PADDED, INVALID, true",
+    ".log, PADDED, INTACT, false", ".log, PADDED, INTACT, true",
+    ".pack, TRUNCATED, ABSENT, false", ".pack, TRUNCATED, ABSENT, true",
+    ".pack, PADDED, ABSENT, false", ".pack, PADDED, ABSENT, true",
+    ".pack, PADDED, INVALID, false", ".pack, PADDED, INVALID, true",
+    ".pack, PADDED, INTACT, false", ".pack, PADDED, INTACT, true"
+  })
+  void marksSameReplicasAfterCrashAtEachWriteOfFirstStart(
+      String extension, Defect defect, IndexState indexState, boolean hasChecksums)
+      throws IOException {
+    String path = createStoreWithReplayedFiles(extension, hasChecksums);
+    byte[] contents = readFile(path);
+    int position = contents.length / 2;
+    try (DiskFile file = fixture.disk.openFile(path)) {
+      switch (defect) {
+        case PADDED -> file.write(ByteBuffer.allocate(contents.length - position), position);
+        case TRUNCATED -> file.truncate(position);
+      }
+    }
+    switch (indexState) {
+      case ABSENT -> fixture.disk.deleteFile(getIndexPath(path));
+      case INVALID -> fixture.disk.flipBit(getIndexPath(path), 0);
+      case INTACT -> {}
+    }
+
+    assertSameMarksAfterEachCrash();
+  }
+
+  /** The writer of a recycled file overtook the copy, which has stale frames and the final tail. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void marksSameReplicasOfOvertakenCopyAfterCrashAtEachWriteOfFirstStart(boolean hasChecksums)
+      throws IOException {
+    String path = createStoreWithReplayedFiles(".log", hasChecksums);
+    byte[] staleFrames = readFile(fixture.listFiles(".log").get(1));
+    try (DiskFile file = fixture.disk.openFile(path)) {
+      file.write(ByteBuffer.wrap(staleFrames, FILE_BYTES / 4, FILE_BYTES / 4), FILE_BYTES / 4);
+    }
+    fixture.disk.deleteFile(getIndexPath(path));
+
+    assertSameMarksAfterEachCrash();
+  }
+
+  @Test
+  void marksSameReplicasAfterCrashAtEachWriteOfCatalogUpgrade() throws IOException {
+    String path = createStoreWithReplayedFiles(".log", true);
+    fixture.downgradeStore();
+    try (DiskFile file = fixture.disk.openFile(path)) {
+      file.truncate(FILE_BYTES / 2);
+    }
+    fixture.disk.deleteFile(getIndexPath(path));
+
+    assertSameMarksAfterEachCrash();
+  }
+
+  /** Release 0.2 publishes a rebuilt index before its catalog, and may be killed between them. */
+  @Test
+  void marksReplicasOfTruncatedFileWhoseIndexEarlierReleaseRebuilt() throws IOException {
+    String path = createStoreWithReplayedFiles(".log", false);
+    try (DiskFile file = fixture.disk.openFile(path)) {
+      file.truncate(FILE_BYTES / 2);
+    }
+    fixture.disk.deleteFile(getIndexPath(path));
+    SimulatedDisk.Snapshot snapshot = fixture.disk.createSnapshot();
+    fixture.openStore();
+    byte[] rebuiltIndex = readFile(getIndexPath(path));
+    fixture.machine.cutPower();
+    fixture.disk.restoreSnapshot(snapshot);
+    try (DiskFile file = fixture.disk.openFile(getIndexPath(path), Disk.OpenOption.CREATE)) {
+      file.write(ByteBuffer.wrap(rebuiltIndex), 0);
+      file.sync();
+    }
+    fixture.disk.syncDirectory("segments-0");
+
+    assertThat(openAndCountDamagedReplicas(path)).isPositive();
+  }
+
+  @ParameterizedTest
   @ValueSource(booleans = {false, true})
   void readsNoChunkOfIntactFiles(boolean punchesHoles) throws IOException {
     appendInterleavedRecords();
@@ -168,6 +254,77 @@ final class TornCopyTest {
   enum Defect {
     PADDED,
     TRUNCATED
+  }
+
+  enum IndexState {
+    ABSENT,
+    INVALID,
+    INTACT
+  }
+
+  /** Returns the path of a cataloged data file with {@code extension}, and closes the store. */
+  private String createStoreWithReplayedFiles(String extension, boolean hasChecksums)
+      throws IOException {
+    appendRecords();
+    if (extension.equals(".pack")) {
+      fixture.simulator.runFor(Duration.ofMinutes(1));
+    }
+    fixture.restartAfterPowerLoss();
+    fixture.appendRounds(3, 2, 3000);
+    fixture.closeStore();
+    if (!hasChecksums) {
+      removeTailChecksums();
+    }
+    return fixture.listFiles(extension).getFirst();
+  }
+
+  /** Crashes the first start before each of its modifications, by a kill and by power losses. */
+  private void assertSameMarksAfterEachCrash() {
+    SimulatedDisk.Snapshot snapshot = fixture.disk.createSnapshot();
+    fixture.disk.restoreSnapshot(snapshot);
+    long initialCount = fixture.disk.getModificationCount();
+    fixture.openStore();
+    long modificationCount = fixture.disk.getModificationCount() - initialCount;
+    List<Integer> expectedIndexes = listDamagedRangeIndexes();
+    assertThat(expectedIndexes).isNotEmpty().hasSize(openAndCountDamagedReplicas("no crash"));
+    Map<String, Runnable> crashes = new TreeMap<>(Map.of("kill", fixture.machine::killProcess));
+    for (UnsyncedDataPolicy policy : UnsyncedDataPolicy.values()) {
+      crashes.put(policy.name(), () -> fixture.machine.cutPower(policy));
+    }
+
+    crashes.forEach((name, crash) -> {
+      for (long count = 0; count <= modificationCount; count++) {
+        fixture.machine.cutPower();
+        fixture.disk.restoreSnapshot(snapshot);
+        var hasCrashed = new AtomicBoolean();
+        Runnable action =
+            () -> {
+              crash.run();
+              hasCrashed.set(true);
+            };
+        fixture.startOpening(_ -> action.run());
+        fixture.disk.runAfterModifications(count, action);
+        fixture.simulator.runUntil(hasCrashed::get, TIMEOUT);
+
+        fixture.openStore();
+
+        assertThat(listDamagedRangeIndexes())
+            .as("crash=%s, modifications=%d", name, count)
+            .isEqualTo(expectedIndexes);
+        assertThat(fixture.listFiles(".partial_index")).isEmpty();
+      }
+    });
+  }
+
+  private List<Integer> listDamagedRangeIndexes() {
+    return IntStream.range(0, SEGMENT_COUNT)
+        .filter(index -> fixture.getSegment(index).isDamaged())
+        .boxed()
+        .toList();
+  }
+
+  private static String getIndexPath(String dataFilePath) {
+    return dataFilePath.replaceFirst("(-[0-9]{12})*\\.(log|pack)$", ".index");
   }
 
   /** Each log file has batches of several replicas, in different parts. */

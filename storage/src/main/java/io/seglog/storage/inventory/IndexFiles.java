@@ -17,6 +17,8 @@ import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.NoSuchFileException;
 import java.util.List;
+import java.util.Set;
+import java.util.concurrent.ConcurrentSkipListSet;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -39,10 +41,32 @@ public final class IndexFiles {
   private final ByteBufAllocator allocator;
   private final StoreMetrics metrics;
 
+  /** The data files whose rebuilt index is still a partial index file. */
+  private final Set<Long> unpublishedNumbers = new ConcurrentSkipListSet<>();
+
+  private volatile boolean defersPublication;
+
   IndexFiles(StoreDirectory directory, ByteBufAllocator allocator, StoreMetrics metrics) {
     this.directory = directory;
     this.allocator = allocator;
     this.metrics = metrics;
+  }
+
+  /**
+   * Keeps each index that is rebuilt from now on as a partial index file, which queries use and the
+   * next start deletes. Only recovery may call it, before other threads use the store.
+   */
+  public void deferPublication() {
+    defersPublication = true;
+  }
+
+  /** Renames the deferred indexes, and ends the deferral. Does not sync the directory. */
+  public void publishDeferredIndexes() throws IOException {
+    defersPublication = false;
+    for (long number : unpublishedNumbers) {
+      publishIndex(number);
+    }
+    unpublishedNumbers.clear();
   }
 
   /**
@@ -53,7 +77,8 @@ public final class IndexFiles {
     synchronized (file) {
       IndexBuilder builder = file.indexBuilder;
       if (builder != null) {
-        writeIndex(file, builder, file.sizeBytes);
+        writePartialIndex(file, builder, file.sizeBytes);
+        publishIndex(file.name.number());
         file.releaseIndexBuilder();
       }
     }
@@ -93,8 +118,10 @@ public final class IndexFiles {
   }
 
   private <T> T runQuery(DataFile dataFile, Query<IndexFile, T> query) throws IOException {
-    try (DiskFile file = directory.openFile(dataFile.name.number(), FileType.INDEX)) {
-      return query.queryIndex(new IndexFile(file, dataFile.name.number()));
+    long number = dataFile.name.number();
+    FileType type = unpublishedNumbers.contains(number) ? FileType.PARTIAL_INDEX : FileType.INDEX;
+    try (DiskFile file = directory.openFile(number, type)) {
+      return query.queryIndex(new IndexFile(file, number));
     }
   }
 
@@ -129,12 +156,17 @@ public final class IndexFiles {
       for (Frame frame : frames) {
         frame.chunks().stream().filter(Frame.Chunk::intact).forEach(builder::addChunk);
       }
-      writeIndex(file, builder, contents.sizeBytes);
+      writePartialIndex(file, builder, contents.sizeBytes);
+      if (defersPublication) {
+        unpublishedNumbers.add(file.name.number());
+      } else {
+        publishIndex(file.name.number());
+      }
       file.hasRebuiltIndex = true;
     }
   }
 
-  private void writeIndex(DataFile dataFile, IndexBuilder builder, int dataBytes)
+  private void writePartialIndex(DataFile dataFile, IndexBuilder builder, int dataBytes)
       throws IOException {
     long number = dataFile.name.number();
     List<Extent> extents = builder.listExtents(_ -> true);
@@ -148,6 +180,9 @@ public final class IndexFiles {
       file.sync();
     }
     metrics.writtenBytes.add(sizeBytes);
+  }
+
+  private void publishIndex(long number) throws IOException {
     directory.changeFileType(number, FileType.PARTIAL_INDEX, FileType.INDEX);
   }
 }

@@ -45,7 +45,7 @@ final class FileVerifier {
       isSuspect = file.tailChecksum != expectedChecksum;
     } else {
       // A recycled log file can have an intact last chunk, if a frame without chunks follows it.
-      isSuspect = (isRecent && file.name.isLog()) || !isLastChunkIntact(file);
+      isSuspect = (isRecent && file.name.isLog()) || isTruncated(file) || !isLastChunkIntact(file);
     }
     // A rebuilt index has only intact chunks.
     if (isSuspect && !file.hasRebuiltIndex) {
@@ -62,6 +62,13 @@ final class FileVerifier {
         dataFile.tailChecksum = checksum;
         inventory.files.markChanged(dataFile);
       }
+    }
+  }
+
+  /** Does not depend on the index, which release 0.2 may have rebuilt from the truncated file. */
+  private boolean isTruncated(DataFile dataFile) throws IOException {
+    try (DiskFile file = context.directory().openDataFile(dataFile.name)) {
+      return file.getSizeBytes() < dataFile.sizeBytes;
     }
   }
 

@@ -70,7 +70,14 @@ public final class StoreRecovery {
     CatalogFiles.Contents contents =
         storedContents.orElse(new CatalogFiles.Contents(emptyCatalog, true));
     var recovery = new StoreRecovery(context, contents.catalog());
+    IndexFiles indexes = recovery.inventory.files.indexes;
+    // A rebuilt index omits the chunks that its file lacks, so the next start would trust the file
+    // unless the damage marks are durable. Without locations, each start validates all spans.
+    if (contents.hasLocations()) {
+      indexes.deferPublication();
+    }
     catalogFiles.writeChanges(recovery.recoverFiles(listing, contents), true);
+    indexes.publishDeferredIndexes();
     recovery.deleteOrphanFiles(listing);
     recovery.reportDamage();
     return new RecoveredStore(recovery.inventory, catalogFiles);
