@@ -14,4 +14,4 @@ Each broker would repeat the other's estimate, so neither could fall. A fix need
 
 **Cost:** The shard's topics can exceed their quota while this lasts. A leader with 0.9 s of delay on all its links lost its leadership in the simulator, and the quota held.
 
-**Test:** `QuotaOutageTest.countsShardWhoseLeaderHasSlowLinkToMeasuringBroker` is expected to fail.
+**Test:** `QuotaOutageTest.countsShardWhoseLeaderHasSlowLinkToMeasuringBroker` is expected to fail. It tries eight start times, because six seeds stored 221 to 298 records, and two of them met the limit of 236.

@@ -32,9 +32,7 @@ class QuotaOutageTest {
   private static final int QUOTA_RECORD_COUNT = 200;
   private static final int RECORDS_PER_SECOND = 4;
 
-  private final ClusterFixture fixture =
-      new ClusterFixture(
-          12, 4, settings -> settings.withValue(HostingSettings.REBALANCE_INTERVAL, "1h"));
+  private ClusterFixture fixture = createFixture();
 
   @ParameterizedTest(name = "restartsBrokers={0}")
   @ValueSource(booleans = {false, true})
@@ -170,19 +168,24 @@ class QuotaOutageTest {
         .isEqualTo(ErrorCode.STORAGE_QUOTA_EXCEEDED);
   }
 
+  /** The overshoot depends on the timing of the measurements, so one start time can pass. */
   @Test
   @ExpectedToFail("a segment that is sealed into an unmeasured shard counts as freed space")
   void countsShardWhoseLeaderHasSlowLinkToMeasuringBroker() {
-    SimulatedBroker first = fixture.cluster.getBrokers().getFirst();
-    String topic = createTopicWithQuotaOutside(first);
-    // Only between these two does a round trip exceed the timeout of a measurement.
-    first.getMachine().setNetworkDelay(Duration.ofMillis(700));
-    getShardLeader(topic).getMachine().setNetworkDelay(Duration.ofMillis(100));
+    for (int startSeconds = 0; startSeconds < 8; startSeconds++) {
+      fixture = createFixture();
+      fixture.runSeconds(startSeconds);
+      SimulatedBroker first = fixture.cluster.getBrokers().getFirst();
+      String topic = createTopicWithQuotaOutside(first);
+      // Only between these two does a round trip exceed the timeout of a measurement.
+      first.getMachine().setNetworkDelay(Duration.ofMillis(700));
+      getShardLeader(topic).getMachine().setNetworkDelay(Duration.ofMillis(100));
 
-    appendForSeconds(List.of(topic), 120);
+      appendForSeconds(List.of(topic), 120);
 
-    assertThat(fixture.getRecordIds(topic).size())
-        .isLessThanOrEqualTo(QUOTA_RECORD_COUNT + 9 * RECORDS_PER_SECOND);
+      assertThat(fixture.getRecordIds(topic).size())
+          .isLessThanOrEqualTo(QUOTA_RECORD_COUNT + 9 * RECORDS_PER_SECOND);
+    }
   }
 
   @Test
@@ -276,6 +279,11 @@ class QuotaOutageTest {
 
     assertThat(fixture.appendFailures).isEmpty();
     assertThat(fixture.sumCounter("replication_quota_refusals")).isZero();
+  }
+
+  private static ClusterFixture createFixture() {
+    return new ClusterFixture(
+        12, 4, settings -> settings.withValue(HostingSettings.REBALANCE_INTERVAL, "1h"));
   }
 
   /**
