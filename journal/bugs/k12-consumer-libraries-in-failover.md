@@ -6,6 +6,7 @@
 
 **Symptom:** The iterator of kafka-python 2.3 repeats up to 11 records at leader changes. Kafka's KIP-848 Java consumer can throw "Cannot set a new position"
 from `poll`, after it has advanced other partitions (audit seed 8400).
+That also failed `GroupMoveTest.keepsGroupsThroughRollingRestart` once, on a busy host. The test is unchanged, so it can recur.
 
 **Cause:** By their sources, both are races in the clients. The iterator accepts responses of the old and the new leader for one offset. The Java consumer's
 background thread invalidates a position that `FetchCollector` is about to set. See [group-handover.md](../group-handover.md) and
