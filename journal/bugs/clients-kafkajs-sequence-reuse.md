@@ -1,7 +1,7 @@
 # After a failover, an idempotent KafkaJS send to one partition is acknowledged and not stored
 
 **Status:** fixed. [Some retries can still be stored twice](clients-kafkajs-displaced-retry-stored-twice.md). The rules for [delayed requests](sequence-delayed-request-after-failed-send-stored-twice.md)
-and [digests](sequence-timed-out-attempt-consumes-digest.md) have changed since.
+and [digests](sequence-timed-out-attempt-consumes-digest.md) have changed since. Contrary to the fix below, [a producer that reconnects between sends can be stuck](sequence2-reconnecting-producer-stuck.md).
 
 **Found by:** The model-run client check.
 

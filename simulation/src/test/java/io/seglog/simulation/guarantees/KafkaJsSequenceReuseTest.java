@@ -6,6 +6,7 @@ import static org.junit.jupiter.api.Assertions.assertAll;
 
 import io.seglog.simulation.SimulatedKafkaClient;
 import io.seglog.simulation.cluster.SimulatedBroker;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import org.apache.kafka.common.compress.Compression;
@@ -33,6 +34,7 @@ class KafkaJsSequenceReuseTest {
   private final KafkaTopicProbe topic = new KafkaTopicProbe(fixture, ClusterFixture.TOPIC);
   private SimulatedKafkaClient connection = topic.connectTo(topic.findLeader(), "unnamed");
   private Compression compression = Compression.NONE;
+  private long producerId = 1;
 
   /** KafkaJS gives each attempt the current time. */
   private long nextTimestamp = 1000;
@@ -283,6 +285,76 @@ class KafkaJsSequenceReuseTest {
     assertAll(() -> assertThat(values).containsExactly("unanswered", "other"));
   }
 
+  /** The comparison omits timestamps, so the second "on" gets the offset of the first. */
+  @Test
+  @ExpectedToFail(withExceptions = MultipleFailuresError.class)
+  void storesOrRefusesRecordsOfFailedSendAfterOtherProducerAppends() {
+    failSend(createBatch(0, "on"));
+    SimulatedKafkaClient firstConnection = connection;
+    connectToBroker(/* isForwarded= */ false);
+    producerId = 2;
+    requireOffset(1, createBatch(0, "off"));
+    connection = firstConnection;
+    producerId = 1;
+    PartitionProduceResponse result = produceBatch(createBatch(0, "on"));
+    List<String> values = readValues();
+    // A refusal is also correct, because the batch may be a retry after an ignored error.
+    List<String> expectedValues =
+        result.errorCode() == Errors.NONE.code()
+            ? List.of("on", "off", "on")
+            : List.of("on", "off");
+    assertAll(() -> assertThat(values).isEqualTo(expectedValues));
+  }
+
+  /**
+   * KafkaJS ignores {@code MESSAGE_TOO_LARGE} and retries "a" if its request to another broker has
+   * already failed retriably. This broker receives no indication of that failure.
+   */
+  @Test
+  @ExpectedToFail(withExceptions = MultipleFailuresError.class)
+  void refusesRetryAfterIgnoredNonRetriableError() {
+    failSend(createBatch(0, "a"));
+    requireOffset(1, createBatch(0, "b"));
+    var _ = produceBatch(createBatch(1, "a"));
+    List<String> values = readValues();
+    assertAll(() -> assertThat(values).containsExactly("a", "b"));
+  }
+
+  /** The response for "a" times out, and the concurrent sends "b" and "c" precede its retry. */
+  @Test
+  @ExpectedToFail(withExceptions = MultipleFailuresError.class)
+  void refusesRetryOfRemovedBatchAfterOtherSendTakesItsSequence() {
+    requireOffset(0, createBatch(0, "a"));
+    assertThat(readValues()).containsExactly("a");
+    topic.trimReadRecords();
+    int sequence = 0;
+    for (String value : List.of("c", "b", "a")) {
+      if (produceBatch(createBatch(sequence, value)).errorCode() == Errors.NONE.code()) {
+        sequence++;
+      }
+    }
+    fixture.runSeconds(10);
+    assertAll(() -> assertThat(topic.storedValues).containsOnlyOnce("a"));
+  }
+
+  @Test
+  @ExpectedToFail(withExceptions = MultipleFailuresError.class)
+  void storesSendOnNewConnectionAfterBatchOfFailedSendIsRemoved() {
+    failSend(createBatch(0, "a"));
+    assertThat(readValues()).containsExactly("a");
+    topic.trimReadRecords();
+    List<Errors> errors = sendOnNewConnectionsUntilStored();
+    assertAll(() -> assertThat(errors).endsWith(Errors.NONE));
+  }
+
+  @Test
+  @ExpectedToFail(withExceptions = MultipleFailuresError.class)
+  void storesSendOnNewConnectionThatSharesFirstRecordWithFailedSend() {
+    failSend(createBatch(0, "BEGIN", "a"));
+    List<Errors> errors = sendOnNewConnectionsUntilStored();
+    assertAll(() -> assertThat(errors).endsWith(Errors.NONE));
+  }
+
   private static ClusterFixture createFixture() {
     var fixture = new ClusterFixture(5, 1, settings -> settings);
     fixture.createTopic(ClusterFixture.TOPIC);
@@ -296,7 +368,7 @@ class KafkaJsSequenceReuseTest {
     return MemoryRecords.withIdempotentRecords(
         0,
         compression,
-        /* producerId= */ 1,
+        producerId,
         (short) 0,
         sequence,
         /* partitionLeaderEpoch= */ 0,
@@ -312,6 +384,21 @@ class KafkaJsSequenceReuseTest {
     assertThat(readValues()).containsExactly("a");
     topic.trimReadRecords();
     return Errors.forCode(produceBatch(createBatch(0, "a")).errorCode());
+  }
+
+  /**
+   * Sends up to 20 distinct batches with sequence 0 and the first record "BEGIN", each on a new
+   * connection. Returns the error of each response.
+   */
+  private List<Errors> sendOnNewConnectionsUntilStored() {
+    var errors = new ArrayList<Errors>();
+    while (errors.size() < 20 && !errors.contains(Errors.NONE)) {
+      connection.close();
+      connectToBroker(/* isForwarded= */ false);
+      MemoryRecords batch = createBatch(0, "BEGIN", "new-" + errors.size());
+      errors.add(Errors.forCode(produceBatch(batch).errorCode()));
+    }
+    return errors;
   }
 
   private void connectToBroker(boolean isForwarded) {
