@@ -306,14 +306,13 @@ public final class GroupStateMachine {
   /**
    * A KIP-848 join converts a classic group, for which the library needs the members' chosen
    * protocol, and assignments without user data or repeated topics. Only a stable group can be
-   * reloaded from its record.
+   * reloaded from its record, and only its assignments show what the members own.
    */
   private void prepareConversion() {
     Optional<CoordinatorRecord> convertibleRecord =
         log.findClassicRecord(group).flatMap(StickyAssignments::normalizeRecord);
     if (hasClassicState(ClassicGroupState.PREPARING_REBALANCE)
-        || (convertibleRecord.isPresent()
-            && hasClassicState(ClassicGroupState.COMPLETING_REBALANCE))) {
+        || hasClassicState(ClassicGroupState.COMPLETING_REBALANCE)) {
       throw Errors.COORDINATOR_LOAD_IN_PROGRESS.exception("the classic group is rebalancing");
     }
     if (convertibleRecord.isPresent() && hasClassicState(ClassicGroupState.STABLE)) {

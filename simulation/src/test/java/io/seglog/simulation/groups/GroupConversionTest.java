@@ -52,6 +52,29 @@ class GroupConversionTest {
   }
 
   @Test
+  void delaysConversionUntilRebalanceAfterConversionToClassicTypeHasEnded() {
+    var member = new ClassicMember(cluster, JAVA, TOPIC);
+    member.protocolName = "cooperative-sticky";
+    member.takeRanges(TOPIC, RANGE_COUNT);
+    member.subscription = encodeSubscription(RANGE_COUNT);
+    SimulatedKafkaClient client = cluster.connectKafkaClient();
+    sendHeartbeats(client, 0);
+    sendHeartbeats(client, -1);
+    member.joinGroup();
+
+    TestMember nativeMember = cluster.addMember(TOPIC);
+    cluster.simulator.runFor(Duration.ofSeconds(4));
+
+    assertThat(nativeMember.getRanges()).as("ranges that the classic member owns").isEmpty();
+    member.syncGroup(ClassicMember.encodeAssignment(TOPIC, RANGE_COUNT));
+    cluster.simulator.runFor(Duration.ofSeconds(4));
+    assertThat(nativeMember.getRanges()).as("ranges before their revocation").isEmpty();
+    member.subscription = encodeSubscription(0);
+    member.joinGroup();
+    nativeMember.awaitRangeCount(2);
+  }
+
+  @Test
   void keepsClassicMemberThatMissedEpochsBeforeConversionToClassicType() {
     ClassicMember member = startMemberAndConvertTwice();
 
