@@ -16,7 +16,7 @@ generation. Its heartbeat and sync get `REBALANCE_IN_PROGRESS`, and its commit s
 members' own assignor until the group is empty.
 
 **Cost:** One map entry per member during that rebalance. The map is not in a group's snapshot, and a conversion that starts no rebalance does not keep it. The two remaining cases
-follow from that; neither was reproduced on running brokers.
+follow from that. The [second](recheck12-static-replacement-leaves-ranges-unread.md) was reproduced on running brokers.
 
 **Test:** `GroupConversionTest.keepsClassicMemberThatMissedEpochsBeforeConversionToClassicType` failed without the fix, and `refusesOutdatedEpochsAfterConversionToClassicType` checks the fence.
 In the original reproduction, 0 of 16 groups stall. `keepsClassicMemberIfCoordinatorMovesAfterConversionToClassicType` is expected to fail.

@@ -1,6 +1,7 @@
 package io.seglog.kafka.connection;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assertions.assertAll;
 
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
@@ -23,8 +24,11 @@ import org.apache.kafka.common.record.internal.MemoryRecords;
 import org.apache.kafka.common.record.internal.SimpleRecord;
 import org.apache.kafka.common.requests.ProduceRequest;
 import org.apache.kafka.common.requests.RequestHeader;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
+import org.opentest4j.MultipleFailuresError;
 
 /**
  * Each of many connections sends one Produce with acks=0, faster than the broker completes them.
@@ -67,6 +71,27 @@ class ProduceAdmissionTest {
     assertThat(completedCount).isEqualTo(PRODUCER_COUNT);
     assertThat(requestMemory.getReservedBytes()).isZero();
     assertThat(frameMemory.getBudget().getReservedBytes()).isZero();
+  }
+
+  @Test
+  @ExpectedToFail(withExceptions = MultipleFailuresError.class)
+  void admitsLargerRequestBeforeLaterSmallProduces() {
+    ByteBuf smallFrame = encodeProduce(20_000);
+    while (requestMemory.getReservedBytes() < LIMIT_BYTES) {
+      assertThat(tryDeliverFrame(createConnection(), smallFrame)).isTrue();
+    }
+    KafkaConnection connection = createConnection();
+    ByteBuf largeFrame = encodeProduce(300_000);
+    assertThat(tryDeliverFrame(connection, largeFrame)).isTrue();
+    assertThat(connection.hasDelayedRequest()).isTrue();
+
+    for (int count = 0; count < 2 * PRODUCER_COUNT; count++) {
+      pendingCalls.remove().skipResponse();
+      tryDeliverFrame(createConnection(), smallFrame);
+      simulator.runFor(Duration.ofMillis(10));
+    }
+
+    assertAll(() -> assertThat(connection.hasDelayedRequest()).isFalse());
   }
 
   private static boolean tryDeliverFrame(KafkaConnection connection, ByteBuf frame) {

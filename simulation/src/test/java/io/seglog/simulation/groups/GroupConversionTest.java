@@ -6,6 +6,7 @@ import static org.junit.jupiter.api.Assertions.assertAll;
 
 import io.seglog.simulation.SimulatedKafkaClient;
 import io.seglog.simulation.groups.GroupCluster.TestMember;
+import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -108,6 +109,34 @@ class GroupConversionTest {
 
     Errors error = member.sendHeartbeat();
     assertThat(error).isIn(Errors.REBALANCE_IN_PROGRESS, Errors.ILLEGAL_GENERATION);
+    assertAll(() -> assertThat(error).isEqualTo(Errors.REBALANCE_IN_PROGRESS));
+  }
+
+  @Test
+  @ExpectedToFail(withExceptions = MultipleFailuresError.class)
+  void rebalancesWhenStaticMemberRestartsAsClassicWhileAnotherAwaitsRanges() {
+    SimulatedKafkaClient client = cluster.connectKafkaClient();
+    var request =
+        GroupRequests.createJoin().setInstanceId("static").setSubscribedTopicNames(List.of(TOPIC));
+    for (int count = 0; count < 3; count++) {
+      var response = (ConsumerGroupHeartbeatResponseData) client.callApi(request, 1);
+      assertThat(Errors.forCode(response.errorCode())).isEqualTo(Errors.NONE);
+      request.setMemberEpoch(response.memberEpoch());
+      cluster.simulator.runFor(Duration.ofSeconds(2));
+    }
+    // This epoch leaves without releasing the ranges.
+    client.callApi(request.setMemberEpoch(-2), 1);
+    var waitingMember = new ClassicMember(cluster, JAVA, TOPIC);
+    assertThat(waitingMember.takeRanges(TOPIC, 0)).isEmpty();
+
+    var replacement = new ClassicMember(cluster, "librdkafka", TOPIC, "static");
+    replacement.joinGroup();
+    byte[] assignment = replacement.syncGroup(new byte[0]).assignment();
+    assertThat(ConsumerProtocol.deserializeAssignment(ByteBuffer.wrap(assignment)).partitions())
+        .hasSizeLessThan(RANGE_COUNT);
+
+    Errors error = waitingMember.sendHeartbeat();
+    assertThat(error).isIn(Errors.NONE, Errors.REBALANCE_IN_PROGRESS);
     assertAll(() -> assertThat(error).isEqualTo(Errors.REBALANCE_IN_PROGRESS));
   }
 
