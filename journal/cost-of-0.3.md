@@ -1,7 +1,7 @@
 # What the fixes of 0.3 cost in speed
 
-Release 0.2 (6dd1e1fb) and 23d682bb ran alternately, three times each, on an otherwise idle 32-core AMD EPYC virtual machine. Later commits change quotas, groups
-and the scheduling of rolls.
+Release 0.2 (6dd1e1fb) and 23d682bb ran alternately, three times each, on an otherwise idle 32-core AMD EPYC virtual machine. Later commits change quotas, groups,
+the scheduling of rolls and the admission of Kafka frames.
 
 ```sh
 bin/seglog bench --brokers 6 --cores-per-broker 2 --workload few-topics --rate 100000 --warmup 10s --duration 15s [--kafka]
@@ -19,4 +19,7 @@ bin/seglog bench --brokers 6 --cores-per-broker 2 --workload few-topics --rate 1
 No record failed, and the runs show no cost. An earlier series, on e6bbf0fa, had a native p99.9 of 15.1 to 21.3 ms against 12.0 to 13.4 ms. That was put down to
 the extra round trip of a seal, but did not repeat, although the round trip remains.
 
-Saturation, compressed Kafka batches, failovers, topic churn and separate hosts were not measured. Each file in [bugs](bugs) gives its own fix's other costs.
+A later series on b338fca4 recorded only CPU time. The brokers used 4.1, 3.8 and 4.0 cores with the native client, against 4.5, 3.9 and 4.0 for 0.2. With Kafka's client they used
+4.6, 4.6 and 4.7, against 4.7, 4.5 and 4.6.
+
+Saturation, TLS, compressed Kafka batches, failovers, topic churn and separate hosts were not measured. Each file in [bugs](bugs) gives its own fix's other costs.

@@ -35,6 +35,7 @@ The model-run checks of 0.3 and of its fixes left these. "Seen" means observed i
 - Seen: librdkafka 2.0.2 members appeared to hang in `close()` after a topic's deletion. One replica behind a link of 2 Mbit/s cut a native catch-up by about 90%.
 - Read: over 8,192 requests for a dead shard could fill the window of `ControlClient`, and delay other topics.
 - Seen: while a broker that was wrongly returned to 0.2 runs, restarted brokers of 0.3 can stay unready for over 30 s.
+- Read: one principal's small Produce requests can fill `request.memory.bytes`, and delay the larger requests of other principals.
 - Seen: status does not report the refusals for a quota whose usage is unknown.
 - Read: `ShardLogInspector` keeps the segment lists that it has replayed.
 - Read: `OffsetCommit.mayHoldPosition` may recreate a departed member's state. A Java admin client with `retries=0` may fail when the fence closes its connection.
