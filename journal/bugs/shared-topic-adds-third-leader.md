@@ -4,16 +4,26 @@
 
 **Found by:** the model-run review of [eased tests](../eased-tests.md), which restored the case of nine brokers.
 
-**Symptom:** 13 s into a simulated load, the teams average 2.11 leaders instead of 2, at 4 of 8 seeds. It costs only connections and frames.
-Over seeds 1 to 60, 49e88ab3 had extra leaders at 19 seeds, 21 in all and at most 3 among the nine teams. e6b7da0a had them at 21 seeds, 38 in all and at most 5.
-No commit between them changes placement, but the samples do not exclude a regression.
+**Symptom:** 13 s into a simulated load, nine teams average more than two leaders at a third of the seeds. It costs only connections and frames.
+Over seeds 1 to 60, 49e88ab3 had 21 extra leaders and e6b7da0a had 38. More seeds show no regression:
 
-**Cause:** Not traced. The restored case passed at first, and failed once unrelated timers had shifted the random stream.
+| Commit | Seeds | Seeds with extra leaders | Extra leaders per seed, with standard error |
+|---|---|---|---|
+| 6dd1e1fb | 1 to 200 | 69 | 0.43 ± 0.05 |
+| b32a22f6 | 1 to 200 | 69 | 0.49 ± 0.06 |
+| 49e88ab3 | 61 to 200 | 47 | 0.43 ± 0.06 |
+| e6b7da0a | 61 to 200 | 46 | 0.39 ± 0.05 |
+| 3755c5ad | 1 to 200 | 65 | 0.45 ± 0.05 |
+
+**Cause:** `LabelResolver` relates two writers of a range once it has at most 16 writers and three repeated batches. A new range of the shared topic, with 72 writers, often meets that
+by chance or by collisions in the 64-bit writer count. One team's quiet ranges then take another team's label, and are gathered on that team's leader.
 
 **Fix:** None.
 
-**Failed attempts:** None.
+**Failed attempts:** Requiring one repeat per writer left no extra leaders at 40 seeds, but `gathersTeamsThatStartScattered` failed with 2.53 leaders.
+Requiring it only above 8 writers left extra leaders at 6 of 200 seeds. That was not kept: the limit was fitted to the size of a simulated team, so teams of 9 to 16 writers probably gather as slowly as in the first attempt.
 
 **Cost:** None.
 
-**Test:** `LocalityTest.keepsEachTeamOnTwoOfNineLeadersBesideSharedTopic` runs eight seeds with the original limits, and is expected to fail. It fails the build if the mean over the seeds reaches 2.25.
+**Test:** `LocalityTest.keepsEachTeamOnTwoOfNineLeadersBesideSharedTopic` runs eight seeds with the original limits, and is expected to fail.
+`keepsEachTeamOnTwoLeadersNearItsProducers` has the original case at its original seed. It passes only by chance, so a shift of the random stream can fail it.

@@ -18,7 +18,7 @@ class LocalityTest {
   private static final long SEED = Long.getLong("simulation.seed", 1);
 
   @ParameterizedTest
-  @CsvSource({"PLAIN, 2, 15", "SHARED_TOPIC, 8, 15", "PLAIN, 2, 9"})
+  @CsvSource({"PLAIN, 2, 15", "SHARED_TOPIC, 8, 15", "PLAIN, 2, 9", "SHARED_TOPIC, 8, 9"})
   void keepsEachTeamOnTwoLeadersNearItsProducers(
       TeamProfile.Variant variant, int seconds, int brokerCount) {
     assertThat(
@@ -27,7 +27,7 @@ class LocalityTest {
         .isLessThanOrEqualTo(2);
   }
 
-  /** About half of the seeds pass, so one would not show the third leader reliably. */
+  /** Two thirds of the seeds pass, so one would not show the third leader reliably. */
   @Test
   @ExpectedToFail(withExceptions = MultipleFailuresError.class)
   void keepsEachTeamOnTwoOfNineLeadersBesideSharedTopic() {
