@@ -210,6 +210,9 @@ public final class ClassicMembership {
     }
     if (response.getKafkaErrorCode() == Errors.NONE.code()) {
       checkAssignment(member.getMemberId(), request.getToleratesUnavailableRanges(), response);
+      if (group.getStateMachine().isClassicLeader(member.getMemberId())) {
+        reportOutdatedRangeCount(request, response);
+      }
     }
     return response.build();
   }
@@ -338,15 +341,35 @@ public final class ClassicMembership {
       member.omissionReportCount++;
       response.setHasOmittedTopic(true);
     }
-    if (group.getStateMachine().isClassicLeader(memberId)) {
-      response.setHasOmittedRange(
-          checkAddedRanges(member, response.getKafkaErrorCode() != Errors.NONE.code()));
+  }
+
+  /**
+   * Only Java and librdkafka, which set {@code toleratesUnavailableRanges}, are known to act on
+   * each report. KafkaJS can drop any number of errors, so another library gets one report per
+   * generation, and then {@code REBALANCE_IN_PROGRESS} until it joins.
+   */
+  private void reportOutdatedRangeCount(
+      ClassicHeartbeatRequest request, ClassicHeartbeatResponse.Builder response) {
+    GroupMembers.MemberState leader =
+        group.getMembers().getMember(request.getMember().getMemberId());
+    Integer generation = request.getMember().getEpoch();
+    boolean mustRejoin = response.getKafkaErrorCode() != Errors.NONE.code();
+    if (generation.equals(leader.outdatedGeneration)) {
+      if (!mustRejoin) {
+        response.setKafkaErrorCode(Errors.REBALANCE_IN_PROGRESS.code());
+      }
+    } else if (checkAddedRanges(leader, mustRejoin)) {
+      response.setHasOmittedRange(true);
+      if (!request.getToleratesUnavailableRanges()) {
+        leader.outdatedGeneration = generation;
+      }
     }
   }
 
   /**
-   * Returns whether the assignment lacks a range that was added to a subscribed topic. The check of
-   * a topic stays pending while it is unassigned, or while the leader {@code mustRejoin}.
+   * Returns whether the assignment lacks a range that was added to a subscribed topic, or has one
+   * that a recreated topic lacks. The check of a topic stays pending while it is unassigned, or
+   * while the leader {@code mustRejoin}.
    */
   private boolean checkAddedRanges(GroupMembers.MemberState leader, boolean mustRejoin) {
     List<TrackedTopic> grownTopics =
@@ -374,9 +397,9 @@ public final class ClassicMembership {
     boolean hasOmittedRange = false;
     for (TrackedTopic topic : grownTopics) {
       int assignedCount = rangeCountsByTopic.getOrDefault(topic.getName(), topic.getRangeCount());
-      boolean isLastRangeAssigned = assignedCount >= topic.getRangeCount();
-      if (!isLastRangeAssigned || !mustRejoin) {
-        hasOmittedRange |= topic.recordGrowthCheck(isLastRangeAssigned);
+      boolean isCountCurrent = assignedCount == topic.getRangeCount();
+      if (!isCountCurrent || !mustRejoin) {
+        hasOmittedRange |= topic.recordGrowthCheck(isCountCurrent);
       }
     }
     return hasOmittedRange;

@@ -79,6 +79,9 @@ final class GroupMembers {
     /** How many heartbeat responses have reported {@link #unassignedTopics}. */
     int omissionReportCount;
 
+    /** The generation that a classic leader must leave because its range count was outdated. */
+    @Nullable Integer outdatedGeneration;
+
     /** How many consecutive syncs have lacked a Streams input although no shard was down. */
     int missingInputCount;
 

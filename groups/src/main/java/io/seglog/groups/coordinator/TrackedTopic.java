@@ -143,10 +143,10 @@ final class TrackedTopic {
     return growthReportCount > 0 && isAssignable();
   }
 
-  /** Returns whether the leader needs another report of the added ranges. */
-  boolean recordGrowthCheck(boolean isLastRangeAssigned) {
-    growthReportCount = isLastRangeAssigned ? 0 : growthReportCount - 1;
-    return !isLastRangeAssigned;
+  /** Returns whether the leader needs another report of the range count. */
+  boolean recordGrowthCheck(boolean isCountCurrent) {
+    growthReportCount = isCountCurrent ? 0 : growthReportCount - 1;
+    return !isCountCurrent;
   }
 
   /**

@@ -28,6 +28,7 @@ final class CommitForwarder {
   private final long connectionStartNanos;
   private final Runnable connectionCloser;
   private final ConcurrencyLimiter commitQueue;
+  private boolean hasReceivedCommit;
 
   CommitForwarder(GroupService groups, long connectionStartNanos, Runnable connectionCloser) {
     this.groups = groups;
@@ -40,7 +41,13 @@ final class CommitForwarder {
     return library == ClientLibrary.OTHER && version == KAFKAJS_VERSION;
   }
 
+  /** Returns whether a commit has identified the connection as one of KafkaJS. */
+  boolean hasReceivedCommit() {
+    return hasReceivedCommit;
+  }
+
   void commitOffsets(GroupCommitRequest commit, Consumer<Result<GroupOffsetsResponse>> callback) {
+    hasReceivedCommit = true;
     commitQueue.submitTask(
         new CoordinatorRetries<GroupOffsetsResponse>(
                 groups.getEventLoop(),

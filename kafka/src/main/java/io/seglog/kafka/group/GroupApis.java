@@ -112,8 +112,12 @@ public record GroupApis(
     return new OffsetCommitHandler(
         groups,
         getCommitSession(call),
-        call.getConnection().getState(CommitForwarder.class, this::createCommitForwarder),
+        getCommitForwarder(call),
         call.getConnection().getClientLibrary());
+  }
+
+  private CommitForwarder getCommitForwarder(KafkaCall<?> call) {
+    return call.getConnection().getState(CommitForwarder.class, this::createCommitForwarder);
   }
 
   private CommitForwarder createCommitForwarder(KafkaConnection connection) {
@@ -178,6 +182,7 @@ public record GroupApis(
                 call,
                 new HeartbeatHandler(
                         groups,
+                        getCommitForwarder(call),
                         call.getConnection().getClientLibrary(),
                         () -> connectionLoop.execute(call.getConnection()::close))
                     ::handleHeartbeat));

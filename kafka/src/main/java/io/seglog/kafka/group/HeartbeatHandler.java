@@ -20,7 +20,11 @@ import org.apache.kafka.common.requests.HeartbeatRequest;
  * coordinator forwards the heartbeats of unknown libraries. Their next commit finds the new one,
  * unless {@link CommitForwarder} takes it.
  */
-record HeartbeatHandler(GroupService groups, ClientLibrary library, Runnable connectionCloser) {
+record HeartbeatHandler(
+    GroupService groups,
+    CommitForwarder forwarder,
+    ClientLibrary library,
+    Runnable connectionCloser) {
   void handleHeartbeat(HeartbeatRequest request, Consumer<Result<ApiMessage>> callback) {
     HeartbeatRequestData data = request.data();
     var heartbeat = ClassicHeartbeatRequest.newBuilder().setGroup(data.groupId());
@@ -47,6 +51,9 @@ record HeartbeatHandler(GroupService groups, ClientLibrary library, Runnable con
    * So does the Java client, which matters only for an added range. KafkaJS and sarama find that
    * only in a rebalance. So does a static Java leader that has restarted: it skips the assignment
    * (KIP-814), and takes its new metadata as that of the old assignment.
+   *
+   * <p>KafkaJS commits on this connection before it joins, and a connection error makes it skip the
+   * join. It gets no disconnect for a range once a commit has identified it.
    */
   private void sendResponse(
       Result<ClassicHeartbeatResponse> result,
@@ -59,8 +66,13 @@ record HeartbeatHandler(GroupService groups, ClientLibrary library, Runnable con
             || (hasOmittedRange && (library != ClientLibrary.JAVA || isStaticMember));
     short errorCode = needsRebalance ? Errors.REBALANCE_IN_PROGRESS.code() : getErrorCode(result);
     callback.accept(Result.ofValue(new HeartbeatResponseData().setErrorCode(errorCode)));
-    if (((hasOmittedTopic || hasOmittedRange) && library == ClientLibrary.OTHER)
-        || (hasOmittedRange && library == ClientLibrary.JAVA)) {
+    boolean needsDisconnect =
+        switch (library) {
+          case JAVA -> hasOmittedRange;
+          case OTHER -> hasOmittedTopic || (hasOmittedRange && !forwarder.hasReceivedCommit());
+          case LIBRDKAFKA, SARAMA -> false;
+        };
+    if (needsDisconnect) {
       connectionCloser.run();
     }
   }

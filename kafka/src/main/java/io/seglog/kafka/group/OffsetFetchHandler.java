@@ -160,8 +160,6 @@ record OffsetFetchHandler(
       }
       var offsetsByIndex = new TreeMap<Integer, CommittedOffset>();
       topic.getOffsetsList().forEach(offset -> offsetsByIndex.put(offset.getRangeIndex(), offset));
-      CommittedOffset defaultOffset =
-          topic.getStartsAtFirstRecord() ? CommittedOffset.newBuilder().setOffset(0).build() : null;
       response
           .topics()
           .add(
@@ -175,10 +173,22 @@ record OffsetFetchHandler(
                               isFailed
                                   ? createUnstablePartition(index)
                                   : createPartition(
-                                      index, offsetsByIndex.getOrDefault(index, defaultOffset)))
+                                      index,
+                                      offsetsByIndex.getOrDefault(
+                                          index, getDefaultOffset(topic, index))))
                           .toList()));
     }
     return Result.ofValue(response);
+  }
+
+  /**
+   * A leader with outdated metadata can assign an absent range. Its owner must get no position:
+   * Java retries the refused commit before each join, for {@code max.poll.interval.ms}.
+   */
+  private static @Nullable CommittedOffset getDefaultOffset(TopicOffsets topic, int index) {
+    return topic.getStartsAtFirstRecord() && index >= 0 && index < topic.getRangeCount()
+        ? CommittedOffset.newBuilder().setOffset(0).build()
+        : null;
   }
 
   private static OffsetFetchResponsePartitions createUnstablePartition(int index) {
