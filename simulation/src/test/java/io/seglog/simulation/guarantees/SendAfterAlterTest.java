@@ -1,0 +1,52 @@
+package io.seglog.simulation.guarantees;
+
+import static io.seglog.simulation.guarantees.ClusterFixture.TOPIC;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.seglog.protocol.message.Failure;
+import io.seglog.protocol.message.TopicInfo;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
+
+/** A record that is sent after an acknowledged alter is checked against the new config. */
+class SendAfterAlterTest {
+  private static final int ROUND_COUNT = 20;
+
+  @Test
+  void acceptsRecordOneSecondAfterLimitIsRaised() {
+    assertThat(sendAfterRaisingLimit(/* delaySeconds= */ 1)).isEmpty();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "an alter is acknowledged before the range's leader has read the new config",
+      withExceptions = AssertionError.class)
+  void acceptsRecordImmediatelyAfterLimitIsRaised() {
+    assertThat(sendAfterRaisingLimit(/* delaySeconds= */ 0)).isEmpty();
+  }
+
+  private static List<Failure> sendAfterRaisingLimit(int delaySeconds) {
+    var fixture = new ClusterFixture(6, settings -> settings);
+    fixture.simulator.getNetwork().setLatency(Duration.ofMillis(2), Duration.ofMillis(2));
+    fixture.appendRecords(1);
+    for (int round = 0; round < ROUND_COUNT; round++) {
+      setMaxMessageBytes(fixture, ClusterFixture.RECORD_BYTES / 2);
+      fixture.runSeconds(1);
+      setMaxMessageBytes(fixture, ClusterFixture.RECORD_BYTES * 2);
+      fixture.runSeconds(delaySeconds);
+      fixture.sendRecord(TOPIC);
+      fixture.awaitAppends();
+    }
+    return fixture.appendFailures;
+  }
+
+  private static void setMaxMessageBytes(ClusterFixture fixture, int sizeBytes) {
+    Map<String, String> config = Map.of("max.message.bytes", String.valueOf(sizeBytes));
+    fixture.<TopicInfo>requireSuccess(
+        callback -> fixture.admin.alterTopic(TOPIC, 0, config, Set.of(), callback));
+  }
+}
