@@ -220,6 +220,7 @@ public final class ClassicMembership {
   /**
    * Throws unless a KIP-848 join may convert the group now. The conversion forgets who owns the
    * ranges of a withheld topic and those that are being revoked, so they would get a second owner.
+   * It keeps a range that the coordinator does not know, on which the assignor fails.
    */
   void checkConvertible() {
     var classicGroup = group.getStateMachine().describeClassicGroup();
@@ -233,6 +234,13 @@ public final class ClassicMembership {
             .forEach(name -> group.getTopics().trackTopic(name).requireRebalance());
         throw Errors.COORDINATOR_LOAD_IN_PROGRESS.exception(
             "a classic member may own ranges of a topic that is loading or withheld");
+      }
+      for (var topic :
+          ClassicPayloads.readAssignment(classicGroup.protocolType(), member.memberAssignment())) {
+        if (group.getStateMachine().lacksRange(topic.getTopic(), topic.getRangeIndexesList())) {
+          throw Errors.COORDINATOR_LOAD_IN_PROGRESS.exception(
+              "a classic member's assignment has a range that the coordinator does not know");
+        }
       }
     }
     if (ClassicPayloads.hasPendingRevocation(classicGroup)) {

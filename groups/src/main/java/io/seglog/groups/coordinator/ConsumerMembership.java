@@ -16,6 +16,7 @@ import io.seglog.protocol.message.Failure;
 import io.seglog.protocol.message.GroupHeartbeatRequest;
 import io.seglog.protocol.message.GroupHeartbeatResponse;
 import org.apache.kafka.common.errors.ApiException;
+import org.apache.kafka.common.errors.CoordinatorLoadInProgressException;
 import org.apache.kafka.common.message.ConsumerGroupHeartbeatRequestData;
 import org.apache.kafka.common.message.ConsumerGroupHeartbeatResponseData;
 import org.apache.kafka.common.protocol.Errors;
@@ -34,7 +35,16 @@ public record ConsumerMembership(HostedGroup group) {
   /** Throws an {@link ApiException} if the request is refused. */
   public ConsumerGroupHeartbeatResponseData handleHeartbeat(
       MemberClient client, ConsumerGroupHeartbeatRequestData request) {
-    ConsumerGroupHeartbeatResponseData response = applyHeartbeat(client, request);
+    ConsumerGroupHeartbeatResponseData response;
+    try {
+      response = applyHeartbeat(client, request);
+    } catch (CoordinatorLoadInProgressException e) {
+      // The conversion waits for the classic members to join again, which a replaced one never
+      // does.
+      group.getStateMachine().removeReplacedMember(client, request);
+      group.removeDepartedMembers();
+      throw e;
+    }
     if (request.topicPartitions() != null
         && group.getMembers().usesKafkaConsumerProtocol(request.memberId())) {
       requireNonNull(group.getMembers().getMember(request.memberId()).assignmentHistory)

@@ -42,6 +42,7 @@ import org.apache.kafka.coordinator.common.runtime.CoordinatorMetadataImage;
 import org.apache.kafka.coordinator.common.runtime.CoordinatorRecord;
 import org.apache.kafka.coordinator.common.runtime.CoordinatorResult;
 import org.apache.kafka.coordinator.common.runtime.CoordinatorTimer;
+import org.apache.kafka.coordinator.group.Group;
 import org.apache.kafka.coordinator.group.GroupCoordinatorConfig;
 import org.apache.kafka.coordinator.group.GroupCoordinatorShard;
 import org.apache.kafka.coordinator.group.classic.ClassicGroupState;
@@ -62,6 +63,9 @@ public final class GroupStateMachine {
 
   /** The first version of DescribeGroups that reports an unknown group as an error. */
   private static final MemberClient DESCRIBE_CLIENT = new MemberClient("", "", 6);
+
+  /** The first version of JoinGroup that only reserves an id for a new dynamic member. */
+  private static final MemberClient RESERVATION_CLIENT = new MemberClient("", "", 4);
 
   private static final byte CLASSIC_MEMBER_TYPE = 0;
 
@@ -158,11 +162,8 @@ public final class GroupStateMachine {
     shard.onLoaded(image);
     BROKER_TIMER_KEYS.forEach(timer::cancel);
     if (snapshot.getIsRebalancing()) {
-      var placeholder =
-          new LeaveGroupRequestData.MemberIdentity().setMemberId(RecordLog.PLACEHOLDER_MEMBER_ID);
-      applyClassicLeave(
-          COMMIT_CLIENT,
-          new LeaveGroupRequestData().setGroupId(group).setMembers(List.of(placeholder)));
+      removeMember(
+          new LeaveGroupRequestData.MemberIdentity().setMemberId(RecordLog.PLACEHOLDER_MEMBER_ID));
     }
   }
 
@@ -176,6 +177,15 @@ public final class GroupStateMachine {
 
   public Optional<String> findTopicName(Uuid topicId) {
     return image.topicMetadata(topicId).map(CoordinatorMetadataImage.TopicMetadata::name);
+  }
+
+  /** Returns whether topic {@code name} is assignable, but lacks one of {@code rangeIndexes}. */
+  public boolean lacksRange(String name, List<Integer> rangeIndexes) {
+    return image
+        .topicMetadata(name)
+        .filter(topic ->
+            rangeIndexes.stream().anyMatch(index -> index < 0 || index >= topic.partitionCount()))
+        .isPresent();
   }
 
   public ConsumerGroupHeartbeatResponseData applyHeartbeat(
@@ -194,6 +204,17 @@ public final class GroupStateMachine {
     });
   }
 
+  /** Removes the member of a classic group that has the instance id of a valid KIP-848 join. */
+  public void removeReplacedMember(MemberClient client, ConsumerGroupHeartbeatRequestData join) {
+    String instanceId = join.instanceId();
+    if (instanceId != null
+        && describeClassicGroup().members().stream()
+            .anyMatch(member -> instanceId.equals(member.groupInstanceId()))) {
+      RequestChecks.checkHeartbeat(join, client.requestVersion(), config);
+      removeMember(new LeaveGroupRequestData.MemberIdentity().setGroupInstanceId(instanceId));
+    }
+  }
+
   public void applyClassicJoin(
       MemberClient client,
       JoinGroupRequestData request,
@@ -209,7 +230,14 @@ public final class GroupStateMachine {
             lastGeneration = joined.generationId();
           }
         });
+    // Only a static member's join converts a group that has members.
+    Map<String, Integer> epochsByMemberId =
+        request.groupInstanceId() == null ? Map.of() : log.collectMemberEpochs();
     runOperation(() -> applyResult(shard.classicGroupJoin(client, request, response, true)));
+    if (!epochsByMemberId.isEmpty() && isStableClassicGroup()) {
+      startRebalanceAfterConversion(request);
+      convertedEpochsByMemberId = epochsByMemberId;
+    }
   }
 
   public void applyClassicSync(
@@ -217,7 +245,19 @@ public final class GroupStateMachine {
       SyncGroupRequestData request,
       CompletableFuture<SyncGroupResponseData> response) {
     request.setGenerationId(resolveGeneration(request.memberId(), request.generationId()));
-    runMemberOperation(() -> applyResult(shard.classicGroupSync(client, request, response)));
+    if (hasClassicState(ClassicGroupState.COMPLETING_REBALANCE) || isStableClassicGroup()) {
+      runMemberOperation(() -> applyResult(shard.classicGroupSync(client, request, response)));
+      return;
+    }
+    // The member may have joined before a conversion, and each group type selects another protocol
+    // name. No assignment depends on that name here, and a mismatch is fatal to clients.
+    String protocolName = request.protocolName();
+    request.setProtocolName(null);
+    var unnamedResponse = new CompletableFuture<SyncGroupResponseData>();
+    var _ =
+        unnamedResponse.thenAccept(
+            synced -> response.complete(synced.setProtocolName(protocolName)));
+    runMemberOperation(() -> applyResult(shard.classicGroupSync(client, request, unnamedResponse)));
   }
 
   public HeartbeatResponseData applyClassicHeartbeat(
@@ -321,6 +361,25 @@ public final class GroupStateMachine {
   }
 
   /**
+   * The library starts no rebalance if {@code join} has replaced the last KIP-848 member. It then
+   * takes the target assignments as owned, and the leader does not watch the topics' metadata. The
+   * leave of a reserved member id starts a rebalance, and changes no member.
+   */
+  private void startRebalanceAfterConversion(JoinGroupRequestData join) {
+    JoinGroupRequestData reservation = join.duplicate().setMemberId("").setGroupInstanceId(null);
+    var response = new CompletableFuture<JoinGroupResponseData>();
+    runOperation(
+        () -> applyResult(shard.classicGroupJoin(RESERVATION_CLIENT, reservation, response, true)));
+    removeMember(
+        new LeaveGroupRequestData.MemberIdentity().setMemberId(response.resultNow().memberId()));
+  }
+
+  private void removeMember(LeaveGroupRequestData.MemberIdentity identity) {
+    applyClassicLeave(
+        COMMIT_CLIENT, new LeaveGroupRequestData().setGroupId(group).setMembers(List.of(identity)));
+  }
+
+  /**
    * The conversion to the classic type makes the group's epoch the generation, although a member's
    * valid epoch can be lower. No range gets a new owner while the rebalance awaits joins, so that
    * epoch counts as the generation until then.
@@ -329,6 +388,12 @@ public final class GroupStateMachine {
     return Objects.equals(convertedEpochsByMemberId.get(memberId), epoch)
         ? getClassicGeneration()
         : epoch;
+  }
+
+  /** The consumer type has a state of the same name. */
+  private boolean isStableClassicGroup() {
+    return hasClassicState(ClassicGroupState.STABLE)
+        && findListing().orElseThrow().groupType().equals(Group.GroupType.CLASSIC.toString());
   }
 
   private boolean hasClassicState(ClassicGroupState state) {

@@ -2,7 +2,6 @@ package io.seglog.simulation.groups;
 
 import static io.seglog.simulation.SimulatedKafkaClient.JAVA;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.junit.jupiter.api.Assertions.assertAll;
 
 import io.seglog.protocol.message.Empty;
 import io.seglog.protocol.message.TopicInfo;
@@ -11,6 +10,9 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import org.apache.kafka.clients.consumer.ConsumerPartitionAssignor.Subscription;
+import org.apache.kafka.clients.consumer.internals.ConsumerProtocol;
+import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.message.ConsumerGroupHeartbeatRequestData;
 import org.apache.kafka.common.message.ConsumerGroupHeartbeatResponseData;
 import org.apache.kafka.common.message.JoinGroupRequestData.JoinGroupRequestProtocol;
@@ -18,9 +20,8 @@ import org.apache.kafka.common.message.JoinGroupResponseData;
 import org.apache.kafka.common.message.SyncGroupRequestData;
 import org.apache.kafka.common.message.SyncGroupResponseData;
 import org.apache.kafka.common.protocol.Errors;
+import org.apache.kafka.common.utils.Utils;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
-import org.opentest4j.MultipleFailuresError;
 
 /** A group changes its type while its classic members are in a rebalance, or need one. */
 class ConversionRebalanceTest {
@@ -39,7 +40,6 @@ class ConversionRebalanceTest {
 
   /** The rebalance waits for the member's former id, and the conversion for the rebalance. */
   @Test
-  @ExpectedToFail(withExceptions = MultipleFailuresError.class)
   void completesJoinsWhenStaticMemberRestartsAsKip848DuringRebalance() {
     new ClassicMember(cluster, JAVA, TOPIC, INSTANCE_ID).takeRanges(TOPIC, RANGE_COUNT);
     var waitingMember = new ClassicMember(cluster, JAVA, TOPIC);
@@ -53,11 +53,10 @@ class ConversionRebalanceTest {
       assertThat(sendHeartbeat(client)).isIn(Errors.NONE, Errors.COORDINATOR_LOAD_IN_PROGRESS);
     }
 
-    assertAll(() -> assertThat(waitingMember.client.hasResponse()).as("join response").isTrue());
+    assertThat(waitingMember.client.hasResponse()).as("join response").isTrue();
   }
 
   @Test
-  @ExpectedToFail(withExceptions = MultipleFailuresError.class)
   void returnsNoFatalErrorWhileClassicAssignmentHasUnknownRanges() {
     new ClassicMember(cluster, JAVA, TOPIC).takeRanges(TOPIC, RANGE_COUNT);
     cluster.<Empty>awaitValue(callback -> cluster.admin.deleteTopic(TOPIC, callback));
@@ -66,12 +65,11 @@ class ConversionRebalanceTest {
 
     Errors error = sendHeartbeat(cluster.connectKafkaClient());
 
-    assertAll(() -> assertThat(error).isIn(Errors.NONE, Errors.COORDINATOR_LOAD_IN_PROGRESS));
+    assertThat(error).isIn(Errors.NONE, Errors.COORDINATOR_LOAD_IN_PROGRESS);
   }
 
   /** A Java member joins for a changed range count only if it computed the last assignment. */
   @Test
-  @ExpectedToFail(withExceptions = MultipleFailuresError.class)
   void rebalancesForAddedRangeAfterStaticMemberRestartedAsClassic() {
     ClassicMember member = startMixedGroupAndStopStaticMember("range");
     var replacement = new ClassicMember(cluster, JAVA, TOPIC, INSTANCE_ID);
@@ -84,11 +82,10 @@ class ConversionRebalanceTest {
     List<Errors> errors = List.of(member.sendHeartbeat(), replacement.sendHeartbeat());
 
     assertThat(errors).isSubsetOf(Errors.NONE, Errors.REBALANCE_IN_PROGRESS);
-    assertAll(() -> assertThat(errors).contains(Errors.REBALANCE_IN_PROGRESS));
+    assertThat(errors).contains(Errors.REBALANCE_IN_PROGRESS);
   }
 
   @Test
-  @ExpectedToFail(withExceptions = MultipleFailuresError.class)
   void acceptsSyncWithProtocolOfJoinResponseAfterConversion() {
     startMixedGroupAndStopStaticMember(COOPERATIVE_PROTOCOL);
     var replacement = new ClassicMember(cluster, JAVA, TOPIC, INSTANCE_ID);
@@ -112,7 +109,110 @@ class ConversionRebalanceTest {
     var response = (SyncGroupResponseData) replacement.client.callApi(sync, 5);
 
     Errors error = Errors.forCode(response.errorCode());
-    assertAll(() -> assertThat(error).isIn(Errors.NONE, Errors.REBALANCE_IN_PROGRESS));
+    assertThat(error).isIn(Errors.NONE, Errors.REBALANCE_IN_PROGRESS);
+  }
+
+  @Test
+  void convertsGroupWhenStaticMemberRestartsAsKip848DuringItsRevocation() {
+    var member = new ClassicMember(cluster, JAVA, TOPIC, INSTANCE_ID);
+    member.protocolName = COOPERATIVE_PROTOCOL;
+    List<TopicPartition> ownedRanges = member.takeRanges(TOPIC, RANGE_COUNT);
+    member.subscription =
+        Utils.toArray(
+            ConsumerProtocol.serializeSubscription(
+                new Subscription(List.of(TOPIC), null, ownedRanges)));
+    member.takeRanges(TOPIC, 2);
+    SimulatedKafkaClient client = cluster.connectKafkaClient();
+
+    heartbeat.setInstanceId("other");
+    assertThat(sendHeartbeat(client)).isEqualTo(Errors.COORDINATOR_LOAD_IN_PROGRESS);
+    heartbeat.setInstanceId(INSTANCE_ID).setServerAssignor("unknown");
+    assertThat(sendHeartbeat(client)).isNotEqualTo(Errors.NONE);
+    assertThat(member.commitOffset(TOPIC, 1))
+        .as("after joins that cannot replace it")
+        .isEqualTo(Errors.NONE);
+
+    heartbeat.setServerAssignor(null);
+    assertThat(sendHeartbeat(client)).isIn(Errors.NONE, Errors.COORDINATOR_LOAD_IN_PROGRESS);
+    assertThat(sendHeartbeat(client)).isEqualTo(Errors.NONE);
+  }
+
+  @Test
+  void convertsGroupOnceClassicAssignmentHasNoUnknownRange() {
+    var member = new ClassicMember(cluster, JAVA, TOPIC);
+    member.takeRanges(TOPIC, RANGE_COUNT + 1);
+    SimulatedKafkaClient client = cluster.connectKafkaClient();
+    assertThat(sendHeartbeat(client)).isEqualTo(Errors.COORDINATOR_LOAD_IN_PROGRESS);
+
+    member.takeRanges(TOPIC, RANGE_COUNT);
+
+    assertThat(sendHeartbeat(client)).isEqualTo(Errors.NONE);
+  }
+
+  @Test
+  void withholdsUnrevokedRangesFromStaticMemberThatRestartedAsClassic() {
+    var owner = new ClassicMember(cluster, JAVA, TOPIC);
+    owner.takeRanges(TOPIC, RANGE_COUNT);
+    SimulatedKafkaClient client = cluster.connectKafkaClient();
+    heartbeat.setInstanceId(INSTANCE_ID);
+    assertThat(sendHeartbeat(client)).isEqualTo(Errors.NONE);
+    heartbeat.setMemberEpoch(-2);
+    assertThat(sendHeartbeat(client)).isEqualTo(Errors.NONE);
+
+    var replacement = new ClassicMember(cluster, JAVA, TOPIC, INSTANCE_ID);
+    replacement.joinGroup();
+
+    assertThat(Errors.forCode(replacement.syncGroup(new byte[0]).errorCode()))
+        .isEqualTo(Errors.REBALANCE_IN_PROGRESS);
+    assertThat(owner.sendHeartbeat()).isEqualTo(Errors.REBALANCE_IN_PROGRESS);
+    assertThat(owner.commitOffset(TOPIC, 7)).isEqualTo(Errors.NONE);
+    replacement.client.sendRequest(replacement.createJoin(), 5);
+    cluster.simulator.runFor(Duration.ofSeconds(1));
+    assertThat(replacement.client.hasResponse()).as("before the owner's join").isFalse();
+    owner.client.sendRequest(owner.createJoin(), 5);
+    cluster.simulator.runFor(Duration.ofSeconds(1));
+    assertThat(replacement.client.hasResponse()).as("after the owner's join").isTrue();
+    owner.awaitJoin();
+    replacement.awaitJoin();
+  }
+
+  @Test
+  void acceptsSyncWithSelectedProtocolAfterConversionToConsumerType() {
+    var leader = new ClassicMember(cluster, JAVA, TOPIC);
+    leader.protocolName = COOPERATIVE_PROTOCOL;
+    leader.takeRanges(TOPIC, RANGE_COUNT);
+    var follower = new ClassicMember(cluster, JAVA, TOPIC, INSTANCE_ID);
+    var join = follower.createJoin();
+    join.protocols()
+        .add(
+            new JoinGroupRequestProtocol()
+                .setName(COOPERATIVE_PROTOCOL)
+                .setMetadata(follower.subscription));
+    follower.client.sendRequest(join, 9);
+    cluster.simulator.runFor(Duration.ofSeconds(1));
+    leader.takeRanges(TOPIC, RANGE_COUNT);
+    var joinResponse = (JoinGroupResponseData) follower.client.awaitResponse().orElseThrow();
+    var sync =
+        new SyncGroupRequestData()
+            .setGroupId(GroupCluster.GROUP)
+            .setMemberId(joinResponse.memberId())
+            .setGenerationId(joinResponse.generationId())
+            .setProtocolType(joinResponse.protocolType());
+    var response =
+        (SyncGroupResponseData) follower.client.callApi(sync.setProtocolName("range"), 5);
+    assertThat(Errors.forCode(response.errorCode())).isEqualTo(Errors.INCONSISTENT_GROUP_PROTOCOL);
+    assertThat(sendHeartbeat(cluster.connectKafkaClient())).isEqualTo(Errors.NONE);
+
+    sync.setProtocolName(COOPERATIVE_PROTOCOL);
+    response = (SyncGroupResponseData) follower.client.callApi(sync, 5);
+
+    assertThat(Errors.forCode(response.errorCode())).isEqualTo(Errors.REBALANCE_IN_PROGRESS);
+    join.setMemberId(joinResponse.memberId());
+    joinResponse = (JoinGroupResponseData) follower.client.callApi(join, 9);
+    sync.setGenerationId(joinResponse.generationId()).setProtocolName(joinResponse.protocolName());
+    response = (SyncGroupResponseData) follower.client.callApi(sync, 5);
+    assertThat(Errors.forCode(response.errorCode())).isEqualTo(Errors.NONE);
+    assertThat(response.protocolName()).isEqualTo("range");
   }
 
   /** Returns a classic member that shares the ranges with a stopped static KIP-848 member. */

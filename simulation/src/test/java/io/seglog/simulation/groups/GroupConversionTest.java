@@ -6,7 +6,6 @@ import static org.junit.jupiter.api.Assertions.assertAll;
 
 import io.seglog.simulation.SimulatedKafkaClient;
 import io.seglog.simulation.groups.GroupCluster.TestMember;
-import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -113,7 +112,6 @@ class GroupConversionTest {
   }
 
   @Test
-  @ExpectedToFail(withExceptions = MultipleFailuresError.class)
   void rebalancesWhenStaticMemberRestartsAsClassicWhileAnotherAwaitsRanges() {
     SimulatedKafkaClient client = cluster.connectKafkaClient();
     var request =
@@ -131,13 +129,10 @@ class GroupConversionTest {
 
     var replacement = new ClassicMember(cluster, "librdkafka", TOPIC, "static");
     replacement.joinGroup();
-    byte[] assignment = replacement.syncGroup(new byte[0]).assignment();
-    assertThat(ConsumerProtocol.deserializeAssignment(ByteBuffer.wrap(assignment)).partitions())
-        .hasSizeLessThan(RANGE_COUNT);
+    Errors syncError = Errors.forCode(replacement.syncGroup(new byte[0]).errorCode());
 
-    Errors error = waitingMember.sendHeartbeat();
-    assertThat(error).isIn(Errors.NONE, Errors.REBALANCE_IN_PROGRESS);
-    assertAll(() -> assertThat(error).isEqualTo(Errors.REBALANCE_IN_PROGRESS));
+    assertThat(waitingMember.sendHeartbeat()).isEqualTo(Errors.REBALANCE_IN_PROGRESS);
+    assertThat(syncError).isEqualTo(Errors.REBALANCE_IN_PROGRESS);
   }
 
   /** Two KIP-848 members join and leave, and the classic member does not join after the leaves. */
