@@ -1,6 +1,6 @@
 # A Java member's SyncGroup fails across a conversion
 
-**Status:** open.
+**Status:** fixed.
 
 **Found by:** the model-run client check.
 
@@ -10,6 +10,12 @@ conversions in each direction, and in none with equal assignors.
 **Cause:** A classic group expects the name of its selected protocol, and a consumer group the member's first one. If the type changes between the JoinGroup response and the SyncGroup,
 the library answers `INCONSISTENT_GROUP_PROTOCOL`.
 
-**Proposed fix:** Pass no protocol name to the library, and return the request's name in the response. With that change, 0 of 8 members threw.
+**Fix:** The name is checked only in a classic group that is stable or awaits its leader's assignment. Every conversion to that type now starts a rebalance,
+so a valid generation in those states comes from a classic JoinGroup response. Otherwise the response has the request's name.
 
-**Test:** `ConversionRebalanceTest.acceptsSyncWithProtocolOfJoinResponseAfterConversion` is expected to fail.
+**Failed attempts:** None. Omitting the check in every state also ended the errors, but would accept a name that the group never selected.
+
+**Cost:** None.
+
+**Test:** `ConversionRebalanceTest.acceptsSyncWithProtocolOfJoinResponseAfterConversion` and `acceptsSyncWithSelectedProtocolAfterConversionToConsumerType` failed without the fix.
+In the original reproduction, 0 of 8 members throw.

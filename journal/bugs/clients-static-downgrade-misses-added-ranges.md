@@ -1,6 +1,6 @@
 # A Java group ignores added ranges after a static member restarted as classic
 
-**Status:** open.
+**Status:** fixed.
 
 **Found by:** the model-run client check.
 
@@ -11,6 +11,12 @@ Beside a member with 20 s per poll, the replacement also read ranges that this m
 **Cause:** This conversion starts no rebalance. It takes the target assignments as owned, and its leader has never computed an assignment.
 A dynamic Java leader is told of an added range only by a closed connection, and joins for new metadata only if it computed the last assignment.
 
-**Proposed fix:** Start a rebalance after every conversion to the classic type. This has not been tried.
+**Fix:** `GroupStateMachine` starts a rebalance after this conversion too, by reserving a member id and removing it. The members keep their epochs until they join, so their last commits succeed.
 
-**Test:** `ConversionRebalanceTest.rebalancesForAddedRangeAfterStaticMemberRestartedAsClassic` is expected to fail.
+**Failed attempts:** None was built. Reloading the group's record with a placeholder member, as for a snapshot, would drop each member's other assignors.
+Removing the KIP-848 member before the join would also remove it if the join were then refused.
+
+**Cost:** One rebalance per such restart.
+
+**Test:** `ConversionRebalanceTest.rebalancesForAddedRangeAfterStaticMemberRestartedAsClassic` and `withholdsUnrevokedRangesFromStaticMemberThatRestartedAsClassic` failed without the fix.
+In the original reproductions, 10 of 10 groups read the added ranges within 11 s, and 0 of 4 repeat records.

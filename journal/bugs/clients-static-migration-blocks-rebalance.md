@@ -1,6 +1,6 @@
 # A static member that restarts with KIP-848 during a rebalance stops its group
 
-**Status:** open.
+**Status:** fixed.
 
 **Found by:** the model-run client check.
 
@@ -8,6 +8,12 @@
 
 **Cause:** The rebalance waits for the member's former id, and `prepareConversion` refuses its replacement until the rebalance has ended.
 
-**Proposed fix:** Before such a refusal, remove the classic member that has the request's instance id. With that change, both groups resumed within 1 s.
+**Fix:** Whenever a conversion is refused retryably, the classic member with the join's instance id is removed. That also covers a member that stopped during its revocation.
+An invalid join removes nobody, and the refusals that [prevent two owners](recheck12-reconversion-two-owners.md) are unchanged.
 
-**Test:** `ConversionRebalanceTest.completesJoinsWhenStaticMemberRestartsAsKip848DuringRebalance` is expected to fail.
+**Failed attempts:** None.
+
+**Cost:** The replacement joins as a new member, so it may get other ranges.
+
+**Test:** `ConversionRebalanceTest.completesJoinsWhenStaticMemberRestartsAsKip848DuringRebalance` and `convertsGroupWhenStaticMemberRestartsAsKip848DuringItsRevocation` failed without the fix.
+In the original reproduction, both groups resume within 3 s.

@@ -92,7 +92,18 @@ public final class ClassicMembership {
             ClassicPayloads.readSubscribedTopics(request), "", opaqueBytes);
     group.getMembers().checkCapacity(request.memberId(), subscription);
     var future = new CompletableFuture<JoinGroupResponseData>();
+    boolean restartsDuringRevocation =
+        request.groupInstanceId() != null
+            && request.memberId().isEmpty()
+            && ClassicPayloads.hasPendingRevocation(group.getStateMachine().describeClassicGroup());
     group.getStateMachine().applyClassicJoin(client, request, future);
+    if (restartsDuringRevocation
+        && future.isDone()
+        && future.resultNow().errorCode() == Errors.NONE.code()
+        && group.getStateMachine().isStableClassicGroup()) {
+      // The replaced member cannot start the rebalance that assigns the ranges that it has revoked.
+      group.getStateMachine().startClassicRebalance(request);
+    }
     resolveFencedMembers(client, request.memberId());
     MemoryAccount requestMemory =
         group

@@ -134,6 +134,12 @@ public final class GroupStateMachine {
         && classicGroup.members().stream().allMatch(member -> member.groupInstanceId() == null);
   }
 
+  /** Checks the type too, because the consumer type has a state of the same name. */
+  public boolean isStableClassicGroup() {
+    return hasClassicState(ClassicGroupState.STABLE)
+        && findListing().orElseThrow().groupType().equals(Group.GroupType.CLASSIC.toString());
+  }
+
   /** During a classic rebalance, call this only just before {@link #close}. */
   public StateMachineSnapshot takeSnapshot() {
     DescribeGroupsResponseData.DescribedGroup classicGroup = describeClassicGroup();
@@ -200,16 +206,22 @@ public final class GroupStateMachine {
     return runOperation(() -> {
       prepareConversion();
       timer.cancelExtensions();
-      return operation.get();
+      boolean replacesClassicMember = hasStaticClassicMember(request.instanceId());
+      ConsumerGroupHeartbeatResponseData response = operation.get();
+      if (replacesClassicMember) {
+        // The library would keep the classic leader's assignment, which may lack an added range.
+        applyResult(
+            new CoordinatorResult<Void, CoordinatorRecord>(
+                List.of(log.createNextEpochRecord(group))));
+      }
+      return response;
     });
   }
 
   /** Removes the member of a classic group that has the instance id of a valid KIP-848 join. */
   public void removeReplacedMember(MemberClient client, ConsumerGroupHeartbeatRequestData join) {
     String instanceId = join.instanceId();
-    if (instanceId != null
-        && describeClassicGroup().members().stream()
-            .anyMatch(member -> instanceId.equals(member.groupInstanceId()))) {
+    if (hasStaticClassicMember(instanceId)) {
       RequestChecks.checkHeartbeat(join, client.requestVersion(), config);
       removeMember(new LeaveGroupRequestData.MemberIdentity().setGroupInstanceId(instanceId));
     }
@@ -235,9 +247,24 @@ public final class GroupStateMachine {
         request.groupInstanceId() == null ? Map.of() : log.collectMemberEpochs();
     runOperation(() -> applyResult(shard.classicGroupJoin(client, request, response, true)));
     if (!epochsByMemberId.isEmpty() && isStableClassicGroup()) {
-      startRebalanceAfterConversion(request);
+      // The library has taken the target assignments as owned, and a leader that has computed no
+      // assignment ignores changes of the topics' metadata.
+      startClassicRebalance(request);
       convertedEpochsByMemberId = epochsByMemberId;
     }
+  }
+
+  /**
+   * Starts a rebalance of a stable classic group that has just accepted {@code join}. The leave of
+   * a reserved member id does that, and changes no member.
+   */
+  public void startClassicRebalance(JoinGroupRequestData join) {
+    JoinGroupRequestData reservation = join.duplicate().setMemberId("").setGroupInstanceId(null);
+    var response = new CompletableFuture<JoinGroupResponseData>();
+    runOperation(
+        () -> applyResult(shard.classicGroupJoin(RESERVATION_CLIENT, reservation, response, true)));
+    removeMember(
+        new LeaveGroupRequestData.MemberIdentity().setMemberId(response.resultNow().memberId()));
   }
 
   public void applyClassicSync(
@@ -360,20 +387,6 @@ public final class GroupStateMachine {
     }
   }
 
-  /**
-   * The library starts no rebalance if {@code join} has replaced the last KIP-848 member. It then
-   * takes the target assignments as owned, and the leader does not watch the topics' metadata. The
-   * leave of a reserved member id starts a rebalance, and changes no member.
-   */
-  private void startRebalanceAfterConversion(JoinGroupRequestData join) {
-    JoinGroupRequestData reservation = join.duplicate().setMemberId("").setGroupInstanceId(null);
-    var response = new CompletableFuture<JoinGroupResponseData>();
-    runOperation(
-        () -> applyResult(shard.classicGroupJoin(RESERVATION_CLIENT, reservation, response, true)));
-    removeMember(
-        new LeaveGroupRequestData.MemberIdentity().setMemberId(response.resultNow().memberId()));
-  }
-
   private void removeMember(LeaveGroupRequestData.MemberIdentity identity) {
     applyClassicLeave(
         COMMIT_CLIENT, new LeaveGroupRequestData().setGroupId(group).setMembers(List.of(identity)));
@@ -390,10 +403,11 @@ public final class GroupStateMachine {
         : epoch;
   }
 
-  /** The consumer type has a state of the same name. */
-  private boolean isStableClassicGroup() {
-    return hasClassicState(ClassicGroupState.STABLE)
-        && findListing().orElseThrow().groupType().equals(Group.GroupType.CLASSIC.toString());
+  /** Returns false unless the group is of the classic type. */
+  private boolean hasStaticClassicMember(@Nullable String instanceId) {
+    return instanceId != null
+        && describeClassicGroup().members().stream()
+            .anyMatch(member -> instanceId.equals(member.groupInstanceId()));
   }
 
   private boolean hasClassicState(ClassicGroupState state) {

@@ -1,5 +1,7 @@
 package io.seglog.groups.statemachine;
 
+import static java.util.Objects.requireNonNull;
+
 import com.google.protobuf.ByteString;
 import io.seglog.protocol.message.StateMachineSnapshot;
 import java.nio.ByteBuffer;
@@ -12,9 +14,12 @@ import java.util.Optional;
 import java.util.Set;
 import org.apache.kafka.common.protocol.ApiMessage;
 import org.apache.kafka.coordinator.common.runtime.CoordinatorRecord;
+import org.apache.kafka.coordinator.group.GroupCoordinatorRecordHelpers;
 import org.apache.kafka.coordinator.group.GroupCoordinatorRecordSerde;
 import org.apache.kafka.coordinator.group.generated.ConsumerGroupCurrentMemberAssignmentKey;
 import org.apache.kafka.coordinator.group.generated.ConsumerGroupCurrentMemberAssignmentValue;
+import org.apache.kafka.coordinator.group.generated.ConsumerGroupMetadataKey;
+import org.apache.kafka.coordinator.group.generated.ConsumerGroupMetadataValue;
 import org.apache.kafka.coordinator.group.generated.GroupMetadataKey;
 import org.apache.kafka.coordinator.group.generated.GroupMetadataValue;
 import org.jspecify.annotations.Nullable;
@@ -83,6 +88,15 @@ final class RecordLog {
       }
     }
     return epochsByMemberId;
+  }
+
+  /** Replaying the result makes a group of the consumer type compute a new target assignment. */
+  CoordinatorRecord createNextEpochRecord(String group) {
+    CoordinatorRecord record =
+        requireNonNull(recordsByKey.get(new ConsumerGroupMetadataKey().setGroupId(group)));
+    var value = (ConsumerGroupMetadataValue) record.value().message();
+    return GroupCoordinatorRecordHelpers.newConsumerGroupEpochRecord(
+        group, value.epoch() + 1, value.metadataHash());
   }
 
   @Nullable String findLeader(String group) {

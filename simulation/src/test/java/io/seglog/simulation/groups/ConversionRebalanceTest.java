@@ -114,14 +114,7 @@ class ConversionRebalanceTest {
 
   @Test
   void convertsGroupWhenStaticMemberRestartsAsKip848DuringItsRevocation() {
-    var member = new ClassicMember(cluster, JAVA, TOPIC, INSTANCE_ID);
-    member.protocolName = COOPERATIVE_PROTOCOL;
-    List<TopicPartition> ownedRanges = member.takeRanges(TOPIC, RANGE_COUNT);
-    member.subscription =
-        Utils.toArray(
-            ConsumerProtocol.serializeSubscription(
-                new Subscription(List.of(TOPIC), null, ownedRanges)));
-    member.takeRanges(TOPIC, 2);
+    ClassicMember member = startRevokingStaticMember();
     SimulatedKafkaClient client = cluster.connectKafkaClient();
 
     heartbeat.setInstanceId("other");
@@ -213,6 +206,46 @@ class ConversionRebalanceTest {
     response = (SyncGroupResponseData) follower.client.callApi(sync, 5);
     assertThat(Errors.forCode(response.errorCode())).isEqualTo(Errors.NONE);
     assertThat(response.protocolName()).isEqualTo("range");
+  }
+
+  @Test
+  void rebalancesWhenStaticMemberRestartsAsClassicDuringItsRevocation() {
+    startRevokingStaticMember();
+    var replacement = new ClassicMember(cluster, JAVA, TOPIC, INSTANCE_ID);
+    replacement.protocolName = COOPERATIVE_PROTOCOL;
+
+    replacement.joinGroup();
+
+    assertThat(Errors.forCode(replacement.syncGroup(new byte[0]).errorCode()))
+        .isEqualTo(Errors.REBALANCE_IN_PROGRESS);
+    assertThat(replacement.takeRanges(TOPIC, RANGE_COUNT)).hasSize(RANGE_COUNT);
+    replacement.restartStaticLeader(JAVA);
+    assertThat(replacement.sendHeartbeat()).as("without a revocation").isEqualTo(Errors.NONE);
+  }
+
+  @Test
+  void assignsOmittedRangeAfterStaticMemberRestartedAsKip848() {
+    new ClassicMember(cluster, JAVA, TOPIC, INSTANCE_ID).takeRanges(TOPIC, RANGE_COUNT - 1);
+    SimulatedKafkaClient client = cluster.connectKafkaClient();
+    heartbeat.setInstanceId(INSTANCE_ID);
+    assertThat(sendHeartbeat(client)).isEqualTo(Errors.NONE);
+
+    var response = (ConsumerGroupHeartbeatResponseData) client.callApi(heartbeat, 1);
+
+    assertThat(response.assignment().topicPartitions().getFirst().partitions())
+        .hasSize(RANGE_COUNT);
+  }
+
+  private ClassicMember startRevokingStaticMember() {
+    var member = new ClassicMember(cluster, JAVA, TOPIC, INSTANCE_ID);
+    member.protocolName = COOPERATIVE_PROTOCOL;
+    List<TopicPartition> ownedRanges = member.takeRanges(TOPIC, RANGE_COUNT);
+    member.subscription =
+        Utils.toArray(
+            ConsumerProtocol.serializeSubscription(
+                new Subscription(List.of(TOPIC), null, ownedRanges)));
+    member.takeRanges(TOPIC, 2);
+    return member;
   }
 
   /** Returns a classic member that shares the ranges with a stopped static KIP-848 member. */
