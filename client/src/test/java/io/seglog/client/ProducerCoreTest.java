@@ -83,6 +83,22 @@ class ProducerCoreTest {
     assertThat(resultsById.values()).allMatch(Result::isSuccess);
   }
 
+  @ParameterizedTest(name = "deliveryTimeoutSeconds={0}")
+  @ValueSource(ints = {1, 120})
+  void appendsInOrderAfterIdlePeriodWhileShardIsUnavailable(int deliveryTimeoutSeconds)
+      throws IOException {
+    startProducer(
+        1, ProducerConfig.DEFAULT.withDeliveryTimeout(Duration.ofSeconds(deliveryTimeoutSeconds)));
+    sendAndAwait();
+    cluster.simulator.runFor(Duration.ofMinutes(3));
+    cluster.shardAvailable = false;
+    sendRecord(ProducerRecord.of(ScriptedCluster.TOPIC, new byte[1], new byte[1]));
+    sendRecord(ScriptedCluster.TOPIC, 10);
+    cluster.simulator.runFor(Duration.ofSeconds(4));
+
+    assertThat(cluster.readTimestamps()).containsExactly(0L, 1L, 2L);
+  }
+
   @Test
   void keepsAtMostFiveBatchesInFlight() throws IOException {
     startProducer(1, ProducerConfig.DEFAULT.withBatchBytes(1));
@@ -245,9 +261,13 @@ class ProducerCoreTest {
   }
 
   private long sendRecord(String topic, int valueBytes) {
+    return sendRecord(ProducerRecord.of(topic, new byte[valueBytes]));
+  }
+
+  private long sendRecord(ProducerRecord record) {
     long id = sentCount++;
     producer.send(
-        ProducerRecord.of(topic, new byte[valueBytes]).withTimestamp(id),
+        record.withTimestamp(id),
         new SendCallback() {
           @Override
           public void onAcknowledged(RangeId rangeId, long offset) {

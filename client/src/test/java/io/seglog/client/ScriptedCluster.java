@@ -121,6 +121,7 @@ final class ScriptedCluster {
   /** Returns the delay of a read's response from its broker id and size in bytes. */
   BiFunction<Integer, Integer, Duration> readDelayScript = (_, _) -> Duration.ZERO;
 
+  boolean shardAvailable = true;
   int lookupCount;
   int maxBatchBytes = 1 << 20;
 
@@ -212,7 +213,7 @@ final class ScriptedCluster {
       return Result.ofValue(
           result.setSegmentPage(listSegments(operation.getListSegments())).build());
     }
-    if (!operation.getLookupTopic().getName().equals(TOPIC)) {
+    if (!shardAvailable || !operation.getLookupTopic().getName().equals(TOPIC)) {
       return Result.ofFailure(ErrorCode.SHARD_UNAVAILABLE, "the shard has no leader");
     }
     lookupCount++;

@@ -8,10 +8,12 @@ import io.seglog.protocol.message.Failure;
 import io.seglog.protocol.message.TopicInfo;
 import io.seglog.protocol.message.TopicKey;
 import io.seglog.protocol.record.KeyPartitioner;
+import io.seglog.runtime.Cancellable;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -20,6 +22,11 @@ import org.jspecify.annotations.Nullable;
  * and go to the recreated topic if there is one. A record follows at most one recreation.
  */
 final class TopicWriter extends ExpiryMonitor.RecordQueue {
+  /** The range count is outdated if no record triggers a lookup for this long after a sweep. */
+  private static final long MAX_LOOKUP_DELAY_NANOS = TimeUnit.SECONDS.toNanos(5);
+
+  private static final long RANGE_COUNT_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(3);
+
   private final ProducerContext context;
   private final TopicRoutes routes;
   private final ArrayDeque<PendingRecord> unroutedRecords = new ArrayDeque<>(1);
@@ -42,6 +49,12 @@ final class TopicWriter extends ExpiryMonitor.RecordQueue {
 
   private int idleSweepCount;
 
+  /** The time of the first sweep after the last record, while {@code idleSweepCount > 0}. */
+  private long lookupDueNanos;
+
+  /** Set while records with a key wait for a lookup to replace an outdated range count. */
+  private @Nullable Cancellable rangeCountTimer;
+
   TopicWriter(ProducerContext context, String topicName) {
     super(topicName);
     this.context = context;
@@ -49,6 +62,9 @@ final class TopicWriter extends ExpiryMonitor.RecordQueue {
   }
 
   void addRecord(PendingRecord record) {
+    if (idleSweepCount > 0 && getNanoTime() - lookupDueNanos > MAX_LOOKUP_DELAY_NANOS) {
+      startRangeCountTimer();
+    }
     if (unroutedRecords.isEmpty() && canRoute(record)) {
       routeRecord(record);
     } else {
@@ -64,6 +80,9 @@ final class TopicWriter extends ExpiryMonitor.RecordQueue {
 
   /** Returns how many consecutive calls have found the topic unused and without records. */
   int countIdleSweeps() {
+    if (idleSweepCount == 0) {
+      lookupDueNanos = getNanoTime();
+    }
     boolean empty = isEmpty() && ranges.stream().allMatch(RangeWriter::isEmpty);
     idleSweepCount = empty ? idleSweepCount + 1 : 1;
     return idleSweepCount - 1;
@@ -122,7 +141,39 @@ final class TopicWriter extends ExpiryMonitor.RecordQueue {
         context.expiryMonitor().createExpiryFailure(/* possiblyStored= */ false, lookupFailure));
   }
 
+  private long getNanoTime() {
+    return context.getEnvironment().clock().getNanoTime();
+  }
+
+  /** The timeout lets appends continue, by the old range count, while the shard is unavailable. */
+  private void startRangeCountTimer() {
+    cancelRangeCountTimer();
+    long timeoutNanos =
+        Math.min(RANGE_COUNT_TIMEOUT_NANOS, context.config().deliveryTimeout().toNanos() / 4);
+    rangeCountTimer =
+        context.getEnvironment().eventLoop().schedule(timeoutNanos, this::handleRangeCountTimeout);
+  }
+
+  private void cancelRangeCountTimer() {
+    if (rangeCountTimer != null) {
+      rangeCountTimer.cancel();
+      rangeCountTimer = null;
+    }
+  }
+
+  private void handleRangeCountTimeout() {
+    rangeCountTimer = null;
+    while (!isEmpty() && canRoute(unroutedRecords.getFirst())) {
+      routeRecord(unroutedRecords.remove());
+    }
+  }
+
   private boolean canRoute(PendingRecord record) {
+    if (rangeCountTimer != null
+        && record.requestedRangeIndex == ProducerRecord.ANY_RANGE
+        && record.keyHash != PendingRecord.NO_KEY_HASH) {
+      return false;
+    }
     return drainingRangeCount == 0 && Math.max(0, record.requestedRangeIndex) < ranges.size();
   }
 
@@ -162,6 +213,7 @@ final class TopicWriter extends ExpiryMonitor.RecordQueue {
 
   private void handleLookup(Result<TopicInfo> result, long endSendIndex) {
     lookupRunning = false;
+    cancelRangeCountTimer();
     lookupFailure = result.isFailure() ? result.getFailure() : null;
     if (drainingRangeCount > 0) {
       return;

@@ -17,7 +17,6 @@ import java.util.Map;
 import java.util.Set;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A native producer maps keys to added ranges within about a minute. */
 class AddedRangesTest implements SendCallback {
@@ -45,9 +44,6 @@ class AddedRangesTest implements SendCallback {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "records are routed by the old range count during the lookup that they trigger",
-      withExceptions = AssertionError.class)
   void usesAddedRangesAfterEightIdleMinutes() {
     fixture.runSeconds(8 * 60);
 
