@@ -1,6 +1,6 @@
 # An ended assignment's batches stop a native consumer's handlers
 
-**Status:** open.
+**Status:** fixed.
 
 **Found by:** the model-run core check.
 
@@ -9,10 +9,12 @@
 
 **Cause:** `PollBuffer.closeSource` only marks the source. Its entries count in `bufferedBytes` until a poll removes them, so the core stays paused.
 
-**Fix:** None yet. `closeSource` could remove the entries and release their bytes.
+**Fix:** `closeSource` releases the source's bytes at once, and batches that arrive for a closed source are dropped. Discarded entries are removed once they
+exceed an eighth of the other entries' size, because a scan for each source would make the time to unassign many ranges quadratic.
 
-**Failed attempts:** None; not attempted yet.
+**Failed attempts:** None.
 
-**Cost:** None.
+**Cost:** Discarded batches of up to about an eighth of `bufferBytes` can stay in memory, uncounted, until a poll or a later scan removes them.
 
-**Test:** `HandlerAfterPollTest` is expected to fail: the handler gets 0 of 100 records in 60 s.
+**Test:** `HandlerAfterPollTest`: without the fix, the handler gets 0 of 100 records in 60 s. `PollBufferTest` covers a late batch, a partly polled batch and
+the deferred removal.

@@ -29,6 +29,9 @@ final class PollBuffer {
   private static final int OBJECT_OVERHEAD_BYTES = 128;
   private static final int MAX_POLL_RECORD_COUNT = 4096;
 
+  /** Discarded entries are removed once they exceed {@code bufferedBytes} divided by this. */
+  private static final int DISCARDED_BYTES_DIVISOR = 8;
+
   /** Holds either a batch, whose records from {@code firstOffset} are new, or a failure. */
   private record Entry(
       Source source, @Nullable BatchView batch, long firstOffset, @Nullable Failure failure) {
@@ -47,7 +50,13 @@ final class PollBuffer {
   private final Runnable fullnessListener;
   private final ArrayDeque<Entry> entries = new ArrayDeque<>();
   private final Map<TopicRange, Source> sourcesByRange = new HashMap<>();
+
+  /** The size of the entries of open sources. */
   private long bufferedBytes;
+
+  /** The size of the entries of closed sources that are still in {@code entries}. */
+  private long discardedBytes;
+
   private boolean full;
   private boolean closed;
 
@@ -66,10 +75,18 @@ final class PollBuffer {
     return source;
   }
 
+  /** Releases the capacity that the assignment of {@code range} uses, as no poll may follow. */
   synchronized void closeSource(TopicRange range) {
     Source source = sourcesByRange.remove(range);
-    if (source != null) {
-      source.open = false;
+    if (source == null) {
+      return;
+    }
+    source.open = false;
+    discardedBytes += source.bufferedBytes;
+    addBufferedBytes(source, -source.bufferedBytes);
+    // A scan for each source would make the time to unassign many ranges quadratic.
+    if (discardedBytes > bufferedBytes / DISCARDED_BYTES_DIVISOR) {
+      removeDiscardedEntries();
     }
   }
 
@@ -159,26 +176,43 @@ final class PollBuffer {
     var entry =
         new Entry(source, null, 0, Failures.create(code, String.valueOf(cause.getMessage())));
     entries.addFirst(entry);
-    addBufferedBytes(entry.getSizeBytes());
+    addBufferedBytes(source, entry.getSizeBytes());
   }
 
   private Entry removeFirstEntry() {
     cursor.close();
     isCursorOpen = false;
     Entry entry = entries.remove();
-    addBufferedBytes(-entry.getSizeBytes());
+    if (entry.source().open) {
+      addBufferedBytes(entry.source(), -entry.getSizeBytes());
+    } else {
+      discardedBytes -= entry.getSizeBytes();
+    }
     return entry;
   }
 
+  private void removeDiscardedEntries() {
+    if (!entries.isEmpty() && !entries.getFirst().source().open) {
+      removeFirstEntry(); // Also closes the cursor, which may be inside this entry's batch.
+    }
+    entries.removeIf(entry -> !entry.source().open);
+    discardedBytes = 0;
+  }
+
   private synchronized void addEntry(Entry entry) {
+    // An assignment delivers until the event loop has processed its end.
+    if (!entry.source().open) {
+      return;
+    }
     if (entries.isEmpty()) {
       notifyAll();
     }
     entries.add(entry);
-    addBufferedBytes(entry.getSizeBytes());
+    addBufferedBytes(entry.source(), entry.getSizeBytes());
   }
 
-  private void addBufferedBytes(int sizeBytes) {
+  private void addBufferedBytes(Source source, long sizeBytes) {
+    source.bufferedBytes += sizeBytes;
     bufferedBytes += sizeBytes;
     if (full ? bufferedBytes <= capacityBytes / 2 : bufferedBytes >= capacityBytes) {
       full = !full;
@@ -188,6 +222,7 @@ final class PollBuffer {
 
   private final class Source implements BatchHandler {
     final TopicRange range;
+    long bufferedBytes;
     boolean open = true;
     volatile boolean failed;
 

@@ -11,7 +11,6 @@ import io.seglog.client.consumer.StartPosition;
 import io.seglog.protocol.message.Failure;
 import io.seglog.protocol.record.RecordCursor;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /**
  * An assignment with a handler needs no {@code poll}, also if it replaces one without a handler.
@@ -30,9 +29,6 @@ class HandlerAfterPollTest implements RecordHandler {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "the batches of an ended assignment fill the buffer until the next poll",
-      withExceptions = AssertionError.class)
   void deliversToHandlerIfPollBufferWasFull() {
     replaceAssignment(/* bufferBytes= */ TOTAL_BYTES / 4);
 
