@@ -1,6 +1,6 @@
 # A backup whose catalog page is newer than its root counts absent data as complete
 
-**Status:** open.
+**Status:** fixed.
 
 **Found by:** the model-run operator check.
 
@@ -21,7 +21,17 @@ Neither happened when `tar` finished before the appends. No record was lost when
 - `Inventory` takes `nextSegmentNumber` from the root. A creation then gets the number of a newer entry, and `applyEvent` returns that other segment's replica.
   Publishing it deletes it. `SegmentCopier` reads indefinitely if no batch starts at its end offset.
 
-**Proposed fix:** Extend the last suspect interval to `Long.MAX_VALUE`. Keep `nextSegmentNumber` above every cataloged number, in the constructor and in `applyEvent`.
-With both changes, the tests and one run of each reproduction passed.
+**Rejected fix:** Extend the last suspect interval to `Long.MAX_VALUE`, and keep `nextSegmentNumber` above every cataloged number. It passed the first two tests and both
+reproductions, but left unreadable replicas unmarked with pages of other checkpoints. A replayed creation also deleted a replica that the page already listed.
 
-**Test:** The two expected failures of `CatalogCopyTest`.
+**Fix:**
+
+- `Inventory` ignores entries from the root's `nextSegmentNumber` on, and never reuses their numbers. The replay creates those whose frames the backup has.
+- Recovery verifies all spans if a page is newer than the root: a cataloged span reaches `replayFileNumber`, or a page of data files has a later checkpoint's number.
+  The first entry of such a page now ends with that number, since a removed entry leaves no other evidence. Earlier releases ignore it, and their pages lack it.
+- A page with keys of another page is rejected. In one run, `tar` took a reused inode number for a hard link between two catalog files.
+
+**Cost:** 8 bytes per page of data files. An ordinary start decodes each span list once more (not timed), and verifies the same files and spans as before.
+The first start from a backup with a newer page reads the index of every file with live batches.
+
+**Test:** `CatalogCopyTest`.

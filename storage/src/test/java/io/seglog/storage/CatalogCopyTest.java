@@ -2,13 +2,26 @@ package io.seglog.storage;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.seglog.protocol.message.ErrorCode;
+import io.seglog.runtime.disk.Disk;
 import io.seglog.runtime.disk.DiskFile;
 import io.seglog.runtime.simulated.SimulatedDisk;
+import io.seglog.storage.format.Catalog;
+import io.seglog.storage.format.CatalogFiles;
+import io.seglog.storage.format.DataFileName;
+import io.seglog.storage.format.StoreDirectory;
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.TreeMap;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A backup of a running store can copy a catalog page several checkpoints after the root. */
@@ -19,9 +32,6 @@ final class CatalogCopyTest {
   private final StoreFixture fixture = new StoreFixture(1).openStore();
 
   @Test
-  @ExpectedToFail(
-      value = "recovery verifies no span in a log file that it replays",
-      withExceptions = AssertionError.class)
   void marksReplicasThatOnlyNewerPageLists() throws IOException {
     restoreBackup(/* hasNewerPage= */ true);
 
@@ -29,9 +39,6 @@ final class CatalogCopyTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "the next segment number comes from the root alone",
-      withExceptions = AssertionError.class)
   void reusesNoSegmentNumberOfNewerPage() throws IOException {
     restoreBackup(/* hasNewerPage= */ true);
 
@@ -44,6 +51,182 @@ final class CatalogCopyTest {
 
     assertUnmarkedReplicasAreReadable();
     assertCreationAddsReplica();
+  }
+
+  @Test
+  void replaysReplicasThatNewerPageAlsoLists() throws IOException {
+    createReplicasAndFlushPage(0);
+    for (int rangeIndex = SEGMENT_COUNT; rangeIndex < 2 * SEGMENT_COUNT; rangeIndex++) {
+      fixture.appendRecord(rangeIndex, 100);
+    }
+    fixture.awaitDurability();
+    Map<String, byte[]> backup = readFiles();
+    fixture.appendRounds(100, 1, 3000);
+
+    restoreFiles(replacePages(backup, readFiles()));
+
+    for (int rangeIndex = 1; rangeIndex < 2 * SEGMENT_COUNT; rangeIndex++) {
+      assertThat(fixture.getSegment(rangeIndex)).as("rangeIndex=%d", rangeIndex).isNotNull();
+      fixture.assertContents(rangeIndex, 1);
+    }
+  }
+
+  /** The pack file is in another page, so no entry of the backup names the absent log file. */
+  @Test
+  void marksReplicaWhoseFileNewerPageOmits() throws IOException {
+    for (int round = 0; round < 200; round++) {
+      fixture.appendRecord(0, 10);
+      fixture.appendRecord(1, 10_000);
+      fixture.awaitDurability();
+    }
+    fixture.restartAfterPowerLoss();
+    fixture.closeStore();
+    Map<String, byte[]> backup = readFiles();
+    var directory = new StoreDirectory(fixture.disk, "segments-0");
+    DataFileName replacedFile = directory.listFiles().dataFiles().get(15);
+    var catalogFiles = new CatalogFiles(directory, directory.listFiles(), 0);
+    Catalog.Header header = catalogFiles.readCatalog().orElseThrow().catalog().header();
+    var laterHeader =
+        new Catalog.Header(
+            header.salt(), 5000, header.nextFrameSequence(), header.nextSegmentNumber());
+    catalogFiles.writeChanges(
+        new CatalogFiles.Changes(
+            new Catalog(laterHeader, List.of(), List.of()),
+            List.of(),
+            List.of(replacedFile.number())),
+        true);
+    backup.remove(directory.getDataFilePath(replacedFile));
+
+    restoreFiles(replacePages(backup, readFiles()));
+
+    assertThat(fixture.getSegment(0).isDamaged()).isTrue();
+    assertUnmarkedReplicasAreReadable();
+    assertThat(fixture.readSegment(fixture.getSegment(0)).isFailure()).isTrue();
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {1, 2, 3})
+  void marksIncompleteReplicasWithPagesOfAnyLaterCheckpoint(long seed) throws IOException {
+    var random = new Random(seed);
+    List<Map<String, byte[]>> snapshots = new ArrayList<>();
+    for (int round = 0; round < 400; round++) {
+      fixture.appendRecord(100 + round / 10 + random.nextInt(8), 100);
+      fixture.appendRecord(0, random.nextInt(8000));
+      fixture.awaitDurability();
+      if (round % 40 == 39) {
+        snapshots.add(readFiles());
+      }
+    }
+
+    for (int rootIndex = 0; rootIndex < snapshots.size(); rootIndex++) {
+      for (Map<String, byte[]> laterFiles : snapshots.subList(rootIndex, snapshots.size())) {
+        restoreFiles(replacePages(snapshots.get(rootIndex), laterFiles));
+        assertCreationAddsReplica();
+        // These appends reuse the log file numbers that the newer pages refer to.
+        for (int round = 0; round < 60; round++) {
+          fixture.appendRecord(2 * SEGMENT_COUNT, 8000);
+          fixture.awaitDurability();
+        }
+        fixture.restartAfterPowerLoss();
+        assertUnmarkedReplicasAreReadable();
+        fixture.assertContents(2 * SEGMENT_COUNT, 60);
+      }
+    }
+  }
+
+  /** An archiver can take a reused inode number for a hard link between two pages. */
+  @Test
+  void rejectsPageWithEntriesOfAnotherPage() throws IOException {
+    createReplicasAndFlushPage(0);
+    fixture.appendRounds(200, 1, 3000);
+    fixture.closeStore();
+    writeFile(PAGE_PATH, readFiles().get("segments-0/000000000001.catalog"));
+
+    assertThat(fixture.tryOpenStore().hasErrorCode(ErrorCode.DATA_DAMAGED)).isTrue();
+  }
+
+  @Test
+  void replaysNoFrameOfSpareFileThatWasRecycledDuringCopy() throws IOException {
+    assertNoStaleFrameIsReplayed(".spare");
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "a recovered log file is recycled with its stale frames",
+      withExceptions = AssertionError.class)
+  void replaysNoFrameOfLogFileThatWasRecycledDuringCopy() throws IOException {
+    assertNoStaleFrameIsReplayed(".log");
+  }
+
+  /** A file that was recycled during its copy has frames with the tag of a future log file. */
+  private void assertNoStaleFrameIsReplayed(String extension) throws IOException {
+    fixture.appendRounds(100, 1, 3000);
+    fixture.store.deleteSegment(fixture.getSegment(0));
+    fixture.awaitDurability();
+    if (extension.equals(".spare")) {
+      fixture.simulator.runFor(Duration.ofSeconds(8));
+    }
+    fixture.restartAfterPowerLoss();
+    Map<String, byte[]> backup = readFiles();
+    Map<String, byte[]> laterLogs = new TreeMap<>();
+    for (int round = 0; round < 60; round++) {
+      fixture.appendRounds(1, 1, 3000);
+      laterLogs.putAll(readFiles());
+    }
+    laterLogs.keySet().removeIf(path -> backup.containsKey(path) || !path.endsWith(".log"));
+    assertThat(backup.keySet()).anyMatch(path -> path.endsWith(extension));
+
+    for (byte[] laterLog : laterLogs.values()) {
+      Map<String, byte[]> files = new TreeMap<>(backup);
+      files.replaceAll((path, contents) -> path.endsWith(extension) ? laterLog : contents);
+      for (int recordCount = 3; recordCount < 60; recordCount += 16) {
+        restoreFiles(files);
+        fixture.simulator.runFor(Duration.ofSeconds(8));
+        fixture.appendRounds(recordCount, 1, 3000);
+        fixture.restartAfterPowerLoss();
+        fixture.assertContents(0, recordCount);
+      }
+    }
+  }
+
+  private Map<String, byte[]> readFiles() throws IOException {
+    Map<String, byte[]> files = new TreeMap<>();
+    for (String path : fixture.disk.listFiles()) {
+      try (DiskFile file = fixture.disk.openFile(path)) {
+        byte[] contents = new byte[(int) file.getSizeBytes()];
+        file.read(ByteBuffer.wrap(contents), 0);
+        files.put(path, contents);
+      }
+    }
+    return files;
+  }
+
+  private static Map<String, byte[]> replacePages(
+      Map<String, byte[]> backup, Map<String, byte[]> laterFiles) {
+    Map<String, byte[]> files = new TreeMap<>(backup);
+    files.replaceAll((path, contents) ->
+        path.contains(".catalog") ? laterFiles.getOrDefault(path, contents) : contents);
+    return files;
+  }
+
+  private void restoreFiles(Map<String, byte[]> files) throws IOException {
+    fixture.machine.cutPower();
+    for (String path : fixture.disk.listFiles()) {
+      fixture.disk.deleteFile(path);
+    }
+    for (Map.Entry<String, byte[]> file : files.entrySet()) {
+      writeFile(file.getKey(), file.getValue());
+    }
+    fixture.disk.syncDirectory("segments-0");
+    fixture.openStore();
+  }
+
+  private void writeFile(String path, byte[] contents) throws IOException {
+    try (DiskFile file = fixture.disk.openFile(path, Disk.OpenOption.CREATE)) {
+      file.truncate(0);
+      file.write(ByteBuffer.wrap(contents), 0);
+      file.sync();
+    }
   }
 
   private void assertUnmarkedReplicasAreReadable() {

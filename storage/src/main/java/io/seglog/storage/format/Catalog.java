@@ -86,7 +86,10 @@ public record Catalog(Header header, List<SegmentState> segments, List<FileState
       long uncountedDeletedBytes,
       boolean hasUnpunchedGarbage,
       int tailChecksum) {
-    /** Consumes all of {@code buffer}. */
+    /** The size with the tail checksum. */
+    static final int SIZE_BYTES = 45;
+
+    /** Consumes at most {@link #SIZE_BYTES} of {@code buffer}. */
     static FileState readFrom(ByteBuf buffer) {
       return new FileState(
           buffer.readLong(),

@@ -12,6 +12,7 @@ import io.seglog.storage.format.Catalog.FileState;
 import io.seglog.storage.format.Catalog.SegmentState;
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -37,8 +38,9 @@ public final class CatalogFiles {
    * A catalog as it was read.
    *
    * @param hasLocations false for versions 1 and 2, which have neither spans nor file states
+   * @param hasNewerFilePage whether a checkpoint after that of the root wrote a page of data files
    */
-  public record Contents(Catalog catalog, boolean hasLocations) {}
+  public record Contents(Catalog catalog, boolean hasLocations, boolean hasNewerFilePage) {}
 
   /** The difference between two checkpoints. */
   public record Changes(
@@ -61,11 +63,19 @@ public final class CatalogFiles {
   private final PagedTable table;
   private final long maxIdleBytes;
 
+  /** That of the last root that {@link #writeChanges} wrote. */
+  private long replayFileNumber;
+
   /** {@code maxIdleBytes} limits the unchanged entries that each checkpoint writes again. */
   public CatalogFiles(StoreDirectory directory, StoreDirectory.Listing listing, long maxIdleBytes) {
     this.directory = directory;
     this.maxIdleBytes = maxIdleBytes;
-    table = new PagedTable(directory, VERSION, listing.getNumbers(StoreDirectory.FileType.CATALOG));
+    table =
+        new PagedTable(
+            directory,
+            VERSION,
+            listing.getNumbers(StoreDirectory.FileType.CATALOG),
+            this::encodeFirstEntry);
   }
 
   /**
@@ -83,6 +93,7 @@ public final class CatalogFiles {
     ByteBuf buffer = Unpooled.wrappedBuffer(root.payload());
     List<SegmentState> segments = new ArrayList<>();
     List<FileState> files = new ArrayList<>();
+    List<Long> pageReplayNumbers = new ArrayList<>();
     try {
       var catalog = new Catalog(Catalog.Header.readFrom(buffer), segments, files);
       if (root.version() == VERSION) {
@@ -93,13 +104,20 @@ public final class CatalogFiles {
                 segments.add(SegmentState.readFrom(value));
               } else {
                 files.add(FileState.readFrom(value));
+                if (value.isReadable()) {
+                  pageReplayNumbers.add(value.readLong());
+                }
               }
             });
       }
       while (buffer.isReadable()) {
         segments.add(SegmentState.readFrom(buffer.readSlice(SegmentState.FIXED_BYTES)));
       }
-      return new Contents(catalog, root.version() == VERSION);
+      return new Contents(
+          catalog,
+          root.version() == VERSION,
+          pageReplayNumbers.stream()
+              .anyMatch(number -> number > catalog.header().replayFileNumber()));
     } catch (IndexOutOfBoundsException | IllegalArgumentException e) {
       throw new MalformedDataException("the catalog has an invalid entry: " + e.getMessage());
     }
@@ -133,6 +151,7 @@ public final class CatalogFiles {
     directory.syncEntries();
     MirroredFile rootFile = getRootFile(directory);
     rootFile.writePayload(root);
+    replayFileNumber = changes.updates.header().replayFileNumber();
     long pageBytes =
         flushesAll
             ? table.flushPages(Set.of(), maxIdleBytes, Integer.MAX_VALUE)
@@ -160,6 +179,19 @@ public final class CatalogFiles {
       pageBytes += table.rebuildPage(pageNumber);
     }
     return getRootFile(directory).listPaths().size() * pageBytes;
+  }
+
+  /**
+   * Appends {@link #replayFileNumber} to the first entry of a page of data files, because no other
+   * field shows that a later checkpoint removed entries. Earlier releases ignore these bytes.
+   */
+  private byte[] encodeFirstEntry(long key, byte[] value) {
+    if (key / KEYS_PER_PAGE % 2 == SEGMENT_PARITY) {
+      return value;
+    }
+    // An entry without a tail checksum is padded with zeros, which are FileTail.NO_CHECKSUM.
+    return encodeBytes(buffer ->
+        buffer.writeBytes(Arrays.copyOf(value, FileState.SIZE_BYTES)).writeLong(replayFileNumber));
   }
 
   private static MirroredFile getRootFile(StoreDirectory directory) {

@@ -17,6 +17,7 @@ import java.util.SortedSet;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.BiConsumer;
+import java.util.function.BiFunction;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -26,7 +27,7 @@ import org.slf4j.LoggerFactory;
  * entries that override them. Used by one thread at a time; calls block.
  *
  * <p>A page only ever receives entries of the durable root, so that root gives the same map with
- * the old and the new page. Pages therefore need no generation number.
+ * the old and the new page. Only a copy of a running store can have a page of a later root.
  */
 final class PagedTable {
   static final int KEYS_PER_PAGE = 4096;
@@ -39,14 +40,21 @@ final class PagedTable {
 
   private final StoreDirectory directory;
   private final int version;
+  private final BiFunction<Long, byte[], byte[]> firstEntryEncoder;
   private final SortedSet<Long> pageNumbers = new TreeSet<>();
   private final SortedSet<Long> unlistedPageNumbers = new TreeSet<>();
   private final SortedSet<Long> damagedPageNumbers = new TreeSet<>();
   private final NavigableMap<Long, byte[]> rootEntries = new TreeMap<>();
 
-  PagedTable(StoreDirectory directory, int version, List<Long> existingPageNumbers) {
+  /** {@code firstEntryEncoder} maps the first key and value of a page to the value to write. */
+  PagedTable(
+      StoreDirectory directory,
+      int version,
+      List<Long> existingPageNumbers,
+      BiFunction<Long, byte[], byte[]> firstEntryEncoder) {
     this.directory = directory;
     this.version = version;
+    this.firstEntryEncoder = firstEntryEncoder;
     unlistedPageNumbers.addAll(existingPageNumbers);
   }
 
@@ -62,6 +70,10 @@ final class PagedTable {
       readEntries(
           readPage(pageNumber),
           (key, value) -> {
+            if (key / KEYS_PER_PAGE != pageNumber) {
+              throw new MalformedDataException(
+                  "catalog pageNumber=%d has key=%d of another page".formatted(pageNumber, key));
+            }
             if (!overrides.containsKey(key)) {
               visitor.accept(key, value);
             }
@@ -155,6 +167,7 @@ final class PagedTable {
       unlistedPageNumbers.add(pageNumber);
       return 0;
     }
+    entries.compute(entries.firstKey(), firstEntryEncoder);
     ByteBuf page = Unpooled.buffer();
     writeEntries(entries, page);
     getPageFile(pageNumber).writePayload(ByteBufUtil.getBytes(page));

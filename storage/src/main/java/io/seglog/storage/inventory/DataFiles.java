@@ -20,6 +20,12 @@ import java.util.List;
 public final class DataFiles {
   public final Deque<Long> spareNumbers = new ArrayDeque<>();
 
+  /**
+   * The spare files that recovery found, which must be deleted: one that was recycled during a
+   * backup has frames with the tag of a file number that is used again.
+   */
+  public final Deque<Long> recoveredSpareNumbers = new ArrayDeque<>();
+
   /** Files that no new read uses, and that are not yet reclaimed. */
   public final List<DataFile> unusedFiles = new ArrayList<>();
 

@@ -38,6 +38,13 @@ public final class Inventory {
 
   private final Map<SegmentId, Replica> publishedReplicas;
   private final List<Replica> changedReplicas = new ArrayList<>();
+
+  /**
+   * The cataloged replicas that were created after the root's checkpoint, which only a newer page
+   * of a backup lists. The next checkpoint deletes their entries unless the replay creates them.
+   */
+  private final List<Long> ignoredSegmentNumbers = new ArrayList<>();
+
   private long nextSegmentNumber;
   private long checkpointedSpanBytes;
 
@@ -51,8 +58,13 @@ public final class Inventory {
     nextFrameSequence = header.nextFrameSequence();
     nextSegmentNumber = header.nextSegmentNumber();
     for (Catalog.SegmentState state : catalog.segments()) {
-      addReplica(Replica.fromState(state));
-      checkpointedSpanBytes += state.encodedSpans().length;
+      if (state.segmentNumber() < header.nextSegmentNumber()) {
+        addReplica(Replica.fromState(state));
+        checkpointedSpanBytes += state.encodedSpans().length;
+      } else {
+        ignoredSegmentNumbers.add(state.segmentNumber());
+        nextSegmentNumber = Math.max(nextSegmentNumber, state.segmentNumber() + 1);
+      }
     }
   }
 
@@ -76,6 +88,9 @@ public final class Inventory {
       }
     }
     changedReplicas.clear();
+    ignoredSegmentNumbers.removeIf(replicasByNumber::containsKey);
+    changes.deletedSegmentNumbers().addAll(ignoredSegmentNumbers);
+    ignoredSegmentNumbers.clear();
     files.collectChanges(changes);
     return changes;
   }
@@ -131,6 +146,13 @@ public final class Inventory {
     return index.listExtents(replicasByNumber::containsKey);
   }
 
+  /** Returns whether a span ends in a log file whose number is at least {@code logNumber}. */
+  public boolean hasSpanFrom(long logNumber) {
+    return replicasByNumber.values().stream()
+        .flatMap(replica -> replica.listSpans().stream())
+        .anyMatch(span -> span.lastLogNumber >= logNumber);
+  }
+
   public int getChangedReplicaCount() {
     return changedReplicas.size();
   }
@@ -164,7 +186,7 @@ public final class Inventory {
     switch (event.type()) {
       case CREATE, CREATE_REPLACEMENT -> {
         replica.published = event.type() == SegmentEvent.Type.CREATE;
-        nextSegmentNumber = replica.number + 1;
+        nextSegmentNumber = Math.max(nextSegmentNumber, replica.number + 1);
         addReplica(replica);
       }
       case PUBLISH -> publishReplica(replica);

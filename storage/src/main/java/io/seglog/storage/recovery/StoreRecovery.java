@@ -68,7 +68,7 @@ public final class StoreRecovery {
     }
     var emptyCatalog = new Catalog(new Catalog.Header(newSalt, 0, 0, 0), List.of(), List.of());
     CatalogFiles.Contents contents =
-        storedContents.orElse(new CatalogFiles.Contents(emptyCatalog, true));
+        storedContents.orElse(new CatalogFiles.Contents(emptyCatalog, true, false));
     var recovery = new StoreRecovery(context, contents.catalog());
     IndexFiles indexes = recovery.inventory.files.indexes;
     // A rebuilt index omits the chunks that its file lacks, so the next start would trust the file
@@ -87,7 +87,7 @@ public final class StoreRecovery {
       StoreDirectory.Listing listing, CatalogFiles.Contents contents) throws IOException {
     deletePartialFiles(listing);
     listing.dataFiles().forEach(inventory.files::addRecoveredFile);
-    inventory.files.spareNumbers.addAll(listing.getNumbers(FileType.SPARE));
+    inventory.files.recoveredSpareNumbers.addAll(listing.getNumbers(FileType.SPARE));
     Map<Long, Catalog.FileState> unusedStates = new HashMap<>();
     contents.catalog().files().forEach(state -> unusedStates.put(state.number(), state));
     List<DataFile> files = inventory.files.getFiles();
@@ -108,10 +108,12 @@ public final class StoreRecovery {
     if (!contents.hasLocations()) {
       inventory.validateSpans();
     }
+    // Precedes the replay, which adds spans in the log files from replayFileNumber on.
+    boolean hasNewerPage = contents.hasNewerFilePage() || inventory.hasSpanFrom(replayFileNumber);
     replayLog(files.stream().filter(this::needsReplay).toList());
     List<DataFile> suspectFiles = verifyFiles(contents);
     if (contents.hasLocations()) {
-      verifySpans(contents.catalog(), suspectFiles);
+      verifySpans(contents.catalog(), suspectFiles, hasNewerPage);
     }
     files.forEach(file -> file.checkpointed = true);
     inventory.listReplicas(replica -> !replica.published).forEach(inventory::removeReplica);
@@ -176,8 +178,12 @@ public final class StoreRecovery {
   /**
    * Marks the replicas that have batches in an absent or incomplete file. A file that is absent
    * because it was reclaimed after the checkpoint has no batch of an existing replica.
+   *
+   * @param hasNewerPage whether a catalog page is newer than the root. The file entries then do not
+   *     show which files are absent, so all spans are verified.
    */
-  private void verifySpans(Catalog catalog, List<DataFile> suspectFiles) throws IOException {
+  private void verifySpans(Catalog catalog, List<DataFile> suspectFiles, boolean hasNewerPage)
+      throws IOException {
     var verifier = new SpanVerifier(inventory);
     List<Catalog.FileState> states =
         catalog.files().stream()
@@ -201,6 +207,12 @@ public final class StoreRecovery {
     verifier.addSuspectInterval(uncatalogedLogNumber, replayFileNumber - 1);
     for (DataFile file : suspectFiles) {
       verifier.addSuspectInterval(file.name.firstLogNumber(), file.name.lastLogNumber());
+    }
+    if (hasNewerPage) {
+      LOGGER.warn(
+          "Store {} has a catalog page that is newer than its root; verifying all spans",
+          directory.path());
+      verifier.addSuspectInterval(0, Long.MAX_VALUE);
     }
     verifier.markIncompleteReplicas();
   }

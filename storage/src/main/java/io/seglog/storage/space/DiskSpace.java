@@ -179,6 +179,9 @@ public final class DiskSpace {
   }
 
   private void deleteSurplusSpareFiles() {
+    while (!files.recoveredSpareNumbers.isEmpty()) {
+      deleteFile(files.recoveredSpareNumbers.remove(), FileType.SPARE);
+    }
     Deque<Long> spareNumbers = files.spareNumbers;
     long maxSpareCount = isLow() ? 0 : 1 + reading.freeBytes / 4 / context.limits().fileBytes();
     if (files.tickCount - lastCompletionTick >= IDLE_TICKS) {
