@@ -1,0 +1,102 @@
+package io.seglog.simulation.groups;
+
+import static io.seglog.simulation.SimulatedKafkaClient.JAVA;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assertions.assertAll;
+
+import io.seglog.protocol.message.Empty;
+import io.seglog.protocol.message.TopicInfo;
+import java.nio.ByteBuffer;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import org.apache.kafka.clients.consumer.ConsumerPartitionAssignor.Subscription;
+import org.apache.kafka.clients.consumer.internals.ConsumerProtocol;
+import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.message.ApiVersionsRequestData;
+import org.apache.kafka.common.message.JoinGroupResponseData;
+import org.apache.kafka.common.protocol.Errors;
+import org.apache.kafka.common.utils.Utils;
+import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
+import org.opentest4j.MultipleFailuresError;
+
+/** A classic member enters a rebalance with an earlier range count of a topic. */
+class OutdatedRangeCountTest {
+  private static final String TOPIC = "clicks";
+  private static final int RANGE_COUNT = 3;
+  private static final TopicPartition LAST_RANGE = new TopicPartition(TOPIC, RANGE_COUNT - 1);
+
+  private final GroupCluster cluster = new GroupCluster(3);
+
+  OutdatedRangeCountTest() {
+    cluster.createTopic(TOPIC, RANGE_COUNT);
+  }
+
+  /** A Java member that never owned an added range keeps its metadata for 5 minutes. */
+  @Test
+  @ExpectedToFail(withExceptions = MultipleFailuresError.class)
+  void reportsAddedRangeToNextLeaderThatOmitsIt() {
+    var leader = new ClassicMember(cluster, JAVA, TOPIC);
+    leader.takeRanges(TOPIC, RANGE_COUNT);
+    cluster.<TopicInfo>awaitValue(
+        callback -> cluster.admin.alterTopic(TOPIC, RANGE_COUNT + 1, Map.of(), Set.of(), callback));
+    var successor = new ClassicMember(cluster, JAVA, TOPIC);
+    successor.client.sendRequest(successor.createJoin(), 5);
+    cluster.simulator.runFor(Duration.ofSeconds(6));
+    assertThat(leader.takeRanges(TOPIC, RANGE_COUNT + 1)).hasSize(RANGE_COUNT + 1);
+    successor.awaitJoin();
+    assertThat(leader.sendHeartbeat()).isEqualTo(Errors.NONE);
+    leader.leaveGroup();
+    assertThat(successor.takeRanges(TOPIC, RANGE_COUNT)).hasSize(RANGE_COUNT);
+    cluster.simulator.runFor(Duration.ofSeconds(6));
+
+    Errors error = successor.sendHeartbeat();
+
+    assertThat(error).isIn(Errors.NONE, Errors.REBALANCE_IN_PROGRESS);
+    successor.client.sendRequest(new ApiVersionsRequestData(), 0);
+    boolean isConnected = successor.client.awaitResponse().isPresent();
+    assertAll(() -> assertThat(isConnected).as("connected after the heartbeat").isFalse());
+  }
+
+  /** In a rebalance listener, {@code position} blocks on an absent range. */
+  @Test
+  @ExpectedToFail(withExceptions = MultipleFailuresError.class)
+  void withholdsAssignedRangeThatRecreatedTopicLacks() {
+    var member = new ClassicMember(cluster, JAVA, TOPIC);
+    member.takeRanges(TOPIC, RANGE_COUNT);
+    recreateTopicWithoutLastRange();
+    assertThat(member.takeRanges(TOPIC, RANGE_COUNT)).isEmpty();
+
+    List<TopicPartition> ranges = member.takeRanges(TOPIC, RANGE_COUNT);
+
+    assertAll(() -> assertThat(ranges).doesNotContain(LAST_RANGE));
+  }
+
+  /** Java's sticky assignors count an owned range toward a quota even if it is absent. */
+  @Test
+  @ExpectedToFail(withExceptions = MultipleFailuresError.class)
+  void omitsAbsentOwnedRangeFromLeadersJoinResponse() {
+    var member = new ClassicMember(cluster, JAVA, TOPIC);
+    member.protocolName = "cooperative-sticky";
+    var subscription =
+        new Subscription(List.of(TOPIC), null, member.takeRanges(TOPIC, RANGE_COUNT));
+    member.subscription = Utils.toArray(ConsumerProtocol.serializeSubscription(subscription));
+    recreateTopicWithoutLastRange();
+
+    var response = (JoinGroupResponseData) member.client.callApi(member.createJoin(), 5);
+
+    assertThat(Errors.forCode(response.errorCode())).isEqualTo(Errors.NONE);
+    List<TopicPartition> ownedRanges =
+        ConsumerProtocol.deserializeSubscription(
+                ByteBuffer.wrap(response.members().getFirst().metadata()))
+            .ownedPartitions();
+    assertAll(() -> assertThat(ownedRanges).doesNotContain(LAST_RANGE));
+  }
+
+  private void recreateTopicWithoutLastRange() {
+    cluster.<Empty>awaitValue(callback -> cluster.admin.deleteTopic(TOPIC, callback));
+    cluster.createTopic(TOPIC, RANGE_COUNT - 1);
+  }
+}
