@@ -29,9 +29,10 @@ reproductions, but left unreadable replicas unmarked with pages of other checkpo
 - `Inventory` ignores entries from the root's `nextSegmentNumber` on, and never reuses their numbers. The replay creates those whose frames the backup has.
 - Recovery verifies all spans if a page is newer than the root: a cataloged span reaches `replayFileNumber`, or a page of data files has a later checkpoint's number.
   The first entry of such a page now ends with that number, since a removed entry leaves no other evidence. Earlier releases ignore it, and their pages lack it.
+  The first version missed the number if the root overrode that entry, which the model-run storage recheck showed in 6 of 6 restores.
 - A page with keys of another page is rejected. In one run, `tar` took a reused inode number for a hard link between two catalog files.
 
 **Cost:** 8 bytes per page of data files. An ordinary start decodes each span list once more (not timed), and verifies the same files and spans as before.
 The first start from a backup with a newer page reads the index of every file with live batches.
 
-**Test:** `CatalogCopyTest`.
+**Test:** `CatalogCopyTest` and `OverriddenPageEntryTest`.

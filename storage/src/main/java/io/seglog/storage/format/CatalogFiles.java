@@ -104,9 +104,12 @@ public final class CatalogFiles {
                 segments.add(SegmentState.readFrom(value));
               } else {
                 files.add(FileState.readFrom(value));
-                if (value.isReadable()) {
-                  pageReplayNumbers.add(value.readLong());
-                }
+              }
+            },
+            (key, value) -> {
+              if (key / KEYS_PER_PAGE % 2 != SEGMENT_PARITY
+                  && value.readableBytes() > FileState.SIZE_BYTES) {
+                pageReplayNumbers.add(value.skipBytes(FileState.SIZE_BYTES).readLong());
               }
             });
       }

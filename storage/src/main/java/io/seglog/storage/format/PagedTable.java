@@ -58,8 +58,14 @@ final class PagedTable {
     unlistedPageNumbers.addAll(existingPageNumbers);
   }
 
-  /** Consumes {@code root}, and passes each key and value of the map to {@code visitor}. */
-  void loadEntries(ByteBuf root, BiConsumer<Long, ByteBuf> visitor) throws IOException {
+  /**
+   * Consumes {@code root}, and passes each key and value of the map to {@code visitor}.
+   *
+   * @param pageEntryVisitor gets each entry of a page, even one that the root overrides
+   */
+  void loadEntries(
+      ByteBuf root, BiConsumer<Long, ByteBuf> visitor, BiConsumer<Long, ByteBuf> pageEntryVisitor)
+      throws IOException {
     for (int remainingCount = root.readInt(); remainingCount > 0; remainingCount--) {
       pageNumbers.add(root.readLong());
     }
@@ -74,6 +80,7 @@ final class PagedTable {
               throw new MalformedDataException(
                   "catalog pageNumber=%d has key=%d of another page".formatted(pageNumber, key));
             }
+            pageEntryVisitor.accept(key, value.duplicate());
             if (!overrides.containsKey(key)) {
               visitor.accept(key, value);
             }
