@@ -15,7 +15,7 @@ topic queue behind them. The wait ends after 3 s or a quarter of `deliveryTimeou
 
 **Failed attempts:** Starting the lookup from the sweep passed `AddedRangesTest`, but costs 10 lookups per idle topic, and failed two cases of `IdleRangeTest`.
 
-**Cost:** The first keyed records after such a pause wait for one lookup, or up to 3 s if the shard does not answer. They then use the old count, as any producer
+**Cost:** The first keyed records after such a pause wait for one lookup, or up to 3 s if the shard does not answer ([once per outage](native-keyed-sends-wait-in-shard-outage.md)). They then use the old count, as any producer
 does whose lookup fails. There are no additional lookups, and a topic with a record at least every 5 s never waits.
 
 **Test:** `AddedRangesTest`: without the fix, 100 keys go to one of four ranges after 8 idle minutes.

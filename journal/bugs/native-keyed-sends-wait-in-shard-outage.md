@@ -1,6 +1,6 @@
 # In a shard outage, a native producer's keyed records wait 3 s per topic and minute
 
-**Status:** open.
+**Status:** fixed.
 
 **Found by:** the model-run native client recheck.
 
@@ -9,10 +9,10 @@
 
 **Cause:** `TopicWriter.addRecord` starts the range count timer whenever a record comes more than 5 s after a sweep, even if the previous lookup failed.
 
-**Fix:** None yet. Skipping the wait while `lookupFailure` is retryable would leave one wait per topic and outage.
+**Fix:** The producer records the shards whose lookup failed or outlasted the wait. Their topics do not wait until a lookup of that shard succeeds.
 
-**Failed attempts:** None; not attempted yet.
+**Failed attempts:** None.
 
-**Cost:** None.
+**Cost:** The first burst after an outage does not wait either, so it uses the last known range count.
 
-**Test:** `IdleProducerOutageTest.delaysRecordsAtMostOncePerOutage` is expected to fail: the second burst of an outage also takes 3 s.
+**Test:** `IdleProducerOutageTest.delaysRecordsAtMostOncePerOutage` and `delaysOnlyFirstTopicOfUnavailableShard`.

@@ -3,6 +3,7 @@ package io.seglog.client.producer;
 import io.seglog.client.common.ClientContext;
 import io.seglog.client.common.LinkPool;
 import io.seglog.runtime.Environment;
+import java.util.Set;
 import java.util.concurrent.atomic.LongAdder;
 
 /** The collaborators that the topics and ranges of one producer share. */
@@ -13,6 +14,7 @@ record ProducerContext(
     DeliveryTracker tracker,
     SendScheduler scheduler,
     ExpiryMonitor expiryMonitor,
+    Set<Integer> unavailableShardIds,
     LongAdder sequenceRestartCount) {
 
   Environment getEnvironment() {

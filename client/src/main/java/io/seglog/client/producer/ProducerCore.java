@@ -10,6 +10,7 @@ import io.seglog.runtime.Cancellable;
 import io.seglog.runtime.Environment;
 import java.util.ArrayDeque;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.Map;
 import java.util.Queue;
 import java.util.concurrent.TimeUnit;
@@ -61,6 +62,7 @@ public final class ProducerCore implements AutoCloseable {
             tracker,
             new SendScheduler(environment, config, tracker, recordSource),
             new ExpiryMonitor(environment, config, budget, topicsByName::size),
+            /* unavailableShardIds= */ new HashSet<>(),
             environment
                 .metrics()
                 .registerCounter(

@@ -35,6 +35,7 @@ final class TopicWriter extends ExpiryMonitor.RecordQueue {
   private final List<RangeWriter> ranges = new ArrayList<>();
 
   private TopicKey topicId = TopicKey.getDefaultInstance();
+  private int shardId = -1;
   private int maxBatchBytes;
   private int stickyRangeIndex;
   private boolean lookupRunning;
@@ -62,7 +63,9 @@ final class TopicWriter extends ExpiryMonitor.RecordQueue {
   }
 
   void addRecord(PendingRecord record) {
-    if (idleSweepCount > 0 && getNanoTime() - lookupDueNanos > MAX_LOOKUP_DELAY_NANOS) {
+    if (idleSweepCount > 0
+        && getNanoTime() - lookupDueNanos > MAX_LOOKUP_DELAY_NANOS
+        && !context.unavailableShardIds().contains(shardId)) {
       startRangeCountTimer();
     }
     if (unroutedRecords.isEmpty() && canRoute(record)) {
@@ -145,7 +148,10 @@ final class TopicWriter extends ExpiryMonitor.RecordQueue {
     return context.getEnvironment().clock().getNanoTime();
   }
 
-  /** The timeout lets appends continue, by the old range count, while the shard is unavailable. */
+  /**
+   * The timeout lets appends continue, by the old range count, while the shard is unavailable. No
+   * topic of that shard then waits again until one of its lookups succeeds.
+   */
   private void startRangeCountTimer() {
     cancelRangeCountTimer();
     long timeoutNanos =
@@ -163,6 +169,7 @@ final class TopicWriter extends ExpiryMonitor.RecordQueue {
 
   private void handleRangeCountTimeout() {
     rangeCountTimer = null;
+    context.unavailableShardIds().add(shardId);
     while (!isEmpty() && canRoute(unroutedRecords.getFirst())) {
       routeRecord(unroutedRecords.remove());
     }
@@ -215,6 +222,9 @@ final class TopicWriter extends ExpiryMonitor.RecordQueue {
     lookupRunning = false;
     cancelRangeCountTimer();
     lookupFailure = result.isFailure() ? result.getFailure() : null;
+    if (lookupFailure != null && Failures.isRetryable(lookupFailure)) {
+      context.unavailableShardIds().add(shardId);
+    }
     if (drainingRangeCount > 0) {
       return;
     }
@@ -236,6 +246,8 @@ final class TopicWriter extends ExpiryMonitor.RecordQueue {
 
   private void applyTopic(TopicInfo topic) {
     topicId = topic.getTopicId();
+    shardId = topic.getShardId();
+    context.unavailableShardIds().remove(shardId);
     maxBatchBytes = Math.min(context.config().batchBytes(), topic.getConfig().getMaxBatchBytes());
     while (ranges.size() < topic.getRoutesCount()) {
       ranges.add(new RangeWriter(context, this, routes.findRoute(ranges.size()).getValue()));

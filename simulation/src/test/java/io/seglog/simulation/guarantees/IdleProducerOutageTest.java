@@ -28,9 +28,23 @@ class IdleProducerOutageTest implements SendCallback {
   private final List<Integer> rangeIndexes = new ArrayList<>();
 
   @Test
-  @ExpectedToFail(
-      value = "records with a key wait for a lookup again after every sweep",
-      withExceptions = AssertionError.class)
+  void delaysOnlyFirstTopicOfUnavailableShard() {
+    int shardId = fixture.createTopic("second").getShardId();
+    assertThat(shardId).isZero();
+    sendKeys();
+    sendKeys("second");
+    ClusterFixture.setPaused(selectVoterMajority(), true);
+    fixture.runSeconds(75);
+    sendKeys("second");
+
+    long startNanos = fixture.simulator.getNanoTime();
+    sendKeys();
+
+    assertThat(Duration.ofNanos(fixture.simulator.getNanoTime() - startNanos))
+        .isLessThan(Duration.ofSeconds(1));
+  }
+
+  @Test
   void delaysRecordsAtMostOncePerOutage() {
     sendKeys();
     ClusterFixture.setPaused(selectVoterMajority(), true);
@@ -88,11 +102,15 @@ class IdleProducerOutageTest implements SendCallback {
         .toList();
   }
 
-  /** Sends one record per key, and returns the indexes of the ranges that stored them. */
   private Set<Integer> sendKeys() {
+    return sendKeys(TOPIC);
+  }
+
+  /** Sends one record per key, and returns the indexes of the ranges that stored them. */
+  private Set<Integer> sendKeys(String topic) {
     rangeIndexes.clear();
     for (int key = 0; key < KEY_COUNT; key++) {
-      producer.send(ProducerRecord.of(TOPIC, new byte[] {(byte) key}, new byte[1]), this);
+      producer.send(ProducerRecord.of(topic, new byte[] {(byte) key}, new byte[1]), this);
     }
     fixture.simulator.runUntil(() -> rangeIndexes.size() == KEY_COUNT, Duration.ofMinutes(1));
     return Set.copyOf(rangeIndexes);
