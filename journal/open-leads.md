@@ -60,3 +60,15 @@ Distributed Connect, the console in a browser, the alerts in Prometheus, and eve
 
 These fixes were not run there in full: a group's lag across the gap of an unclean seal, forwarded KafkaJS commits in an
 upgrade from 0.2, and `scale-restart-strands-ranges` with default settings. The cost of checking compressed batches in each Kafka fetch was not measured.
+
+## From the model-run checks of 3755c5ad and its fixes
+
+- `bin/audit-promises --seed 770109 --rate 5000` violated `WRITERS_RECOVER` four times on an overloaded host, for Kafka writers with timeouts of 1 and 3 s. No other rule was violated.
+- One backup of a running broker with log files of 1 MiB, and five restores over an existing directory, quarantined the whole disk. No record was lost.
+- Backups whose directory listing is newer than the catalog root are untested. By reading: a restored `N.spare` beside `N.log` could be deleted while `N` is recycled, and a replayed `PUBLISH` can name a replica that a newer page omits.
+- `cluster start` restarted two decommissioned brokers, which then exited.
+- After a lost connection, valid native records failed with `OUTCOME_UNKNOWN`, probably behind an invalid batch.
+- Java's KIP-848 client repeats a refused conversion almost without backoff. A cooperative Java member with 40 s per poll completed no rebalance in 170 s. Cooperative Java groups repeated some records.
+- With `auto.offset.reset=none`, a quick recreation can throw `LogTruncationException`.
+- By reading: a topic of an earlier release has no `inherited_keys`, so its first config reset may apply a newer default. The launcher's SIGKILL after 15 s ends the 40 s wait for an `acks=0` backlog.
+- By reading: in a shard outage, a native record with an unknown range index blocks its topic's later records, and a `linger` above 5 s makes a healthy topic count as unavailable.
