@@ -72,3 +72,5 @@ upgrade from 0.2, and `scale-restart-strands-ranges` with default settings. The 
 - With `auto.offset.reset=none`, a quick recreation can throw `LogTruncationException`.
 - By reading: a topic of an earlier release has no `inherited_keys`, so its first config reset may apply a newer default. The launcher's SIGKILL after 15 s ends the 40 s wait for an `acks=0` backlog.
 - By reading: in a shard outage, a native record with an unknown range index blocks its topic's later records, and a `linger` above 5 s makes a healthy topic count as unavailable.
+- A trial fix passed all of `OutdatedRangeCountTest`: it restarted the growth check for each new leader, and removed absent ranges from assignments and from cooperative members' owned ranges. It was not kept.
+  By reading, a handover loses the list of removed ranges, which can then stay unread, and an old count in a shard outage can give a range two owners. It also lacks a check of the protocol type. The restart of the growth check looks safe.

@@ -13,6 +13,7 @@
 
 **Failed attempts:** None.
 
-**Cost:** The first burst after an outage does not wait either, so it uses the last known range count.
+**Cost:** The first burst after an outage does not wait either, so it uses the last known range count, even of ranges that were added later.
+That is open, and `usesRangesAddedAfterOutageWhileIdle` is expected to fail. Expiring the entry would bring back some waits in a long outage.
 
 **Test:** `IdleProducerOutageTest.delaysRecordsAtMostOncePerOutage` and `delaysOnlyFirstTopicOfUnavailableShard`.

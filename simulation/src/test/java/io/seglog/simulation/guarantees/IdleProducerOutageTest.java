@@ -82,6 +82,26 @@ class IdleProducerOutageTest implements SendCallback {
     assertThat(sendKeys()).containsOnly(0, 1, 2, 3);
   }
 
+  @Test
+  @ExpectedToFail(
+      value = "a shard counts as unavailable until the producer's next lookup",
+      withExceptions = AssertionError.class)
+  void usesRangesAddedAfterOutageWhileIdle() {
+    sendKeys();
+    List<SimulatedBroker> voters = selectVoterMajority();
+    ClusterFixture.setPaused(voters, true);
+    fixture.runSeconds(75);
+    sendKeys();
+    fixture.runSeconds(5);
+    ClusterFixture.setPaused(voters, false);
+    fixture.runSeconds(10);
+    fixture.<TopicInfo>requireSuccess(
+        callback -> fixture.admin.alterTopic(TOPIC, 4, Map.of(), Set.of(), callback));
+    fixture.runSeconds(130);
+
+    assertThat(sendKeys()).containsOnly(0, 1, 2, 3);
+  }
+
   @Override
   public void onAcknowledged(RangeId rangeId, long offset) {
     rangeIndexes.add(rangeId.index());
