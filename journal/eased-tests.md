@@ -30,8 +30,6 @@ scan of the history, so other such changes may exist. "Seeds" are values of `-Ds
 | 52e15566 | Its follower must answer `NOT_LEADER` only above Produce version 7 | For known libraries: yes. Others are now forwarded on purpose. | **Restored** as `KafkaProducerTest.redirectsKnownLibraryAtEveryProduceVersion`. The old test requires the right offset from a forwarded retry. |
 | e789921d, daf2b9bb | `DelayedRecoveryTest` cuts more links, so that no voter forwards the seal | The cuts are only the means of delaying the seal | **As strict.** It still asserts that the seal is late. With its fix removed from `RepairPlanner.checkReplicas`, it fails on its last assertion at seeds 1 to 3. With the fix, it passes at seeds 1 to 5. |
 
-The fix of [K31](bugs/k31-fault-suite-slow-reader.md) changed the fault suite too. This review's reader made that change, so it is not judged here.
-
 ## Still dependent on the seed
 
 The searching case of `ShardIsolationTest` fails its precondition at 2 of 7 seeds. At seed 7, no candidate layout has a double loss. At seed 5, the first one that has
@@ -39,8 +37,9 @@ stalls 20 of 41 topics, which is K27.
 
 ## Changed for 0.3
 
-- The fault suite stops all clients before it times its readers ([K31](bugs/k31-fault-suite-slow-reader.md)). A second review called that justified but slightly easier:
-  native readers no longer have to catch up beside Kafka load.
+- For a while, the fault suite stopped all clients before it timed its readers ([K31](bugs/k31-fault-suite-slow-reader.md)). A second review called that easier, and the original order is restored.
+- With 32ce6f0c, `KafkaProducerTest.refusesRenumberedBatchWhoseCopyWasDeletedUntilStateExpires` requires the refusal of a copy after 10 minutes, and allows 25 minutes until a new batch is stored.
+  The original 10 minutes are restored as `storesNewBatchTenMinutesAfterRefusalOfDeletedCopy`, which is expected to fail: that refusal is the cost of preventing the duplicate.
 - `KafkaFailoverTest.servesHealthyTopicOfMixedRequestsWhileShardIsDown` once got no records from its single mixed fetch, and nine more runs did not repeat it. By the code, the
   other topic's error ends a fetch before an uncached read has finished, which is valid. The test now repeats the fetch in that case only, for at most 1.7 s, and also requires that the healthy topic has no error.
   A second review found the old test wrong and asked for that bound.

@@ -1,6 +1,6 @@
 # K31: the fault suite once found a slow reader
 
-**Status:** the cause in the suite is fixed. Its deadline is still in real time, so a host that is slow enough can miss it.
+**Status:** explained; no defect of the product. The suite's deadline is in real time, so a host that gives its six brokers and all clients about one core can miss it.
 
 **Found by:** the project's own test runs.
 
@@ -23,11 +23,12 @@ The runs used `bin/fault-suite --seed 1 --workloads 2 --brokers 6` under `taskse
 | After | 1 | Partitions | 7 to 15 ms | Passed in about 27 of 338 s |
 | After | 2 | All | | Passed |
 
-**Fix:** The suite stops the operations of all clients before it times the readers. The deadline, the workloads and the seed are unchanged. A lagging reader's description names its buffer size.
+**Fix:** None is possible in the reader: it cannot receive more than its buffer per round trip. The suite's order, deadline, workloads and seed are the original ones. A lagging reader's description names its buffer size.
 
-**Failed attempts:** None. Larger buffers or a longer deadline would have weakened the check.
+**Failed attempts:** Stopping all clients before the readers are timed gave the rows marked "After". It was undone, because native readers then no longer had to catch up beside Kafka load.
+Larger buffers or a longer deadline would also have weakened the check.
 
-**Cost:** The suite no longer times native readers beside Kafka load.
+**Cost:** None.
 
 **Test:** No test repeats the failure, which needs a saturated host. `SmallBufferReadTest` bounds such a reader in simulated round trips: each must deliver about half of the buffer, or one batch.
 It fails if catch-up reads are not pipelined.

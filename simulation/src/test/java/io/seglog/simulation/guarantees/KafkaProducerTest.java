@@ -30,6 +30,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** G2 for Kafka's idempotent producers: resends, new epochs and expired state. */
 class KafkaProducerTest {
@@ -194,15 +195,28 @@ class KafkaProducerTest {
     assertThat(countAppendedRecords()).isEqualTo(21);
   }
 
-  @Test
-  void refusesRenumberedBatchWhoseCopyWasDeletedUntilStateExpires() {
+  private void requireRefusalOfTrimmedCopy() {
     produceValues(connectToLeader(), 0, 0, "stored");
     fixture.<Long>requireSuccess(
         callback -> fixture.admin.trimRange(new TopicRange(ClusterFixture.TOPIC, 0), 1, callback));
     fixture.runSeconds(1);
     assertThat(produceValues(connectToLeader(), 1, 0, "stored"))
         .isEqualTo(Errors.UNKNOWN_SERVER_ERROR);
+  }
 
+  @Test
+  @ExpectedToFail(
+      value = "a new batch with the removed one's timestamp cannot be told from its copy",
+      withExceptions = AssertionError.class)
+  void storesNewBatchTenMinutesAfterRefusalOfDeletedCopy() {
+    requireRefusalOfTrimmedCopy();
+    fixture.runSeconds(Range.MIN_PRODUCER_RETENTION_SECONDS);
+    assertThat(produceValues(connectToLeader(), 2, 0, "new")).isEqualTo(Errors.NONE);
+  }
+
+  @Test
+  void refusesRenumberedBatchWhoseCopyWasDeletedUntilStateExpires() {
+    requireRefusalOfTrimmedCopy();
     fixture.runSeconds(Range.MIN_PRODUCER_RETENTION_SECONDS);
     assertThat(produceValues(connectToLeader(), 2, 0, "stored"))
         .isEqualTo(Errors.UNKNOWN_SERVER_ERROR);

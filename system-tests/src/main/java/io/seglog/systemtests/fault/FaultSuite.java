@@ -95,8 +95,6 @@ public final class FaultSuite {
       faultPhase.runFaults();
       awaitProgress();
       clients.forEach(RecordingClients::stopOperations);
-      // A small buffer allows one read per round trip, which any remaining load would lengthen.
-      clients.forEach(RecordingClients::awaitReaders);
       recording.awaitAbsence(idleProblemFinder);
       LOG.info("Reading all records back");
       history.beginFinalReads();

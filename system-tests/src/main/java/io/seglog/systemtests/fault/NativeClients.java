@@ -67,17 +67,13 @@ final class NativeClients implements RecordingClients, ClusterAccess {
     awaitResults();
     forEachWorkload(Workload::lookUpTopics);
     awaitResults();
-  }
-
-  @Override
-  public void awaitReaders() {
     recording.awaitReaders(() -> findProblem(Workload::findLaggingReader));
   }
 
   @Override
   public void readAllRanges() {
     forEachWorkload(Workload::readAllRanges);
-    awaitReaders();
+    recording.awaitReaders(() -> findProblem(Workload::findLaggingReader));
     forEachWorkload(Workload::lookUpTopics);
     awaitResults();
   }

@@ -11,9 +11,6 @@ interface RecordingClients extends AutoCloseable {
   /** Starts no further operation, and waits for the results of the running ones. */
   void stopOperations();
 
-  /** Waits until the readers that outlast {@link #stopOperations} have received every record. */
-  default void awaitReaders() {}
-
   /** Reads every range from its start to its committed end. */
   void readAllRanges();
 

@@ -282,15 +282,15 @@ class KafkaFailoverTest {
             assertThat(Errors.forCode(fetched.getFirst().errorCode()))
                 .isIn(Errors.NONE, Errors.NOT_LEADER_OR_FOLLOWER);
             assertThat(Errors.forCode(fetched.getLast().errorCode())).isEqualTo(Errors.NONE);
+            firstResponseNanos.compareAndSet(0, System.nanoTime());
+            assertThat(Duration.ofNanos(System.nanoTime() - firstResponseNanos.get()))
+                .isLessThan(Duration.ofMillis(1700));
             if (FetchResponse.recordsSize(fetched.getLast()) > 0) {
               return true;
             }
             assertThat(fetched.getFirst().errorCode())
                 .as("the cause of an early response")
                 .isNotZero();
-            firstResponseNanos.compareAndSet(0, System.nanoTime());
-            assertThat(Duration.ofNanos(System.nanoTime() - firstResponseNanos.get()))
-                .isLessThan(Duration.ofMillis(1700));
             return false;
           });
     }
