@@ -3,6 +3,7 @@ package io.seglog.kafka;
 import static java.util.Objects.requireNonNull;
 
 import io.netty.buffer.ByteBuf;
+import io.seglog.groups.coordinator.IsolationDetector;
 import io.seglog.kafka.admin.AdminOperations;
 import io.seglog.kafka.admin.ConfigHandler;
 import io.seglog.kafka.admin.DeletionHandler;
@@ -38,6 +39,7 @@ import io.seglog.security.TopicNameCache;
 import io.seglog.security.policy.Permission;
 import java.util.LinkedHashSet;
 import java.util.Set;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
@@ -58,6 +60,7 @@ final class KafkaAdapter {
   private final ProducerDrain producerDrain;
   private final Environment environment;
   private final PauseDetector pauseDetector;
+  private final BooleanSupplier isolationCheck;
   private final Consumer<KafkaConnection> connectionInitializer;
 
   KafkaAdapter(
@@ -70,6 +73,9 @@ final class KafkaAdapter {
       PauseDetector pauseDetector,
       IntFunction<LoopAppenders> appendersByLoop) {
     this.pauseDetector = pauseDetector;
+    IsolationDetector isolation = broker.groups().getLocator().isolation();
+    isolationCheck =
+        () -> isolation.isIsolated() || localLoop.context().membership().areAllPeersSilent();
     var context = new AdapterContext(broker, localLoop, pauseDetector);
     new GroupApis(registry, context.getEventLoop(), broker.groups(), pauseDetector).registerApis();
     memoryBytes = context.getSettings().getValue(KafkaSettings.MEMORY_BYTES);
@@ -115,6 +121,7 @@ final class KafkaAdapter {
     connections.add(handler);
     handler.setFinishListener(() -> connections.remove(handler));
     handler.addCloseListener(closeListener);
+    handler.setIsolationCheck(isolationCheck);
     connectionInitializer.accept(handler);
     if (firstFrame == null) {
       return handler;

@@ -79,6 +79,14 @@ public interface Membership {
         });
   }
 
+  /**
+   * Returns whether no other member has been heard for several probes. A broker that is cut off
+   * alone knows this long before it considers the others dead.
+   */
+  default boolean areAllPeersSilent() {
+    return false;
+  }
+
   /** Returns 0 normally, and up to 3 while live brokers keep being suspected. */
   default int getCongestionLevel() {
     return 0;

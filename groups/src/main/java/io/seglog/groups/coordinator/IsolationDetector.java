@@ -18,7 +18,7 @@ public final class IsolationDetector {
   private final Membership membership;
   private final ShardMap shardMap;
   private final List<Runnable> listeners = new ArrayList<>();
-  private boolean isIsolated;
+  private volatile boolean isIsolated;
   private long connectedSinceNanos;
 
   public IsolationDetector(Environment environment, Membership membership, ShardMap shardMap) {
@@ -31,6 +31,7 @@ public final class IsolationDetector {
     shardMap.addListener(environment.eventLoop(), _ -> updateTask.requestRun());
   }
 
+  /** May be called on any thread. */
   public boolean isIsolated() {
     return isIsolated;
   }

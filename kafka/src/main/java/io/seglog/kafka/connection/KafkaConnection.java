@@ -24,6 +24,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
 import java.util.Set;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import org.apache.kafka.common.errors.ApiException;
@@ -72,6 +73,7 @@ public final class KafkaConnection implements ConnectionHandler, AppendGate.Sour
   private @Nullable AppendGate appendGate;
   private @Nullable Consumer<byte[]> tokenHandler;
   private Runnable finishListener = () -> {};
+  private BooleanSupplier isolationCheck = () -> false;
   private int pauseCount;
   private boolean peerCloseDeferred;
   private boolean closePending;
@@ -113,6 +115,11 @@ public final class KafkaConnection implements ConnectionHandler, AppendGate.Sour
     completeCall(
         responses.reserveSlot(0, openReservation()),
         connection.allocateFrame(token.length).writeBytes(token));
+  }
+
+  /** {@code isolationCheck} returns whether this broker is cut off from the cluster. */
+  public void setIsolationCheck(BooleanSupplier isolationCheck) {
+    this.isolationCheck = isolationCheck;
   }
 
   public void setGuard(CallGuard guard) {
@@ -349,6 +356,9 @@ public final class KafkaConnection implements ConnectionHandler, AppendGate.Sour
     guard.filterResponse(response);
     if (appendGate != null && response instanceof ProduceResponseData produceResponse) {
       produceResponse.setThrottleTimeMs(appendGate.getDelayMillis());
+    }
+    if (clientLibrary == ClientLibrary.JAVA && isolationCheck.getAsBoolean()) {
+      IsolationThrottle.throttleWithoutProgress(response);
     }
     try {
       return ResponseWriter.encodeResponse(connection, correlationId, response, version);

@@ -276,7 +276,7 @@ class StaleReadTest {
     fixture.getRecordIds(TOPIC).clear();
   }
 
-  private static FetchRequestData createFetch(String rack, long offset, int leaderEpoch) {
+  static FetchRequestData createFetch(String rack, long offset, int leaderEpoch) {
     var partition =
         new FetchPartition()
             .setFetchOffset(offset)
