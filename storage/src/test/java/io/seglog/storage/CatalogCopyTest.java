@@ -3,7 +3,6 @@ package io.seglog.storage;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.seglog.protocol.message.ErrorCode;
-import io.seglog.runtime.disk.Disk;
 import io.seglog.runtime.disk.DiskFile;
 import io.seglog.runtime.simulated.SimulatedDisk;
 import io.seglog.storage.format.Catalog;
@@ -22,7 +21,6 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A backup of a running store can copy a catalog page several checkpoints after the root. */
 final class CatalogCopyTest {
@@ -60,10 +58,10 @@ final class CatalogCopyTest {
       fixture.appendRecord(rangeIndex, 100);
     }
     fixture.awaitDurability();
-    Map<String, byte[]> backup = readFiles();
+    Map<String, byte[]> backup = fixture.readFiles();
     fixture.appendRounds(100, 1, 3000);
 
-    restoreFiles(replacePages(backup, readFiles()));
+    fixture.restoreFiles(StoreFixture.replacePages(backup, fixture.readFiles()));
 
     for (int rangeIndex = 1; rangeIndex < 2 * SEGMENT_COUNT; rangeIndex++) {
       assertThat(fixture.getSegment(rangeIndex)).as("rangeIndex=%d", rangeIndex).isNotNull();
@@ -81,7 +79,7 @@ final class CatalogCopyTest {
     }
     fixture.restartAfterPowerLoss();
     fixture.closeStore();
-    Map<String, byte[]> backup = readFiles();
+    Map<String, byte[]> backup = fixture.readFiles();
     var directory = new StoreDirectory(fixture.disk, "segments-0");
     DataFileName replacedFile = directory.listFiles().dataFiles().get(15);
     var catalogFiles = new CatalogFiles(directory, directory.listFiles(), 0);
@@ -97,7 +95,7 @@ final class CatalogCopyTest {
         true);
     backup.remove(directory.getDataFilePath(replacedFile));
 
-    restoreFiles(replacePages(backup, readFiles()));
+    fixture.restoreFiles(StoreFixture.replacePages(backup, fixture.readFiles()));
 
     assertThat(fixture.getSegment(0).isDamaged()).isTrue();
     assertUnmarkedReplicasAreReadable();
@@ -114,13 +112,13 @@ final class CatalogCopyTest {
       fixture.appendRecord(0, random.nextInt(8000));
       fixture.awaitDurability();
       if (round % 40 == 39) {
-        snapshots.add(readFiles());
+        snapshots.add(fixture.readFiles());
       }
     }
 
     for (int rootIndex = 0; rootIndex < snapshots.size(); rootIndex++) {
       for (Map<String, byte[]> laterFiles : snapshots.subList(rootIndex, snapshots.size())) {
-        restoreFiles(replacePages(snapshots.get(rootIndex), laterFiles));
+        fixture.restoreFiles(StoreFixture.replacePages(snapshots.get(rootIndex), laterFiles));
         assertCreationAddsReplica();
         // These appends reuse the log file numbers that the newer pages refer to.
         for (int round = 0; round < 60; round++) {
@@ -140,7 +138,7 @@ final class CatalogCopyTest {
     createReplicasAndFlushPage(0);
     fixture.appendRounds(200, 1, 3000);
     fixture.closeStore();
-    writeFile(PAGE_PATH, readFiles().get("segments-0/000000000001.catalog"));
+    fixture.writeFile(PAGE_PATH, fixture.readFiles().get("segments-0/000000000001.catalog"));
 
     assertThat(fixture.tryOpenStore().hasErrorCode(ErrorCode.DATA_DAMAGED)).isTrue();
   }
@@ -151,9 +149,6 @@ final class CatalogCopyTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "a recovered log file is recycled with its stale frames",
-      withExceptions = AssertionError.class)
   void replaysNoFrameOfLogFileThatWasRecycledDuringCopy() throws IOException {
     assertNoStaleFrameIsReplayed(".log");
   }
@@ -167,11 +162,11 @@ final class CatalogCopyTest {
       fixture.simulator.runFor(Duration.ofSeconds(8));
     }
     fixture.restartAfterPowerLoss();
-    Map<String, byte[]> backup = readFiles();
+    Map<String, byte[]> backup = fixture.readFiles();
     Map<String, byte[]> laterLogs = new TreeMap<>();
     for (int round = 0; round < 60; round++) {
       fixture.appendRounds(1, 1, 3000);
-      laterLogs.putAll(readFiles());
+      laterLogs.putAll(fixture.readFiles());
     }
     laterLogs.keySet().removeIf(path -> backup.containsKey(path) || !path.endsWith(".log"));
     assertThat(backup.keySet()).anyMatch(path -> path.endsWith(extension));
@@ -180,52 +175,12 @@ final class CatalogCopyTest {
       Map<String, byte[]> files = new TreeMap<>(backup);
       files.replaceAll((path, contents) -> path.endsWith(extension) ? laterLog : contents);
       for (int recordCount = 3; recordCount < 60; recordCount += 16) {
-        restoreFiles(files);
+        fixture.restoreFiles(files);
         fixture.simulator.runFor(Duration.ofSeconds(8));
         fixture.appendRounds(recordCount, 1, 3000);
         fixture.restartAfterPowerLoss();
         fixture.assertContents(0, recordCount);
       }
-    }
-  }
-
-  private Map<String, byte[]> readFiles() throws IOException {
-    Map<String, byte[]> files = new TreeMap<>();
-    for (String path : fixture.disk.listFiles()) {
-      try (DiskFile file = fixture.disk.openFile(path)) {
-        byte[] contents = new byte[(int) file.getSizeBytes()];
-        file.read(ByteBuffer.wrap(contents), 0);
-        files.put(path, contents);
-      }
-    }
-    return files;
-  }
-
-  private static Map<String, byte[]> replacePages(
-      Map<String, byte[]> backup, Map<String, byte[]> laterFiles) {
-    Map<String, byte[]> files = new TreeMap<>(backup);
-    files.replaceAll((path, contents) ->
-        path.contains(".catalog") ? laterFiles.getOrDefault(path, contents) : contents);
-    return files;
-  }
-
-  private void restoreFiles(Map<String, byte[]> files) throws IOException {
-    fixture.machine.cutPower();
-    for (String path : fixture.disk.listFiles()) {
-      fixture.disk.deleteFile(path);
-    }
-    for (Map.Entry<String, byte[]> file : files.entrySet()) {
-      writeFile(file.getKey(), file.getValue());
-    }
-    fixture.disk.syncDirectory("segments-0");
-    fixture.openStore();
-  }
-
-  private void writeFile(String path, byte[] contents) throws IOException {
-    try (DiskFile file = fixture.disk.openFile(path, Disk.OpenOption.CREATE)) {
-      file.truncate(0);
-      file.write(ByteBuffer.wrap(contents), 0);
-      file.sync();
     }
   }
 

@@ -1,6 +1,7 @@
 package io.seglog.storage;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import io.netty.buffer.ByteBufUtil;
 import io.seglog.protocol.Result;
@@ -9,14 +10,20 @@ import io.seglog.runtime.Environment;
 import io.seglog.runtime.config.Settings;
 import io.seglog.runtime.system.FileSystemDisk;
 import io.seglog.runtime.system.SystemHost;
+import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.FileTime;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.condition.EnabledOnOs;
+import org.junit.jupiter.api.condition.OS;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** Runs a store with real threads, direct buffers and direct I/O, which the simulator lacks. */
 final class FileSystemStoreTest {
@@ -56,6 +63,47 @@ final class FileSystemStoreTest {
       }
       closeStore(reopenedStore);
     }
+  }
+
+  /** Only the first start after a restore reads the cataloged files. */
+  @ParameterizedTest
+  @CsvSource({
+    "'chmod -R g+w data && mv data moved && mv moved data', false",
+    "'rm -r data && cp -R backup data', true",
+    "'rm -r data && cp -Rp backup data', true",
+    "'cp -R backup/. data', true",
+    "'touch -m -t 200001010000 data/segments-0/catalog', true"
+  })
+  @EnabledOnOs(OS.LINUX)
+  @Timeout(300)
+  void detectsRestore(String command, boolean isRestore, @TempDir Path directory) throws Exception {
+    Path dataDirectory = directory.resolve("data");
+    try (host) {
+      try (var disk = new FileSystemDisk(dataDirectory)) {
+        SegmentStore store = openStore(disk);
+        this.<Result<Empty>>awaitResult(callback -> appendRound(store, callback));
+        closeStore(store);
+        Files.setLastModifiedTime(dataDirectory.resolve("lock"), FileTime.fromMillis(0));
+        assumeTrue(
+            !command.startsWith("touch") || disk.readOrigin("lock").isKnownCopy(),
+            "the file system has no creation times");
+      }
+      measureRecoveryReadBytes(dataDirectory);
+
+      var shell = new ProcessBuilder("sh", "-c", "sleep 0.1 && cp -Rp data backup && " + command);
+      assertThat(shell.directory(directory.toFile()).start().waitFor()).isZero();
+
+      assertThat(measureRecoveryReadBytes(dataDirectory) > 0).isEqualTo(isRestore);
+      assertThat(measureRecoveryReadBytes(dataDirectory)).isZero();
+    }
+  }
+
+  private long measureRecoveryReadBytes(Path directory) throws Exception {
+    long initialBytes = host.getMetrics().getValue("storage_read_bytes");
+    try (var disk = new FileSystemDisk(directory)) {
+      closeStore(openStore(disk));
+    }
+    return host.getMetrics().getValue("storage_read_bytes") - initialBytes;
   }
 
   private void appendRound(SegmentStore store, Consumer<Result<Empty>> callback) {

@@ -11,12 +11,19 @@ import io.seglog.storage.format.StoreDirectory;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.time.Duration;
+import org.junit.jupiter.params.Parameter;
+import org.junit.jupiter.params.ParameterizedClass;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A copy of a running store has files from different times. It must know what it lacks. */
+@ParameterizedClass(name = "restoresOrigins={0}")
+@ValueSource(booleans = {false, true})
 class IncompleteCopyTest {
   private static final int SEGMENT_COUNT = 6;
+
+  @Parameter boolean restoresOrigins;
 
   enum Defect {
     ABSENT_WITH_INDEX,
@@ -28,6 +35,7 @@ class IncompleteCopyTest {
   @EnumSource(Defect.class)
   void marksEachReplicaThatLacksBatchesOfAnyCheckpointedFile(Defect defect) throws IOException {
     var fixture = new StoreFixture(1).openStore();
+    fixture.disk.setRestoresOrigins(restoresOrigins);
     for (int round = 0; round < 150; round++) {
       fixture.appendRecord(round % 2, 5000);
       fixture.appendRecord(2 + round / 40, 100);

@@ -12,12 +12,21 @@ import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedClass;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A backup's root overrides one entry of a newer page, which omits a replaced log file. */
+@ParameterizedClass(name = "restoresOrigins={0}")
+@ValueSource(booleans = {false, true})
 final class OverriddenPageEntryTest {
   private static final String PAGE_PATH = "segments-0/000000000001.catalog";
 
   private final StoreFixture fixture = new StoreFixture(1).openStore();
+
+  /** With {@code restoresOrigins}, only the contents of the files show that they are a copy. */
+  OverriddenPageEntryTest(boolean restoresOrigins) {
+    fixture.disk.setRestoresOrigins(restoresOrigins);
+  }
 
   @Test
   void marksReplicaIfRootOverridesFirstEntry() throws IOException {

@@ -12,6 +12,8 @@ import io.seglog.protocol.SegmentId;
 import io.seglog.protocol.message.Empty;
 import io.seglog.protocol.record.BatchBuilder;
 import io.seglog.runtime.config.Settings;
+import io.seglog.runtime.disk.Disk;
+import io.seglog.runtime.disk.DiskFile;
 import io.seglog.runtime.disk.MirroredFile;
 import io.seglog.runtime.simulated.SimulatedDisk;
 import io.seglog.runtime.simulated.SimulatedMachine;
@@ -22,6 +24,7 @@ import io.seglog.storage.format.CatalogFiles;
 import io.seglog.storage.format.StoreDirectory;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
@@ -200,6 +203,46 @@ final class StoreFixture {
       disk.renameFile(path, path.replaceFirst("(-[0-9]{12}){2}", ""));
     }
     disk.syncDirectory("segments-0");
+  }
+
+  Map<String, byte[]> readFiles() throws IOException {
+    Map<String, byte[]> files = new TreeMap<>();
+    for (String path : disk.listFiles()) {
+      try (DiskFile file = disk.openFile(path)) {
+        byte[] contents = new byte[(int) file.getSizeBytes()];
+        file.read(ByteBuffer.wrap(contents), 0);
+        files.put(path, contents);
+      }
+    }
+    return files;
+  }
+
+  static Map<String, byte[]> replacePages(
+      Map<String, byte[]> backup, Map<String, byte[]> laterFiles) {
+    Map<String, byte[]> files = new TreeMap<>(backup);
+    files.replaceAll((path, contents) ->
+        path.contains(".catalog") ? laterFiles.getOrDefault(path, contents) : contents);
+    return files;
+  }
+
+  void restoreFiles(Map<String, byte[]> files) throws IOException {
+    machine.cutPower();
+    for (String path : disk.listFiles()) {
+      disk.deleteFile(path);
+    }
+    for (Map.Entry<String, byte[]> file : files.entrySet()) {
+      writeFile(file.getKey(), file.getValue());
+    }
+    disk.syncDirectory("segments-0");
+    openStore();
+  }
+
+  void writeFile(String path, byte[] contents) throws IOException {
+    try (DiskFile file = disk.openFile(path, Disk.OpenOption.CREATE)) {
+      file.truncate(0);
+      file.write(ByteBuffer.wrap(contents), 0);
+      file.sync();
+    }
   }
 
   long getMetric(String name) {

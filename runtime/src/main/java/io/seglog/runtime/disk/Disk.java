@@ -23,12 +23,24 @@ public interface Disk {
     SYNC_WRITES
   }
 
+  /**
+   * Distinguishes a file from its copies.
+   *
+   * @param fingerprint differs for each copy, and may change with a write. A rename, a change of
+   *     owner or mode, and a snapshot of the block device preserve it.
+   * @param isKnownCopy whether the file was created after its last modification, as by a tool that
+   *     copies modification times
+   */
+  record FileOrigin(long fingerprint, boolean isKnownCopy) {}
+
   /** Opens a file for reading and writing. */
   DiskFile openFile(String path, OpenOption... options) throws IOException;
 
   boolean exists(String path) throws IOException;
 
   boolean isDirectory(String path);
+
+  FileOrigin readOrigin(String path) throws IOException;
 
   /** Returns the sorted names of the entries of {@code directory}. */
   List<String> listDirectory(String directory) throws IOException;

@@ -7,6 +7,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Predicate;
+import java.util.function.ToLongFunction;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
@@ -30,9 +31,10 @@ final class DirectoryTree {
     return path.substring(0, Math.max(0, path.lastIndexOf('/')));
   }
 
-  DirectoryTree createSyncedCopy() {
+  DirectoryTree createSyncedCopy(ToLongFunction<Inode> copyNumbers) {
     var copy = new DirectoryTree();
-    cached.forEach((path, inode) -> copy.cached.put(path, inode.createSyncedCopy()));
+    cached.forEach((path, inode) ->
+        copy.cached.put(path, inode.createSyncedCopy(copyNumbers.applyAsLong(inode))));
     copy.durable.putAll(copy.cached);
     return copy;
   }

@@ -26,20 +26,26 @@ final class Inode {
   }
 
   private final boolean directory;
+  private final long number;
   private final List<Change> unsyncedChanges = new ArrayList<>();
   private FileContents cached = new FileContents();
   private FileContents durable = new FileContents();
 
-  Inode(boolean directory) {
+  Inode(boolean directory, long number) {
+    this.number = number;
     this.directory = directory;
   }
 
   /** Returns an inode in which this one's cached contents are durable. */
-  Inode createSyncedCopy() {
-    var copy = new Inode(directory);
+  Inode createSyncedCopy(long copyNumber) {
+    var copy = new Inode(directory, copyNumber);
     copy.cached = cached.createCopy();
     copy.durable = cached.createCopy();
     return copy;
+  }
+
+  long getNumber() {
+    return number;
   }
 
   boolean isDirectory() {

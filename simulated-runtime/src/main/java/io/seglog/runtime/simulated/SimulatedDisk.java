@@ -42,6 +42,8 @@ public final class SimulatedDisk implements Disk {
   private boolean full;
   private boolean hung;
   private boolean holesSupported = true;
+  private boolean restoresOrigins;
+  private long nextInodeNumber;
   private long modificationCount;
   private long syncCount;
   private long triggerModificationCount;
@@ -56,7 +58,7 @@ public final class SimulatedDisk implements Disk {
   public DiskFile openFile(String path, OpenOption... options) throws IOException {
     List<OpenOption> optionList = List.of(options);
     if (!exists(path) && optionList.contains(OpenOption.CREATE)) {
-      createEntry(path, new Inode(false));
+      createEntry(path, new Inode(false, nextInodeNumber++));
     }
     return new SimulatedFile(this, path, getFile(path), optionList);
   }
@@ -72,6 +74,11 @@ public final class SimulatedDisk implements Disk {
   }
 
   @Override
+  public FileOrigin readOrigin(String path) throws IOException {
+    return new FileOrigin(getFile(path).getNumber(), false);
+  }
+
+  @Override
   public List<String> listDirectory(String directory) throws IOException {
     requireDirectory(directory);
     return tree.getInodesByPath().keySet().stream()
@@ -83,7 +90,7 @@ public final class SimulatedDisk implements Disk {
   @Override
   public void createDirectory(String directory) throws IOException {
     if (!exists(directory)) {
-      createEntry(directory, new Inode(true));
+      createEntry(directory, new Inode(true, nextInodeNumber++));
     } else if (!tree.isDirectory(directory)) {
       throw new FileAlreadyExistsException(directory);
     }
@@ -174,6 +181,11 @@ public final class SimulatedDisk implements Disk {
     this.holesSupported = holesSupported;
   }
 
+  /** Sets whether {@link #restoreSnapshot} preserves fingerprints. By default it does not. */
+  public void setRestoresOrigins(boolean restoresOrigins) {
+    this.restoresOrigins = restoresOrigins;
+  }
+
   /** Sets the range of the duration of a worker task, which is 0.1 to 1 ms by default. */
   public void setLatency(Duration minimum, Duration maximum) {
     latency = new LatencyRange(minimum.toNanos(), maximum.toNanos());
@@ -238,12 +250,13 @@ public final class SimulatedDisk implements Disk {
   }
 
   public Snapshot createSnapshot() {
-    return new Snapshot(tree.createSyncedCopy());
+    return new Snapshot(tree.createSyncedCopy(Inode::getNumber));
   }
 
   /** Rolls all files back. Call it while the machine runs no process. */
   public void restoreSnapshot(Snapshot snapshot) {
-    tree = snapshot.tree.createSyncedCopy();
+    tree =
+        snapshot.tree.createSyncedCopy(restoresOrigins ? Inode::getNumber : _ -> nextInodeNumber++);
     totalBytes = Math.max(totalBytes, getUsedBytes() + restoredFreeBytes);
   }
 

@@ -88,6 +88,18 @@ public final class CatalogFiles {
     return root.isEmpty() ? Optional.empty() : Optional.of(parseRoot(root.get()));
   }
 
+  public List<String> listRootPaths() {
+    return getRootFile(directory).listPaths();
+  }
+
+  /**
+   * Makes {@link #readCatalog} treat an absent page as empty. A backup lacks the pages that were
+   * created after it listed the directory, or removed before it read them.
+   */
+  public void allowAbsentPages() {
+    table.allowAbsentPages();
+  }
+
   /** Reads the pages that {@code root} lists. */
   public Contents parseRoot(AtomicFile.Contents root) throws IOException {
     ByteBuf buffer = Unpooled.wrappedBuffer(root.payload());

@@ -45,6 +45,7 @@ final class PagedTable {
   private final SortedSet<Long> unlistedPageNumbers = new TreeSet<>();
   private final SortedSet<Long> damagedPageNumbers = new TreeSet<>();
   private final NavigableMap<Long, byte[]> rootEntries = new TreeMap<>();
+  private boolean allowsAbsentPages;
 
   /** {@code firstEntryEncoder} maps the first key and value of a page to the value to write. */
   PagedTable(
@@ -58,6 +59,10 @@ final class PagedTable {
     unlistedPageNumbers.addAll(existingPageNumbers);
   }
 
+  void allowAbsentPages() {
+    allowsAbsentPages = true;
+  }
+
   /**
    * Consumes {@code root}, and passes each key and value of the map to {@code visitor}.
    *
@@ -68,6 +73,9 @@ final class PagedTable {
       throws IOException {
     for (int remainingCount = root.readInt(); remainingCount > 0; remainingCount--) {
       pageNumbers.add(root.readLong());
+    }
+    if (allowsAbsentPages && pageNumbers.retainAll(unlistedPageNumbers)) {
+      LOG.warn("Store {} lacks catalog pages; opening it without their entries", directory.path());
     }
     unlistedPageNumbers.removeAll(pageNumbers);
     readEntries(root, (key, value) -> rootEntries.put(key, ByteBufUtil.getBytes(value)));

@@ -32,6 +32,9 @@ public final class DataFiles {
   public final IndexFiles indexes;
   public long tickCount;
 
+  /** Earlier log files may be from a backup, and have frames like a recovered spare file. */
+  public long firstRecyclableNumber;
+
   private final List<DataFile> files = new ArrayList<>();
   private final List<DataFile> changedFiles = new ArrayList<>();
   private final long salt;

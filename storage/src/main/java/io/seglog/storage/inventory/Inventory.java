@@ -233,7 +233,8 @@ public final class Inventory {
   private void publishReplica(Replica replica) {
     replica.published = true;
     Replica replacedReplica = publishedReplicas.put(replica.segmentId, replica);
-    if (replacedReplica != null) {
+    // A catalog page that is newer than the root can reflect a replayed publication.
+    if (replacedReplica != null && replacedReplica.number != replica.number) {
       removeReplica(replacedReplica);
     }
   }

@@ -32,6 +32,9 @@ public final class SpanVerifier {
     }
   }
 
+  /** Bounds the heap, of which a search takes over ten times as much as its encoded span. */
+  private static final int MAX_SEARCH_COUNT = 1 << 16;
+
   private final Inventory inventory;
 
   /** The first number of each suspect interval, by its last one. The intervals are disjoint. */
@@ -61,8 +64,9 @@ public final class SpanVerifier {
     suspectIntervals.put(last, first);
   }
 
-  /** Reads each index at most once, and only those of spans that overlap a suspect interval. */
+  /** Reads only the indexes of spans that overlap a suspect interval. */
   public void markIncompleteReplicas() throws IOException {
+    long searchCount = 0;
     for (Replica replica : inventory.listReplicas(candidate -> !candidate.damaged)) {
       for (Span span : replica.listSpans()) {
         Map.Entry<Long, Long> suspect = suspectIntervals.ceilingEntry(span.firstLogNumber);
@@ -70,9 +74,16 @@ public final class SpanVerifier {
           inventory.markDamaged(replica);
         } else if (suspect != null && suspect.getValue() <= span.lastLogNumber) {
           continueSearch(replica.number, new Search(span, suspect.getValue()), span.lastLogNumber);
+          if (++searchCount % MAX_SEARCH_COUNT == 0) {
+            finishSearches();
+          }
         }
       }
     }
+    finishSearches();
+  }
+
+  private void finishSearches() throws IOException {
     while (!searchesByLogNumber.isEmpty()) {
       var entry = searchesByLogNumber.pollLastEntry();
       searchFile(

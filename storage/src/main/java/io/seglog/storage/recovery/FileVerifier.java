@@ -24,8 +24,11 @@ import java.util.Set;
 final class FileVerifier {
   private final StoreContext context;
   private final Inventory inventory;
+  private final boolean isCopy;
 
-  FileVerifier(StoreContext context, Inventory inventory) {
+  /** With {@code isCopy}, it reads every live chunk whatever the tail is. */
+  FileVerifier(StoreContext context, Inventory inventory, boolean isCopy) {
+    this.isCopy = isCopy;
     this.context = context;
     this.inventory = inventory;
   }
@@ -41,7 +44,9 @@ final class FileVerifier {
     int expectedChecksum = file.tailChecksum;
     updateTailChecksum(file);
     boolean isSuspect;
-    if (expectedChecksum != FileTail.NO_CHECKSUM) {
+    if (isCopy) {
+      isSuspect = true;
+    } else if (expectedChecksum != FileTail.NO_CHECKSUM) {
       isSuspect = file.tailChecksum != expectedChecksum;
     } else {
       // A recycled log file can have an intact last chunk, if a frame without chunks follows it.

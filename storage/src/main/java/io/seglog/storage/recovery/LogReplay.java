@@ -4,6 +4,7 @@ import io.seglog.protocol.MalformedDataException;
 import io.seglog.storage.StoredSegment;
 import io.seglog.storage.context.StoreMetrics;
 import io.seglog.storage.format.Frame;
+import io.seglog.storage.format.SegmentEvent;
 import io.seglog.storage.inventory.DataFile;
 import io.seglog.storage.inventory.Inventory;
 import io.seglog.storage.inventory.Replica;
@@ -42,6 +43,14 @@ final class LogReplay {
     lastFrame = new LocatedFrame(file, frame);
   }
 
+  /** Returns whether {@code header} repeats all events since the last added frame. */
+  boolean canContinueWith(Frame.Header header) {
+    long nextSequence =
+        lastFrame == null ? inventory.nextFrameSequence : lastFrame.frame.header().sequence() + 1;
+    return header.sequence() == nextSequence
+        || (header.firstRepeatedSequence() <= nextSequence && nextSequence < header.sequence());
+  }
+
   void finishReplay() {
     if (lastFrame != null) {
       if (lastFrame.frame.isIntact()) {
@@ -54,15 +63,14 @@ final class LogReplay {
   }
 
   private void recoverLostFrames(DataFile file, Frame.Header nextFrame) {
-    if (nextFrame.firstRepeatedSequence() > inventory.nextFrameSequence
-        || nextFrame.sequence() < inventory.nextFrameSequence) {
+    if (!canContinueWith(nextFrame)) {
       // Opening the store could report a replica that these frames created as absent.
       throw new MalformedDataException(
           "the synced frames with sequences [%d, %d) are unreadable, in or before log fileNumber=%d"
               .formatted(inventory.nextFrameSequence, nextFrame.sequence(), file.name.number()));
     }
     metrics.lostFrames.add(nextFrame.sequence() - inventory.nextFrameSequence);
-    nextFrame.repeatedEvents().forEach(inventory::applyEvent);
+    nextFrame.repeatedEvents().forEach(this::applyEvent);
     for (Replica replica : inventory.listReplicas()) {
       if (replica.sealedEndOffset == StoredSegment.NOT_SEALED
           || replica.endOffset < replica.sealedEndOffset) {
@@ -74,12 +82,21 @@ final class LogReplay {
   private void applyFrame(DataFile file, Frame frame) {
     inventory.nextFrameSequence = frame.header().sequence() + 1;
 
-    frame.header().events().forEach(inventory::applyEvent);
+    frame.header().events().forEach(this::applyEvent);
     for (Frame.Chunk chunk : frame.chunks()) {
       Replica replica = inventory.findReplica(chunk.segmentNumber());
       if (replica != null) {
         applyChunk(file, replica, chunk);
       }
+    }
+  }
+
+  /** A catalog page that is newer than the root omits the replicas that were deleted meanwhile. */
+  private void applyEvent(SegmentEvent event) {
+    if (event.type() == SegmentEvent.Type.CREATE
+        || event.type() == SegmentEvent.Type.CREATE_REPLACEMENT
+        || inventory.findReplica(event.segmentNumber()) != null) {
+      inventory.applyEvent(event);
     }
   }
 

@@ -1,15 +1,19 @@
 package io.seglog.storage.recovery;
 
 import io.seglog.protocol.MalformedDataException;
+import io.seglog.runtime.disk.DiskFile;
 import io.seglog.storage.context.AlignedBuffer;
 import io.seglog.storage.context.StoreContext;
 import io.seglog.storage.format.Catalog;
 import io.seglog.storage.format.CatalogFiles;
+import io.seglog.storage.format.DataFileName;
+import io.seglog.storage.format.Frame;
 import io.seglog.storage.format.StoreDirectory;
 import io.seglog.storage.format.StoreDirectory.FileType;
 import io.seglog.storage.index.Extent;
 import io.seglog.storage.index.IndexBuilder;
 import io.seglog.storage.inventory.DataFile;
+import io.seglog.storage.inventory.DataFiles;
 import io.seglog.storage.inventory.IndexFiles;
 import io.seglog.storage.inventory.Inventory;
 import io.seglog.storage.inventory.SpanVerifier;
@@ -29,8 +33,8 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Rebuilds the inventory from the catalog and the log files after the checkpoint. Of other files it
- * reads only the tail, unless the catalog lacks or contradicts them. It ends with a new checkpoint,
- * so no log file is appended to after a restart. Runs on a worker.
+ * reads only the tail, unless the directory is a copy or the catalog lacks or contradicts them. It
+ * ends with a new checkpoint, so no log file is appended to after a restart. Runs on a worker.
  */
 public final class StoreRecovery {
   private static final Logger LOGGER = LoggerFactory.getLogger(StoreRecovery.class);
@@ -42,9 +46,11 @@ public final class StoreRecovery {
   private final StoreDirectory directory;
   private final Inventory inventory;
   private final long replayFileNumber;
+  private final CopyDetector copyDetector;
 
-  private StoreRecovery(StoreContext context, Catalog catalog) {
+  private StoreRecovery(StoreContext context, Catalog catalog, CopyDetector copyDetector) {
     this.context = context;
+    this.copyDetector = copyDetector;
     directory = context.directory();
     inventory = new Inventory(catalog, context);
     replayFileNumber = catalog.header().replayFileNumber();
@@ -62,6 +68,11 @@ public final class StoreRecovery {
     StoreDirectory.Listing listing = directory.listFiles();
     var catalogFiles =
         new CatalogFiles(directory, listing, context.limits().getMaxIdleCatalogBytes());
+    var copyDetector = new CopyDetector(directory);
+    copyDetector.checkFiles(catalogFiles.listRootPaths());
+    if (copyDetector.isCopy()) {
+      catalogFiles.allowAbsentPages();
+    }
     Optional<CatalogFiles.Contents> storedContents = catalogFiles.readCatalog();
     if (storedContents.isEmpty() && !listing.dataFiles().isEmpty()) {
       throw new MalformedDataException("data files exist, but the catalog is missing");
@@ -69,7 +80,7 @@ public final class StoreRecovery {
     var emptyCatalog = new Catalog(new Catalog.Header(newSalt, 0, 0, 0), List.of(), List.of());
     CatalogFiles.Contents contents =
         storedContents.orElse(new CatalogFiles.Contents(emptyCatalog, true, false));
-    var recovery = new StoreRecovery(context, contents.catalog());
+    var recovery = new StoreRecovery(context, contents.catalog(), copyDetector);
     IndexFiles indexes = recovery.inventory.files.indexes;
     // A rebuilt index omits the chunks that its file lacks, so the next start would trust the file
     // unless the damage marks are durable. Without locations, each start validates all spans.
@@ -79,13 +90,22 @@ public final class StoreRecovery {
     catalogFiles.writeChanges(recovery.recoverFiles(listing, contents), true);
     indexes.publishDeferredIndexes();
     recovery.deleteOrphanFiles(listing);
+    DataFiles files = recovery.inventory.files;
+    files.firstRecyclableNumber = copyDetector.markAsOriginal(files.getNextNumber());
     recovery.reportDamage();
     return new RecoveredStore(recovery.inventory, catalogFiles);
   }
 
   private CatalogFiles.Changes recoverFiles(
       StoreDirectory.Listing listing, CatalogFiles.Contents contents) throws IOException {
+    detectCopy(listing, contents);
     deletePartialFiles(listing);
+    if (copyDetector.isCopy()) {
+      LOGGER.warn("Store {} was restored or copied; reading all of its batches", directory.path());
+      if (contents.hasLocations()) {
+        deletePackFilesAfterCheckpoint(listing);
+      }
+    }
     listing.dataFiles().forEach(inventory.files::addRecoveredFile);
     inventory.files.recoveredSpareNumbers.addAll(listing.getNumbers(FileType.SPARE));
     Map<Long, Catalog.FileState> unusedStates = new HashMap<>();
@@ -108,18 +128,45 @@ public final class StoreRecovery {
     if (!contents.hasLocations()) {
       inventory.validateSpans();
     }
-    // Precedes the replay, which adds spans in the log files from replayFileNumber on.
-    boolean hasNewerPage = contents.hasNewerFilePage() || inventory.hasSpanFrom(replayFileNumber);
     replayLog(files.stream().filter(this::needsReplay).toList());
     List<DataFile> suspectFiles = verifyFiles(contents);
     if (contents.hasLocations()) {
-      verifySpans(contents.catalog(), suspectFiles, hasNewerPage);
+      verifySpans(contents.catalog(), suspectFiles);
     }
     files.forEach(file -> file.checkpointed = true);
     inventory.listReplicas(replica -> !replica.published).forEach(inventory::removeReplica);
     CatalogFiles.Changes changes = inventory.takeCheckpoint(inventory.files.getNextNumber());
     changes.deletedFileNumbers().addAll(unusedStates.keySet());
     return changes;
+  }
+
+  /** Precedes the replay, which adds spans in the log files from {@link #replayFileNumber} on. */
+  private void detectCopy(StoreDirectory.Listing listing, CatalogFiles.Contents contents)
+      throws IOException {
+    List<Long> logNumbers = listing.getNumbers(FileType.LOG);
+    copyDetector.checkFiles(
+        logNumbers.stream()
+            .filter(number -> number >= replayFileNumber)
+            .map(number -> directory.getFilePath(number, FileType.LOG))
+            .toList());
+    if (contents.hasNewerFilePage()
+        || inventory.hasSpanFrom(replayFileNumber)
+        || !Collections.disjoint(Set.copyOf(listing.getNumbers(FileType.SPARE)), logNumbers)) {
+      copyDetector.markAsCopy();
+    }
+  }
+
+  /**
+   * A pack file that covers a log file after the checkpoint is newer than the catalog. It can have
+   * chunks of segment numbers and offsets that this store will use for other batches.
+   */
+  private void deletePackFilesAfterCheckpoint(StoreDirectory.Listing listing) throws IOException {
+    for (DataFileName name : List.copyOf(listing.dataFiles())) {
+      if (!name.isLog() && name.lastLogNumber() >= replayFileNumber) {
+        directory.disk().deleteFile(directory.getDataFilePath(name));
+        listing.dataFiles().remove(name);
+      }
+    }
   }
 
   private boolean needsReplay(DataFile file) {
@@ -160,7 +207,7 @@ public final class StoreRecovery {
 
   /** Compares the data files with their indexes. Returns those whose indexes may lack batches. */
   private List<DataFile> verifyFiles(CatalogFiles.Contents contents) throws IOException {
-    var verifier = new FileVerifier(context, inventory);
+    var verifier = new FileVerifier(context, inventory, copyDetector.isCopy());
     Set<Long> catalogedNumbers = new HashSet<>();
     contents.catalog().files().forEach(state -> catalogedNumbers.add(state.number()));
     List<DataFile> suspectFiles = new ArrayList<>();
@@ -178,12 +225,8 @@ public final class StoreRecovery {
   /**
    * Marks the replicas that have batches in an absent or incomplete file. A file that is absent
    * because it was reclaimed after the checkpoint has no batch of an existing replica.
-   *
-   * @param hasNewerPage whether a catalog page is newer than the root. The file entries then do not
-   *     show which files are absent, so all spans are verified.
    */
-  private void verifySpans(Catalog catalog, List<DataFile> suspectFiles, boolean hasNewerPage)
-      throws IOException {
+  private void verifySpans(Catalog catalog, List<DataFile> suspectFiles) throws IOException {
     var verifier = new SpanVerifier(inventory);
     List<Catalog.FileState> states =
         catalog.files().stream()
@@ -208,10 +251,8 @@ public final class StoreRecovery {
     for (DataFile file : suspectFiles) {
       verifier.addSuspectInterval(file.name.firstLogNumber(), file.name.lastLogNumber());
     }
-    if (hasNewerPage) {
-      LOGGER.warn(
-          "Store {} has a catalog page that is newer than its root; verifying all spans",
-          directory.path());
+    if (copyDetector.isCopy()) {
+      // Its file entries can be of several checkpoints, so they do not show which files are absent.
       verifier.addSuspectInterval(0, Long.MAX_VALUE);
     }
     verifier.markIncompleteReplicas();
@@ -220,11 +261,8 @@ public final class StoreRecovery {
   private void replayLog(List<DataFile> files) throws IOException {
     var replay = new LogReplay(inventory, context.metrics());
     try (AlignedBuffer buffer = context.createBuffer()) {
-      for (DataFile file : files) {
-        IndexFiles.Contents contents = inventory.files.indexes.readContents(file, buffer);
-        file.sizeBytes = contents.sizeBytes();
-        file.indexBuilder = new IndexBuilder(context.environment().allocator());
-        contents.frames().forEach(frame -> replay.addFrame(file, frame));
+      for (int index = 0; index < files.size(); index++) {
+        replayFirstFile(files.subList(index, files.size()), replay, buffer);
       }
       replay.finishReplay();
       for (DataFile file : files) {
@@ -234,6 +272,43 @@ public final class StoreRecovery {
       }
     } finally {
       files.forEach(DataFile::releaseIndexBuilder);
+    }
+  }
+
+  private void replayFirstFile(List<DataFile> files, LogReplay replay, AlignedBuffer buffer)
+      throws IOException {
+    DataFile file = files.getFirst();
+    IndexFiles.Contents contents = inventory.files.indexes.readContents(file, buffer);
+    file.sizeBytes = contents.sizeBytes();
+    file.indexBuilder = new IndexBuilder(context.environment().allocator());
+    int position = 0;
+    for (Frame frame : contents.frames()) {
+      if (copyDetector.isCopy() && !replay.canContinueWith(frame.header())) {
+        truncateLog(files, position);
+        return;
+      }
+      replay.addFrame(file, frame);
+      position = frame.endPosition();
+    }
+  }
+
+  /**
+   * Ends the log at {@code position} of the first of {@code files}. A copy lacks the frames that
+   * were written to a file after it was read; without the later ones, it equals an earlier copy.
+   */
+  private void truncateLog(List<DataFile> files, int position) throws IOException {
+    LOGGER.warn(
+        "Store {} lacks frames at position={} of log fileNumber={}; discarding the later ones",
+        directory.path(),
+        position,
+        files.getFirst().name.number());
+    for (int index = files.size() - 1; index >= 0; index--) {
+      DataFile file = files.get(index);
+      file.sizeBytes = index == 0 ? position : 0;
+      try (DiskFile diskFile = directory.openDataFile(file.name)) {
+        diskFile.truncate(file.sizeBytes);
+        diskFile.sync();
+      }
     }
   }
 

@@ -146,7 +146,10 @@ public final class DiskSpace {
   private void reclaimFile(DataFile file) {
     file.releaseIndexBuilder();
     context.metrics().reclaimedFiles.increment();
-    if (!isLow() && file.name.isLog() && file.sizeBytes >= context.limits().fileBytes()) {
+    if (!isLow()
+        && file.name.isLog()
+        && file.name.number() >= files.firstRecyclableNumber
+        && file.sizeBytes >= context.limits().fileBytes()) {
       worker.submitTask(
           () -> convertToSpareFile(file),
           () -> files.spareNumbers.add(file.name.number()),
