@@ -38,6 +38,7 @@ final class Election {
   private int preVotesSinceLeader;
   private int electionsSinceLeader;
   private boolean voteResponseDue;
+  private LogPosition votedPosition = LogPositions.ZERO;
   private boolean refusedPreVote;
 
   Election(LocalMember local, RandomGenerator random) {
@@ -119,25 +120,28 @@ final class Election {
 
   /** Handles a pre-vote request of any term. A refusal may start a campaign. */
   void handlePreVoteRequest(MemberId candidate, RaftMessage request, boolean hasLiveLeader) {
+    LogPosition position = request.getVoteRequest().getLastPosition();
     boolean granted =
         !hasLiveLeader
             && request.getTerm() >= local.getTerm()
-            && decidePreVote(candidate, request.getVoteRequest().getLastPosition());
-    sendVoteResponse(createVote(candidate, request.getIncarnation()), true, granted);
+            && decidePreVote(candidate, position);
+    sendVoteResponse(createVote(candidate, request.getIncarnation()), true, granted, position);
   }
 
   /** Handles a vote request whose term is at most the local term. */
   void handleVoteRequest(MemberId candidate, RaftMessage request) {
     Vote vote = createVote(candidate, request.getIncarnation());
     HardState hardState = local.storage.getHardState();
+    LogPosition position = request.getVoteRequest().getLastPosition();
     if (request.getTerm() == hardState.getTerm()
         && (!hardState.hasVote() || hardState.getVote().equals(vote))
-        && isUpToDate(request.getVoteRequest().getLastPosition())) {
+        && isUpToDate(position)) {
       local.storage.setVote(vote);
       voteResponseDue = true;
+      votedPosition = position;
       stopCampaign();
     } else {
-      sendVoteResponse(vote, false, false);
+      sendVoteResponse(vote, false, false, position);
     }
   }
 
@@ -160,7 +164,7 @@ final class Election {
     }
     if (voteResponseDue && !local.storage.isVotePending()) {
       voteResponseDue = false;
-      sendVoteResponse(local.storage.getHardState().getVote(), false, true);
+      sendVoteResponse(local.storage.getHardState().getVote(), false, true, votedPosition);
     }
     if (phase != Phase.VOTE || !local.getQuorum().isReached(this::findGrant)) {
       return false;
@@ -175,7 +179,7 @@ final class Election {
 
   private @Nullable RecoveryState findGrant(MemberId voter) {
     if (voter.equals(local.id)) {
-      return local.storage.isVotePending() ? null : local.getRecoveryState();
+      return local.storage.isVotePending() ? null : local.getVoteState(local.log.getLastPosition());
     }
     return grantsByVoter.get(voter);
   }
@@ -262,12 +266,14 @@ final class Election {
                     .setLastPosition(local.log.getLastPosition())));
   }
 
-  private void sendVoteResponse(Vote requestedVote, boolean preVote, boolean granted) {
+  private void sendVoteResponse(
+      Vote requestedVote, boolean preVote, boolean granted, LogPosition candidatePosition) {
     local.sendMessage(
         requestedVote.getCandidate(),
         RaftMessage.newBuilder()
             .setRequesterIncarnation(requestedVote.getIncarnation())
-            .setVoteResponse(VoteResponse.newBuilder().setPreVote(preVote).setGranted(granted)));
+            .setVoteResponse(VoteResponse.newBuilder().setPreVote(preVote).setGranted(granted)),
+        local.getVoteState(candidatePosition));
   }
 
   private static Vote createVote(MemberId candidate, long incarnation) {

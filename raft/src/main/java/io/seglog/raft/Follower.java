@@ -171,6 +171,7 @@ final class Follower {
         leaderId,
         RaftMessage.newBuilder()
             .setRequesterIncarnation(leaderIncarnation)
-            .setAppendResponse(response.setReadRound(readRound)));
+            .setAppendResponse(response.setReadRound(readRound)),
+        local.getAcknowledgementState());
   }
 }

@@ -1,6 +1,7 @@
 package io.seglog.raft;
 
 import io.seglog.protocol.message.raft.Configuration;
+import io.seglog.protocol.message.raft.HardState;
 import io.seglog.protocol.message.raft.LogPosition;
 import io.seglog.protocol.message.raft.MemberId;
 import io.seglog.protocol.message.raft.RaftEntry;
@@ -69,6 +70,25 @@ final class LocalMember {
       return RecoveryState.INCOMPLETE;
     }
     return rejoined ? RecoveryState.RECOVERED : RecoveryState.RECOVERING;
+  }
+
+  /**
+   * Returns the state in which a vote for a log that ends at {@code candidatePosition} counts. A
+   * member that lost only entries counts as restarted if its intact log would allow the same vote.
+   */
+  RecoveryState getVoteState(LogPosition candidatePosition) {
+    HardState hardState = storage.getHardState();
+    return hardState.hasDamagedLogEnd()
+            && !LogPositions.isBefore(candidatePosition, hardState.getDamagedLogEnd())
+        ? RecoveryState.RECOVERING
+        : getRecoveryState();
+  }
+
+  /** A response to a leader depends on the term and the reported entries, but on no lost entry. */
+  RecoveryState getAcknowledgementState() {
+    return storage.getHardState().hasDamagedLogEnd()
+        ? RecoveryState.RECOVERING
+        : getRecoveryState();
   }
 
   void skipRecovery() {
@@ -154,12 +174,16 @@ final class LocalMember {
   }
 
   void sendMessage(MemberId receiver, RaftMessage.Builder message) {
+    sendMessage(receiver, message, getRecoveryState());
+  }
+
+  void sendMessage(MemberId receiver, RaftMessage.Builder message, RecoveryState state) {
     driver.sendMessage(
         receiver,
         message
             .setTerm(getTerm())
             .setIncarnation(incarnation)
-            .setRecoveryState(getRecoveryState())
+            .setRecoveryState(state)
             .setLowPriority(lowPriority)
             .setMaxCommandVersion(options.maxCommandVersion())
             .build());

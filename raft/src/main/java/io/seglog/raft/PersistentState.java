@@ -85,7 +85,7 @@ final class PersistentState {
   }
 
   void markComplete() {
-    setHardState(hardState.toBuilder().setComplete(true).build());
+    setHardState(hardState.toBuilder().setComplete(true).clearDamagedLogEnd().build());
   }
 
   /** Discards the entries after {@code index}. The caller must append another entry at once. */

@@ -264,7 +264,8 @@ public final class RaftNode {
   public @Nullable StoredState createTombstone(LogPosition removalPosition) {
     return LogPositions.isBefore(removalPosition, log.getLastPosition())
         ? null
-        : StoredState.createTombstone(local.storage.getHardState(), removalPosition);
+        : StoredState.createTombstone(
+            local.storage.getHardState().toBuilder().clearDamagedLogEnd().build(), removalPosition);
   }
 
   /** A superseded incarnation does not know that its disk is old until it has caught up. */

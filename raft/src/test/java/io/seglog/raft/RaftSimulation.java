@@ -40,6 +40,7 @@ final class RaftSimulation {
   private final double damageProbability;
   private final boolean unreliableMembersBridgePartitions;
   private int commandCount;
+  private boolean damagesAnyMember;
 
   RaftSimulation(long seed) {
     String voters = seed % 2 == 0 ? "ABC" : "ABCDE";
@@ -64,6 +65,21 @@ final class RaftSimulation {
 
   /** Checks safety during the faults and progress after them, and returns the paths reached. */
   Map<RaftEvent, Long> runSimulation() {
+    runRounds();
+    group.assertConvergence(
+        runningMembers.stream()
+            .map(member -> String.valueOf(member.name))
+            .collect(Collectors.joining()));
+    return group.eventCounts;
+  }
+
+  /** Checks only safety. No disk is rolled back, but all can lose entries, even their last copy. */
+  void runWithDamageOnAnyMember() {
+    damagesAnyMember = true;
+    runRounds();
+  }
+
+  private void runRounds() {
     for (int round = 0; round < ROUND_COUNT; round++) {
       if (drawEvent(faultProbability)) {
         injectFault();
@@ -78,11 +94,6 @@ final class RaftSimulation {
       deliverMessages();
       pendingReads.removeIf(RaftSimulation::checkRead);
     }
-    group.assertConvergence(
-        runningMembers.stream()
-            .map(member -> String.valueOf(member.name))
-            .collect(Collectors.joining()));
-    return group.eventCounts;
   }
 
   private void runMember(TestMember member) {
@@ -177,7 +188,24 @@ final class RaftSimulation {
       case 0, 1, 2 -> switchPartitionSide(member);
       case 3, 4, 5, 6, 7 -> member.forceElection();
       case 8 -> member.deleteLogIfRemoved(selectRandom(runningMembers));
-      default -> injectDiskFault(selectRandom(List.copyOf(oldDisksByUnreliableMember.keySet())));
+      default -> {
+        if (damagesAnyMember) {
+          damageEntries(member);
+        } else {
+          injectDiskFault(selectRandom(List.copyOf(oldDisksByUnreliableMember.keySet())));
+        }
+      }
+    }
+  }
+
+  private void damageEntries(TestMember intactMember) {
+    for (TestMember member : runningMembers) {
+      if (!member.equals(intactMember) && drawEvent(0.4)) {
+        member.restartOn(
+            drawEvent(0.2)
+                ? member.disk.withSnapshot(RaftSnapshot.EMPTY)
+                : member.disk.withSkippedRecord(random.nextInt(member.disk.records().size())));
+      }
     }
   }
 

@@ -1,6 +1,7 @@
 package io.seglog.raft;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 
 import java.util.Map;
 import java.util.TreeMap;
@@ -22,6 +23,16 @@ class RaftSimulationTest {
 
     System.out.println(eventCounts);
     assertThat(eventCounts).containsOnlyKeys(RaftEvent.values());
+  }
+
+  @Test
+  void staysSafeWhenAnyMembersLoseEntries() {
+    LongStream.range(0, Long.getLong("raft.seeds", 300))
+        .parallel()
+        .forEach(seed ->
+            assertThatCode(new RaftSimulation(seed)::runWithDamageOnAnyMember)
+                .as("seed=%d", seed)
+                .doesNotThrowAnyException());
   }
 
   @Test

@@ -25,6 +25,14 @@ record TestDisk(List<RaftRecord> records, RaftSnapshot snapshot) {
     return fromState(replay.finishReplay(snapshot));
   }
 
+  /** Like {@link #withDamagedRecord}, if that record's summary and the later records are intact. */
+  TestDisk withSkippedRecord(int recordIndex) {
+    RecordReplay replay = replayRecords(recordIndex);
+    replay.skipRecord(RecordReplay.summarizeRecord(records.get(recordIndex)));
+    records.subList(recordIndex + 1, records.size()).forEach(replay::applyRecord);
+    return fromState(replay.finishReplay(snapshot));
+  }
+
   StoredState readState() {
     return replayRecords(records.size()).finishReplay(snapshot);
   }

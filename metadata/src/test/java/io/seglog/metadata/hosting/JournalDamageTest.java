@@ -10,7 +10,6 @@ import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** After a restart, block {@code N} of each journal holds all records of shard {@code N}. */
 class JournalDamageTest {
@@ -53,7 +52,6 @@ class JournalDamageTest {
   }
 
   @Test
-  @ExpectedToFail("the third voter cannot prove that its log has every committed entry")
   void recoversShardWhoseRecordsAreDamagedOnTwoOfThreeVoters() {
     damageBlocksAndRestart(List.of(0, 0, 2));
 

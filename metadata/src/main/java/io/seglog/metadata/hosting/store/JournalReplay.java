@@ -5,15 +5,17 @@ import com.google.protobuf.InvalidProtocolBufferException;
 import io.seglog.protocol.MalformedDataException;
 import io.seglog.protocol.message.raft.JournalBatch;
 import io.seglog.protocol.message.raft.JournalRecord;
+import io.seglog.protocol.message.raft.RaftRecord;
 import io.seglog.raft.RecordReplay;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.function.BiConsumer;
 
 /**
  * Replays a journal. A shard that may have had a record in a damaged block keeps only its earlier
- * records, and is marked as incomplete.
+ * entries, and is marked as incomplete. The next block's summaries preserve its hard state.
  */
 final class JournalReplay {
   private final Map<Integer, RecordReplay> replays;
@@ -51,7 +53,7 @@ final class JournalReplay {
           if (batch.getSequence() != lastSequence + 2) {
             return false;
           }
-          incompleteShardIds.addAll(batch.getPreviousShardIdsList());
+          skipPreviousBatch(batch);
           followsDamage = false;
         }
         applyBatch(batch);
@@ -61,13 +63,25 @@ final class JournalReplay {
     return !followsDamage;
   }
 
+  private void skipPreviousBatch(JournalBatch batch) {
+    if (batch.getPreviousSummariesCount() == 0) {
+      incompleteShardIds.addAll(batch.getPreviousShardIdsList());
+    }
+    replayRecords(batch.getPreviousSummariesList(), RecordReplay::skipRecord);
+  }
+
   private void applyBatch(JournalBatch batch) {
     lastSequence = batch.getSequence();
-    for (JournalRecord record : batch.getRecordsList()) {
+    replayRecords(batch.getRecordsList(), RecordReplay::applyRecord);
+  }
+
+  private void replayRecords(
+      List<JournalRecord> records, BiConsumer<RecordReplay, RaftRecord> action) {
+    for (JournalRecord record : records) {
       if (!incompleteShardIds.contains(record.getShardId())) {
-        replays
-            .computeIfAbsent(record.getShardId(), _ -> new RecordReplay())
-            .applyRecord(record.getChange());
+        action.accept(
+            replays.computeIfAbsent(record.getShardId(), _ -> new RecordReplay()),
+            record.getChange());
       }
     }
   }

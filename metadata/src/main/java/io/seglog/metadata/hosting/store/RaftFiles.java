@@ -35,7 +35,7 @@ final class RaftFiles {
   private final Consumer<String> damageListener;
   private @Nullable BlockFile journal;
   private long lastSequence;
-  private List<Integer> lastShardIds = List.of();
+  private List<JournalRecord> lastSummaries = List.of();
 
   /** {@code damageListener} gets the path of each damaged file during {@link #readStates}. */
   RaftFiles(Disk disk, RandomGenerator saltSource, Consumer<String> damageListener) {
@@ -78,7 +78,7 @@ final class RaftFiles {
   void replaceJournal(SortedMap<Integer, RaftRecord> checkpointsByShard) throws IOException {
     List<ByteString> blocks = new ArrayList<>();
     lastSequence = 0;
-    lastShardIds = List.of();
+    lastSummaries = List.of();
     checkpointsByShard.forEach((shardId, checkpoint) ->
         blocks.add(encodeNextBlock(addRecord(JournalBatch.newBuilder(), shardId, checkpoint))));
     if (journal != null) {
@@ -112,10 +112,17 @@ final class RaftFiles {
 
   /** Returns the next block of the journal, which also says what the previous one held. */
   private ByteString encodeNextBlock(JournalBatch.Builder batch) {
-    batch.setSequence(++lastSequence).addAllPreviousShardIds(lastShardIds);
-    lastShardIds =
-        batch.getRecordsList().stream().map(JournalRecord::getShardId).distinct().toList();
+    batch.setSequence(++lastSequence).addAllPreviousSummaries(lastSummaries);
+    lastSummaries.stream()
+        .map(JournalRecord::getShardId)
+        .distinct()
+        .forEach(batch::addPreviousShardIds);
+    lastSummaries = batch.getRecordsList().stream().map(RaftFiles::summarizeRecord).toList();
     return batch.build().toByteString();
+  }
+
+  private static JournalRecord summarizeRecord(JournalRecord record) {
+    return record.toBuilder().setChange(RecordReplay.summarizeRecord(record.getChange())).build();
   }
 
   private List<BlockFormat.Contents> readJournal() throws IOException {

@@ -1,0 +1,69 @@
+package io.seglog.raft;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
+
+/** A and B lose entries at once, but know their terms, their votes and where their logs ended. */
+class DamagedLogTest {
+  private final TestGroup group = new TestGroup("ABC", TestGroup.SMALL_LOG_OPTIONS, 1);
+
+  @Test
+  void recoversFromIntactVoterAfterAnotherRestart() {
+    group.commitCommands('A', "ABC", 3);
+
+    damageFirstRecords();
+    group.listMembers("ABC").forEach(TestMember::restartNode);
+
+    group.assertConvergence("ABC");
+  }
+
+  @Test
+  void recoversDamagedSnapshotsFromIntactVoter() {
+    group.commitCommands('A', "ABC", 200);
+
+    for (TestMember member : group.listMembers("AB")) {
+      assertThat(member.disk.snapshot().getLastIndex()).isPositive();
+      member.restartOn(member.disk.withSnapshot(RaftSnapshot.EMPTY));
+    }
+
+    group.assertConvergence("ABC");
+  }
+
+  @Test
+  void electsNoLeaderIfEveryCopyOfCommittedEntryIsDamaged() {
+    group.commitCommands('A', "AB", 1);
+
+    for (TestMember member : group.listMembers("AB")) {
+      member.restartOn(member.disk.withSkippedRecord(member.disk.records().size() - 1));
+    }
+    group.assertNoLeaderIsElected("ABC");
+
+    damageFirstRecords();
+    group.assertNoLeaderIsElected("ABC");
+  }
+
+  @Test
+  void electsNoLeaderAfterFurtherDamageWithoutSummary() {
+    damageFirstRecords();
+
+    group.listMembers("AB").forEach(member -> member.restartOn(member.disk.withDamagedRecord(1)));
+
+    group.assertNoLeaderIsElected("ABC");
+  }
+
+  @Test
+  @ExpectedToFail("a replay discards the intact entries after a damaged record")
+  void recoversIfIntactVoterLacksOnlyUndamagedEntries() {
+    group.commitCommands('A', "AB", 1);
+
+    damageFirstRecords();
+
+    group.assertConvergence("ABC");
+  }
+
+  private void damageFirstRecords() {
+    group.listMembers("AB").forEach(member -> member.restartOn(member.disk.withSkippedRecord(0)));
+  }
+}
