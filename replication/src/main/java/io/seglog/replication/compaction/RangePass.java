@@ -98,7 +98,9 @@ final class RangePass {
    * for that. Retention would overtake a pass that built a new index again.
    */
   boolean tryResumePass(TopicConfig newConfig, CompactionPass newPass, List<SegmentInfo> inputs) {
-    if (inputs.getFirst().getBaseOffset() >= selector.getEndOffset()
+    if (inputs.stream()
+            .noneMatch(input ->
+                input.getBaseOffset() < Math.min(input.getEndOffset(), selector.getEndOffset()))
         || !selector.tryAdoptPass(newPass)) {
       return false;
     }

@@ -218,7 +218,7 @@ final class LeaderStream {
   private static void applyStartOffset(@Nullable FollowerReplica replica, ByteBuf payload) {
     long startOffset = readOffset(payload);
     if (replica != null) {
-      replica.startOffset = startOffset;
+      replica.startOffset = Math.max(replica.startOffset, startOffset);
     }
   }
 
