@@ -12,7 +12,10 @@ ended the same way, so `DiskProbe` does not take it for a lasting failure either
 
 **Fix:** The storage format's page was out of date. A file system that reports `ENOSPC` only at an fsync still stops the store, because a repeated fsync can succeed without writing.
 
-**Failed attempts:** None.
+A frame of a pack file is no longer repeated (`FAIL_IF_FULL`). The blocked pass kept its partial file, whose space the log needed, while the simulated disk aborted the pass.
+This was found by reading, and not run on a full file system.
+
+**Failed attempts:** None. A retry inside the store would pass `ForeignDiskUseTest`, but contradicts `DiskFaultTest.keepsDurableBatchesWhenAnotherProgramFillsDisk`.
 
 **Cost:** None.
 

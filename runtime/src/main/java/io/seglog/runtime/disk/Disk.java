@@ -20,7 +20,9 @@ public interface Disk {
     /** Bypasses the page cache where the file system supports it ({@code O_DIRECT}). */
     DIRECT,
     /** Makes each write durable before it returns ({@code O_DSYNC}). */
-    SYNC_WRITES
+    SYNC_WRITES,
+    /** Makes a write fail if the disk is full, instead of waiting for space. */
+    FAIL_IF_FULL
   }
 
   /**

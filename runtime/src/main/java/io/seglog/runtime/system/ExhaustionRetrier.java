@@ -17,6 +17,8 @@ import org.slf4j.LoggerFactory;
  * failure Linux marks the pages as clean, so the next call succeeds without writing them.
  */
 record ExhaustionRetrier(BooleanSupplier isDiskOpen) {
+  static final ExhaustionRetrier DISABLED = new ExhaustionRetrier(() -> false);
+
   private static final Logger LOG = LoggerFactory.getLogger(ExhaustionRetrier.class);
   private static final long RETRY_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
 

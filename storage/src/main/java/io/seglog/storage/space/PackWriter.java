@@ -155,7 +155,9 @@ final class PackWriter {
                 packFile.name.number(),
                 FileType.PARTIAL_PACK,
                 OpenOption.CREATE,
-                OpenOption.DIRECT)) {
+                OpenOption.DIRECT,
+                // Aborting the pass frees this file's space for the log.
+                OpenOption.FAIL_IF_FULL)) {
       if (!unwrittenExtents.isEmpty()) {
         PendingFrame frame = collectFrame(Objects.requireNonNull(batchSource));
         frame.writeFrame(file, packFile, packFile.sizeBytes, transferBuffer);
