@@ -1,6 +1,6 @@
 # A file that was recycled during a backup has frames of a future log file
 
-**Status:** fixed for spare files, open for log files.
+**Status:** fixed.
 
 **Found by:** a model's review of the counters that a restore resets. Shown on the simulated disk only.
 
@@ -11,6 +11,8 @@ as the original store did, the stale frames are valid.
 
 **Fix:** The spare files that a start finds are deleted in the background. The first log files after a start therefore allocate new blocks.
 
-**Open:** A recovered log file is still recycled. Deleting it instead made `TornCopyTest` hang, whose setup waits for the recycling of such a file. That setup must change first.
+The log files of a [detected copy](backup-copy-is-trusted.md), and those from before the upgrade, are deleted instead of recycled. The marker file's name keeps the limit across restarts.
 
-**Test:** The two `replaysNoFrame` tests of `CatalogCopyTest`; the one for log files is an expected failure.
+**Failed attempt:** Recycling no recovered log file made `TornCopyTest` hang, whose setup waits for that. It would also cost block allocations after every restart.
+
+**Test:** The two `replaysNoFrame` tests of `CatalogCopyTest`.

@@ -1,6 +1,6 @@
 # One damaged journal block made all of a broker's shard replicas incomplete
 
-**Status:** fixed for the shards that have no record in the block; open for a shard whose own records are damaged on half of its voters
+**Status:** fixed, unless no intact log is as up to date as the damaged ones were
 
 **Found by:** the project's journal (raft.md).
 
@@ -10,14 +10,20 @@
 
 **Fix:** Each block names its sequence and the shards of its predecessor. `JournalReplay` continues after one damaged block, and marks only those shards.
 
-**Failed attempts:** None. For the open part, the intact voter cannot prove that it has every committed entry, so electing it could lose one. Only a second copy of the
-journal and the snapshots would help, at twice their writes. That was not built.
+Each block also repeats the hard state and last position of its predecessor's records. A voter with a damaged block or snapshot thus keeps its term and vote, and stores where its log ended.
+Its vote counts as `RECOVERING` for a candidate that is at least that up to date, because its intact log would have given the same vote. Its responses to a leader always count:
+they depend on no lost entry, and check-quorum would otherwise interrupt each long snapshot transfer.
 
-**Why no election is safe:** Voters A and B have lost the block, and C is intact. In one history, A and B committed an entry that never reached C; in another, that entry never existed.
-The readable bytes of all three disks are equal in both, so a rule that elects C in the second also does in the first, and loses an acknowledged change. The other damaged
-copy cannot supply the bytes in general, because a bad sector returns none.
+**Failed attempts:** None. An earlier argument that no election is safe assumed that the disks keep no evidence of a lost entry; the summaries are that evidence.
+Rejected on paper: raising the vote floor to the log's end. A damaged former leader with an uncommitted entry would refuse every candidate, and block the fallback quorum.
 
-**Cost:** A few bytes per block. Earlier releases ignore both fields, so the version is unchanged.
+**Open:** With damage on half of its voters, a shard still stays down in these cases.
 
-**Test:** `JournalDamageTest.recoversWhenEachBrokerHasDamagedBlockOfAnotherShard` fails without the fix. `recoversShardWhoseRecordsAreDamagedOnTwoOfThreeVoters` is
-expected to fail.
+- Every copy of an entry is damaged. No election is safe then.
+- The intact voter lags, and the entries that it lacks follow the damaged blocks. The replay discards those. Using them needs a transfer of entries between voters without a leader, which was not built.
+- The damage includes the journal's header, its last block or consecutive blocks, or 0.2 wrote the journal. No summary exists then.
+
+**Cost:** About 20 bytes per record, and up to 60 with a hard state. Earlier releases ignore the new fields, so the version is unchanged.
+
+**Test:** The two `recovers` tests of `JournalDamageTest` fail without the fix. `DamagedLogTest` has the rules, and an expected failure for the second open case.
+`RaftSimulationTest.staysSafeWhenAnyMembersLoseEntries` passed 10,000 seeds. Three real brokers, two of them with an overwritten block of the only shard, became ready and served all records.

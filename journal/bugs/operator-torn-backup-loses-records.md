@@ -1,6 +1,6 @@
 # Restores from slow backups of running brokers lost acknowledged records
 
-**Status:** fixed, except for two narrower cases below
+**Status:** fixed
 
 **Found by:** the model-run operator check.
 
@@ -30,11 +30,7 @@ with an invalid one; a truncated file used to count as absent. Without a checksu
 - Recycling an indexed log file costs one directory sync and one synced write of 4 KiB, on the maintenance worker. A pack file keeps up to 4 KiB more garbage.
 - A file's catalog entry has 4 more bytes, which 0.2 ignores. The version is unchanged.
 
-**Open:** Only a read or the scrub finds these. `TornCopyTest` has an expected failure for each.
-
-- Holes that were punched during the backup for a replica that the copied catalog and log still have. It matters only if the segment is still or again assigned to that
-  broker. Changing the tail before each punch would find them, but an idle store writes no checkpoint, so each start would read all files that were punched since the last one.
-- In a backup of a broker of 0.2, frames of another log file before an intact last chunk. Only reading all log files would find them.
+**Later:** The tail shows neither punched holes nor a file that 0.2 recycled. [A start now detects a copy](backup-copy-is-trusted.md), and reads all of it.
 
 **Test:** 11 cases of `TornCopyTest` fail without the fix. `IncompleteCopyTest` now also requires exact marks for a truncated file. The original reproduction read
 600,000 of 600,000 records in 2 of 2 runs, one with padded files and one with files that changed during the copy, and recovery found all damage before each broker was ready.
