@@ -1,17 +1,20 @@
 package io.seglog.storage.recovery;
 
 import io.seglog.runtime.disk.Disk;
+import io.seglog.runtime.disk.DiskFile;
 import io.seglog.storage.format.StoreDirectory;
 import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.SplittableRandom;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
 /**
  * Detects that a store's directory is a copy, whose files can be from different times. The name of
- * an empty marker file contains that file's own {@linkplain Disk.FileOrigin fingerprint}, which no
- * copy preserves. Calls block.
+ * a marker file contains that file's own {@linkplain Disk.FileOrigin fingerprint}, which no copy
+ * preserves. Calls block.
  */
 final class CopyDetector {
   private static final String MARKER_PREFIX = "origin-";
@@ -95,8 +98,15 @@ final class CopyDetector {
     return MARKER_PREFIX + fileNumber + "-" + Long.toHexString(fingerprint);
   }
 
+  /** Only the name has a meaning, but a probe of the device expects data in each file. */
   private void createFile(String name) throws IOException {
-    directory.disk().openFile(getPath(name), Disk.OpenOption.CREATE).close();
+    var block = new byte[Disk.BLOCK_SIZE_BYTES];
+    // Incompressible, so that no file system stores it with the cached metadata.
+    new SplittableRandom(0).nextBytes(block);
+    try (DiskFile file = directory.disk().openFile(getPath(name), Disk.OpenOption.CREATE)) {
+      file.write(ByteBuffer.wrap(block), 0);
+      file.sync();
+    }
   }
 
   private String getPath(String name) {
