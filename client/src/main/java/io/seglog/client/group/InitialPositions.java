@@ -65,12 +65,11 @@ final class InitialPositions {
                 : previous);
   }
 
-  /** Automatic commits store every start offset, so a range without one is newer than they are. */
+  /** Every start at {@code LATEST} is committed, so a range without an offset was added later. */
   private CompletableFuture<TopicInfo> fetchInitialTopic(String topic) {
     return groupAdmin
         .fetchOffsets(config.group(), topic)
-        .thenCompose(offsets ->
-            config.autoCommit() && !offsets.isEmpty() ? NO_TOPIC : admin.lookupTopic(topic))
+        .thenCompose(offsets -> offsets.isEmpty() ? admin.lookupTopic(topic) : NO_TOPIC)
         .exceptionallyCompose(cause ->
             cause.getCause() instanceof SeglogException e && e.getCode() == ErrorCode.UNKNOWN_TOPIC
                 ? NO_TOPIC

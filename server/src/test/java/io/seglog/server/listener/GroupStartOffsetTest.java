@@ -3,14 +3,18 @@ package io.seglog.server.listener;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.seglog.client.common.TopicRange;
 import io.seglog.client.consumer.AssignmentException;
 import io.seglog.client.consumer.ConsumerRecord;
 import io.seglog.client.consumer.StartPosition;
 import io.seglog.client.group.GroupConsumer;
 import io.seglog.client.group.GroupConsumerConfig;
+import io.seglog.client.producer.Producer;
+import io.seglog.client.producer.ProducerRecord;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -34,9 +38,7 @@ class GroupStartOffsetTest extends ClientFixture {
     appendRecords(10);
     try (GroupConsumer consumer =
         client.createGroupConsumer(createConfig(StartPosition.ofOffset(10)))) {
-      while (client.getGroupAdmin().fetchOffsets(topic, topic).join().isEmpty()) {
-        assertThat(consumer.poll(Duration.ofMillis(100))).isEmpty();
-      }
+      awaitStartCommit(consumer);
     }
 
     assertThat(client.getGroupAdmin().fetchOffsets(topic, topic).join())
@@ -63,6 +65,31 @@ class GroupStartOffsetTest extends ClientFixture {
 
     try (GroupConsumer consumer = client.createGroupConsumer(config)) {
       assertThat(consumer.poll(POLL_TIMEOUT).getFirst().offset()).isEqualTo(unprocessedOffset);
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void readsRangeAddedWhileLatestMemberWasStopped(boolean autoCommit) {
+    GroupConsumerConfig config = createConfig(StartPosition.LATEST).withAutoCommit(autoCommit);
+    try (GroupConsumer consumer = client.createGroupConsumer(config)) {
+      awaitStartCommit(consumer);
+    }
+    client.getAdmin().alterTopic(topic, 2, Map.of(), Set.of()).join();
+    try (Producer producer = client.createProducer()) {
+      producer.send(ProducerRecord.of(topic, new byte[1]).withRangeIndex(1)).join();
+    }
+
+    try (GroupConsumer consumer = client.createGroupConsumer(config)) {
+      assertThat(consumer.poll(POLL_TIMEOUT))
+          .map(ConsumerRecord::range)
+          .containsExactly(new TopicRange(topic, 1));
+    }
+  }
+
+  private void awaitStartCommit(GroupConsumer consumer) {
+    while (client.getGroupAdmin().fetchOffsets(topic, topic).join().isEmpty()) {
+      assertThat(consumer.poll(Duration.ofMillis(100))).isEmpty();
     }
   }
 
