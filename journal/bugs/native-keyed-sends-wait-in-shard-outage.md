@@ -13,7 +13,6 @@
 
 **Failed attempts:** None.
 
-**Cost:** The first burst after an outage does not wait either, so it uses the last known range count, even of ranges that were added later.
-That is open, and `usesRangesAddedAfterOutageWhileIdle` is expected to fail. Expiring the entry would bring back some waits in a long outage.
+**Cost:** The first burst after an outage did not wait either, and used the last known range count, until [a later fix](native-failed-lookup-keeps-range-count.md).
 
 **Test:** `IdleProducerOutageTest.delaysRecordsAtMostOncePerOutage` and `delaysOnlyFirstTopicOfUnavailableShard`.

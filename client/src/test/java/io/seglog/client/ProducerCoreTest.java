@@ -2,6 +2,7 @@ package io.seglog.client;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.protobuf.ByteString;
 import io.seglog.client.producer.ProducerConfig;
 import io.seglog.client.producer.ProducerCore;
 import io.seglog.client.producer.ProducerRecord;
@@ -26,6 +27,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class ProducerCoreTest {
   private static final Duration TIMEOUT = Duration.ofMinutes(5);
@@ -97,6 +99,61 @@ class ProducerCoreTest {
     cluster.simulator.runFor(Duration.ofSeconds(4));
 
     assertThat(cluster.readTimestamps()).containsExactly(0L, 1L, 2L);
+  }
+
+  @Test
+  void repeatsFailedLookupAtLimitedRateUntilClosed() throws IOException {
+    startProducer(1, ProducerConfig.DEFAULT);
+    sendAndAwait();
+    cluster.shardAvailable = false;
+    cluster.simulator.runFor(Duration.ofSeconds(61));
+    for (int i = 0; i < 500; i++) {
+      sendAndAwait();
+      cluster.simulator.runFor(Duration.ofMillis(100));
+    }
+    assertThat(cluster.operations.size()).isBetween(30, 200);
+
+    producer.close();
+    cluster.simulator.runFor(Duration.ofSeconds(3));
+    cluster.operations.clear();
+    cluster.simulator.runFor(Duration.ofMinutes(1));
+    assertThat(cluster.operations).isEmpty();
+  }
+
+  @Test
+  void unknownRangeDoesNotBlockOthersWhileShardIsUnavailable() throws IOException {
+    startProducer(1, ProducerConfig.DEFAULT);
+    sendAndAwait();
+    cluster.shardAvailable = false;
+    var keyedRecord = ProducerRecord.of(ScriptedCluster.TOPIC, new byte[1], new byte[1]);
+    long unknownRangeId = sendRecord(keyedRecord.withRangeIndex(1));
+    sendRecord(keyedRecord);
+    cluster.simulator.runFor(Duration.ofMillis(100));
+    assertThat(cluster.readTimestamps()).containsExactly(0L, 2L);
+
+    cluster.shardAvailable = true;
+    awaitResults();
+    assertThat(resultsById.get(unknownRangeId).getFailure().getCode())
+        .isEqualTo(ErrorCode.UNKNOWN_RANGE);
+  }
+
+  @Test
+  void storesValidRecordsIfConnectionClosesAfterRefusalOfEarlierBatch() throws IOException {
+    sendInvalidBatchAndDisconnect(/* refusalArrives= */ true);
+
+    assertThat(cluster.readTimestamps()).containsExactly(1L, 2L);
+    assertThat(resultsById.remove(0L).getFailure().getCode()).isEqualTo(ErrorCode.INVALID_BATCH);
+    assertThat(resultsById.values()).allMatch(Result::isSuccess);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "delayed copies of the refused batch and of its successors could still be stored",
+      withExceptions = AssertionError.class)
+  void storesValidRecordsIfRefusalOfEarlierBatchIsLost() throws IOException {
+    sendInvalidBatchAndDisconnect(/* refusalArrives= */ false);
+
+    assertThat(cluster.readTimestamps()).contains(2L);
   }
 
   @Test
@@ -225,6 +282,33 @@ class ProducerCoreTest {
     producer.flush(() -> resultCountsAtFlush.add(resultsById.size()));
     cluster.simulator.runFor(Duration.ofSeconds(1));
     assertThat(resultCountsAtFlush).containsExactly(1);
+  }
+
+  /** Sends a batch of the invalid record 0 and record 1, then record 2, which gets no reply. */
+  private void sendInvalidBatchAndDisconnect(boolean refusalArrives) throws IOException {
+    startProducer(1, ProducerConfig.DEFAULT);
+    List<ScriptedCluster.Append> appends = new ArrayList<>();
+    cluster.appendScript = appends::add;
+    sendRecord(ScriptedCluster.TOPIC, 1);
+    sendRecord(ScriptedCluster.TOPIC, 1);
+    cluster.simulator.runUntil(() -> appends.size() == 1, TIMEOUT);
+    sendRecord(ScriptedCluster.TOPIC, 1);
+    cluster.simulator.runUntil(() -> appends.size() == 2, TIMEOUT);
+    RpcChannel channel = appends.getFirst().channel;
+    if (!refusalArrives) {
+      appends.clear();
+      channel.close();
+      cluster.simulator.runUntil(() -> appends.size() == 2, TIMEOUT);
+    }
+    Failure refusal =
+        Failures.create(ErrorCode.INVALID_BATCH, "the first record has no key").toBuilder()
+            .setInvalidRecordBitmap(ByteString.copyFrom(new byte[] {1}))
+            .build();
+    appends.getFirst().sendReply(Result.ofFailure(refusal));
+    channel.close();
+    appends.getLast().commitBatch();
+    cluster.appendScript = ScriptedCluster.Append::commitBatch;
+    awaitResults();
   }
 
   private void injectRandomFailure(ScriptedCluster.Append append, Random random) {

@@ -40,6 +40,11 @@ final class ExpiryMonitor {
     abstract long getFirstDeadlineNanos();
 
     abstract void expireFirst();
+
+    /** Returns whether the records wait for the next send round, and not for a broker. */
+    boolean isLingering() {
+      return false;
+    }
   }
 
   private final Environment environment;
@@ -122,7 +127,11 @@ final class ExpiryMonitor {
         queue.isEmpty()
             || (queue.checkedDeadlineNanos != null
                 && queue.checkedDeadlineNanos != queue.getFirstDeadlineNanos());
-    queue.checksWithoutProgress = progressed ? 0 : queue.checksWithoutProgress + 1;
+    if (progressed) {
+      queue.checksWithoutProgress = 0;
+    } else if (!queue.isLingering()) {
+      queue.checksWithoutProgress++;
+    }
     while (!queue.isEmpty() && queue.getFirstDeadlineNanos() - nowNanos <= 0) {
       expiryCount.increment();
       queue.expireFirst();

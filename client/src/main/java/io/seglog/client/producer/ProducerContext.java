@@ -3,7 +3,6 @@ package io.seglog.client.producer;
 import io.seglog.client.common.ClientContext;
 import io.seglog.client.common.LinkPool;
 import io.seglog.runtime.Environment;
-import java.util.Set;
 import java.util.concurrent.atomic.LongAdder;
 
 /** The collaborators that the topics and ranges of one producer share. */
@@ -14,7 +13,7 @@ record ProducerContext(
     DeliveryTracker tracker,
     SendScheduler scheduler,
     ExpiryMonitor expiryMonitor,
-    Set<Integer> unavailableShardIds,
+    UnavailableShards unavailableShards,
     LongAdder sequenceRestartCount) {
 
   Environment getEnvironment() {

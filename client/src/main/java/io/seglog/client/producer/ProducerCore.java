@@ -10,7 +10,6 @@ import io.seglog.runtime.Cancellable;
 import io.seglog.runtime.Environment;
 import java.util.ArrayDeque;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.Map;
 import java.util.Queue;
 import java.util.concurrent.TimeUnit;
@@ -62,7 +61,7 @@ public final class ProducerCore implements AutoCloseable {
             tracker,
             new SendScheduler(environment, config, tracker, recordSource),
             new ExpiryMonitor(environment, config, budget, topicsByName::size),
-            /* unavailableShardIds= */ new HashSet<>(),
+            new UnavailableShards(client),
             environment
                 .metrics()
                 .registerCounter(
@@ -98,6 +97,7 @@ public final class ProducerCore implements AutoCloseable {
     topicsByName.values().forEach(topic -> topic.failAllRecords(CLOSED_FAILURE));
     topicsByName.clear();
     visits.clear();
+    context.unavailableShards().removeAllShards();
     context.links().getLinks().forEach(AppendLink::disconnect);
   }
 

@@ -160,6 +160,11 @@ final class RangeWriter extends BatchQueue {
   }
 
   @Override
+  boolean isLingering() {
+    return ready && inFlightCount == 0 && retry == null;
+  }
+
+  @Override
   void expireFirst() {
     PendingBatch batch = removeFirstBatch();
     reportFailed(
@@ -242,6 +247,10 @@ final class RangeWriter extends BatchQueue {
       return;
     }
     lastFailure = failure;
+    if (!Failures.isRetryable(failure) && isFirstSequenceUnused()) {
+      // The first batch never uses its sequence again, and no broker stores a batch after that gap.
+      streamBatches().forEach(batch -> batch.possiblyStored = false);
+    }
     switch (failure.getCode()) {
       case UNKNOWN_TOPIC -> topic.handleDeletedTopic();
       case OUT_OF_ORDER_SEQUENCE, UNKNOWN_PRODUCER, STALE_EPOCH -> {
@@ -293,8 +302,12 @@ final class RangeWriter extends BatchQueue {
   }
 
   private boolean canSplitFirstBatch() {
-    return getFirstBatch().getRecordCount() > 1
-        && !getFirstBatch().possiblyStored
+    return getFirstBatch().getRecordCount() > 1 && isFirstSequenceUnused();
+  }
+
+  /** Returns whether no attempt of the first batch has stored it or still can. */
+  private boolean isFirstSequenceUnused() {
+    return !getFirstBatch().possiblyStored
         && streamBatches().noneMatch(PendingBatch::isAcknowledged);
   }
 

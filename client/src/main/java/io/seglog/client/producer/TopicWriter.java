@@ -50,7 +50,10 @@ final class TopicWriter extends ExpiryMonitor.RecordQueue {
 
   private int idleSweepCount;
 
-  /** The time of the first sweep after the last record, while {@code idleSweepCount > 0}. */
+  /** Whether no lookup has been answered since the last sweep. */
+  private boolean lookupDue;
+
+  /** While {@code lookupDue}, the time at which it was set, or of the last record since then. */
   private long lookupDueNanos;
 
   /** Set while records with a key wait for a lookup to replace an outdated range count. */
@@ -63,19 +66,22 @@ final class TopicWriter extends ExpiryMonitor.RecordQueue {
   }
 
   void addRecord(PendingRecord record) {
-    if (idleSweepCount > 0
-        && getNanoTime() - lookupDueNanos > MAX_LOOKUP_DELAY_NANOS
-        && !context.unavailableShardIds().contains(shardId)) {
+    boolean needsLookup = lookupDue && !context.unavailableShards().containsShard(shardId);
+    if (needsLookup && getNanoTime() - lookupDueNanos > MAX_LOOKUP_DELAY_NANOS) {
       startRangeCountTimer();
     }
-    if (unroutedRecords.isEmpty() && canRoute(record)) {
+    if (lookupDue) {
+      lookupDueNanos = getNanoTime();
+    }
+    // Without the timer, only records of unknown ranges wait, and others may overtake them.
+    if ((rangeCountTimer == null || isEmpty()) && canRoute(record)) {
       routeRecord(record);
     } else {
       unroutedRecords.add(record);
       lookUpUnroutedRecords();
     }
-    // The first record after each sweep triggers a lookup, which finds added ranges.
-    if (idleSweepCount > 0) {
+    // The first record after each sweep or outage triggers a lookup, which finds added ranges.
+    if (idleSweepCount > 0 || needsLookup) {
       idleSweepCount = 0;
       startLookup();
     }
@@ -83,7 +89,8 @@ final class TopicWriter extends ExpiryMonitor.RecordQueue {
 
   /** Returns how many consecutive calls have found the topic unused and without records. */
   int countIdleSweeps() {
-    if (idleSweepCount == 0) {
+    if (!lookupDue) {
+      lookupDue = true;
       lookupDueNanos = getNanoTime();
     }
     boolean empty = isEmpty() && ranges.stream().allMatch(RangeWriter::isEmpty);
@@ -150,7 +157,7 @@ final class TopicWriter extends ExpiryMonitor.RecordQueue {
 
   /**
    * The timeout lets appends continue, by the old range count, while the shard is unavailable. No
-   * topic of that shard then waits again until one of its lookups succeeds.
+   * topic of that shard then waits again until it answers a lookup.
    */
   private void startRangeCountTimer() {
     cancelRangeCountTimer();
@@ -169,9 +176,25 @@ final class TopicWriter extends ExpiryMonitor.RecordQueue {
 
   private void handleRangeCountTimeout() {
     rangeCountTimer = null;
-    context.unavailableShardIds().add(shardId);
-    while (!isEmpty() && canRoute(unroutedRecords.getFirst())) {
-      routeRecord(unroutedRecords.remove());
+    markShardUnavailable();
+    routeWaitingRecords();
+  }
+
+  private void routeWaitingRecords() {
+    for (int count = ranges.isEmpty() ? 0 : unroutedRecords.size(); count > 0; count--) {
+      PendingRecord record = unroutedRecords.remove();
+      if (canRoute(record)) {
+        routeRecord(record);
+      } else {
+        unroutedRecords.add(record);
+      }
+    }
+  }
+
+  private void markShardUnavailable() {
+    // An unknown topic, or one of a closed producer, has no range count to wait for.
+    if (!ranges.isEmpty()) {
+      context.unavailableShards().addShard(shardId, routes);
     }
   }
 
@@ -222,8 +245,10 @@ final class TopicWriter extends ExpiryMonitor.RecordQueue {
     lookupRunning = false;
     cancelRangeCountTimer();
     lookupFailure = result.isFailure() ? result.getFailure() : null;
-    if (lookupFailure != null && Failures.isRetryable(lookupFailure)) {
-      context.unavailableShardIds().add(shardId);
+    if (UnavailableShards.isAnswered(result)) {
+      lookupDue = false;
+    } else {
+      markShardUnavailable();
     }
     if (drainingRangeCount > 0) {
       return;
@@ -247,7 +272,7 @@ final class TopicWriter extends ExpiryMonitor.RecordQueue {
   private void applyTopic(TopicInfo topic) {
     topicId = topic.getTopicId();
     shardId = topic.getShardId();
-    context.unavailableShardIds().remove(shardId);
+    context.unavailableShards().removeShard(shardId);
     maxBatchBytes = Math.min(context.config().batchBytes(), topic.getConfig().getMaxBatchBytes());
     while (ranges.size() < topic.getRoutesCount()) {
       ranges.add(new RangeWriter(context, this, routes.findRoute(ranges.size()).getValue()));
@@ -260,13 +285,9 @@ final class TopicWriter extends ExpiryMonitor.RecordQueue {
    * because the topic or range of a later one may have been created since.
    */
   private void resolveUnroutedRecords(long endSendIndex) {
+    routeWaitingRecords();
     while (!isEmpty()) {
       PendingRecord record = unroutedRecords.getFirst();
-      if (canRoute(record)) {
-        unroutedRecords.remove();
-        routeRecord(record);
-        continue;
-      }
       Failure failure =
           lookupFailure != null
               ? lookupFailure
@@ -279,11 +300,12 @@ final class TopicWriter extends ExpiryMonitor.RecordQueue {
   }
 
   private void removeRanges(Failure cause) {
-    List<PendingRecord> unsentRecords = new ArrayList<>();
+    List<PendingRecord> unsentRecords = new ArrayList<>(unroutedRecords);
     ranges.forEach(range -> range.removeBatches(cause, unsentRecords));
     ranges.clear();
     unsentRecords.sort(Comparator.comparingLong(record -> record.sendIndex));
-    unsentRecords.reversed().forEach(unroutedRecords::addFirst);
+    unroutedRecords.clear();
+    unroutedRecords.addAll(unsentRecords);
   }
 
   private void failFirstRecord(Failure failure) {
