@@ -1,6 +1,6 @@
 # A catch-up over large batches of small records exceeds `bufferBytes`
 
-**Status:** open.
+**Status:** fixed.
 
 **Found by:** the model-run core check.
 
@@ -10,10 +10,12 @@ retained 36 MiB.
 **Cause:** `CatchUpReader.startRead` reserves bytes by the mean record size, but a response holds at least one whole batch. The four intervals of a range can
 lie in the same batch, whose copies wait uncounted in `Interval.bufferedBatches`.
 
-**Fix:** None yet.
+**Fix:** A read reserves the largest batch that it can return: the topic's `max.message.bytes`, or the segment's size if that is less. Two reads always fit, so that one
+that hangs does not stop all ranges.
 
-**Failed attempts:** None; not attempted yet.
+**Failed attempts:** None. Learning the batch size from responses was not built: one small batch before large ones would defeat it.
 
-**Cost:** None.
+**Cost:** Almost none with the defaults. A consumer has fewer reads in flight if `bufferBytes` is below 4 MiB or `max.message.bytes` is above 1 MiB, such as 2 instead of 16 at 8 MiB,
+even if the batches are small. Batches from before a reduction of `max.message.bytes` are still undercounted.
 
-**Test:** `LargeBatchCatchUpTest` is expected to fail: a buffer of 256 KiB downloads 789 KiB before its first delivery.
+**Test:** `LargeBatchCatchUpTest`: without the fix, a buffer of 256 KiB downloads 789 KiB before its first delivery.

@@ -14,7 +14,6 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A catch-up over batches that are larger than a read, and smaller than the buffer. */
 class LargeBatchCatchUpTest implements RecordHandler {
@@ -28,9 +27,6 @@ class LargeBatchCatchUpTest implements RecordHandler {
   private long firstDeliveryDownloadedBytes;
 
   @Test
-  @ExpectedToFail(
-      value = "each interval inside a batch downloads the whole batch",
-      withExceptions = AssertionError.class)
   void downloadsAboutBufferBytesBeforeFirstDelivery() throws IOException {
     var cluster = new ScriptedCluster(1);
     cluster.simulator.getNetwork().setLatency(Duration.ofMillis(10), Duration.ofMillis(10));

@@ -74,6 +74,11 @@ public final class RangeRoute {
     return epoch;
   }
 
+  /** Returns the topic's {@code max.message.bytes} as of its last lookup, or 0 if it is absent. */
+  public int getMaxBatchBytes() {
+    return topic.getMaxBatchBytes();
+  }
+
   /** Returns whether a lookup has shown that the range's topic is deleted. */
   public boolean isDeleted() {
     return deleted;

@@ -73,6 +73,10 @@ public final class TopicRoutes {
                 .formatted(rangeIndex, routes.size(), Failures.quoteText(topicName)));
   }
 
+  int getMaxBatchBytes() {
+    return topic == null ? 0 : topic.getConfig().getMaxBatchBytes();
+  }
+
   /** Makes the next lookup ask the shard to move the topic's idle ranges off a broker. */
   void reportUnreachableLeader(int brokerId) {
     unreachableLeaderIds.add(brokerId);

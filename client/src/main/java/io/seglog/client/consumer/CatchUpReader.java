@@ -50,6 +50,7 @@ final class CatchUpReader implements Cancellable {
     final long startOffset;
     final long endOffset;
     final int maxBytes;
+    int reservedBytes;
 
     /** The replicas that have not failed, best first. Shared by the intervals of a segment. */
     final List<Integer> brokerIds;
@@ -135,7 +136,8 @@ final class CatchUpReader implements Cancellable {
             maxBytes,
             unread.brokerIds());
     intervals.add(interval);
-    context.flowControl().reserveReadBytes(maxBytes);
+    long maxBatchBytes = Math.min(route.getMaxBatchBytes(), segment.getSizeBytes());
+    interval.reservedBytes = context.flowControl().reserveReadBytes(maxBytes, maxBatchBytes);
     advanceRequestedEnd(interval.endOffset);
     requestMoreReads();
     sendRead(interval, maxBytes);
@@ -145,7 +147,7 @@ final class CatchUpReader implements Cancellable {
   public void cancel() {
     cancelled = true;
     context.flowControl().cancelRequest(this);
-    intervals.forEach(interval -> context.flowControl().releaseReadBytes(interval.maxBytes));
+    intervals.forEach(interval -> context.flowControl().releaseReadBytes(interval.reservedBytes));
     intervals.clear();
   }
 
@@ -308,7 +310,7 @@ final class CatchUpReader implements Cancellable {
   }
 
   private void completeFirstInterval() {
-    context.flowControl().releaseReadBytes(intervals.remove().maxBytes);
+    context.flowControl().releaseReadBytes(intervals.remove().reservedBytes);
     advanceRequestedEnd(Math.max(requestedEndOffset, assignment.getNextOffset()));
     requestMoreReads();
     if (intervals.isEmpty() && segments.isEmpty()) {

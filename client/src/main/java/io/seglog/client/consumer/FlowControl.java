@@ -89,8 +89,15 @@ final class FlowControl {
     readTask.requestRun();
   }
 
-  void reserveReadBytes(int sizeBytes) {
+  /**
+   * Reserves memory for a response, which holds a whole batch even if that exceeds {@code
+   * maxBytes}. Two reads always fit, so that one that hangs does not stop all ranges. Returns the
+   * reserved bytes.
+   */
+  int reserveReadBytes(int maxBytes, long maxBatchBytes) {
+    int sizeBytes = (int) Math.max(maxBytes, Math.min(maxBatchBytes, Math.ceilDiv(bufferBytes, 2)));
     reservedReadBytes += sizeBytes;
+    return sizeBytes;
   }
 
   private int getFullReadBytes() {
