@@ -17,4 +17,4 @@ exceed an eighth of the other entries' size, because a scan for each source woul
 **Cost:** Discarded batches of up to about an eighth of `bufferBytes` can stay in memory, uncounted, until a poll or a later scan removes them.
 
 **Test:** `HandlerAfterPollTest`: without the fix, the handler gets 0 of 100 records in 60 s. `PollBufferTest` covers a late batch, a partly polled batch and
-the deferred removal.
+the deferred removal. The first two fail without the fix; the third guards against a double release by the fix.

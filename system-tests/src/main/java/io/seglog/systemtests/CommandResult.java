@@ -17,12 +17,17 @@ public record CommandResult(int exitStatus, String output, String error) {
   /** Runs {@code commandLine}, split at spaces, followed by the unsplit {@code lastArguments}. */
   public static CommandResult runCommand(
       byte[] input, String commandLine, Object... lastArguments) {
+    return runCommand(input, new ByteArrayOutputStream(), commandLine, lastArguments);
+  }
+
+  /** Collects the output in {@code output}, through which a test can act during the command. */
+  public static CommandResult runCommand(
+      byte[] input, ByteArrayOutputStream output, String commandLine, Object... lastArguments) {
     String[] arguments =
         Stream.concat(
                 Arrays.stream(commandLine.split(" ")),
                 Arrays.stream(lastArguments).map(String::valueOf))
             .toArray(String[]::new);
-    var output = new ByteArrayOutputStream();
     var error = new ByteArrayOutputStream();
     var terminal =
         new Terminal(new ByteArrayInputStream(input), output, new PrintStream(error, true, UTF_8));

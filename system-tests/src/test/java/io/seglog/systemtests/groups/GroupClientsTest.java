@@ -4,15 +4,20 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.tuple;
 
+import io.seglog.client.common.ClientLoop;
 import io.seglog.client.common.TopicRange;
 import io.seglog.client.consumer.ConsumerRecord;
 import io.seglog.client.consumer.StartPosition;
 import io.seglog.client.group.GroupConsumer;
 import io.seglog.client.group.GroupConsumerConfig;
 import io.seglog.protocol.ClientMethods;
+import io.seglog.protocol.GroupMethods;
+import io.seglog.protocol.message.GroupHeartbeatRequest;
+import io.seglog.protocol.message.GroupHeartbeatResponse;
 import io.seglog.systemtests.ClusterExtension;
 import io.seglog.systemtests.CommandResult;
 import io.seglog.systemtests.TestCluster;
+import java.io.ByteArrayOutputStream;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -117,6 +122,37 @@ class GroupClientsTest {
     }
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"--max-records 3", "--until-end"})
+  void commitsPrintedRecordsAfterLosingMembership(String limitOption) {
+    var output =
+        new ByteArrayOutputStream() {
+          private boolean memberRemoved;
+
+          @Override
+          public void flush() {
+            if (size() > 0 && !memberRemoved) {
+              memberRemoved = true;
+              removeMember();
+            }
+          }
+        };
+    String commandLine = "consume %1$s --group %1$s --from-beginning --timeout 2m ".formatted(name);
+
+    String text =
+        CommandResult.runCommand(
+                new byte[0], output, commandLine + limitOption, "--dir", cluster.getDirectory())
+            .requireSuccess();
+
+    if (limitOption.equals("--until-end")) {
+      assertThat(text).startsWith("a\nb\nc\nd\n");
+      assertThat(fetchOffsets()).isEqualTo(Map.of(range, 4L));
+    } else {
+      assertThat(text).isEqualTo("a\nb\nc\n");
+      assertThat(fetchOffsets()).isEqualTo(Map.of(range, 3L));
+    }
+  }
+
   @Test
   void resetsAndDeletesOffsets() {
     runCommand("group reset NAME --topic NAME --to-offset 5").requireFailure(2, "[0, 4]");
@@ -160,6 +196,26 @@ class GroupClientsTest {
       assertThatThrownBy(() -> consumer.poll(TestCluster.TIMEOUT))
           .hasMessageContaining("OFFSET_OUT_OF_RANGE");
       assertThat(consumer.poll(TestCluster.TIMEOUT).getFirst().offset()).isEqualTo(3);
+    }
+  }
+
+  /** Makes the coordinator forget the group's only member, as its crash can. */
+  private void removeMember() {
+    var description = cluster.getClient().getGroupAdmin().describeGroup(name).join();
+    var request =
+        GroupHeartbeatRequest.newBuilder()
+            .setGroup(name)
+            .setMemberId(description.getMembers(0).getMemberId())
+            .setEpoch(GroupMethods.LEAVE_EPOCH)
+            .addTopics(name)
+            .setRebalanceTimeoutMillis(60_000)
+            .build();
+    try (var loop = new ClientLoop(cluster.createClientConfig(), null)) {
+      loop.<GroupHeartbeatResponse>submitOperation(callback ->
+              loop.getContext()
+                  .getControlClient()
+                  .call(GroupMethods.HEARTBEAT, request, TestCluster.TIMEOUT.toNanos(), callback))
+          .join();
     }
   }
 
