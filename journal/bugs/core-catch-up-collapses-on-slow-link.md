@@ -1,6 +1,6 @@
 # A native consumer that caught up over a slow link received almost no records
 
-**Status:** fixed. [One case](core-catch-up-batch-exceeds-read-timeout.md) is open.
+**Status:** fixed. [One case](core-catch-up-batch-exceeds-read-timeout.md) was fixed later.
 
 **Found by:** the model-run core check.
 

@@ -16,7 +16,6 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A default consumer catches up over one link that the responses of all brokers share. */
 class SlowLinkTest implements RecordHandler {
@@ -76,7 +75,6 @@ class SlowLinkTest implements RecordHandler {
   }
 
   @Test
-  @ExpectedToFail(withExceptions = AssertionError.class)
   void deliversBatchThatTakesLongerThanTheReadTimeout() throws IOException {
     startConsumer();
     limitBandwidth(RECORD_BYTES / 12);

@@ -53,6 +53,9 @@ public class BrokerLink {
   private static final long TEMPORARY_IDLE_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(2);
   private static final Backoff PROBE_BACKOFF = Backoff.ofMillis(20, 500);
 
+  /** The reply may follow a slow frame, and a call that times out closes the connection. */
+  private static final long SILENCE_PING_TIMEOUT_NANOS = TimeUnit.MINUTES.toNanos(10);
+
   private final ClientContext context;
   private final Environment environment;
   private final Endpoint endpoint;
@@ -68,6 +71,7 @@ public class BrokerLink {
   private boolean monitoring;
   private boolean temporary;
   private long checkedFrameCount;
+  private int checkedUndeliveredBytes;
   private int silentTicks;
   private int silenceLimitTicks = MIN_SILENCE_LIMIT_TICKS;
   private long lastLongSilenceNanos;
@@ -99,7 +103,7 @@ public class BrokerLink {
   public final boolean checkAvailable() {
     if (outage != null && !probing && getNanoTime() - nextProbeNanos >= 0) {
       probing = true;
-      sendPing(getChannel(), this::handleProbeResult);
+      sendPing(getChannel(), PING_TIMEOUT_NANOS, this::handleProbeResult);
     }
     return outage == null;
   }
@@ -258,6 +262,7 @@ public class BrokerLink {
         }
       });
       checkedFrameCount = 0;
+      checkedUndeliveredBytes = 0;
       channel = newChannel;
     }
     return channel;
@@ -268,12 +273,14 @@ public class BrokerLink {
     if (pendingCallCount == 0 && !probing && !isAwaitingMessages()) {
       monitoring = false;
       scheduleIdleTimeout(temporary ? TEMPORARY_IDLE_TIMEOUT_NANOS : IDLE_TIMEOUT_NANOS);
-    } else if (openChannel.getReceivedFrameCount() != checkedFrameCount) {
+    } else if (openChannel.getReceivedFrameCount() != checkedFrameCount
+        || openChannel.getUndeliveredBytes() != checkedUndeliveredBytes) {
       silentTicks = -getExtraPingDelayTicks();
     } else {
       countSilentTick(openChannel);
     }
     checkedFrameCount = openChannel.getReceivedFrameCount();
+    checkedUndeliveredBytes = openChannel.getUndeliveredBytes();
   }
 
   private void scheduleIdleTimeout(long timeoutNanos) {
@@ -283,7 +290,7 @@ public class BrokerLink {
 
   private void countSilentTick(RpcChannel openChannel) {
     if (++silentTicks == PING_AFTER_TICKS) {
-      sendPing(openChannel, _ -> {});
+      sendPing(openChannel, SILENCE_PING_TIMEOUT_NANOS, _ -> {});
     }
     if (silentTicks < MIN_SILENCE_LIMIT_TICKS) {
       return;
@@ -352,8 +359,9 @@ public class BrokerLink {
         + (int) Math.min(MAX_CONGESTION_TICKS, congestionTicks);
   }
 
-  private static void sendPing(RpcChannel openChannel, Consumer<Result<PingResponse>> callback) {
-    openChannel.call(ClientMethods.PING, Empty.getDefaultInstance(), PING_TIMEOUT_NANOS, callback);
+  private static void sendPing(
+      RpcChannel openChannel, long timeoutNanos, Consumer<Result<PingResponse>> callback) {
+    openChannel.call(ClientMethods.PING, Empty.getDefaultInstance(), timeoutNanos, callback);
   }
 
   private void handleProbeResult(Result<PingResponse> result) {

@@ -71,6 +71,11 @@ final class ScramConnection implements Connection {
   }
 
   @Override
+  public int getUndeliveredBytes() {
+    return transport.getUndeliveredBytes();
+  }
+
+  @Override
   public boolean isWritable() {
     return heldBytes <= WRITE_LIMIT_BYTES && transport.isWritable();
   }

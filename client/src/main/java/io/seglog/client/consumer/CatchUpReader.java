@@ -38,7 +38,6 @@ import org.jspecify.annotations.Nullable;
  */
 final class CatchUpReader implements Cancellable {
   static final int PIPELINE_DEPTH = 4;
-  static final long READ_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(10);
 
   private static final int PAGE_SEGMENT_COUNT = 64;
   private static final int MIN_SURPLUS_BYTES = 4 << 10;
@@ -249,7 +248,7 @@ final class CatchUpReader implements Cancellable {
         link.call(
             ClientMethods.READ_SEGMENT,
             request,
-            READ_TIMEOUT_NANOS,
+            read.timeoutNanos(),
             (result, batches) -> {
               context.flowControl().endRead(read, result);
               handleRead(interval, result, batches);

@@ -30,6 +30,11 @@ public interface Connection {
   /** Returns the queued bytes that the operating system has not accepted. */
   long getUnsentBytes();
 
+  /** Returns the received bytes that have not been delivered as a frame. */
+  default int getUndeliveredBytes() {
+    return 0;
+  }
+
   boolean isWritable();
 
   /** Stops or resumes delivery after the current frame, which applies backpressure to the peer. */

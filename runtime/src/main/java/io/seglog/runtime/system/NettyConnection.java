@@ -168,6 +168,11 @@ final class NettyConnection extends ChannelInboundHandlerAdapter implements Conn
   }
 
   @Override
+  public int getUndeliveredBytes() {
+    return assembler.getBufferedBytes();
+  }
+
+  @Override
   public boolean isWritable() {
     return !closed
         && (channel == null
