@@ -10,9 +10,10 @@ failed with `OUTCOME_UNKNOWN`, and 103 to 120 with a pause instead of the stop.
 **Cause:** The first record goes to the cached route of the deleted topic. If that connection closes or is silent, `RangeWriter.handleFailure` marks the batch
 as possibly stored. The retry learns `UNKNOWN_TOPIC`, and the producer cannot tell that the delete preceded the send, so it fails the batch.
 
-**Fix:** None yet.
+**Fix:** None yet. The client alone cannot tell this history from one in which the old topic stored and delivered the record just before its deletion, where a resend
+would deliver it twice. A lookup would have to report a lower bound of the new topic's age, from a monotonic clock, for the producer to compare with the age of its first attempt.
 
-**Failed attempts:** None; not attempted yet.
+**Failed attempts:** None was built.
 
 **Cost:** None.
 

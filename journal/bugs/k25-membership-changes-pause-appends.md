@@ -10,7 +10,8 @@ decommission under overload took 8 minutes. kafka-python 2.0 with its defaults f
 **Cause:** Idle producers are not told of a move, so they wait for the old leader's timeout. The Java client reloads all its metadata at each redirect, and a
 new broker loads classes at its first range. kafka-python 2.0 does not retry by default. See [move-cost.md](../move-cost.md).
 
-**Fix:** None yet.
+**Fix:** None yet. To a native producer, the host that is switched off looks like any silent leader. A lookup after 100 ms without a reply was considered and not built: distant
+clients, and all clients of an overloaded broker, would add lookups. The broker could instead close its clients' connections before its decommission is reported as complete.
 
 **Failed attempts:** None; not attempted yet.
 
