@@ -84,6 +84,7 @@ final class CatchUpReader implements Cancellable {
   private final ArrayDeque<Interval> intervals = new ArrayDeque<>(PIPELINE_DEPTH);
   private long requestedEndOffset;
   private int retryDelayMillis;
+  private boolean expectsSmallBatches;
   private boolean cancelled;
 
   CatchUpReader(ConsumerContext context, Assignment assignment, RangeRoute route) {
@@ -136,7 +137,8 @@ final class CatchUpReader implements Cancellable {
             unread.brokerIds());
     intervals.add(interval);
     long maxBatchBytes = Math.min(route.getMaxBatchBytes(), segment.getSizeBytes());
-    interval.reservedBytes = context.flowControl().reserveReadBytes(maxBytes, maxBatchBytes);
+    interval.reservedBytes =
+        context.flowControl().reserveReadBytes(maxBytes, maxBatchBytes, expectsSmallBatches);
     advanceRequestedEnd(interval.endOffset);
     requestMoreReads();
     sendRead(interval, maxBytes);
@@ -289,6 +291,7 @@ final class CatchUpReader implements Cancellable {
   private boolean deliverFirstInterval(ByteBuf batches) {
     Interval interval = intervals.getFirst();
     interval.bufferedBatches = null;
+    expectsSmallBatches = batches.readableBytes() <= interval.maxBytes;
     Failure failure =
         assignment.deliverBatches(
             batches, interval.segment.getEndOffset(), interval.segment.hasFirstEpoch());

@@ -91,11 +91,13 @@ final class FlowControl {
 
   /**
    * Reserves memory for a response, which holds a whole batch even if that exceeds {@code
-   * maxBytes}. Two reads always fit, so that one that hangs does not stop all ranges. Returns the
-   * reserved bytes.
+   * maxBytes}. Two reads always fit, so that one that hangs does not stop all ranges, and a full
+   * pipeline fits if {@code expectsSmallBatches}. Returns the reserved bytes.
    */
-  int reserveReadBytes(int maxBytes, long maxBatchBytes) {
-    int sizeBytes = (int) Math.max(maxBytes, Math.min(maxBatchBytes, Math.ceilDiv(bufferBytes, 2)));
+  int reserveReadBytes(int maxBytes, long maxBatchBytes, boolean expectsSmallBatches) {
+    int limitBytes =
+        Math.ceilDiv(bufferBytes, expectsSmallBatches ? CatchUpReader.PIPELINE_DEPTH : 2);
+    int sizeBytes = (int) Math.max(maxBytes, Math.min(maxBatchBytes, limitBytes));
     reservedReadBytes += sizeBytes;
     return sizeBytes;
   }
