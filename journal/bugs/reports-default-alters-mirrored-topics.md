@@ -12,6 +12,6 @@
 
 **Failed attempts:** None.
 
-**Cost:** A default that a topic copied before the upgrade counts as set, so its first reset applies the current default.
+**Cost:** A default that a topic copied before the upgrade counts as set, which needed [another fix](upgrade-reset-shortens-copied-retention.md).
 
 **Test:** `KafkaTopicChangeTest.appliesNewerDefaultOnlyToResetOverride`. It failed without the fix. The original reproduction now passes.

@@ -9,9 +9,15 @@ import java.util.List;
 import java.util.NavigableMap;
 import java.util.TreeMap;
 
-/** An immutable view of the settings that operators gave the whole cluster. */
+/**
+ * An immutable view of the settings that operators gave the whole cluster.
+ *
+ * @param changedDefaultKeys the keys of {@code topicDefaults}, and of the removed defaults
+ */
 public record ClusterSettings(
-    List<ConfigEntry> topicDefaults, NavigableMap<String, Long> quotaBytesByPrefix) {
+    List<ConfigEntry> topicDefaults,
+    List<String> changedDefaultKeys,
+    NavigableMap<String, Long> quotaBytesByPrefix) {
   public static final ClusterSettings EMPTY = fromSettings(List.of());
 
   /** Ignores removed settings, and the kinds of later releases. */
@@ -34,7 +40,14 @@ public record ClusterSettings(
         case UNRECOGNIZED -> {}
       }
     }
+    List<String> changedDefaultKeys =
+        settings.stream()
+            .filter(setting -> setting.getKind() == ClusterSetting.Kind.TOPIC_DEFAULT)
+            .map(ClusterSetting::getName)
+            .toList();
     return new ClusterSettings(
-        List.copyOf(topicDefaults), Collections.unmodifiableNavigableMap(quotaBytesByPrefix));
+        List.copyOf(topicDefaults),
+        changedDefaultKeys,
+        Collections.unmodifiableNavigableMap(quotaBytesByPrefix));
   }
 }

@@ -109,6 +109,14 @@ public final class MetadataCluster {
             .getTopicId());
   }
 
+  public Result<OperationResult> alterTopic(TopicId topicId, long requestId, String... config) {
+    Operation.Builder alter = TestOperations.buildAlter(topicId, requestId, 0, config).toBuilder();
+    alter
+        .getAlterTopicBuilder()
+        .setIssuedAtMillis(client.getEnvironment().clock().getEpochMillis());
+    return executeOperation(alter.build());
+  }
+
   public Result<TopicInfo> lookUpTopic(String name) {
     return executeOperation(Operations.createLookup(name)).map(OperationResult::getTopic);
   }

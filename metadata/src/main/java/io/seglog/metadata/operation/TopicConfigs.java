@@ -219,6 +219,19 @@ public final class TopicConfigs {
     return hasRecordRules(config) || !config.getPlacementGroup().isEmpty();
   }
 
+  /** Returns whether {@code next} can remove a record that {@code current} still keeps. */
+  public static boolean removesRecordsEarlier(TopicConfig current, TopicConfig next) {
+    // As an unsigned number, UNLIMITED is the greatest.
+    return Long.compareUnsigned(next.getRetentionMillis(), current.getRetentionMillis()) < 0
+        || Long.compareUnsigned(next.getRetentionBytes(), current.getRetentionBytes()) < 0
+        || (next.hasCompaction()
+            && (!current.hasCompaction()
+                || next.getCompaction().getMinLagMillis()
+                    < current.getCompaction().getMinLagMillis()
+                || next.getCompaction().getTombstoneRetentionMillis()
+                    < current.getCompaction().getTombstoneRetentionMillis()));
+  }
+
   /** Returns the canonical spelling of {@code key}, or an unknown key unchanged. */
   public static String normalizeKey(String key) {
     return findSetting(key).map(Setting::key).orElse(key);

@@ -19,6 +19,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** The state of one creation of a topic. */
@@ -43,6 +44,9 @@ public final class Topic {
   /** The keys of {@code configOverrides} that were copied from the cluster's defaults. */
   private List<String> inheritedKeys;
 
+  /** The keys that a request is known to have set. Release 0.2 did not record a key's origin. */
+  private List<String> requestedKeys;
+
   private TopicConfig config;
   private @Nullable Long deleteRequestId;
 
@@ -53,6 +57,9 @@ public final class Topic {
     version = record.getVersion();
     configOverrides = List.copyOf(record.getConfigOverridesList());
     inheritedKeys = List.copyOf(record.getInheritedKeysList());
+    requestedKeys =
+        List.copyOf(
+            record.getRequestedKeysList().stream().map(TopicConfigs::normalizeKey).toList());
     config = TopicConfigs.resolveConfig(configOverrides);
     deleteRequestId = record.hasDeleteRequestId() ? record.getDeleteRequestId() : null;
     ranges = new RangeList(storages, record.getFirstEpoch(), record.getRangesList());
@@ -66,6 +73,7 @@ public final class Topic {
     version = source.version;
     configOverrides = source.configOverrides;
     inheritedKeys = source.inheritedKeys;
+    requestedKeys = source.requestedKeys;
     config = source.config;
     deleteRequestId = source.deleteRequestId;
     ranges = new RangeList(source.ranges);
@@ -147,7 +155,7 @@ public final class Topic {
     return issuedAtMillis;
   }
 
-  TopicConfig getConfig() {
+  public TopicConfig getConfig() {
     return config;
   }
 
@@ -180,6 +188,26 @@ public final class Topic {
   public boolean hasOverride(String key) {
     return !inheritedKeys.contains(key)
         && configOverrides.stream().anyMatch(entry -> entry.getKey().equals(key));
+  }
+
+  /** Returns whether {@code key} counts as an override, but may be a copied default. */
+  public boolean hasUnknownOrigin(String key) {
+    return hasOverride(key) && !requestedKeys.contains(key);
+  }
+
+  /** Returns the effective values after the normalized {@code changes}. */
+  public TopicConfig resolveConfig(List<ConfigEntry> changes) {
+    return TopicConfigs.resolveConfig(ConfigEntries.mergeEntries(configOverrides, changes));
+  }
+
+  /** Records that those of the applied {@code changes} that are overrides came from a request. */
+  void recordRequestedKeys(List<ConfigEntry> changes) {
+    requestedKeys =
+        List.copyOf(
+            Stream.concat(requestedKeys.stream(), changes.stream().map(ConfigEntry::getKey))
+                .distinct()
+                .filter(this::hasOverride)
+                .toList());
   }
 
   /** {@code defaultKeys} are the keys of {@code changes} that have the cluster's default. */
@@ -257,7 +285,8 @@ public final class Topic {
             .setFirstEpoch(ranges.getFirstEpoch())
             .setVersion(version)
             .addAllConfigOverrides(configOverrides)
-            .addAllInheritedKeys(inheritedKeys);
+            .addAllInheritedKeys(inheritedKeys)
+            .addAllRequestedKeys(requestedKeys);
     if (deleteRequestId != null) {
       record.setDeleteRequestId(deleteRequestId);
     }

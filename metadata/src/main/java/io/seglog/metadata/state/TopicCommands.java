@@ -204,6 +204,9 @@ final class TopicCommands {
       CommandContext context) {
     topics.changeConfig(
         topic, changes, context.hasTopicRules() ? command.getInheritedKeysList() : List.of());
+    if (context.hasTopicRules()) {
+      topic.recordRequestedKeys(changes);
+    }
     topics.growTopic(topic, rangeCount, command.getLeaderIdsList());
     topic.incrementVersion();
   }
