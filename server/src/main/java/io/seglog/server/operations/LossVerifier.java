@@ -21,7 +21,9 @@ import java.util.stream.Stream;
 
 /**
  * Verifies that no broker runs on a data directory before {@code declare-lost} excludes it. The
- * local table is insufficient, because an isolated broker considers every other one dead.
+ * local table is insufficient, because an isolated broker considers every other one dead. So does
+ * the minority side of a partition, and the verdict therefore needs a majority of the other
+ * members.
  */
 record LossVerifier(Membership membership, BrokerCaller caller) {
   private static final int MAX_WITNESS_COUNT = 4;
@@ -38,7 +40,13 @@ record LossVerifier(Membership membership, BrokerCaller caller) {
       callback.accept(createRunningResult(brokerId));
       return;
     }
-    List<Member> witnesses = selectWitnesses(brokerId);
+    List<Member> peers = listPeers(brokerId);
+    List<Member> witnesses = selectWitnesses(peers);
+    // With the local broker, half of the peers are a majority. Gossip vouches for unasked ones.
+    long unaskedLiveCount =
+        peers.stream().filter(peer -> isAlive(peer) && !witnesses.contains(peer)).count();
+    long minViewCount =
+        peers.isEmpty() ? 0 : Math.max(1, Math.ceilDiv(peers.size(), 2) - unaskedLiveCount);
     var request =
         DescribeClusterRequest.newBuilder().addBrokerIds(brokerId).setOmitShards(true).build();
     FanOut.<Member, Result<DescribeClusterResponse>>collectValues(
@@ -50,18 +58,23 @@ record LossVerifier(Membership membership, BrokerCaller caller) {
         results -> {
           List<DescribeClusterResponse> views =
               results.stream().filter(Result::isSuccess).map(Result::getValue).toList();
-          callback.accept(checkViews(storage, views, witnesses.isEmpty() ? 0 : 1));
+          callback.accept(checkViews(storage, views, minViewCount));
         });
   }
 
-  /** Returns members other than the local broker and {@code brokerId}, preferably live ones. */
-  private List<Member> selectWitnesses(int brokerId) {
+  /** Returns the members other than the local broker and {@code brokerId}, in random order. */
+  private List<Member> listPeers(int brokerId) {
     var members = new ArrayList<>(membership.listMembers());
     members.removeIf(member ->
         member.getBrokerId() == brokerId
             || caller.isLocal(member.getBrokerId())
             || membership.isLost(member.identity()));
     Collections.shuffle(members, caller.rpc().getEnvironment().random());
+    return members;
+  }
+
+  /** Returns a few of {@code members}, preferably live ones. */
+  private static List<Member> selectWitnesses(List<Member> members) {
     boolean hasLiveMember = members.stream().anyMatch(LossVerifier::isAlive);
     return members.stream()
         .filter(member -> !hasLiveMember || isAlive(member))
@@ -74,7 +87,7 @@ record LossVerifier(Membership membership, BrokerCaller caller) {
   }
 
   private static Result<Empty> checkViews(
-      BrokerIdentity storage, List<DescribeClusterResponse> views, int minViewCount) {
+      BrokerIdentity storage, List<DescribeClusterResponse> views, long minViewCount) {
     for (DescribeClusterResponse view : views) {
       for (BrokerDescription broker : view.getBrokersList()) {
         if (isRunning(storage, broker.getIdentity(), broker.getLiveness(), broker.getLoad())) {
@@ -86,7 +99,7 @@ record LossVerifier(Membership membership, BrokerCaller caller) {
         ? Result.DONE
         : Result.ofFailure(
             ErrorCode.UNREACHABLE,
-            "no second broker can confirm that broker %d is down; start or add a broker, and repeat the request"
+            "no majority of the other brokers can confirm that broker %d is down; start, reconnect or add brokers, and repeat the request"
                 .formatted(storage.getBrokerId()));
   }
 

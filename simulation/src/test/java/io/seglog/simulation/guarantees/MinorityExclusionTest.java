@@ -1,0 +1,45 @@
+package io.seglog.simulation.guarantees;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.seglog.protocol.Result;
+import io.seglog.protocol.message.ManageBrokerRequest;
+import io.seglog.protocol.message.ManageBrokerResponse;
+import io.seglog.simulation.cluster.SimulatedBroker;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+/** The minority side of a partition must not exclude a broker that runs on the other side. */
+class MinorityExclusionTest {
+  private final ClusterFixture fixture = new ClusterFixture(5, settings -> settings);
+  private final List<SimulatedBroker> brokers = List.copyOf(fixture.cluster.getBrokers());
+
+  @Test
+  void refusesExclusionOnTwoPartitionedBrokers() {
+    for (SimulatedBroker inside : brokers.subList(0, 2)) {
+      for (SimulatedBroker outside : brokers.subList(2, 5)) {
+        fixture.blockLink(inside, outside);
+        fixture.blockLink(outside, inside);
+      }
+    }
+    fixture.runSeconds(30);
+
+    assertThat(declareLastBrokerLost()).matches(Result::isFailure);
+  }
+
+  @Test
+  void excludesOneOfThreeDeadBrokersOnceBrokerIsAdded() {
+    brokers.subList(2, 5).forEach(broker -> broker.getMachine().cutPower());
+    fixture.cluster.addBroker();
+    fixture.runSeconds(30);
+
+    assertThat(declareLastBrokerLost()).matches(Result::isSuccess);
+  }
+
+  /** The client tries each broker in turn. */
+  private Result<ManageBrokerResponse> declareLastBrokerLost() {
+    return fixture.simulator.awaitResult(callback ->
+        fixture.admin.manageBroker(
+            brokers.getLast().getId(), ManageBrokerRequest.Action.DECLARE_LOST, callback));
+  }
+}
