@@ -151,7 +151,7 @@ record BrokerManager(
     } else {
       command.runIfAwaited(() ->
           setState(
-              createStateRequest(brokerId, state, status),
+              createStateRequest(brokerId, state, status).setCommandId(request.getCommandId()),
               Result.forwardFailure(command::sendResult, nextStep)));
     }
   }

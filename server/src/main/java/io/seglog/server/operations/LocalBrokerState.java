@@ -13,7 +13,9 @@ import io.seglog.protocol.message.ErrorCode;
 import io.seglog.protocol.message.SetBrokerStateRequest;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.SequencedSet;
 import java.util.function.Consumer;
 
 /**
@@ -23,11 +25,13 @@ import java.util.function.Consumer;
  */
 final class LocalBrokerState {
   private static final int MAX_ASKED_BROKER_COUNT = 8;
+  private static final int MAX_COMMAND_ID_COUNT = 256;
   private static final Result<Empty> CONCURRENT_CHANGE =
       Result.ofFailure(ErrorCode.REPLICA_UNAVAILABLE, "another command has changed the broker");
 
   private final MembershipService membership;
   private final BrokerCaller caller;
+  private final SequencedSet<Long> appliedCommandIds = new LinkedHashSet<>();
 
   /** Starts at the random incarnation, so that it also identifies the process and its disk. */
   private long version;
@@ -69,8 +73,15 @@ final class LocalBrokerState {
               ErrorCode.INVALID_REQUEST,
               "the removal of broker %1$d can no longer be cancelled; to finish it, run: seglog broker decommission %1$d"
                   .formatted(request.getBrokerId())));
+    } else if (appliedCommandIds.contains(request.getCommandId())
+        && request.getState() != membership.getLocalMember().state()) {
+      callback.accept(
+          Result.ofFailure(
+              ErrorCode.INVALID_REQUEST,
+              "the command was applied, and a later one has made broker %d %s"
+                  .formatted(request.getBrokerId(), membership.getLocalMember().state())));
     } else {
-      changeState(request.getState(), callback);
+      changeState(request.getState(), request.getCommandId(), callback);
     }
   }
 
@@ -84,7 +95,7 @@ final class LocalBrokerState {
   }
 
   /** A request that changes nothing also gets a version, so that no earlier one can follow it. */
-  private void changeState(BrokerState state, Consumer<Result<Empty>> callback) {
+  private void changeState(BrokerState state, long commandId, Consumer<Result<Empty>> callback) {
     long changeVersion = ++version;
     boolean needsCheck = membership.isReady() && state != membership.getLocalMember().state();
     pendingChangeCount++;
@@ -92,17 +103,22 @@ final class LocalBrokerState {
             needsCheck ? getRequiredBrokerCount(state) : 0,
             check -> {
               pendingChangeCount--;
-              callback.accept(check.flatMap(_ -> applyState(state, changeVersion)));
+              callback.accept(check.flatMap(_ -> applyState(state, commandId, changeVersion)));
             })
         .askBrokers();
   }
 
-  private Result<Empty> applyState(BrokerState state, long changeVersion) {
+  private Result<Empty> applyState(BrokerState state, long commandId, long changeVersion) {
     if (version != changeVersion || membership.getLocalMember().state() == BrokerState.STOPPING) {
       return CONCURRENT_CHANGE;
     }
     version++;
     membership.applyLocalState(state);
+    if (commandId != 0
+        && appliedCommandIds.add(commandId)
+        && appliedCommandIds.size() > MAX_COMMAND_ID_COUNT) {
+      appliedCommandIds.removeFirst();
+    }
     return Result.DONE;
   }
 

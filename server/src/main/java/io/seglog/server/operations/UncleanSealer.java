@@ -8,7 +8,9 @@ import io.seglog.protocol.message.BrokerIdentity;
 import io.seglog.protocol.message.Empty;
 import io.seglog.protocol.message.ErrorCode;
 import io.seglog.protocol.message.GetRange;
+import io.seglog.protocol.message.ListSegments;
 import io.seglog.protocol.message.Operation;
+import io.seglog.protocol.message.OperationResult;
 import io.seglog.protocol.message.RangeKey;
 import io.seglog.protocol.message.RangeState;
 import io.seglog.protocol.message.SegmentInfo;
@@ -27,17 +29,13 @@ record UncleanSealer(Broker broker, BrokerCaller caller) {
       RangeKey range, SenderConfirmation confirmation, Consumer<Result<Empty>> callback) {
     Operation operation =
         Operation.newBuilder().setGetRange(GetRange.newBuilder().setRange(range)).build();
-    broker
-        .controlLoop()
-        .router()
-        .submitOperation(
-            operation,
-            BrokerCaller.TIMEOUT_NANOS,
-            Result.forwardFailure(
-                callback,
-                result ->
-                    confirmation.runIfAwaited(
-                        () -> sealActiveSegment(range, result.getRange(), callback), callback)));
+    readShard(
+        operation,
+        Result.forwardFailure(
+            callback,
+            result ->
+                confirmation.runIfAwaited(
+                    () -> sealActiveSegment(range, result.getRange(), callback), callback)));
   }
 
   void sealLocalReplica(SegmentKey key, Consumer<Result<Empty>> callback) {
@@ -63,7 +61,31 @@ record UncleanSealer(Broker broker, BrokerCaller caller) {
     sealOnFirstUsableBroker(
         survivorIds.isEmpty() ? List.of(broker.context().identity().getBrokerId()) : survivorIds,
         SegmentKey.newBuilder().setRange(range).setEpoch(segment.getEpoch()).build(),
-        callback);
+        result -> {
+          if (result.hasErrorCode(ErrorCode.INVALID_REQUEST)) {
+            checkEarlierSeal(range, result, callback);
+          } else {
+            callback.accept(result);
+          }
+        });
+  }
+
+  /** A retry finds the range writable. It succeeds if a gap shows that an unclean seal applied. */
+  private void checkEarlierSeal(
+      RangeKey range, Result<Empty> refusal, Consumer<Result<Empty>> callback) {
+    readShard(
+        Operation.newBuilder()
+            .setListSegments(ListSegments.newBuilder().setRange(range).setLimit(1))
+            .build(),
+        Result.forwardFailure(
+            callback,
+            result ->
+                callback.accept(
+                    result.getSegmentPage().getGapEndOffsetsCount() > 0 ? Result.DONE : refusal)));
+  }
+
+  private void readShard(Operation operation, Consumer<Result<OperationResult>> callback) {
+    broker.controlLoop().router().submitOperation(operation, BrokerCaller.TIMEOUT_NANOS, callback);
   }
 
   /** Only a replica's own broker knows whether it is damaged, so each is asked in turn. */

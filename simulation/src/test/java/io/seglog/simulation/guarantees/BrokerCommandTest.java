@@ -209,6 +209,27 @@ class BrokerCommandTest {
   }
 
   @Test
+  void retryKeepsLaterActivation() {
+    fixture.appendRecords(100);
+    ManageBrokerRequest request =
+        ManageBrokerRequest.newBuilder()
+            .setBrokerId(target.getId())
+            .setAction(DECOMMISSION)
+            .setCommandId(1)
+            .build();
+    fixture.<ManageBrokerResponse>requireSuccess(
+        callback -> createAdmin(brokers.getFirst()).manageBroker(request, callback));
+    completeAction(ACTIVATE);
+
+    Result<ManageBrokerResponse> retry =
+        fixture.simulator.awaitResult(
+            callback -> createAdmin(brokers.get(1)).manageBroker(request, callback));
+
+    assertThat(getMember(target).state()).isEqualTo(BrokerState.ACTIVE);
+    assertThat(retry.getFailure().getCode()).isEqualTo(ErrorCode.INVALID_REQUEST);
+  }
+
+  @Test
   void refusesToDeclareRunningBrokerLostWhoseDiskIsFull() {
     BrokerIdentity storage = getMember(target).identity();
     target.getMachine().getDisk().setFull(true);

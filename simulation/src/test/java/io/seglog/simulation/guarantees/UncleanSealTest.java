@@ -48,6 +48,23 @@ class UncleanSealTest {
   }
 
   @Test
+  void repeatsSuccessOfAppliedSealAfterSuccessorHasOpened() {
+    fixture.appendRecords(5);
+    fixture.runSeconds(1);
+    List<SimulatedBroker> lostReplicas = fixture.listActiveReplicas().subList(0, 2);
+    lostReplicas.forEach(SimulatedBroker::wipeDisk);
+    lostReplicas.forEach(SimulatedBroker::startIfStopped);
+    fixture.runSeconds(25);
+    fixture.<Empty>requireSuccess(callback -> fixture.admin.sealUncleanly(RANGE, callback));
+    fixture.appendRecords(5);
+
+    fixture.<Empty>requireSuccess(callback -> fixture.admin.sealUncleanly(RANGE, callback));
+
+    assertThat(fixture.listSegments()).filteredOn(SegmentInfo::getUnclean).hasSize(1);
+    fixture.verifyRecords(TOPIC);
+  }
+
+  @Test
   void reportsRestartedSurvivorOfActiveSegmentAsUnsafeToStop() {
     fixture.appendRecords(2);
     fixture.runSeconds(1);
