@@ -1,6 +1,6 @@
 # The last broker of 0.1 never learns that it was declared lost
 
-**Status:** open.
+**Status:** fixed.
 
 **Found by:** the model-run operator check.
 
@@ -12,6 +12,8 @@ The upgrade steps say to remove brokers only afterward, but do not mention `decl
 **Cause:** The exclusion lets `InitializationUpgrade` commit an initialization id. `MembershipService.handleDatagram` then drops every datagram of 0.1, including the ping
 whose answer reports the exclusion. The reverted refusal of 0.2 had [the same bug](native-removed-old-broker-keeps-running.md).
 
-**Proposed fix:** Answer the ping of a lost storage id with its exclusion before the check of the initialization id, and merge nothing from it. This was not tried.
+**Fix:** A refused ping of release 0.1 is answered with the exclusion if its storage id is lost. Nothing is merged from it.
 
-**Test:** `FirstReleaseExclusionTest.reportsExclusionToBrokerOfFirstRelease`.
+**Cost:** None.
+
+**Test:** `FirstReleaseExclusionTest.reportsExclusionToBrokerOfFirstRelease` failed without the fix.

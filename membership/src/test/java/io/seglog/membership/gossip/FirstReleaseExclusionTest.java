@@ -14,16 +14,12 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A lost broker exits when the answer to its ping reports its exclusion. */
 class FirstReleaseExclusionTest {
   private static final long UPGRADE_INITIALIZATION_ID = -5;
 
   @Test
-  @ExpectedToFail(
-      value = "an upgraded cluster drops every datagram of release 0.1",
-      withExceptions = AssertionError.class)
   void reportsExclusionToBrokerOfFirstRelease() throws IOException {
     assertPingReportsExclusion(Initialization.UNVERSIONED);
   }
