@@ -1,6 +1,6 @@
 # A broker of 0.2 is admitted after the shards have left its command version
 
-**Status:** open. A fix was reverted.
+**Status:** open. A fix was reverted, and status now names such a broker.
 
 **Found by:** the model-run operator check.
 
@@ -9,7 +9,8 @@ after an exception, and no message named the release. Nothing is lost, and the r
 
 **Cause:** A lost member does not hold back command version 4, and nothing refuses a broker of 0.2 afterward. The same holds for an added or downgraded broker.
 
-**Fix:** None. The upgrade guide names the lost disk. A refusal must cover Raft as well as gossip, or make the process of 0.2 exit, and needs a majority's agreement to hold in a partition.
+**Fix:** None for the admission. A refusal must cover Raft as well as gossip, or make the process of 0.2 exit, and needs a majority's agreement to hold in a partition.
+Shards report their command version, and a broker of 0.3 lists each live member that cannot apply it as a problem. `/readyz` and the status of that member itself come from the code of 0.2.
 
 **Failed attempts:**
 
@@ -20,4 +21,4 @@ after an exception, and no message named the release. Nothing is lost, and the r
 
 **Cost:** None.
 
-**Test:** The six `refuses...` cases of `ReleaseAdmissionTest` are expected to fail.
+**Test:** The six `refuses...` cases of `ReleaseAdmissionTest` are expected to fail. `EarlierReleaseStatusTest` covers the status.

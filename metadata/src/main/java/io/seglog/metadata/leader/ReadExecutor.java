@@ -135,7 +135,9 @@ final class ReadExecutor {
                       ? Result.ofFailure(ShardLeader.NOT_LEADER)
                       : Result.ofValue(
                           OperationResult.newBuilder()
-                              .setShardHealth(health)
+                              .setShardHealth(
+                                  health.toBuilder()
+                                      .setCommandVersion(state.getAppliedCommandVersion()))
                               .build()
                               .toByteString())));
     } else {

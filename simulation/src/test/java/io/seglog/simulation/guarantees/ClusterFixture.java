@@ -313,8 +313,12 @@ final class ClusterFixture {
     waitUntil(() -> !cluster.getBrokers().contains(broker));
   }
 
-  /** Makes every broker list a member that has no peer protocol version. */
   void addStoppedMemberOfFirstRelease(int brokerId) throws IOException {
+    addMemberOfFirstRelease(brokerId).killProcess();
+  }
+
+  /** Makes every broker list a member that has no peer protocol version, and only gossips. */
+  SimulatedMachine addMemberOfFirstRelease(int brokerId) throws IOException {
     Broker peer = cluster.getBrokers().getFirst().findInstance().orElseThrow();
     String clusterId = peer.context().settings().getValue(BrokerSettings.CLUSTER_ID);
     SimulatedMachine machine = simulator.addMachine("old-broker");
@@ -347,7 +351,7 @@ final class ClusterFixture {
         cluster.getBrokers().stream()
             .allMatch(
                 broker -> broker.findMembership().orElseThrow().findMember(brokerId) != null));
-    machine.killProcess();
+    return machine;
   }
 
   void blockLink(SimulatedBroker source, SimulatedBroker destination) {
