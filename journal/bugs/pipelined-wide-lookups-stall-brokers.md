@@ -1,6 +1,6 @@
 # Thousands of pipelined lookups of a wide topic stall the brokers
 
-**Status:** open.
+**Status:** fixed.
 
 **Found by:** the model-run core check's [trim reproduction](core-wide-topic-trim-stalls-brokers.md), with `lookupTopic` in place of `trimRange`.
 
@@ -9,10 +9,11 @@ another topic took 10 s. Clients of earlier releases send such lookups for their
 
 **Cause:** The control loop, which also runs Raft, encodes every route for each running lookup, with no limit on response bytes.
 
-**Fix:** None yet. It needs a budget or pacing for these responses in the broker.
+**Fix:** `ResponsePacer` encodes the responses to native reads from 2 KiB on only while their connection is writable, and yields the loop for 1 ms after each 256 KiB.
+Connections take turns. A response that has waited for 2 s becomes `OVERLOADED`.
 
-**Failed attempts:** None; not attempted yet.
+**Failed attempts:** Pacing alone lowered the test's allocation from 227 to 41 MB. Collecting the brokers of a result also allocated an iterator for each route.
 
-**Cost:** None.
+**Cost:** A broker sends at most about 250 MB/s of such responses.
 
-**Test:** `WideLookupTest` is expected to fail. The simulator has no CPU cost, so it checks the bytes that are allocated for unread responses.
+**Test:** `WideLookupTest` failed without the fix. The simulator has no CPU cost, so it checks the bytes that are allocated for unread responses.

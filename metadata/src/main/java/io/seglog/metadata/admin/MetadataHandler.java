@@ -3,6 +3,7 @@ package io.seglog.metadata.admin;
 import io.seglog.membership.Member;
 import io.seglog.membership.Membership;
 import io.seglog.metadata.MetadataService;
+import io.seglog.metadata.operation.OperationClass;
 import io.seglog.protocol.ClientMethods;
 import io.seglog.protocol.Result;
 import io.seglog.protocol.TopicId;
@@ -37,13 +38,17 @@ public final class MetadataHandler {
     rpc.registerMethod(
         ClientMethods.READ_CLUSTER_TIME,
         call -> new ClusterTimeRequest(rpc, call).pingPeers(membership));
+    var pacer = new ResponsePacer(rpc.getEnvironment());
     rpc.registerMethod(
         ClientMethods.METADATA,
-        call -> handleCall(call, getAdmin.apply(call.getChannel()), membership));
+        call -> handleCall(call, getAdmin.apply(call.getChannel()), membership, pacer));
   }
 
   private static void handleCall(
-      RpcCall<Operation, OperationResult> call, TopicAdmin admin, Membership membership) {
+      RpcCall<Operation, OperationResult> call,
+      TopicAdmin admin,
+      Membership membership,
+      ResponsePacer pacer) {
     TopicAdmin checkedAdmin =
         call.getRequest().hasTrimRange()
             ? admin.wrapMetadata((metadata, _) -> confirmTrims(metadata, call.getChannel()))
@@ -53,8 +58,18 @@ public final class MetadataHandler {
             checkedAdmin.executeOperation(
                 operation.hasOrigin() ? operation.toBuilder().clearOrigin().build() : operation,
                 TIMEOUT_NANOS,
-                result ->
-                    call.sendResult(result.map(value -> addBrokers(operation, value, membership))));
+                result -> {
+                  if (result.isSuccess()
+                      && !OperationClass.classifyOperation(operation).isWrite()) {
+                    OperationResult value = result.getValue();
+                    pacer.sendResponse(
+                        call,
+                        value.getSerializedSize(),
+                        () -> addBrokers(operation, value, membership));
+                  } else {
+                    call.sendResult(result.map(value -> addBrokers(operation, value, membership)));
+                  }
+                });
     if (call.getRequest().hasCreateTopic()) {
       // While a broker of an earlier release runs, all attempts must keep the requested id.
       boolean derivesId =
@@ -107,7 +122,10 @@ public final class MetadataHandler {
             : result.getTopic().getRoutesList();
     for (Route route : routes) {
       brokerIds.add(route.getLeaderId());
-      brokerIds.addAll(route.getFollowerIdsList());
+      // An iterator per route would take several times the memory of the response.
+      for (int index = 0; index < route.getFollowerIdsCount(); index++) {
+        brokerIds.add(route.getFollowerIds(index));
+      }
     }
     for (SegmentInfo segment : result.getSegmentPage().getSegmentsList()) {
       segment.getReplicasList().forEach(replica -> brokerIds.add(replica.getBrokerId()));

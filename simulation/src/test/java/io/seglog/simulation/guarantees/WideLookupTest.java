@@ -9,7 +9,6 @@ import java.lang.management.ManagementFactory;
 import java.time.Duration;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Native lookups whose responses are far larger than they are. */
 class WideLookupTest {
@@ -19,9 +18,6 @@ class WideLookupTest {
   private static final Duration CLIENT_DELAY = Duration.ofMillis(100);
 
   @Test
-  @ExpectedToFail(
-      value = "no budget limits the responses to native lookups",
-      withExceptions = AssertionError.class)
   void boundsResponsesThatClientHasNotRead() {
     var fixture =
         new ClusterFixture(
