@@ -1,6 +1,6 @@
 # An append after an acknowledged alter is checked against the old config
 
-**Status:** open.
+**Status:** fixed.
 
 **Found by:** the model-run core check.
 
@@ -10,10 +10,12 @@ failed with the non-retryable `BATCH_TOO_LARGE`. After `cleanup.policy=compact`,
 **Cause:** An alter is acknowledged at its commit. The range's leader keeps the old config until it has received the notice of `RangeChangeNotifier` and has
 read the range again.
 
-**Fix:** None yet. The reply could wait, with a timeout, for those reads. Otherwise the delay needs to be documented.
+**Fix:** `ConfigAnnouncer` sends the config and the topic's version to the leaders of the active segments, and the alter succeeds once they have applied it. After 100 ms, it gets a retryable
+failure, so that it holds up no other operation, and its retry finds the confirmations. A leader keeps the newer config when an older range state arrives.
 
-**Failed attempts:** None; not attempted yet.
+**Failed attempts:** None. Rejected on paper: waiting for the leaders' reads, which a range ignores while it rolls.
 
-**Cost:** None.
+**Cost:** One more round trip for each config change, and seconds while a link is down or gossip has not yet noticed a failure. A leader that gossip suspects is not awaited, and one of
+an earlier release answers before it reads the config. `RangeChangeNotice` and `RangeState` have new fields, which earlier releases ignore.
 
-**Test:** `SendAfterAlterTest` is expected to fail: with a network latency of 2 ms, records within the new limit get `BATCH_TOO_LARGE`.
+**Test:** Two cases of `SendAfterAlterTest` failed without the fix.

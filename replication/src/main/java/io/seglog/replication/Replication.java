@@ -160,7 +160,10 @@ public final class Replication {
   private void handleRangeChange(RangeChangeNotice notice) {
     for (int i = 0; i < notice.getRangesCount(); i++) {
       RangeId rangeId = RangeId.fromKey(notice.getRanges(i));
-      if (i < notice.getRetentionStartOffsetsCount() && notice.getRetentionStartOffsets(i) > 0) {
+      if (notice.hasConfig()) {
+        leaders.applyConfig(rangeId, notice.getConfig(), notice.getTopicVersion());
+      } else if (i < notice.getRetentionStartOffsetsCount()
+          && notice.getRetentionStartOffsets(i) > 0) {
         leaders.applyRetention(rangeId, notice.getRetentionStartOffsets(i));
       } else {
         leaders.refreshRange(rangeId);

@@ -245,6 +245,7 @@ public final class Topic {
         .toState()
         .setTopicName(name)
         .setConfig(config)
+        .setTopicVersion(version)
         .setTopicFirstEpoch(getFirstEpoch())
         .setDeleting(isDeleting());
   }

@@ -3,6 +3,7 @@ package io.seglog.replication.leader;
 import io.seglog.protocol.RangeId;
 import io.seglog.protocol.message.RangeState;
 import io.seglog.protocol.message.Route;
+import io.seglog.protocol.message.TopicConfig;
 import io.seglog.replication.LeaderRange;
 import io.seglog.replication.peer.ObservedRange;
 import io.seglog.replication.peer.Routes;
@@ -60,11 +61,26 @@ abstract sealed class RangeView extends ObservedRange implements LeaderRange per
     return state;
   }
 
+  /** Keeps a config that has overtaken {@code newState}. */
   void publishState(RangeState newState) {
-    state = newState.toBuilder().clearProducerState().build();
+    RangeState.Builder merged = newState.toBuilder().clearProducerState();
+    if (newState.getTopicVersion() != 0 && newState.getTopicVersion() < state.getTopicVersion()) {
+      merged.setConfig(state.getConfig()).setTopicVersion(state.getTopicVersion());
+    }
+    state = merged.build();
     route = Routes.createRoute(newState);
     routeEpoch = route.getEpoch();
     applyRetention(retentionStartOffset);
+  }
+
+  void applyConfig(TopicConfig config, long topicVersion) {
+    if (topicVersion > state.getTopicVersion()) {
+      state = state.toBuilder().setConfig(config).setTopicVersion(topicVersion).build();
+      ActiveSegment segment = getSegment();
+      if (segment != null) {
+        segment.applyLimits(state);
+      }
+    }
   }
 
   @Override

@@ -3,14 +3,15 @@ package io.seglog.simulation.guarantees;
 import static io.seglog.simulation.guarantees.ClusterFixture.TOPIC;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.seglog.protocol.message.ErrorCode;
 import io.seglog.protocol.message.Failure;
 import io.seglog.protocol.message.TopicInfo;
+import io.seglog.simulation.cluster.SimulatedBroker;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A record that is sent after an acknowledged alter is checked against the new config. */
 class SendAfterAlterTest {
@@ -22,11 +23,39 @@ class SendAfterAlterTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "an alter is acknowledged before the range's leader has read the new config",
-      withExceptions = AssertionError.class)
   void acceptsRecordImmediatelyAfterLimitIsRaised() {
     assertThat(sendAfterRaisingLimit(/* delaySeconds= */ 0)).isEmpty();
+  }
+
+  @Test
+  void refusesRecordAfterLimitIsLoweredWhileShardLeaderHasNoLinkToRangeLeader() {
+    ClusterFixture fixture = createWithSeparateLeaders();
+    SimulatedBroker shardLeader =
+        fixture.cluster.findBroker(fixture.getShard(0).getLeaderId()).orElseThrow();
+    fixture.blockLink(shardLeader, fixture.listActiveReplicas().getFirst());
+
+    setMaxMessageBytes(fixture, ClusterFixture.RECORD_BYTES / 2);
+    fixture.sendRecord(TOPIC);
+    fixture.awaitAppends();
+
+    assertThat(fixture.appendFailures)
+        .extracting(Failure::getCode)
+        .containsExactly(ErrorCode.BATCH_TOO_LARGE);
+  }
+
+  @Test
+  void acknowledgesAlterWhileRangeLeaderIsDown() {
+    ClusterFixture fixture = createWithSeparateLeaders();
+    fixture.listActiveReplicas().subList(0, 2).forEach(broker -> broker.getMachine().cutPower());
+
+    setMaxMessageBytes(fixture, ClusterFixture.RECORD_BYTES / 2);
+  }
+
+  private static ClusterFixture createWithSeparateLeaders() {
+    ClusterFixture fixture = ClusterFixture.createWithFewVotingReplicas(1);
+    assertThat(fixture.listActiveReplicas().getFirst().getId())
+        .isNotEqualTo(fixture.getShard(0).getLeaderId());
+    return fixture;
   }
 
   private static List<Failure> sendAfterRaisingLimit(int delaySeconds) {

@@ -1,0 +1,143 @@
+package io.seglog.metadata.leader;
+
+import io.seglog.membership.Member;
+import io.seglog.metadata.state.Range;
+import io.seglog.metadata.state.Topic;
+import io.seglog.protocol.RangeId;
+import io.seglog.protocol.ReplicaMethods;
+import io.seglog.protocol.Result;
+import io.seglog.protocol.TopicId;
+import io.seglog.protocol.message.Empty;
+import io.seglog.protocol.message.ErrorCode;
+import io.seglog.protocol.message.Liveness;
+import io.seglog.protocol.message.RangeChangeNotice;
+import io.seglog.runtime.Cancellable;
+import io.seglog.runtime.EventLoop;
+import io.seglog.runtime.rpc.Endpoint;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+
+/**
+ * Delays the success of an alter until the leaders of the topic's active segments apply its config.
+ * Any later segment gets the config with its opening. A leader that gossip suspects is not awaited.
+ */
+final class ConfigAnnouncer {
+  /** The requester retries, and the retry finds the confirmations that have arrived meanwhile. */
+  private static final Result<Empty> PENDING =
+      Result.ofFailure(
+          ErrorCode.OUTCOME_UNKNOWN,
+          "the config is committed, and a leader of the topic's ranges has not yet confirmed it");
+
+  /** Short, because the other operations of the same shard request wait as well. */
+  private static final long REPLY_TIMEOUT_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
+
+  private static final long LIFETIME_NANOS = TimeUnit.SECONDS.toNanos(30);
+
+  private record RequestKey(TopicId topicId, long requestId) {}
+
+  private final ShardContext context;
+  private final EventLoop eventLoop;
+  private final Map<RequestKey, Announcement> announcementsByRequest =
+      new TreeMap<>(
+          Comparator.comparing(RequestKey::topicId).thenComparingLong(RequestKey::requestId));
+
+  ConfigAnnouncer(ShardContext context) {
+    this.context = context;
+    // Without the shard's guard, so that a request is also answered after the replica has stopped.
+    eventLoop = context.rpc().getEnvironment().eventLoop();
+  }
+
+  /** Call this for each attempt of an applied alter. {@code callback} may run inline. */
+  void announceConfig(Topic topic, long requestId, Consumer<Result<Empty>> callback) {
+    announcementsByRequest
+        .computeIfAbsent(new RequestKey(topic.getId(), requestId), Announcement::new)
+        .startAttempt(createNotices(topic), callback);
+  }
+
+  private Map<Endpoint, RangeChangeNotice.Builder> createNotices(Topic topic) {
+    var noticesByEndpoint = new LinkedHashMap<Endpoint, RangeChangeNotice.Builder>();
+    for (int index = 0; index < topic.getRangeCount(); index++) {
+      Range range = topic.getRange(index);
+      Member leader = range.isIdle() ? null : context.membership().findMember(range.getLeaderId());
+      if (leader != null && leader.liveness() == Liveness.ALIVE) {
+        RangeId rangeId = topic.getId().getRangeId(index);
+        noticesByEndpoint
+            .computeIfAbsent(
+                Endpoint.ofRange(leader.info(), rangeId),
+                _ ->
+                    RangeChangeNotice.newBuilder()
+                        .setConfig(topic.getConfig())
+                        .setTopicVersion(topic.getVersion()))
+            .addRanges(rangeId.toKey());
+      }
+    }
+    return noticesByEndpoint;
+  }
+
+  /** The confirmations of one alter, over all its attempts. */
+  private final class Announcement {
+    private final RequestKey key;
+    private final Cancellable expiryTimer;
+    private final Set<Endpoint> calledEndpoints = new HashSet<>();
+    private final Set<Endpoint> confirmedEndpoints = new HashSet<>();
+    private final List<Consumer<Result<Empty>>> callbacks = new ArrayList<>();
+    private Set<Endpoint> requiredEndpoints = Set.of();
+    private Cancellable replyTimer = Cancellable.NONE;
+
+    Announcement(RequestKey key) {
+      this.key = key;
+      expiryTimer = eventLoop.schedule(LIFETIME_NANOS, () -> announcementsByRequest.remove(key));
+    }
+
+    void startAttempt(
+        Map<Endpoint, RangeChangeNotice.Builder> noticesByEndpoint,
+        Consumer<Result<Empty>> callback) {
+      if (callbacks.isEmpty()) {
+        replyTimer = eventLoop.schedule(REPLY_TIMEOUT_NANOS, () -> completeAttempts(PENDING));
+      }
+      callbacks.add(callback);
+      requiredEndpoints = Set.copyOf(noticesByEndpoint.keySet());
+      noticesByEndpoint.forEach((endpoint, notice) -> {
+        if (calledEndpoints.add(endpoint)) {
+          context.callReplica(
+              endpoint,
+              ReplicaMethods.RANGE_CHANGE,
+              notice.build(),
+              result -> handleAnswer(endpoint, result));
+        }
+      });
+      completeIfConfirmed();
+    }
+
+    private void handleAnswer(Endpoint endpoint, Result<Empty> result) {
+      if (result.isSuccess()) {
+        confirmedEndpoints.add(endpoint);
+        completeIfConfirmed();
+      } else {
+        calledEndpoints.remove(endpoint);
+      }
+    }
+
+    private void completeIfConfirmed() {
+      if (confirmedEndpoints.containsAll(requiredEndpoints)) {
+        expiryTimer.cancel();
+        announcementsByRequest.remove(key, this);
+        completeAttempts(Result.DONE);
+      }
+    }
+
+    private void completeAttempts(Result<Empty> result) {
+      replyTimer.cancel();
+      callbacks.forEach(callback -> callback.accept(result));
+      callbacks.clear();
+    }
+  }
+}
