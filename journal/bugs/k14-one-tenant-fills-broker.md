@@ -1,6 +1,6 @@
 # K14: one tenant's topics or connections can fill a broker
 
-**Status:** open.
+**Status:** fixed for the topics of one name prefix; open for connections and native requests.
 
 **Found by:** the project's own journal (memory-limits.md).
 
@@ -8,10 +8,11 @@
 
 **Cause:** The limits on state apply to a shard or a broker as a whole. No quota limits how many topics a principal has, and the connection quota is optional.
 
-**Fix:** None. Only Kafka requests have a share per principal.
+**Fix:** `RangeReserve` keeps the last sixteenth of a shard's capacity for prefixes that have fewer ranges there than that sixteenth, and fewer than 256. A prefix ends at a name's first separator.
+The leader proposes a larger prefix's command in a batch with a lower `max_range_count`, so no command changes.
 
-**Failed attempts:** None was made.
+**Failed attempts:** Rejected on paper: a refusal by the leader alone, after which a delayed attempt could succeed.
 
-**Cost:** None.
+**Cost:** Large prefixes get 15/16 of a shard. A principal that may use many prefixes, or names without a separator, can still fill it, and so can one wide topic of a small prefix.
 
-**Test:** `SharedCapacityTest.admitsFirstTopicOfTenantAfterAnotherHasFilledShards` is expected to fail. It covers topics, not connections.
+**Test:** `SharedCapacityTest.admitsFirstTopicOfTenantAfterAnotherHasFilledShards` failed without the fix. `TopicMemoryTest` covers pipelined creates.

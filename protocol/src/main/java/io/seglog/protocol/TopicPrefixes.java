@@ -8,7 +8,21 @@ import org.jspecify.annotations.Nullable;
 
 /** Matches a topic name against many prefixes, without visiting those that cannot match. */
 public final class TopicPrefixes {
+  private static final String SEPARATORS = ".-_";
+
   private TopicPrefixes() {}
+
+  /** Returns {@code name} through its first separator from {@code startIndex} on. */
+  public static String getGroupPrefix(String name, int startIndex) {
+    // A leading separator, as in __internal, starts a name and does not end a group.
+    for (int index = startIndex + 1; index < name.length(); index++) {
+      if (SEPARATORS.indexOf(name.charAt(index)) >= 0
+          && SEPARATORS.indexOf(name.charAt(index - 1)) < 0) {
+        return name.substring(0, index + 1);
+      }
+    }
+    return name;
+  }
 
   /** Returns why no topic name can start with {@code prefix}, or null if one can. */
   public static @Nullable Failure validatePrefix(String prefix) {

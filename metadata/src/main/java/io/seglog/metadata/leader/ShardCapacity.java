@@ -17,6 +17,8 @@ final class ShardCapacity {
   /** Committed offsets may add this fraction of a shard's share to its topics and ranges. */
   private static final int OFFSET_SHARE_DIVISOR = 2;
 
+  private static final int RESERVE_DIVISOR = 16;
+
   private final long stateBytes;
   private final long maxRangeCount;
   private final long maxOffsetBytes;
@@ -36,9 +38,12 @@ final class ShardCapacity {
         + topics.getRangeMemory().getTotalBytes();
   }
 
-  long computeMaxRangeCount(TopicTable topics) {
+  long computeMaxRangeCount(TopicTable topics, long addedTopicBytes) {
     long freeBytes =
-        computeShareBytes() - topics.getTopicBytes() - topics.getRangeMemory().getSegmentBytes();
+        computeShareBytes()
+            - addedTopicBytes
+            - topics.getTopicBytes()
+            - topics.getRangeMemory().getSegmentBytes();
     return Math.clamp(freeBytes / RANGE_SIZE_BYTES, 0, maxRangeCount);
   }
 
@@ -59,6 +64,12 @@ final class ShardCapacity {
   boolean admitsConfigGrowth(TopicTable topics) {
     return topics.getTopicBytes() + topics.getRangeCount() * RANGE_SIZE_BYTES
         < computeShareBytes() / 8 * 9;
+  }
+
+  /** Returns the size of the {@link RangeReserve}. */
+  long computeReservedRangeCount() {
+    return Math.ceilDiv(
+        Math.min(computeShareBytes() / RANGE_SIZE_BYTES, maxRangeCount), RESERVE_DIVISOR);
   }
 
   long computeMaxOffsetBytes() {

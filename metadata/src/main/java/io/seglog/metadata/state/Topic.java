@@ -173,11 +173,16 @@ public final class Topic {
 
   /** Returns the heap of the topic without its ranges, after {@code configChanges}. */
   public long estimateHeapBytes(List<ConfigEntry> configChanges) {
-    long heapBytes = (long) BASE_SIZE_BYTES + Math.max(0, name.length() - BASE_NAME_LENGTH);
-    for (ConfigEntry entry :
+    return estimateHeapBytes(
+        name,
         configChanges.isEmpty()
             ? configOverrides
-            : ConfigEntries.mergeEntries(configOverrides, configChanges)) {
+            : ConfigEntries.mergeEntries(configOverrides, configChanges));
+  }
+
+  public static long estimateHeapBytes(String name, List<ConfigEntry> overrides) {
+    long heapBytes = (long) BASE_SIZE_BYTES + Math.max(0, name.length() - BASE_NAME_LENGTH);
+    for (ConfigEntry entry : overrides) {
       heapBytes +=
           (long) CONFIG_ENTRY_SIZE_BYTES + entry.getKey().length() + entry.getValue().length();
     }

@@ -57,6 +57,18 @@ public final class TopicTable {
     }
   }
 
+  /** Returns whether the topics with {@code namePrefix} have at least {@code minCount} ranges. */
+  public boolean hasRanges(String namePrefix, long minCount) {
+    long count = 0;
+    for (Topic topic : topicsByName.tailMap(namePrefix).values()) {
+      if (count >= minCount || !topic.getName().startsWith(namePrefix)) {
+        break;
+      }
+      count += topic.getRangeCount();
+    }
+    return count >= minCount;
+  }
+
   /** Returns a view of the topics in name order. */
   public Collection<Topic> listTopics() {
     return Collections.unmodifiableCollection(topicsByName.values());

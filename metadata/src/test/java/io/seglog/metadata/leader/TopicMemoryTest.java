@@ -4,10 +4,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.seglog.metadata.MetadataCluster;
 import io.seglog.metadata.MetadataSettings;
-import io.seglog.metadata.TestOperations;
 import io.seglog.protocol.Result;
 import io.seglog.protocol.TopicId;
-import io.seglog.protocol.message.Operation;
+import io.seglog.protocol.message.ErrorCode;
 import io.seglog.runtime.config.Settings;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -47,13 +46,26 @@ class TopicMemoryTest {
     assertThat(tryAlterTopic(alteredIds.getFirst(), "retention.ms=60000")).isTrue();
   }
 
+  @Test
+  void admitsOtherPrefixAfterPipelinedCreatesHaveFilledShard() {
+    for (int index = 0; index < 1000; index++) {
+      cluster
+          .brokers
+          .getFirst()
+          .dataLoopService
+          .submitOperation(
+              cluster.generateCreate("first." + index, 1), MetadataCluster.TIMEOUT_NANOS, _ -> {});
+    }
+    cluster.runForSeconds(10);
+
+    assertThat(cluster.executeOperation(cluster.generateCreate("first.last", 1)))
+        .matches(result -> result.hasErrorCode(ErrorCode.INVALID_REQUEST));
+    assertThat(cluster.executeOperation(cluster.generateCreate("second.0", 1)))
+        .matches(Result::isSuccess);
+  }
+
   private boolean tryAlterTopic(TopicId topicId, String... config) {
-    Operation.Builder alter =
-        TestOperations.buildAlter(topicId, config.length, 0, config).toBuilder();
-    alter
-        .getAlterTopicBuilder()
-        .setIssuedAtMillis(cluster.generateCreate("t", 1).getCreateTopic().getIssuedAtMillis());
-    return cluster.executeOperation(alter.build()).isSuccess();
+    return cluster.alterTopic(topicId, config.length, config).isSuccess();
   }
 
   private List<TopicId> createTopicsUntilFull(String... config) {
