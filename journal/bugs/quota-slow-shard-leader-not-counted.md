@@ -1,6 +1,6 @@
 # A shard whose leader answers too slowly escapes a storage quota
 
-**Status:** open
+**Status:** fixed
 
 **Found by:** a simulator test written for the fix of the [cut link](operator-cut-link-disables-quota.md) that the model-run operator check found.
 
@@ -10,8 +10,10 @@
 `QuotaEstimate` takes it for freed space.
 
 **Failed attempts:** The relay does not start, because a direct ping succeeds within 2 s. Rejected on paper: adopting the estimates of the shard's leader, which measures by itself.
-Each broker would repeat the other's estimate, so neither could fall. A fix needs range leaders to report the bytes that they have sealed into each missing shard.
+Each broker would repeat the other's estimate, so neither could fall.
 
-**Cost:** The shard's topics can exceed their quota while this lasts. A leader with 0.9 s of delay on all its links lost its leadership in the simulator, and the quota held.
+**Fix:** Range leaders report, by shard, the bytes that they have sealed since the sender's previous check. The estimate keeps those of the shards that did not answer.
 
-**Test:** `QuotaOutageTest.countsShardWhoseLeaderHasSlowLinkToMeasuringBroker` is expected to fail. It tries eight start times, because six seeds stored 221 to 298 records, and two of them met the limit of 236.
+**Cost:** While this lasts, that shard's retention frees no space in the estimate, so a team can be refused retryably below its quota. `UsageTables` has a new field, which earlier releases omit.
+
+**Test:** `QuotaOutageTest.countsShardWhoseLeaderHasSlowLinkToMeasuringBroker` stored 383 records without the fix, against a limit of 236.

@@ -13,6 +13,7 @@ import io.seglog.protocol.message.SegmentDescription;
 import io.seglog.protocol.message.SegmentInfo;
 import io.seglog.replication.follower.FollowerReplicas;
 import io.seglog.replication.leader.LeaderTable;
+import io.seglog.replication.leader.RecentSeals;
 import io.seglog.replication.peer.PeerContext;
 import io.seglog.replication.peer.PeerRequests;
 import io.seglog.replication.recovery.ProducerCheckpoints;
@@ -97,6 +98,10 @@ public final class Replication {
 
   public List<RangeLoad> listRangeLoads() {
     return leaders.listRangeLoads();
+  }
+
+  public List<RecentSeals.Entry> listRecentSeals() {
+    return leaders.getRecentSeals().listEntries();
   }
 
   /** Passes each led segment to {@code visitor}, over several tasks. */

@@ -12,16 +12,20 @@ import io.seglog.protocol.message.UsageQuery;
 import io.seglog.protocol.message.UsageTable;
 import io.seglog.protocol.message.UsageTables;
 import io.seglog.replication.TrafficCounter;
+import io.seglog.replication.leader.RecentSeals;
 import io.seglog.runtime.loop.SlicedIteration;
 import io.seglog.security.BrokerSecurity;
 import io.seglog.server.Broker;
 import io.seglog.server.DataLoop;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.NavigableSet;
 import java.util.Objects;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.concurrent.Executor;
 import java.util.function.BiFunction;
 import java.util.function.BiPredicate;
@@ -37,7 +41,6 @@ import org.jspecify.annotations.Nullable;
  * the active segments that it leads, and the traffic that it serves.
  */
 final class LocalUsage {
-  private static final String SEPARATORS = ".-_";
 
   /** Returns the name under which a topic counts, or null if it does not. Thread-safe. */
   private interface TopicFilter {
@@ -61,12 +64,14 @@ final class LocalUsage {
     final UsageSums stored = new UsageSums();
     final UsageSums sealing = new UsageSums();
     final UsageSums leaderless = new UsageSums();
+    final List<RecentSeals.Entry> seals = new ArrayList<>();
     long activeSegmentDigest;
 
     Measurement addMeasurement(Measurement other) {
       stored.addSums(other.stored, name -> name);
       sealing.addSums(other.sealing, name -> name);
       leaderless.addSums(other.leaderless, name -> name);
+      seals.addAll(other.seals);
       activeSegmentDigest ^= other.activeSegmentDigest;
       return this;
     }
@@ -75,6 +80,7 @@ final class LocalUsage {
   private final Broker broker;
   private final Executor worker;
   private final @Nullable PrincipalUsage principals;
+  private final Map<Integer, Long> checkNanosBySender = new HashMap<>();
 
   LocalUsage(Broker broker, Executor worker) {
     this.broker = broker;
@@ -112,7 +118,10 @@ final class LocalUsage {
   }
 
   /** Runs periodically, so it allocates nothing per topic. */
-  void measureQuotas(List<Integer> shardIds, Consumer<UsageTables> callback) {
+  void measureQuotas(int senderId, List<Integer> shardIds, Consumer<UsageTables> callback) {
+    long nowNanos = broker.controlLoop().environment().clock().getNanoTime();
+    long previousNanos =
+        Objects.requireNonNullElse(checkNanosBySender.put(senderId, nowNanos), nowNanos);
     NavigableSet<String> prefixes = listQuotaPrefixes();
     List<Integer> missingShardIds = listMissingShardIds(shardIds, ShardServer::isShardLeader);
     // A follower may still list deleted topics and segments.
@@ -126,21 +135,10 @@ final class LocalUsage {
         measurement ->
             UsageTables.newBuilder()
                 .setQuotas(sumQuotas(measurement.stored))
+                .putAllRecentSealsByShard(sumSeals(measurement.seals, previousNanos, nowNanos))
                 .setSealingQuotas(sumQuotas(measurement.sealing))
                 .setLeaderlessQuotas(sumQuotas(measurement.leaderless)),
         callback);
-  }
-
-  /** Returns {@code name} through its first separator from {@code startIndex} on. */
-  private static String getGroupPrefix(String name, int startIndex) {
-    // A leading separator, as in __internal, starts a name and does not end a group.
-    for (int index = startIndex + 1; index < name.length(); index++) {
-      if (SEPARATORS.indexOf(name.charAt(index)) >= 0
-          && SEPARATORS.indexOf(name.charAt(index - 1)) < 0) {
-        return name.substring(0, index + 1);
-      }
-    }
-    return name;
   }
 
   private List<Integer> listMissingShardIds(
@@ -234,6 +232,7 @@ final class LocalUsage {
   private static void measureLoop(
       DataLoop loop, TopicFilter filter, boolean includesTraffic, Consumer<Measurement> callback) {
     var sums = new Measurement();
+    sums.seals.addAll(loop.replication().listRecentSeals());
     Runnable finish = () -> callback.accept(sums);
     ToIntFunction<TrafficCounter> addTraffic =
         counter -> {
@@ -270,7 +269,8 @@ final class LocalUsage {
   private UsageTables.Builder createTables(UsageQuery query, UsageSums topics) {
     UsageSums prefixes =
         new UsageSums()
-            .addSums(topics, name -> getGroupPrefix(name, query.getNamePrefix().length()));
+            .addSums(
+                topics, name -> TopicPrefixes.getGroupPrefix(name, query.getNamePrefix().length()));
     UsageSums principalSums =
         principals == null || !query.getNamePrefix().isEmpty()
             ? new UsageSums()
@@ -285,6 +285,21 @@ final class LocalUsage {
         .setTopics(reducer.apply(topics, selection.getTopics()))
         .setPrefixes(reducer.apply(prefixes, selection.getPrefixes()))
         .setPrincipals(reducer.apply(principalSums, selection.getPrincipals()));
+  }
+
+  private Map<Integer, UsageTable> sumSeals(
+      List<RecentSeals.Entry> seals, long startNanos, long endNanos) {
+    var sumsByShard = new TreeMap<Integer, UsageSums>();
+    for (RecentSeals.Entry seal : seals) {
+      if (seal.sealNanos() - startNanos >= 0 && seal.sealNanos() - endNanos < 0) {
+        sumsByShard
+            .computeIfAbsent(seal.shardId(), _ -> new UsageSums())
+            .addFigures(seal.quotaPrefix(), seal.sizeBytes(), 0, 0);
+      }
+    }
+    var tablesByShard = new TreeMap<Integer, UsageTable>();
+    sumsByShard.forEach((shardId, sums) -> tablesByShard.put(shardId, sumQuotas(sums)));
+    return tablesByShard;
   }
 
   private UsageTable sumQuotas(UsageSums topics) {

@@ -47,7 +47,12 @@ final class QuotaEstimate {
     confirmedEstimatedBytes = Math.max(previousEstimatedBytes, lastEstimatedBytes);
   }
 
-  void addSample(Sample sample) {
+  /**
+   * {@code unmeasuredSealBytes} were sealed into the missing shards since the last sample. They
+   * have left the measured bytes, and are still stored.
+   */
+  void addSample(Sample sample, long unmeasuredSealBytes) {
+    offsetBytes += sample.coverage().getGrowthFactor() * unmeasuredSealBytes;
     long estimatedBytes = estimateBytes(sample, sample.hasSameSources(lastSample));
     confirmedStoredBytes =
         computeMedian(confirmedStoredBytes, lastSample.storedBytes(), sample.storedBytes());

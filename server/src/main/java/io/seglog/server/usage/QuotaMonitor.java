@@ -276,6 +276,7 @@ final class QuotaMonitor {
     Map<String, Long> sealing = UsageSums.indexStoredBytes(tables.getSealingQuotas());
     Map<String, Long> leaderless = UsageSums.indexStoredBytes(tables.getLeaderlessQuotas());
     Map<String, Long> previous = UsageSums.indexStoredBytes(tables.getStoredEstimates());
+    Map<String, Long> unmeasured = UsageSums.indexStoredBytes(UsageSums.sumUnmeasuredSeals(tables));
     boolean unconfirmed = false;
     for (Map.Entry<String, Long> quota : getLimitBytesByPrefix().entrySet()) {
       String prefix = quota.getKey();
@@ -290,7 +291,7 @@ final class QuotaMonitor {
         estimate = new QuotaEstimate(previous.getOrDefault(prefix, 0L), sample);
         estimatesByPrefix.put(prefix, estimate);
       } else {
-        estimate.addSample(sample);
+        estimate.addSample(sample, unmeasured.getOrDefault(prefix, 0L));
       }
       unconfirmed |= estimate.needsConfirmation(quota.getValue());
     }

@@ -56,6 +56,12 @@ final class UsageSums {
     var estimates = new TreeMap<String, Long>();
     long newestMillis =
         parts.stream().mapToLong(UsageTables::getStoredEstimateTimestampMillis).max().orElse(0);
+    parts.stream()
+        .flatMap(part -> part.getRecentSealsByShardMap().keySet().stream())
+        .distinct()
+        .forEach(shardId ->
+            merged.putRecentSealsByShard(
+                shardId, sumTables(parts, part -> getRecentSeals(part, shardId)).toTable()));
     for (UsageTables part : parts) {
       if (part.getStoredEstimateTimestampMillis() == newestMillis) {
         indexStoredBytes(part.getStoredEstimates())
@@ -77,6 +83,16 @@ final class UsageSums {
         .setStoredEstimates(createTable(estimates))
         .setStoredEstimateTimestampMillis(newestMillis)
         .build();
+  }
+
+  /** Returns, by quota, the bytes that were recently sealed into the shards that did not answer. */
+  static UsageTable sumUnmeasuredSeals(UsageTables tables) {
+    return sumTables(tables.getMissingShardIdsList(), shardId -> getRecentSeals(tables, shardId))
+        .toTable();
+  }
+
+  private static UsageTable getRecentSeals(UsageTables tables, int shardId) {
+    return tables.getRecentSealsByShardOrDefault(shardId, UsageTable.getDefaultInstance());
   }
 
   static NavigableMap<String, Long> indexStoredBytes(UsageTable table) {
@@ -173,10 +189,9 @@ final class UsageSums {
     addFigures(name, sum.storedBytes, sum.appendRate, sum.readRate);
   }
 
-  private static UsageSums sumTables(
-      List<UsageTables> parts, Function<UsageTables, UsageTable> getTable) {
+  private static <T> UsageSums sumTables(List<T> parts, Function<T, UsageTable> getTable) {
     var sums = new UsageSums();
-    for (UsageTables part : parts) {
+    for (T part : parts) {
       UsageTable table = getTable.apply(part);
       table.getRowsList().forEach(sums::addRow);
       sums.omittedBound = sumRows(sums.omittedBound, table.getOmittedBound());

@@ -25,7 +25,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A storage quota holds while a measurement cannot reach every broker and shard. */
 class QuotaOutageTest {
@@ -170,7 +169,6 @@ class QuotaOutageTest {
 
   /** The overshoot depends on the timing of the measurements, so one start time can pass. */
   @Test
-  @ExpectedToFail("a segment that is sealed into an unmeasured shard counts as freed space")
   void countsShardWhoseLeaderHasSlowLinkToMeasuringBroker() {
     for (int startSeconds = 0; startSeconds < 8; startSeconds++) {
       fixture = createFixture();
