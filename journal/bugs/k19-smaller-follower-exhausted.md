@@ -1,6 +1,6 @@
 # A shard could outgrow the heap of a smaller follower
 
-**Status:** fixed for topics and ranges; open for segments and offsets. The single heap exhaustion under overload was not reproduced.
+**Status:** fixed. The single heap exhaustion under overload was not reproduced.
 
 **Found by:** the project's own journal (memory-limits.md, scale-out-runs.md).
 
@@ -11,12 +11,14 @@ broker ran out of heap in a run with 120 brokers at three times their capacity.
 unanswered requests then, which `request.memory.bytes` now does.
 
 **Fix:** A broker announces at once when it reaches or leaves `state.bytes`, and a leader refuses new topics and ranges, retryably, while any live
-voter of the shard is there.
+voter of the shard is there. It also announces when its shard replicas alone take three quarters of that. Their leaders then admit no more memory for committed offsets,
+and restrict the ranges with more than the average number of segments or producers, as a full shard does.
 
-**Failed attempts:** Rejected on paper: also limiting segments by the smallest voter would stop appends to protect one replica of five.
+**Failed attempts:** Rejected on paper: refusing segments for the smallest voter would stop appends to protect one replica of five. Refusing offsets at `state.bytes` would let
+one tenant's connections fail the commits of others.
 
-**Cost:** One full broker delays creations on all shards that it hosts, not only on those that it leads. Segments and offsets still follow the
-leader's heap.
+**Cost:** One full broker delays creations on all shards that it hosts, not only on those that it leads. At the second limit, first commits of a group and range fail there.
+Segments of the default size or age still add 48 bytes each. `BrokerLoad` has a new field, which earlier releases ignore.
 
-**Test:** `LeaderMemoryTest.refusesNewTopicsWhileFollowerOfShardIsFull` fails without the fix. There was no reproduction.
-`SharedCapacityTest.refusesOffsetsOfNewGroupWhileFollowerOfShardIsFull` shows the open part, and is expected to fail.
+**Test:** `LeaderMemoryTest.refusesNewTopicsWhileFollowerOfShardIsFull` and `SharedCapacityTest.refusesOffsetsOfNewGroupWhileFollowerOfShardIsFull` failed without the fixes.
+`VoterMemoryTest` covers producer state. There was no reproduction.

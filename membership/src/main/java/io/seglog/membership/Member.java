@@ -31,6 +31,7 @@ public record Member(
         && first.getMemoryExhausted() == second.getMemoryExhausted()
         && first.getRefusesRanges() == second.getRefusesRanges()
         && first.getAtRangeLimit() == second.getAtRangeLimit()
+        && first.getAtShardStateLimit() == second.getAtShardStateLimit()
         && first.getStorageFailed() == second.getStorageFailed()
         && first.getStorageDown() == second.getStorageDown()
         && first.getReplicasAudited() == second.getReplicasAudited();

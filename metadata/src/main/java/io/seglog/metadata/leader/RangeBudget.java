@@ -22,8 +22,9 @@ import org.jspecify.annotations.Nullable;
  * Keeps a shard's segments and producer state within {@link ShardCapacity#computeRangeBudgetBytes}.
  *
  * <p>Once either takes half of the budget, range leaders are told to restrict the ranges that hold
- * more than an equal share of that half. Only at the whole budget does the shard refuse anything.
- * The leader decides before it proposes, so the members' heap sizes cannot make them diverge.
+ * more than an equal share of that half, or of the current size while a voter lacks memory. Only at
+ * the whole budget does the shard refuse anything. The leader decides before it proposes, so the
+ * members' heap sizes cannot make them diverge.
  */
 final class RangeBudget {
   /** Encoded size of a producer with five batches. */
@@ -31,13 +32,16 @@ final class RangeBudget {
 
   private static final int MIN_PRODUCER_SHARE = 16;
   private static final int MIN_SEGMENT_SHARE = 16;
+  private static final int MIN_RESTRICTED_BYTES = 256 << 10;
 
   private final ShardCapacity capacity;
   private final TopicTable topics;
   private final RangeMemory memory;
+  private final VoterMemory voters;
   private final LongAdder refusalCount;
 
-  RangeBudget(ShardContext context, TopicTable topics) {
+  RangeBudget(ShardContext context, TopicTable topics, VoterMemory voters) {
+    this.voters = voters;
     this.topics = topics;
     capacity = context.capacity();
     memory = topics.getRangeMemory();
@@ -48,7 +52,19 @@ final class RangeBudget {
   }
 
   boolean isProducerStateRestricted() {
-    return memory.getProducerStateBytes() >= computeBudgetBytes() / 2;
+    return isRestricted(memory.getProducerStateBytes());
+  }
+
+  private boolean isRestricted(long usedBytes) {
+    return usedBytes >= computeSoftLimitBytes(usedBytes);
+  }
+
+  private long computeSoftLimitBytes(long usedBytes) {
+    long limitBytes = computeBudgetBytes() / 2;
+    // A restriction of a small part of the state would save the voter nothing.
+    return usedBytes >= MIN_RESTRICTED_BYTES && voters.isAnyAtShardStateLimit()
+        ? Math.min(limitBytes, usedBytes)
+        : limitBytes;
   }
 
   /**
@@ -105,7 +121,7 @@ final class RangeBudget {
 
   /** Adds the current restrictions to the result of {@code operation}, if it is a range's state. */
   OperationResult addRestrictions(Operation operation, OperationResult result) {
-    if (!result.hasRange() || memory.getTotalBytes() < computeBudgetBytes() / 2) {
+    if (!result.hasRange() || !isRestricted(memory.getTotalBytes())) {
       return result;
     }
     Range range =
@@ -114,10 +130,13 @@ final class RangeBudget {
                 ? operation.getGetRange().getRange()
                 : operation.getSealAndOpen().getRange());
     boolean requiresFullSegments =
-        memory.getSegmentBytes() >= computeBudgetBytes() / 2
+        isRestricted(memory.getSegmentBytes())
             && range != null
             && range.getSealedSegmentCount()
-                >= computeShare(RangeMemory.SEALED_SEGMENT_SIZE_BYTES, MIN_SEGMENT_SHARE);
+                >= computeShare(
+                    memory.getSegmentBytes(),
+                    RangeMemory.SEALED_SEGMENT_SIZE_BYTES,
+                    MIN_SEGMENT_SHARE);
 
     OperationResult.Builder restricted = result.toBuilder();
     restricted
@@ -144,12 +163,12 @@ final class RangeBudget {
   }
 
   private int computeProducerShare() {
-    return computeShare(PRODUCER_SIZE_BYTES, MIN_PRODUCER_SHARE);
+    return computeShare(memory.getProducerStateBytes(), PRODUCER_SIZE_BYTES, MIN_PRODUCER_SHARE);
   }
 
-  /** Returns the items per range with which all ranges together would take half of the budget. */
-  private int computeShare(int itemSizeBytes, int minCount) {
-    long shareBytes = computeBudgetBytes() / 2 / Math.max(1, topics.getRangeCount());
+  /** Returns the items per range with which all ranges together would reach the soft limit. */
+  private int computeShare(long usedBytes, int itemSizeBytes, int minCount) {
+    long shareBytes = computeSoftLimitBytes(usedBytes) / Math.max(1, topics.getRangeCount());
     return Math.clamp(shareBytes / itemSizeBytes, minCount, Integer.MAX_VALUE);
   }
 

@@ -113,6 +113,7 @@ final class LoadReporter {
                 .setDiskFull(
                     health == SegmentStore.Health.NEARLY_FULL || health == SegmentStore.Health.FULL)
                 .setMemoryExhausted(stateMemory.sampleExhaustion())
+                .setAtShardStateLimit(stateMemory.isAtShardStateLimit())
                 .setAtRangeLimit(statuses.stream().anyMatch(LoopStatus::atRangeLimit))
                 .setRefusesRanges(stateMemory.sampleRangeRefusals())
                 .setRefusesProducers(stateMemory.sampleProducerRefusals())

@@ -17,6 +17,7 @@ final class StateMemory {
   private record Cost(String gaugeName, int unitBytes) {}
 
   private static final Cost STORED_SEGMENTS = new Cost("storage_state_bytes", 1);
+  private static final Cost SHARD_STATE = new Cost("shard_state_bytes", 1);
   private static final List<Cost> COSTS =
       List.of(
           STORED_SEGMENTS,
@@ -26,7 +27,7 @@ final class StateMemory {
           new Cost("client_connections", HeapEstimates.CONNECTION_BYTES),
           new Cost("native_subscriptions", HeapEstimates.SUBSCRIPTION_BYTES),
           new Cost("kafka_fetched_partitions", HeapEstimates.FETCHED_PARTITION_BYTES),
-          new Cost("shard_state_bytes", 1),
+          SHARD_STATE,
           new Cost("group_memory_bytes", 1));
   private static final int SAMPLES_PER_WARNING = 120;
 
@@ -68,7 +69,7 @@ final class StateMemory {
   /** Returns whether the broker should refuse new topics, ranges, producers and connections. */
   boolean sampleExhaustion() {
     long totalBytes = estimateTotalBytes();
-    boolean exhausted = totalBytes >= limitBytes || isAtSegmentLimit();
+    boolean exhausted = totalBytes >= limitBytes || isAtSegmentLimit() || isAtShardStateLimit();
     if (exhausted && exhaustedSampleCount++ % SAMPLES_PER_WARNING == 0) {
       LOG.warn(
           "refusing new state: estimatedBytes={} is near or above state.bytes={}; raise the heap or"
@@ -93,7 +94,16 @@ final class StateMemory {
    * Stored segments cannot be unloaded, so at this limit the broker acts as if its disk were full.
    */
   boolean isAtSegmentLimit() {
-    return estimateBytes(STORED_SEGMENTS) >= limitBytes / 4 * 3;
+    return isAtLimit(STORED_SEGMENTS);
+  }
+
+  /** A follower cannot refuse a command, so at this limit the leaders of its shards do. */
+  boolean isAtShardStateLimit() {
+    return isAtLimit(SHARD_STATE);
+  }
+
+  private boolean isAtLimit(Cost cost) {
+    return estimateBytes(cost) >= limitBytes / 4 * 3;
   }
 
   private long estimateTotalBytes() {

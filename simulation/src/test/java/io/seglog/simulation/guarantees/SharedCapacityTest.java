@@ -16,14 +16,10 @@ import org.apache.kafka.common.message.OffsetCommitRequestData.OffsetCommitReque
 import org.apache.kafka.common.message.OffsetCommitResponseData;
 import org.apache.kafka.common.protocol.Errors;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Limits that hold for a shard as a whole, but not for each tenant or each replica. */
 class SharedCapacityTest {
   @Test
-  @ExpectedToFail(
-      value = "no quota limits the number of a tenant's topics",
-      withExceptions = AssertionError.class)
   void admitsFirstTopicOfTenantAfterAnotherHasFilledShards() {
     var fixture =
         new ClusterFixture(
@@ -38,9 +34,6 @@ class SharedCapacityTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "offsets and segments follow the limits of the shard's leader",
-      withExceptions = AssertionError.class)
   void refusesOffsetsOfNewGroupWhileFollowerOfShardIsFull() {
     var fixture = new ClusterFixture(3, settings -> settings);
     int leaderId = fixture.getShard(0).getLeaderId();
