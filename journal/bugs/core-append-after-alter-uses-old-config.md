@@ -18,4 +18,4 @@ failure, so that it holds up no other operation, and its retry finds the confirm
 **Cost:** One more round trip for each config change, and seconds while a link is down or gossip has not yet noticed a failure. A leader that gossip suspects is not awaited, and one of
 an earlier release answers before it reads the config. `RangeChangeNotice` and `RangeState` have new fields, which earlier releases ignore.
 
-**Test:** Two cases of `SendAfterAlterTest` failed without the fix.
+**Test:** Two cases of `SendAfterAlterTest` failed without the fix. The original reproduction now passes.
