@@ -270,11 +270,8 @@ public final class AdminCore {
       Consumer<Result<ManageBrokerResponse>> callback) {
     // This request cannot be marked as a poll, so a retry at a newly learned broker would restart
     // it.
-    control.call(
-        OperatorMethods.MANAGE_BROKER,
-        ManageBrokerRequest.newBuilder().setBrokerId(brokerId).setAction(action).build(),
-        timeoutNanos,
-        callback);
+    sendBrokerCommand(
+        ManageBrokerRequest.newBuilder().setBrokerId(brokerId).setAction(action), callback);
   }
 
   public void manageBroker(
@@ -283,7 +280,15 @@ public final class AdminCore {
       // The target may exit before its last response, so the retry needs another broker's address.
       describeCluster(_ -> {});
     }
-    control.call(OperatorMethods.MANAGE_BROKER, request, timeoutNanos, callback);
+    sendBrokerCommand(request.toBuilder(), callback);
+  }
+
+  private void sendBrokerCommand(
+      ManageBrokerRequest.Builder request, Consumer<Result<ManageBrokerResponse>> callback) {
+    if (request.getCommandId() == 0 && !request.getPoll()) {
+      request.setCommandId(environment.random().nextLong() | 1);
+    }
+    control.call(OperatorMethods.MANAGE_BROKER, request.build(), timeoutNanos, callback);
   }
 
   public void sealUncleanly(TopicRange range, Consumer<Result<Empty>> callback) {
