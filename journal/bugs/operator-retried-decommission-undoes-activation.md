@@ -1,6 +1,6 @@
 # The retry of a decommission undid a later activation
 
-**Status:** fixed for clients that send `command_id`.
+**Status:** fixed for clients of 0.3.
 
 **Found by:** a model-run reading of the code, as a lead. The simulator confirmed it.
 
@@ -14,4 +14,4 @@
 
 **Cost:** The ids are not persisted, so a retry that outlasts a restart of the target is a new command. So is that of a client of 0.1 or 0.2.
 
-**Test:** `BrokerCommandTest.retryKeepsLaterActivation` failed without the fix.
+**Test:** `BrokerCommandTest.retryKeepsLaterActivation` and `automaticRetryAfterLostResponseKeepsLaterActivation` failed without the fix.

@@ -230,6 +230,24 @@ class BrokerCommandTest {
   }
 
   @Test
+  void automaticRetryAfterLostResponseKeepsLaterActivation() {
+    fixture.appendRecords(100);
+    var results = new ArrayList<Result<ManageBrokerResponse>>();
+    createAdmin(brokers.getFirst()).manageBroker(target.getId(), DECOMMISSION, results::add);
+    fixture.simulator.runUntil(
+        () -> getMember(target).state() != BrokerState.ACTIVE, Duration.ofSeconds(5));
+    fixture.simulator.getNetwork().isolateHost("admin-0");
+    completeAction(ACTIVATE);
+
+    fixture.simulator.getNetwork().resetConnections("admin-0", 1);
+    fixture.simulator.getNetwork().healPartitions();
+    fixture.waitUntil(() -> !results.isEmpty());
+
+    assertThat(getMember(target).state()).isEqualTo(BrokerState.ACTIVE);
+    assertThat(results.getFirst().getFailure().getCode()).isEqualTo(ErrorCode.INVALID_REQUEST);
+  }
+
+  @Test
   void refusesToDeclareRunningBrokerLostWhoseDiskIsFull() {
     BrokerIdentity storage = getMember(target).identity();
     target.getMachine().getDisk().setFull(true);
