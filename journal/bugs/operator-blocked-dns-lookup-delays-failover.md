@@ -1,0 +1,11 @@
+# A DNS lookup that times out blocks the lookups of healthy brokers
+
+**Status:** open
+
+**Found by:** the model-run operator check, in which a data center failed and queries for its names got no answer.
+
+**Symptom:** A native producer's failover took 20 s instead of 0.3 s. Two of nine `produce` commands failed with "no broker is reachable", although two bootstrap brokers were healthy.
+
+**Cause:** `SystemHost` gives `HostResolver` one thread. The first lookup of a healthy broker's name waits behind the lookup or refresh of each failed one.
+
+**Test:** `BlockedHostLookupTest` is expected to fail. It repeats the choice of executor in `SystemHost`, so a fix there must change both.
