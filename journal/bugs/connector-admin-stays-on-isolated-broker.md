@@ -1,0 +1,13 @@
+# A Java admin client fails for as long as its broker is cut off from the others
+
+**Status:** open.
+
+**Found by:** the model-run client and connector check.
+
+**Symptom:** With one of five brokers cut off from its peers, 6 to 9 of 24 admin clients failed each `createTopics` or `describeTopics` until the partition
+healed, after up to 200 s. Every shard had a quorum. After a kill of that broker, no call failed.
+
+**Cause:** `MetadataHandler` names the local broker as the controller even when it is isolated. Topic changes and `PartitionPager` answer with an error and
+keep the connection, which the client prefers to a new one.
+
+**Test:** `IsolatedBrokerClientsTest.namesAnotherBrokerAsController` is expected to fail. No test covers descriptions.
