@@ -105,6 +105,7 @@ public enum MessageType {
   RELEASE_GROUP(228),
   STORE_GROUP_COPY(229),
   COORDINATOR_CLASSIC_LEAVE(230),
+  STORE_RESTART_MARKS(231),
   ;
 
   private static final int FIRST_BROKER_CODE = 100;

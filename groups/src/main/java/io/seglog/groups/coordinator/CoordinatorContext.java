@@ -9,6 +9,7 @@ import io.seglog.protocol.message.OffsetSessionSnapshot;
 import io.seglog.runtime.EventLoop;
 import io.seglog.runtime.config.Settings;
 import io.seglog.runtime.metrics.Metrics;
+import io.seglog.runtime.rpc.RpcNode;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Consumer;
@@ -34,7 +35,7 @@ record CoordinatorContext(
     LongAdder withheldTopicCount) {
 
   static CoordinatorContext createContext(
-      ShardAccess shards, CoordinatorLocator locator, Settings settings) {
+      RpcNode rpc, ShardAccess shards, CoordinatorLocator locator, Settings settings) {
     Metrics metrics = shards.environment().metrics();
     var memory = new MemoryAccount(settings.getValue(GroupSettings.MEMORY_BYTES));
     metrics.registerGauge(
@@ -47,7 +48,7 @@ record CoordinatorContext(
         settings.getValue(GroupSettings.SESSION_TIMEOUT) / 2 * 3,
         memory,
         new CommitOrderCache(memory.getLimitBytes() / 16),
-        new RestartMarkCache(memory.getLimitBytes() / 16),
+        new RestartMarkCache(shards.environment(), locator, rpc, memory.getLimitBytes() / 16),
         metrics.registerCounter(
             "group_committed_offsets", "Range offsets in acknowledged commits."),
         metrics.registerCounter(

@@ -5,10 +5,12 @@ import io.seglog.metadata.offsets.OffsetSession;
 import io.seglog.protocol.message.BrokerState;
 import io.seglog.protocol.message.GroupCopy;
 import io.seglog.protocol.message.GroupSnapshot;
+import io.seglog.protocol.message.TopicSnapshot;
 import io.seglog.runtime.loop.CoalescedTask;
 import io.seglog.runtime.rpc.Endpoint;
 import io.seglog.runtime.rpc.RpcNode;
 import java.util.LinkedHashSet;
+import java.util.List;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
@@ -17,7 +19,8 @@ import org.jspecify.annotations.Nullable;
  * Nothing waits for the copy: the offset sessions tell the shards when it becomes outdated.
  *
  * <p>Static members get no copy, because a stale one would fence a replaced instance for good.
- * Neither do other protocols, whose commits need state that changes with each request.
+ * Neither do other protocols, whose commits need state that changes with each request. The copy of
+ * any other group with Kafka members has only the ids of the topics that they read.
  */
 final class CopySender {
   private final CoordinatorContext context;
@@ -28,9 +31,11 @@ final class CopySender {
   /** The sessions under which a copy of the current members has been sent. */
   private final Set<OffsetSession> copiedSessions = new LinkedHashSet<>();
 
+  private List<TopicSnapshot> copiedReadTopics = List.of();
   private @Nullable Member receiver;
   private long resendAtNanos;
   private boolean isCopyCurrent;
+  private boolean hasCopiedMembers;
 
   CopySender(CoordinatorContext context, RpcNode rpc, HostedGroup group) {
     this.context = context;
@@ -49,20 +54,34 @@ final class CopySender {
 
   /** Sends the copy if it has changed, needs another receiver, was refused, or would expire. */
   void updateCopy() {
-    if (group.isDiscarded() || !group.getStateMachine().isStableWithDynamicMembers()) {
+    if (group.isDiscarded()) {
       if (!isCopyCurrent) {
         changeReceiver(null);
       }
       return;
     }
-    Set<String> topics = group.listSubscribedTopics();
-    if (!group.getTopics().selectWithheldTopics(topics).isEmpty()) {
+    boolean copiesMembers =
+        group.getStateMachine().isStableWithDynamicMembers()
+            && group.getTopics().selectWithheldTopics(group.listSubscribedTopics()).isEmpty();
+    List<TopicSnapshot> readTopics = group.getTopics().captureReadTopics();
+    Member successor = copiesMembers || !readTopics.isEmpty() ? findSuccessor() : null;
+    boolean hasChanged =
+        changeReceiver(successor)
+            || copiesMembers != hasCopiedMembers
+            || (copiesMembers && !isCopyCurrent)
+            || !readTopics.equals(copiedReadTopics);
+    if (successor == null || (!hasChanged && context.getNanoTime() - resendAtNanos < 0)) {
       return;
     }
-    Member successor = findSuccessor();
-    boolean hasChanged = changeReceiver(successor) || !isCopyCurrent;
-    if (successor != null && (hasChanged || context.getNanoTime() - resendAtNanos >= 0)) {
-      sendSnapshot(successor, topics);
+    hasCopiedMembers = copiesMembers;
+    copiedReadTopics = readTopics;
+    resendAtNanos = context.getNanoTime() + CopyStore.EXPIRY_NANOS / 2;
+    if (copiesMembers) {
+      sendSnapshot(successor, group.listSubscribedTopics());
+    } else {
+      sendCopy(
+          successor,
+          GroupCopy.newBuilder().setSnapshot(GroupSnapshot.newBuilder().addAllTopics(readTopics)));
     }
   }
 
@@ -97,14 +116,13 @@ final class CopySender {
       TrackedTopic topic = group.getTopics().trackTopic(name);
       OffsetSession session = topic.findSession().orElseThrow();
       copiedSessions.add(session);
-      snapshot
-          .addTopicsBuilder()
-          .setName(name)
-          .setRangeCount(topic.getRangeCount())
-          .setSession(session.takeSnapshot());
+      snapshot.addTopics(
+          topic
+              .captureReadState()
+              .setRangeCount(topic.getRangeCount())
+              .setSession(session.takeSnapshot()));
     }
     isCopyCurrent = true;
-    resendAtNanos = context.getNanoTime() + CopyStore.EXPIRY_NANOS / 2;
     if (snapshot.build().getSerializedSize() <= GroupTable.MAX_SNAPSHOT_BYTES) {
       sendCopy(successor, GroupCopy.newBuilder().setSnapshot(snapshot));
     }

@@ -37,7 +37,7 @@ public final class GroupCoordinator {
 
   public GroupCoordinator(
       RpcNode rpc, ShardAccess shards, CoordinatorLocator locator, Settings settings) {
-    context = CoordinatorContext.createContext(shards, locator, settings);
+    context = CoordinatorContext.createContext(rpc, shards, locator, settings);
     handover = new GroupHandover(context, settings, rpc);
     table = handover.getTable();
     deleter = new GroupDeleter(context, this);

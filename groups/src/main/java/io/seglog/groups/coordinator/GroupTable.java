@@ -128,8 +128,8 @@ final class GroupTable {
         .filter(snapshot -> snapshot.getSerializedSize() <= MAX_SNAPSHOT_BYTES)
         .ifPresent(release::setSnapshot);
     hosted.ifPresent(HostedGroup::discardGroup);
+    release.setRestartMarks(context.restartMarkCache().createReplica(name));
     if (release.hasSnapshot()) {
-      context.restartMarkCache().removeMarks(name);
       nextHoldersByName.put(name, coordinator);
       context
           .getEventLoop()

@@ -44,7 +44,7 @@ final class GroupTopics {
     this.context = context;
     this.group = group;
     restartMarks = new RestartMarks(group.getMemory().openChild(0));
-    context.restartMarkCache().takeMarks(group.getName()).forEach(restartMarks::addMark);
+    context.restartMarkCache().getTickCounts(group.getName()).forEach(restartMarks::addMark);
   }
 
   /** Returns the least memory that tracking {@code names} adds. */
@@ -103,6 +103,7 @@ final class GroupTopics {
 
   /** Marks the topics of {@code offsets} for which {@link TrackedTopic#startsAtFirstRecord}. */
   GroupOffsetsResponse markRecreatedTopics(GroupOffsetsResponse offsets) {
+    adoptReplicatedMarks();
     GroupOffsetsResponse.Builder response = offsets.toBuilder();
     for (int index = 0; index < offsets.getTopicsCount(); index++) {
       TrackedTopic topic = topicsByName.get(offsets.getTopics(index).getTopic());
@@ -228,6 +229,14 @@ final class GroupTopics {
         topicsByName.values().stream().filter(TrackedTopic::isAvailable).toList(), callback);
   }
 
+  /** Returns the topics of a copy without members. */
+  List<TopicSnapshot> captureReadTopics() {
+    return topicsByName.values().stream()
+        .map(topic -> topic.captureReadState().build())
+        .filter(TopicSnapshot::hasReadTopicId)
+        .toList();
+  }
+
   List<TopicSnapshot> releaseTopics() {
     return Stream.concat(
             topicsByName.values().stream().map(TrackedTopic::releaseTopic),
@@ -250,6 +259,19 @@ final class GroupTopics {
     topicsByName.values().forEach(this::retainMark);
     context.restartMarkCache().storeMarks(group.getName(), restartMarks.copyMarks());
     List.copyOf(topicsByName.values()).forEach(TrackedTopic::close);
+  }
+
+  /** The marks of another coordinator can arrive after this one has loaded the group. */
+  private void adoptReplicatedMarks() {
+    context
+        .restartMarkCache()
+        .getTickCounts(group.getName())
+        .forEach((name, tickCount) -> {
+          TrackedTopic topic = topicsByName.get(name);
+          if (topic != null && !topic.startsAtFirstRecord()) {
+            topic.setRestartTickCount(tickCount);
+          }
+        });
   }
 
   private void retainMark(TrackedTopic topic) {

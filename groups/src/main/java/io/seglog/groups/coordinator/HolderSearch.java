@@ -104,6 +104,7 @@ final class HolderSearch {
         result -> {
           GroupRelease release =
               result.isSuccess() ? result.getValue() : GroupRelease.getDefaultInstance();
+          context.restartMarkCache().mergeReplica(release.getRestartMarks());
           Consumer<Result<GroupRelease>> addCopy =
               later ->
                   callback.accept(

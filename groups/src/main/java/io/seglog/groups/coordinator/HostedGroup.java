@@ -232,6 +232,12 @@ public final class HostedGroup implements GroupStateMachine.Owner {
    * be stale, so its members cannot commit until they have joined again.
    */
   void restoreCopy(GroupSnapshot copy, Runnable callback) {
+    copy.getTopicsList()
+        .forEach(topic -> topics.trackTopic(topic.getName()).restoreReadState(topic));
+    if (!copy.hasStateMachine()) {
+      callback.run();
+      return;
+    }
     topics.awaitTopics(
         copy.getTopicsList().stream().map(TopicSnapshot::getName).toList(),
         () -> {

@@ -12,7 +12,7 @@ import java.util.stream.Stream;
  */
 final class RestartMarks {
   /** A group with a pattern can outlive any number of deleted topics. */
-  private static final int MAX_MARK_COUNT = 1000;
+  static final int MAX_MARK_COUNT = 1000;
 
   /** Includes a name of the maximum length. */
   static final int MARK_SIZE_BYTES = 384;

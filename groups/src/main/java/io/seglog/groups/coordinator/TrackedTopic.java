@@ -17,9 +17,11 @@ import io.seglog.protocol.message.LookupTopic;
 import io.seglog.protocol.message.Operation;
 import io.seglog.protocol.message.OperationResult;
 import io.seglog.protocol.message.TopicInfo;
+import io.seglog.protocol.message.TopicKey;
 import io.seglog.protocol.message.TopicSnapshot;
 import io.seglog.runtime.Cancellable;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
@@ -92,6 +94,9 @@ final class TrackedTopic {
 
   /** How many of those departures a later write has shown to precede any deletion. */
   private long confirmedDepartureCount;
+
+  /** The topic that the Kafka members of a crashed coordinator read, while they may return. */
+  private @Nullable TopicKey inheritedTopicId;
 
   /** The growth for which the last lookup had no capacity. */
   private long missingBytes;
@@ -166,9 +171,25 @@ final class TrackedTopic {
   }
 
   void countRestartTick() {
-    if (restartTickCount > 0 && isAssignable()) {
-      restartTickCount--;
+    if (restartTickCount > 0 && isAssignable() && --restartTickCount == 0) {
+      storeRestartMark(0);
     }
+  }
+
+  /** Returns what the next coordinator needs to notice a deletion that this one has missed. */
+  TopicSnapshot.Builder captureReadState() {
+    var snapshot = TopicSnapshot.newBuilder().setName(name);
+    if (inheritedTopicId != null) {
+      snapshot.setReadTopicId(inheritedTopicId);
+    } else if (openTopic != null && hasKafkaReader()) {
+      snapshot.setReadTopicId(openTopic.topic().topicId().toKey());
+    }
+    return snapshot;
+  }
+
+  /** Call this before the first lookup completes. */
+  void restoreReadState(TopicSnapshot snapshot) {
+    inheritedTopicId = snapshot.hasReadTopicId() ? snapshot.getReadTopicId() : null;
   }
 
   /**
@@ -367,6 +388,9 @@ final class TrackedTopic {
     if (failure != null) {
       snapshot.setFailure(failure);
     }
+    if (inheritedTopicId != null) {
+      snapshot.setReadTopicId(inheritedTopicId);
+    }
     if (awaitsEarlierMembers()) {
       snapshot.setRejoinTimeoutNanos(rejoinTimer.getRemainingNanos());
     }
@@ -377,6 +401,7 @@ final class TrackedTopic {
     failure = snapshot.hasFailure() ? snapshot.getFailure() : null;
     failedRefreshCount = snapshot.getFailedRefreshCount();
     restartTickCount = snapshot.getRestartTickCount();
+    restoreReadState(snapshot);
     if (snapshot.hasSession()) {
       TopicId topicId = TopicId.fromKey(snapshot.getSession().getWriter().getKey().getTopicId());
       var topic = new AssignableTopic(name, topicId, snapshot.getRangeCount());
@@ -461,6 +486,7 @@ final class TrackedTopic {
     } else {
       recordFailure(result.getFailure());
     }
+    checkInheritedTopic();
     updateStateMachine();
     waiters.completeLookup(result);
     if (!waiters.isEmpty()) {
@@ -529,12 +555,33 @@ final class TrackedTopic {
   private void closeDeletedTopic() {
     if (openTopic != null) {
       group.getMembers().recordDeletedTopic(name);
-      if (departureCount > confirmedDepartureCount || group.getMembers().hasKafkaReader(name)) {
-        restartTickCount = MAX_RESTART_TICK_COUNT;
+      if (hasKafkaReader()) {
+        storeRestartMark(MAX_RESTART_TICK_COUNT);
       }
       confirmedDepartureCount = departureCount;
     }
     closeSession();
+  }
+
+  private void checkInheritedTopic() {
+    if (inheritedTopicId == null || (openTopic == null && !isAbsent())) {
+      return;
+    }
+    if (openTopic == null || !openTopic.topic().topicId().toKey().equals(inheritedTopicId)) {
+      storeRestartMark(MAX_RESTART_TICK_COUNT);
+      inheritedTopicId = null;
+    } else if (!awaitsEarlierMembers() || hasKafkaReader()) {
+      inheritedTopicId = null;
+    }
+  }
+
+  private boolean hasKafkaReader() {
+    return departureCount > confirmedDepartureCount || group.getMembers().hasKafkaReader(name);
+  }
+
+  private void storeRestartMark(int tickCount) {
+    restartTickCount = tickCount;
+    context.restartMarkCache().storeMarks(group.getName(), Map.of(name, tickCount));
   }
 
   private void closeSession() {

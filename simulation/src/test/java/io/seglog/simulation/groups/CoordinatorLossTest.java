@@ -101,7 +101,6 @@ class CoordinatorLossTest {
 
   /** Without an offset, the member applies {@code auto.offset.reset}. */
   @Test
-  @ExpectedToFail(withExceptions = MultipleFailuresError.class)
   void startsMemberAtFirstRecordOfRecreatedTopicAfterCoordinatorCrash() {
     ClassicMember member = startConsumer(JAVA);
     cluster.<Empty>awaitValue(callback -> cluster.admin.deleteTopic(TOPIC, callback));

@@ -9,6 +9,7 @@ import io.seglog.groups.statemachine.TopicUuids;
 import io.seglog.protocol.message.Empty;
 import io.seglog.protocol.message.TopicInfo;
 import io.seglog.simulation.SimulatedKafkaClient;
+import io.seglog.simulation.cluster.SimulatedBroker;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -175,7 +176,6 @@ class GroupTopicChangeTest {
 
   /** A group without members is not handed over. */
   @Test
-  @ExpectedToFail(withExceptions = MultipleFailuresError.class)
   void startsMemberAtFirstRecordAfterEmptyGroupMovedDuringAbsence() {
     leaveGroupAfterDeletion(6);
     cluster.drainCoordinator();
@@ -184,6 +184,59 @@ class GroupTopicChangeTest {
     long offset = fetchKafkaOffset();
 
     assertAll(() -> assertThat(offset).isZero());
+  }
+
+  @Test
+  void startsMemberAtFirstRecordAfterEachBrokerCrashedDuringAbsence() {
+    leaveGroupAfterDeletion(6);
+    for (SimulatedBroker broker : cluster.brokers.getBrokers()) {
+      restartBrokers(List.of(broker));
+    }
+
+    assertThat(fetchOffsetOfNewMemberAfterCreation()).isZero();
+  }
+
+  /** The marks are only in memory. */
+  @Test
+  @ExpectedToFail(withExceptions = MultipleFailuresError.class)
+  void startsMemberAtFirstRecordAfterAllBrokersCrashedTogetherDuringAbsence() {
+    leaveGroupAfterDeletion(6);
+    restartBrokers(cluster.brokers.getBrokers());
+    long offset = fetchOffsetOfNewMemberAfterCreation();
+
+    assertAll(() -> assertThat(offset).isZero());
+  }
+
+  @ParameterizedTest
+  @CsvSource({"false, true, 0", "true, true, 0", "false, false, -1", "true, false, -1"})
+  void startsAtFirstRecordOnlyIfCrashedCoordinatorMissedDeletionUnderMember(
+      boolean isStatic, boolean keepsMember, long expectedOffset) {
+    var member =
+        isStatic
+            ? new ClassicMember(cluster, JAVA, TOPIC, "instance")
+            : new ClassicMember(cluster, JAVA, TOPIC);
+    member.takeRanges(TOPIC, 1);
+    cluster.simulator.runFor(Duration.ofSeconds(6));
+    if (!keepsMember) {
+      member.leaveGroup();
+      cluster.simulator.runFor(Duration.ofSeconds(6));
+    }
+    cluster.getCoordinator().getMachine().killProcess();
+    deleteTopic();
+    cluster.simulator.runFor(Duration.ofSeconds(10));
+
+    assertThat(fetchOffsetOfNewMemberAfterCreation()).isEqualTo(expectedOffset);
+  }
+
+  @Test
+  void givesNoOffsetAfterDeletionOfGroupAndCoordinatorCrash() {
+    leaveGroupAfterDeletion(6);
+    cluster
+        .connectKafkaClient(JAVA)
+        .callApi(new DeleteGroupsRequestData().setGroupsNames(List.of(GroupCluster.GROUP)), 2);
+    restartBrokers(List.of(cluster.getCoordinator()));
+
+    assertThat(fetchOffsetOfNewMemberAfterCreation()).isEqualTo(-1);
   }
 
   @ParameterizedTest
@@ -627,6 +680,18 @@ class GroupTopicChangeTest {
     deleteTopic();
     cluster.simulator.runFor(Duration.ofSeconds(delaySeconds));
     member.leaveGroup();
+  }
+
+  private void restartBrokers(List<SimulatedBroker> brokers) {
+    cluster.simulator.runFor(Duration.ofSeconds(1));
+    brokers.forEach(SimulatedBroker::restartProcess);
+    cluster.runUntil(() -> brokers.stream().allMatch(SimulatedBroker::isReady));
+  }
+
+  private long fetchOffsetOfNewMemberAfterCreation() {
+    cluster.createTopic(TOPIC, 1);
+    new ClassicMember(cluster, JAVA, TOPIC).takeRanges(TOPIC, 1);
+    return fetchKafkaOffset();
   }
 
   private long fetchKafkaOffset() {
