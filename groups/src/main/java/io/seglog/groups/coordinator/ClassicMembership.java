@@ -64,16 +64,21 @@ public final class ClassicMembership {
   private final EventLoop eventLoop;
   private final HostedGroup group;
   private final MemoryAccount assignmentMemory;
+  private final AbsentRangeFilter absentRangeFilter;
 
   /**
    * Fails each join or sync that waits for other members. The key is its member id, if it has one.
    */
   private final Map<Object, Consumer<Errors>> waitingRequests = new LinkedHashMap<>();
 
+  /** The member that sent the last assignment to this coordinator, or empty. */
+  private String lastLeaderId = "";
+
   ClassicMembership(EventLoop eventLoop, HostedGroup group) {
     this.eventLoop = eventLoop;
     this.group = group;
     assignmentMemory = group.getMemory().openChild(0);
+    absentRangeFilter = new AbsentRangeFilter(group);
   }
 
   public void joinGroup(
@@ -135,7 +140,7 @@ public final class ClassicMembership {
             member.ownedTopics =
                 member.needsUnmodifiedAssignment ? ClassicPayloads.readOwnedTopics(request) : null;
           }
-          callback.accept(response);
+          absentRangeFilter.filterJoinResponse(response, callback);
         });
   }
 
@@ -159,6 +164,7 @@ public final class ClassicMembership {
                 Math.max(assignmentBytes, assignmentMemory.getTotalBytes()));
             GroupMembers.MemberState member = group.getMembers().getMember(request.memberId());
             recordUnassignedTopics(request, member);
+            recordLeader(request);
             if (!member.hasClassicAssignment && isAwaitingLostWorkers(request)) {
               callback.accept(
                   new SyncGroupResponseData().setErrorCode(Errors.REBALANCE_IN_PROGRESS.code()));
@@ -311,6 +317,16 @@ public final class ClassicMembership {
     member.unassignedTopics = topics;
   }
 
+  /** A new leader may know an earlier range count than its predecessor. */
+  private void recordLeader(SyncGroupRequestData request) {
+    if (!request.assignments().isEmpty() && !request.memberId().equals(lastLeaderId)) {
+      lastLeaderId = request.memberId();
+      group
+          .listSubscribedTopics()
+          .forEach(name -> group.getTopics().trackTopic(name).requestGrowthCheck());
+    }
+  }
+
   /** A leader may assign the topics of an unavailable shard as if they had no partitions. */
   private Set<String> findUnassignedTopics(SyncGroupRequestData request) {
     if (request.assignments().isEmpty()) {
@@ -349,8 +365,9 @@ public final class ClassicMembership {
               ? member.refuseDeletedTopic()
               : Errors.REBALANCE_IN_PROGRESS;
       response.setKafkaErrorCode(error.code());
-    } else if (!withheldTopics.equals(member.withheldTopics)
-        && !(toleratesUnavailableRanges && defersWithholding(member, withheldTopics))) {
+    } else if ((!withheldTopics.equals(member.withheldTopics)
+            && !(toleratesUnavailableRanges && defersWithholding(member, withheldTopics)))
+        || absentRangeFilter.hasRemovedExistingRange(member)) {
       response.setKafkaErrorCode(Errors.REBALANCE_IN_PROGRESS.code());
     } else if (!group
             .getTopics()
@@ -462,10 +479,12 @@ public final class ClassicMembership {
                 member.hasClassicAssignment = true;
                 callback.accept(
                     response.setAssignment(
-                        ClassicPayloads.removeTopics(
-                            response.assignment(),
-                            withheldTopics,
-                            member.needsUnmodifiedAssignment)));
+                        absentRangeFilter.filterAssignment(
+                            memberId,
+                            ClassicPayloads.removeTopics(
+                                response.assignment(),
+                                withheldTopics,
+                                member.needsUnmodifiedAssignment))));
               }
             });
   }

@@ -9,6 +9,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.function.BiPredicate;
 import java.util.function.Function;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -17,7 +18,12 @@ import org.apache.kafka.common.message.ConsumerProtocolAssignment;
 import org.apache.kafka.common.message.ConsumerProtocolSubscription;
 import org.apache.kafka.common.message.DescribeGroupsResponseData;
 import org.apache.kafka.common.message.JoinGroupRequestData;
+import org.apache.kafka.common.protocol.MessageUtil;
+import org.apache.kafka.common.protocol.types.ArrayOf;
+import org.apache.kafka.common.protocol.types.Field;
+import org.apache.kafka.common.protocol.types.Schema;
 import org.apache.kafka.common.protocol.types.SchemaException;
+import org.apache.kafka.common.protocol.types.Struct;
 import org.apache.kafka.common.utils.Utils;
 
 /**
@@ -134,9 +140,66 @@ public final class ClassicPayloads {
     } else {
       assignment.assignedPartitions().removeIf(topic -> topics.contains(topic.topic()));
     }
+    return encodeAssignment(assignment, payload);
+  }
+
+  static byte[] removeAssignedRanges(byte[] payload, BiPredicate<String, Integer> isAbsent) {
+    ConsumerProtocolAssignment assignment = parseAssignment(payload).orElse(null);
+    if (assignment == null) {
+      return payload;
+    }
+    boolean isChanged = false;
+    for (var topic : assignment.assignedPartitions()) {
+      isChanged |= topic.partitions().removeIf(index -> isAbsent.test(topic.topic(), index));
+    }
+    assignment.assignedPartitions().removeIf(topic -> topic.partitions().isEmpty());
+    return isChanged ? encodeAssignment(assignment, payload) : payload;
+  }
+
+  /**
+   * The eager sticky assignor keeps the owned ranges in the user data. If {@code hasStickyUserData}
+   * and one of those is absent, all are removed, which only costs their stickiness.
+   */
+  static byte[] removeOwnedRanges(
+      byte[] payload, boolean hasStickyUserData, BiPredicate<String, Integer> isAbsent) {
+    ConsumerProtocolSubscription subscription =
+        parsePayload(payload, ConsumerProtocol::deserializeConsumerProtocolSubscription)
+            .orElse(null);
+    if (subscription == null) {
+      return payload;
+    }
+    boolean isChanged = false;
+    for (var topic : subscription.ownedPartitions()) {
+      isChanged |= topic.partitions().removeIf(index -> isAbsent.test(topic.topic(), index));
+    }
+    if (hasStickyUserData
+        && subscription.userData() != null
+        && hasAbsentStickyRange(subscription.userData(), isAbsent)) {
+      subscription.setUserData(null);
+      isChanged = true;
+    }
+    short version = ConsumerProtocol.deserializeVersion(ByteBuffer.wrap(payload));
+    return isChanged && version <= ConsumerProtocolSubscription.HIGHEST_SUPPORTED_VERSION
+        ? MessageUtil.toVersionPrefixedBytes(version, subscription)
+        : payload;
+  }
+
+  /** The user data begins with a list of topics in the format of an assignment of version 0. */
+  private static boolean hasAbsentStickyRange(
+      ByteBuffer userData, BiPredicate<String, Integer> isAbsent) {
+    var schema = new ArrayOf(ConsumerProtocolAssignment.TopicPartition.SCHEMA_0);
+    return parsePayload(Utils.toArray(userData), new Schema(new Field("topics", schema))::read)
+        .stream()
+        .flatMap(owned -> Stream.of(owned.getArray("topics")).map(Struct.class::cast))
+        .anyMatch(topic ->
+            Stream.of(topic.getArray("partitions"))
+                .anyMatch(index -> isAbsent.test(topic.getString("topic"), (Integer) index)));
+  }
+
+  private static byte[] encodeAssignment(ConsumerProtocolAssignment assignment, byte[] original) {
     return Utils.toArray(
         ConsumerProtocol.serializeAssignment(
-            assignment, ConsumerProtocol.deserializeVersion(ByteBuffer.wrap(payload))));
+            assignment, ConsumerProtocol.deserializeVersion(ByteBuffer.wrap(original))));
   }
 
   /** Returns the topics that a member's subscription and assignment name. */

@@ -82,6 +82,9 @@ final class GroupMembers {
     /** The generation that a classic leader must leave because its range count was outdated. */
     @Nullable Integer outdatedGeneration;
 
+    /** The lowest absent range index that was removed from a classic member's last assignment. */
+    final Map<String, Integer> absentIndexesByTopic = new LinkedHashMap<>();
+
     /** How many consecutive syncs have lacked a Streams input although no shard was down. */
     int missingInputCount;
 
@@ -231,6 +234,7 @@ final class GroupMembers {
               .addAllWithheldTopics(member.withheldTopics)
               .addAllUnassignedTopics(member.unassignedTopics)
               .addAllDeletedTopics(member.deletedTopics)
+              .putAllAbsentIndexesByTopic(member.absentIndexesByTopic)
               .setNeedsUnmodifiedAssignment(member.needsUnmodifiedAssignment)
               .setIsFenced(member.isFenced)
               .setIsUnvalidated(member.isUnvalidated)
@@ -258,6 +262,7 @@ final class GroupMembers {
     member.withheldTopics = new TreeSet<>(snapshot.getWithheldTopicsList());
     member.unassignedTopics = new TreeSet<>(snapshot.getUnassignedTopicsList());
     member.deletedTopics.addAll(snapshot.getDeletedTopicsList());
+    member.absentIndexesByTopic.putAll(snapshot.getAbsentIndexesByTopicMap());
     member.hasClassicAssignment = isClassic;
     member.needsUnmodifiedAssignment = snapshot.getNeedsUnmodifiedAssignment();
     member.isFenced = snapshot.getIsFenced();

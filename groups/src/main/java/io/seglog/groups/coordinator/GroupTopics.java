@@ -14,6 +14,7 @@ import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
@@ -65,6 +66,10 @@ final class GroupTopics {
       topic.refreshTopic();
     }
     return topic;
+  }
+
+  Optional<TrackedTopic> findTopic(String name) {
+    return Optional.ofNullable(topicsByName.get(name));
   }
 
   /** Runs {@code callback} once each of {@code names} is open, unknown or unavailable. */

@@ -148,6 +148,10 @@ final class TrackedTopic {
     return growthReportCount > 0 && isAssignable();
   }
 
+  void requestGrowthCheck() {
+    growthReportCount = MAX_GROWTH_REPORT_COUNT;
+  }
+
   /** Returns whether the leader needs another report of the range count. */
   boolean recordGrowthCheck(boolean isCountCurrent) {
     growthReportCount = isCountCurrent ? 0 : growthReportCount - 1;
@@ -516,7 +520,7 @@ final class TrackedTopic {
     // A newly opened topic counts as grown: a classic leader may know any earlier range count of
     // its name, also that of a deleted topic.
     if (current.topic().partitionCount() > getRangeCount()) {
-      growthReportCount = MAX_GROWTH_REPORT_COUNT;
+      requestGrowthCheck();
     }
     openTopic = current;
     failure = null;

@@ -19,8 +19,8 @@ import org.apache.kafka.common.message.JoinGroupResponseData;
 import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.common.utils.Utils;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
-import org.opentest4j.MultipleFailuresError;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A classic member enters a rebalance with an earlier range count of a topic. */
 class OutdatedRangeCountTest {
@@ -36,7 +36,6 @@ class OutdatedRangeCountTest {
 
   /** A Java member that never owned an added range keeps its metadata for 5 minutes. */
   @Test
-  @ExpectedToFail(withExceptions = MultipleFailuresError.class)
   void reportsAddedRangeToNextLeaderThatOmitsIt() {
     var leader = new ClassicMember(cluster, JAVA, TOPIC);
     leader.takeRanges(TOPIC, RANGE_COUNT);
@@ -62,7 +61,6 @@ class OutdatedRangeCountTest {
 
   /** In a rebalance listener, {@code position} blocks on an absent range. */
   @Test
-  @ExpectedToFail(withExceptions = MultipleFailuresError.class)
   void withholdsAssignedRangeThatRecreatedTopicLacks() {
     var member = new ClassicMember(cluster, JAVA, TOPIC);
     member.takeRanges(TOPIC, RANGE_COUNT);
@@ -76,7 +74,6 @@ class OutdatedRangeCountTest {
 
   /** Java's sticky assignors count an owned range toward a quota even if it is absent. */
   @Test
-  @ExpectedToFail(withExceptions = MultipleFailuresError.class)
   void omitsAbsentOwnedRangeFromLeadersJoinResponse() {
     var member = new ClassicMember(cluster, JAVA, TOPIC);
     member.protocolName = "cooperative-sticky";
@@ -85,14 +82,54 @@ class OutdatedRangeCountTest {
     member.subscription = Utils.toArray(ConsumerProtocol.serializeSubscription(subscription));
     recreateTopicWithoutLastRange();
 
-    var response = (JoinGroupResponseData) member.client.callApi(member.createJoin(), 5);
+    List<TopicPartition> ownedRanges = joinAsLeader(member).ownedPartitions();
 
-    assertThat(Errors.forCode(response.errorCode())).isEqualTo(Errors.NONE);
-    List<TopicPartition> ownedRanges =
-        ConsumerProtocol.deserializeSubscription(
-                ByteBuffer.wrap(response.members().getFirst().metadata()))
-            .ownedPartitions();
     assertAll(() -> assertThat(ownedRanges).doesNotContain(LAST_RANGE));
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void omitsStickyUserDataOnlyIfItHasAbsentRange(boolean hasAbsentRange) {
+    var member = new ClassicMember(cluster, JAVA, TOPIC);
+    member.protocolName = "sticky";
+    member.takeRanges(TOPIC, RANGE_COUNT);
+    // After its version, an assignment has the format of that user data, with generation -1.
+    ByteBuffer userData =
+        ByteBuffer.wrap(ClassicMember.encodeAssignment(TOPIC, hasAbsentRange ? RANGE_COUNT : 1))
+            .position(Short.BYTES)
+            .slice();
+    member.subscription =
+        Utils.toArray(
+            ConsumerProtocol.serializeSubscription(new Subscription(List.of(TOPIC), userData)));
+    recreateTopicWithoutLastRange();
+
+    assertThat(joinAsLeader(member).userData()).isEqualTo(hasAbsentRange ? null : userData);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void returnsWithheldRangeOnceItIsAdded(boolean movesCoordinator) {
+    var member = new ClassicMember(cluster, JAVA, TOPIC);
+    assertThat(member.takeRanges(TOPIC, RANGE_COUNT + 1)).hasSize(RANGE_COUNT);
+    if (movesCoordinator) {
+      cluster.drainCoordinator();
+    }
+    cluster.<TopicInfo>awaitValue(
+        callback -> cluster.admin.alterTopic(TOPIC, RANGE_COUNT + 1, Map.of(), Set.of(), callback));
+    cluster.simulator.runFor(Duration.ofSeconds(6));
+    member.reconnect(JAVA);
+
+    assertThat(member.sendHeartbeat()).isEqualTo(Errors.REBALANCE_IN_PROGRESS);
+    assertThat(member.takeRanges(TOPIC, RANGE_COUNT + 1)).hasSize(RANGE_COUNT + 1);
+    assertThat(member.sendHeartbeat()).isEqualTo(Errors.NONE);
+  }
+
+  /** Returns the member's own subscription in its JoinGroup response. */
+  private static Subscription joinAsLeader(ClassicMember member) {
+    var response = (JoinGroupResponseData) member.client.callApi(member.createJoin(), 5);
+    assertThat(Errors.forCode(response.errorCode())).isEqualTo(Errors.NONE);
+    return ConsumerProtocol.deserializeSubscription(
+        ByteBuffer.wrap(response.members().getFirst().metadata()));
   }
 
   private void recreateTopicWithoutLastRange() {
