@@ -499,7 +499,11 @@ final class TrackedTopic {
   }
 
   private void updateStateMachine() {
-    isInStateMachine = isAssignable() || (isInStateMachine && defersRevocation());
+    if (isInStateMachine && defersRevocation()) {
+      group.getStateMachine().pinTopic(requireNonNull(openTopic).topic());
+      return;
+    }
+    isInStateMachine = isAssignable();
     group
         .getStateMachine()
         .setTopic(name, isInStateMachine ? requireNonNull(openTopic).topic() : null);

@@ -5,6 +5,7 @@ import io.seglog.protocol.message.CommittedOffset;
 import io.seglog.protocol.message.CommittingMember;
 import io.seglog.protocol.message.StateMachineSnapshot;
 import io.seglog.runtime.EventLoop;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -98,6 +99,7 @@ public final class GroupStateMachine {
   private final Time time;
   private final TopicImage image;
   private final RecordLog log = new RecordLog();
+  private final Set<Uuid> pinnedTopicIds = new HashSet<>();
 
   /**
    * The members' epochs at the conversion to the classic type, while its rebalance awaits joins.
@@ -123,7 +125,8 @@ public final class GroupStateMachine {
     timer = new LoopTimer(eventLoop, time, owner::getAvailableNanos, this::runDeferredOperation);
     image = new TopicImage(origin.getImageVersion());
     shard =
-        factory.createShard(time, timer, new PatternExecutor(owner, this::runDeferredOperation));
+        factory.createShard(
+            time, timer, new PatternExecutor(owner, this::runDeferredOperation), pinnedTopicIds);
     shard.onMetadataUpdate(image.emptyDelta(), image);
   }
 
@@ -142,6 +145,9 @@ public final class GroupStateMachine {
 
   /** During a classic rebalance, call this only just before {@link #close}. */
   public StateMachineSnapshot takeSnapshot() {
+    if (!pinnedTopicIds.isEmpty()) {
+      requestAssignment(); // The receiver does not know that pinned ranges may have no owner.
+    }
     DescribeGroupsResponseData.DescribedGroup classicGroup = describeClassicGroup();
     boolean isRebalancing =
         !classicGroup.members().isEmpty()
@@ -157,6 +163,7 @@ public final class GroupStateMachine {
         .setClockNanos(time.nanoseconds())
         .setImageVersion(image.version())
         .setIsRebalancing(isRebalancing)
+        .putAllConvertedEpochsByMemberId(convertedEpochsByMemberId)
         .build();
   }
 
@@ -170,11 +177,20 @@ public final class GroupStateMachine {
     if (snapshot.getIsRebalancing()) {
       removeMember(
           new LeaveGroupRequestData.MemberIdentity().setMemberId(RecordLog.PLACEHOLDER_MEMBER_ID));
+      convertedEpochsByMemberId = snapshot.getConvertedEpochsByMemberIdMap();
     }
+  }
+
+  /** Gives no range of {@code topic} a new KIP-848 owner until its next {@link #setTopic}. */
+  public void pinTopic(AssignableTopic topic) {
+    pinnedTopicIds.add(topic.id());
   }
 
   /** Makes a topic assignable, or revokes its ranges if {@code topic} is null. */
   public void setTopic(String name, @Nullable AssignableTopic topic) {
+    if (image.topicMetadata(name).map(known -> pinnedTopicIds.remove(known.id())).orElse(false)) {
+      requestAssignment();
+    }
     if (!Objects.equals(topic, image.topicMetadata(name).orElse(null))) {
       shard.onMetadataUpdate(image.setTopic(name, topic), image);
       owner.onStateChange();
@@ -210,9 +226,7 @@ public final class GroupStateMachine {
       ConsumerGroupHeartbeatResponseData response = operation.get();
       if (replacesClassicMember) {
         // The library would keep the classic leader's assignment, which may lack an added range.
-        applyResult(
-            new CoordinatorResult<Void, CoordinatorRecord>(
-                List.of(log.createNextEpochRecord(group))));
+        requestAssignment();
       }
       return response;
     });
@@ -384,6 +398,15 @@ public final class GroupStateMachine {
     }
     if (convertibleRecord.isPresent() && hasClassicState(ClassicGroupState.STABLE)) {
       applyResult(new CoordinatorResult<Void, CoordinatorRecord>(List.of(convertibleRecord.get())));
+    }
+  }
+
+  /** Makes a group of the consumer type compute a new target assignment. */
+  private void requestAssignment() {
+    if (!describeConsumerGroup().members().isEmpty()) {
+      applyResult(
+          new CoordinatorResult<Void, CoordinatorRecord>(
+              List.of(log.createNextEpochRecord(group))));
     }
   }
 

@@ -16,8 +16,10 @@ import java.lang.invoke.MethodHandles;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.Uuid;
 import org.apache.kafka.common.config.AbstractConfig;
 import org.apache.kafka.common.metrics.Metrics;
 import org.apache.kafka.common.utils.Time;
@@ -26,6 +28,7 @@ import org.apache.kafka.coordinator.group.GroupConfigManager;
 import org.apache.kafka.coordinator.group.GroupCoordinatorConfig;
 import org.apache.kafka.coordinator.group.GroupCoordinatorShard;
 import org.apache.kafka.coordinator.group.GroupMetadataManager;
+import org.apache.kafka.coordinator.group.api.assignor.ConsumerGroupPartitionAssignor;
 import org.apache.kafka.coordinator.group.metrics.GroupCoordinatorMetrics;
 import org.apache.kafka.coordinator.group.modern.share.ShareGroupConfig;
 import org.apache.kafka.timeline.SnapshotRegistry;
@@ -66,6 +69,7 @@ public final class StateMachineFactory {
   }
 
   private final Clock clock;
+  private final AbstractConfig properties;
   private final GroupCoordinatorConfig config;
   private final GroupConfigManager configManager;
   private final GroupCoordinatorMetrics metrics;
@@ -73,7 +77,8 @@ public final class StateMachineFactory {
   public StateMachineFactory(
       Clock clock, long sessionTimeoutNanos, long initialRebalanceDelayNanos) {
     this.clock = clock;
-    config = createConfig(sessionTimeoutNanos, initialRebalanceDelayNanos);
+    properties = createConfig(sessionTimeoutNanos, initialRebalanceDelayNanos);
+    config = new GroupCoordinatorConfig(properties);
     configManager = new GroupConfigManager(config, ShareGroupConfig.fromProps(Map.of()));
     metrics = new GroupCoordinatorMetrics(new MetricsRegistry(), new Metrics(createTime(0)));
   }
@@ -84,7 +89,8 @@ public final class StateMachineFactory {
   public static void loadLibrary() {
     var _ =
         new GroupConfigManager(
-            createConfig(TimeUnit.MINUTES.toNanos(1), 0), ShareGroupConfig.fromProps(Map.of()));
+            new GroupCoordinatorConfig(createConfig(TimeUnit.MINUTES.toNanos(1), 0)),
+            ShareGroupConfig.fromProps(Map.of()));
     for (Class<?> type :
         List.of(
             GroupCoordinatorShard.class,
@@ -99,7 +105,7 @@ public final class StateMachineFactory {
     }
   }
 
-  private static GroupCoordinatorConfig createConfig(
+  private static AbstractConfig createConfig(
       long sessionTimeoutNanos, long initialRebalanceDelayNanos) {
     int sessionTimeoutMillis = toBoundedMillis(sessionTimeoutNanos);
     Map<String, Object> properties =
@@ -113,8 +119,7 @@ public final class StateMachineFactory {
             CONSUMER_GROUP_ASSIGNOR_OFFLOAD_ENABLE_CONFIG, false,
             CONSUMER_GROUP_REGEX_REFRESH_INTERVAL_MS_CONFIG, PATTERN_REFRESH_INTERVAL_MILLIS,
             GROUP_INITIAL_REBALANCE_DELAY_MS_CONFIG, toBoundedMillis(initialRebalanceDelayNanos));
-    return new GroupCoordinatorConfig(
-        new AbstractConfig(GroupCoordinatorConfig.CONFIG_DEF, properties, /* doLog= */ false));
+    return new AbstractConfig(GroupCoordinatorConfig.CONFIG_DEF, properties, /* doLog= */ false);
   }
 
   GroupCoordinatorConfig getConfig() {
@@ -126,8 +131,20 @@ public final class StateMachineFactory {
     return new MonotonicTime(clock, clock.getNanoTime() - startNanos);
   }
 
-  GroupCoordinatorShard createShard(Time time, LoopTimer timer, PatternExecutor executor) {
-    return new GroupCoordinatorShard.Builder(config, configManager)
+  /** The shard's assignors read {@code pinnedTopicIds} at each assignment. */
+  GroupCoordinatorShard createShard(
+      Time time, LoopTimer timer, PatternExecutor executor, Set<Uuid> pinnedTopicIds) {
+    var shardConfig =
+        new GroupCoordinatorConfig(properties) {
+          @Override
+          public List<ConsumerGroupPartitionAssignor> consumerGroupAssignors() {
+            return super.consumerGroupAssignors().stream()
+                .<ConsumerGroupPartitionAssignor>map(
+                    assignor -> new PinningAssignor(assignor, pinnedTopicIds))
+                .toList();
+          }
+        };
+    return new GroupCoordinatorShard.Builder(shardConfig, configManager)
         .withAuthorizerPlugin(Optional.empty())
         .withLogContext(new DisabledLogContext())
         .withSnapshotRegistry(new SnapshotRegistry(new DisabledLogContext()))

@@ -17,8 +17,6 @@ import org.apache.kafka.common.message.OffsetCommitRequestData;
 import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.common.utils.Utils;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
-import org.opentest4j.MultipleFailuresError;
 
 /** A group changes between the classic and the consumer type while it has a classic member. */
 class GroupConversionTest {
@@ -99,7 +97,6 @@ class GroupConversionTest {
 
   /** A group's snapshot lacks the members' epochs from before the conversion. */
   @Test
-  @ExpectedToFail(withExceptions = MultipleFailuresError.class)
   void keepsClassicMemberIfCoordinatorMovesAfterConversionToClassicType() {
     ClassicMember member = startMemberAndConvertTwice();
 

@@ -270,7 +270,6 @@ class ShardOutageClientsTest {
 
   /** Java's consumer retries the refused OffsetFetch for 60 s, and then throws from poll. */
   @Test
-  @ExpectedToFail(withExceptions = MultipleFailuresError.class)
   void assignsNoUnavailableRangeToKip848MemberThatJoinsDuringOutage() {
     SimulatedKafkaClient client = cluster.connectKafkaClient(JAVA);
     var owner = GroupRequests.createJoin().setSubscribedTopicNames(List.of(AFFECTED_TOPIC));
@@ -289,6 +288,11 @@ class ShardOutageClientsTest {
     var response = (ConsumerGroupHeartbeatResponseData) client.callApi(newMember, 1);
     assertThat(Errors.forCode(response.errorCode())).isEqualTo(Errors.NONE);
     assertAll(() -> assertThat(response.assignment().topicPartitions()).isEmpty());
+
+    restartShard();
+    newMember.setMemberEpoch(response.memberEpoch());
+    var resumed = (ConsumerGroupHeartbeatResponseData) client.callApi(newMember, 1);
+    assertThat(resumed.assignment().topicPartitions()).hasSize(1);
   }
 
   /** Java's admin client reports an id as not found unless it has an entry without an error. */
