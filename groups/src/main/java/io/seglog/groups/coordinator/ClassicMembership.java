@@ -229,6 +229,9 @@ public final class ClassicMembership {
       checkAssignment(member.getMemberId(), request.getToleratesUnavailableRanges(), response);
       if (group.getStateMachine().isClassicLeader(member.getMemberId())) {
         reportOutdatedRangeCount(request, response);
+        if (request.getToleratesUnavailableRanges() && group.getTopics().takeRecreationReports()) {
+          response.setHasOmittedTopic(true);
+        }
       }
     }
     return response.build();

@@ -29,6 +29,9 @@ final class GroupTopics {
   private static final Logger LOG = LoggerFactory.getLogger(GroupTopics.class);
   private static final int LISTING_PAGE_TOPIC_COUNT = 10_000;
 
+  /** A group with a pattern can outlive any number of deleted topics. */
+  private static final int MAX_AWAITED_TOPIC_COUNT = 16;
+
   private final CoordinatorContext context;
   private final HostedGroup group;
   private final Map<String, TrackedTopic> topicsByName = new LinkedHashMap<>();
@@ -174,6 +177,21 @@ final class GroupTopics {
     return topicsByName.values().stream().filter(TrackedTopic::hasUnassignedRanges).toList();
   }
 
+  /**
+   * Returns whether the classic leader must learn of a recreated topic. librdkafka omits an absent
+   * topic from its subscription, and looks it up again only in a rebalance or after 5 minutes.
+   */
+  boolean takeRecreationReports() {
+    List<TrackedTopic> markedTopics =
+        topicsByName.values().stream().filter(TrackedTopic::startsAtFirstRecord).toList();
+    Set<String> subscribedNames = markedTopics.isEmpty() ? Set.of() : group.listSubscribedTopics();
+    boolean hasReport = false;
+    for (TrackedTopic topic : markedTopics) {
+      hasReport |= !subscribedNames.contains(topic.getName()) && topic.takeRecreationReport();
+    }
+    return hasReport;
+  }
+
   /** Refreshes the topics in use, and closes the others, whose offsets then begin to expire. */
   void maintainTopics(Set<String> subscribedNames) {
     if (group.getMembers().listPatterns().isEmpty()) {
@@ -186,11 +204,19 @@ final class GroupTopics {
     } else if (!tracksStoredTopics) {
       trackStoredTopics();
     }
+    List<TrackedTopic> awaitedTopics =
+        List.copyOf(topicsByName.values()).reversed().stream()
+            .filter(TrackedTopic::awaitsRecreation)
+            .limit(MAX_AWAITED_TOPIC_COUNT)
+            .toList();
     for (String name : List.copyOf(topicsByName.keySet())) {
       TrackedTopic topic = trackTopic(name);
       topic.countRestartTick();
       if (topic.countUnusedTicks(
-              usesAllTopics || subscribedNames.contains(name) || matchingNames.contains(name))
+              usesAllTopics
+                  || subscribedNames.contains(name)
+                  || matchingNames.contains(name)
+                  || awaitedTopics.contains(topic))
           < HostedGroup.MAX_IDLE_TICKS) {
         topic.refreshTopic();
       } else {

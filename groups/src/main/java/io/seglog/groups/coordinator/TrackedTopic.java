@@ -56,6 +56,9 @@ final class TrackedTopic {
    */
   private static final int MAX_RESTART_TICK_COUNT = 60;
 
+  /** A report can be lost, but the group may also have dropped the topic on purpose. */
+  private static final int MAX_RECREATION_REPORT_COUNT = 2;
+
   private static final long RETRY_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
 
   /** One creation of the topic. */
@@ -88,6 +91,9 @@ final class TrackedTopic {
 
   /** For how many more ticks with an assignable topic {@link #startsAtFirstRecord} holds. */
   private int restartTickCount;
+
+  /** How often {@link #takeRecreationReport} may still return true. */
+  private int recreationReportCount;
 
   /** How often a Kafka member has dropped the topic or left the group. */
   private long departureCount;
@@ -178,6 +184,19 @@ final class TrackedTopic {
     if (restartTickCount > 0 && isAssignable() && --restartTickCount == 0) {
       storeRestartMark(0);
     }
+  }
+
+  boolean awaitsRecreation() {
+    return recreationReportCount > 0 && openTopic == null;
+  }
+
+  /** Returns whether to report that the topic, to which no member subscribes, exists again. */
+  boolean takeRecreationReport() {
+    if (recreationReportCount == 0 || !isAssignable()) {
+      return false;
+    }
+    recreationReportCount--;
+    return true;
   }
 
   /** Returns what the next coordinator needs to notice a deletion that this one has missed. */
@@ -382,6 +401,7 @@ final class TrackedTopic {
             .setName(name)
             .setFailedRefreshCount(failedRefreshCount)
             .setGrowthReportCount(growthReportCount)
+            .setRecreationReportCount(recreationReportCount)
             .setRestartTickCount(restartTickCount);
     if (openTopic != null) {
       snapshot
@@ -405,6 +425,7 @@ final class TrackedTopic {
     failure = snapshot.hasFailure() ? snapshot.getFailure() : null;
     failedRefreshCount = snapshot.getFailedRefreshCount();
     restartTickCount = snapshot.getRestartTickCount();
+    recreationReportCount = snapshot.getRecreationReportCount();
     restoreReadState(snapshot);
     if (snapshot.hasSession()) {
       TopicId topicId = TopicId.fromKey(snapshot.getSession().getWriter().getKey().getTopicId());
@@ -589,6 +610,7 @@ final class TrackedTopic {
 
   private void storeRestartMark(int tickCount) {
     restartTickCount = tickCount;
+    recreationReportCount = tickCount == 0 ? 0 : MAX_RECREATION_REPORT_COUNT;
     context.restartMarkCache().storeMarks(group.getName(), Map.of(name, tickCount));
   }
 

@@ -290,21 +290,23 @@ class GroupTopicChangeTest {
     assertAll(() -> assertThat(error).isEqualTo(Errors.REBALANCE_IN_PROGRESS));
   }
 
-  @Test
-  @ExpectedToFail(withExceptions = MultipleFailuresError.class)
-  void tellsLibrdkafkaMemberOfRecreatedTopicThatItOmits() {
+  @ParameterizedTest
+  @ValueSource(ints = {10, 400})
+  void tellsLibrdkafkaMemberOfRecreatedTopicThatItOmits(int absenceSeconds) {
     cluster.createTopic("other", 1);
     var member = new ClassicMember(cluster, "librdkafka", TOPIC);
     member.takeRanges(TOPIC, 1);
     deleteTopic();
     member.subscription = ClassicMember.encodeSubscription("other");
     member.takeRanges("other", 1);
-    cluster.simulator.runFor(Duration.ofSeconds(10));
+    cluster.simulator.runFor(Duration.ofSeconds(absenceSeconds));
     cluster.createTopic(TOPIC, 1);
     cluster.simulator.runFor(Duration.ofSeconds(6));
     Errors error = member.sendHeartbeat();
 
     assertAll(() -> assertThat(error).isEqualTo(Errors.REBALANCE_IN_PROGRESS));
+    // The member may have dropped the topic on purpose.
+    assertThat(List.of(member.sendHeartbeat(), member.sendHeartbeat())).endsWith(Errors.NONE);
   }
 
   @ParameterizedTest
