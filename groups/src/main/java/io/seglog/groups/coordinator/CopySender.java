@@ -49,6 +49,10 @@ final class CopySender {
     copiedSessions.forEach(OffsetSession::advanceMembershipVersion);
     copiedSessions.clear();
     isCopyCurrent = false;
+    requestUpdate();
+  }
+
+  void requestUpdate() {
     updateTask.requestRun();
   }
 

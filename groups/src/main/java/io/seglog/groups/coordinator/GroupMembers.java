@@ -148,6 +148,14 @@ final class GroupMembers {
     return member != null && member.assignmentHistory != null;
   }
 
+  boolean hasKafkaMember() {
+    return membersById.values().stream()
+        .anyMatch(member ->
+            member.assignmentHistory != null
+                || member.hasClassicAssignment
+                || member.joinBrokerId != null);
+  }
+
   /** Returns false for a group without members. */
   boolean usesOnlyKafkaConsumerProtocol() {
     Set<String> memberIds = GroupDescriptions.listMemberIds(group.getStateMachine());

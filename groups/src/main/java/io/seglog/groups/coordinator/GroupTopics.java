@@ -109,17 +109,21 @@ final class GroupTopics {
     }
   }
 
-  /** Marks the topics of {@code offsets} for which {@link TrackedTopic#startsAtFirstRecord}. */
+  /**
+   * Marks the topics of {@code offsets} for which {@link TrackedTopic#startsAtFirstRecord}, and
+   * adds {@link EmptyRanges#getResumeOffsets}.
+   */
   GroupOffsetsResponse markRecreatedTopics(GroupOffsetsResponse offsets) {
     adoptReplicatedMarks();
     GroupOffsetsResponse.Builder response = offsets.toBuilder();
     for (int index = 0; index < offsets.getTopicsCount(); index++) {
       TrackedTopic topic = topicsByName.get(offsets.getTopics(index).getTopic());
-      if (topic != null
-          && topic.startsAtFirstRecord()
-          && !offsets.getTopics(index).hasFailure()
-          && group.isActive()) {
-        response.getTopicsBuilder(index).setStartsAtFirstRecord(true);
+      if (topic != null && !offsets.getTopics(index).hasFailure() && group.isActive()) {
+        response
+            .getTopicsBuilder(index)
+            .setStartsAtFirstRecord(topic.startsAtFirstRecord())
+            .putAllResumeOffsetsByIndex(
+                topic.getEmptyRanges().getResumeOffsets(offsets.getTopics(index).getTopicId()));
       }
     }
     return response.build();

@@ -159,6 +159,10 @@ public final class HostedGroup implements GroupStateMachine.Owner {
     }
   }
 
+  void requestCopyUpdate() {
+    copySender.requestUpdate();
+  }
+
   void recordUse() {
     idleTickCount = 0;
     activityCheck.requestRun();

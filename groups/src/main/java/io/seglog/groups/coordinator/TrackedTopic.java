@@ -70,6 +70,7 @@ final class TrackedTopic {
   private final MemoryAccount memory;
   private final LookupWaiters waiters = new LookupWaiters();
   private final RejoinTimer rejoinTimer;
+  private final EmptyRanges emptyRanges;
   private @Nullable OpenTopic openTopic;
 
   /** Why the last refresh failed, or null if it succeeded. */
@@ -120,6 +121,7 @@ final class TrackedTopic {
     this.group = group;
     this.name = name;
     rejoinTimer = new RejoinTimer(context, this::storeMemberPresence);
+    emptyRanges = new EmptyRanges(context.shards());
     memory = group.getMemory().openChild(BASE_SIZE_BYTES);
   }
 
@@ -180,7 +182,14 @@ final class TrackedTopic {
     this.restartTickCount = restartTickCount;
   }
 
+  EmptyRanges getEmptyRanges() {
+    return emptyRanges;
+  }
+
   void countRestartTick() {
+    if (isAssignable()) {
+      emptyRanges.countTick(MAX_RESTART_TICK_COUNT);
+    }
     if (restartTickCount > 0 && isAssignable() && --restartTickCount == 0) {
       storeRestartMark(0);
     }
@@ -199,9 +208,10 @@ final class TrackedTopic {
     return true;
   }
 
-  /** Returns what the next coordinator needs to notice a deletion that this one has missed. */
+  /** Returns what the next coordinator needs to give Kafka members their positions. */
   TopicSnapshot.Builder captureReadState() {
-    var snapshot = TopicSnapshot.newBuilder().setName(name);
+    var snapshot =
+        TopicSnapshot.newBuilder().setName(name).setEmptyRanges(emptyRanges.takeSnapshot());
     if (inheritedTopicId != null) {
       snapshot.setReadTopicId(inheritedTopicId);
     } else if (openTopic != null && hasKafkaReader()) {
@@ -213,6 +223,7 @@ final class TrackedTopic {
   /** Call this before the first lookup completes. */
   void restoreReadState(TopicSnapshot snapshot) {
     inheritedTopicId = snapshot.hasReadTopicId() ? snapshot.getReadTopicId() : null;
+    emptyRanges.restoreSnapshot(snapshot.getEmptyRanges());
   }
 
   /**
@@ -364,8 +375,9 @@ final class TrackedTopic {
           }
           if (result.isFailure()) {
             refreshTopic();
-          } else {
-            confirmedDepartureCount = Math.max(confirmedDepartureCount, earlierDepartureCount);
+          } else if (confirmedDepartureCount < earlierDepartureCount) {
+            confirmedDepartureCount = earlierDepartureCount;
+            group.requestCopyUpdate();
           }
           callback.accept(result);
         });
@@ -399,6 +411,7 @@ final class TrackedTopic {
     var snapshot =
         TopicSnapshot.newBuilder()
             .setName(name)
+            .setEmptyRanges(emptyRanges.takeSnapshot())
             .setFailedRefreshCount(failedRefreshCount)
             .setGrowthReportCount(growthReportCount)
             .setRecreationReportCount(recreationReportCount)
@@ -481,12 +494,23 @@ final class TrackedTopic {
     }
     memory.setSizeBytes(sizeBytes);
     long version = info.getVersion();
+    Consumer<Result<OpenTopic>> completion =
+        result -> {
+          if (result.isSuccess() && !isClosed) {
+            emptyRanges.updateRoutes(
+                info,
+                result.getValue().session().getCommittedRangeCount() < topic.partitionCount()
+                    && group.getMembers().hasKafkaMember());
+          }
+          callback.accept(result);
+        };
     if (openTopic != null && openTopic.topic().topicId().equals(topic.topicId())) {
-      confirmSession(new OpenTopic(topic, version, openTopic.session()), callback);
+      confirmSession(new OpenTopic(topic, version, openTopic.session()), completion);
     } else {
       context.openSession(
           GroupTopic.newBuilder().setGroup(group.getName()).setTopicId(info.getTopicId()).build(),
-          result -> callback.accept(result.map(session -> new OpenTopic(topic, version, session))));
+          result ->
+              completion.accept(result.map(session -> new OpenTopic(topic, version, session))));
     }
   }
 
@@ -572,6 +596,7 @@ final class TrackedTopic {
       retryTimer = context.getEventLoop().schedule(RETRY_DELAY_NANOS, this::refreshTopic);
     }
     if (++failedRefreshCount == FAILURES_BEFORE_WITHHOLDING) {
+      emptyRanges.recordWithholding();
       context.withheldTopicCount().increment();
       LOG.warn(
           "topic {} is withheld from group {}: {}",

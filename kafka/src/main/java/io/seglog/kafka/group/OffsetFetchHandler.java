@@ -186,6 +186,11 @@ record OffsetFetchHandler(
    * Java retries the refused commit before each join, for {@code max.poll.interval.ms}.
    */
   private static @Nullable CommittedOffset getDefaultOffset(TopicOffsets topic, int index) {
+    if (topic.containsResumeOffsetsByIndex(index)) {
+      return CommittedOffset.newBuilder()
+          .setOffset(topic.getResumeOffsetsByIndexOrThrow(index))
+          .build();
+    }
     return topic.getStartsAtFirstRecord() && index >= 0 && index < topic.getRangeCount()
         ? CommittedOffset.newBuilder().setOffset(0).build()
         : null;

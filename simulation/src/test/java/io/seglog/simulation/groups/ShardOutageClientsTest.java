@@ -323,21 +323,37 @@ class ShardOutageClientsTest {
   }
 
   /** The member loses its position, and applies {@code auto.offset.reset} without an offset. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void keepsPositionInUncommittedRangeAcrossRebalanceDuringOutage(boolean movesCoordinator) {
+    verifyPositionAfterRebalanceDuringOutage(0, movesCoordinator);
+  }
+
+  /** The position is 0 or 1, depending on a reset policy that the coordinator does not know. */
   @Test
   @ExpectedToFail(withExceptions = MultipleFailuresError.class)
-  void keepsPositionInUncommittedRangeAcrossRebalanceDuringOutage() {
+  void keepsPositionInUncommittedRangeWithEarlierRecordAcrossRebalanceDuringOutage() {
+    cluster.appendRecords(AFFECTED_TOPIC, 0, 1);
+    verifyPositionAfterRebalanceDuringOutage(1, false);
+  }
+
+  private void verifyPositionAfterRebalanceDuringOutage(long endOffset, boolean movesCoordinator) {
     ClassicMember member = startMember("librdkafka");
     stopShard();
     member.joinGroup();
     member.syncGroup(encodeAssignment(ByteBuffer.allocate(0)));
     restartShard();
+    if (movesCoordinator) {
+      cluster.appendRecords(AFFECTED_TOPIC, 0, 1);
+      cluster.drainCoordinator();
+    }
 
     var response =
         (OffsetFetchResponseData)
             member.client.callApi(GroupRequests.createOffsetFetch(AFFECTED_TOPIC), 5);
 
     long offset = response.topics().getFirst().partitions().getFirst().committedOffset();
-    assertAll(() -> assertThat(offset).isZero());
+    assertAll(() -> assertThat(offset).isBetween(0L, endOffset));
   }
 
   /** Java's {@code commitSync} throws for this refusal, long after the outage has begun. */

@@ -1,0 +1,171 @@
+package io.seglog.groups.coordinator;
+
+import io.seglog.groups.query.ShardAccess;
+import io.seglog.protocol.TopicId;
+import io.seglog.protocol.message.CommittedOffset;
+import io.seglog.protocol.message.EmptyRangesSnapshot;
+import io.seglog.protocol.message.ListSegments;
+import io.seglog.protocol.message.Operation;
+import io.seglog.protocol.message.RangeKey;
+import io.seglog.protocol.message.SegmentPage;
+import io.seglog.protocol.message.TopicInfo;
+import io.seglog.protocol.message.TopicKey;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.NavigableSet;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The ranges of one topic that had no record while a group subscribed to it. Each {@code
+ * auto.offset.reset} gives the same position in such a range, so the coordinator can restore that
+ * position if a shard outage takes the range from a member that has not committed it.
+ */
+final class EmptyRanges {
+  private final ShardAccess shards;
+
+  /** As {@link EmptyRangesSnapshot#getPositionsList}. */
+  private final Map<Integer, CommittedOffset> positionsByIndex = new TreeMap<>();
+
+  /** For how many ticks each position's range has had a segment. */
+  private final Map<Integer, Integer> tickCountsByIndex = new HashMap<>();
+
+  private final NavigableSet<Integer> uncheckedIndexes = new TreeSet<>();
+  private TopicKey topicId = TopicKey.getDefaultInstance();
+  private @Nullable EmptyRangesSnapshot cachedSnapshot;
+  private int rangeCount;
+  private boolean wasWithheld;
+  private boolean isReadInFlight;
+
+  EmptyRanges(ShardAccess shards) {
+    this.shards = shards;
+  }
+
+  /** Checks the empty ranges that have changed, and new idle ones if {@code checksNewRanges}. */
+  void updateRoutes(TopicInfo topic, boolean checksNewRanges) {
+    if (!topicId.equals(topic.getTopicId())) {
+      restoreSnapshot(EmptyRangesSnapshot.newBuilder().setTopicId(topic.getTopicId()).build());
+    }
+    for (int index = 0; index < topic.getRoutesCount(); index++) {
+      CommittedOffset position = positionsByIndex.get(index);
+      if (position == null
+          ? checksNewRanges
+              && index >= rangeCount
+              && topic.getRoutes(index).getFollowerIdsCount() == 0
+          : position.hasLeaderEpoch()
+              && position.getLeaderEpoch() < topic.getRoutes(index).getEpoch()) {
+        uncheckedIndexes.add(index);
+      }
+    }
+    if (checksNewRanges) {
+      rangeCount = topic.getRoutesCount();
+      cachedSnapshot = null;
+    }
+    checkNextRange();
+  }
+
+  /**
+   * Expires a position {@code maxTickCount} ticks after its range's first segment. A group that
+   * never commits would otherwise read all of that range again.
+   */
+  void countTick(int maxTickCount) {
+    tickCountsByIndex.replaceAll((_, tickCount) -> tickCount + 1);
+    if (positionsByIndex
+        .keySet()
+        .removeIf(index -> tickCountsByIndex.remove(index, maxTickCount))) {
+      cachedSnapshot = null;
+    }
+    checkNextRange();
+  }
+
+  void recordWithholding() {
+    wasWithheld = true;
+    cachedSnapshot = null;
+  }
+
+  /** Returns the offsets by range index, or none unless the topic has been withheld. */
+  Map<Integer, Long> getResumeOffsets(TopicKey currentTopicId) {
+    var offsetsByIndex = new TreeMap<Integer, Long>();
+    if (wasWithheld && topicId.equals(currentTopicId)) {
+      positionsByIndex.forEach(
+          (index, position) -> offsetsByIndex.put(index, position.getOffset()));
+    }
+    return offsetsByIndex;
+  }
+
+  EmptyRangesSnapshot takeSnapshot() {
+    if (cachedSnapshot == null) {
+      cachedSnapshot =
+          EmptyRangesSnapshot.newBuilder()
+              .setTopicId(topicId)
+              .setRangeCount(rangeCount)
+              .addAllPositions(positionsByIndex.values())
+              .setWasWithheld(wasWithheld)
+              .build();
+    }
+    return cachedSnapshot;
+  }
+
+  void restoreSnapshot(EmptyRangesSnapshot snapshot) {
+    topicId = snapshot.getTopicId();
+    rangeCount = snapshot.getRangeCount();
+    wasWithheld = snapshot.getWasWithheld();
+    positionsByIndex.clear();
+    tickCountsByIndex.clear();
+    uncheckedIndexes.clear();
+    snapshot.getPositionsList().forEach(this::storePosition);
+    cachedSnapshot = snapshot;
+  }
+
+  /** One read is in flight at a time. After a failure, the next tick continues. */
+  private void checkNextRange() {
+    if (isReadInFlight || uncheckedIndexes.isEmpty()) {
+      return;
+    }
+    isReadInFlight = true;
+    TopicKey checkedTopicId = topicId;
+    RangeKey range = TopicId.fromKey(topicId).getRangeId(uncheckedIndexes.removeFirst()).toKey();
+    shards
+        .metadata()
+        .submitOperation(
+            Operation.newBuilder()
+                .setListSegments(ListSegments.newBuilder().setRange(range).setLimit(1))
+                .build(),
+            ShardAccess.TIMEOUT_NANOS,
+            result -> {
+              isReadInFlight = false;
+              if (!checkedTopicId.equals(topicId)) {
+                checkNextRange();
+              } else if (result.isFailure()) {
+                uncheckedIndexes.add(range.getIndex());
+              } else {
+                recordRange(range.getIndex(), result.getValue().getSegmentPage());
+                checkNextRange();
+              }
+            });
+  }
+
+  private void recordRange(int index, SegmentPage page) {
+    CommittedOffset position = positionsByIndex.get(index);
+    if (page.getRoute().getFollowerIdsCount() == 0
+        && page.getStartOffset() >= page.getSealedEndOffset()) {
+      storePosition(
+          CommittedOffset.newBuilder()
+              .setRangeIndex(index)
+              .setOffset(page.getStartOffset())
+              .setLeaderEpoch(page.getRoute().getEpoch())
+              .build());
+    } else if (position != null) {
+      storePosition(position.toBuilder().clearLeaderEpoch().build());
+    }
+  }
+
+  private void storePosition(CommittedOffset position) {
+    positionsByIndex.put(position.getRangeIndex(), position);
+    if (!position.hasLeaderEpoch()) {
+      tickCountsByIndex.putIfAbsent(position.getRangeIndex(), 0);
+    }
+    cachedSnapshot = null;
+  }
+}
