@@ -64,6 +64,9 @@ final class CopySender {
       }
       return;
     }
+    if (!group.isActive()) {
+      group.removeDepartedMembers();
+    }
     boolean copiesMembers =
         group.getStateMachine().isStableWithDynamicMembers()
             && group.getTopics().selectWithheldTopics(group.listSubscribedTopics()).isEmpty();
