@@ -1,6 +1,6 @@
 # Group members skipped the first records of a recreated topic
 
-**Status:** fixed, except across a crash of the coordinator. For classic members it was a regression from 0.2.
+**Status:** fixed. For classic members it was a regression from 0.2.
 
 **Found by:** the model-run client check.
 
@@ -14,9 +14,8 @@ in which that is assignable, while the group has members. Native members already
 
 **Failed attempts:** None was built. A stored commit of 0 was rejected: a consumer that never commits would read the whole topic again at every start.
 
-**Cost:** Within those minutes, such a consumer does so after a rebalance, and Kafka tools can show an offset that no member has committed. The mark survives a
-handover, but not a crash between the deletion and the first commit. Group snapshots and fetch responses have one more optional field.
+**Cost:** Within those minutes, such a consumer does so after a rebalance, and Kafka tools can show an offset that no member has committed. A crash of the
+coordinator is [another bug](groups-coordinator-loss-drops-restart-marks.md). Group snapshots and fetch responses have one more optional field.
 
 **Test:** `GroupTopicChangeTest.startsClassicMemberAtFirstRecordOfRecreatedTopic` and `startsKip848MemberAtFirstRecordOfRecreatedTopic` failed without the fix. In the
 original reproduction, neither member skips a record.
-`CoordinatorLossTest.startsMemberAtFirstRecordOfRecreatedTopicAfterCoordinatorCrash` is expected to fail.

@@ -1,6 +1,6 @@
 # A classic Java member fails or blocks on a range that a recreated topic lacks
 
-**Status:** open.
+**Status:** fixed.
 
 **Found by:** the model-run group recheck.
 
@@ -17,7 +17,10 @@ and in 9 of 12 with 1 s in the followers. With an equal range count, no group pa
 the leader assigns the old range count, and the coordinator passes that on. The correcting rebalance then waits for the absent range's owner. After a seek,
 that member retries its refused commit for up to `max.poll.interval.ms`.
 
-**Proposed fix:** Remove absent ranges in `ClassicMembership.releaseAssignment`, and make the member join again if a removed range is added later.
-With that change, 0 of 12 groups received the range or paused.
+**Fix:** `AbsentRangeFilter` removes absent ranges from each assignment, and the member joins again if one of them is added later. In the reproduction, 0 of 12 groups received the range or paused.
 
-**Test:** `OutdatedRangeCountTest.withholdsAssignedRangeThatRecreatedTopicLacks` is expected to fail.
+**Failed attempts:** A first version lost the removed ranges in a handover, trusted the range count of an unavailable shard, and ignored the protocol type.
+
+**Cost:** One more field in `MemberSnapshot`. Assignments of Kafka Streams are not filtered.
+
+**Test:** `OutdatedRangeCountTest.withholdsAssignedRangeThatRecreatedTopicLacks` failed without the fix. `returnsWithheldRangeOnceItIsAdded` covers the handover.

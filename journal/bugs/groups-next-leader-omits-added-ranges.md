@@ -1,6 +1,6 @@
 # A classic Java group stops reading added ranges when its leader leaves
 
-**Status:** open.
+**Status:** fixed.
 
 **Found by:** the model-run group recheck.
 
@@ -10,6 +10,8 @@ the added ranges stayed unread for 272 s, without an error. Without the growth, 
 **Cause:** A Java member that never owned an added range keeps its metadata for 5 minutes, and assigns the old range count when it becomes the leader.
 `TrackedTopic.recordGrowthCheck` ended the check at the first complete assignment, so the next leader gets no report.
 
-**Proposed fix:** Restart the check of each subscribed topic when another member computes the assignment. With that change, 4 of 4 groups read all ranges within 5 s.
+**Fix:** The check of each subscribed topic restarts when another member computes the assignment. In the reproduction, 5 of 5 groups read all ranges within 6 s.
 
-**Test:** `OutdatedRangeCountTest.reportsAddedRangeToNextLeaderThatOmitsIt` is expected to fail.
+**Cost:** An assignor that omits a range on purpose gets five more reports per leader.
+
+**Test:** `OutdatedRangeCountTest.reportsAddedRangeToNextLeaderThatOmitsIt` failed without the fix.

@@ -1,6 +1,6 @@
 # sarama and KafkaJS members skipped the records of a topic that was absent for a minute or two
 
-**Status:** fixed, unless the coordinator moves or restarts while the group is empty.
+**Status:** fixed. A move or restart of the coordinator is [another bug](groups-coordinator-loss-drops-restart-marks.md).
 
 **Found by:** the model-run check of the fixes.
 
@@ -9,12 +9,11 @@
 **Cause:** Neither library can join while its topic is absent, so its member expires. After a minute the coordinator discarded the empty group with
 [its marks](recheck7-long-absence-skips-recreated-topic.md).
 
-**Fix:** `RestartMarkCache` keeps the marks of a discarded group until the group is used again. A handover or a deletion of the group removes them.
+**Fix:** `RestartMarkCache` keeps the marks of a discarded group. A deletion of the group removes them.
 
-**Failed attempts:** None was built. The remaining case needs marks in the shards, which delete a topic's offset entries with the topic. That is a new command and snapshot format.
+**Failed attempts:** None.
 
 **Cost:** Up to a sixteenth of `group.memory.bytes` in addition, beyond which the oldest groups' marks are lost. The coordinator cannot tell a waiting application from one that was
 stopped after the deletion, so that one also starts at the first record, however late it returns.
 
 **Test:** `GroupTopicChangeTest.startsMemberAtFirstRecordAfterGroupWasEmptyDuringAbsence` failed without the fix. In the original reproduction, 0 of 8 members skip a record.
-`startsMemberAtFirstRecordAfterEmptyGroupMovedDuringAbsence` is expected to fail.

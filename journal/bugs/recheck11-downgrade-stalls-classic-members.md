@@ -1,6 +1,6 @@
 # A classic member lost its partitions, and its group stalled, when two KIP-848 members left together
 
-**Status:** fixed, unless the coordinator moves before the member has joined again.
+**Status:** fixed.
 
 **Found by:** the model-run check of the fixes.
 
@@ -15,8 +15,8 @@ generation. Its heartbeat and sync get `REBALANCE_IN_PROGRESS`, and its commit s
 **Failed attempts:** None was built. Removing the old member id, as for a fenced Streams member, would end the stall but still refuse the commit. Disabling the conversion would ignore the
 members' own assignor until the group is empty.
 
-**Cost:** One map entry per member during that rebalance. The map is not in a group's snapshot, which causes the remaining case.
+**Cost:** One map entry per member during that rebalance. A group's snapshot includes the map.
 A [static replacement](recheck12-static-replacement-leaves-ranges-unread.md) was fixed separately.
 
 **Test:** `GroupConversionTest.keepsClassicMemberThatMissedEpochsBeforeConversionToClassicType` failed without the fix, and `refusesOutdatedEpochsAfterConversionToClassicType` checks the fence.
-In the original reproduction, 0 of 16 groups stall. `keepsClassicMemberIfCoordinatorMovesAfterConversionToClassicType` is expected to fail.
+In the original reproduction, 0 of 16 groups stall. `keepsClassicMemberIfCoordinatorMovesAfterConversionToClassicType` failed without the map in the snapshot.

@@ -1,6 +1,6 @@
 # A Java KIP-848 member that joins during a shard outage throws from poll
 
-**Status:** open.
+**Status:** fixed.
 
 **Found by:** the model-run check of the fixes.
 
@@ -10,8 +10,10 @@
 **Cause:** `TrackedTopic.defersRevocation` keeps such a topic assignable, so that its owners keep their positions. The assignor therefore gives its ranges to the new member.
 That member's OffsetFetch is refused and the topic is revoked, but the client retries the fetch until `default.api.timeout.ms`.
 
-**Fix:** None. The assignor would have to keep the topic's ranges with their owners and give them to nobody else.
+**Fix:** `PinningAssignor` leaves such a topic's ranges with their owners, and gives them to nobody else. The end of the deferral, or a handover, causes a new assignment.
 
-**Failed attempts:** None was built. Revoking the topic at each join would make every owner lose its position, and skip records with `auto.offset.reset=latest`.
+**Failed attempts:** Marking the ranges with a rack raised the group's epoch at the start of each outage, which an existing test refused. Revoking the topic at each join would make every owner lose its position.
 
-**Test:** `ShardOutageClientsTest.assignsNoUnavailableRangeToKip848MemberThatJoinsDuringOutage` is expected to fail. It checks the assignment, not the client's exception.
+**Cost:** One library config object per group. A join before the first failed lookup of the outage is not covered.
+
+**Test:** `ShardOutageClientsTest.assignsNoUnavailableRangeToKip848MemberThatJoinsDuringOutage` failed without the fix.

@@ -14,6 +14,8 @@ Its first commit is then refused, and the member loses the range.
 **Fix:** None. Applications must catch these exceptions and keep polling.
 
 **Failed attempts:** None was made. 0.2 withdraws the idle topic, but its next owner then applies `auto.offset.reset` and can skip records, which is worse.
+The commit cannot succeed without its shard, and a retriable refusal blocks the healthy topics until `commitSync` throws `TimeoutException`.
+Withdrawing only [empty ranges](client5-outage-skips-uncommitted-partition.md) would trade the exception for a skip when two more brokers fail.
 
 **Cost:** This is the cost of the fix for those skipped records.
 
