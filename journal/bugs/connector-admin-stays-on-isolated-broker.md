@@ -1,6 +1,6 @@
 # A Java admin client fails for as long as its broker is cut off from the others
 
-**Status:** open.
+**Status:** fixed.
 
 **Found by:** the model-run client and connector check.
 
@@ -10,4 +10,10 @@ healed, after up to 200 s. Every shard had a quorum. After a kill of that broker
 **Cause:** `MetadataHandler` names the local broker as the controller even when it is isolated. Topic changes and `PartitionPager` answer with an error and
 keep the connection, which the client prefers to a new one.
 
-**Test:** `IsolatedBrokerClientsTest.namesAnotherBrokerAsController` is expected to fail. No test covers descriptions.
+**Fix:** An isolated broker lists all members, names a random other one as the controller, and closes a Java client's connection at a topic change or description.
+
+**Failed attempts:** None.
+
+**Cost:** While no shard has a quorum, such a call ends with its timeout instead of `LEADER_NOT_AVAILABLE`.
+
+**Test:** `IsolatedBrokerClientsTest.namesAnotherBrokerAsController` failed without the fix. `closesConnectionOfTopicChange` covers the disconnection.

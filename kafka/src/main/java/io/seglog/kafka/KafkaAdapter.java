@@ -3,7 +3,6 @@ package io.seglog.kafka;
 import static java.util.Objects.requireNonNull;
 
 import io.netty.buffer.ByteBuf;
-import io.seglog.groups.coordinator.IsolationDetector;
 import io.seglog.kafka.admin.AdminOperations;
 import io.seglog.kafka.admin.ConfigHandler;
 import io.seglog.kafka.admin.DeletionHandler;
@@ -73,9 +72,7 @@ final class KafkaAdapter {
       PauseDetector pauseDetector,
       IntFunction<LoopAppenders> appendersByLoop) {
     this.pauseDetector = pauseDetector;
-    IsolationDetector isolation = broker.groups().getLocator().isolation();
-    isolationCheck =
-        () -> isolation.isIsolated() || localLoop.context().membership().areAllPeersSilent();
+    isolationCheck = broker::isIsolated;
     var context = new AdapterContext(broker, localLoop, pauseDetector);
     new GroupApis(registry, context.getEventLoop(), broker.groups(), pauseDetector).registerApis();
     memoryBytes = context.getSettings().getValue(KafkaSettings.MEMORY_BYTES);

@@ -87,6 +87,9 @@ public interface Membership {
     return false;
   }
 
+  /** Runs {@code listener} on the control loop when {@link #areAllPeersSilent} changes. */
+  default void addSilenceListener(Runnable listener) {}
+
   /** Returns 0 normally, and up to 3 while live brokers keep being suspected. */
   default int getCongestionLevel() {
     return 0;

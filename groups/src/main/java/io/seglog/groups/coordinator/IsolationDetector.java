@@ -28,6 +28,7 @@ public final class IsolationDetector {
     connectedSinceNanos = environment.clock().getNanoTime();
     var updateTask = new CoalescedTask(environment.eventLoop(), this::updateState);
     membership.addConfirmedChangeListener(environment.eventLoop(), updateTask::requestRun);
+    membership.addSilenceListener(updateTask::requestRun);
     shardMap.addListener(environment.eventLoop(), _ -> updateTask.requestRun());
   }
 
@@ -59,9 +60,9 @@ public final class IsolationDetector {
   }
 
   private boolean hasLiveMajority() {
-    return membership.listMembers().stream().filter(member -> !member.isDead()).count()
+    return membership.listMembers().stream().filter(this::isLive).count()
         > membership.listMembers().stream()
-            .filter(member -> member.isDead() && !membership.isLost(member.identity()))
+            .filter(member -> !isLive(member) && !membership.isLost(member.identity()))
             .count();
   }
 
@@ -72,6 +73,12 @@ public final class IsolationDetector {
 
   private boolean isLive(int brokerId) {
     Member member = membership.findMember(brokerId);
-    return member != null && !member.isDead();
+    return member != null && isLive(member);
+  }
+
+  private boolean isLive(Member member) {
+    return membership.areAllPeersSilent()
+        ? member.getBrokerId() == membership.getLocalMember().getBrokerId()
+        : !member.isDead();
   }
 }

@@ -24,4 +24,9 @@ public record BrokerServices(
     GroupService groups,
     MemoryBudget requestMemory,
     MemoryBudget recreationWaitMemory,
-    @Nullable BrokerSecurity security) {}
+    @Nullable BrokerSecurity security) {
+  /** Returns whether this broker reaches neither a majority of the brokers nor any shard. */
+  public boolean isIsolated() {
+    return groups.getLocator().isolation().isIsolated();
+  }
+}

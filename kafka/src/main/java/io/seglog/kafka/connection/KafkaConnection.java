@@ -53,6 +53,17 @@ public final class KafkaConnection implements ConnectionHandler, AppendGate.Sour
   /** The copy that is kept for retries, and that of the current attempt or of a delayed frame. */
   private static final int RETRIED_BATCH_COPY_COUNT = 2;
 
+  /** Java's admin client selects another broker for these only after a disconnection. */
+  private static final Set<ApiKeys> TOPIC_ADMIN_APIS =
+      EnumSet.of(
+          ApiKeys.CREATE_TOPICS,
+          ApiKeys.DELETE_TOPICS,
+          ApiKeys.CREATE_PARTITIONS,
+          ApiKeys.DESCRIBE_TOPIC_PARTITIONS,
+          ApiKeys.DESCRIBE_CONFIGS,
+          ApiKeys.ALTER_CONFIGS,
+          ApiKeys.INCREMENTAL_ALTER_CONFIGS);
+
   private final Connection connection;
   private ApiRegistry registry;
   private final long maxRequestHeapBytes;
@@ -357,7 +368,7 @@ public final class KafkaConnection implements ConnectionHandler, AppendGate.Sour
     if (appendGate != null && response instanceof ProduceResponseData produceResponse) {
       produceResponse.setThrottleTimeMs(appendGate.getDelayMillis());
     }
-    if (clientLibrary == ClientLibrary.JAVA && isolationCheck.getAsBoolean()) {
+    if (isJavaClientOfIsolatedBroker()) {
       IsolationThrottle.throttleWithoutProgress(response);
     }
     try {
@@ -448,12 +459,24 @@ public final class KafkaConnection implements ConnectionHandler, AppendGate.Sour
     var call = new KafkaCall<>(this, header, request, slot, reader.getHeapBytes());
     // The guard may replace the registry, so the field is read only when the handler runs.
     try {
-      guard.admitCall(call, () -> registry.dispatchCall(call));
+      guard.admitCall(call, () -> dispatchCall(call));
     } catch (RuntimeException e) {
       reservation.release();
       throw e;
     }
     usedApis.add(header.apiKey());
+  }
+
+  private void dispatchCall(KafkaCall<AbstractRequest> call) {
+    if (isJavaClientOfIsolatedBroker() && TOPIC_ADMIN_APIS.contains(call.getHeader().apiKey())) {
+      call.closeConnection();
+    } else {
+      registry.dispatchCall(call);
+    }
+  }
+
+  private boolean isJavaClientOfIsolatedBroker() {
+    return clientLibrary == ClientLibrary.JAVA && isolationCheck.getAsBoolean();
   }
 
   private void delayRequest(RequestHeader header, ByteBuffer frame, long heapBytes) {

@@ -56,7 +56,10 @@ record FindCoordinatorHandler(
     // A KafkaJS consumer stops for good if no broker names a coordinator.
     Result<Member> result =
         (library.handlesAllRetries() ? locator.checkConnected() : Result.DONE)
-            .flatMap(_ -> locator.findCoordinator(key));
+            .flatMap(_ ->
+                key.isEmpty()
+                    ? Result.ofValue(locator.membership().getLocalMember())
+                    : locator.findCoordinator(key));
     if (result.isFailure()) {
       Errors error =
           Failures.isRetryable(result.getFailure())

@@ -98,7 +98,7 @@ record OffsetFetchHandler(
         return;
       }
     }
-    groups.fetchOffsets(
+    readOffsets(
         GroupFetchRequest.newBuilder()
             .setGroup(group.groupId())
             .addAllTopics(partitionsByTopic.keySet())
@@ -119,6 +119,18 @@ record OffsetFetchHandler(
                   : OffsetFetchResponse.groupError(
                       group, toGroupError(response.getFailure()), version));
         });
+  }
+
+  /** Java consumers before 2.2 fetch the offsets of the empty group id if they have no group. */
+  private void readOffsets(
+      GroupFetchRequest request, Consumer<Result<GroupOffsetsResponse>> callback) {
+    if (request.getGroup().isEmpty()) {
+      var response = GroupOffsetsResponse.newBuilder();
+      request.getTopicsList().forEach(name -> response.addTopicsBuilder().setTopic(name));
+      callback.accept(Result.ofValue(response.build()));
+    } else {
+      groups.fetchOffsets(request, callback);
+    }
   }
 
   /** Any broker can forward the retry, and librdkafka makes none after {@code NOT_COORDINATOR}. */

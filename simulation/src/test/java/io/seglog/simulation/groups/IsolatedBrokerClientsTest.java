@@ -8,11 +8,11 @@ import io.seglog.simulation.cluster.SimulatedBroker;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
+import org.apache.kafka.common.message.CreateTopicsRequestData;
 import org.apache.kafka.common.message.MetadataRequestData;
 import org.apache.kafka.common.message.MetadataResponseData;
 import org.apache.kafka.common.protocol.Errors;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** What a broker that is cut off from its peers tells the Kafka clients that still reach it. */
 class IsolatedBrokerClientsTest {
@@ -23,7 +23,6 @@ class IsolatedBrokerClientsTest {
 
   /** Java's admin client sends each topic change to the controller. */
   @Test
-  @ExpectedToFail(withExceptions = AssertionError.class)
   void namesAnotherBrokerAsController() {
     requestMetadataInIsolation()
         .ifPresent(
@@ -31,7 +30,17 @@ class IsolatedBrokerClientsTest {
   }
 
   @Test
-  @ExpectedToFail(withExceptions = AssertionError.class)
+  void closesConnectionOfTopicChange() {
+    isolateCoordinator();
+    cluster.simulator.runFor(Duration.ofSeconds(5));
+    SimulatedKafkaClient client = cluster.connectKafkaClient(coordinator, JAVA);
+
+    client.sendRequest(new CreateTopicsRequestData(), 7);
+
+    assertThat(client.awaitResponse()).isEmpty();
+  }
+
+  @Test
   void startsNoRebalanceBeforeDetectingIsolation() {
     cluster.createTopic(TOPIC, 1);
     var member = new ClassicMember(cluster, JAVA, TOPIC);
