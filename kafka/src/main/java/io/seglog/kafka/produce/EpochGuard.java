@@ -226,9 +226,7 @@ public final class EpochGuard {
             case OLDER_THAN_RETAINED ->
                 isUnanswered
                     && (upgradeWindow.isOpen() || (isRecent && !retained.hasMaxTimestamp()));
-            // Without a timestamp, the state of removed batches expires early. Otherwise each new
-            // epoch would fail the new records of every quiet partition with a short retention.
-            case RECORDS_REMOVED -> isUnanswered && (isRecent || retained.hasMaxTimestamp());
+            case RECORDS_REMOVED -> isUnanswered;
           };
       if (possibleDuplicate) {
         listener.onPossibleDuplicate(tag, newestOffset);

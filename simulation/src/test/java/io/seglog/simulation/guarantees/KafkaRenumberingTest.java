@@ -174,9 +174,6 @@ class KafkaRenumberingTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "compressed batches with LogAppendTime leave no timestamp in the producer state",
-      withExceptions = AssertionError.class)
   void refusesCompressedCopyLongAfterItsOriginalWithAppendTimeWasRemoved() {
     compression = Compression.gzip().build();
     requireRefusalOfOldCopyWithAppendTime();
