@@ -22,10 +22,9 @@ import picocli.CommandLine.Option;
 /** {@code seglog cluster}. */
 @Command(description = "Runs a local cluster, and initializes or inspects any cluster.")
 public final class ClusterCommand {
-  private static final Duration GRACE_PERIOD = Duration.ofSeconds(15);
-
   /** The options of the subcommands that start or stop processes. */
   static final class LocalOptions extends CommonOptions {
+    /** The default exceeds the 60 s after which a stopping broker exits by itself. */
     @Option(
         names = "--timeout",
         order = 102,
@@ -33,10 +32,6 @@ public final class ClusterCommand {
         defaultValue = "2m",
         description = "Limit for each stage of starting or stopping. Default: ${DEFAULT-VALUE}")
     Duration timeout;
-
-    Duration getGracePeriod() {
-      return timeout.compareTo(GRACE_PERIOD) < 0 ? timeout : GRACE_PERIOD;
-    }
   }
 
   /** Selects one host's share of a multi-host cluster. */
@@ -138,7 +133,7 @@ public final class ClusterCommand {
       description = "Stops the local brokers, including paused ones, and keeps their data.",
       footer = "  seglog cluster stop")
   void stopCluster(@Mixin LocalOptions options) {
-    ClusterState state = openCluster(options).stopCluster(options.getGracePeriod());
+    ClusterState state = openCluster(options).stopCluster(options.timeout);
     terminal.printResult(
         options.json,
         state,
@@ -176,8 +171,7 @@ public final class ClusterCommand {
               description = "Id of the broker.")
           int brokerId,
       @Mixin LocalOptions options) {
-    ClusterState state =
-        openCluster(options).restartBrokers(List.of(brokerId), options.getGracePeriod());
+    ClusterState state = openCluster(options).restartBrokers(List.of(brokerId), options.timeout);
     terminal.printResult(
         options.json,
         state,

@@ -3,7 +3,11 @@ package io.seglog.cli.launcher;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.seglog.cli.Main;
+import io.seglog.cli.output.Terminal;
 import java.io.IOException;
+import java.io.InputStream;
+import java.io.OutputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -21,6 +25,33 @@ class LauncherTest {
   private static final JvmSizing SIZING = new JvmSizing(32, 128L << 30);
 
   @TempDir Path directory;
+
+  /** A broker can need 40 s to store a backlog with acks=0. */
+  @Test
+  void awaitsBrokerThatExitsSlowlyAtStopCommand() throws IOException {
+    LocalBroker broker = LocalBroker.create(directory.toRealPath(), OPTIONS, 0);
+    Process process =
+        new ProcessBuilder(
+                "sh",
+                "-c",
+                "trap 'sleep 17; exit 0' TERM; echo; while :; do sleep 0.1; done",
+                "-Dseglog.launched=" + broker.configFile())
+            .start();
+    try {
+      assertThat(process.getInputStream().read()).as("the output after the trap").isPositive();
+      ClusterState.create("test", true, OPTIONS, List.of(broker.withPid(process.pid())))
+          .writeTo(directory);
+      var terminal =
+          new Terminal(InputStream.nullInputStream(), OutputStream.nullOutputStream(), System.err);
+
+      assertThat(Main.runCommand(terminal, "cluster", "stop", "--dir", directory.toString()))
+          .isZero();
+
+      assertThat(process.onExit().join().exitValue()).isZero();
+    } finally {
+      process.destroyForcibly();
+    }
+  }
 
   @Test
   void doesNotSignalAnotherProgramWithRecordedPid() throws IOException {
