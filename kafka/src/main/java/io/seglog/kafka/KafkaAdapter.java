@@ -22,6 +22,7 @@ import io.seglog.kafka.fetch.OffsetHandler;
 import io.seglog.kafka.group.GroupApis;
 import io.seglog.kafka.metadata.MetadataHandler;
 import io.seglog.kafka.metadata.TopicCatalog;
+import io.seglog.kafka.produce.FailedSends;
 import io.seglog.kafka.produce.LoopAppenders;
 import io.seglog.kafka.produce.ProduceHandler;
 import io.seglog.kafka.produce.ProducerDrain;
@@ -53,6 +54,7 @@ final class KafkaAdapter {
   private final ApiRegistry registry = new ApiRegistry();
   private final long memoryBytes;
   private final MemoryBudget requestMemory;
+  private final MemoryBudget smallProduceMemory;
   private final FrameMemory frameMemory;
   private final TopicCatalog catalog;
   private final LoopAppenders appenders;
@@ -67,6 +69,8 @@ final class KafkaAdapter {
       RangeServices localLoop,
       MetadataHandler.CatalogAccess sharedCatalog,
       RedirectedBatches redirectedBatches,
+      FailedSends failedSends,
+      MemoryBudget smallProduceMemory,
       UpgradeWindow upgradeWindow,
       SequenceReuseGuard reuseGuard,
       PauseDetector pauseDetector,
@@ -77,6 +81,7 @@ final class KafkaAdapter {
     new GroupApis(registry, context.getEventLoop(), broker.groups(), pauseDetector).registerApis();
     memoryBytes = context.getSettings().getValue(KafkaSettings.MEMORY_BYTES);
     requestMemory = broker.requestMemory();
+    this.smallProduceMemory = smallProduceMemory;
     frameMemory = new FrameMemory(context.getLoopMemoryBytes());
     var directory = new TopicDirectory(context);
     var operations = new AdminOperations(context, directory, context.createTopicAdmin());
@@ -84,7 +89,8 @@ final class KafkaAdapter {
         new MetadataHandler(context, directory, new TopicCreator(operations), sharedCatalog);
     catalog = metadata.getCatalog();
     appenders = new LoopAppenders(context, upgradeWindow, reuseGuard);
-    var produceHandler = new ProduceHandler(context, directory, redirectedBatches, appendersByLoop);
+    var produceHandler =
+        new ProduceHandler(context, directory, redirectedBatches, failedSends, appendersByLoop);
     produceHandler.registerApis(registry);
     producerDrain =
         new ProducerDrain(
@@ -114,7 +120,13 @@ final class KafkaAdapter {
     pauseDetector.recordRun();
     var handler =
         new KafkaConnection(
-            environment, connection, registry, memoryBytes, requestMemory, frameMemory);
+            environment,
+            connection,
+            registry,
+            memoryBytes,
+            requestMemory,
+            smallProduceMemory,
+            frameMemory);
     connections.add(handler);
     handler.setFinishListener(() -> connections.remove(handler));
     handler.addCloseListener(closeListener);

@@ -10,6 +10,7 @@ import io.seglog.kafka.connection.FrameGate;
 import io.seglog.kafka.connection.PauseDetector;
 import io.seglog.kafka.metadata.TopicCatalog;
 import io.seglog.kafka.produce.AppendForwarder;
+import io.seglog.kafka.produce.FailedSends;
 import io.seglog.kafka.produce.ProducerDrain;
 import io.seglog.kafka.produce.RedirectedBatches;
 import io.seglog.kafka.produce.SequenceReuseGuard;
@@ -18,6 +19,7 @@ import io.seglog.protocol.Frames;
 import io.seglog.protocol.message.Failure;
 import io.seglog.runtime.Address;
 import io.seglog.runtime.Cancellable;
+import io.seglog.runtime.limits.MemoryBudget;
 import io.seglog.runtime.loop.FanOut;
 import io.seglog.runtime.network.Connection;
 import io.seglog.runtime.network.ConnectionHandler;
@@ -39,6 +41,10 @@ public final class KafkaListener {
   private final BrokerServices broker;
   private final ConnectionLimiter limiter;
   private final RedirectedBatches redirectedBatches = new RedirectedBatches();
+  private final FailedSends failedSends = new FailedSends();
+
+  /** Counts the part of {@code request.memory.bytes} that small Produce requests hold. */
+  private final MemoryBudget smallProduceMemory = new MemoryBudget(Long.MAX_VALUE);
 
   /** Element i is confined to data loop i. */
   private final @Nullable KafkaAdapter[] adapters;
@@ -219,6 +225,8 @@ public final class KafkaListener {
               broker.dataLoops().get(loopIndex),
               this::runOnCatalogLoop,
               redirectedBatches,
+              failedSends,
+              smallProduceMemory,
               requireNonNull(upgradeWindows[loopIndex]),
               requireNonNull(reuseGuards[loopIndex]),
               requireNonNull(pauseDetectors[loopIndex]),

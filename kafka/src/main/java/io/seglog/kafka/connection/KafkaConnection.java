@@ -96,6 +96,7 @@ public final class KafkaConnection implements ConnectionHandler, AppendGate.Sour
       ApiRegistry registry,
       long maxRequestHeapBytes,
       MemoryBudget requestMemory,
+      MemoryBudget smallProduceMemory,
       FrameMemory frameMemory) {
     this.requestMemory = requestMemory;
     this.connection = connection;
@@ -106,7 +107,11 @@ public final class KafkaConnection implements ConnectionHandler, AppendGate.Sour
     frameGate = new FrameGate(environment, frameMemory, this::updateReading);
     requestGate =
         new RequestGate(
-            environment.eventLoop(), responses, requestMemory, this::handleDelayedRequest);
+            environment.eventLoop(),
+            responses,
+            requestMemory,
+            smallProduceMemory,
+            this::handleDelayedRequest);
     this.environment = environment;
     sendTimeBound = new SendTimeBound(environment, responses, startNanos);
     // A producer with acks=0 closes as soon as its socket has taken the last request.
@@ -455,13 +460,14 @@ public final class KafkaConnection implements ConnectionHandler, AppendGate.Sour
     }
     ResponseQueue.Slot slot =
         responses.reserveSlot(buffer.limit() + reader.getHeapBytes(), reservation);
+    requestGate.recordAdmission(slot, heapBytes, header.apiKey() == ApiKeys.PRODUCE);
     sendTimeBound.recordRequest(slot, header.apiKey(), clientLibrary);
     var call = new KafkaCall<>(this, header, request, slot, reader.getHeapBytes());
     // The guard may replace the registry, so the field is read only when the handler runs.
     try {
       guard.admitCall(call, () -> dispatchCall(call));
     } catch (RuntimeException e) {
-      reservation.release();
+      slot.releaseRequest(0);
       throw e;
     }
     usedApis.add(header.apiKey());

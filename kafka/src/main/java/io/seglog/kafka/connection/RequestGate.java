@@ -29,6 +29,15 @@ final class RequestGate {
   /** Above the limit, so that appends continue while other requests fill it. */
   private static final Threshold SMALL_PRODUCE = new Threshold(3 / 2.0, 1);
 
+  /** Leaves room above {@link #SMALL_PRODUCE} for one request that has waited. */
+  private static final Threshold STARVED_REQUEST = new Threshold(2, 3 / 2.0);
+
+  /** Small Produces cannot keep other requests below this fraction of the limit. */
+  private static final double MIN_OTHER_FRACTION = 1 / 8.0;
+
+  /** Small Produces starve no request while they hold at most this fraction of the limit. */
+  private static final double HARMLESS_SMALL_PRODUCE_FRACTION = 1 / 4.0;
+
   private static final long RETRY_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(10);
 
   private record WaitingFrame(ByteBuffer bytes, long heapBytes, boolean isProduce) {}
@@ -36,6 +45,7 @@ final class RequestGate {
   private final EventLoop eventLoop;
   private final ResponseQueue responses;
   private final MemoryBudget requestMemory;
+  private final MemoryBudget smallProduceMemory;
   private final BiConsumer<ByteBuffer, Reservation> handler;
   private MemoryBudget.Account requestAccount;
   private @Nullable WaitingFrame waitingFrame;
@@ -46,10 +56,12 @@ final class RequestGate {
       EventLoop eventLoop,
       ResponseQueue responses,
       MemoryBudget requestMemory,
+      MemoryBudget smallProduceMemory,
       BiConsumer<ByteBuffer, Reservation> handler) {
     this.eventLoop = eventLoop;
     this.responses = responses;
     this.requestMemory = requestMemory;
+    this.smallProduceMemory = smallProduceMemory;
     this.handler = handler;
     requestAccount = requestMemory.createAccount();
   }
@@ -71,20 +83,33 @@ final class RequestGate {
   @Nullable Reservation tryAdmitRequest(long heapBytes, boolean isProduce) {
     Reservation reservation = openReservation();
     // A larger reservation would wait for an idle broker. The thresholds admit one such at a time.
+    long chargedBytes = Math.min(heapBytes, requestMemory.getLimitBytes() / 2);
     if (reservation.tryGrowWithin(
-        Math.min(heapBytes, requestMemory.getLimitBytes() / 2),
-        closed || responses.isEmpty() ? ONLY_REQUEST : PIPELINED_REQUEST)) {
+        chargedBytes, closed || responses.isEmpty() ? ONLY_REQUEST : PIPELINED_REQUEST)) {
       return reservation;
     }
     if (heapBytes <= GUARANTEED_HEAP_BYTES) {
       reservation.resize(heapBytes);
-    } else if (!isProduce
-        || heapBytes > MAX_SMALL_PRODUCE_HEAP_BYTES
-        || !reservation.tryGrowWithin(heapBytes, SMALL_PRODUCE)) {
+    } else if (isSmallProduce(heapBytes, isProduce)) {
+      if (!reservation.tryGrowWithin(heapBytes, SMALL_PRODUCE)) {
+        return null;
+      }
+    } else if (!hasWaitingFrame()
+        || !isFilledBySmallProduces()
+        || !reservation.tryGrowWithin(chargedBytes, STARVED_REQUEST)) {
       return null;
     }
     responses.markOverBudget();
     return reservation;
+  }
+
+  /** Counts an admitted request in {@code smallProduceMemory} if it is a small Produce. */
+  void recordAdmission(ResponseQueue.Slot slot, long heapBytes, boolean isProduce) {
+    if (isSmallProduce(heapBytes, isProduce)) {
+      Reservation reservation = smallProduceMemory.openReservation();
+      reservation.resize(heapBytes);
+      slot.setSmallProduceReservation(reservation);
+    }
   }
 
   /** Keeps a copy of {@code frame} until it is admitted. */
@@ -100,6 +125,17 @@ final class RequestGate {
     if (waitingFrame != null && !waitingFrame.isProduce()) {
       waitingFrame = null;
     }
+  }
+
+  private static boolean isSmallProduce(long heapBytes, boolean isProduce) {
+    return isProduce && heapBytes <= MAX_SMALL_PRODUCE_HEAP_BYTES;
+  }
+
+  private boolean isFilledBySmallProduces() {
+    long limitBytes = requestMemory.getLimitBytes();
+    long smallProduceBytes = smallProduceMemory.getReservedBytes();
+    return smallProduceBytes > limitBytes * HARMLESS_SMALL_PRODUCE_FRACTION
+        && requestMemory.getReservedBytes() - smallProduceBytes < limitBytes * MIN_OTHER_FRACTION;
   }
 
   private void retryFrame() {

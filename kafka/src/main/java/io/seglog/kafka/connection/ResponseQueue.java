@@ -14,6 +14,7 @@ final class ResponseQueue {
   /** The position of one response. Its size is that of the request, then that of the response. */
   static final class Slot {
     private final MemoryBudget.Reservation reservation;
+    private MemoryBudget.@Nullable Reservation smallProduceReservation;
     private int sizeBytes;
     private boolean complete;
     private @Nullable ByteBuf frame;
@@ -25,6 +26,19 @@ final class ResponseQueue {
 
     MemoryBudget.Reservation getReservation() {
       return reservation;
+    }
+
+    /** Takes ownership of a reservation that lasts until the request is complete. */
+    void setSmallProduceReservation(MemoryBudget.Reservation smallProduceReservation) {
+      this.smallProduceReservation = smallProduceReservation;
+    }
+
+    /** Frees the memory of the request, and reserves {@code responseBytes} instead. */
+    void releaseRequest(int responseBytes) {
+      reservation.resize(responseBytes);
+      if (smallProduceReservation != null) {
+        smallProduceReservation.release();
+      }
     }
 
     void shrinkReservation(long maxBytes) {
@@ -86,7 +100,7 @@ final class ResponseQueue {
     slot.frame = frame;
     resizeSlot(slot, frame == null ? 0 : frame.readableBytes());
 
-    slot.reservation.resize(slot.sizeBytes);
+    slot.releaseRequest(slot.sizeBytes);
     while (!slots.isEmpty() && slots.getFirst().complete) {
       Slot first = slots.removeFirst();
       resizeSlot(first, 0);

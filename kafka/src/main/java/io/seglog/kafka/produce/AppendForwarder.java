@@ -11,6 +11,7 @@ import io.seglog.protocol.MessageType;
 import io.seglog.protocol.RangeId;
 import io.seglog.protocol.Result;
 import io.seglog.protocol.RpcMethod;
+import io.seglog.protocol.TopicId;
 import io.seglog.protocol.message.ErrorCode;
 import io.seglog.protocol.message.Failure;
 import io.seglog.protocol.message.ForwardAppend;
@@ -19,6 +20,7 @@ import io.seglog.protocol.message.RangeKey;
 import io.seglog.replication.AppendListener;
 import io.seglog.replication.BatchOrder;
 import io.seglog.replication.LeaderRange;
+import io.seglog.runtime.limits.LruCache;
 import io.seglog.runtime.rpc.Endpoint;
 import io.seglog.runtime.rpc.RpcCall;
 import java.util.HashMap;
@@ -42,9 +44,19 @@ public final class AppendForwarder {
 
   private static final long TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(5);
 
+  /** A drop after a longer interval belongs to another outage. */
+  private static final long MAX_DROP_INTERVAL_NANOS = TimeUnit.MINUTES.toNanos(1);
+
+  private static final int OUTAGE_CACHE_BYTES = 1 << 20;
+  private static final int BYTES_PER_OUTAGE = 128;
+
   private final AdapterContext context;
   private final SequenceReuseGuard reuseGuard;
   private final Map<RangeId, RetryQueue> queuesByRange = new HashMap<>();
+
+  /** When a stalled batch with acks=0 was last dropped for each topic that is in an outage. */
+  private final LruCache<TopicId, Long> dropNanosByTopic =
+      new LruCache<>(OUTAGE_CACHE_BYTES, _ -> BYTES_PER_OUTAGE);
 
   /** The size of the batches that await a retry after their requests have completed. */
   private long detachedBytes;
@@ -81,6 +93,20 @@ public final class AppendForwarder {
           failure.getCode(),
           Failures.quoteText(failure.getMessage()));
     }
+  }
+
+  void recordOutageDrop(RangeId rangeId) {
+    dropNanosByTopic.putValue(rangeId.getTopicId(), context.getNanoTime());
+  }
+
+  void recordOutageEnd(RangeId rangeId) {
+    dropNanosByTopic.removeValue(rangeId.getTopicId());
+  }
+
+  /** Returns whether the topic's outage has outlasted the retries of a batch with acks=0. */
+  boolean isInLongOutage(RangeId rangeId) {
+    Long dropNanos = dropNanosByTopic.findValue(rangeId.getTopicId());
+    return dropNanos != null && context.getNanoTime() - dropNanos < MAX_DROP_INTERVAL_NANOS;
   }
 
   void removeQueue(RangeId rangeId) {
@@ -191,13 +217,16 @@ public final class AppendForwarder {
           }
         };
     var rangeId = new RangeId(request.getTopicHigh(), request.getTopicLow(), request.getIndex());
-    reuseGuard.appendBatch(rangeId, batch, readSequenceReuse(request), responder, 0);
+    reuseGuard.appendBatch(rangeId, batch, readSequenceReuse(request, batch), responder, 0);
   }
 
   private static ForwardAppend.Builder describeSequenceReuse(@Nullable SequenceReuse reuse) {
     ForwardAppend.Builder request = ForwardAppend.newBuilder();
     if (reuse != null) {
-      request.setMayReuseSequence(true).setFollowsFailedSend(reuse.followsFailedSend());
+      request
+          .setMayReuseSequence(true)
+          .setFollowsFailedSend(reuse.followsFailedSend())
+          .setRepetition(reuse.repetition());
       if (reuse.failedSendOffset() != SequenceReuse.NO_OFFSET) {
         request.setFailedSendOffset(reuse.failedSendOffset());
       }
@@ -205,12 +234,14 @@ public final class AppendForwarder {
     return request;
   }
 
-  private static @Nullable SequenceReuse readSequenceReuse(ForwardAppend request) {
+  private static @Nullable SequenceReuse readSequenceReuse(ForwardAppend request, BatchView batch) {
     if (!request.getMayReuseSequence()) {
       return null;
     }
     return new SequenceReuse(
+        BatchDigest.computeDigest(batch),
         request.getFollowsFailedSend(),
+        request.getRepetition(),
         request.hasFailedSendOffset() ? request.getFailedSendOffset() : SequenceReuse.NO_OFFSET);
   }
 }

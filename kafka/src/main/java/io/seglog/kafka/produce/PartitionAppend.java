@@ -146,10 +146,32 @@ final class PartitionAppend {
         order = tracker.recordSubmission(sequence);
       }
       if (produce.isFromKafkaJs()) {
-        sequenceReuse = tracker.describeSequenceReuse(sequence);
+        sequenceReuse =
+            responder
+                .getFailedSends()
+                .recordSubmission(
+                    range,
+                    sequence,
+                    BatchDigest.computeDigest(createView()),
+                    tracker.getFailedSendOffset());
       }
       completedOffsets =
           sequence.epoch() > 0 ? tracker.getCompletedOffsets(sequence.producerId()) : null;
+    }
+  }
+
+  /** Records that the response fails the KafkaJS send of this batch. */
+  void recordFailedSend(FailedSends failedSends) {
+    if (sequence == null || sequenceReuse == null) {
+      return;
+    }
+    failedSends.recordFailure(
+        requireNonNull(rangeId),
+        sequence,
+        sequenceReuse,
+        response.errorCode() == EpochGuard.POSSIBLE_DUPLICATE_ERROR.code());
+    if (response.baseOffset() >= 0) {
+      getTracker().setFailedSendOffset(response.baseOffset());
     }
   }
 

@@ -151,7 +151,7 @@ final class PendingProduce {
    * a retry.
    */
   boolean needsFinalError() {
-    return fromKafkaJs && !idempotent;
+    return fromKafkaJs && (!idempotent || context.getMembership().haveAllMembersCurrentProtocol());
   }
 
   /** Returns for how long this broker may retry a batch that is submitted now. */
@@ -299,8 +299,17 @@ final class PendingProduce {
     for (PartitionAppend append : appends) {
       RangeId rangeId = append.getRangeId();
       if (rangeId != null && !append.isReported() && !slowGroups.isEmpty()) {
-        shards.probeShard(rangeId.getTopicId(), () -> append.reportFailure(SHARD_TIMEOUT));
+        shards.probeShard(rangeId.getTopicId(), () -> handleShardTimeout(append));
       }
+    }
+  }
+
+  /**
+   * With acks=0, only {@link RetryQueue} may complete the request, whose memory covers its copy.
+   */
+  private void handleShardTimeout(PartitionAppend append) {
+    if (expectsResponse()) {
+      append.reportFailure(SHARD_TIMEOUT);
     }
   }
 
@@ -325,8 +334,9 @@ final class PendingProduce {
   }
 
   /**
-   * Returns the delay of the response. No error is safe for idempotent KafkaJS, but after its own
-   * timeout it repeats the request without a metadata refresh, and ignores the late response.
+   * Returns the delay of the response. During an upgrade, no error is safe for idempotent KafkaJS,
+   * but after its own timeout it repeats the request without a metadata refresh, and ignores the
+   * late response.
    */
   private long computeHoldNanos() {
     boolean hasExpiredBatch =
@@ -336,7 +346,7 @@ final class PendingProduce {
             && appends.stream()
                 .map(PartitionAppend::getFailure)
                 .anyMatch(failure -> failure != null && Failures.isRetryable(failure));
-    return hasExpiredBatch || (recreationWaitRefused && idempotent)
+    return (hasExpiredBatch || recreationWaitRefused) && !needsFinalError()
         ? getRemainingNanos(getHeldTimeoutMillis() + HOLD_MARGIN_MILLIS)
         : 0;
   }

@@ -26,6 +26,7 @@ public final class ProduceHandler {
   private final IntFunction<LoopAppenders> appendersByLoop;
   private final TopicDirectory directory;
   private final RedirectedBatches redirectedBatches;
+  private final FailedSends failedSends;
 
   /** An eviction costs its producer at most a retry, a new epoch or a failed batch. */
   private final LruCache<ProduceResponder.TrackerKey, SequenceTracker> trackersByKey;
@@ -39,10 +40,12 @@ public final class ProduceHandler {
       AdapterContext context,
       TopicDirectory directory,
       RedirectedBatches redirectedBatches,
+      FailedSends failedSends,
       IntFunction<LoopAppenders> appendersByLoop) {
     this.appendersByLoop = appendersByLoop;
     this.context = context;
     this.redirectedBatches = redirectedBatches;
+    this.failedSends = failedSends;
     this.directory = directory;
     responseExecutor = context.createPacedExecutor(NANOS_PER_RESPONSE, MAX_RESPONSE_INTERVAL_NANOS);
     trackersByKey = new LruCache<>(context.getLoopMemoryBytes() / 4, _ -> BYTES_PER_TRACKER);
@@ -77,6 +80,7 @@ public final class ProduceHandler {
             directory,
             connection,
             trackersByKey,
+            failedSends,
             sessionCount++,
             responseExecutor,
             appendersByLoop);

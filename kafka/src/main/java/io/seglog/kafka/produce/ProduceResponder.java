@@ -61,6 +61,7 @@ final class ProduceResponder {
   private final LongAdder resendRequestCount;
   private final ArrayDeque<PendingProduce> produces = new ArrayDeque<>();
   private final LruCache<TrackerKey, SequenceTracker> trackersByKey;
+  private final FailedSends failedSends;
   private final long connectionNumber;
   private final CoalescedTask pacedResponseTask;
   private final ShardOutageProbe outageProbe;
@@ -91,11 +92,13 @@ final class ProduceResponder {
       TopicDirectory directory,
       KafkaConnection connection,
       LruCache<TrackerKey, SequenceTracker> trackersByKey,
+      FailedSends failedSends,
       long connectionNumber,
       Executor responseExecutor,
       IntFunction<LoopAppenders> appendersByLoop) {
     this.appendersByLoop = appendersByLoop;
     this.trackersByKey = trackersByKey;
+    this.failedSends = failedSends;
     this.connectionNumber = connectionNumber;
     this.context = context;
     this.directory = directory;
@@ -183,6 +186,10 @@ final class ProduceResponder {
 
   ShardOutageProbe getOutageProbe() {
     return outageProbe;
+  }
+
+  FailedSends getFailedSends() {
+    return failedSends;
   }
 
   SequenceTracker getTracker(RangeId rangeId) {
@@ -329,7 +336,7 @@ final class ProduceResponder {
   /**
    * KafkaJS acts on the first error of a response, and rewinds the sequences of all its batches.
    */
-  private static void recordSendResult(PendingProduce produce) {
+  private void recordSendResult(PendingProduce produce) {
     boolean isSendFailed =
         produce.getAppends().stream()
             .map(append -> Errors.forCode(append.getResponse().errorCode()))
@@ -337,13 +344,8 @@ final class ProduceResponder {
             .findFirst()
             .filter(error -> !(error.exception() instanceof RetriableException))
             .isPresent();
-    for (PartitionAppend append : produce.getAppends()) {
-      BatchSequence sequence = append.getSequence();
-      if (sequence != null) {
-        append
-            .getTracker()
-            .recordSendResult(sequence, append.getResponse().baseOffset(), isSendFailed);
-      }
+    if (isSendFailed && !produce.getCall().isAbandoned()) {
+      produce.getAppends().forEach(append -> append.recordFailedSend(failedSends));
     }
   }
 
@@ -407,9 +409,9 @@ final class ProduceResponder {
       error = SequenceTracker.UNCOUNTED_RETRY_ERROR;
     }
     // Only a redirect makes KafkaJS connect to a leader of an earlier release.
-    if (append.getProduce().needsFinalError()
+    if (error.exception() instanceof RetriableException
         && !append.isRedirected()
-        && error.exception() instanceof RetriableException) {
+        && append.getProduce().needsFinalError()) {
       error =
           Failures.isRetryable(failure)
               ? Errors.BROKER_NOT_AVAILABLE

@@ -20,7 +20,10 @@ import java.util.function.Consumer;
  */
 final class ReusedSequenceComparison {
   enum Outcome {
-    /** The overlapped batch has the same keys, values and headers. */
+    /**
+     * The overlapped batch has the same keys, values and headers. If it is removed, it also has the
+     * same base timestamp.
+     */
     EQUAL,
     /**
      * A retained batch contains the first record, or the overlapped records are not retained, are
@@ -38,11 +41,14 @@ final class ReusedSequenceComparison {
   private final long[] baseOffsets;
   private final long overlappedOffset;
   private final BatchDigest digest;
+  private final List<CommittedBatch> committedBatches;
+  private final long baseTimestamp;
   private final long timestamp;
   private final int keySizeBytes;
   private final ByteBuf content;
   private final List<BatchDigest> displacedDigests = new ArrayList<>();
   private Outcome outcome;
+  private boolean displacesRemovedBatch;
   private OptionalLong maxReadTimestamp = OptionalLong.empty();
 
   /**
@@ -53,6 +59,8 @@ final class ReusedSequenceComparison {
       RangeReader reader,
       LeaderRange range,
       BatchView batch,
+      BatchDigest digest,
+      List<CommittedBatch> committedBatches,
       long[] baseOffsets,
       long overlappedOffset) {
     this.reader = reader;
@@ -60,7 +68,9 @@ final class ReusedSequenceComparison {
     this.baseOffsets = baseOffsets;
     this.overlappedOffset = overlappedOffset;
     outcome = overlappedOffset == NOT_RETAINED ? Outcome.POSSIBLE_COPY : Outcome.DIFFERENT;
-    digest = BatchDigest.computeDigest(batch);
+    this.digest = digest;
+    this.committedBatches = committedBatches;
+    baseTimestamp = batch.getBaseTimestamp();
     try (var cursor = new RecordCursor()) {
       cursor.openBatch(batch);
       cursor.nextRecord();
@@ -70,8 +80,8 @@ final class ReusedSequenceComparison {
     }
   }
 
-  BatchDigest getDigest() {
-    return digest;
+  boolean displacesRemovedBatch() {
+    return displacesRemovedBatch;
   }
 
   Outcome getOutcome() {
@@ -86,7 +96,7 @@ final class ReusedSequenceComparison {
     return timestamp > maxTimestamp.orElse(maxReadTimestamp.orElse(Long.MAX_VALUE));
   }
 
-  /** Returns the readable batches from the overlapped one on, unless the outcome is EQUAL. */
+  /** Returns the known batches from the overlapped one on, unless the outcome is EQUAL. */
   List<BatchDigest> getDisplacedDigests() {
     return displacedDigests;
   }
@@ -126,7 +136,7 @@ final class ReusedSequenceComparison {
         || stored.getBaseOffset() != baseOffset
         || stored.getProducerId() == BatchView.NO_PRODUCER_ID) {
       if (isDisplaced) {
-        outcome = Outcome.POSSIBLE_COPY;
+        compareRemovedBatch(baseOffset);
       }
       return;
     }
@@ -144,6 +154,18 @@ final class ReusedSequenceComparison {
     if ((isDisplaced && storedTimestamp > timestamp) || containsFirstRecord(stored)) {
       outcome = Outcome.POSSIBLE_COPY;
     }
+  }
+
+  private void compareRemovedBatch(long baseOffset) {
+    displacesRemovedBatch = true;
+    outcome = Outcome.POSSIBLE_COPY;
+    if (baseOffset == overlappedOffset
+        && committedBatches.contains(new CommittedBatch(baseOffset, digest, baseTimestamp))) {
+      outcome = Outcome.EQUAL;
+    }
+    committedBatches.stream()
+        .filter(committed -> committed.baseOffset() == baseOffset)
+        .forEach(committed -> displacedDigests.add(committed.digest()));
   }
 
   private boolean containsFirstRecord(BatchView stored) {

@@ -10,15 +10,18 @@ import io.seglog.protocol.RangeId;
 import io.seglog.protocol.Result;
 import io.seglog.protocol.message.ErrorCode;
 import io.seglog.protocol.message.Failure;
+import io.seglog.protocol.message.ForwardAppend.Repetition;
 import io.seglog.replication.AppendListener;
 import io.seglog.replication.BatchOrder;
 import io.seglog.replication.LeaderRange;
 import io.seglog.replication.producer.ProducerTable;
 import io.seglog.replication.producer.SequenceStatus;
 import io.seglog.runtime.limits.LruCache;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BiPredicate;
 import java.util.function.Consumer;
@@ -46,6 +49,7 @@ public final class SequenceReuseGuard {
       TimeUnit.SECONDS.toNanos(Range.MIN_PRODUCER_RETENTION_SECONDS);
 
   private static final int DISPLACED_CACHE_BYTES = 1 << 20;
+  private static final int COMMITTED_CACHE_BYTES = 4 << 20;
   private static final int BYTES_PER_DIGEST = 256;
 
   private record Key(RangeId rangeId, long producerId) {}
@@ -58,6 +62,10 @@ public final class SequenceReuseGuard {
    */
   private final LruCache<Key, Map<BatchDigest, Long>> displacedNanosByProducer =
       new LruCache<>(DISPLACED_CACHE_BYTES, batches -> (batches.size() + 1L) * BYTES_PER_DIGEST);
+
+  /** The last batches that this loop has committed for each producer, oldest first. */
+  private final LruCache<Key, List<CommittedBatch>> committedBatchesByProducer =
+      new LruCache<>(COMMITTED_CACHE_BYTES, batches -> (batches.size() + 1L) * BYTES_PER_DIGEST);
 
   public SequenceReuseGuard(RangeServices loop) {
     this.loop = loop;
@@ -73,8 +81,24 @@ public final class SequenceReuseGuard {
     AppendListener guarded =
         reuse == null
             ? listener
-            : new GuardedAppend(new Key(rangeId, batch.getProducerId()), reuse, listener);
+            : new GuardedAppend(
+                new Key(rangeId, batch.getProducerId()), batch.getBaseTimestamp(), reuse, listener);
     loop.leaders().appendBatch(rangeId, batch, guarded, tag);
+  }
+
+  private List<CommittedBatch> listCommittedBatches(Key key) {
+    return Objects.requireNonNullElse(committedBatchesByProducer.findValue(key), List.of());
+  }
+
+  private void addCommittedBatch(Key key, CommittedBatch batch) {
+    var batches = new ArrayList<>(listCommittedBatches(key));
+    if (batches.isEmpty() || batch.baseOffset() > batches.getLast().baseOffset()) {
+      if (batches.size() == ProducerTable.RETAINED_BATCH_COUNT) {
+        batches.removeFirst();
+      }
+      batches.add(batch);
+      committedBatchesByProducer.putValue(key, batches);
+    }
   }
 
   private void addDisplacedBatches(Key key, List<BatchDigest> digests) {
@@ -93,13 +117,10 @@ public final class SequenceReuseGuard {
     }
   }
 
-  private boolean equalsDisplacedBatch(Key key, BatchView batch) {
+  private boolean equalsDisplacedBatch(Key key, BatchDigest digest) {
     removeDisplacedBatches(key, (_, nanos) -> getNanoTime() - nanos > DISPLACED_RETENTION_NANOS);
     Map<BatchDigest, Long> displaced = displacedNanosByProducer.findValue(key);
-    return displaced != null
-        && displaced.keySet().stream()
-            .anyMatch(other -> other.recordCount() == batch.getRecordCount())
-        && displaced.containsKey(BatchDigest.computeDigest(batch));
+    return displaced != null && displaced.containsKey(digest);
   }
 
   private void setDisplacedBatches(Key key, Map<BatchDigest, Long> displaced) {
@@ -120,6 +141,7 @@ public final class SequenceReuseGuard {
 
   private final class GuardedAppend implements AppendListener {
     private final Key key;
+    private final long baseTimestamp;
     private final SequenceReuse reuse;
     private final AppendListener listener;
 
@@ -132,7 +154,8 @@ public final class SequenceReuseGuard {
     /** The digest of this batch, if its admission has added that to the displaced ones. */
     private @Nullable BatchDigest admittedDigest;
 
-    GuardedAppend(Key key, SequenceReuse reuse, AppendListener listener) {
+    GuardedAppend(Key key, long baseTimestamp, SequenceReuse reuse, AppendListener listener) {
+      this.baseTimestamp = baseTimestamp;
       this.key = key;
       this.reuse = reuse;
       this.listener = listener;
@@ -148,7 +171,7 @@ public final class SequenceReuseGuard {
       // A batch that waits for a new segment is checked again.
       revokeAdmission();
       if (!producers.repeatsSequence(batch)) {
-        return equalsDisplacedBatch(key, batch) ? refuseBatch(tag) : status;
+        return equalsDisplacedBatch(key, reuse.digest()) ? refuseBatch(tag) : status;
       }
       long[] offsets = producers.listRetainedOffsets(key.producerId());
       long newestOffset = findNewestOffset(offsets);
@@ -163,13 +186,26 @@ public final class SequenceReuseGuard {
         startComparison(tag, range, batch, offsets, overlappedOffset);
         return null;
       }
-      if (comparison.getOutcome() == Outcome.EQUAL && status == SequenceStatus.RETRY) {
+      boolean displacesNewest = overlappedOffset == newestOffset;
+      boolean isEqual = comparison.getOutcome() == Outcome.EQUAL && status == SequenceStatus.RETRY;
+      // The batch of a failed send can stand for a new send only while it ends the range.
+      boolean mayBeNewSend =
+          reuse.repetition() != Repetition.NO_REPETITION
+              && displacesNewest
+              && (comparison.displacesRemovedBatch()
+                  || range.getCommitOffset() > newestOffset + batch.getRecordCount());
+      if (isEqual && !mayBeNewSend) {
         return status;
       }
-      if (equalsDisplacedBatch(key, batch)) {
+      if (equalsDisplacedBatch(key, reuse.digest())) {
         return refuseBatch(tag);
       }
-      boolean displacesNewest = overlappedOffset == newestOffset;
+      if (isEqual) {
+        // The producer may have ignored the first error. Refusing every repetition would stop it.
+        return reuse.repetition() == Repetition.OF_REFUSED_REPETITION
+            ? SequenceStatus.NEXT
+            : refuseBatch(tag);
+      }
       if (displacesNewest && newestOffset == reuse.failedSendOffset()) {
         // The producer has stored nothing since a send that it does not retry.
         return SequenceStatus.NEXT;
@@ -212,6 +248,7 @@ public final class SequenceReuseGuard {
 
     @Override
     public void onAppendCommitted(int tag, long baseOffset, LeaderRange range) {
+      addCommittedBatch(key, new CommittedBatch(baseOffset, reuse.digest(), baseTimestamp));
       listener.onAppendCommitted(tag, baseOffset, range);
     }
 
@@ -238,11 +275,11 @@ public final class SequenceReuseGuard {
               || (reuse.followsFailedSend() && (displacesNewest || isNewer));
       if (isAdmitted) {
         addDisplacedBatches(key, comparison.getDisplacedDigests());
-        admittedDigest = comparison.getDigest();
+        admittedDigest = reuse.digest();
       }
       // If this attempt has timed out, the next one must not be stored as a new send.
-      if (isAdmitted || isNewer) {
-        addDisplacedBatches(key, List.of(comparison.getDigest()));
+      if (isAdmitted || isNewer || comparison.displacesRemovedBatch()) {
+        addDisplacedBatches(key, List.of(reuse.digest()));
       }
       return isAdmitted;
     }
@@ -261,7 +298,14 @@ public final class SequenceReuseGuard {
       copy.wrapBuffer(Unpooled.buffer(batch.getSizeBytes()), 0);
       batch.copyBytesTo(copy.getBuffer());
       var started =
-          new ReusedSequenceComparison(loop.reader(), range, copy, offsets, overlappedOffset);
+          new ReusedSequenceComparison(
+              loop.reader(),
+              range,
+              copy,
+              reuse.digest(),
+              listCommittedBatches(key),
+              offsets,
+              overlappedOffset);
       Consumer<Result<Outcome>> callback =
           result -> {
             if (result.isFailure()) {

@@ -40,9 +40,7 @@ final class SequenceTracker {
   /** The first of a run of batches that were refused for a gap before them. */
   private @Nullable BatchSequence awaitedResend;
 
-  /** The batch of the last KafkaJS response, if that response failed its send. */
-  private @Nullable BatchSequence lastOfFailedSend;
-
+  /** See {@link SequenceReuse#failedSendOffset}. */
   private long failedSendOffset = SequenceReuse.NO_OFFSET;
 
   private Errors lastError = Errors.NONE;
@@ -90,23 +88,12 @@ final class SequenceTracker {
     return batch.isSuccessorOf(lastFailed);
   }
 
-  /**
-   * Records whether the response to the KafkaJS request with {@code batch} fails its send. {@code
-   * baseOffset} is negative unless that response reports the batch as stored.
-   */
-  void recordSendResult(BatchSequence batch, long baseOffset, boolean isSendFailed) {
-    lastOfFailedSend = isSendFailed ? batch : null;
-    if (isSendFailed && baseOffset >= 0) {
-      failedSendOffset = baseOffset;
-    }
+  long getFailedSendOffset() {
+    return failedSendOffset;
   }
 
-  SequenceReuse describeSequenceReuse(BatchSequence batch) {
-    boolean followsFailedSend =
-        lastOfFailedSend != null
-            && lastOfFailedSend.producerId() == batch.producerId()
-            && lastOfFailedSend.baseSequence() == batch.baseSequence();
-    return new SequenceReuse(followsFailedSend, failedSendOffset);
+  void setFailedSendOffset(long failedSendOffset) {
+    this.failedSendOffset = failedSendOffset;
   }
 
   void recordAcknowledgement(BatchSequence batch, long baseOffset) {

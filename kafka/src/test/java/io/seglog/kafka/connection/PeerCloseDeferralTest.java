@@ -66,7 +66,13 @@ class PeerCloseDeferralTest {
     var registry = new ApiRegistry();
     registry.registerApi(ApiKeys.PRODUCE, PRODUCE_VERSION, ProduceRequest.class, _ -> {});
     return new KafkaConnection(
-        environment, connection, registry, LIMIT_BYTES, requestMemory, frameMemory);
+        environment,
+        connection,
+        registry,
+        LIMIT_BYTES,
+        requestMemory,
+        new MemoryBudget(LIMIT_BYTES),
+        frameMemory);
   }
 
   private static ByteBuf encodeUnacknowledgedProduce() {

@@ -27,8 +27,6 @@ import org.apache.kafka.common.requests.RequestHeader;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
-import org.opentest4j.MultipleFailuresError;
 
 /**
  * Each of many connections sends one Produce with acks=0, faster than the broker completes them.
@@ -41,6 +39,7 @@ class ProduceAdmissionTest {
   private final Simulator simulator = new Simulator(1);
   private final Environment environment = simulator.createEnvironment("broker");
   private final MemoryBudget requestMemory = new MemoryBudget(LIMIT_BYTES);
+  private final MemoryBudget smallProduceMemory = new MemoryBudget(LIMIT_BYTES);
   private final FrameMemory frameMemory = new FrameMemory(LIMIT_BYTES);
   private final Queue<KafkaCall<ProduceRequest>> pendingCalls = new ArrayDeque<>();
 
@@ -70,11 +69,11 @@ class ProduceAdmissionTest {
     assertThat(unreadConnections).isEmpty();
     assertThat(completedCount).isEqualTo(PRODUCER_COUNT);
     assertThat(requestMemory.getReservedBytes()).isZero();
+    assertThat(smallProduceMemory.getReservedBytes()).isZero();
     assertThat(frameMemory.getBudget().getReservedBytes()).isZero();
   }
 
   @Test
-  @ExpectedToFail(withExceptions = MultipleFailuresError.class)
   void admitsLargerRequestBeforeLaterSmallProduces() {
     ByteBuf smallFrame = encodeProduce(20_000);
     while (requestMemory.getReservedBytes() < LIMIT_BYTES) {
@@ -112,7 +111,13 @@ class ProduceAdmissionTest {
     var registry = new ApiRegistry();
     registry.registerApi(ApiKeys.PRODUCE, PRODUCE_VERSION, ProduceRequest.class, pendingCalls::add);
     return new KafkaConnection(
-        environment, connection, registry, LIMIT_BYTES, requestMemory, frameMemory);
+        environment,
+        connection,
+        registry,
+        LIMIT_BYTES,
+        requestMemory,
+        smallProduceMemory,
+        frameMemory);
   }
 
   private static ByteBuf encodeProduce(int valueBytes) {

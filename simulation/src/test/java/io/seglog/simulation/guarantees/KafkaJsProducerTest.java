@@ -9,6 +9,7 @@ import io.seglog.protocol.TopicNames;
 import io.seglog.protocol.message.Empty;
 import io.seglog.simulation.SimulatedKafkaClient;
 import io.seglog.simulation.cluster.SimulatedBroker;
+import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -28,8 +29,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
-import org.opentest4j.MultipleFailuresError;
 
 /** KafkaJS can omit records from the retry of a send, so it must get no retriable error. */
 class KafkaJsProducerTest {
@@ -122,11 +121,12 @@ class KafkaJsProducerTest {
     }
   }
 
-  @Test
-  void failsSendToDeletedTopic() {
-    assertThat(produceBatch(false, 0)).isEqualTo(Errors.NONE);
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void failsSendToDeletedTopic(boolean isIdempotent) {
+    assertThat(produceBatch(isIdempotent, 0)).isEqualTo(Errors.NONE);
     deleteTopic();
-    assertThat(produceBatch(false, 1)).isEqualTo(Errors.INVALID_TOPIC_EXCEPTION);
+    assertThat(produceBatch(isIdempotent, 1)).isEqualTo(Errors.INVALID_TOPIC_EXCEPTION);
   }
 
   @ParameterizedTest
@@ -172,10 +172,25 @@ class KafkaJsProducerTest {
     assertThat(awaitError()).isEqualTo(Errors.BROKER_NOT_AVAILABLE);
   }
 
-  /** After its own timeout, KafkaJS repeats the request at the same broker. */
+  /** A retry after the client's timeout would partition keyless records again, and omit some. */
   @Test
-  void letsIdempotentRequestTimeOutAtLeaderThatStaysIsolated() {
+  void failsIdempotentSendAtLeaderThatStaysIsolatedAndStoresNextSend() {
     assertThat(produceBatch(true, 0)).isEqualTo(Errors.NONE);
+    isolateLeader();
+    sendBatch(true, 1);
+    fixture.simulator.runUntil(connection::hasResponse, CLIENT_TIMEOUT);
+    assertThat(awaitError()).isEqualTo(Errors.BROKER_NOT_AVAILABLE);
+    sendBatch(true, 1);
+    fixture.simulator.getNetwork().healPartitions();
+    assertThat(awaitError()).isEqualTo(Errors.NONE);
+    assertThat(readValues()).containsExactly("0", "1");
+  }
+
+  /** During an upgrade, KafkaJS must repeat the request at the same broker after its timeout. */
+  @Test
+  void letsIdempotentRequestTimeOutAtLeaderThatStaysIsolated() throws IOException {
+    assertThat(produceBatch(true, 0)).isEqualTo(Errors.NONE);
+    fixture.addStoppedMemberOfFirstRelease(99);
     isolateLeader();
     sendBatch(true, 1);
     fixture.simulator.runFor(CLIENT_TIMEOUT.plusMillis(500));
@@ -196,9 +211,8 @@ class KafkaJsProducerTest {
     assertThat(awaitError()).isNotEqualTo(Errors.NONE);
   }
 
-  /** A final error would make the producer reuse its sequences. */
+  /** A retry would omit the records whose new leader has already answered the send. */
   @Test
-  @ExpectedToFail(withExceptions = MultipleFailuresError.class)
   void givesIdempotentProducerOfSeveralShardsNoRetriableErrorInShardOutage() {
     startShardOutage(true);
     Errors error = produceBatch(true, 0);

@@ -266,7 +266,6 @@ class KafkaJsSequenceReuseTest {
 
   /** Only its default client id distinguishes idempotent kafka-python from KafkaJS. */
   @Test
-  @ExpectedToFail(withExceptions = MultipleFailuresError.class)
   void acknowledgesKafkaPythonRetryOfRemovedBatchWithOwnClientId() {
     Errors error = retryRemovedBatch("application");
     assertAll(() -> assertThat(error).isEqualTo(Errors.NONE));
@@ -285,9 +284,27 @@ class KafkaJsSequenceReuseTest {
     assertAll(() -> assertThat(values).containsExactly("unanswered", "other"));
   }
 
-  /** The comparison omits timestamps, so the second "on" gets the offset of the first. */
+  @ParameterizedTest
+  @CsvSource({"false, false", "false, true", "true, false", "true, true"})
+  void refusesFirstRepetitionOfFailedSendAndStoresSecond(boolean isForwarded, boolean reconnects) {
+    connectToBroker(isForwarded);
+    failSend(createBatch(0, "on"));
+    appendWithOtherProducer(1, 0);
+    if (reconnects) {
+      connectToBroker(isForwarded);
+    }
+    requireUnknownOutcome(createBatch(0, "on"));
+    if (reconnects) {
+      connectToBroker(isForwarded);
+    }
+    requireOffset(2, createBatch(0, "on"));
+    appendWithOtherProducer(3, 1);
+    // This is a retry, because the last response did not fail its send.
+    requireOffset(2, createBatch(0, "on"));
+    assertThat(readValues()).containsExactly("on", "off", "on", "off");
+  }
+
   @Test
-  @ExpectedToFail(withExceptions = MultipleFailuresError.class)
   void storesOrRefusesRecordsOfFailedSendAfterOtherProducerAppends() {
     failSend(createBatch(0, "on"));
     SimulatedKafkaClient firstConnection = connection;
@@ -322,7 +339,6 @@ class KafkaJsSequenceReuseTest {
 
   /** The response for "a" times out, and the concurrent sends "b" and "c" precede its retry. */
   @Test
-  @ExpectedToFail(withExceptions = MultipleFailuresError.class)
   void refusesRetryOfRemovedBatchAfterOtherSendTakesItsSequence() {
     requireOffset(0, createBatch(0, "a"));
     assertThat(readValues()).containsExactly("a");
@@ -338,7 +354,6 @@ class KafkaJsSequenceReuseTest {
   }
 
   @Test
-  @ExpectedToFail(withExceptions = MultipleFailuresError.class)
   void storesSendOnNewConnectionAfterBatchOfFailedSendIsRemoved() {
     failSend(createBatch(0, "a"));
     assertThat(readValues()).containsExactly("a");
@@ -348,7 +363,6 @@ class KafkaJsSequenceReuseTest {
   }
 
   @Test
-  @ExpectedToFail(withExceptions = MultipleFailuresError.class)
   void storesSendOnNewConnectionThatSharesFirstRecordWithFailedSend() {
     failSend(createBatch(0, "BEGIN", "a"));
     List<Errors> errors = sendOnNewConnectionsUntilStored();
@@ -375,6 +389,12 @@ class KafkaJsSequenceReuseTest {
         Arrays.stream(values)
             .map(value -> new SimpleRecord(timestamp, value.getBytes(UTF_8)))
             .toArray(SimpleRecord[]::new));
+  }
+
+  private void appendWithOtherProducer(long expectedOffset, int sequence) {
+    producerId++;
+    requireOffset(expectedOffset, createBatch(sequence, "off"));
+    producerId--;
   }
 
   private Errors retryRemovedBatch(String clientId) {

@@ -11,6 +11,7 @@ import io.seglog.runtime.limits.MemoryBudget;
 import io.seglog.server.BrokerSettings;
 import io.seglog.simulation.SimulatedKafkaClient;
 import io.seglog.simulation.cluster.SimulatedBroker;
+import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -25,7 +26,6 @@ import org.apache.kafka.common.record.internal.SimpleRecord;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 import org.opentest4j.MultipleFailuresError;
 
@@ -104,22 +104,67 @@ class RetriedBatchMemoryTest {
 
   /** These batches exceed the memory for detached batches. */
   @Test
-  @ExpectedToFail(withExceptions = MultipleFailuresError.class)
   void retriesLargeBatchesWithoutAcknowledgementsUntilShardOpensSegment() {
     long storedCount = countStoredBatchesAfterShardOutage(VALUE_BYTES);
 
     assertAll(() -> assertThat(storedCount).isEqualTo(PRODUCER_COUNT));
   }
 
+  @Test
+  void endsBackpressureOnceShardOutageOutlastsRetries() {
+    KafkaTopicProbe topic = createTopic();
+    SimulatedBroker leader = topic.findLeader();
+    MemoryBudget budget = leader.findInstance().orElseThrow().context().requestMemory();
+    List<SimulatedKafkaClient> producers = connectProducers(topic, leader, "librdkafka");
+    startShardOutage(leader, producers);
+    ProduceRequestData request = createRequest(topic, 0, VALUE_BYTES);
+
+    producers.subList(0, 10).forEach(client -> client.sendRequest(request, 7));
+    fixture.runSeconds(25);
+    assertThat(budget.getReservedBytes()).isGreaterThan(VALUE_BYTES);
+    fixture.runSeconds(10);
+    producers.subList(10, 20).forEach(client -> client.sendRequest(request, 7));
+    fixture.runSeconds(5);
+
+    assertThat(budget.getReservedBytes()).isZero();
+  }
+
+  /** Only a drop could free the memory, because a frame's topics are unknown until it is read. */
+  @Test
+  @ExpectedToFail(withExceptions = MultipleFailuresError.class)
+  void servesOtherTopicsWhileBatchesWithoutAcknowledgementsAwaitShard() {
+    KafkaTopicProbe topic = createTopic();
+    var otherTopic = new KafkaTopicProbe(fixture, ClusterFixture.TOPIC);
+    SimulatedBroker leader = topic.findLeader();
+    SimulatedKafkaClient otherProducer = otherTopic.connectTo(leader, "unnamed");
+    ProduceRequestData otherRequest = createRequest(otherTopic, -1, VALUE_BYTES);
+    otherProducer.sendRequest(otherRequest, 7);
+    assertThat(awaitError(otherProducer)).isEqualTo(Errors.NONE);
+    List<SimulatedKafkaClient> producers = connectProducers(topic, leader, "librdkafka");
+    startShardOutage(leader, producers);
+    ProduceRequestData request = createRequest(topic, 0, VALUE_BYTES);
+    producers.forEach(client -> client.sendRequest(request, 7));
+    fixture.runSeconds(2);
+
+    otherProducer.sendRequest(otherRequest, 7);
+    fixture.runSeconds(15);
+
+    assertAll(() -> assertThat(otherProducer.hasResponse()).isTrue());
+  }
+
   @ParameterizedTest
-  @ValueSource(booleans = {false, true})
-  void servesOtherTopicsWhileKafkaJsBatchesAwaitRecreation(boolean isIdempotent) {
+  @CsvSource({"false, false", "true, false", "true, true"})
+  void servesOtherTopicsWhileKafkaJsBatchesAwaitRecreation(
+      boolean isIdempotent, boolean isUpgrading) throws IOException {
     KafkaTopicProbe topic = createTopic();
     var otherTopic = new KafkaTopicProbe(fixture, ClusterFixture.TOPIC);
     SimulatedBroker broker = otherTopic.findLeader();
     List<SimulatedKafkaClient> producers = connectProducers(topic, broker, "unnamed");
     SimulatedKafkaClient smallProducer = topic.connectTo(broker, "unnamed");
     SimulatedKafkaClient otherProducer = otherTopic.connectTo(broker, "unnamed");
+    if (isUpgrading) {
+      fixture.addStoppedMemberOfFirstRelease(99);
+    }
     fixture.<Empty>requireSuccess(done -> fixture.admin.deleteTopic(TOPIC, done));
     for (int index = 0; index < PRODUCER_COUNT; index++) {
       long producerId = isIdempotent ? index : -1;
@@ -144,7 +189,7 @@ class RetriedBatchMemoryTest {
     assertThat(errors)
         .as("the errors before the client's timeout")
         .hasSameElementsAs(
-            isIdempotent
+            isUpgrading
                 ? List.of(Errors.NONE)
                 : List.of(Errors.NONE, Errors.INVALID_TOPIC_EXCEPTION));
     fixture.runSeconds(10);
@@ -170,11 +215,9 @@ class RetriedBatchMemoryTest {
     return Errors.forCode(KafkaTopicProbe.awaitResult(client).errorCode());
   }
 
-  /** Sends to a range without a segment, in an outage that is shorter than the retry timeout. */
-  private long countStoredBatchesAfterShardOutage(int valueBytes) {
-    KafkaTopicProbe topic = createTopic();
-    SimulatedBroker leader = topic.findLeader();
-    List<SimulatedKafkaClient> producers = connectProducers(topic, leader, "librdkafka");
+  /** Returns the paused voters, once the loops of {@code producers} have noticed the outage. */
+  private List<SimulatedBroker> startShardOutage(
+      SimulatedBroker leader, List<SimulatedKafkaClient> producers) {
     var lookup =
         new MetadataRequestData().setTopics(List.of(new MetadataRequestTopic().setName(TOPIC)));
     producers.forEach(client -> client.callApi(lookup, 12));
@@ -188,6 +231,15 @@ class RetriedBatchMemoryTest {
     fixture.runSeconds(3);
     producers.forEach(client -> client.sendRequest(lookup, 12));
     producers.forEach(SimulatedKafkaClient::awaitResponse);
+    return voters;
+  }
+
+  /** Sends to a range without a segment, in an outage that is shorter than the retry timeout. */
+  private long countStoredBatchesAfterShardOutage(int valueBytes) {
+    KafkaTopicProbe topic = createTopic();
+    SimulatedBroker leader = topic.findLeader();
+    List<SimulatedKafkaClient> producers = connectProducers(topic, leader, "librdkafka");
+    List<SimulatedBroker> voters = startShardOutage(leader, producers);
 
     ProduceRequestData request = createRequest(topic, 0, valueBytes);
     producers.forEach(client -> client.sendRequest(request, 7));

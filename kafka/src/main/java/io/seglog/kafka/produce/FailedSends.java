@@ -1,0 +1,51 @@
+package io.seglog.kafka.produce;
+
+import io.seglog.protocol.RangeId;
+import io.seglog.protocol.message.ForwardAppend.Repetition;
+import io.seglog.runtime.limits.LruCache;
+
+/**
+ * The batches of the idempotent KafkaJS sends that this broker has failed, each until its producer
+ * sends the next batch to that range. Thread-safe, because the producer may reconnect to any loop.
+ */
+public final class FailedSends {
+  private static final int MEMORY_BYTES = 4 << 20;
+  private static final int BYTES_PER_BATCH = 320;
+
+  private record Key(RangeId rangeId, long producerId) {}
+
+  /** {@code repetition} describes a next batch with the same records. */
+  private record FailedBatch(int baseSequence, BatchDigest digest, Repetition repetition) {}
+
+  private final LruCache<Key, FailedBatch> batchesByKey =
+      new LruCache<>(MEMORY_BYTES, _ -> BYTES_PER_BATCH);
+
+  /** Only one batch follows each failure. A further one may be a retry of that batch. */
+  synchronized SequenceReuse recordSubmission(
+      RangeId rangeId, BatchSequence batch, BatchDigest digest, long failedSendOffset) {
+    var key = new Key(rangeId, batch.producerId());
+    FailedBatch failed = batchesByKey.findValue(key);
+    batchesByKey.removeValue(key);
+    if (failed == null || failed.baseSequence() != batch.baseSequence()) {
+      return new SequenceReuse(
+          digest, /* followsFailedSend= */ false, Repetition.NO_REPETITION, failedSendOffset);
+    }
+    Repetition repetition =
+        failed.digest().equals(digest) ? failed.repetition() : Repetition.NO_REPETITION;
+    return new SequenceReuse(digest, /* followsFailedSend= */ true, repetition, failedSendOffset);
+  }
+
+  /**
+   * {@code isPossibleCopy} is set if the leader refused {@code batch} itself as a possible copy.
+   */
+  synchronized void recordFailure(
+      RangeId rangeId, BatchSequence batch, SequenceReuse reuse, boolean isPossibleCopy) {
+    Repetition repetition =
+        isPossibleCopy && reuse.repetition() != Repetition.NO_REPETITION
+            ? Repetition.OF_REFUSED_REPETITION
+            : Repetition.OF_FAILED_SEND;
+    batchesByKey.putValue(
+        new Key(rangeId, batch.producerId()),
+        new FailedBatch(batch.baseSequence(), reuse.digest(), repetition));
+  }
+}
