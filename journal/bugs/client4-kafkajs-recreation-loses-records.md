@@ -1,6 +1,6 @@
 # A KafkaJS send to a recreated topic succeeds without some records
 
-**Status:** fixed. An idempotent producer can still lose records of a send that names a missing partition, or a topic that stays deleted for 10 s: see [the failover bug](client4-kafkajs-failover-loses-records.md).
+**Status:** fixed. During an upgrade, an idempotent producer can still lose records of a send that names a missing partition, or a topic that stays deleted for 10 s: see [the failover bug](client4-kafkajs-failover-loses-records.md).
 
 **Found by:** The model-run client check.
 

@@ -17,6 +17,9 @@ during the client's backoff. A digest in the producer state would change the sna
 help records that move to another partition. After a missed error, the requests equal those of an application that has seen it and sends the same records later,
 which must be stored (`storesNewSendsThatShareRecordsWithFailedOne`).
 
+Keeping only the displaced offsets in the producer state was rejected on reading: a follower records a segment in a table of its own, which retains five batches, so
+`ProducerTable.addBatches` cannot see a displacement at the segment's start. That is where a failover puts it.
+
 **Cost:** None.
 
 **Test:** `KafkaJsSequenceReuseTest.refusesRetryOfDisplacedBatchAfterAnotherLeaderChange` is expected to fail.

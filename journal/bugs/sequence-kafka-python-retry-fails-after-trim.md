@@ -1,7 +1,6 @@
 # Idempotent kafka-python counts as KafkaJS, so its retry of a trimmed batch fails
 
-**Status:** fixed for the default client id, and open for others. It is a regression of [the comparison of reused sequences](clients-kafkajs-sequence-reuse.md), and neither loses
-nor duplicates a record.
+**Status:** fixed, except with another client id after a leader change. It neither loses nor duplicates a record.
 
 **Found by:** The model-run check of the fixes.
 
@@ -12,10 +11,12 @@ although the batch had been stored. The producer continued.
 
 **Fix:** A default client id of kafka-python rules out KafkaJS, as that of sarama does.
 
+With any client id, the leader that committed a removed batch acknowledges a retry with [its digest](sequence2-retry-after-trim-stored-twice.md) and its base timestamp.
+
 **Failed attempts:** Both were rejected on reading. Acknowledging a retry whose timestamp is the producer's greatest would lose a KafkaJS send with a fixed timestamp. Keeping the
 comparison to the client id `kafkajs` would lose the sends of every application that sets its own. Undoing the comparison would lose acknowledged records, which is worse.
 
 **Cost:** A KafkaJS producer whose client id starts with `kafka-python-` or `aiokafka-` is no longer recognized.
 
-**Test:** `KafkaJsSequenceReuseTest.acknowledgesKafkaPythonRetryOfRemovedBatch` failed without the fix. `acknowledgesKafkaPythonRetryOfRemovedBatchWithOwnClientId` is expected to
-fail. The original reproduction sets its own client id and still fails. With the default one, it passes.
+**Test:** `KafkaJsSequenceReuseTest.acknowledgesKafkaPythonRetryOfRemovedBatch` and `acknowledgesKafkaPythonRetryOfRemovedBatchWithOwnClientId` failed without the fixes.
+The original reproduction passes with the default client id, and was not repeated with its own.

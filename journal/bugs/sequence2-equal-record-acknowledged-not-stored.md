@@ -1,6 +1,6 @@
 # After a failed KafkaJS send, a new record that differs only in its timestamp is acknowledged and not stored
 
-**Status:** open. It predates [the comparison of reused sequences](clients-kafkajs-sequence-reuse.md), and needs no fault.
+**Status:** fixed if the new send goes to the broker that failed the first. Otherwise it cannot be told from a retry.
 
 **Found by:** The model-run check of the fixes.
 
@@ -10,12 +10,14 @@ stored `off` at 2. The first then sent `on` with a later timestamp, and was ackn
 **Cause:** KafkaJS gives the failed send's sequence to the next one. `SequenceReuseGuard.reviseSequenceStatus` acknowledges an equal batch before it checks `failedSendOffset`, and
 the comparison omits timestamps, which KafkaJS renews for each attempt unless the application sets them.
 
-**Fix:** None was built. A fix would have to store or refuse an equal batch whose original is at `failedSendOffset`, at least if the range has later records. Storing it duplicates the
-retry after [an ignored error](sequence2-ignored-error-stored-twice.md), so only a refusal with an unknown outcome is safe.
-`failedSendOffset` would also have to outlive its connection. After a lost response, a new send of equal records cannot be told from a retry at all.
+**Fix:** `FailedSends` keeps the digest of each failed send's batch until its producer's next batch, on any connection. If that one has the same records, and the stored
+batch no longer ends the range, the leader refuses it with an unknown outcome, because it may be the retry after [an ignored error](sequence2-ignored-error-stored-twice.md).
+It stores the next repetition. While the stored batch ends the range, it is the new send's only copy, with the earlier timestamps.
 
-**Failed attempts:** None.
+**Failed attempts:** Refusing every repetition was rejected without a build: each refusal rewinds the sequence, so a producer with constant records would never continue.
 
-**Cost:** None.
+**Cost:** One more failed send. `ForwardAppend` has one more field, which earlier leaders ignore. If KafkaJS ignores both errors, as after two timeouts, its retry is stored twice.
+An equal send is still acknowledged with the old offset if the first failed inside the client, by exhausted retries, or if the producer has changed brokers since.
 
-**Test:** `KafkaJsSequenceReuseTest.storesOrRefusesRecordsOfFailedSendAfterOtherProducerAppends` is expected to fail.
+**Test:** `KafkaJsSequenceReuseTest.storesOrRefusesRecordsOfFailedSendAfterOtherProducerAppends` failed without the fix. `refusesFirstRepetitionOfFailedSendAndStoresSecond` covers
+forwarding and reconnects. On real processes, KafkaJS got the old offset before the fix, and now gets an error and then a new offset.

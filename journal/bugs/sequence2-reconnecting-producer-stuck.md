@@ -1,7 +1,6 @@
 # An idempotent KafkaJS producer that reconnects between sends is refused indefinitely after one failed send
 
-**Status:** open. It is a regression of [the comparison of reused sequences](clients-kafkajs-sequence-reuse.md), needs no fault, and neither loses nor duplicates a record.
-Without the comparison, the first of these sends was acknowledged and lost, which is worse.
+**Status:** fixed. It was a regression of [the comparison of reused sequences](clients-kafkajs-sequence-reuse.md).
 
 **Found by:** The model-run check of the fixes.
 
@@ -12,13 +11,12 @@ record. On one connection, or without the failed send, all 20 were stored.
 **Cause:** The comparison yields `POSSIBLE_COPY`. `SequenceReuseGuard.admitBatch` accepts that only with `followsFailedSend`, which is state of one connection. Each refusal rewinds
 the sequence, so each new connection starts in the same state.
 
-**Fix:** None was built. A fix would keep the last refusal per producer and range at the leader, and admit a later batch that is newer and has another digest. A later timestamp
-alone does not suffice, because a retry has one too. That rule would extend [the duplicate after a trim](sequence2-retry-after-trim-stored-twice.md) to other connections, so
-it needs the digests of removed batches as well.
+**Fix:** `FailedSends` keeps that state per broker, producer and range. Only the first batch after a failure follows it, and a response to a closed connection counts as no
+failure. The leader remembers a batch that it refuses for a removed original, so that its retry on a new connection is refused too.
 
 **Failed attempts:** None.
 
-**Cost:** None.
+**Cost:** Up to 4 MiB per broker.
 
-**Test:** In `KafkaJsSequenceReuseTest`, `storesSendOnNewConnectionAfterBatchOfFailedSendIsRemoved` and `storesSendOnNewConnectionThatSharesFirstRecordWithFailedSend` are
-expected to fail.
+**Test:** In `KafkaJsSequenceReuseTest`, `storesSendOnNewConnectionAfterBatchOfFailedSendIsRemoved` and `storesSendOnNewConnectionThatSharesFirstRecordWithFailedSend` failed
+without the fix. On real processes, 10 of 10 such sends failed before it, and none after it.

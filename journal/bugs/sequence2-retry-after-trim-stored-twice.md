@@ -1,7 +1,6 @@
 # An idempotent KafkaJS retry is stored twice if its original was trimmed and another send took its sequence
 
-**Status:** open. It is a gap in [the comparison of reused sequences](clients-kafkajs-sequence-reuse.md), and loses no record. Before that, the retry was stored twice without a
-trim too.
+**Status:** fixed, unless the leader changes between the original and its removal.
 
 **Found by:** The model-run check of the fixes.
 
@@ -11,11 +10,10 @@ trim too.
 **Cause:** `ReusedSequenceComparison.updateOutcome` cannot compute the digest of a removed batch. C's refusal sets `followsFailedSend`, so `SequenceReuseGuard.admitBatch` stores B
 without remembering A. A's retry then has the next sequence and a new timestamp, and matches no remembered batch.
 
-**Fix:** None was built. A fix would compute the digest of each KafkaJS batch when it is appended, and keep it for the producer's retained batches. That hashes, and may decompress,
-every such batch. To survive a leader change, the digests would have to be in the producer state, which changes the snapshot. Refusing B instead would leave the producer stuck.
+**Fix:** The leader keeps the digests of the last five batches that it has committed for each such producer, and uses them for removed batches.
 
 **Failed attempts:** None.
 
-**Cost:** None.
+**Cost:** Each idempotent KafkaJS batch is hashed, and decompressed for that; a forwarded one on both brokers. Throughput was not measured. The digests take up to 4 MiB per loop.
 
-**Test:** `KafkaJsSequenceReuseTest.refusesRetryOfRemovedBatchAfterOtherSendTakesItsSequence` is expected to fail.
+**Test:** `KafkaJsSequenceReuseTest.refusesRetryOfRemovedBatchAfterOtherSendTakesItsSequence` failed without the fix. The original reproduction was not repeated.
