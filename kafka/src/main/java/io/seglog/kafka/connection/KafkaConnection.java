@@ -281,6 +281,11 @@ public final class KafkaConnection implements ConnectionHandler, AppendGate.Sour
     connection.closeOutput();
   }
 
+  /** See {@link Connection#closeWithReset}. */
+  public void closeWithReset() {
+    connection.closeWithReset();
+  }
+
   /** Sets a listener that runs once the connection is closed and all its requests are complete. */
   public void setFinishListener(Runnable listener) {
     finishListener = listener;

@@ -154,7 +154,7 @@ final class ProduceResponder {
     }
     lastReadSampleNanos = nowNanos;
     if (unpausedReadNanos >= timeoutNanos) {
-      connection.close();
+      connection.closeWithReset();
     }
   }
 

@@ -21,6 +21,9 @@ public final class ProducerDrain {
   /** Limits the wait for a client that ignores the end of the stream and keeps sending. */
   private static final int MAX_POLL_COUNT = 2000;
 
+  /** Limits the wait for the batches that were read before the remaining connections were reset. */
+  private static final int FINAL_POLL_COUNT = 100;
+
   private final EventLoop eventLoop;
   private final Set<KafkaConnection> connections;
   private final ProduceHandler handler;
@@ -98,12 +101,16 @@ public final class ProducerDrain {
     idlePollCount = hasBacklog ? 0 : idlePollCount + 1;
     if (!hasBacklog && (!hasProducers || idlePollCount > MAX_IDLE_POLL_COUNT)) {
       callback.run();
-    } else if (++pollCount > MAX_POLL_COUNT) {
-      LOG.warn(
-          "stopping although Kafka batches that their producers do not retry may not be stored"
-              + " yet");
+    } else if (++pollCount > MAX_POLL_COUNT + FINAL_POLL_COUNT) {
       callback.run();
     } else {
+      if (pollCount == MAX_POLL_COUNT) {
+        LOG.warn(
+            "stopping although Kafka batches that their producers do not retry may not be stored"
+                + " yet");
+        // A producer that never reads retries only a write that fails.
+        List.copyOf(connections).forEach(KafkaConnection::closeWithReset);
+      }
       eventLoop.schedule(POLL_INTERVAL_NANOS, () -> awaitProducers(callback));
     }
   }

@@ -55,6 +55,11 @@ public interface Connection {
   /** Makes the peer get a TCP reset if this process exits before it calls {@link #close}. */
   default void enableResetOnExit() {}
 
+  /** As {@link #close}, but with a TCP reset, which makes the peer's next write fail. */
+  default void closeWithReset() {
+    close();
+  }
+
   /** Sets the size above which a received frame closes the connection before it is buffered. */
   void setMaxFrameBytes(int maxFrameBytes);
 

@@ -277,6 +277,13 @@ final class NettyConnection extends ChannelInboundHandlerAdapter implements Conn
   }
 
   @Override
+  public void closeWithReset() {
+    resetsOnExit = false;
+    setLingerSeconds(0);
+    close();
+  }
+
+  @Override
   public void closeOutput() {
     if (!closed && !draining && !outputClosed) {
       outputClosed = true;
