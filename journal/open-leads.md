@@ -4,21 +4,20 @@ The model-run checks of 0.3 and of its fixes left these. "Seen" means observed i
 
 ## Possible loss or wrong answer
 
-- Read: a backup tool that does not read a file from start to end can copy the original tail of a log file and recycled blocks before it, which [recovery trusts](bugs/operator-torn-backup-loses-records.md).
 - Seen once each: 144 KafkaJS `acks=0` records were lost while brokers of 0.2 stopped for the upgrade, and 171 `acks=0` records in a drain with pauses of 350 ms.
 - Seen once: a non-idempotent KafkaJS producer lost one acknowledged record at a decommission, and three with `acks=0`.
 - Seen once: two cooperative librdkafka groups that used batch `consume()` missed one or two records. With `poll()` none did.
 - Seen: three overloaded runs lacked 1 to 3 large `acks=0` records 10 s after their burst, without a warning. Six runs that counted after 30 s had all.
 - Seen once, and not repeated: status was healthy 27 s into the hang of a disk. Later runs named the broker within 5 s, idle and under load.
 - Read: a stale copy of a group without topics can restore departed members.
-- Read: `RangePass.isOvertaken` may use a stale `firstInputIndex` after a resume whose first input is empty.
 - Read: idempotent sarama with its own client id looks like KafkaJS, and gets the Produce errors that are meant for that library.
-- Read: two brokers that are partitioned together can declare a running third one lost. A retry after a lost first reply of `decommission` is a new command, and could undo `activate`.
 - Read: a native request that stays unread for 10 s while heartbeats flow passes `SenderCheck`. Kafka topic changes are not fenced while the shard's leader runs 0.2.
 - Read: a released native client's group deletion on a connection that is accepted late, and a sarama or KafkaJS commit that is its connection's first after the group moved away and back, are not fenced.
-- Read: a retry of `seal-unclean` after a lost reply can exit with 1 although the seal applied. Its check of the sender has no test.
-- Read: `LeaderStream.applyStartOffset` can lower a follower's start offset. In a shard outage, `QuotaEstimate` may count a recovered segment twice.
-- Read: a native `LATEST` member without `autoCommit` may skip an added range's records after a restart. A delayed KafkaJS send may create a deleted topic again.
+- Read: the check of the sender of `seal-unclean` has no test.
+- Read: in a shard outage, `QuotaEstimate` may count a recovered segment twice.
+- Read: a delayed KafkaJS send may create a deleted topic again.
+- Read: a restore over a directory that has run from another backup can mix files of two histories with equal numbers.
+- Seen once: sarama 1.22 failed six sends with `UNKNOWN_TOPIC_OR_PARTITION` for an existing topic under faults.
 - Seen once: two KIP-848 Java members shared ranges for 0.4 s at their start.
 - Seen: the command line keeps only the last of a repeated `--config` or `--header` key.
 
@@ -27,11 +26,10 @@ The model-run checks of 0.3 and of its fixes left these. "Seen" means observed i
 - Seen twice: an idempotent librdkafka producer ended with a fatal error after an unclean seal that lost its records.
 - Seen: idempotent sarama 1.22 reported 14 errors in a graceful restart, and two partitions stopped getting acknowledgements.
 - Seen, and not traced: a librdkafka reader with `client.rack` stalled for about 60 s in the rolling upgrades from both releases. Once, before the fix of `read3-kafkajs-pinned-to-former-leader`, such a reader fetched from a non-leader for over 60 s under faults.
-- Seen once: `consume --group --max-records` exited with 1 (`UNKNOWN_MEMBER`) after a kill of its coordinator.
 - Seen once: 120 s after the deletion of the only large topic, idle stores still held 104 of 296 MiB.
 - Seen once: on one core, a search by time timed out after `kill_all` in `bin/fault-suite --seed 1 --workloads 2 --brokers 6`. Appends were out for 59 s.
 - Seen once, and not traced: a KafkaJS member joined again in a rolling restart of three brokers, and repeated no record.
-- Seen twice: a drain of an upgraded cluster made all eight KafkaJS groups join again. With a linger of 8 s and a small buffer, a native producer's healthy topic got `OVERLOADED`.
+- Seen twice: a drain of an upgraded cluster made all eight KafkaJS groups join again.
 - Seen: librdkafka 2.0.2 members appeared to hang in `close()` after a topic's deletion. One replica behind a link of 2 Mbit/s cut a native catch-up by about 90%.
 - Read: over 8,192 requests for a dead shard could fill the window of `ControlClient`, and delay other topics.
 - Seen: while a broker that was wrongly returned to 0.2 runs, restarted brokers of 0.3 can stay unready for over 30 s.
@@ -43,7 +41,7 @@ The model-run checks of 0.3 and of its fixes left these. "Seen" means observed i
 - Seen: deleting a topic with a blocked range times out and stays pending, and status does not mention it.
 - Read: a cooperative Java member's `commitSync` during revocation retries until its timeout while the topic stays deleted. A second wide pattern group on a full coordinator waits without an error.
 - Read: `<unavailable-shard-N>` may stop MirrorMaker's topic discovery. The route hints for unrecognized libraries were not run with a Java client before 2.4.
-- Read: `FollowerReplicas.fencedEpochsByRange` and removed quotas in gossip are never pruned. A pack write retries `ENOSPC` without end.
+- Read: `FollowerReplicas.fencedEpochsByRange` and removed quotas in gossip are never pruned. The write of a pack file's index waits for space instead of aborting the pass.
 - Read: with one UDP link cut, status from that broker calls no broker safe to stop. Many console tabs could use up the HTTP connections and block `/healthz`.
 
 ## Tests that depend on the seed
@@ -64,13 +62,11 @@ upgrade from 0.2, and `scale-restart-strands-ranges` with default settings. The 
 ## From the model-run checks of 3755c5ad and its fixes
 
 - `bin/audit-promises --seed 770109 --rate 5000` violated `WRITERS_RECOVER` four times on an overloaded host, for Kafka writers with timeouts of 1 and 3 s. No other rule was violated.
-- One backup of a running broker with log files of 1 MiB, and five restores over an existing directory, quarantined the whole disk. No record was lost.
-- Backups whose directory listing is newer than the catalog root are untested. By reading: a restored `N.spare` beside `N.log` could be deleted while `N` is recycled, and a replayed `PUBLISH` can name a replica that a newer page omits.
 - `cluster start` restarted two decommissioned brokers, which then exited.
-- After a lost connection, valid native records failed with `OUTCOME_UNKNOWN`, probably behind an invalid batch.
 - Java's KIP-848 client repeats a refused conversion almost without backoff. A cooperative Java member with 40 s per poll completed no rebalance in 170 s. Cooperative Java groups repeated some records.
 - With `auto.offset.reset=none`, a quick recreation can throw `LogTruncationException`.
-- By reading: a topic of an earlier release has no `inherited_keys`, so its first config reset may apply a newer default. The launcher's SIGKILL after 15 s ends the 40 s wait for an `acks=0` backlog.
-- By reading: in a shard outage, a native record with an unknown range index blocks its topic's later records, and a `linger` above 5 s makes a healthy topic count as unavailable.
+- By reading: `cluster stop` signals all brokers at once, so one with an `acks=0` backlog can lose its quorum.
+- By reading: compaction during a data center outage leaves old data in two data centers until the next pass. A dead shard's queued passes may delay other topics' compaction.
+- Unlike Kafka, a config `APPEND` is refused, a maximum compaction lag below the minimum is accepted, and `authorizedOperations` is null.
 - A trial fix passed all of `OutdatedRangeCountTest`: it restarted the growth check for each new leader, and removed absent ranges from assignments and from cooperative members' owned ranges. It was not kept.
   By reading, a handover loses the list of removed ranges, which can then stay unread, and an old count in a shard outage can give a range two owners. It also lacks a check of the protocol type. The restart of the growth check looks safe.
