@@ -1,6 +1,7 @@
 package io.seglog.runtime.system;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import io.netty.buffer.ByteBuf;
@@ -14,6 +15,7 @@ import java.io.DataOutputStream;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.Socket;
+import java.net.SocketException;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
@@ -198,6 +200,21 @@ class ConnectionMemoryTest {
     socket.close();
 
     assertThat(receiver.finalFrameCount.get()).isZero();
+  }
+
+  @Test
+  void resetsPeerOfConnectionThatAlsoResetsOnExit() throws Exception {
+    var receivers = new LinkedBlockingQueue<DeferringReceiver>();
+    Environment environment =
+        startReceiver(connection -> new DeferringReceiver(connection, receivers));
+    try (Socket socket = openSocket()) {
+      Connection connection = receivers.take().connection;
+
+      environment.eventLoop().execute(connection::enableResetOnExit);
+      environment.eventLoop().execute(connection::closeWithReset);
+
+      assertThatThrownBy(socket.getInputStream()::read).isInstanceOf(SocketException.class);
+    }
   }
 
   private Environment startReceiver(Function<Connection, ConnectionHandler> acceptor)

@@ -11,7 +11,9 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.stream.Collectors;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A record that is sent after an acknowledged alter is checked against the new config. */
 class SendAfterAlterTest {
@@ -41,6 +43,29 @@ class SendAfterAlterTest {
     assertThat(fixture.appendFailures)
         .extracting(Failure::getCode)
         .containsExactly(ErrorCode.BATCH_TOO_LARGE);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "a change does not wait for a leader that gossip suspects",
+      withExceptions = AssertionError.class)
+  void refusesRecordAfterLimitIsLoweredWhileRangeReplicasAreCutOff() {
+    ClusterFixture fixture = createWithSeparateLeaders();
+    List<SimulatedBroker> replicas = fixture.listActiveReplicas();
+    Map<Boolean, List<String>> hostsBySide =
+        fixture.cluster.getBrokers().stream()
+            .collect(
+                Collectors.partitioningBy(
+                    replicas::contains,
+                    Collectors.mapping(
+                        broker -> broker.getMachine().getHostName(), Collectors.toList())));
+    fixture.simulator.getNetwork().partitionHosts(hostsBySide.get(true), hostsBySide.get(false));
+
+    setMaxMessageBytes(fixture, ClusterFixture.RECORD_BYTES / 2);
+    fixture.sendRecord(TOPIC);
+    fixture.awaitAppends();
+
+    assertThat(fixture.appendFailures).as("refusals by the new limit").isNotEmpty();
   }
 
   @Test

@@ -16,16 +16,29 @@ import org.apache.kafka.common.message.OffsetCommitRequestData.OffsetCommitReque
 import org.apache.kafka.common.message.OffsetCommitResponseData;
 import org.apache.kafka.common.protocol.Errors;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Limits that hold for a shard as a whole, but not for each tenant or each replica. */
 class SharedCapacityTest {
   @Test
   void admitsFirstTopicOfTenantAfterAnotherHasFilledShards() {
+    requireAdmissionAfterCreations("first.topic-%d");
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "the reserve is for name prefixes, of which a tenant may use many",
+      withExceptions = AssertionError.class)
+  void admitsFirstTopicOfTenantAfterAnotherHasFilledShardsUnderManyPrefixes() {
+    requireAdmissionAfterCreations("first%d.topic");
+  }
+
+  private static void requireAdmissionAfterCreations(String nameFormat) {
     var fixture =
         new ClusterFixture(
             3, settings -> settings.withValue(MetadataSettings.SHARD_MAX_RANGES, "10"));
     for (int index = 0; index < 60; index++) {
-      var _ = tryCreateTopic(fixture, "first.topic-" + index);
+      var _ = tryCreateTopic(fixture, nameFormat.formatted(index));
     }
 
     assertThat(tryCreateTopic(fixture, "second.topic"))
