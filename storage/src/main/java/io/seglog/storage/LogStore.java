@@ -264,6 +264,7 @@ final class LogStore implements SegmentStore, SharedLog.Listener {
   }
 
   private void handleTick() {
+    reads.handleTick();
     if (log.isStopped()) {
       return;
     }

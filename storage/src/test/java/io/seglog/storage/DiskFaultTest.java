@@ -13,6 +13,9 @@ import io.seglog.storage.SegmentStore.Health;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.function.ObjIntConsumer;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
@@ -169,6 +172,39 @@ final class DiskFaultTest {
     assertThat(fixture.awaitDurability().isSuccess()).isTrue();
     assertThat(reportedHealth).containsExactly(Health.HEALTHY, Health.HUNG, Health.HEALTHY);
     assertThat(fixture.store.isBacklogged()).isFalse();
+  }
+
+  @Test
+  void refusesReadsThatWouldWaitForHungRead() {
+    fixture.appendRounds(100, 3, 500);
+    fixture.disk.setHung(true);
+    var errorCodes = new TreeMap<String, ErrorCode>();
+    ObjIntConsumer<String> startRead =
+        (name, rangeIndex) ->
+            fixture
+                .getSegment(rangeIndex)
+                .readBatches(
+                    0,
+                    1,
+                    1,
+                    result -> {
+                      if (result.isFailure()) {
+                        errorCodes.put(name, result.getFailure().getCode());
+                      }
+                    });
+
+    startRead.accept("first worker", 0);
+    fixture.simulator.runFor(Duration.ofSeconds(4));
+    startRead.accept("same replica", 0);
+    startRead.accept("second worker", 1);
+    startRead.accept("queued", 2);
+    fixture.simulator.runFor(Duration.ofSeconds(4));
+
+    assertThat(errorCodes)
+        .isEqualTo(Map.of("same replica", ErrorCode.OVERLOADED, "queued", ErrorCode.OVERLOADED));
+    fixture.disk.setHung(false);
+    fixture.simulator.runFor(Duration.ofSeconds(1));
+    fixture.assertContents(0, 100);
   }
 
   @Test

@@ -241,6 +241,7 @@ final class CatchUpReader implements Cancellable {
                     assignment.getNextOffset(), interval.startOffset, interval.endOffset - 1))
             .setMaxBytes(maxBytes)
             .build();
+    interval.brokerIds.sort(Comparator.comparing(context.penalties()::isPenalized));
     for (int brokerId : interval.brokerIds) {
       BrokerLink link = route.findAvailableLink(context.client().getCallLinks(), brokerId);
       if (link != null) {
@@ -268,6 +269,9 @@ final class CatchUpReader implements Cancellable {
   }
 
   private void handleRead(Interval interval, Result<Empty> result, ByteBuf batches) {
+    if (result.hasErrorCode(ErrorCode.TIMEOUT)) {
+      context.penalties().penalizeBroker(interval.brokerId);
+    }
     if (cancelled) {
       return;
     }

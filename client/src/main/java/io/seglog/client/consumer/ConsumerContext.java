@@ -4,6 +4,7 @@ import io.seglog.client.common.ClientContext;
 import io.seglog.client.common.LinkPool;
 import io.seglog.protocol.BatchView;
 import io.seglog.protocol.record.RecordCursor;
+import io.seglog.runtime.rpc.TimeoutPenalties;
 import java.util.concurrent.atomic.LongAdder;
 
 /** The collaborators that the assignments of one consumer share. */
@@ -13,6 +14,7 @@ record ConsumerContext(
     FlowControl flowControl,
     RouteChecker routeChecker,
     StartWindow startWindow,
+    TimeoutPenalties penalties,
     BatchView batchView,
     RecordCursor cursor,
     LongAdder damagedReadCount,

@@ -7,6 +7,7 @@ import io.seglog.protocol.BatchView;
 import io.seglog.protocol.message.Failure;
 import io.seglog.protocol.record.RecordCursor;
 import io.seglog.runtime.Environment;
+import io.seglog.runtime.rpc.TimeoutPenalties;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -34,6 +35,7 @@ public final class ConsumerCore implements AutoCloseable {
             new RouteChecker(
                 environment.eventLoop(), topic -> topicsByName.remove(topic.getTopicName())),
             new StartWindow(environment),
+            new TimeoutPenalties(environment.eventLoop()),
             new BatchView(),
             new RecordCursor(),
             environment

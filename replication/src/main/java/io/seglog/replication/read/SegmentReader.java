@@ -23,13 +23,12 @@ import io.seglog.runtime.Cancellable;
 import io.seglog.runtime.rpc.ChannelGuard;
 import io.seglog.runtime.rpc.Endpoint;
 import io.seglog.runtime.rpc.RpcCall;
+import io.seglog.runtime.rpc.TimeoutPenalties;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.Deque;
-import java.util.HashSet;
 import java.util.List;
-import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.LongAdder;
@@ -40,7 +39,6 @@ import org.jspecify.annotations.Nullable;
 /** Serves {@code READ_SEGMENT}, and reads a segment from the nearest replica that can serve it. */
 public final class SegmentReader {
   private static final long READ_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(5);
-  private static final long TIMEOUT_PENALTY_NANOS = TimeUnit.SECONDS.toNanos(30);
 
   /** Leaves a repair's read most of its timeout. */
   private static final long MAX_REPAIR_DELAY_NANOS = TimeUnit.SECONDS.toNanos(2);
@@ -53,7 +51,7 @@ public final class SegmentReader {
   private final LongAdder failoverCounter;
 
   /** Tried last, since gossip does not report a hung disk that nobody writes to. */
-  private final Set<Integer> timedOutBrokerIds = new HashSet<>();
+  private final TimeoutPenalties penalties;
 
   public SegmentReader(
       DataLoopContext context,
@@ -64,6 +62,7 @@ public final class SegmentReader {
     this.activeReplicas = activeReplicas;
     this.repairThrottle = repairThrottle;
     localReader = new LocalReplicaReader(context.store(), activeReplicas, checker);
+    penalties = new TimeoutPenalties(context.environment().eventLoop());
     relay = new BrokerRelay(context.rpc(), context.membership());
     failoverCounter =
         context
@@ -88,7 +87,7 @@ public final class SegmentReader {
     }
     sources.sort(
         Comparator.comparing(Member::liveness)
-            .thenComparing(member -> timedOutBrokerIds.contains(member.getBrokerId()))
+            .thenComparing(member -> penalties.isPenalized(member.getBrokerId()))
             .thenComparingInt(this::computeDistance));
     readNextSource(
         request,
@@ -198,7 +197,7 @@ public final class SegmentReader {
           } else {
             failoverCounter.increment();
             if (result.hasErrorCode(ErrorCode.TIMEOUT)) {
-              penalizeBroker(source.getBrokerId());
+              penalties.penalizeBroker(source.getBrokerId());
             }
             boolean retries = mayRetry && shouldRetrySource(source, sources.peekFirst(), result);
             if (retries) {
@@ -229,7 +228,7 @@ public final class SegmentReader {
   private void readSource(
       ReadSegmentRequest request, Member source, Consumer<Result<ByteBuf>> callback) {
     if (isLocal(source)) {
-      readLocalReplica(request, callback);
+      readLocalReplica(done -> localReader.readBatches(request, done), callback);
       return;
     }
     Endpoint endpoint =
@@ -242,7 +241,14 @@ public final class SegmentReader {
         (result, batches) -> callback.accept(result.map(_ -> batches)));
   }
 
-  private void readLocalReplica(ReadSegmentRequest request, Consumer<Result<ByteBuf>> callback) {
+  /** Returns whether a read of the local disk has timed out recently. */
+  boolean isLocalDiskPenalized() {
+    return penalties.isPenalized(context.identity().getBrokerId());
+  }
+
+  /** Runs {@code localRead} with the timeout after which another replica should be tried. */
+  void readLocalReplica(
+      Consumer<Consumer<Result<ByteBuf>>> localRead, Consumer<Result<ByteBuf>> callback) {
     var completed = new AtomicBoolean();
     Consumer<Result<ByteBuf>> firstResultCallback =
         result -> {
@@ -256,25 +262,16 @@ public final class SegmentReader {
             .eventLoop()
             .schedule(
                 READ_TIMEOUT_NANOS,
-                () ->
-                    firstResultCallback.accept(
-                        Result.ofFailure(
-                            ErrorCode.TIMEOUT, "the local disk did not complete the read")));
-    localReader.readBatches(
-        request,
-        result -> {
-          timer.cancel();
-          firstResultCallback.accept(result);
-        });
-  }
-
-  private void penalizeBroker(int brokerId) {
-    if (timedOutBrokerIds.add(brokerId)) {
-      context
-          .environment()
-          .eventLoop()
-          .schedule(TIMEOUT_PENALTY_NANOS, () -> timedOutBrokerIds.remove(brokerId));
-    }
+                () -> {
+                  penalties.penalizeBroker(context.identity().getBrokerId());
+                  firstResultCallback.accept(
+                      Result.ofFailure(
+                          ErrorCode.TIMEOUT, "the local disk did not complete the read"));
+                });
+    localRead.accept(result -> {
+      timer.cancel();
+      firstResultCallback.accept(result);
+    });
   }
 
   private int computeDistance(Member member) {

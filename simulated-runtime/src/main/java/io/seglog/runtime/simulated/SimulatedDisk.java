@@ -41,6 +41,8 @@ public final class SimulatedDisk implements Disk {
   private double writeErrorProbability;
   private boolean full;
   private boolean hung;
+  private long badSectorLatencyNanos;
+  private long badSectorDelayNanos;
   private boolean holesSupported = true;
   private boolean restoresOrigins;
   private long nextInodeNumber;
@@ -240,6 +242,11 @@ public final class SimulatedDisk implements Disk {
     getExistingInode(path).markUnreadable(position);
   }
 
+  /** Sets the time that each read of a bad sector adds to its worker task, by default none. */
+  public void setBadSectorLatency(Duration duration) {
+    badSectorLatencyNanos = duration.toNanos();
+  }
+
   /** Chooses the position like {@link #flipRandomBit}, and returns it. */
   public long createRandomBadSector(String path) {
     long position = getExistingInode(path).getContents().chooseDataPosition(random);
@@ -276,6 +283,17 @@ public final class SimulatedDisk implements Disk {
 
   boolean isHung() {
     return hung;
+  }
+
+  void recordBadSectorRead() {
+    badSectorDelayNanos += badSectorLatencyNanos;
+  }
+
+  /** Returns the time spent on bad sectors since the previous call. */
+  long takeBadSectorDelayNanos() {
+    long delayNanos = badSectorDelayNanos;
+    badSectorDelayNanos = 0;
+    return delayNanos;
   }
 
   long drawLatencyNanos() {

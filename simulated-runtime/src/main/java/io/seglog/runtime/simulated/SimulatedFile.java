@@ -106,6 +106,7 @@ final class SimulatedFile implements DiskFile {
 
   private void checkReadable(long startPosition, long endPosition) throws IOException {
     if (inode.getContents().hasUnreadableBlock(startPosition, endPosition)) {
+      disk.recordBadSectorRead();
       throw new IOException(path + ": Input/output error");
     }
   }

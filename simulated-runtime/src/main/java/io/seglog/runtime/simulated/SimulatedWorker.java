@@ -38,7 +38,7 @@ final class SimulatedWorker extends SimulatedThread {
   private void runNextTask(long remainingNanos) {
     if (process.isRunnable() && !disk.isHung()) {
       runTask(tasks.remove());
-      simulator.scheduleNanos(remainingNanos, this::completeTask);
+      simulator.scheduleNanos(remainingNanos + disk.takeBadSectorDelayNanos(), this::completeTask);
     } else if (process.isAlive()) {
       simulator.scheduleNanos(BLOCKED_POLL_INTERVAL_NANOS, () -> runNextTask(remainingNanos));
     }

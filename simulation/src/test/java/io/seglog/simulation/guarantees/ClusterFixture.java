@@ -62,6 +62,7 @@ import java.util.TreeMap;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.LongPredicate;
+import java.util.function.ObjLongConsumer;
 import java.util.function.UnaryOperator;
 import org.apache.kafka.common.message.OffsetForLeaderEpochRequestData;
 import org.apache.kafka.common.message.OffsetForLeaderEpochRequestData.OffsetForLeaderPartition;
@@ -395,6 +396,14 @@ final class ClusterFixture {
 
   /** Flips a bit in each copy of a record on the broker's disk. */
   static void damageRecord(SimulatedBroker broker, long recordId) throws IOException {
+    damageRecord(broker, recordId, broker.getMachine().getDisk()::flipBit);
+  }
+
+  /**
+   * Passes the path and position of each copy of a record on the broker's disk to {@code fault}.
+   */
+  static void damageRecord(SimulatedBroker broker, long recordId, ObjLongConsumer<String> fault)
+      throws IOException {
     SimulatedDisk disk = broker.getMachine().getDisk();
     ByteBuf pattern = Unpooled.wrappedBuffer(createValue(recordId), Long.BYTES, 16);
     int damagedCount = 0;
@@ -406,7 +415,7 @@ final class ClusterFixture {
         position = ByteBufUtil.indexOf(pattern, Unpooled.wrappedBuffer(contents.array()));
       }
       if (position >= 0) {
-        disk.flipBit(path, position);
+        fault.accept(path, position);
         damagedCount++;
       }
     }

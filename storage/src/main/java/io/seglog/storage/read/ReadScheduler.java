@@ -13,6 +13,9 @@ import io.seglog.storage.log.DiskPacer;
 import java.io.IOException;
 import java.util.ArrayDeque;
 import java.util.Deque;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -20,6 +23,8 @@ import org.jspecify.annotations.Nullable;
 public final class ReadScheduler {
   private static final int MAX_QUEUED_READS = 16_384;
   private static final int RETRY_DELAY_MILLIS = 50;
+  private static final String HUNG_READ_MESSAGE =
+      "an earlier disk read exceeds storage.hung.timeout";
 
   /** Bounds the device requests that group commits queue behind. */
   private static final int MAX_RUNNING_READS_DURING_APPENDS = 2;
@@ -52,6 +57,9 @@ public final class ReadScheduler {
     }
   }
 
+  /** A read that occupies a worker. Ticks do not count a pause of the process as its duration. */
+  private record RunningRead(Replica replica, long startTick) {}
+
   private final StoreContext context;
   private final Consumer<Replica> damageHandler;
   private final Consumer<IOException> errorHandler;
@@ -64,6 +72,12 @@ public final class ReadScheduler {
   /** A stack, so that a light load keeps only one thread alive. */
   private final Deque<DiskWorker> idleWorkers = new ArrayDeque<>();
 
+  private final Map<DiskRead, RunningRead> runningReads = new LinkedHashMap<>();
+
+  /** The replica of each running read that has exceeded {@code storage.hung.timeout}. */
+  private final Map<DiskRead, Replica> hungReads = new LinkedHashMap<>();
+
+  private long tickCount;
   private boolean closed;
   private @Nullable Runnable closeCallback;
 
@@ -89,12 +103,27 @@ public final class ReadScheduler {
     if (closed) {
       request.failRead(ErrorCode.STORAGE_FAILED, "the store is closed");
     } else if (queue.size() == MAX_QUEUED_READS) {
-      context.metrics().rejectedReads.increment();
-      String message = "the disk read queue is at its limit of " + MAX_QUEUED_READS;
-      request.callback.accept(
-          Result.ofFailure(Failures.createOverloaded(message, RETRY_DELAY_MILLIS)));
+      rejectRead(request, "the disk read queue is at its limit of " + MAX_QUEUED_READS);
+    } else if (isBlockedByHungRead(request)) {
+      rejectRead(request, HUNG_READ_MESSAGE);
     } else {
       queue.add(request);
+      dispatchReads();
+    }
+  }
+
+  /** Detects hung reads, and rejects the queued ones that would wait for them. */
+  public void handleTick() {
+    tickCount++;
+    runningReads.forEach((read, running) -> {
+      if (tickCount - running.startTick > context.limits().hungTickCount()) {
+        hungReads.put(read, running.replica);
+      }
+    });
+    if (!hungReads.isEmpty()) {
+      List<Request> blockedRequests = requests.stream().filter(this::isBlockedByHungRead).toList();
+      requests.removeIf(this::isBlockedByHungRead);
+      blockedRequests.forEach(request -> rejectRead(request, HUNG_READ_MESSAGE));
       dispatchReads();
     }
   }
@@ -111,13 +140,27 @@ public final class ReadScheduler {
     dispatchReads();
   }
 
+  /** Retries at one bad sector would otherwise occupy every worker. */
+  private boolean isBlockedByHungRead(Request request) {
+    return request.kind == Kind.ORDINARY
+        && (hungReads.size() == context.limits().readThreadCount()
+            || hungReads.containsValue(request.replica));
+  }
+
+  private void rejectRead(Request request, String message) {
+    context.metrics().rejectedReads.increment();
+    request.callback.accept(
+        Result.ofFailure(Failures.createOverloaded(message, RETRY_DELAY_MILLIS)));
+  }
+
   private int getRunningCount() {
     return context.limits().readThreadCount() - idleWorkers.size();
   }
 
   private boolean canStartRead() {
     return !idleWorkers.isEmpty()
-        && (getRunningCount() < MAX_RUNNING_READS_DURING_APPENDS || !pacer.hasRecentCommits());
+        && (getRunningCount() - hungReads.size() < MAX_RUNNING_READS_DURING_APPENDS
+            || !pacer.hasRecentCommits());
   }
 
   private void dispatchReads() {
@@ -137,6 +180,7 @@ public final class ReadScheduler {
     context.metrics().diskReads.increment();
     var read = new DiskRead(context, files, prefetcher, request);
     long startNanos = context.getNanoTime();
+    runningReads.put(read, new RunningRead(request.replica, tickCount));
     worker.submitQuery(
         read::readBatches,
         outcome -> {
@@ -154,6 +198,8 @@ public final class ReadScheduler {
   }
 
   private void finishRead(Request request, DiskRead read, DiskWorker worker, long startNanos) {
+    runningReads.remove(read);
+    hungReads.remove(read);
     read.releaseFiles(prefetcher);
     Runnable releaseWorker =
         () -> {
