@@ -16,8 +16,10 @@ import io.seglog.replication.leader.LeaderTable;
 import io.seglog.replication.leader.RecentSeals;
 import io.seglog.replication.peer.PeerContext;
 import io.seglog.replication.peer.PeerRequests;
+import io.seglog.replication.read.ReplicaChecker;
 import io.seglog.replication.recovery.ProducerCheckpoints;
 import io.seglog.replication.recovery.Recoveries;
+import io.seglog.replication.recovery.SealedSegmentSalvager;
 import io.seglog.runtime.Host;
 import io.seglog.runtime.disk.Disk;
 import java.util.List;
@@ -38,6 +40,7 @@ public final class Replication {
   private final FollowerReplicas followers;
   private final Recoveries recoveries;
   private final LeaderTable leaders;
+  private final SealedSegmentSalvager salvager;
   private final LocalReplicas localReplicas = new LocalReplicas();
 
   public Replication(DataLoopContext loop, Host host, Disk disk) {
@@ -47,6 +50,7 @@ public final class Replication {
         new Recoveries(
             context, followers, new ProducerCheckpoints(context, host, disk), this::fenceSegment);
     leaders = new LeaderTable(context, followers, recoveries);
+    salvager = new SealedSegmentSalvager(recoveries, new ReplicaChecker(loop, localReplicas));
     loop.rpc().registerNotice(ReplicaMethods.RECOVER, this::handleRecoverRequest);
     loop.rpc().registerNotice(ReplicaMethods.RANGE_CHANGE, this::handleRangeChange);
     loop.rpc()
@@ -154,6 +158,14 @@ public final class Replication {
    */
   public void sealUncleanly(SegmentId segmentId, Consumer<Result<Empty>> callback) {
     leaders.sealUncleanly(segmentId, callback);
+  }
+
+  /**
+   * Completes a sealed segment whose complete replicas are all lost with empty batches. Only an
+   * operator may ask for it. Call it on a surviving replica's broker, if there is one.
+   */
+  public void salvageSealedSegment(SegmentId segmentId, Consumer<Result<Empty>> callback) {
+    salvager.salvageSegment(segmentId, callback);
   }
 
   private void fenceSegment(SegmentId segmentId) {

@@ -276,7 +276,8 @@ public final class TopicCommand {
       name = "seal-unclean",
       description = {
         "Makes a range writable again after two replicas of its active segment were lost.",
-        "Records that only they held are lost, and the next offset is 1,000,000,000 higher."
+        "Records that only they held are lost, and the next offset is 1,000,000,000 higher.",
+        "Also lets consumers cross sealed segments whose complete replicas are all lost."
       },
       footer = "  seglog topic seal-unclean clicks --range 0 --accept-data-loss")
   void sealUncleanly(

@@ -13,14 +13,17 @@ import io.seglog.protocol.message.StalledRange;
 import io.seglog.runtime.EventLoop;
 import io.seglog.runtime.loop.SlicedIteration;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
+import java.util.stream.IntStream;
 
 /** Counts the segments of one shard that are stalled, under-replicated or unreadable. */
 public final class ShardHealthScanner {
@@ -55,6 +58,7 @@ public final class ShardHealthScanner {
   private final SegmentCounts.Builder counts = health.getCountsBuilder();
   private final Set<Integer> criticalBrokerIds = new TreeSet<>();
   private final Set<Long> soleCopyStorageIds = new TreeSet<>();
+  private final Set<ReplicaSet> lostReplicaSets = new HashSet<>();
 
   private ShardHealthScanner(ReplicaClassifier classifier) {
     this.classifier = classifier;
@@ -94,7 +98,35 @@ public final class ShardHealthScanner {
                   }
                   return 1;
                 },
-                () -> callback.accept(scanner.buildHealth())));
+                () ->
+                    scanner.addLostSegmentRanges(
+                        eventLoop,
+                        topics,
+                        sealedCounts,
+                        () -> callback.accept(scanner.buildHealth()))));
+  }
+
+  private void addLostSegmentRanges(
+      EventLoop eventLoop, TopicTable topics, SealedSegmentCounts sealedCounts, Runnable callback) {
+    if (lostReplicaSets.isEmpty()) {
+      callback.run();
+      return;
+    }
+    SlicedIteration.visitItems(
+        eventLoop,
+        List.copyOf(topics.listTopics()).iterator(),
+        topic -> {
+          IntStream.range(0, topic.getRangeCount())
+              .mapToObj(index ->
+                  sealedCounts
+                      .findReplicaSet(topic.getRange(index), lostReplicaSets)
+                      .map(replicaSet -> describeRange(topic, index, replicaSet.replicas())))
+              .flatMap(Optional::stream)
+              .limit((long) MAX_STALLED_RANGE_COUNT - health.getLostSegmentRangesCount())
+              .forEach(health::addLostSegmentRanges);
+          return topic.getRangeCount();
+        },
+        callback);
   }
 
   private void addActiveSegment(Topic topic, SegmentDescription description) {
@@ -123,15 +155,18 @@ public final class ShardHealthScanner {
     }
     counts.setStalledCount(counts.getStalledCount() + 1);
     if (health.getStalledRangesCount() < MAX_STALLED_RANGE_COUNT) {
-      Predicate<BrokerIdentity> isLost = classifier.membership()::isLost;
-      health.addStalledRanges(
-          StalledRange.newBuilder()
-              .setTopicName(topic.getName())
-              .setRangeIndex(description.getRange().getIndex())
-              .addAllLostBrokerIds(listBrokerIds(replicas, isLost))
-              .addAllAwaitedBrokerIds(
-                  listBrokerIds(replicas, isLost.or(classifier::isLive).negate())));
+      health.addStalledRanges(describeRange(topic, description.getRange().getIndex(), replicas));
     }
+  }
+
+  private StalledRange describeRange(Topic topic, int rangeIndex, List<BrokerIdentity> replicas) {
+    Predicate<BrokerIdentity> isLost = classifier.membership()::isLost;
+    return StalledRange.newBuilder()
+        .setTopicName(topic.getName())
+        .setRangeIndex(rangeIndex)
+        .addAllLostBrokerIds(listBrokerIds(replicas, isLost))
+        .addAllAwaitedBrokerIds(listBrokerIds(replicas, isLost.or(classifier::isLive).negate()))
+        .build();
   }
 
   private void addSealedSegments(ReplicaSet replicaSet, long segmentCount) {
@@ -150,6 +185,11 @@ public final class ShardHealthScanner {
     List<BrokerIdentity> copies = classifier.listReadableCopies(replicaSet);
     if (copies.isEmpty()) {
       counts.setUnreadableCount(counts.getUnreadableCount() + segmentCount);
+      // An incomplete replica may hold the only copy of the batches that it has.
+      criticalBrokerIds.addAll(listBrokerIds(replicaSet.replicas(), classifier::isReadable));
+      if (replicaSet.hasLostAllCopies(classifier.membership()::isLost)) {
+        lostReplicaSets.add(replicaSet);
+      }
     } else if (copies.size() < ReplicaSet.FULL_SIZE) {
       counts.setUnderReplicatedCount(counts.getUnderReplicatedCount() + segmentCount);
     }

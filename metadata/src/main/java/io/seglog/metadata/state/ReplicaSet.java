@@ -5,6 +5,7 @@ import io.seglog.protocol.message.SegmentInfo;
 import io.seglog.protocol.message.UpdateReplica;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Predicate;
 
 /** The replicas of a segment. Bit {@code i} of the mask says that replica {@code i} is complete. */
 public record ReplicaSet(List<BrokerIdentity> replicas, int completeMask) {
@@ -32,6 +33,12 @@ public record ReplicaSet(List<BrokerIdentity> replicas, int completeMask) {
   public boolean isComplete(BrokerIdentity replica) {
     int index = findIndex(replica.getStorageId());
     return index >= 0 && (completeMask & (1 << index)) != 0;
+  }
+
+  /** Returns whether a replica is lost, and none of the others is complete. */
+  public boolean hasLostAllCopies(Predicate<BrokerIdentity> isLost) {
+    return replicas.stream().anyMatch(isLost)
+        && replicas.stream().filter(this::isComplete).allMatch(isLost);
   }
 
   /** Returns the brokers that remain if the replica with {@code storageId} is removed. */

@@ -3,7 +3,10 @@ package io.seglog.metadata.state;
 import java.util.HashMap;
 import java.util.Iterator;
 import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
 import java.util.function.LongPredicate;
+import java.util.stream.IntStream;
 
 /**
  * Counts sealed segments by replica set, so that a scan decodes and classifies each set only once.
@@ -33,6 +36,18 @@ public final class SealedSegmentCounts {
         countsByKey.merge(chain.getPackedReplicaSet(index) | flag, 1L, Long::sum);
       }
     }
+  }
+
+  /** Returns the first replica set of the sealed segments of {@code range} that is a candidate. */
+  public Optional<ReplicaSet> findReplicaSet(Range range, Set<ReplicaSet> candidates) {
+    SegmentChain chain = range.getChain();
+    return chain == null
+        ? Optional.empty()
+        : IntStream.range(0, chain.getSegmentCount())
+            .mapToLong(chain::getPackedReplicaSet)
+            .mapToObj(storages::unpackReplicaSet)
+            .filter(candidates::contains)
+            .findFirst();
   }
 
   public Iterator<Count> iterateCounts() {

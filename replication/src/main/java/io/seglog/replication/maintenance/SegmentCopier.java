@@ -216,6 +216,13 @@ final class SegmentCopier {
         if (batch.getBaseOffset() == target.getEndOffset()) {
           target.appendBatch(batch);
           copiedBytes.add(batch.getSizeBytes());
+        } else if (batch.getRecordCount() == 0
+            && batch.getBaseOffset() < target.getEndOffset()
+            && batch.getEndOffset() > target.getEndOffset()) {
+          // A partial copy that an unclean seal did not know cannot be extended, only replaced.
+          store.markDamaged(target);
+          throw new MalformedDataException(
+              "endOffset=%d of the copy is inside an empty batch".formatted(target.getEndOffset()));
         }
       }
     }

@@ -6,9 +6,11 @@ import io.seglog.protocol.Failures;
 import io.seglog.protocol.Frames;
 import io.seglog.protocol.Result;
 import io.seglog.protocol.SegmentId;
+import io.seglog.protocol.Segments;
 import io.seglog.protocol.message.BrokerIdentity;
 import io.seglog.protocol.message.ErrorCode;
 import io.seglog.protocol.message.Failure;
+import io.seglog.protocol.message.SegmentInfo;
 import io.seglog.protocol.record.SparseBatchWriter;
 import io.seglog.replication.peer.PeerContext;
 import io.seglog.storage.SegmentStore;
@@ -35,6 +37,10 @@ final class Salvage {
   private final StoredSegment target;
   private final long maxEndOffset;
   private final BatchView batch = new BatchView();
+  private long sealedEndOffset = StoredSegment.NOT_SEALED;
+
+  /** The epoch of the last batch, which empty batches continue. */
+  private int leaderEpoch;
 
   Salvage(
       PeerContext context,
@@ -50,6 +56,14 @@ final class Salvage {
     store = context.loop().store();
     target = store.createReplacement(segmentId, baseOffset);
     maxEndOffset = sources.stream().mapToLong(Source::endOffset).max().orElseThrow();
+    leaderEpoch = segmentId.epoch();
+  }
+
+  /** Starts instead of {@link #copyNextChunk}, and yields a complete replica without the mark. */
+  void copySealedSegment(SegmentInfo segment) {
+    sealedEndOffset = segment.getEndOffset();
+    leaderEpoch = Segments.getFirstEpoch(segment);
+    copyNextChunk();
   }
 
   void copyNextChunk() {
@@ -60,7 +74,7 @@ final class Salvage {
               ErrorCode.RANGE_UNAVAILABLE,
               "the salvaged replica is deleted, or its store has health=" + store.getHealth()));
     } else if (offset >= maxEndOffset) {
-      callback.accept(Result.ofValue(target));
+      completeSalvage();
     } else if (store.isBacklogged()) {
       store.awaitDurability(_ -> context.getEventLoop().execute(this::copyNextChunk));
     } else {
@@ -71,7 +85,7 @@ final class Salvage {
   /** Continues with the first batch from {@code offset} that any source can read. */
   private void searchBatch(long offset) {
     if (offset >= maxEndOffset) {
-      callback.accept(Result.ofValue(target));
+      completeSalvage();
     } else {
       readAnySource(0, offset, maxEndOffset);
     }
@@ -112,12 +126,21 @@ final class Salvage {
     }
   }
 
+  private void completeSalvage() {
+    if (sealedEndOffset != StoredSegment.NOT_SEALED) {
+      coverLostOffsets(sealedEndOffset);
+      target.markSealed(sealedEndOffset);
+    }
+    callback.accept(Result.ofValue(target));
+  }
+
   private void coverLostOffsets(long readableOffset) {
     if (target.getEndOffset() < readableOffset && !target.isDeleted()) {
-      store.markDamaged(target);
+      if (sealedEndOffset == StoredSegment.NOT_SEALED) {
+        store.markDamaged(target);
+      }
       appendBatches(
-          SparseBatchWriter.createEmptyBatches(
-              target.getEndOffset(), readableOffset, target.getSegmentId().epoch()));
+          SparseBatchWriter.createEmptyBatches(target.getEndOffset(), readableOffset, leaderEpoch));
     }
   }
 
@@ -126,6 +149,7 @@ final class Salvage {
       Frames.readVerifiedBatch(batches, batch);
       if (batch.getBaseOffset() == target.getEndOffset()) {
         target.appendBatch(batch);
+        leaderEpoch = batch.getLeaderEpoch();
       }
     }
   }

@@ -39,6 +39,7 @@ final class HealthReport {
   private final Set<Integer> colocatedShardIds = new TreeSet<>();
   private final Set<String> criticalDomains = new TreeSet<>();
   private final List<StalledRange> stalledRanges = new ArrayList<>();
+  private final List<StalledRange> lostSegmentRanges = new ArrayList<>();
 
   private final Set<Long> storageIds = new TreeSet<>();
   private final Set<Long> soleCopyStorageIds = new TreeSet<>();
@@ -103,6 +104,7 @@ final class HealthReport {
     hasUnknownMembers |= members.isEmpty();
     needsCurrentRelease |= shardHealth.getCommandVersion() >= ShardState.COMMAND_VERSION;
     stalledRanges.addAll(shardHealth.getStalledRangesList());
+    lostSegmentRanges.addAll(shardHealth.getLostSegmentRangesList());
     criticalDomains.addAll(shardHealth.getCriticalDomainsList());
     blockStops(
         shardHealth.getCriticalBrokerIdsList(), "a segment on it has too few other live replicas");
@@ -175,6 +177,9 @@ final class HealthReport {
     stalledRanges.stream()
         .limit(ShardHealthScanner.MAX_STALLED_RANGE_COUNT)
         .forEach(this::addRangeProblem);
+    lostSegmentRanges.stream()
+        .limit(ShardHealthScanner.MAX_STALLED_RANGE_COUNT)
+        .forEach(this::addLostSegmentProblem);
     addRangeLimitProblem();
     addSegmentProblems(health.getCounts());
     addColocationProblem();
@@ -302,8 +307,7 @@ final class HealthReport {
           description
               + ", and its replicas on brokers %s are lost"
                   .formatted(formatIds(range.getLostBrokerIdsList())),
-          "to accept the loss of its newest records, run: seglog topic seal-unclean %s --range %d --accept-data-loss"
-              .formatted(range.getTopicName(), range.getRangeIndex()));
+          "to accept the loss of its newest records, run: " + formatSealCommand(range));
     } else {
       addProblem(
           true,
@@ -311,6 +315,27 @@ final class HealthReport {
           "wait for the recovery; if this persists, run for each replica: seglog broker status ID");
     }
     health.getProblemsBuilderList().getLast().setTopicName(range.getTopicName());
+  }
+
+  private void addLostSegmentProblem(StalledRange range) {
+    addProblem(
+        true,
+        "consumers of range %d of topic %s stop in a sealed segment whose replicas on brokers %s are lost"
+            .formatted(
+                range.getRangeIndex(),
+                range.getTopicName(),
+                formatIds(range.getLostBrokerIdsList())),
+        (range.getAwaitedBrokerIdsCount() > 0
+                ? describeAwaitedBrokers(range.getAwaitedBrokerIdsList()) + "; then, "
+                : "")
+            + "to accept the loss of the records that only the lost replicas held, run: "
+            + formatSealCommand(range));
+    health.getProblemsBuilderList().getLast().setTopicName(range.getTopicName());
+  }
+
+  private static String formatSealCommand(StalledRange range) {
+    return "seglog topic seal-unclean %s --range %d --accept-data-loss"
+        .formatted(range.getTopicName(), range.getRangeIndex());
   }
 
   private void addRangeLimitProblem() {
@@ -330,7 +355,9 @@ final class HealthReport {
       addProblem(
           true,
           counts.getUnreadableCount() + " sealed segments have no complete copy on a live broker",
-          "restart the unreachable brokers on their old disks");
+          lostSegmentRanges.isEmpty()
+              ? "restart the unreachable brokers on their old disks"
+              : "resolve the problems of the ranges that are named, and repeat the command");
     }
     if (counts.getUnderReplicatedCount() > counts.getCompletingCount()) {
       addProblem(

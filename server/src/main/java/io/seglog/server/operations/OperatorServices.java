@@ -25,6 +25,7 @@ public final class OperatorServices {
     var manager = new BrokerManager(broker.controlLoop().membership(), caller, healthService);
     var confirmedHealth = new ConfirmedHealth(broker.controlLoop().membership(), healthService);
     var sealer = new UncleanSealer(broker, caller);
+    var salvager = new RangeSalvager(broker, caller, sealer);
     rpc.registerMethod(
         OperatorMethods.GET_CLUSTER_HEALTH, call -> confirmedHealth.getHealth(call::sendResult));
     rpc.registerMethod(
@@ -40,7 +41,7 @@ public final class OperatorServices {
     rpc.registerMethod(
         OperatorMethods.SEAL_UNCLEANLY,
         call ->
-            sealer.sealRange(
+            salvager.salvageRange(
                 call.getRequest(), new SenderConfirmation(call.getChannel()), call::sendResult));
     rpc.registerMethod(
         BrokerStatusService.SET_BROKER_STATE,
@@ -48,6 +49,9 @@ public final class OperatorServices {
     rpc.registerMethod(
         UncleanSealer.SEAL_LOCAL_REPLICA,
         call -> sealer.sealLocalReplica(call.getRequest(), call::sendResult));
+    rpc.registerMethod(
+        RangeSalvager.SALVAGE_SEALED_SEGMENT,
+        call -> salvager.salvageLocalReplica(call.getRequest(), call::sendResult));
     var assessor =
         new StorageLossAssessor(broker.controlLoop().membership(), caller, healthService);
     rpc.registerMethod(

@@ -1,0 +1,188 @@
+package io.seglog.replication.recovery;
+
+import io.seglog.metadata.state.ReplicaSet;
+import io.seglog.protocol.Result;
+import io.seglog.protocol.SegmentId;
+import io.seglog.protocol.message.BrokerIdentity;
+import io.seglog.protocol.message.Empty;
+import io.seglog.protocol.message.ErrorCode;
+import io.seglog.protocol.message.Operation;
+import io.seglog.protocol.message.SegmentInfo;
+import io.seglog.protocol.message.UpdateReplica;
+import io.seglog.replication.peer.PeerContext;
+import io.seglog.replication.peer.PeerRequests;
+import io.seglog.replication.read.ReplicaChecker;
+import io.seglog.runtime.loop.FanOut;
+import io.seglog.storage.StoredSegment;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import java.util.stream.Stream;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Gives a sealed segment whose complete replicas are all lost a complete local replica, with empty
+ * batches at the offsets that no surviving replica can read. Repair then copies it as usual.
+ */
+public final class SealedSegmentSalvager {
+  private static final Logger LOG = LoggerFactory.getLogger(SealedSegmentSalvager.class);
+  private static final long UPDATE_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(5);
+
+  private final PeerContext context;
+  private final Recoveries recoveries;
+  private final ReplicaChecker checker;
+
+  /** The copy of a large segment outlasts a request, whose retries join it. */
+  private final Map<SegmentId, List<Consumer<Result<Empty>>>> callbacksBySegment = new HashMap<>();
+
+  public SealedSegmentSalvager(Recoveries recoveries, ReplicaChecker checker) {
+    this.recoveries = recoveries;
+    this.checker = checker;
+    context = recoveries.context;
+  }
+
+  /** Changes nothing unless the shard lists only lost replicas as complete. */
+  public void salvageSegment(SegmentId segmentId, Consumer<Result<Empty>> callback) {
+    List<Consumer<Result<Empty>>> callbacks =
+        callbacksBySegment.computeIfAbsent(segmentId, _ -> new ArrayList<>());
+    callbacks.add(callback);
+    if (callbacks.size() == 1) {
+      checkSegment(
+          segmentId,
+          result -> {
+            callbacksBySegment.remove(segmentId);
+            callbacks.forEach(waiting -> waiting.accept(result));
+          });
+    }
+  }
+
+  private void checkSegment(SegmentId segmentId, Consumer<Result<Empty>> callback) {
+    checker.checkReplica(
+        segmentId,
+        Result.forwardFailure(
+            callback,
+            status -> {
+              SegmentInfo segment = status.getSegment();
+              ReplicaSet replicaSet = ReplicaSet.fromSegment(segment);
+              if (!segment.hasEndOffset() || replicaSet.isComplete(context.loop().identity())) {
+                callback.accept(Result.DONE);
+              } else if (replicaSet.hasLostAllCopies(context.loop().membership()::isLost)) {
+                findSources(
+                    segmentId,
+                    segment,
+                    Result.forwardFailure(
+                        callback, sources -> copyBatches(segmentId, segment, sources, callback)));
+              } else {
+                callback.accept(
+                    Result.ofFailure(
+                        ErrorCode.RANGE_UNAVAILABLE,
+                        "segmentId=%s has a complete replica that is not known to be lost"
+                            .formatted(segmentId)));
+              }
+            }));
+  }
+
+  /** Fails unless every replica answers or is lost. */
+  private void findSources(
+      SegmentId segmentId, SegmentInfo segment, Consumer<Result<List<Salvage.Source>>> callback) {
+    BrokerIdentity local = context.loop().identity();
+    Stream<BrokerIdentity> otherSurvivors =
+        segment.getReplicasList().stream()
+            .filter(replica ->
+                replica.getStorageId() != local.getStorageId()
+                    && !context.loop().membership().isLost(replica));
+    FanOut.<BrokerIdentity, Salvage.Source>collectResults(
+        Stream.concat(Stream.of(local), otherSurvivors).toList(),
+        (replica, done) ->
+            context
+                .requests()
+                .fenceReplica(
+                    replica.getBrokerId(),
+                    segmentId,
+                    result ->
+                        done.accept(
+                            result.flatMap(reply -> createSource(segment, replica, reply)))),
+        callback);
+  }
+
+  private static Result<Salvage.Source> createSource(
+      SegmentInfo segment, BrokerIdentity replica, PeerRequests.FenceReply reply) {
+    return reply.broker().getStorageId() == replica.getStorageId()
+        ? Result.ofValue(
+            new Salvage.Source(replica, Math.min(reply.endOffset(), segment.getEndOffset())))
+        : Result.ofFailure(
+            ErrorCode.REPLICA_UNAVAILABLE,
+            "the previous data directory of brokerId=%d is not declared lost"
+                .formatted(replica.getBrokerId()));
+  }
+
+  private void copyBatches(
+      SegmentId segmentId,
+      SegmentInfo segment,
+      List<Salvage.Source> sources,
+      Consumer<Result<Empty>> callback) {
+    long baseOffset = segment.getBaseOffset();
+    new Salvage(
+            context,
+            new TailCopier(context, recoveries.tails, segmentId, baseOffset),
+            segmentId,
+            baseOffset,
+            sources,
+            Result.forwardFailure(
+                callback, salvaged -> publishReplica(segment, salvaged, callback)))
+        .copySealedSegment(segment);
+  }
+
+  private void publishReplica(
+      SegmentInfo segment, StoredSegment salvaged, Consumer<Result<Empty>> callback) {
+    SegmentId segmentId = salvaged.getSegmentId();
+    LOG.warn(
+        "an unclean seal kept sizeBytes={} of {} of the sealed segment={}",
+        salvaged.getSizeBytes(),
+        segment.getSizeBytes(),
+        segmentId);
+    recoveries.followers.releaseSegment(segmentId);
+    context.loop().store().publishReplacement(salvaged);
+    // The segment may have been deleted during the copy.
+    recoveries.followers.reportUnresolved(segmentId);
+    recoveries.awaitDurability(
+        Result.forwardFailure(callback, _ -> registerReplica(segmentId, segment, callback)));
+  }
+
+  private void registerReplica(
+      SegmentId segmentId, SegmentInfo segment, Consumer<Result<Empty>> callback) {
+    Runnable reportCompletion =
+        () -> submitUpdate(segmentId, UpdateReplica.newBuilder().setComplete(true), callback);
+    if (ReplicaSet.fromSegment(segment).findIndex(context.loop().identity().getStorageId()) >= 0) {
+      reportCompletion.run();
+      return;
+    }
+    // A set names each broker once, so a new directory must replace its broker's previous one.
+    BrokerIdentity replaced =
+        segment.getReplicasList().stream()
+            .filter(context.loop().membership()::isLost)
+            .max(Comparator.comparing(replica -> context.isLocalBroker(replica.getBrokerId())))
+            .orElseThrow();
+    submitUpdate(
+        segmentId,
+        UpdateReplica.newBuilder().setReplacedStorageId(replaced.getStorageId()),
+        Result.forwardFailure(callback, _ -> reportCompletion.run()));
+  }
+
+  private void submitUpdate(
+      SegmentId segmentId, UpdateReplica.Builder update, Consumer<Result<Empty>> callback) {
+    update.getReplicaBuilder().setSegment(segmentId.toKey()).setBroker(context.loop().identity());
+    context
+        .loop()
+        .metadata()
+        .submitOperation(
+            Operation.newBuilder().setUpdateReplica(update).build(),
+            UPDATE_TIMEOUT_NANOS,
+            result -> callback.accept(result.map(_ -> Empty.getDefaultInstance())));
+  }
+}

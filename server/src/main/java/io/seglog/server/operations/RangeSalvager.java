@@ -1,0 +1,106 @@
+package io.seglog.server.operations;
+
+import io.seglog.metadata.state.ReplicaSet;
+import io.seglog.protocol.MessageType;
+import io.seglog.protocol.Result;
+import io.seglog.protocol.RpcMethod;
+import io.seglog.protocol.SegmentId;
+import io.seglog.protocol.message.Empty;
+import io.seglog.protocol.message.ErrorCode;
+import io.seglog.protocol.message.ListSegments;
+import io.seglog.protocol.message.Operation;
+import io.seglog.protocol.message.RangeKey;
+import io.seglog.protocol.message.SegmentInfo;
+import io.seglog.protocol.message.SegmentKey;
+import io.seglog.server.Broker;
+import io.seglog.server.DataLoop;
+import java.util.ArrayDeque;
+import java.util.List;
+import java.util.Queue;
+import java.util.function.Consumer;
+
+/** Extends an unclean seal to the range's sealed segments whose complete replicas are all lost. */
+record RangeSalvager(Broker broker, BrokerCaller caller, UncleanSealer sealer) {
+  static final RpcMethod<SegmentKey, Empty> SALVAGE_SEALED_SEGMENT =
+      new RpcMethod<>(MessageType.SALVAGE_SEALED_SEGMENT, SegmentKey.parser(), Empty.parser());
+
+  /** Seals the active segment first, so that appends do not wait for the sealed ones. */
+  void salvageRange(
+      RangeKey range, SenderConfirmation confirmation, Consumer<Result<Empty>> callback) {
+    var lostSegments = new ArrayDeque<SegmentInfo>();
+    Consumer<Result<Empty>> onSealResult =
+        result -> {
+          // INVALID_REQUEST says that the active segment needs no unclean seal.
+          if (!lostSegments.isEmpty()
+              && (result.isSuccess() || result.hasErrorCode(ErrorCode.INVALID_REQUEST))) {
+            confirmation.runIfAwaited(
+                () -> salvageNextSegment(range, lostSegments, callback), callback);
+          } else {
+            callback.accept(result);
+          }
+        };
+    collectLostSegments(
+        range,
+        0,
+        lostSegments,
+        Result.forwardFailure(callback, _ -> sealer.sealRange(range, confirmation, onSealResult)));
+  }
+
+  void salvageLocalReplica(SegmentKey key, Consumer<Result<Empty>> callback) {
+    SegmentId segmentId = SegmentId.fromKey(key);
+    DataLoop loop =
+        broker.dataLoops().get(segmentId.rangeId().getLoopIndex(broker.dataLoops().size()));
+    Consumer<Result<Empty>> boundCallback = broker.getEventLoop().bindCallback(callback);
+    loop.getEventLoop()
+        .execute(() -> loop.replication().salvageSealedSegment(segmentId, boundCallback));
+  }
+
+  private void collectLostSegments(
+      RangeKey range,
+      long fromOffset,
+      Queue<SegmentInfo> lostSegments,
+      Consumer<Result<Empty>> callback) {
+    var request = ListSegments.newBuilder().setRange(range).setFromOffset(fromOffset);
+    broker
+        .controlLoop()
+        .router()
+        .submitOperation(
+            Operation.newBuilder().setListSegments(request).build(),
+            BrokerCaller.TIMEOUT_NANOS,
+            Result.forwardFailure(
+                callback,
+                result -> {
+                  List<SegmentInfo> segments = result.getSegmentPage().getSegmentsList();
+                  segments.stream().filter(this::isLost).forEach(lostSegments::add);
+                  if (result.getSegmentPage().getHasMore()) {
+                    collectLostSegments(
+                        range, segments.getLast().getEndOffset(), lostSegments, callback);
+                  } else {
+                    callback.accept(Result.DONE);
+                  }
+                }));
+  }
+
+  private boolean isLost(SegmentInfo segment) {
+    return segment.hasEndOffset()
+        && ReplicaSet.fromSegment(segment).hasLostAllCopies(caller.membership()::isLost);
+  }
+
+  private void salvageNextSegment(
+      RangeKey range, Queue<SegmentInfo> segments, Consumer<Result<Empty>> callback) {
+    SegmentInfo segment = segments.poll();
+    if (segment == null) {
+      callback.accept(Result.DONE);
+      return;
+    }
+    caller.callBroker(
+        segment.getReplicasList().stream()
+            .filter(replica -> !caller.membership().isLost(replica))
+            .findFirst()
+            .orElse(broker.context().identity())
+            .getBrokerId(),
+        SALVAGE_SEALED_SEGMENT,
+        SegmentKey.newBuilder().setRange(range).setEpoch(segment.getEpoch()).build(),
+        Result.forwardFailure(callback, _ -> salvageNextSegment(range, segments, callback)));
+  }
+}
