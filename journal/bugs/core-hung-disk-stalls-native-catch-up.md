@@ -1,6 +1,6 @@
 # A native consumer waits for a hung disk again at each segment
 
-**Status:** open.
+**Status:** fixed.
 
 **Found by:** the model-run core check.
 
@@ -9,4 +9,11 @@
 **Cause:** `CatchUpReader.rankReplicas` ranks each segment's replicas without regard to earlier timeouts, which take 10 s each.
 `LocalReplicaReader` queues reads on a disk that its broker reports as hung.
 
-**Test:** `UnreadableReplicaTest.waitsForHungDiskAtMostOnce` is expected to fail.
+**Fix:** A consumer tries a broker last for 30 s after a read timeout, with the `TimeoutPenalties` that brokers use. A store also
+[refuses reads that would wait for a hung one](core-slow-bad-sector-blocks-reads.md).
+
+**Rejected:** Refusing every read while a group commit hangs. Reads may still work, and the replica may be the last one.
+
+**Cost:** A consumer can still wait for one timeout per penalty period, and may read from another data center during it.
+
+**Test:** `UnreadableReplicaTest.waitsForHungDiskAtMostOnce`. On real processes, the consumer finishes in 12.2 s.
