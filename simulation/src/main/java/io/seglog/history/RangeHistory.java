@@ -2,6 +2,7 @@ package io.seglog.history;
 
 import static java.util.Objects.requireNonNull;
 
+import io.seglog.protocol.Segments;
 import io.seglog.protocol.TopicId;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
@@ -86,9 +87,15 @@ public final class RangeHistory {
    * must have received every response of the sealed segment.
    */
   public void recordGap(TopicId topicId, long endOffset) {
+    recordGap(topicId, endOffset, endOffset + Segments.MAX_RECORD_COUNT);
+  }
+
+  /** As the other overload, for the offsets [{@code startOffset}, {@code endOffset}). */
+  public void recordGap(TopicId topicId, long startOffset, long endOffset) {
     synchronized (topic) {
       RangeLog log = getLog(topicId);
       log.addGap(
+          startOffset,
           endOffset,
           recordId ->
               requireNonNull(streamsById.get(AppendStream.getStreamId(recordId)))

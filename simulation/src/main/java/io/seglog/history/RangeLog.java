@@ -1,11 +1,10 @@
 package io.seglog.history;
 
-import io.seglog.protocol.Segments;
 import io.seglog.protocol.TopicId;
 import java.util.HashMap;
 import java.util.Map;
-import java.util.NavigableSet;
-import java.util.TreeSet;
+import java.util.NavigableMap;
+import java.util.TreeMap;
 import java.util.function.LongConsumer;
 import java.util.stream.LongStream;
 
@@ -19,7 +18,7 @@ final class RangeLog {
   private final TopicId topicId;
   private final int logIndex;
   private final Map<Long, long[]> recordIdsByPageIndex = new HashMap<>();
-  private final NavigableSet<Long> gapStartOffsets = new TreeSet<>();
+  private final NavigableMap<Long, Long> gapEndsByStartOffset = new TreeMap<>();
   private long endOffset;
   private long requiredEndOffset = -1;
   private long finalReadEndOffset;
@@ -66,11 +65,11 @@ final class RangeLog {
   /**
    * Starts a gap at {@code offset}, and passes the id of each record in it to {@code onRemoved}.
    */
-  void addGap(long offset, LongConsumer onRemoved) {
-    if (!gapStartOffsets.add(offset)) {
+  void addGap(long offset, long gapEndOffset, LongConsumer onRemoved) {
+    if (gapEndsByStartOffset.putIfAbsent(offset, gapEndOffset) != null) {
       return;
     }
-    long removedEndOffset = Math.min(endOffset, offset + Segments.MAX_RECORD_COUNT);
+    long removedEndOffset = Math.min(endOffset, gapEndOffset);
     for (long removedOffset = offset; removedOffset < removedEndOffset; removedOffset++) {
       long recordId = putRecordId(removedOffset, 0);
       if (recordId != 0) {
@@ -81,17 +80,15 @@ final class RangeLog {
 
   /** Returns the first offset from {@code offset} on that is in no gap. */
   long skipGaps(long offset) {
-    Long startOffset = gapStartOffsets.floor(offset);
-    return startOffset == null || offset >= startOffset + Segments.MAX_RECORD_COUNT
-        ? offset
-        : skipGaps(startOffset + Segments.MAX_RECORD_COUNT);
+    Map.Entry<Long, Long> gap = gapEndsByStartOffset.floorEntry(offset);
+    return gap == null || offset >= gap.getValue() ? offset : skipGaps(gap.getValue());
   }
 
   /** Returns the offset that {@code recordCount} records precede. */
   long findOffsetOfRecord(long recordCount) {
     long offset = recordCount;
-    for (long startOffset : gapStartOffsets) {
-      offset += startOffset <= offset ? Segments.MAX_RECORD_COUNT : 0;
+    for (Map.Entry<Long, Long> gap : gapEndsByStartOffset.entrySet()) {
+      offset += gap.getKey() <= offset ? gap.getValue() - gap.getKey() : 0;
     }
     return offset;
   }

@@ -114,7 +114,7 @@ final class DoubleLossScenario implements Scenario {
           .toList();
     }
 
-    /** Seals stalled segments and trims unreadable ones. Returns true once none remains. */
+    /** Seals ranges with stalled or unreadable segments. Returns true once none remains. */
     private boolean acceptLoss(WorkloadTopic topic, List<Integer> lostIds) {
       Result<TopicDescription> result =
           cluster.getSimulator().awaitResult(done -> admin.describeTopic(topic.getName(), done));
@@ -124,6 +124,7 @@ final class DoubleLossScenario implements Scenario {
       TopicId topicId = TopicId.fromKey(result.getValue().info().getTopicId());
       boolean resolved = true;
       for (RangeDescription range : result.getValue().ranges()) {
+        boolean needsSeal = false;
         for (SegmentInfo segment : range.segments()) {
           var segmentId = new SegmentId(topicId.getRangeId(range.index()), segment.getEpoch());
           List<BrokerIdentity> survivors =
@@ -135,32 +136,34 @@ final class DoubleLossScenario implements Scenario {
                 survivors.stream()
                     .mapToLong(replica -> getStoredEndOffset(replica, segmentId))
                     .reduce(segment.getBaseOffset(), Math::max);
-            resolved &= resolveSegment(topic, segmentId, segment, storedEndOffset);
+            needsSeal |= recordLoss(topic, segmentId, segment, storedEndOffset);
           }
+        }
+        if (needsSeal) {
+          repeatUntilTrue(() -> sealUncleanly(new TopicRange(topic.getName(), range.index())));
+          resolved = false;
         }
       }
       return resolved;
     }
 
-    private boolean resolveSegment(
+    /** Returns whether the segment needs an unclean seal. */
+    private boolean recordLoss(
         WorkloadTopic topic, SegmentId segmentId, SegmentInfo segment, long storedEndOffset) {
       RangeId rangeId = segmentId.rangeId();
-      var range = new TopicRange(topic.getName(), rangeId.index());
       RangeHistory history = topic.getHistory().getRange(rangeId.index());
       if (!segment.hasEndOffset()) {
         if (history.getCommittedEndOffset(rangeId.getTopicId()) > storedEndOffset) {
           cluster.countEvent("lossy_unclean_seals");
         }
         history.recordGap(rangeId.getTopicId(), storedEndOffset);
-        repeatUntilTrue(() -> sealUncleanly(range));
-        return false;
+        return true;
       }
       if (storedEndOffset < segment.getEndOffset()) {
-        history.permitTrim(segment.getEndOffset());
-        admin.trimRange(range, segment.getEndOffset(), _ -> {});
-        return false;
+        history.recordGap(rangeId.getTopicId(), storedEndOffset, segment.getEndOffset());
+        return true;
       }
-      return true;
+      return false;
     }
 
     /** Returns whether the range has stopped waiting for the operator. */
