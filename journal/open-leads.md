@@ -32,11 +32,13 @@ The model-run checks of 0.3 and of its fixes left these. "Seen" means observed i
 - Seen twice: a drain of an upgraded cluster made all eight KafkaJS groups join again.
 - Seen: librdkafka 2.0.2 members appeared to hang in `close()` after a topic's deletion. One replica behind a link of 2 Mbit/s cut a native catch-up by about 90%.
 - Read: over 8,192 requests for a dead shard could fill the window of `ControlClient`, and delay other topics.
+- Seen once each on overloaded CPUs, and not traced: a cooperative Java group stalled for 48 s when a member left and a topic grew and was recreated smaller within 5 s; a static KIP-848 member got `UNRELEASED_INSTANCE_ID` after its librdkafka predecessor had run for 1 s.
+- Read: a KIP-848 member that joins before the coordinator's first failed lookup of an outage can still receive an unavailable range.
 - Seen: while a broker that was wrongly returned to 0.2 runs, restarted brokers of 0.3 can stay unready for over 30 s.
 - Read: one principal's small Produce requests can fill `request.memory.bytes`, and delay the larger requests of other principals.
 - Seen: status does not report the refusals for a quota whose usage is unknown.
 - Read: `ShardLogInspector` keeps the segment lists that it has replayed.
-- Read: `OffsetCommit.mayHoldPosition` may recreate a departed member's state. A Java admin client with `retries=0` may fail when the fence closes its connection.
+- Read: a Java admin client with `retries=0` may fail when the fence closes its connection.
 - Seen once: KafkaJS failed a trim of a new topic with `NOT_LEADER`, probably from its ListOffsets.
 - Seen: deleting a topic with a blocked range times out and stays pending, and status does not mention it.
 - Read: a cooperative Java member's `commitSync` during revocation retries until its timeout while the topic stays deleted. A second wide pattern group on a full coordinator waits without an error.
@@ -63,10 +65,8 @@ upgrade from 0.2, and `scale-restart-strands-ranges` with default settings. The 
 
 - `bin/audit-promises --seed 770109 --rate 5000` violated `WRITERS_RECOVER` four times on an overloaded host, for Kafka writers with timeouts of 1 and 3 s. No other rule was violated.
 - `cluster start` restarted two decommissioned brokers, which then exited.
-- Java's KIP-848 client repeats a refused conversion almost without backoff. A cooperative Java member with 40 s per poll completed no rebalance in 170 s. Cooperative Java groups repeated some records.
+- Java's KIP-848 client repeats a refused conversion almost without backoff. A cooperative Java leader with 40 s per poll completed no rebalance in 170 s, probably because the client takes one protocol step per poll. Cooperative Java groups repeated some records.
 - With `auto.offset.reset=none`, a quick recreation can throw `LogTruncationException`.
 - By reading: `cluster stop` signals all brokers at once, so one with an `acks=0` backlog can lose its quorum.
 - By reading: compaction during a data center outage leaves old data in two data centers until the next pass. A dead shard's queued passes may delay other topics' compaction.
 - Unlike Kafka, a config `APPEND` is refused, a maximum compaction lag below the minimum is accepted, and `authorizedOperations` is null.
-- A trial fix passed all of `OutdatedRangeCountTest`: it restarted the growth check for each new leader, and removed absent ranges from assignments and from cooperative members' owned ranges. It was not kept.
-  By reading, a handover loses the list of removed ranges, which can then stay unread, and an old count in a shard outage can give a range two owners. It also lacks a check of the protocol type. The restart of the growth check looks safe.
