@@ -11,7 +11,7 @@ broker ran out of heap in a run with 120 brokers at three times their capacity.
 unanswered requests then, which `request.memory.bytes` now does.
 
 **Fix:** A broker announces at once when it reaches or leaves `state.bytes`, and a leader refuses new topics and ranges, retryably, while any live
-voter of the shard is there. It also announces when its shard replicas alone take three quarters of that. Their leaders then admit no more memory for committed offsets,
+voter of the shard is there. It also announces when its shard replicas alone take seven eighths of that; at three quarters, where topics are refused, one tenant left no room for offsets. Their leaders then admit no more memory for committed offsets,
 and restrict the ranges with more than the average number of segments or producers, as a full shard does.
 
 **Failed attempts:** Rejected on paper: refusing segments for the smallest voter would stop appends to protect one replica of five. Refusing offsets at `state.bytes` would let

@@ -88,6 +88,20 @@ final class PersistentState {
     setHardState(hardState.toBuilder().setComplete(true).clearDamagedLogEnd().build());
   }
 
+  /**
+   * Raises the vote floor to {@code commitIndex} if entries are about to be written. The floor
+   * outlives damage to the log, so this member then refuses a candidate that lacks those commits.
+   */
+  void raiseVoteFloor(long commitIndex) {
+    if (writtenIndex < log.getLastIndex() && commitIndex > 0) {
+      setHardState(
+          hardState.toBuilder()
+              .setVoteFloor(
+                  LogPositions.selectLater(hardState.getVoteFloor(), log.getPosition(commitIndex)))
+              .build());
+    }
+  }
+
   /** Discards the entries after {@code index}. The caller must append another entry at once. */
   void truncateAfter(long index) {
     log.truncateAfter(index);

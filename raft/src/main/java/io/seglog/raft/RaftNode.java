@@ -229,6 +229,7 @@ public final class RaftNode {
       leader.countAcknowledgements();
     }
     local.applyCommittedEntries();
+    local.storage.raiseVoteFloor(local.getCommitIndex());
     local.storage.writeChanges();
     if (leader != null) {
       leader.sendPendingRequests();

@@ -45,6 +45,20 @@ class DamagedLogTest {
   }
 
   @Test
+  void electsNoLeaderWithoutEntryThatDamagedVoterKnewAsCommitted() {
+    TestMember restored = group.listMembers("A").getFirst();
+    TestMember damaged = group.listMembers("B").getFirst();
+    var backup = restored.disk;
+    group.commitCommands('A', "AB", 1);
+    group.commitCommands('A', "AB", 1);
+
+    restored.restartOn(backup);
+    damaged.restartOn(damaged.disk.withSkippedRecord(0));
+
+    group.assertNoLeaderIsElected("ABC");
+  }
+
+  @Test
   void electsNoLeaderAfterFurtherDamageWithoutSummary() {
     damageFirstRecords();
 

@@ -4,6 +4,8 @@ import static io.seglog.runtime.disk.Disk.BLOCK_SIZE_BYTES;
 import static io.seglog.storage.StoreFixture.FILE_BYTES;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.seglog.protocol.Result;
+import io.seglog.protocol.message.ErrorCode;
 import io.seglog.runtime.simulated.SimulatedDisk;
 import java.io.IOException;
 import java.time.Duration;
@@ -73,6 +75,25 @@ final class RestoredStoreTest {
     assertThat(fixture.store.getSegmentCount()).isOne();
     fixture.assertContents(0, 10);
     assertNewReplicasAreIntact();
+  }
+
+  @Test
+  void refusesBackupOverDirectoryThatHasRunFromAnother() throws IOException {
+    fixture.appendRounds(10, 1, 20);
+    Map<String, byte[]> olderBackup = fixture.readFiles();
+    fixture.appendRounds(10, 1, 20);
+    Map<String, byte[]> newerBackup = fixture.readFiles();
+    fixture.restoreFiles(olderBackup);
+    fixture.machine.cutPower();
+    for (Map.Entry<String, byte[]> file : newerBackup.entrySet()) {
+      fixture.writeFile(file.getKey(), file.getValue());
+    }
+
+    Result<SegmentStore> result = fixture.tryOpenStore();
+
+    assertThat(result.isFailure()).isTrue();
+    assertThat(result.getFailure().getCode()).isNotEqualTo(ErrorCode.DATA_DAMAGED);
+    assertThat(result.getFailure().getMessage()).contains("into an empty directory");
   }
 
   @Test

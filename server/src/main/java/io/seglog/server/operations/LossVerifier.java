@@ -1,7 +1,7 @@
 package io.seglog.server.operations;
 
 import io.seglog.membership.Member;
-import io.seglog.membership.Membership;
+import io.seglog.membership.gossip.MembershipService;
 import io.seglog.protocol.ClientMethods;
 import io.seglog.protocol.Result;
 import io.seglog.protocol.message.BrokerDescription;
@@ -12,9 +12,11 @@ import io.seglog.protocol.message.DescribeClusterResponse;
 import io.seglog.protocol.message.Empty;
 import io.seglog.protocol.message.ErrorCode;
 import io.seglog.protocol.message.Liveness;
+import io.seglog.protocol.message.ShardInfo;
 import io.seglog.runtime.loop.FanOut;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.HashSet;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
@@ -25,7 +27,7 @@ import java.util.stream.Stream;
  * the minority side of a partition, and the verdict therefore needs a majority of the other
  * members.
  */
-record LossVerifier(Membership membership, BrokerCaller caller) {
+record LossVerifier(MembershipService membership, BrokerCaller caller) {
   private static final int MAX_WITNESS_COUNT = 4;
 
   /** Each failure is retryable, because gossip may not have noticed the fault yet. */
@@ -45,8 +47,8 @@ record LossVerifier(Membership membership, BrokerCaller caller) {
     // With the local broker, half of the peers are a majority. Gossip vouches for unasked ones.
     long unaskedLiveCount =
         peers.stream().filter(peer -> isAlive(peer) && !witnesses.contains(peer)).count();
-    long minViewCount =
-        peers.isEmpty() ? 0 : Math.max(1, Math.ceilDiv(peers.size(), 2) - unaskedLiveCount);
+    long minPeerCount = Math.ceilDiv(peers.size() - countReplacedPeers(peers), 2);
+    long minViewCount = peers.isEmpty() ? 0 : Math.max(1, minPeerCount - unaskedLiveCount);
     var request =
         DescribeClusterRequest.newBuilder().addBrokerIds(brokerId).setOmitShards(true).build();
     FanOut.<Member, Result<DescribeClusterResponse>>collectValues(
@@ -71,6 +73,30 @@ record LossVerifier(Membership membership, BrokerCaller caller) {
             || membership.isLost(member.identity()));
     Collections.shuffle(members, caller.rpc().getEnvironment().random());
     return members;
+  }
+
+  /**
+   * Counts the dead peers that vote in no shard. Returns 0 unless every shard has a live majority,
+   * which at most one side of a partition can have.
+   */
+  private long countReplacedPeers(List<Member> peers) {
+    var voterIds = new HashSet<Integer>();
+    for (ShardInfo shard : membership.getShardMap().listShards()) {
+      long liveCount =
+          shard.getVoterIdsList().stream()
+              .map(membership::findMember)
+              .filter(voter -> voter != null && isAlive(voter))
+              .count();
+      if (2 * liveCount <= shard.getVoterIdsCount()) {
+        return 0;
+      }
+      voterIds.addAll(shard.getVoterIdsList());
+    }
+    return voterIds.isEmpty()
+        ? 0
+        : peers.stream()
+            .filter(peer -> peer.isDead() && !voterIds.contains(peer.getBrokerId()))
+            .count();
   }
 
   /** Returns a few of {@code members}, preferably live ones. */

@@ -69,7 +69,7 @@ final class StateMemory {
   /** Returns whether the broker should refuse new topics, ranges, producers and connections. */
   boolean sampleExhaustion() {
     long totalBytes = estimateTotalBytes();
-    boolean exhausted = totalBytes >= limitBytes || isAtSegmentLimit() || isAtShardStateLimit();
+    boolean exhausted = totalBytes >= limitBytes || isAtSegmentLimit() || isAtLimit(SHARD_STATE);
     if (exhausted && exhaustedSampleCount++ % SAMPLES_PER_WARNING == 0) {
       LOG.warn(
           "refusing new state: estimatedBytes={} is near or above state.bytes={}; raise the heap or"
@@ -97,9 +97,12 @@ final class StateMemory {
     return isAtLimit(STORED_SEGMENTS);
   }
 
-  /** A follower cannot refuse a command, so at this limit the leaders of its shards do. */
+  /**
+   * A follower cannot refuse a command, so at this limit the leaders of its shards do. New topics
+   * are refused an eighth of {@code state.bytes} earlier, which leaves that eighth to offsets.
+   */
   boolean isAtShardStateLimit() {
-    return isAtLimit(SHARD_STATE);
+    return estimateBytes(SHARD_STATE) >= limitBytes / 8 * 7;
   }
 
   private boolean isAtLimit(Cost cost) {

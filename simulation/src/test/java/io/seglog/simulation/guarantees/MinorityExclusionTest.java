@@ -8,6 +8,7 @@ import io.seglog.protocol.message.ManageBrokerResponse;
 import io.seglog.simulation.cluster.SimulatedBroker;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The minority side of a partition must not exclude a broker that runs on the other side. */
 class MinorityExclusionTest {
@@ -16,6 +17,35 @@ class MinorityExclusionTest {
 
   @Test
   void refusesExclusionOnTwoPartitionedBrokers() {
+    requireRefusalInPartition();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "each half takes the partition for the loss of the other",
+      withExceptions = AssertionError.class)
+  void refusesExclusionInEvenPartition() {
+    fixture.decommissionBroker(brokers.get(2));
+
+    requireRefusalInPartition();
+  }
+
+  @Test
+  void excludesOneOfMostBrokersAfterShardsHaveReplacedThem() {
+    List<SimulatedBroker> addedBrokers =
+        List.of(fixture.cluster.addBroker(), fixture.cluster.addBroker());
+    fixture.awaitHealth();
+    for (SimulatedBroker broker :
+        List.of(
+            addedBrokers.getFirst(), addedBrokers.getLast(), brokers.get(3), brokers.getLast())) {
+      broker.getMachine().cutPower();
+      fixture.runSeconds(15 * 60);
+    }
+
+    assertThat(declareLastBrokerLost()).matches(Result::isSuccess);
+  }
+
+  private void requireRefusalInPartition() {
     for (SimulatedBroker inside : brokers.subList(0, 2)) {
       for (SimulatedBroker outside : brokers.subList(2, 5)) {
         fixture.blockLink(inside, outside);

@@ -48,11 +48,21 @@ class SharedCapacityTest {
 
   @Test
   void refusesOffsetsOfNewGroupWhileFollowerOfShardIsFull() {
+    assertThat(commitWithFollowerState(/* statePercent= */ 100)).doesNotContain(Errors.NONE);
+  }
+
+  @Test
+  void admitsOffsetsOfNewGroupWhileFollowerOfShardOnlyRefusesTopics() {
+    assertThat(commitWithFollowerState(/* statePercent= */ 80)).contains(Errors.NONE);
+  }
+
+  private static List<Errors> commitWithFollowerState(int statePercent) {
     var fixture = new ClusterFixture(3, settings -> settings);
     int leaderId = fixture.getShard(0).getLeaderId();
     for (SimulatedBroker broker : fixture.cluster.getBrokers()) {
       if (broker.getId() != leaderId) {
-        long stateBytes = broker.getSettings().getValue(BrokerSettings.STATE_BYTES);
+        long stateBytes =
+            broker.getSettings().getValue(BrokerSettings.STATE_BYTES) * statePercent / 100;
         broker
             .getMachine()
             .getProcess()
@@ -68,20 +78,17 @@ class SharedCapacityTest {
     var request = new OffsetCommitRequestData().setGroupId("group").setTopics(List.of(topic));
 
     // Only the group's coordinator accepts the commit.
-    List<Errors> errors =
-        fixture.cluster.getBrokers().stream()
-            .map(broker ->
-                new SimulatedKafkaClient(
-                    fixture.cluster,
-                    fixture.client.getEnvironment(),
-                    broker,
-                    SimulatedKafkaClient.JAVA))
-            .map(client -> (OffsetCommitResponseData) client.callApi(request, 8))
-            .map(response ->
-                Errors.forCode(response.topics().getFirst().partitions().getFirst().errorCode()))
-            .toList();
-
-    assertThat(errors).doesNotContain(Errors.NONE);
+    return fixture.cluster.getBrokers().stream()
+        .map(broker ->
+            new SimulatedKafkaClient(
+                fixture.cluster,
+                fixture.client.getEnvironment(),
+                broker,
+                SimulatedKafkaClient.JAVA))
+        .map(client -> (OffsetCommitResponseData) client.callApi(request, 8))
+        .map(response ->
+            Errors.forCode(response.topics().getFirst().partitions().getFirst().errorCode()))
+        .toList();
   }
 
   private static Result<TopicInfo> tryCreateTopic(ClusterFixture fixture, String name) {

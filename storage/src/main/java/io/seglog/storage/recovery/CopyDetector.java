@@ -36,6 +36,13 @@ final class CopyDetector {
         checkMarker(name);
       }
     }
+    // Two runs reuse file numbers, segment numbers and offsets, so no check can separate their
+    // files.
+    if (listOriginNames().size() > 1) {
+      throw new IOException(
+          "directory %s mixes the files of several runs (markers=%s); restore the backup into an empty directory"
+              .formatted(directory.path(), listOriginNames()));
+    }
   }
 
   boolean isCopy() {
@@ -58,9 +65,7 @@ final class CopyDetector {
   void markAsCopy() throws IOException {
     if (!isCopy) {
       isCopy = true;
-      createFile(UNVERIFIED_MARKER_NAME);
-      markerNames.add(UNVERIFIED_MARKER_NAME);
-      directory.syncEntries();
+      addUnverifiedMarker();
     }
   }
 
@@ -74,16 +79,34 @@ final class CopyDetector {
       return firstOriginalFileNumber;
     }
     Disk disk = directory.disk();
+    // A crash must leave neither two origins nor a copy without a marker.
+    for (String name : listOriginNames()) {
+      addUnverifiedMarker();
+      disk.deleteFile(getPath(name));
+      markerNames.remove(name);
+      directory.syncEntries();
+    }
     disk.deleteFile(getPath(TEMPORARY_NAME));
     createFile(TEMPORARY_NAME);
     String newName = formatMarkerName(nextFileNumber, TEMPORARY_NAME);
     disk.renameFile(getPath(TEMPORARY_NAME), getPath(newName));
-    markerNames.remove(newName);
     for (String name : markerNames) {
       disk.deleteFile(getPath(name));
     }
     directory.syncEntries();
     return nextFileNumber;
+  }
+
+  private List<String> listOriginNames() {
+    return markerNames.stream().filter(MARKER_NAME.asMatchPredicate()).toList();
+  }
+
+  private void addUnverifiedMarker() throws IOException {
+    if (!markerNames.contains(UNVERIFIED_MARKER_NAME)) {
+      createFile(UNVERIFIED_MARKER_NAME);
+      markerNames.add(UNVERIFIED_MARKER_NAME);
+      directory.syncEntries();
+    }
   }
 
   private void checkMarker(String name) throws IOException {
