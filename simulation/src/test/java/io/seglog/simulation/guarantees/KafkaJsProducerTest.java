@@ -25,6 +25,7 @@ import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.common.record.internal.MemoryRecords;
 import org.apache.kafka.common.record.internal.SimpleRecord;
 import org.apache.kafka.common.requests.ListOffsetsRequest;
+import org.apache.kafka.common.requests.MetadataRequest;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -119,6 +120,28 @@ class KafkaJsProducerTest {
       creatingFixture.<Empty>requireSuccess(
           callback -> creatingFixture.admin.deleteTopic(ClusterFixture.TOPIC, callback));
     }
+  }
+
+  /** KafkaJS sends that option only with Metadata, and to any one of its brokers. */
+  @Test
+  @ExpectedToFail(withExceptions = MultipleFailuresError.class)
+  void createsNoDeletedTopicIfProducerForbidsCreation() {
+    var creatingFixture =
+        new ClusterFixture(
+            3, settings -> settings.withValue(KafkaSettings.AUTO_CREATE_TOPICS, "true"));
+    var probe = new KafkaTopicProbe(creatingFixture, ClusterFixture.TOPIC);
+    var request = MetadataRequest.Builder.forTopicNames(List.of(ClusterFixture.TOPIC), false);
+    probe
+        .connectTo(creatingFixture.cluster.getBrokers().getFirst(), "unnamed")
+        .callApi(request.build().data(), 6);
+    connection = probe.connectTo(probe.findLeader(), "unnamed");
+    assertThat(produceBatch(false, 0)).isEqualTo(Errors.NONE);
+    creatingFixture.<Empty>requireSuccess(
+        callback -> creatingFixture.admin.deleteTopic(ClusterFixture.TOPIC, callback));
+
+    Errors error = produceBatch(false, 1);
+
+    assertAll(() -> assertThat(error).isNotEqualTo(Errors.NONE));
   }
 
   @ParameterizedTest
