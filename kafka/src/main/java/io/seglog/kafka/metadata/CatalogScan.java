@@ -271,6 +271,7 @@ final class CatalogScan {
   }
 
   private void addUnavailableShard(Cursor cursor) {
+    listing.addUnavailableShardId(cursor.shardId());
     listing.addTopic(describeUnavailableTopic(formatUnavailableShard(cursor.shardId())));
     // The shard's topics must not look deleted.
     var remainingNames =

@@ -31,6 +31,7 @@ final class EncodedListing {
   private final ByteBufAllocator allocator;
   private final short version;
   private final List<Chunk> chunks = new ArrayList<>();
+  private final List<Integer> unavailableShardIds = new ArrayList<>();
   private long sizeBytes;
 
   EncodedListing(ByteBufAllocator allocator, short version) {
@@ -44,6 +45,15 @@ final class EncodedListing {
 
   int getChunkCount() {
     return chunks.size();
+  }
+
+  /** Returns the shards of which the listing may lack topics. */
+  List<Integer> getUnavailableShardIds() {
+    return unavailableShardIds;
+  }
+
+  void addUnavailableShardId(int shardId) {
+    unavailableShardIds.add(shardId);
   }
 
   void addTopic(MetadataResponseTopic topic) {

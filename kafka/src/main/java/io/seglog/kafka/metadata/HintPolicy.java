@@ -12,6 +12,9 @@ import org.apache.kafka.common.requests.MetadataRequest;
  * admin client, which neither asks for a coordinator nor names topics as soon as it connects.
  */
 record HintPolicy(KafkaConnection connection, boolean firstRequestNamedTopics) {
+  /** From librdkafka 2.11. Before 2.10, an entry with an error removes the cached routes. */
+  private static final int FIRST_ROUTE_RETAINING_VERSION = 13;
+
   /** The entries of an unavailable topic whose last routes are known. */
   enum Format {
     ERROR_ONLY,
@@ -22,6 +25,9 @@ record HintPolicy(KafkaConnection connection, boolean firstRequestNamedTopics) {
      * thus gets an error whichever entry it keeps.
      */
     ERROR_AND_MARKED_ROUTES,
+
+    /** A lookup gets the error whether it reads the first entry or the last. */
+    ROUTES_BETWEEN_ERRORS,
 
     /**
      * KafkaJS discards a response that has any error, including its healthy topics. A partition
@@ -41,10 +47,30 @@ record HintPolicy(KafkaConnection connection, boolean firstRequestNamedTopics) {
   Format selectFormat(MetadataRequest request, int topicCount) {
     return switch (connection.getClientLibrary()) {
       case JAVA -> Format.ERROR_AND_ROUTES;
-      case LIBRDKAFKA ->
-          topicCount > 1 && isRoutingConnection() ? Format.ERROR_AND_ROUTES : Format.ERROR_ONLY;
+      case LIBRDKAFKA -> selectLibrdkafkaFormat(request, topicCount);
       case SARAMA, OTHER -> topicCount > 1 ? selectGenericFormat(request) : Format.ERROR_ONLY;
     };
+  }
+
+  /** DescribeTopics, which rejects a repeated topic, never permits creation. */
+  private Format selectLibrdkafkaFormat(MetadataRequest request, int topicCount) {
+    boolean hasProduced = connection.hasUsedApi(ApiKeys.PRODUCE);
+    boolean allowsCreation =
+        request.version() >= ListingDetail.FIRST_AUTO_CREATION_VERSION
+            && request.allowAutoTopicCreation();
+    if (!hasProduced && !allowsCreation && !isRoutingConnection()) {
+      return Format.ERROR_ONLY;
+    }
+    if (topicCount > 1) {
+      return Format.ERROR_AND_ROUTES;
+    }
+    if (request.version() >= FIRST_ROUTE_RETAINING_VERSION) {
+      return Format.ROUTES_BETWEEN_ERRORS;
+    }
+    // By default, only a consumer forbids creation on a connection that gets this far.
+    return hasProduced || !request.allowAutoTopicCreation()
+        ? Format.ERROR_AND_MARKED_ROUTES
+        : Format.ERROR_ONLY;
   }
 
   /** An admin client's lookup does not permit the creation of the topics that it names. */

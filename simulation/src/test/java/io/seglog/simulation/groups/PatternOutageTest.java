@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assertions.assertAll;
 
 import io.seglog.protocol.message.ShardInfo;
+import io.seglog.simulation.SimulatedKafkaClient;
 import java.time.Duration;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -53,7 +54,27 @@ class PatternOutageTest {
     assertThat(isTopicListedWithPartitions()).isTrue();
   }
 
-  /** A consumer subscribes to the topic again only at its next periodic metadata refresh. */
+  /** Only a disconnect makes a consumer that has dropped the topic refresh its metadata early. */
+  @Test
+  void closesConnectionWithIncompleteListingWhenShardReturns() {
+    killBrokers(voterIds);
+    SimulatedKafkaClient consumer = cluster.connectKafkaClient(JAVA);
+    SimulatedKafkaClient admin = cluster.connectKafkaClient(JAVA);
+    admin.setClientId("adminclient-1");
+    consumer.callApi(new MetadataRequestData().setTopics(null), 12);
+    admin.callApi(new MetadataRequestData().setTopics(null), 12);
+    cluster.simulator.runFor(Duration.ofSeconds(20));
+    assertThat(isConnected(consumer)).isTrue();
+
+    voterIds.forEach(id -> cluster.brokers.findBroker(id).orElseThrow().restartProcess());
+    cluster.simulator.runFor(Duration.ofSeconds(20));
+
+    assertThat(isConnected(consumer)).isFalse();
+    assertThat(isConnected(admin)).isTrue();
+    assertThat(isTopicListedWithPartitions()).isTrue();
+  }
+
+  /** Only the replicas of a shard are certain to know its topics. */
   @Test
   @ExpectedToFail(withExceptions = MultipleFailuresError.class)
   void keepsTopicInPatternIfNoReplicaAnswers() {
@@ -76,6 +97,11 @@ class PatternOutageTest {
                   code -> code == Errors.NONE || code.exception() instanceof RetriableException,
                   "NONE or retriable"));
     }
+  }
+
+  private static boolean isConnected(SimulatedKafkaClient client) {
+    client.sendRequest(new MetadataRequestData(), 12);
+    return client.awaitResponse().isPresent();
   }
 
   private void killBrokers(List<Integer> brokerIds) {

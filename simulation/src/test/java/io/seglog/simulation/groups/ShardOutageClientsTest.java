@@ -13,9 +13,12 @@ import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.List;
 import java.util.stream.IntStream;
+import org.apache.kafka.clients.Metadata;
 import org.apache.kafka.clients.consumer.ConsumerPartitionAssignor;
 import org.apache.kafka.clients.consumer.internals.ConsumerProtocol;
 import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.Uuid;
+import org.apache.kafka.common.internals.ClusterResourceListeners;
 import org.apache.kafka.common.message.ConsumerGroupHeartbeatResponseData;
 import org.apache.kafka.common.message.DescribeTopicPartitionsRequestData;
 import org.apache.kafka.common.message.DescribeTopicPartitionsRequestData.TopicRequest;
@@ -27,7 +30,10 @@ import org.apache.kafka.common.message.MetadataResponseData.MetadataResponseTopi
 import org.apache.kafka.common.message.OffsetCommitRequestData.OffsetCommitRequestPartition;
 import org.apache.kafka.common.message.OffsetFetchResponseData;
 import org.apache.kafka.common.protocol.Errors;
+import org.apache.kafka.common.requests.MetadataRequest;
+import org.apache.kafka.common.requests.MetadataResponse;
 import org.apache.kafka.common.utils.Utils;
+import org.apache.kafka.common.utils.internals.LogContext;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -295,9 +301,41 @@ class ShardOutageClientsTest {
     assertThat(resumed.assignment().topicPartitions()).hasSize(1);
   }
 
+  @Test
+  void givesJavaClientsRetriableErrorButNoNameForUnavailableTopicId() {
+    var listing =
+        (MetadataResponseData)
+            cluster.connectKafkaClient(JAVA).callApi(new MetadataRequestData().setTopics(null), 12);
+    Uuid affectedId = listing.topics().find(AFFECTED_TOPIC).topicId();
+    Uuid healthyId = listing.topics().find(healthyTopic).topicId();
+    stopShard();
+
+    MetadataRequestData request =
+        new MetadataRequestData()
+            .setTopics(
+                MetadataRequest.convertTopicIdsToMetadataRequestTopic(
+                    List.of(affectedId, healthyId)));
+    var response =
+        new MetadataResponse(
+            (MetadataResponseData) cluster.connectKafkaClient(JAVA).callApi(request, 12),
+            (short) 12);
+
+    // The admin client reads the error of an id only if the id has a name.
+    assertThat(response.buildCluster().topicName(affectedId)).isNotNull();
+    assertThat(response.errorsByTopicId())
+        .containsEntry(affectedId, Errors.LEADER_NOT_AVAILABLE)
+        .doesNotContainKey(healthyId);
+    assertThat(response.errors()).hasSize(1);
+    try (var cache = new Metadata(0, 0, 0, new LogContext(), new ClusterResourceListeners())) {
+      cache.updateWithCurrentRequestVersion(response, false, 0);
+      assertThat(cache.topicNames())
+          .containsEntry(healthyId, healthyTopic)
+          .doesNotContainKey(affectedId);
+    }
+  }
+
   /** Java's admin client reports an id as not found unless it has an entry without an error. */
   @Test
-  @ExpectedToFail(withExceptions = MultipleFailuresError.class)
   void reportsNoUnavailableTopicIdAsAbsentToJavaAdminClient() {
     SimulatedKafkaClient client = cluster.connectKafkaClient(JAVA);
     var request = new MetadataRequestData().setAllowAutoTopicCreation(false);

@@ -10,32 +10,35 @@ import io.seglog.simulation.cluster.SimulatedBroker;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import org.apache.kafka.common.compress.Compression;
 import org.apache.kafka.common.message.MetadataRequestData;
 import org.apache.kafka.common.message.MetadataRequestData.MetadataRequestTopic;
 import org.apache.kafka.common.message.MetadataResponseData;
+import org.apache.kafka.common.message.MetadataResponseData.MetadataResponseTopic;
+import org.apache.kafka.common.protocol.Errors;
+import org.apache.kafka.common.record.internal.MemoryRecords;
+import org.apache.kafka.common.record.internal.SimpleRecord;
+import org.apache.kafka.common.requests.MetadataRequest;
 import org.junit.jupiter.api.Test;
 import org.junitpioneer.jupiter.ExpectedToFail;
 import org.opentest4j.MultipleFailuresError;
 
 /** The routes that Kafka clients get while a shard has no quorum. */
 class StaleRouteHintTest {
-  /** The request of a librdkafka producer with one topic equals that of a lookup. */
+  private final ClusterFixture fixture = new ClusterFixture(9, settings -> settings);
+  private final List<SimulatedBroker> voters =
+      fixture.getShard(0).getVoterIdsList().stream()
+          .map(id -> fixture.cluster.findBroker(id).orElseThrow())
+          .toList();
+
+  /** Before librdkafka 2.11, an idle producer's request for one topic equals that of a lookup. */
   @Test
   @ExpectedToFail(withExceptions = MultipleFailuresError.class)
   void givesRoutesToLibrdkafkaProducerOfOneTopic() {
-    var fixture = new ClusterFixture(9, settings -> settings);
-    List<SimulatedBroker> voters =
-        fixture.getShard(0).getVoterIdsList().stream()
-            .map(id -> fixture.cluster.findBroker(id).orElseThrow())
-            .toList();
-    var client =
-        new SimulatedKafkaClient(
-            fixture.cluster, fixture.client.getEnvironment(), voters.getFirst(), "librdkafka");
-    var request =
-        new MetadataRequestData().setTopics(List.of(new MetadataRequestTopic().setName(TOPIC)));
+    SimulatedKafkaClient client = connectLibrdkafkaClient();
+    MetadataRequestData request = createRequest(TOPIC);
     assertThat(((MetadataResponseData) client.callApi(request, 12)).topics()).hasSize(1);
-    voters.subList(1, 4).forEach(voter -> voter.getMachine().cutPower());
-    fixture.runSeconds(10);
+    stopShard();
 
     var response = (MetadataResponseData) client.callApi(request, 12);
 
@@ -43,13 +46,70 @@ class StaleRouteHintTest {
   }
 
   @Test
+  void givesMarkedRoutesToLibrdkafkaConnectionThatHasProduced() {
+    SimulatedKafkaClient client = connectLibrdkafkaClient();
+    client.callApi(createRequest(), 4);
+    MemoryRecords batch =
+        MemoryRecords.withRecords(Compression.NONE, new SimpleRecord(new byte[1]));
+    client.callApi(new KafkaTopicProbe(fixture, TOPIC).createRequest(-1, batch), 7);
+    stopShard();
+
+    assertThat(listEntries(client, createRequest(TOPIC), 4))
+        .satisfiesExactly(
+            StaleRouteHintTest::assertUnavailable, StaleRouteHintTest::assertMarkedRoutes);
+  }
+
+  @Test
+  void givesRoutesToLibrdkafkaProducerThatConnectedBeforeItsFirstSend() {
+    SimulatedKafkaClient client = connectLibrdkafkaClient();
+    client.callApi(createRequest(), 4);
+    stopShard();
+
+    assertThat(listEntries(client, createRequest(TOPIC, "other"), 4))
+        .satisfiesExactly(
+            StaleRouteHintTest::assertUnavailable,
+            entry -> assertThat(entry.partitions()).hasSize(1));
+  }
+
+  /** Without routes, the consumer reports the topic as unknown. */
+  @Test
+  void givesMarkedRoutesToLibrdkafkaConsumerOfOneTopic() {
+    stopShard();
+
+    MetadataRequestData request = createRequest(TOPIC).setAllowAutoTopicCreation(false);
+    assertThat(listEntries(connectLibrdkafkaClient(), request, 4))
+        .satisfiesExactly(
+            StaleRouteHintTest::assertUnavailable, StaleRouteHintTest::assertMarkedRoutes);
+  }
+
+  /** A lookup reads the first or the last entry. The cache of these releases ignores both. */
+  @Test
+  void enclosesRoutesInErrorsForCurrentLibrdkafka() {
+    SimulatedKafkaClient client = connectLibrdkafkaClient();
+    client.callApi(createRequest(), 13);
+    stopShard();
+
+    assertThat(listEntries(client, createRequest(TOPIC), 13))
+        .satisfiesExactly(
+            StaleRouteHintTest::assertUnavailable,
+            entry -> assertThat(entry.partitions()).hasSize(1),
+            StaleRouteHintTest::assertUnavailable);
+  }
+
+  /** Its DescribeTopics rejects a response that repeats a topic. */
+  @Test
+  void givesOnlyErrorToLibrdkafkaAdminClient() {
+    SimulatedKafkaClient client = connectLibrdkafkaClient();
+    client.callApi(createRequest(), 13);
+    stopShard();
+
+    assertThat(listEntries(client, createRequest(TOPIC).setAllowAutoTopicCreation(false), 13))
+        .satisfiesExactly(StaleRouteHintTest::assertUnavailable);
+  }
+
+  @Test
   @ExpectedToFail(withExceptions = AssertionError.class)
   void givesNoOutdatedPartitionCountFromLaggingReplica() {
-    var fixture = new ClusterFixture(9, settings -> settings);
-    List<SimulatedBroker> voters =
-        fixture.getShard(0).getVoterIdsList().stream()
-            .map(id -> fixture.cluster.findBroker(id).orElseThrow())
-            .toList();
     SimulatedBroker lagging = voters.getFirst();
     List<SimulatedBroker> others = voters.subList(1, voters.size());
     others.forEach(voter -> fixture.blockLink(voter, lagging));
@@ -66,5 +126,36 @@ class StaleRouteHintTest {
     assertThat(((MetadataResponseData) client.callApi(request, 12)).topics())
         .extracting(topic -> topic.partitions().size())
         .doesNotContain(1);
+  }
+
+  private SimulatedKafkaClient connectLibrdkafkaClient() {
+    return new KafkaTopicProbe(fixture, TOPIC).connectTo(voters.getFirst(), "librdkafka");
+  }
+
+  private void stopShard() {
+    voters.subList(1, 4).forEach(voter -> voter.getMachine().cutPower());
+    fixture.runSeconds(10);
+  }
+
+  private static MetadataRequestData createRequest(String... topics) {
+    return new MetadataRequestData()
+        .setTopics(MetadataRequest.convertToMetadataRequestTopic(List.of(topics)));
+  }
+
+  private static List<MetadataResponseTopic> listEntries(
+      SimulatedKafkaClient client, MetadataRequestData request, int version) {
+    var response = (MetadataResponseData) client.callApi(request, version);
+    return response.topics().stream().filter(entry -> entry.name().equals(TOPIC)).toList();
+  }
+
+  private static void assertMarkedRoutes(MetadataResponseTopic entry) {
+    assertThat(entry.partitions())
+        .map(partition -> Errors.forCode(partition.errorCode()))
+        .singleElement()
+        .isNotEqualTo(Errors.NONE);
+  }
+
+  private static void assertUnavailable(MetadataResponseTopic entry) {
+    assertThat(Errors.forCode(entry.errorCode())).isEqualTo(Errors.LEADER_NOT_AVAILABLE);
   }
 }
