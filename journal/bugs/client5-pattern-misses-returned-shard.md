@@ -1,6 +1,6 @@
 # A pattern consumer ignored a returned shard for 5 minutes
 
-**Status:** fixed for Java consumers, while a replica of the shard answers
+**Status:** fixed for Java consumers
 
 **Found by:** the model-run client check.
 
@@ -12,10 +12,14 @@ subscription, and nothing made the client refresh its metadata.
 **Fix:** For a Java client other than a default admin client, `ReplicaListing` reads the topics and routes from a remaining replica. Each gets an entry with the error and
 one with its routes, as in a request by name, so it stays subscribed.
 
-**Failed attempts:** None.
+If no replica answers, the topic still leaves the subscription. `IncompleteListings` then probes the shard every second, and closes the connection once the shard is
+available. A disconnect makes the client refresh its metadata.
+
+**Failed attempts:** None was built. Repeating the broker's last listing would keep the topic only at brokers that have listed it. A consumer asks any of its brokers,
+and would rebalance whenever their listings differ. Keeping the topic needs a listing that all brokers share.
 
 **Cost:** Such a listing can have a deleted topic or old routes, and takes 0.5 s longer if a replica hangs. `ShardRequest` has one more optional field. A replica that has
-restarted during the outage knows only the topics of its snapshot.
+restarted during the outage knows only the topics of its snapshot. A Java admin client with its own client id is also disconnected once after an incomplete listing.
 
 **Test:** `ShardOutageClientsTest.listsRoutesOfUnavailableTopicForJavaConsumer` failed without the fix. The original reproduction resumes at once.
-`PatternOutageTest.keepsTopicInPatternIfNoReplicaAnswers` is expected to fail.
+`PatternOutageTest.keepsTopicInPatternIfNoReplicaAnswers` is expected to fail. `closesConnectionWithIncompleteListingWhenShardReturns` failed without the disconnect.

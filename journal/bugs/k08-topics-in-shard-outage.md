@@ -1,6 +1,6 @@
 # Kafka clients get outdated or misleading topic data in a shard outage
 
-**Status:** open
+**Status:** open for the old partition count; fixed for the librdkafka consumer
 
 **Found by:** the project's own journal.
 
@@ -10,11 +10,11 @@ only topic is affected reports it as unknown.
 **Cause:** Without a quorum, no replica can know that it is current. librdkafka does not cache a topic with `LEADER_NOT_AVAILABLE`, and calls such a
 topic unknown.
 
-**Fix:** None for these two. The routes of a deleted topic now yield no record: see
+**Fix:** The consumer [gets routes](core5-librdkafka-refresh-stops-appends.md) while a replica answers. None for the partition count. The routes of a deleted topic now yield no record: see
 [topic-isolated-broker-serves-deleted-records](topic-isolated-broker-serves-deleted-records.md).
 
-**Failed attempts:** None was built. Without the routes, clients stop their healthy topics; with routes for a single topic, librdkafka's lookups would
-return them as current. [kafka-shard-outages.md](../kafka-shard-outages.md) has the argument and the options.
+**Failed attempts:** None was built. Without the routes, clients stop their healthy topics.
+[kafka-shard-outages.md](../kafka-shard-outages.md) has the argument and the options.
 
 In the test, the remaining replica receives the same messages as if the other voters had lost power before the change. Any rule that withholds the old
 count therefore withholds the routes after every power loss of a majority.
@@ -24,4 +24,5 @@ be old. Gossiping the change before its acknowledgement only shortens the interv
 
 **Cost:** None.
 
-**Test:** `StaleRouteHintTest.givesNoOutdatedPartitionCountFromLaggingReplica` is expected to fail. The librdkafka report has no test.
+**Test:** `StaleRouteHintTest.givesNoOutdatedPartitionCountFromLaggingReplica` is expected to fail. `givesMarkedRoutesToLibrdkafkaConsumerOfOneTopic` covers the consumer.
+On real brokers, six of six new consumers of librdkafka 2.0.2 and of 2.14.1 reported the topic as unknown before the fix, and none after.

@@ -1,6 +1,6 @@
 # The limit on hash steps refused ordinary requests
 
-**Status:** fixed for the three requests that showed it; open for other requests with that many such names
+**Status:** fixed, except for the names in Produce, DeleteGroups, OffsetDelete and the payloads of classic groups
 
 **Found by:** the model-run check of the memory fixes.
 
@@ -11,12 +11,14 @@
 one table for those 20,000 names took 7 s.
 
 **Fix:** `KeyedArrayCost` replays the removals exactly, and each request gets 2^22 steps regardless of its size. The topics of CreateTopics, and the partitions
-in the responses to OffsetDelete and DeleteRecords, go into presized tables, which never grow.
+in the responses to OffsetDelete and DeleteRecords, go into presized tables, which never grow. So do the topics of CreatePartitions, DeleteRecords,
+AlterConfigs, IncrementalAlterConfigs, DescribeLogDirs and OffsetForLeaderEpoch.
 
 **Failed attempts:** The exact replay alone still counted 2^30 steps for the topic names. A limit that high would let a request block a loop for seconds.
 
-**Cost:** A refusal takes as many replayed steps as the limit allows. Other arrays still grow, so a CreatePartitions or AlterConfigs of those 20,000 names is
+**Cost:** A refusal takes as many replayed steps as the limit allows. Other arrays still grow, so a DeleteGroups of those 20,000 names is
 refused, and must be split.
 
 **Test:** `RequestBackpressureTest.answersRequestsWithSequentialKeys` fails without the fix. `RequestCostTest` and the reproduction of the original hang pass.
-`RequestScannerTest.acceptsCreatePartitionsWithManyHexadecimalNames` shows the refusal that remains, and is expected to fail. Its fix needs a decoder for each such API.
+`RequestDecoderTest` and `RequestScannerTest.acceptsCreatePartitionsWithManyHexadecimalNames` failed for the six further APIs.
+`acceptsDeleteGroupsWithManyHexadecimalNames` shows the refusal that remains, and is expected to fail. Its fix must also replace the error responses of Kafka's classes.

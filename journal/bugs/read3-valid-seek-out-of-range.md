@@ -14,6 +14,7 @@ in that topic. Without a leader epoch, the seek's request equals that of a consu
 
 **Failed attempts:** Three rules were rejected, because a consumer would again skip the new topic's first records without an error. A time limit, and a
 reset only at the end of the last read, miss paused consumers. Trusting a search for the latest offset misses consumers that compute their lag.
+Both consumers send the same requests, so any rule answers one of them wrongly. Apache Kafka 4.4.0 serves both, and its paused consumer skips records without an error.
 
 **Cost:** The found offsets take half of the memory that validated ranges had.
 

@@ -16,4 +16,5 @@ That broker then answers, and the retry skips it.
 **Cost:** The broker cannot see a producer's `allowAutoTopicCreation: false`, so its send also recreates the topic, unlike in 0.2. The successor has
 `kafka.default.partitions`, and a default producer's sends to other partitions fail until its next refresh.
 
-**Test:** `KafkaJsProducerTest.createsDeletedTopicIfAutomaticCreationIsOn` failed without the fix.
+**Test:** `KafkaJsProducerTest.createsDeletedTopicIfAutomaticCreationIsOn` failed without the fix. `createsNoDeletedTopicIfProducerForbidsCreation` shows the cost,
+and is expected to fail. KafkaJS sends Metadata to one connected broker, so the partition's leader may never see the option.

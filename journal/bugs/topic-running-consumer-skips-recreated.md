@@ -19,6 +19,8 @@ members that were not fetching, are covered by [the coordinator](kafka-commit-la
 
 **Cost:** One shard read, of at most 250 ms, before such a client is told of a leader change. Not covered: a manually assigned consumer without epochs
 that fetches nothing from the old leader's connection after the delete. Its request equals a valid seek.
+No broker can serve that seek and refuse the old position while a new topic starts at offset 0. Apache Kafka 4.4.0 has the same failure, even on the old connection:
+a kafka-python 2.0.2 consumer that had read four records, and was paused during the recreation, got only offsets 4 to 7 of the new topic's eight.
 
 **Test:** `StaleReadTest.resetsPositionWithoutEpochWhenTopicIsDeletedDuringFetch`, `resetsPausedPositionOnceAfterRecreation` and
 `fencesFetchWithEpochOfDeletedTopic` failed without the fix. The original reproduction passes,
