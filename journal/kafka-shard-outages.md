@@ -51,4 +51,4 @@ There are none if any replica has applied a delete, or replicas disagree on the 
   before the change would have the same.
 - With no reachable replica and no earlier lookup, nobody knows the partition count, and the Java producer blocks.
 - Records for partitions without a leader wait in the producer's one buffer until they expire. Only a non-retryable error could free it earlier.
-- A librdkafka request for one topic may be a lookup. Before 2.11, it [gets routes](bugs/core5-librdkafka-refresh-stops-appends.md) only from a consumer or after a Produce.
+- A librdkafka request for one topic may be a lookup. Before 2.11, it [gets routes](bugs/core5-librdkafka-refresh-stops-appends.md) only after a Produce.

@@ -16,14 +16,14 @@ request as a lookup, gets only the error, and drops its routes.
 |---|---|
 | Several topics, with creation permitted or after a Produce | The error, then the routes. DescribeTopics never permits creation. |
 | One topic, in Metadata 13 (from 2.11), unless it looks like an admin client's DescribeTopics | The routes between two errors. Since 2.10 the cache ignores that error, and a lookup still reports it. |
-| One topic, in an earlier version, after a Produce or from a consumer | The error, then the routes with an error on each partition. |
+| One topic, in an earlier version, after a Produce | The error, then the routes with an error on each partition. |
 
 librdkafka prefers its least idle connection for Metadata, so an active producer asks on one that has produced.
 
 **Failed attempts:** None was built. In the remaining case the request equals an admin client's lookup, which returns the last entry. Routes would make a possibly deleted topic
 look current, against G3. [kafka-shard-outages.md](../kafka-shard-outages.md) has the options.
 
-**Cost:** Before 2.11, `list_topics` on a producer or consumer reports the error for each partition instead of the topic. DescribeTopics through a producer's
+**Cost:** Before 2.11, `list_topics` on an active producer reports the error for each partition instead of the topic. DescribeTopics through a producer's
 handle rejects a response that repeats an affected topic.
 
 **Test:** `StaleRouteHintTest.givesMarkedRoutesToLibrdkafkaConnectionThatHasProduced`, `givesRoutesToLibrdkafkaProducerThatConnectedBeforeItsFirstSend` and

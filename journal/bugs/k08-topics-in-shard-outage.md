@@ -1,6 +1,6 @@
 # Kafka clients get outdated or misleading topic data in a shard outage
 
-**Status:** open for the old partition count; fixed for the librdkafka consumer
+**Status:** open for the old partition count; fixed for consumers from librdkafka 2.11
 
 **Found by:** the project's own journal.
 
@@ -10,10 +10,10 @@ only topic is affected reports it as unknown.
 **Cause:** Without a quorum, no replica can know that it is current. librdkafka does not cache a topic with `LEADER_NOT_AVAILABLE`, and calls such a
 topic unknown.
 
-**Fix:** The consumer [gets routes](core5-librdkafka-refresh-stops-appends.md) while a replica answers. None for the partition count. The routes of a deleted topic now yield no record: see
+**Fix:** A consumer of 2.11 or later [gets routes](core5-librdkafka-refresh-stops-appends.md) while a replica answers. None for the partition count. The routes of a deleted topic now yield no record: see
 [topic-isolated-broker-serves-deleted-records](topic-isolated-broker-serves-deleted-records.md).
 
-**Failed attempts:** None was built. Without the routes, clients stop their healthy topics.
+**Failed attempts:** Without the routes, clients stop their healthy topics.
 [kafka-shard-outages.md](../kafka-shard-outages.md) has the argument and the options.
 
 In the test, the remaining replica receives the same messages as if the other voters had lost power before the change. Any rule that withholds the old
@@ -22,7 +22,10 @@ count therefore withholds the routes after every power loss of a majority.
 Making an increase wait for every voter would keep all replicas current, but one failed voter would then block it, and a broker's cached routes could still
 be old. Gossiping the change before its acknowledgement only shortens the interval: a broker that is cut off with the lagging replica learns nothing.
 
+Routes with an error on each partition were built for earlier librdkafka consumers. They ended the false report in 2.0.2, and were removed: a consumer's `list_topics` sends the
+same request, and `KafkaFailoverTest` requires the topic's error there.
+
 **Cost:** None.
 
-**Test:** `StaleRouteHintTest.givesNoOutdatedPartitionCountFromLaggingReplica` is expected to fail. `givesMarkedRoutesToLibrdkafkaConsumerOfOneTopic` covers the consumer.
-On real brokers, six of six new consumers of librdkafka 2.0.2 and of 2.14.1 reported the topic as unknown before the fix, and none after.
+**Test:** `StaleRouteHintTest.givesNoOutdatedPartitionCountFromLaggingReplica` is expected to fail. `givesMarkedRoutesToLibrdkafkaConsumerOfOneTopic` is too, for earlier consumers.
+On real brokers, six of six new consumers of librdkafka 2.14.1 reported the topic as unknown before the fix, and none after.

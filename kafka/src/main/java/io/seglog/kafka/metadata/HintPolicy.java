@@ -67,10 +67,7 @@ record HintPolicy(KafkaConnection connection, boolean firstRequestNamedTopics) {
     if (request.version() >= FIRST_ROUTE_RETAINING_VERSION) {
       return Format.ROUTES_BETWEEN_ERRORS;
     }
-    // By default, only a consumer forbids creation on a connection that gets this far.
-    return hasProduced || !request.allowAutoTopicCreation()
-        ? Format.ERROR_AND_MARKED_ROUTES
-        : Format.ERROR_ONLY;
+    return hasProduced ? Format.ERROR_AND_MARKED_ROUTES : Format.ERROR_ONLY;
   }
 
   /** An admin client's lookup does not permit the creation of the topics that it names. */
