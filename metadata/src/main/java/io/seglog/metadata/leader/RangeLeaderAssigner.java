@@ -6,6 +6,8 @@ import io.seglog.metadata.state.Range;
 import io.seglog.metadata.state.Topic;
 import io.seglog.protocol.Hashes;
 import io.seglog.protocol.TopicId;
+import io.seglog.protocol.message.BrokerState;
+import io.seglog.protocol.message.Liveness;
 import io.seglog.protocol.message.shard.Command;
 import io.seglog.protocol.message.shard.MoveLeaders;
 import java.util.ArrayList;
@@ -15,6 +17,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.atomic.LongAdder;
+import java.util.function.Predicate;
 import java.util.stream.IntStream;
 
 /**
@@ -90,18 +93,19 @@ final class RangeLeaderAssigner {
    * Otherwise all ranges of one failed leader go to the same few brokers.
    */
   private List<Integer> selectSuccessors(
-      Topic topic, int[] rangeIndexes, List<Integer> unreachableIds) {
+      Topic topic, int[] rangeIndexes, List<Integer> unreachableIds, Predicate<Member> isEligible) {
     var leaderIds = new ArrayList<Integer>();
     IntStream.range(0, topic.getRangeCount())
         .map(index -> topic.getRange(index).getLeaderId())
         .distinct()
-        .filter(brokerId -> isUsable(brokerId, unreachableIds))
+        .filter(brokerId -> isUsable(brokerId, unreachableIds, isEligible))
         .forEach(leaderIds::add);
     int failedId = topic.getRange(rangeIndexes[0]).getLeaderId();
     if (leaderIds.size() < MIN_SUCCESSOR_COUNT) {
       context.membership().listMembers().stream()
           .map(Member::getBrokerId)
-          .filter(brokerId -> !leaderIds.contains(brokerId) && isUsable(brokerId, unreachableIds))
+          .filter(brokerId ->
+              !leaderIds.contains(brokerId) && isUsable(brokerId, unreachableIds, isEligible))
           .sorted(Comparator.comparingLong(id -> Hashes.mixBits(id + Hashes.mixBits(failedId))))
           .limit(MIN_SUCCESSOR_COUNT - leaderIds.size())
           .toList()
@@ -111,20 +115,58 @@ final class RangeLeaderAssigner {
     return leaderIds;
   }
 
-  private boolean isUsable(int brokerId, List<Integer> unreachableIds) {
+  private boolean isUsable(
+      int brokerId, List<Integer> unreachableIds, Predicate<Member> isEligible) {
     Member member = context.membership().findMember(brokerId);
-    return member != null && member.acceptsSegments() && !unreachableIds.contains(brokerId);
+    return member != null && isEligible.test(member) && !unreachableIds.contains(brokerId);
   }
 
+  private static boolean canServeReads(Member member) {
+    return member.liveness() == Liveness.ALIVE
+        && member.state() == BrokerState.ACTIVE
+        && !member.load().getStorageFailed()
+        && !member.load().getStorageDown();
+  }
+
+  /** Returns whether the leader of the idle {@code range} serves neither appends nor reads. */
+  private boolean needsLeaderForReads(Range range, List<Integer> unreachableIds) {
+    Member leader = context.membership().findMember(range.getLeaderId());
+    return leader == null
+        || leader.isDead()
+        || (!leader.mayAcceptSegments()
+            && failureCheck.hasFailed(leader, unreachableIds.contains(range.getLeaderId())));
+  }
+
+  /** Reads and trims need no disk space, so a full broker succeeds a failed one if no other can. */
   private MoveLeaders.Builder planMoves(Topic topic, List<Integer> unreachableIds) {
+    MoveLeaders.Builder moves =
+        planMoves(
+            topic,
+            unreachableIds,
+            range -> needsLeader(range, unreachableIds),
+            Member::acceptsSegments);
+    return moves.getMovesCount() > 0
+        ? moves
+        : planMoves(
+            topic,
+            unreachableIds,
+            range -> range.isIdle() && needsLeaderForReads(range, unreachableIds),
+            RangeLeaderAssigner::canServeReads);
+  }
+
+  private MoveLeaders.Builder planMoves(
+      Topic topic,
+      List<Integer> unreachableIds,
+      Predicate<Range> needsMove,
+      Predicate<Member> isEligible) {
     int[] rangeIndexes =
         IntStream.range(0, topic.getRangeCount())
-            .filter(index -> needsLeader(topic.getRange(index), unreachableIds))
+            .filter(index -> needsMove.test(topic.getRange(index)))
             .toArray();
     List<Integer> leaderIds =
         rangeIndexes.length == 0
             ? List.of()
-            : selectSuccessors(topic, rangeIndexes, unreachableIds);
+            : selectSuccessors(topic, rangeIndexes, unreachableIds, isEligible);
     var moves = MoveLeaders.newBuilder();
     if (!leaderIds.isEmpty()) {
       for (int rangeIndex : rangeIndexes) {

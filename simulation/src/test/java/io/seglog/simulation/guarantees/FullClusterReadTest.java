@@ -7,7 +7,6 @@ import io.seglog.runtime.simulated.SimulatedDisk;
 import io.seglog.simulation.cluster.SimulatedBroker;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The leader of a range fails while no broker has space for a new segment. */
 class FullClusterReadTest {
@@ -21,7 +20,6 @@ class FullClusterReadTest {
   }
 
   @Test
-  @ExpectedToFail(withExceptions = AssertionError.class)
   void readsRangeOfFailedLeader() {
     killRangeLeader();
 
