@@ -1,6 +1,6 @@
 # A DNS lookup that times out blocks the lookups of healthy brokers
 
-**Status:** open
+**Status:** fixed
 
 **Found by:** the model-run operator check, in which a data center failed and queries for its names got no answer.
 
@@ -8,4 +8,8 @@
 
 **Cause:** `SystemHost` gives `HostResolver` one thread. The first lookup of a healthy broker's name waits behind the lookup or refresh of each failed one.
 
-**Test:** `BlockedHostLookupTest` is expected to fail. It repeats the choice of executor in `SystemHost`, so a fix there must change both.
+**Fix:** Each lookup runs on its own thread, and each name has at most one lookup in progress. Closing a client no longer waits for these threads.
+
+**Cost:** Up to 256 threads during a DNS outage. Lookups beyond that number still share one thread.
+
+**Test:** `BlockedHostLookupTest`, with the executor of `SystemHost`.

@@ -16,6 +16,7 @@ import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.Executor;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.SynchronousQueue;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
@@ -25,6 +26,7 @@ import java.util.random.RandomGeneratorFactory;
 public final class SystemHost implements Host, AutoCloseable {
   private static final long CLOSE_TIMEOUT_SECONDS = 5;
   private static final long WORKER_IDLE_TIMEOUT_SECONDS = 5;
+  private static final int MAX_CONCURRENT_LOOKUP_COUNT = 256;
   private static final int SEED_SIZE_BYTES = 32;
   private static final long MIN_CONNECTION_MEMORY_BYTES = Frames.MAX_SIZE_BYTES + (1L << 20);
 
@@ -32,6 +34,7 @@ public final class SystemHost implements Host, AutoCloseable {
   private final Metrics metrics = new Metrics();
   private final List<NettyEventLoop> eventLoops = new CopyOnWriteArrayList<>();
   private final List<ExecutorService> workers = new CopyOnWriteArrayList<>();
+  private final ExecutorService lookupPool;
   private final HostResolver resolver;
   private final ConnectionMemory connectionMemory;
   private final Executor handshakeWorker;
@@ -47,9 +50,8 @@ public final class SystemHost implements Host, AutoCloseable {
   SystemHost(Consumer<Throwable> fatalErrorHandler, long connectionMemoryBytes) {
     connectionMemory = new ConnectionMemory(connectionMemoryBytes);
     this.fatalErrorHandler = fatalErrorHandler;
-    resolver =
-        new HostResolver(
-            InetAddress::getByName, createWorker("seglog-resolver"), new SystemClock());
+    lookupPool = createLookupPool();
+    resolver = createResolver(InetAddress::getByName);
     handshakeWorker = createWorker("seglog-tls");
   }
 
@@ -109,6 +111,8 @@ public final class SystemHost implements Host, AutoCloseable {
   @Override
   public void close() {
     eventLoops.forEach(eventLoop -> eventLoop.stopThread(CLOSE_TIMEOUT_SECONDS));
+    // A blocked lookup cannot be interrupted and holds no resource, so it is not awaited.
+    lookupPool.shutdown();
     workers.forEach(ExecutorService::shutdown);
     try {
       for (ExecutorService worker : workers) {
@@ -117,6 +121,24 @@ public final class SystemHost implements Host, AutoCloseable {
     } catch (InterruptedException e) {
       Thread.currentThread().interrupt();
     }
+  }
+
+  HostResolver createResolver(HostResolver.NameService nameService) {
+    return new HostResolver(
+        nameService, task -> lookupPool.execute(() -> runGuarded(task)), new SystemClock());
+  }
+
+  /** Runs each DNS lookup on its own thread. Those beyond the limit share one queue. */
+  private ExecutorService createLookupPool() {
+    Executor overflowWorker = createWorker("seglog-resolver-overflow");
+    return new ThreadPoolExecutor(
+        0,
+        MAX_CONCURRENT_LOOKUP_COUNT,
+        WORKER_IDLE_TIMEOUT_SECONDS,
+        TimeUnit.SECONDS,
+        new SynchronousQueue<>(),
+        new DefaultThreadFactory("seglog-resolver", true),
+        (task, _) -> overflowWorker.execute(task));
   }
 
   void runGuarded(Runnable task) {

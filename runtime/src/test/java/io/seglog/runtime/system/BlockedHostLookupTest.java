@@ -8,22 +8,16 @@ import java.net.InetSocketAddress;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class BlockedHostLookupTest {
-  /** The resolver gets the same kind of executor as in {@link SystemHost}. */
   @Test
-  @ExpectedToFail(withExceptions = AssertionError.class)
   void resolvesNameWhileAnotherLookupBlocks() {
     var blockedAnswer = new CompletableFuture<InetAddress>();
     var resolvedAddress = new CompletableFuture<InetSocketAddress>();
     try (var host = new SystemHost(resolvedAddress::completeExceptionally)) {
       var resolver =
-          new HostResolver(
-              name ->
-                  name.equals("blocked") ? blockedAnswer.join() : InetAddress.getLoopbackAddress(),
-              host.createWorker("resolver"),
-              new SystemClock());
+          host.createResolver(name ->
+              name.equals("blocked") ? blockedAnswer.join() : InetAddress.getLoopbackAddress());
       try {
         resolver.resolveAddress(new Address("blocked", 1), Runnable::run, _ -> {});
         resolver.resolveAddress(
