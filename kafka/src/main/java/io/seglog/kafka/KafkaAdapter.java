@@ -154,7 +154,7 @@ final class KafkaAdapter {
       return _ -> {};
     }
     KafkaAuthenticator.registerApis(registry);
-    var names = new TopicNameCache(context.getMetadata());
+    var names = new TopicNameCache(context.getMetadata(), security.getTopicNames());
     return connection ->
         connection.setGuard(
             new KafkaAuthenticator(

@@ -34,7 +34,8 @@ record BrokerCertificates(
   /** The name that the JDK uses for the key exchanges of TLS 1.3. */
   private static final String ANY_KEY_EXCHANGE = "UNKNOWN";
 
-  static BrokerCertificates readFrom(Path authorityFile, Path identityFile) throws IOException {
+  static BrokerCertificates readFrom(Path authorityFile, Path identityFile, String advertisedHost)
+      throws IOException {
     List<X509Certificate> authorities = Certificates.readCertificates(authorityFile);
     TlsIdentity identity = TlsIdentity.readFrom(identityFile);
     String brokerName = getCommonName(identity.getChain().getFirst());
@@ -52,6 +53,7 @@ record BrokerCertificates(
               authorities, identity, SslContext.defaultServerProvider());
       SslContext clientContext = Certificates.createClientContext(authorities, identity);
       requireUsableKey(identityFile, clientContext, serverContext);
+      requireHostName(identityFile, clientContext, serverContext, advertisedHost);
       return new BrokerCertificates(
           serverContext,
           Certificates.createServerContext(authorities, identity, SslProvider.JDK),
@@ -103,6 +105,19 @@ record BrokerCertificates(
       throw new IOException(
           "a TLS handshake with the key in %s fails; use an RSA, P-256 or P-384 key: %s"
               .formatted(identityFile, e.getMessage()),
+          e);
+    }
+  }
+
+  private static void requireHostName(
+      Path identityFile, SslContext client, SslContext server, String advertisedHost)
+      throws IOException {
+    try {
+      HandshakeCheck.requireHostName(client, server, advertisedHost);
+    } catch (SSLException e) {
+      throw new IOException(
+          "the certificate in %s must have advertised.host=%s as a subject alternative name"
+              .formatted(identityFile, advertisedHost),
           e);
     }
   }

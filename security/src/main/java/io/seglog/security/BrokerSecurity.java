@@ -35,12 +35,14 @@ public final class BrokerSecurity implements TlsPolicy {
   private final Clock clock;
   private final SecurityEvents events;
   private final Map<String, Principal> principalsByName = new HashMap<>();
+  private final SharedTopicNames topicNames = new SharedTopicNames();
   private final Set<PeerSession> sessions = ConcurrentHashMap.newKeySet();
 
   /** Reads the files in {@code path}, which blocks. */
-  public BrokerSecurity(Path path, Clock clock, Metrics metrics) throws IOException {
+  public BrokerSecurity(Path path, String advertisedHost, Clock clock, Metrics metrics)
+      throws IOException {
     this.clock = clock;
-    directory = SecurityDirectory.readFrom(path);
+    directory = SecurityDirectory.readFrom(path, advertisedHost);
     events = new SecurityEvents(clock, metrics);
     metrics.registerGauge(
         "security_invalid_files",
@@ -73,6 +75,10 @@ public final class BrokerSecurity implements TlsPolicy {
   /** {@code chain} is what {@code peer} presented in its TLS handshake, and may be empty. */
   public Authenticator createAuthenticator(Address peer, List<X509Certificate> chain) {
     return new Authenticator(directory, events, peer, chain);
+  }
+
+  public SharedTopicNames getTopicNames() {
+    return topicNames;
   }
 
   public synchronized Principal getPrincipal(Login login) {

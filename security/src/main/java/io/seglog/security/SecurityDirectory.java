@@ -14,7 +14,7 @@ record SecurityDirectory(
     WatchedFiles<Users> users,
     WatchedFiles<AccessRules> rules) {
 
-  static SecurityDirectory readFrom(Path directory) throws IOException {
+  static SecurityDirectory readFrom(Path directory, String advertisedHost) throws IOException {
     Path authorityFile = directory.resolve("ca.pem");
     Path identityFile = directory.resolve("broker.pem");
     Path keyFile = directory.resolve("gossip.keys");
@@ -23,7 +23,7 @@ record SecurityDirectory(
     return new SecurityDirectory(
         new WatchedFiles<>(
             List.of(authorityFile, identityFile),
-            () -> BrokerCertificates.readFrom(authorityFile, identityFile)),
+            () -> BrokerCertificates.readFrom(authorityFile, identityFile, advertisedHost)),
         new WatchedFiles<>(List.of(keyFile), () -> GossipKeys.readFrom(keyFile)),
         new WatchedFiles<>(List.of(userFile), () -> Users.readFrom(userFile)),
         new WatchedFiles<>(List.of(accessFile), () -> AccessRules.readFrom(accessFile)));

@@ -7,6 +7,7 @@ import io.seglog.protocol.Result;
 import io.seglog.protocol.TopicId;
 import io.seglog.protocol.message.Empty;
 import io.seglog.protocol.message.ErrorCode;
+import io.seglog.protocol.message.Failure;
 import io.seglog.protocol.message.LookupTopic;
 import io.seglog.protocol.message.Operation;
 import io.seglog.protocol.message.RangeKey;
@@ -133,6 +134,11 @@ public final class TopicAuthorizer {
     TopicId topicId = TopicId.fromKey(topic.getTopicId());
     names.putName(topicId, topic.getName());
     return checkResolvedName(permission, topicId, topic.getName());
+  }
+
+  /** Reports that the caller's own lookup failed, so that a retry can use a local name. */
+  public void reportLookupFailure(TopicId topicId, Failure failure) {
+    names.reportLookupFailure(topicId, failure);
   }
 
   private void authorizeLookup(LookupTopic lookup, Consumer<Result<Empty>> callback) {

@@ -6,6 +6,8 @@ import io.seglog.metadata.MetadataService;
 import io.seglog.metadata.operation.Operations;
 import io.seglog.protocol.Result;
 import io.seglog.protocol.TopicId;
+import io.seglog.protocol.message.ErrorCode;
+import io.seglog.protocol.message.Failure;
 import io.seglog.runtime.limits.LruCache;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -25,20 +27,44 @@ public final class TopicNameCache {
   private static final long LOOKUP_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(2);
 
   private final MetadataService metadata;
-  private final LruCache<TopicId, String> namesById =
-      new LruCache<>(MAX_SIZE_BYTES, name -> ENTRY_OVERHEAD_BYTES + name.length());
+  private final SharedTopicNames sharedNames;
+  private final LruCache<TopicId, String> namesById = createNameTable();
   private final Map<TopicId, List<Consumer<Result<String>>>> waitersById = new HashMap<>();
 
   public TopicNameCache(MetadataService metadata) {
+    this(metadata, new SharedTopicNames());
+  }
+
+  public TopicNameCache(MetadataService metadata, SharedTopicNames sharedNames) {
     this.metadata = metadata;
+    this.sharedNames = sharedNames;
+  }
+
+  static LruCache<TopicId, String> createNameTable() {
+    return new LruCache<>(MAX_SIZE_BYTES, name -> ENTRY_OVERHEAD_BYTES + name.length());
   }
 
   @Nullable String findName(TopicId topicId) {
-    return namesById.findValue(topicId);
+    String name = namesById.findValue(topicId);
+    // A name from another loop must not let a request overtake those that wait for a lookup.
+    if (name == null && !waitersById.containsKey(topicId)) {
+      name = sharedNames.findName(topicId);
+      if (name != null) {
+        namesById.putValue(topicId, name);
+      }
+    }
+    return name;
   }
 
   void putName(TopicId topicId, String name) {
     namesById.putValue(topicId, name);
+    sharedNames.putName(topicId, name);
+  }
+
+  void reportLookupFailure(TopicId topicId, Failure failure) {
+    if (failure.getCode() != ErrorCode.UNKNOWN_TOPIC && sharedNames.findName(topicId) == null) {
+      sharedNames.reportLookupFailure(topicId);
+    }
   }
 
   /**
@@ -59,6 +85,8 @@ public final class TopicNameCache {
   private void finishLookup(TopicId topicId, Result<String> name) {
     if (name.isSuccess()) {
       putName(topicId, name.getValue());
+    } else {
+      reportLookupFailure(topicId, name.getFailure());
     }
     requireNonNull(waitersById.remove(topicId)).forEach(waiter -> waiter.accept(name));
   }

@@ -9,6 +9,7 @@ import io.netty.buffer.Unpooled;
 import io.seglog.metadata.MetadataService;
 import io.seglog.protocol.Result;
 import io.seglog.protocol.TopicId;
+import io.seglog.protocol.message.ErrorCode;
 import io.seglog.protocol.message.ListTopics;
 import io.seglog.protocol.message.Operation;
 import io.seglog.protocol.message.OperationResult;
@@ -53,8 +54,9 @@ class AccessControlTest {
         }
       };
   private final List<Consumer<Result<OperationResult>>> lookups = new ArrayList<>();
+  private final SharedTopicNames sharedNames = new SharedTopicNames();
   private final TopicNameCache names =
-      new TopicNameCache((_, _, callback) -> lookups.add(callback));
+      new TopicNameCache((_, _, callback) -> lookups.add(callback), sharedNames);
 
   @TempDir Path directory;
 
@@ -189,6 +191,38 @@ class AccessControlTest {
                     .setTopic(TopicInfo.newBuilder().setName("a1"))
                     .build()));
     assertThat(decisions).containsExactly("write true", "read false");
+    assertThat(authorizer.isKnownAllowed(Permission.WRITE, topicId)).isTrue();
+  }
+
+  @Test
+  void usesNameFromAnotherLoop() throws IOException {
+    var authorizer = new TopicAuthorizer(createPrincipal("allow alice write topic a*"), names);
+    var otherLoopNames = new TopicNameCache((_, _, _) -> {}, sharedNames);
+    otherLoopNames.putName(new TopicId(1, 1), "a1");
+    otherLoopNames.putName(new TopicId(2, 2), "b1");
+
+    assertThat(authorizer.isKnownAllowed(Permission.WRITE, new TopicId(1, 1))).isTrue();
+    assertThat(authorizer.isKnownAllowed(Permission.WRITE, new TopicId(2, 2))).isFalse();
+  }
+
+  @Test
+  void ignoresSharedNameWhileRequestsWait() throws IOException {
+    var authorizer = new TopicAuthorizer(createPrincipal("allow alice write topic a*"), names);
+    var topicId = new TopicId(1, 1);
+    authorizer.authorizeTopic(Permission.WRITE, topicId, 10, _ -> {});
+    sharedNames.putName(topicId, "a1");
+
+    assertThat(authorizer.isKnownAllowed(Permission.WRITE, topicId)).isFalse();
+  }
+
+  @Test
+  void requestsLocalNameAfterFailedLookup() throws IOException {
+    var authorizer = new TopicAuthorizer(createPrincipal("allow alice write topic a*"), names);
+    var topicId = new TopicId(1, 1);
+    sharedNames.addLookupFailureListener(missingId -> sharedNames.putName(missingId, "a1"));
+    authorizer.authorizeTopic(Permission.WRITE, topicId, 10, _ -> {});
+    lookups.getFirst().accept(Result.ofFailure(ErrorCode.SHARD_UNAVAILABLE, "no quorum"));
+
     assertThat(authorizer.isKnownAllowed(Permission.WRITE, topicId)).isTrue();
   }
 

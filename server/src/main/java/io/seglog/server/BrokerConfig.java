@@ -135,7 +135,7 @@ public final class BrokerConfig {
         .build();
   }
 
-  private static String getAdvertisedHost(Settings settings) {
+  static String getAdvertisedHost(Settings settings) {
     String host = settings.getValue(BrokerSettings.ADVERTISED_HOST);
     return host.isEmpty() ? settings.getValue(BrokerSettings.LISTEN_HOST) : host;
   }

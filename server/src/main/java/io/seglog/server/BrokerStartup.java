@@ -80,7 +80,10 @@ final class BrokerStartup {
     }
     var security =
         new BrokerSecurity(
-            Path.of(directory), controlEnvironment.clock(), controlEnvironment.metrics());
+            Path.of(directory),
+            BrokerConfig.getAdvertisedHost(settings),
+            controlEnvironment.clock(),
+            controlEnvironment.metrics());
     security.watchFiles(controlEnvironment.eventLoop(), host.createWorker("security-reload"));
     return security;
   }
@@ -228,7 +231,7 @@ final class BrokerStartup {
         Stream.concat(
                 Stream.of(broker.controlLoop().router()),
                 broker.dataLoops().stream().map(loop -> loop.context().metadata()))
-            .map(TopicNameCache::new)
+            .map(metadata -> new TopicNameCache(metadata, security.getTopicNames()))
             .toList();
     return connection -> new NativeAuthenticator(security, namesByService, connection);
   }

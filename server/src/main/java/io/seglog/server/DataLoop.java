@@ -13,6 +13,7 @@ import io.seglog.replication.read.ReplicaChecker;
 import io.seglog.replication.read.SegmentReader;
 import io.seglog.runtime.Environment;
 import io.seglog.runtime.EventLoop;
+import io.seglog.security.BrokerSecurity;
 import io.seglog.server.listener.NativeDataService;
 import io.seglog.storage.SegmentStores;
 import java.util.function.Consumer;
@@ -68,6 +69,13 @@ public record DataLoop(
       BrokerContext broker, CompactionResources compaction, DataLoopContext context) {
     BrokerRelay.registerHandler(context.rpc(), context.membership());
     var replication = new Replication(context, broker.host(), broker.disk());
+    BrokerSecurity security = broker.security();
+    if (security != null) {
+      var scanner =
+          new TopicNameScanner(
+              context.environment().eventLoop(), replication, security.getTopicNames());
+      security.getTopicNames().addLookupFailureListener(scanner::requestName);
+    }
     var checker = new ReplicaChecker(context, replication.getActiveReplicas());
     var segmentReader =
         new SegmentReader(

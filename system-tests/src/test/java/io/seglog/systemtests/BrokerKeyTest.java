@@ -31,10 +31,20 @@ class BrokerKeyTest {
         .hasMessageContainingAll("broker.pem", "P-256");
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"127.0.0.2", "::1", "broker-3.example"})
+  void refusesCertificateWithoutAdvertisedHost(String advertisedHost) {
+    assertThatThrownBy(
+            () -> loadFiles(new SecurityFiles(directory).createDirectory(), advertisedHost))
+        .isInstanceOf(IOException.class)
+        .hasMessageContainingAll("broker.pem", "advertised.host=" + advertisedHost);
+  }
+
   private void loadKey(String keyType) throws IOException {
     SecurityFiles files = new SecurityFiles(directory).createDirectory();
     String command =
         "openssl req -x509 -config /dev/null -nodes -keyout - -subj /CN=broker -CA authority.pem"
+            + " -addext subjectAltName=IP:127.0.0.1"
             + " -addext extendedKeyUsage=serverAuth,clientAuth -newkey "
             + keyType;
     Files.writeString(
@@ -42,10 +52,17 @@ class BrokerKeyTest {
         Programs.runProgram(
                 new ProcessBuilder(command.split(" ", -1)).directory(directory.toFile()), "")
             .requireSuccess());
+    loadFiles(files, "127.0.0.1");
+  }
+
+  private static void loadFiles(SecurityFiles files, String advertisedHost) throws IOException {
     try (var host = new SystemHost(Throwable::printStackTrace)) {
       var _ =
           new BrokerSecurity(
-              files.getFile(""), host.createEnvironment("test").clock(), new Metrics());
+              files.getFile(""),
+              advertisedHost,
+              host.createEnvironment("test").clock(),
+              new Metrics());
     }
   }
 }

@@ -155,7 +155,7 @@ class PeerSessionTest {
 
   private static BrokerSecurity readSecurity(SecurityFiles files, Environment environment)
       throws IOException {
-    return new BrokerSecurity(files.getFile(""), environment.clock(), new Metrics());
+    return new BrokerSecurity(files.getFile(""), "127.0.0.1", environment.clock(), new Metrics());
   }
 
   private CompletableFuture<Result<PingResponse>> sendPing(Hello hello) {

@@ -91,9 +91,13 @@ public final class TopicDirectory {
     } else if (topic.hasId()) {
       submitLookup(
           topic,
-          result ->
-              callback.accept(
-                  result.flatMap(info -> checker.checkTopic(permission, info).map(_ -> info))));
+          result -> {
+            if (result.isFailure()) {
+              checker.reportLookupFailure(topic.getTopicId(), result.getFailure());
+            }
+            callback.accept(
+                result.flatMap(info -> checker.checkTopic(permission, info).map(_ -> info)));
+          });
     } else {
       Result.<Empty, TopicInfo>forwardFailure(
               context.getEventLoop().bindCallback(callback), _ -> submitLookup(topic, callback))

@@ -10,6 +10,8 @@ import javax.net.ssl.SSLParameters;
 
 /** Tries a TLS handshake in memory, because a provider loads keys that it cannot use in one. */
 public final class HandshakeCheck {
+  private static final int NO_PORT = -1;
+
   private HandshakeCheck() {}
 
   /** Throws unless {@code client} and {@code server} complete a handshake. Ignores host names. */
@@ -18,6 +20,17 @@ public final class HandshakeCheck {
     SSLParameters parameters = clientHandler.engine().getSSLParameters();
     parameters.setEndpointIdentificationAlgorithm("");
     clientHandler.engine().setSSLParameters(parameters);
+    runHandshake(clientHandler, server);
+  }
+
+  /** Throws unless {@code client} accepts {@code server} when it connects to {@code hostName}. */
+  public static void requireHostName(SslContext client, SslContext server, String hostName)
+      throws SSLException {
+    runHandshake(client.newHandler(UnpooledByteBufAllocator.DEFAULT, hostName, NO_PORT), server);
+  }
+
+  private static void runHandshake(SslHandler clientHandler, SslContext server)
+      throws SSLException {
     SslHandler serverHandler = server.newHandler(UnpooledByteBufAllocator.DEFAULT);
     var clientChannel = new EmbeddedChannel(clientHandler);
     var serverChannel = new EmbeddedChannel(serverHandler);
