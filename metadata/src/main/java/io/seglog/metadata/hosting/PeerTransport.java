@@ -21,7 +21,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Sends the messages of all groups to each peer in one frame, and drops those that it cannot send.
- * Its connections carry nothing else, so backpressure on requests never delays a heartbeat.
+ * Backpressure on requests must not delay a heartbeat, so its connections carry requests only while
+ * the peer accepts no new connection.
  */
 final class PeerTransport {
   private static final int MAX_BATCH_BYTES = 1 << 20;
@@ -147,7 +148,7 @@ final class PeerTransport {
       Member peer = membership.findMember(brokerId);
       if (peer != null) {
         connectedPeer = peer;
-        channel = rpcNode.openChannel(Endpoint.ofControlLoop(peer.info()));
+        channel = rpcNode.openFallbackChannel(Endpoint.ofControlLoop(peer.info()));
         channel.addCloseListener(this::onChannelClosed);
       }
     }

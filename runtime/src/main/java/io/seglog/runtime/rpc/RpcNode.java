@@ -53,6 +53,7 @@ public final class RpcNode {
   private final Map<MessageType, BiConsumer<RpcChannel, ByteBuf>> messageHandlers =
       new EnumMap<>(MessageType.class);
   private final Map<Endpoint, RpcChannel> pool = new LinkedHashMap<>(16, 0.75f, true);
+  private final Map<Endpoint, FallbackChannel> fallbackChannels = new LinkedHashMap<>();
   private final Set<RpcChannel> openChannels = new LinkedHashSet<>();
   private MemoryBudget requestMemory = new MemoryBudget(Long.MAX_VALUE);
 
@@ -165,7 +166,12 @@ public final class RpcNode {
       Q request,
       long timeoutNanos,
       Consumer<Result<R>> callback) {
-    getPooledChannel(endpoint).call(method, request, timeoutNanos, callback);
+    FallbackChannel fallback = fallbackChannels.get(endpoint);
+    if (fallback == null) {
+      getPooledChannel(endpoint).call(method, request, timeoutNanos, callback);
+    } else {
+      fallback.callMethod(method, request, timeoutNanos, callback);
+    }
   }
 
   /** Makes one call on its own channel, for destinations that rarely repeat. */
@@ -196,6 +202,19 @@ public final class RpcNode {
     RpcChannel channel = openChannel(endpoint);
     pool.put(endpoint, channel);
     channel.addCloseListener(_ -> pool.remove(endpoint, channel));
+    FallbackChannel fallback = fallbackChannels.get(endpoint);
+    if (fallback != null) {
+      channel.addCloseListener(cause -> fallback.onPooledChannelClosed(cause.getCode()));
+    }
+    return channel;
+  }
+
+  /** As {@link #openChannel}, but {@link #call} also uses it while new connections fail. */
+  public RpcChannel openFallbackChannel(Endpoint endpoint) {
+    RpcChannel channel = openChannel(endpoint);
+    var fallback = new FallbackChannel(this, endpoint, channel);
+    fallbackChannels.put(endpoint, fallback);
+    channel.addCloseListener(_ -> fallbackChannels.remove(endpoint, fallback));
     return channel;
   }
 
