@@ -5,6 +5,7 @@ import io.seglog.membership.gossip.MembershipService;
 import io.seglog.protocol.Result;
 import io.seglog.protocol.message.ClusterHealth;
 import io.seglog.protocol.message.Problem;
+import io.seglog.runtime.loop.FanOut;
 import java.util.List;
 import java.util.function.Consumer;
 
@@ -12,11 +13,29 @@ import java.util.function.Consumer;
  * Answers an operator's health request. Shards count replicas by gossip, which notices a silent
  * failure only after a second, so each broker that counts as alive must first answer a ping.
  */
-record ConfirmedHealth(MembershipService membership, ClusterHealthService healthService) {
+record ConfirmedHealth(
+    MembershipService membership,
+    ClusterHealthService healthService,
+    ConnectionCheck connectionCheck) {
   void getHealth(Consumer<Result<ClusterHealth>> callback) {
     membership.findSilentBrokers(silentIds ->
-        healthService.getHealth(
-            result -> callback.accept(result.map(health -> addSilence(health, silentIds)))));
+        FanOut.<Consumer<Consumer<Result<ClusterHealth>>>, ClusterHealth>collectResults(
+            List.of(healthService::getHealth, done -> checkConnections(silentIds, done)),
+            Consumer::accept,
+            result ->
+                callback.accept(
+                    result.map(parts ->
+                        addSilence(
+                            parts.getFirst().toBuilder().mergeFrom(parts.getLast()).build(),
+                            silentIds)))));
+  }
+
+  private void checkConnections(List<Integer> silentIds, Consumer<Result<ClusterHealth>> callback) {
+    connectionCheck.findProblems(
+        silentIds,
+        problems ->
+            callback.accept(
+                Result.ofValue(ClusterHealth.newBuilder().addAllProblems(problems).build())));
   }
 
   private ClusterHealth addSilence(ClusterHealth health, List<Integer> silentIds) {

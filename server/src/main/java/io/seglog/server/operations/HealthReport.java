@@ -399,7 +399,7 @@ final class HealthReport {
         .formatted(formatIds(brokerIds));
   }
 
-  private static String formatIds(Collection<?> ids) {
+  static String formatIds(Collection<?> ids) {
     String text =
         ids.stream()
             .limit(MAX_LISTED_ID_COUNT)

@@ -23,7 +23,9 @@ public final class OperatorServices {
             new LocalBrokerState(broker.controlLoop().membership(), caller),
             diskProbe);
     var manager = new BrokerManager(broker.controlLoop().membership(), caller, healthService);
-    var confirmedHealth = new ConfirmedHealth(broker.controlLoop().membership(), healthService);
+    var confirmedHealth =
+        new ConfirmedHealth(
+            broker.controlLoop().membership(), healthService, new ConnectionCheck(caller));
     var sealer = new UncleanSealer(broker, caller);
     var salvager = new RangeSalvager(broker, caller, sealer);
     rpc.registerMethod(

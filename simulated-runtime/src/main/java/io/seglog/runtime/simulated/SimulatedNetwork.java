@@ -29,6 +29,7 @@ public final class SimulatedNetwork {
   private final RandomGenerator random;
   private final Map<String, SimulatedMachine> machinesByHost = new LinkedHashMap<>();
   private final Set<Link> blockedLinks = new HashSet<>();
+  private final Set<String> hostsDroppingSyn = new HashSet<>();
   private final CRC32C checksum = new CRC32C();
   private LatencyRange latency = new LatencyRange(50_000, 300_000);
   private double lossProbability;
@@ -81,6 +82,15 @@ public final class SimulatedNetwork {
     partitionHosts(List.of(hostName), machinesByHost.keySet());
   }
 
+  /** Sets whether new connections to {@code hostName} time out. Established ones continue. */
+  public void setSynDropped(String hostName, boolean dropped) {
+    if (dropped) {
+      hostsDroppingSyn.add(hostName);
+    } else {
+      hostsDroppingSyn.remove(hostName);
+    }
+  }
+
   /** Unblocks every link. */
   public void healPartitions() {
     blockedLinks.clear();
@@ -109,6 +119,10 @@ public final class SimulatedNetwork {
   /** Returns the count of frames and datagrams that handlers have received. */
   public long getDeliveredMessageCount() {
     return deliveredMessageCount;
+  }
+
+  boolean isSynDropped(String hostName) {
+    return hostsDroppingSyn.contains(hostName);
   }
 
   void attachMachine(SimulatedMachine machine) {

@@ -33,6 +33,7 @@ final class TcpHandshake {
     }
     SimulatedMachine server = network.findMachine(address.host());
     if (server != null
+        && !network.isSynDropped(address.host())
         && network.isReachable(client, server)
         && network.isReachable(server, client)) {
       long roundTripNanos = 2 * network.drawLatencyNanos(client, server);

@@ -1,0 +1,66 @@
+package io.seglog.simulation.guarantees;
+
+import static io.seglog.simulation.guarantees.ClusterFixture.TOPIC;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.seglog.metadata.operation.Operations;
+import io.seglog.protocol.TopicId;
+import io.seglog.protocol.message.OperationResult;
+import io.seglog.protocol.message.Problem;
+import io.seglog.server.ControlLoop;
+import io.seglog.simulation.cluster.SimulatedBroker;
+import java.util.concurrent.TimeUnit;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** New connections to a shard's leader time out, while its open connections and gossip continue. */
+class UnconnectableBrokerTest {
+  @ParameterizedTest
+  @ValueSource(ints = {3, 9})
+  void servesLookupsOfOtherBrokers(int brokerCount) {
+    var fixture = new ClusterFixture(brokerCount, 1, settings -> settings);
+    TopicId topicId = TopicId.fromKey(fixture.createTopic(TOPIC).getTopicId());
+    int leaderId = fixture.getShard(0).getLeaderId();
+    setSynDropped(fixture, leaderId, true);
+
+    for (SimulatedBroker broker : fixture.cluster.getBrokers()) {
+      if (broker.getId() != leaderId) {
+        requireLookup(fixture, broker.findInstance().orElseThrow().controlLoop(), topicId);
+      }
+    }
+  }
+
+  @Test
+  void namesBrokerInStatus() {
+    var fixture = new ClusterFixture(3, settings -> settings);
+    int leaderId = fixture.getShard(0).getLeaderId();
+    setSynDropped(fixture, leaderId, true);
+
+    assertThat(fixture.getHealth().getProblemsList())
+        .map(Problem::getDescription)
+        .contains("brokers to which a new connection fails: " + leaderId);
+
+    setSynDropped(fixture, leaderId, false);
+    assertThat(fixture.getHealth().getProblemsList()).isEmpty();
+  }
+
+  private static void requireLookup(ClusterFixture fixture, ControlLoop control, TopicId topicId) {
+    fixture.<OperationResult>requireSuccess(callback ->
+        control
+            .environment()
+            .eventLoop()
+            .execute(() ->
+                control
+                    .router()
+                    .submitOperation(
+                        Operations.createLookup(topicId), TimeUnit.SECONDS.toNanos(15), callback)));
+  }
+
+  /** Also waits until idle pooled channels have closed. */
+  private static void setSynDropped(ClusterFixture fixture, int brokerId, boolean dropped) {
+    String hostName = fixture.cluster.findBroker(brokerId).orElseThrow().getMachine().getHostName();
+    fixture.simulator.getNetwork().setSynDropped(hostName, dropped);
+    fixture.runSeconds(70);
+  }
+}
