@@ -1,6 +1,6 @@
 # A broker that accepts no new connections keeps its shards, which become unavailable
 
-**Status:** fixed
+**Status:** fixed for shards and status; open for the broker's ranges
 
 **Found by:** the model-run operator check, with an expired certificate on one of three brokers, and with its SYN packets dropped on an unsecured cluster.
 
@@ -11,10 +11,11 @@ With all TCP packets of its port dropped, or the certificate replaced in time, n
 `LeaderDetour` needs the same kind of channel on the voter. `BrokerCertificates` checks validity only when it loads the files.
 
 **Fix:** A leader has an open Raft connection from a majority of its voters. While a voter's pooled channel cannot connect, its calls use that connection (`FallbackChannel`), and other brokers reach the leader
-through `LeaderDetour`. A transfer of leadership was rejected, because it cannot help if all certificates expire together. Status opens a new connection to each live broker, and names those that fail (`ConnectionCheck`).
+through `LeaderDetour`. A transfer of leadership was rejected, because it cannot help if all certificates expire together. Status opens a new connection to each live broker, names those that fail, and then calls no other broker safe to stop (`ConnectionCheck`).
 
 **Cost:** Until a new connection succeeds, requests can delay Raft's heartbeats. Each status request opens up to 64 connections, so a larger cluster needs several requests for all brokers.
 
 **Limit:** The broker keeps its active segments and can get new ranges, which a client without a connection to it cannot use until the operator repairs or stops it.
+With dropped SYN packets, a voter switches only after one connect timeout of 3 s. A lookup or status request in that time can still report the shard as unavailable.
 
-**Test:** `UnconnectableBrokerTest`.
+**Test:** `UnconnectableBrokerTest`. Its `servesActiveRangeToNewClient` shows the limit, and is expected to fail.

@@ -20,22 +20,19 @@ record ConfirmedHealth(
   void getHealth(Consumer<Result<ClusterHealth>> callback) {
     membership.findSilentBrokers(silentIds ->
         FanOut.<Consumer<Consumer<Result<ClusterHealth>>>, ClusterHealth>collectResults(
-            List.of(healthService::getHealth, done -> checkConnections(silentIds, done)),
+            List.of(
+                healthService::getHealth,
+                done -> connectionCheck.checkConnections(silentIds, done)),
             Consumer::accept,
             result ->
                 callback.accept(
                     result.map(parts ->
                         addSilence(
-                            parts.getFirst().toBuilder().mergeFrom(parts.getLast()).build(),
+                            parts.getFirst().toBuilder()
+                                .mergeFrom(parts.getLast())
+                                .putAllStopBlockers(parts.getFirst().getStopBlockersMap())
+                                .build(),
                             silentIds)))));
-  }
-
-  private void checkConnections(List<Integer> silentIds, Consumer<Result<ClusterHealth>> callback) {
-    connectionCheck.findProblems(
-        silentIds,
-        problems ->
-            callback.accept(
-                Result.ofValue(ClusterHealth.newBuilder().addAllProblems(problems).build())));
   }
 
   private ClusterHealth addSilence(ClusterHealth health, List<Integer> silentIds) {

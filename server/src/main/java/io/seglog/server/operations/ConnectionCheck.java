@@ -2,6 +2,8 @@ package io.seglog.server.operations;
 
 import io.seglog.membership.Member;
 import io.seglog.protocol.ClientMethods;
+import io.seglog.protocol.Result;
+import io.seglog.protocol.message.ClusterHealth;
 import io.seglog.protocol.message.Empty;
 import io.seglog.protocol.message.Liveness;
 import io.seglog.protocol.message.Problem;
@@ -24,7 +26,8 @@ final class ConnectionCheck {
     this.caller = caller;
   }
 
-  void findProblems(List<Integer> excludedIds, Consumer<List<Problem>> callback) {
+  /** The result has only a problem and stop blockers, if any connection fails. */
+  void checkConnections(List<Integer> excludedIds, Consumer<Result<ClusterHealth>> callback) {
     FanOut.<Member, Optional<Integer>>collectValues(
         selectMembers(excludedIds),
         (member, done) ->
@@ -42,7 +45,7 @@ final class ConnectionCheck {
                                 : Optional.of(member.getBrokerId()))),
         results -> {
           List<Integer> failedIds = results.stream().flatMap(Optional::stream).sorted().toList();
-          callback.accept(failedIds.isEmpty() ? List.of() : List.of(createProblem(failedIds)));
+          callback.accept(Result.ofValue(createHealth(failedIds)));
         });
   }
 
@@ -62,6 +65,20 @@ final class ConnectionCheck {
     return IntStream.range(startIndex, nextMemberIndex)
         .mapToObj(index -> members.get(index % members.size()))
         .toList();
+  }
+
+  private ClusterHealth createHealth(List<Integer> failedIds) {
+    if (failedIds.isEmpty()) {
+      return ClusterHealth.getDefaultInstance();
+    }
+    Problem problem = createProblem(failedIds);
+    ClusterHealth.Builder health = ClusterHealth.newBuilder().addProblems(problem);
+    for (Member member : caller.membership().listMembers()) {
+      if (!member.isDead() && !failedIds.equals(List.of(member.getBrokerId()))) {
+        health.putStopBlockers(member.getBrokerId(), "there are " + problem.getDescription());
+      }
+    }
+    return health.build();
   }
 
   private Problem createProblem(List<Integer> failedIds) {

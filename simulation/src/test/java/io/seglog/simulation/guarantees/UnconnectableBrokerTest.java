@@ -3,18 +3,22 @@ package io.seglog.simulation.guarantees;
 import static io.seglog.simulation.guarantees.ClusterFixture.TOPIC;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.seglog.client.consumer.ConsumerConfig;
 import io.seglog.metadata.operation.Operations;
 import io.seglog.protocol.TopicId;
 import io.seglog.protocol.message.OperationResult;
 import io.seglog.protocol.message.Problem;
 import io.seglog.server.ControlLoop;
 import io.seglog.simulation.cluster.SimulatedBroker;
+import java.time.Duration;
+import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
-/** New connections to a shard's leader time out, while its open connections and gossip continue. */
+/** New connections to one broker time out, while its open connections and gossip continue. */
 class UnconnectableBrokerTest {
   @ParameterizedTest
   @ValueSource(ints = {3, 9})
@@ -43,6 +47,34 @@ class UnconnectableBrokerTest {
 
     setSynDropped(fixture, leaderId, false);
     assertThat(fixture.getHealth().getProblemsList()).isEmpty();
+  }
+
+  @Test
+  void blocksStopsOfOtherBrokers() {
+    var fixture = new ClusterFixture(3, settings -> settings);
+    int followerId = (fixture.getShard(0).getLeaderId() + 1) % 3;
+    setSynDropped(fixture, followerId, true);
+
+    assertThat(fixture.getHealth().getStopBlockersMap())
+        .hasSize(2)
+        .doesNotContainKey(followerId)
+        .containsValue("there are brokers to which a new connection fails: " + followerId);
+  }
+
+  @Test
+  @ExpectedToFail(withExceptions = AssertionError.class)
+  void servesActiveRangeToNewClient() {
+    var fixture = new ClusterFixture(3, settings -> settings);
+    fixture.appendRecords(1);
+    setSynDropped(fixture, fixture.listActiveReplicas().getFirst().getId(), true);
+    fixture.appendRecords(1);
+
+    var readIds = new TreeMap<Long, Long>();
+    ClusterFixture.startConsumer(
+        fixture.cluster.addClient(Duration.ofSeconds(60)), TOPIC, ConsumerConfig.DEFAULT, readIds);
+    fixture.runSeconds(30);
+
+    assertThat(readIds).isEqualTo(fixture.getRecordIds(TOPIC));
   }
 
   private static void requireLookup(ClusterFixture fixture, ControlLoop control, TopicId topicId) {
