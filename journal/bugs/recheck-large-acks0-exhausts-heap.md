@@ -1,6 +1,6 @@
 # A burst of large `acks=0` records ends small brokers with `OutOfMemoryError`
 
-**Status:** fixed.
+**Status:** the heap exhaustion is fixed. The early drop under Cost is open.
 
 **Found by:** the model-run check of the fixes.
 
@@ -13,16 +13,12 @@ had missed a lookup was dropped at its first refusal if it did not fit the memor
 **Fix:** Such a Produce counts twice its size toward `request.memory.bytes`, so further ones wait in their sockets (for those of up to 256 KiB, see [the later fix](recheck-medium-acks0-burst-loses-records.md)). A batch with `acks=0` is retried after `OVERLOADED` whatever
 the state of its shard. No broker ended in ten runs, four of them with a restart.
 
-A batch that waits for its shard and does not fit the memory for detached batches keeps its request pending, which pauses the producer. Once a batch of the topic has expired
-after 30 s, such batches are dropped at once, so that a long outage delays other topics only once.
-
-**Failed attempts:** The wait alone left the copies outside every budget, because the shard probe completed their requests. It no longer does so with `acks=0`.
+**Failed attempts:** Backpressure for batches that wait for their shard avoided the drops, but paused healthy topics for up to 30 s, which breaks G4.
 
 **Cost:** Large batches with `acks=0`, and those of KafkaJS, kafka-python 2.0 and aiokafka, now compete with other large requests for that memory.
-For the first 30 s of a shard outage, the batches that wait can delay their connections' other topics, and other large appends.
-Before that wait, one run on an overloaded host logged a drop and lacked 17 records. Three lacked 1 to 3 records 10 s after the
+A batch with `acks=0` is still dropped before 30 s if its range has no writable segment, its shard has not answered for 1.5 s and the memory for detached batches is full,
+because it would hold up the other topics of its connection. On an overloaded host, one run logged that and lacked 17 records. Three lacked 1 to 3 records 10 s after the
 burst without a warning, for which the cause is unknown. Six runs that counted after 30 s, three of them with a restart, had all 1,200.
 
 **Test:** In `RetriedBatchMemoryTest`, `boundsCopiesByRequestMemory` and `retriesBatchesWithoutAcknowledgementsAtOverloadedLeaderDuringShardOutage` failed without the fix.
-`retriesLargeBatchesWithoutAcknowledgementsUntilShardOpensSegment` stored 1 of 30 batches without the wait.
-`servesOtherTopicsWhileBatchesWithoutAcknowledgementsAwaitShard` shows the delay, and is expected to fail.
+`retriesLargeBatchesWithoutAcknowledgementsUntilShardOpensSegment` is expected to fail: an outage of 13 s leaves 1 of 30 large batches, and all 30 small ones.

@@ -11,7 +11,6 @@ import io.seglog.protocol.MessageType;
 import io.seglog.protocol.RangeId;
 import io.seglog.protocol.Result;
 import io.seglog.protocol.RpcMethod;
-import io.seglog.protocol.TopicId;
 import io.seglog.protocol.message.ErrorCode;
 import io.seglog.protocol.message.Failure;
 import io.seglog.protocol.message.ForwardAppend;
@@ -20,7 +19,6 @@ import io.seglog.protocol.message.RangeKey;
 import io.seglog.replication.AppendListener;
 import io.seglog.replication.BatchOrder;
 import io.seglog.replication.LeaderRange;
-import io.seglog.runtime.limits.LruCache;
 import io.seglog.runtime.rpc.Endpoint;
 import io.seglog.runtime.rpc.RpcCall;
 import java.util.HashMap;
@@ -44,19 +42,9 @@ public final class AppendForwarder {
 
   private static final long TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(5);
 
-  /** A drop after a longer interval belongs to another outage. */
-  private static final long MAX_DROP_INTERVAL_NANOS = TimeUnit.MINUTES.toNanos(1);
-
-  private static final int OUTAGE_CACHE_BYTES = 1 << 20;
-  private static final int BYTES_PER_OUTAGE = 128;
-
   private final AdapterContext context;
   private final SequenceReuseGuard reuseGuard;
   private final Map<RangeId, RetryQueue> queuesByRange = new HashMap<>();
-
-  /** When a stalled batch with acks=0 was last dropped for each topic that is in an outage. */
-  private final LruCache<TopicId, Long> dropNanosByTopic =
-      new LruCache<>(OUTAGE_CACHE_BYTES, _ -> BYTES_PER_OUTAGE);
 
   /** The size of the batches that await a retry after their requests have completed. */
   private long detachedBytes;
@@ -93,20 +81,6 @@ public final class AppendForwarder {
           failure.getCode(),
           Failures.quoteText(failure.getMessage()));
     }
-  }
-
-  void recordOutageDrop(RangeId rangeId) {
-    dropNanosByTopic.putValue(rangeId.getTopicId(), context.getNanoTime());
-  }
-
-  void recordOutageEnd(RangeId rangeId) {
-    dropNanosByTopic.removeValue(rangeId.getTopicId());
-  }
-
-  /** Returns whether the topic's outage has outlasted the retries of a batch with acks=0. */
-  boolean isInLongOutage(RangeId rangeId) {
-    Long dropNanos = dropNanosByTopic.findValue(rangeId.getTopicId());
-    return dropNanos != null && context.getNanoTime() - dropNanos < MAX_DROP_INTERVAL_NANOS;
   }
 
   void removeQueue(RangeId rangeId) {

@@ -299,17 +299,8 @@ final class PendingProduce {
     for (PartitionAppend append : appends) {
       RangeId rangeId = append.getRangeId();
       if (rangeId != null && !append.isReported() && !slowGroups.isEmpty()) {
-        shards.probeShard(rangeId.getTopicId(), () -> handleShardTimeout(append));
+        shards.probeShard(rangeId.getTopicId(), () -> append.reportFailure(SHARD_TIMEOUT));
       }
-    }
-  }
-
-  /**
-   * With acks=0, only {@link RetryQueue} may complete the request, whose memory covers its copy.
-   */
-  private void handleShardTimeout(PartitionAppend append) {
-    if (expectsResponse()) {
-      append.reportFailure(SHARD_TIMEOUT);
     }
   }
 

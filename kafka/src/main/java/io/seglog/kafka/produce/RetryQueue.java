@@ -257,7 +257,7 @@ final class RetryQueue {
     @Override
     public void onAppendCommitted(int tag, long baseOffset, LeaderRange range) {
       if (group == null) {
-        completeDetachedBatch();
+        forwarder.releaseBytes(bytes.capacity());
       } else {
         group.onAppendCommitted(tag, baseOffset, range);
       }
@@ -339,22 +339,15 @@ final class RetryQueue {
         group = null;
         current.onAppendFailed(tag, cause);
       } else if (expired || !mayAwaitRetry(cause)) {
-        if (current == null || !current.expectsResponse()) {
-          forwarder.recordOutageDrop(rangeId);
-        }
         waitingAppendsByIndex.remove(index);
         reportFailure(uncommitted == null ? cause : NOT_COMMITTED);
       }
     }
 
-    /**
-     * A batch with acks=0 is never resent, so it waits for its shard although that pauses its
-     * connection. That ends once the outage has outlasted the retries, and loses batches anyway.
-     */
+    /** An overloaded leader recovers without its shard, and a batch with acks=0 is never resent. */
     private boolean mayAwaitRetry(Failure cause) {
       return mayAwaitSegment(tag)
-          || (!requireNonNull(group).expectsResponse()
-              && (cause.getCode() == ErrorCode.OVERLOADED || !forwarder.isInLongOutage(rangeId)));
+          || (cause.getCode() == ErrorCode.OVERLOADED && !requireNonNull(group).expectsResponse());
     }
 
     private void handleResponse(Route target, Result<ForwardedAppend> result) {
@@ -395,15 +388,10 @@ final class RetryQueue {
 
     private void reportCommit(ForwardedAppend result) {
       if (group == null) {
-        completeDetachedBatch();
+        forwarder.releaseBytes(bytes.capacity());
       } else {
         group.onAppendForwarded(tag, result);
       }
-    }
-
-    private void completeDetachedBatch() {
-      forwarder.releaseBytes(bytes.capacity());
-      forwarder.recordOutageEnd(rangeId);
     }
 
     /** Takes over the resend that a gap in the sequence requires of other producers. */
