@@ -364,7 +364,7 @@ class ShardOutageClientsTest {
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
   void keepsPositionInUncommittedRangeAcrossRebalanceDuringOutage(boolean movesCoordinator) {
-    verifyPositionAfterRebalanceDuringOutage(0, movesCoordinator);
+    verifyPositionAfterRebalanceDuringOutage(startMember("librdkafka"), 0, movesCoordinator);
   }
 
   /** The position is 0 or 1, depending on a reset policy that the coordinator does not know. */
@@ -372,11 +372,25 @@ class ShardOutageClientsTest {
   @ExpectedToFail(withExceptions = MultipleFailuresError.class)
   void keepsPositionInUncommittedRangeWithEarlierRecordAcrossRebalanceDuringOutage() {
     cluster.appendRecords(AFFECTED_TOPIC, 0, 1);
-    verifyPositionAfterRebalanceDuringOutage(1, false);
+    verifyPositionAfterRebalanceDuringOutage(startMember("librdkafka"), 1, false);
   }
 
-  private void verifyPositionAfterRebalanceDuringOutage(long endOffset, boolean movesCoordinator) {
+  /** The group opens the topic before it has a Kafka member. */
+  @Test
+  @ExpectedToFail(withExceptions = MultipleFailuresError.class)
+  void keepsPositionInEmptyRangeOfTopicThatNativeMemberOpened() {
+    GroupCluster.TestMember nativeMember = cluster.addMember(AFFECTED_TOPIC);
+    nativeMember.awaitRangeCount(1);
+    nativeMember.machine.killProcess();
+    cluster.simulator.runFor(Duration.ofSeconds(40));
     ClassicMember member = startMember("librdkafka");
+    cluster.simulator.runFor(Duration.ofSeconds(6));
+
+    verifyPositionAfterRebalanceDuringOutage(member, 0, false);
+  }
+
+  private void verifyPositionAfterRebalanceDuringOutage(
+      ClassicMember member, long endOffset, boolean movesCoordinator) {
     stopShard();
     member.joinGroup();
     member.syncGroup(encodeAssignment(ByteBuffer.allocate(0)));
