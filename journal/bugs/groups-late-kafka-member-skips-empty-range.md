@@ -1,6 +1,6 @@
 # A Kafka member skips records of an empty range if a native member opened the topic
 
-**Status:** open.
+**Status:** fixed.
 
 **Found by:** the model-run group check.
 
@@ -10,4 +10,6 @@
 **Cause:** `TrackedTopic.handleLookup` checks for empty ranges only if the group has a Kafka member and the lookup returns routes. A lookup with the current
 version returns none, so a topic that was opened without a Kafka member is not checked until it changes.
 
-**Test:** `ShardOutageClientsTest.keepsPositionInEmptyRangeOfTopicThatNativeMemberOpened` is expected to fail.
+**Fix:** The next refresh, within 5 s, omits the known version while ranges are unchecked.
+
+**Test:** `ShardOutageClientsTest.keepsPositionInEmptyRangeOfTopicThatNativeMemberOpened` failed without the fix.

@@ -42,6 +42,11 @@ final class EmptyRanges {
     this.shards = shards;
   }
 
+  /** Returns the range count at the last check of new ranges. */
+  int getRangeCount() {
+    return rangeCount;
+  }
+
   /** Checks the empty ranges that have changed, and new idle ones if {@code checksNewRanges}. */
   void updateRoutes(TopicInfo topic, boolean checksNewRanges) {
     if (!topicId.equals(topic.getTopicId())) {

@@ -394,7 +394,11 @@ final class TrackedTopic {
     Consumer<Result<OpenTopic>> callback = this::completeRefresh;
     var lookup = LookupTopic.newBuilder().setName(name);
     if (openTopic != null) {
-      lookup.setTopicId(openTopic.topic().topicId().toKey()).setKnownVersion(openTopic.version());
+      lookup.setTopicId(openTopic.topic().topicId().toKey());
+      // The first Kafka member may join later, and a known version returns no routes.
+      if (emptyRanges.getRangeCount() >= getRangeCount() || !needsEmptyRanges(openTopic)) {
+        lookup.setKnownVersion(openTopic.version());
+      }
     }
     context
         .shards()
@@ -497,10 +501,7 @@ final class TrackedTopic {
     Consumer<Result<OpenTopic>> completion =
         result -> {
           if (result.isSuccess() && !isClosed) {
-            emptyRanges.updateRoutes(
-                info,
-                result.getValue().session().getCommittedRangeCount() < topic.partitionCount()
-                    && group.getMembers().hasKafkaMember());
+            emptyRanges.updateRoutes(info, needsEmptyRanges(result.getValue()));
           }
           callback.accept(result);
         };
@@ -512,6 +513,11 @@ final class TrackedTopic {
           result ->
               completion.accept(result.map(session -> new OpenTopic(topic, version, session))));
     }
+  }
+
+  private boolean needsEmptyRanges(OpenTopic current) {
+    return current.session().getCommittedRangeCount() < current.topic().partitionCount()
+        && group.getMembers().hasKafkaMember();
   }
 
   static long estimateSizeBytes(int rangeCount) {

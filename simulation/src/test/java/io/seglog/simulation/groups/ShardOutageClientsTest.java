@@ -377,7 +377,6 @@ class ShardOutageClientsTest {
 
   /** The group opens the topic before it has a Kafka member. */
   @Test
-  @ExpectedToFail(withExceptions = MultipleFailuresError.class)
   void keepsPositionInEmptyRangeOfTopicThatNativeMemberOpened() {
     GroupCluster.TestMember nativeMember = cluster.addMember(AFFECTED_TOPIC);
     nativeMember.awaitRangeCount(1);
