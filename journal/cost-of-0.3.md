@@ -22,4 +22,15 @@ the extra round trip of a seal, but did not repeat, although the round trip rema
 A later series on b338fca4 recorded only CPU time. The brokers used 4.1, 3.8 and 4.0 cores with the native client, against 4.5, 3.9 and 4.0 for 0.2. With Kafka's client they used
 4.6, 4.6 and 4.7, against 4.7, 4.5 and 4.6.
 
+The series on 5e8ad0d8 has a higher p99.9 with both clients. The cause was not traced.
+
+| Client | Figure | 0.2 | 5e8ad0d8 |
+|---|---|---|---|
+| Native | Acknowledgement p99, ms | 9.9; 8.0; 8.5 | 8.7; 9.1; 9.2 |
+| Native | Acknowledgement p99.9, ms | 14.6; 13.3; 12.2 | 15.9; 20.4; 16.3 |
+| Native | Broker CPU, cores | 4.5; 4.0; 4.0 | 4.1; 4.0; 4.2 |
+| Kafka | Acknowledgement p99, ms | 20.2; 20.0; 20.0 | 20.1; 19.8; 20.5 |
+| Kafka | Acknowledgement p99.9, ms | 26.4; 23.8; 24.1 | 25.2; 27.1; 27.0 |
+| Kafka | Broker CPU, cores | 4.6; 4.6; 4.8 | 4.8; 4.6; 5.0 |
+
 Saturation, TLS, compressed Kafka batches, failovers, topic churn and separate hosts were not measured. Each file in [bugs](bugs) gives its own fix's other costs.

@@ -43,6 +43,9 @@ stalls 20 of 41 topics, which is K27.
 - `KafkaFailoverTest.servesHealthyTopicOfMixedRequestsWhileShardIsDown` once got no records from its single mixed fetch, and nine more runs did not repeat it. By the code, the
   other topic's error ends a fetch before an uncached read has finished, which is valid. The test now repeats the fetch in that case only, for at most 1.7 s, and also requires that the healthy topic has no error.
   A second review found the old test wrong and asked for that bound.
+- With 40df3e24, `KafkaListenerTest` expects routes instead of an error if an unrecognized library permits topic creation. A model-run review judged that weaker. It is the cost of 7c551da3, without which
+  such consumers stop their healthy topics, and belongs to K8, whose old partition count is an expected failure in `StaleRouteHintTest`.
+- Two KafkaJS tests required a withheld response, which lost records. They now run with a member of an earlier release, beside cases that require the final error. That review accepted both.
 - The same review accepted the rewritten `QuotaOutageTest`, whose predecessor required refusals below the quota. No case appends on both sides of a partition.
   It asked for a hard limit on the leaders in the expected failure of `LocalityTest`. A first limit, 2.2 for each seed, failed after unrelated changes, and 60 seeds showed that the
   earlier commit exceeds it too. A second model-run review rejected the next limit, 2.25 for the mean, as a replacement: it allows five times the measured excess. The original case was right, and runs again beside the expected failure.

@@ -14,6 +14,7 @@ had missed a lookup was dropped at its first refusal if it did not fit the memor
 the state of its shard. No broker ended in ten runs, four of them with a restart.
 
 **Failed attempts:** Backpressure for batches that wait for their shard avoided the drops, but paused healthy topics for up to 30 s, which breaks G4.
+A second attempt (7718ff27) was undone too: on real brokers, a healthy topic waited 26 s instead of 1 s.
 
 **Cost:** Large batches with `acks=0`, and those of KafkaJS, kafka-python 2.0 and aiokafka, now compete with other large requests for that memory.
 A batch with `acks=0` is still dropped before 30 s if its range has no writable segment, its shard has not answered for 1.5 s and the memory for detached batches is full,
