@@ -32,6 +32,8 @@ The model-run checks of 0.3 and of its fixes left these. "Seen" means observed i
 - Seen twice: a drain of an upgraded cluster made all eight KafkaJS groups join again.
 - Seen: librdkafka 2.0.2 members appeared to hang in `close()` after a topic's deletion. One replica behind a link of 2 Mbit/s cut a native catch-up by about 90%.
 - Read: over 8,192 requests for a dead shard could fill the window of `ControlClient`, and delay other topics.
+- Read: an expired call can close the Raft connection to a broker that accepts no new ones. A decommission uses the health report without the check of new connections.
+- Seen on overloaded CPUs, and not traced: group stalls of 30 to 50 s under churn and kills; two owners for 1 to 2 s at a kill during the upgrade from 0.2; one duplicate of idempotent KafkaJS at a kill.
 - Seen once each on overloaded CPUs, and not traced: a cooperative Java group stalled for 48 s when a member left and a topic grew and was recreated smaller within 5 s; a static KIP-848 member got `UNRELEASED_INSTANCE_ID` after its librdkafka predecessor had run for 1 s.
 - Read: a KIP-848 member that joins before the coordinator's first failed lookup of an outage can still receive an unavailable range.
 - Seen: while a broker that was wrongly returned to 0.2 runs, restarted brokers of 0.3 can stay unready for over 30 s.
