@@ -11,6 +11,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
+import org.apache.kafka.common.protocol.ApiKeys;
 
 /**
  * Closes a connection of one loop once a shard that its last listing lacked is available. A Java
@@ -19,6 +20,23 @@ import java.util.concurrent.TimeUnit;
  */
 final class IncompleteListings {
   private static final long PROBE_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(1);
+
+  /**
+   * An admin client repeats these after a disconnect, and then gets an error for its own change. A
+   * consumer never sends them on a connection that lists topics.
+   */
+  private static final List<ApiKeys> ADMIN_CHANGE_APIS =
+      List.of(
+          ApiKeys.CREATE_TOPICS,
+          ApiKeys.DELETE_TOPICS,
+          ApiKeys.CREATE_PARTITIONS,
+          ApiKeys.ALTER_CONFIGS,
+          ApiKeys.INCREMENTAL_ALTER_CONFIGS,
+          ApiKeys.DELETE_RECORDS,
+          ApiKeys.DELETE_GROUPS,
+          ApiKeys.OFFSET_COMMIT,
+          ApiKeys.OFFSET_DELETE,
+          ApiKeys.LEAVE_GROUP);
 
   /** Marks a connection that has this class's close listener. */
   private record Registration() {}
@@ -72,7 +90,10 @@ final class IncompleteListings {
                 scheduleProbe(shardId, connections);
               } else {
                 connectionsByShardId.remove(shardId);
-                connections.forEach(KafkaConnection::close);
+                connections.stream()
+                    .filter(
+                        connection -> ADMIN_CHANGE_APIS.stream().noneMatch(connection::hasUsedApi))
+                    .forEach(KafkaConnection::close);
               }
             });
   }

@@ -10,6 +10,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.apache.kafka.common.errors.RetriableException;
+import org.apache.kafka.common.message.CreateTopicsRequestData;
 import org.apache.kafka.common.message.MetadataRequestData;
 import org.apache.kafka.common.message.MetadataResponseData;
 import org.apache.kafka.common.protocol.Errors;
@@ -72,6 +73,21 @@ class PatternOutageTest {
     assertThat(isConnected(consumer)).isFalse();
     assertThat(isConnected(admin)).isTrue();
     assertThat(isTopicListedWithPartitions()).isTrue();
+  }
+
+  /** After a disconnect, it would repeat a pending creation and get TOPIC_ALREADY_EXISTS. */
+  @Test
+  void keepsConnectionOfAdminClientWithCustomIdWhenShardReturns() {
+    killBrokers(voterIds);
+    SimulatedKafkaClient admin = cluster.connectKafkaClient(JAVA);
+    admin.setClientId("pipeline-1");
+    admin.callApi(new MetadataRequestData().setTopics(null), 12);
+    admin.callApi(new CreateTopicsRequestData(), 7);
+
+    voterIds.forEach(id -> cluster.brokers.findBroker(id).orElseThrow().restartProcess());
+    cluster.simulator.runFor(Duration.ofSeconds(20));
+
+    assertThat(isConnected(admin)).isTrue();
   }
 
   /** Only the replicas of a shard are certain to know its topics. */
