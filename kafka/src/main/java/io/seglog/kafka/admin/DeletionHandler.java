@@ -26,7 +26,6 @@ import org.apache.kafka.common.message.DeleteRecordsResponseData;
 import org.apache.kafka.common.message.DeleteRecordsResponseData.DeleteRecordsPartitionResult;
 import org.apache.kafka.common.message.DeleteRecordsResponseData.DeleteRecordsPartitionResultCollection;
 import org.apache.kafka.common.message.DeleteRecordsResponseData.DeleteRecordsTopicResult;
-import org.apache.kafka.common.message.DeleteRecordsResponseData.DeleteRecordsTopicResultCollection;
 import org.apache.kafka.common.message.DeleteTopicsRequestData;
 import org.apache.kafka.common.message.DeleteTopicsResponseData;
 import org.apache.kafka.common.message.DeleteTopicsResponseData.DeletableTopicResult;
@@ -121,11 +120,7 @@ public record DeletionHandler(AdminOperations operations) {
         request.topics(),
         (topic, done) -> trimTopic(topic, options, done),
         results -> {
-          var response =
-              new DeleteRecordsResponseData()
-                  .setTopics(
-                      new DeleteRecordsTopicResultCollection(
-                          results.size() + KeyedArrayCost.PRESIZE_MARGIN));
+          var response = new DeleteRecordsResponseData();
           response.topics().addAll(results);
           call.sendResponse(response);
         });

@@ -1,128 +1,41 @@
 package io.seglog.kafka.connection;
 
-import java.util.function.BiFunction;
-import org.apache.kafka.common.message.AlterConfigsRequestData;
-import org.apache.kafka.common.message.CreatePartitionsRequestData;
-import org.apache.kafka.common.message.CreatePartitionsRequestData.CreatePartitionsTopic;
 import org.apache.kafka.common.message.CreateTopicsRequestData;
 import org.apache.kafka.common.message.CreateTopicsRequestData.CreatableTopic;
-import org.apache.kafka.common.message.DescribeLogDirsRequestData;
-import org.apache.kafka.common.message.DescribeLogDirsRequestData.DescribableLogDirTopic;
-import org.apache.kafka.common.message.IncrementalAlterConfigsRequestData;
-import org.apache.kafka.common.message.OffsetForLeaderEpochRequestData;
-import org.apache.kafka.common.message.OffsetForLeaderEpochRequestData.OffsetForLeaderTopic;
+import org.apache.kafka.common.message.CreateTopicsRequestData.CreatableTopicCollection;
 import org.apache.kafka.common.protocol.ApiKeys;
 import org.apache.kafka.common.requests.AbstractRequest;
-import org.apache.kafka.common.requests.AlterConfigsRequest;
-import org.apache.kafka.common.requests.CreatePartitionsRequest;
 import org.apache.kafka.common.requests.CreateTopicsRequest;
-import org.apache.kafka.common.requests.DescribeLogDirsRequest;
-import org.apache.kafka.common.requests.IncrementalAlterConfigsRequest;
-import org.apache.kafka.common.requests.OffsetsForLeaderEpochRequest;
-import org.apache.kafka.common.utils.internals.ImplicitLinkedHashCollection;
 
-/**
- * Decodes the body of a request that {@link RequestScanner} has accepted. Kafka's decoders take
- * seconds to grow a table for 20,000 names with a counter, so this class presizes those that {@link
- * RequestScanner} counts as presized.
- */
+/** Decodes the body of a request that {@link RequestScanner} has accepted. */
 final class RequestDecoder {
-  private static final int FIRST_REPLICA_ID_VERSION = 3;
-
-  private final RequestReader reader;
-  private final short version;
-  private final boolean isFlexible;
-
-  private RequestDecoder(ApiKeys key, short version, RequestReader reader) {
-    this.reader = reader;
-    this.version = version;
-    isFlexible = key.requestHeaderVersion(version) >= 2;
-  }
+  private RequestDecoder() {}
 
   static AbstractRequest decodeRequest(ApiKeys key, short version, RequestReader reader) {
     if (LegacyOffsetCommit.matchesRequest(key, version)) {
       return LegacyOffsetCommit.decodeRequest(reader);
     }
-    var decoder = new RequestDecoder(key, version, reader);
-    return switch (key) {
-      case CREATE_TOPICS -> decoder.decodeCreateTopics();
-      case CREATE_PARTITIONS -> decoder.decodeCreatePartitions();
-      case ALTER_CONFIGS -> decoder.decodeAlterConfigs();
-      case INCREMENTAL_ALTER_CONFIGS -> decoder.decodeIncrementalAlterConfigs();
-      case DESCRIBE_LOG_DIRS -> decoder.decodeDescribeLogDirs();
-      case OFFSET_FOR_LEADER_EPOCH -> decoder.decodeOffsetForLeaderEpoch();
-      default -> AbstractRequest.parseRequest(key, version, reader).request;
-    };
+    return key == ApiKeys.CREATE_TOPICS
+        ? decodeCreateTopics(version, reader)
+        : AbstractRequest.parseRequest(key, version, reader).request;
   }
 
-  private CreateTopicsRequest decodeCreateTopics() {
-    var data = new CreateTopicsRequestData();
-    readEntries(readArrayLength(), CreatableTopic::new, data.topics());
-    data.setTimeoutMs(reader.readInt()).setValidateOnly(readBoolean());
-    return new CreateTopicsRequest(data, version);
-  }
-
-  private CreatePartitionsRequest decodeCreatePartitions() {
-    var data = new CreatePartitionsRequestData();
-    readEntries(readArrayLength(), CreatePartitionsTopic::new, data.topics());
-    data.setTimeoutMs(reader.readInt()).setValidateOnly(readBoolean());
-    return new CreatePartitionsRequest.Builder(data).build(version);
-  }
-
-  private AlterConfigsRequest decodeAlterConfigs() {
-    var data = new AlterConfigsRequestData();
-    readEntries(
-        readArrayLength(), AlterConfigsRequestData.AlterConfigsResource::new, data.resources());
-    return new AlterConfigsRequest(data.setValidateOnly(readBoolean()), version);
-  }
-
-  private IncrementalAlterConfigsRequest decodeIncrementalAlterConfigs() {
-    var data = new IncrementalAlterConfigsRequestData();
-    readEntries(
-        readArrayLength(),
-        IncrementalAlterConfigsRequestData.AlterConfigsResource::new,
-        data.resources());
-    return new IncrementalAlterConfigsRequest(data.setValidateOnly(readBoolean()), version);
-  }
-
-  private DescribeLogDirsRequest decodeDescribeLogDirs() {
-    var data = new DescribeLogDirsRequestData();
-    int topicCount = readArrayLength();
+  /** Kafka's decoder takes seconds to grow its table for 20,000 names with a counter. */
+  private static CreateTopicsRequest decodeCreateTopics(short version, RequestReader reader) {
+    boolean isFlexible = ApiKeys.CREATE_TOPICS.requestHeaderVersion(version) >= 2;
+    int topicCount = isFlexible ? reader.readUnsignedVarint() - 1 : reader.readInt();
     if (topicCount < 0) {
-      data.setTopics(null);
-    } else {
-      readEntries(topicCount, DescribableLogDirTopic::new, data.topics());
+      throw new IllegalArgumentException("topicCount=" + topicCount + " must not be negative");
     }
-    return new DescribeLogDirsRequest(data, version);
-  }
-
-  private OffsetsForLeaderEpochRequest decodeOffsetForLeaderEpoch() {
-    var data = new OffsetForLeaderEpochRequestData();
-    if (version >= FIRST_REPLICA_ID_VERSION) {
-      data.setReplicaId(reader.readInt());
+    var topics = new CreatableTopicCollection(topicCount + KeyedArrayCost.PRESIZE_MARGIN);
+    for (int index = 0; index < topicCount; index++) {
+      topics.add(new CreatableTopic(reader, version));
     }
-    readEntries(readArrayLength(), OffsetForLeaderTopic::new, data.topics());
-    return new OffsetsForLeaderEpochRequest(data, version);
-  }
-
-  private <E extends ImplicitLinkedHashCollection.Element> void readEntries(
-      int entryCount,
-      BiFunction<RequestReader, Short, E> entryDecoder,
-      ImplicitLinkedHashCollection<E> entries) {
-    if (entryCount < 0) {
-      throw new IllegalArgumentException("entryCount=" + entryCount + " must not be negative");
-    }
-    entries.clear(entryCount + KeyedArrayCost.PRESIZE_MARGIN);
-    for (int index = 0; index < entryCount; index++) {
-      entries.add(entryDecoder.apply(reader, version));
-    }
-  }
-
-  private int readArrayLength() {
-    return isFlexible ? reader.readUnsignedVarint() - 1 : reader.readInt();
-  }
-
-  private boolean readBoolean() {
-    return reader.readByte() != 0;
+    return new CreateTopicsRequest(
+        new CreateTopicsRequestData()
+            .setTopics(topics)
+            .setTimeoutMs(reader.readInt())
+            .setValidateOnly(reader.readByte() != 0),
+        version);
   }
 }

@@ -6,7 +6,6 @@ import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.Set;
 import java.util.stream.IntStream;
 import org.apache.kafka.common.message.ConsumerProtocolAssignment;
 import org.apache.kafka.common.message.ConsumerProtocolSubscription;
@@ -48,14 +47,16 @@ final class RequestScanner {
   private static final Map<String, List<String>> PAYLOAD_KEYS =
       Map.of("owned_partitions", List.of("topic"), "assigned_partitions", List.of("topic"));
 
-  private final Set<String> presizedArrayNames;
+  /** The array whose tables the broker presizes, in the request and in the response. */
+  private final String presizedArrayName;
+
   private final long maxStepCount;
   private final long maxHeapBytes;
   private long stepCount;
   private long heapBytes;
 
   private RequestScanner(ApiKeys key, int sizeBytes, long maxHeapBytes) {
-    presizedArrayNames = getPresizedArrayNames(key);
+    presizedArrayName = key == ApiKeys.CREATE_TOPICS ? "topics" : "partitions";
     maxStepCount = Math.min(BASE_STEP_COUNT + MAX_STEPS_PER_BYTE * sizeBytes, MAX_STEP_COUNT);
     this.maxHeapBytes = maxHeapBytes;
   }
@@ -108,18 +109,6 @@ final class RequestScanner {
           Map.of("resources", resourceKey, "configs", List.of("name", "config_operation"));
       case DELETE_GROUPS -> Map.of("groups_names", List.of());
       default -> Map.of();
-    };
-  }
-
-  /** Returns the arrays whose tables the broker presizes, in the request and in each response. */
-  private static Set<String> getPresizedArrayNames(ApiKeys key) {
-    return switch (key) {
-      case CREATE_TOPICS, CREATE_PARTITIONS, OFFSET_FOR_LEADER_EPOCH, DESCRIBE_LOG_DIRS ->
-          Set.of("topics");
-      case ALTER_CONFIGS, INCREMENTAL_ALTER_CONFIGS -> Set.of("resources");
-      case DELETE_RECORDS -> Set.of("topics", "partitions");
-      case OFFSET_DELETE -> Set.of("partitions");
-      default -> Set.of();
     };
   }
 
@@ -217,7 +206,7 @@ final class RequestScanner {
 
   private void countSteps(String arrayName, int[] hashes, int declaredCount) {
     stepCount +=
-        presizedArrayNames.contains(arrayName)
+        arrayName.equals(presizedArrayName)
             ? KeyedArrayCost.countPresizedSteps(hashes, maxStepCount - stepCount)
             : KeyedArrayCost.countSteps(hashes, declaredCount, maxStepCount - stepCount);
     if (stepCount > maxStepCount) {

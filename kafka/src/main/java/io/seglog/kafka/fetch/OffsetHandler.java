@@ -9,7 +9,6 @@ import io.seglog.kafka.connection.ApiRegistry;
 import io.seglog.kafka.connection.ClientLibrary;
 import io.seglog.kafka.connection.KafkaCall;
 import io.seglog.kafka.connection.KafkaConnection;
-import io.seglog.kafka.connection.KeyedArrayCost;
 import io.seglog.metadata.admin.ShardMonitor;
 import io.seglog.protocol.RangeId;
 import io.seglog.protocol.Result;
@@ -35,7 +34,6 @@ import org.apache.kafka.common.message.OffsetForLeaderEpochRequestData.OffsetFor
 import org.apache.kafka.common.message.OffsetForLeaderEpochResponseData;
 import org.apache.kafka.common.message.OffsetForLeaderEpochResponseData.EpochEndOffset;
 import org.apache.kafka.common.message.OffsetForLeaderEpochResponseData.OffsetForLeaderTopicResult;
-import org.apache.kafka.common.message.OffsetForLeaderEpochResponseData.OffsetForLeaderTopicResultCollection;
 import org.apache.kafka.common.protocol.ApiKeys;
 import org.apache.kafka.common.requests.ListOffsetsRequest;
 import org.apache.kafka.common.requests.OffsetsForLeaderEpochRequest;
@@ -159,11 +157,7 @@ public record OffsetHandler(AdapterContext context, TopicDirectory directory) {
         (OffsetForLeaderTopic topic, Consumer<OffsetForLeaderTopicResult> done) ->
             listTopicEpochEnds(call.getConnection(), topic, done),
         topics -> {
-          var response =
-              new OffsetForLeaderEpochResponseData()
-                  .setTopics(
-                      new OffsetForLeaderTopicResultCollection(
-                          topics.size() + KeyedArrayCost.PRESIZE_MARGIN));
+          var response = new OffsetForLeaderEpochResponseData();
           response.topics().addAll(topics);
           call.sendResponse(response);
         });
