@@ -12,6 +12,7 @@ import io.seglog.client.group.GroupConsumerConfig;
 import io.seglog.client.producer.Producer;
 import io.seglog.client.producer.ProducerRecord;
 import java.time.Duration;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -84,6 +85,52 @@ class GroupStartOffsetTest extends ClientFixture {
       assertThat(consumer.poll(POLL_TIMEOUT))
           .map(ConsumerRecord::range)
           .containsExactly(new TopicRange(topic, 1));
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void startsUncommittedRangeAtStartOfLatestGroup(boolean autoCommit) {
+    GroupConsumerConfig config = createConfig(StartPosition.LATEST).withAutoCommit(autoCommit);
+    growTopicAndAppendToEachRange(2);
+    // The idle member keeps one range and commits nothing, like one that has not polled yet.
+    try (GroupConsumer idle =
+        client.createGroupConsumer(createConfig(StartPosition.EARLIEST).withAutoCommit(false))) {
+      while (idle.getAssignment().size() < 2) {
+        idle.poll(Duration.ofMillis(20));
+      }
+      try (GroupConsumer first = client.createGroupConsumer(config)) {
+        while (idle.getAssignment().size() > 1) {
+          idle.poll(Duration.ofMillis(20));
+        }
+        awaitStartCommit(first);
+        // A later commit must preserve the group's start.
+        first.commit(client.getGroupAdmin().fetchOffsets(topic, topic).join());
+      }
+    }
+    assertThat(client.getGroupAdmin().fetchOffsets(topic, topic).join()).hasSize(1);
+    growTopicAndAppendToEachRange(3);
+
+    var firstOffsetsByIndex = new HashMap<Integer, Long>();
+    try (GroupConsumer consumer = client.createGroupConsumer(config)) {
+      while (firstOffsetsByIndex.size() < 3) {
+        List<ConsumerRecord> records = consumer.poll(POLL_TIMEOUT);
+        assertThat(records).isNotEmpty();
+        records.forEach(
+            record -> firstOffsetsByIndex.putIfAbsent(record.range().index(), record.offset()));
+      }
+    }
+    assertThat(firstOffsetsByIndex).isEqualTo(Map.of(0, 1L, 1, 1L, 2, 0L));
+  }
+
+  /** The added range's record has a timestamp before any start of the group. */
+  private void growTopicAndAppendToEachRange(int rangeCount) {
+    client.getAdmin().alterTopic(topic, rangeCount, Map.of(), Set.of()).join();
+    try (Producer producer = client.createProducer()) {
+      for (int index = 0; index < rangeCount; index++) {
+        ProducerRecord record = ProducerRecord.of(topic, new byte[1]).withRangeIndex(index);
+        producer.send(index == rangeCount - 1 ? record.withTimestamp(1) : record).join();
+      }
     }
   }
 
