@@ -13,13 +13,16 @@ import java.io.IOException;
 import java.io.OutputStream;
 import java.time.Duration;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** Prints the records of one topic as a member of a group, for {@code seglog consume --group}. */
 final class GroupReader {
   private static final Duration POLL_TIMEOUT = Duration.ofMillis(500);
+  private static final long COMMIT_INTERVAL_NANOS = Duration.ofSeconds(10).toNanos();
 
   private final ConsumeCommand command;
   private final SeglogClient client;
@@ -29,6 +32,9 @@ final class GroupReader {
    * The offsets that the group must reach for {@code --until-end}, in the ranges that have records.
    */
   private final Map<TopicRange, Long> endOffsets = new HashMap<>();
+
+  /** The ranges that had a committed offset at some time during this command. */
+  private final Set<TopicRange> committedRanges = new HashSet<>();
 
   private Map<TopicRange, Long> committedOffsets = Map.of();
 
@@ -63,17 +69,30 @@ final class GroupReader {
     var config =
         GroupConsumerConfig.of(group, List.of(topic.getName()))
             .withInitialPosition(initialPosition);
-    try (GroupConsumer consumer = joinGroup(config)) {
-      boolean isFinished = false;
-      while (!isFinished && remainingRecordCount > 0) {
-        List<ConsumerRecord> records = consumer.poll(POLL_TIMEOUT);
-        printBatch(records, consumer, output);
-        isFinished =
-            command.untilEnd && remainingRecordCount > 0 && hasReachedEnd(records, consumer);
+    recordCommittedRanges();
+    boolean isFinished = false;
+    while (!isFinished && remainingRecordCount > 0) {
+      try (GroupConsumer consumer = joinGroup(config)) {
+        while (!isFinished && remainingRecordCount > 0) {
+          List<ConsumerRecord> records = consumer.poll(POLL_TIMEOUT);
+          if (records.size() >= remainingRecordCount) {
+            recordCommittedRanges();
+          }
+          if (!printBatch(records, consumer, output)) {
+            if (initialPosition.equals(StartPosition.LATEST) && wasRecreated(topic)) {
+              config = config.withInitialPosition(StartPosition.EARLIEST);
+            }
+            break; // Another poll would count the unprinted records as processed.
+          }
+          isFinished =
+              command.untilEnd && remainingRecordCount > 0 && hasReachedEnd(records, consumer);
+        }
       }
     }
     while (finalCommitFailure != null) {
-      try (GroupConsumer consumer = joinGroup(config.withAutoCommit(false))) {
+      // Another initial position could commit a start offset in a group that was deleted.
+      try (GroupConsumer consumer =
+          joinGroup(config.withAutoCommit(false).withInitialPosition(StartPosition.EARLIEST))) {
         Map<TopicRange, Long> offsets = awaitUncommittedRanges(consumer, topic, finalCommitFailure);
         finalCommitFailure = tryCommit(() -> consumer.commit(offsets));
       }
@@ -90,7 +109,7 @@ final class GroupReader {
   /**
    * Waits until {@code consumer} owns the ranges whose printed records are not committed, and
    * returns their offsets. Throws {@code cause} after {@code --timeout}, or if those offsets would
-   * skip records because the group was reset or {@code topic} was recreated.
+   * skip records because the group was reset or deleted, or {@code topic} was recreated.
    */
   private Map<TopicRange, Long> awaitUncommittedRanges(
       GroupConsumer consumer, TopicInfo topic, SeglogException cause) {
@@ -103,8 +122,8 @@ final class GroupReader {
           printedStartOffsets.entrySet().stream()
               .anyMatch(
                   start -> stored.getOrDefault(start.getKey(), Long.MAX_VALUE) < start.getValue());
-      TopicInfo currentTopic = client.getAdmin().lookupTopic(topic.getName()).join();
-      if (hasTimedOut() || wasReset || !currentTopic.getTopicId().equals(topic.getTopicId())) {
+      wasReset |= !stored.keySet().containsAll(committedRanges);
+      if (hasTimedOut() || wasReset || wasRecreated(topic)) {
         throw cause;
       }
     } while (!consumer.getAssignment().containsAll(offsets.keySet()));
@@ -121,6 +140,18 @@ final class GroupReader {
         throw e;
       }
       return e;
+    }
+  }
+
+  private boolean wasRecreated(TopicInfo topic) {
+    TopicInfo currentTopic = client.getAdmin().lookupTopic(topic.getName()).join();
+    return !currentTopic.getTopicId().equals(topic.getTopicId());
+  }
+
+  /** Lets the last commit of {@code --max-records} detect a deletion of the group. */
+  private void recordCommittedRanges() {
+    if (command.maxRecordCount != Long.MAX_VALUE) {
+      committedRanges.addAll(fetchOffsets().keySet());
     }
   }
 
@@ -142,12 +173,32 @@ final class GroupReader {
     }
   }
 
-  /** Flushes before the next poll or commit, so a committed record has been written. */
-  private void printBatch(List<ConsumerRecord> records, GroupConsumer consumer, OutputStream output)
+  /**
+   * Flushes before the next poll or commit, so a committed record has been written. A slow output
+   * can outlast {@code maxPollInterval}, so progress is also committed within {@code records}.
+   * Returns false if it stopped early because the member was removed.
+   */
+  private boolean printBatch(
+      List<ConsumerRecord> records, GroupConsumer consumer, OutputStream output)
       throws IOException {
+    long lastCommitNanos = System.nanoTime();
     var printedOffsets = new HashMap<TopicRange, Long>();
     for (ConsumerRecord record :
         records.subList(0, (int) Math.min(records.size(), remainingRecordCount))) {
+      if (System.nanoTime() - lastCommitNanos > COMMIT_INTERVAL_NANOS) {
+        output.flush();
+        try {
+          consumer.commit(printedOffsets);
+          committedRanges.addAll(printedOffsets.keySet());
+        } catch (SeglogException e) {
+          // After any other failure, a later commit includes these offsets.
+          if (e.getCode() == ErrorCode.UNKNOWN_MEMBER && command.maxRecordCount == Long.MAX_VALUE) {
+            lastProgressNanos = System.nanoTime();
+            return false;
+          }
+        }
+        lastCommitNanos = System.nanoTime();
+      }
       command.writeRecord(record, output);
       printedOffsets.put(record.range(), record.offset() + 1);
       printedStartOffsets.putIfAbsent(record.range(), record.offset());
@@ -161,6 +212,7 @@ final class GroupReader {
     if (remainingRecordCount == 0) {
       finalCommitFailure = tryCommit(() -> consumer.commit(printedOffsets));
     }
+    return true;
   }
 
   /** Compares the committed offsets, because other members may read some of the ranges. */

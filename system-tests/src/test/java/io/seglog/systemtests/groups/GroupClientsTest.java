@@ -19,10 +19,13 @@ import io.seglog.systemtests.CommandResult;
 import io.seglog.systemtests.TestCluster;
 import java.io.ByteArrayOutputStream;
 import java.time.Duration;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
@@ -137,12 +140,8 @@ class GroupClientsTest {
             }
           }
         };
-    String commandLine = "consume %1$s --group %1$s --from-beginning --timeout 2m ".formatted(name);
 
-    String text =
-        CommandResult.runCommand(
-                new byte[0], output, commandLine + limitOption, "--dir", cluster.getDirectory())
-            .requireSuccess();
+    String text = runConsume(output, "--from-beginning " + limitOption).requireSuccess();
 
     if (limitOption.equals("--until-end")) {
       assertThat(text).startsWith("a\nb\nc\nd\n");
@@ -151,6 +150,66 @@ class GroupClientsTest {
       assertThat(text).isEqualTo("a\nb\nc\n");
       assertThat(fetchOffsets()).isEqualTo(Map.of(range, 3L));
     }
+  }
+
+  @ParameterizedTest(name = "hasOffsetAtStart={0}")
+  @ValueSource(booleans = {true, false})
+  void commitsNothingAfterGroupWasDeleted(boolean hasOffsetAtStart) {
+    if (hasOffsetAtStart) {
+      runCommand("group reset NAME --topic NAME --to-offset 1").requireSuccess();
+    }
+    var output =
+        new ByteArrayOutputStream() {
+          private boolean groupDeleted;
+
+          @Override
+          public void flush() {
+            if (size() > 0 && !groupDeleted) {
+              groupDeleted = true;
+              removeMember();
+              runCommand("group delete NAME").requireSuccess();
+            }
+          }
+        };
+
+    runConsume(output, "--from-time 2000-01-01T00:00:00Z --max-records 2")
+        .requireFailure(1, "UNKNOWN_MEMBER");
+
+    assertThat(fetchOffsets()).isEmpty();
+  }
+
+  @Test
+  void commitsProgressWithinPollWhileOutputIsSlow() {
+    List<String> lines = IntStream.range(0, 1000).mapToObj("%0999d"::formatted).toList();
+    cluster.runCommand("produce " + name, String.join("\n", lines) + "\n").requireSuccess();
+    var output =
+        new ByteArrayOutputStream() {
+          private int fullBufferCount;
+          private int firstDelayLineCount;
+
+          // Delays two writes beyond the commit interval, and removes the member in the second.
+          @Override
+          public synchronized void write(byte[] bytes, int offset, int length) {
+            super.write(bytes, offset, length);
+            if (length < 60_000 || ++fullBufferCount > 2) {
+              return;
+            }
+            if (fullBufferCount == 1) {
+              firstDelayLineCount = size() / 1000;
+            } else {
+              removeMember();
+            }
+            new CompletableFuture<>().completeOnTimeout(true, 11, TimeUnit.SECONDS).join();
+          }
+        };
+
+    List<String> printedLines =
+        runConsume(output, "--from-beginning --until-end").requireSuccess().lines().toList();
+
+    assertThat(Collections.frequency(printedLines, lines.get(output.firstDelayLineCount - 1)))
+        .isEqualTo(1);
+    assertThat(printedLines).containsAll(lines);
+    assertThat(fetchOffsets()).isEqualTo(Map.of(range, 1004L));
   }
 
   @Test
@@ -217,6 +276,12 @@ class GroupClientsTest {
                   .call(GroupMethods.HEARTBEAT, request, TestCluster.TIMEOUT.toNanos(), callback))
           .join();
     }
+  }
+
+  private CommandResult runConsume(ByteArrayOutputStream output, String options) {
+    String commandLine = "consume %1$s --group %1$s --timeout 2m %2$s".formatted(name, options);
+    return CommandResult.runCommand(
+        new byte[0], output, commandLine, "--dir", cluster.getDirectory());
   }
 
   private void appendToAddedRange() {
