@@ -61,6 +61,7 @@ public final class KafkaListener {
   private Cancellable socket = Cancellable.NONE;
   private int nextLoopIndex;
   private boolean draining;
+  private boolean drainPending;
 
   public KafkaListener(BrokerServices broker, ConnectionLimiter limiter) {
     this.limiter = limiter;
@@ -98,7 +99,21 @@ public final class KafkaListener {
     // KafkaJS handles a refused connection safely, but not one that closes after its request.
     socket.cancel();
     // One loop's connections can add to the retries of another, which the second pass awaits.
-    drainLoops(() -> drainLoops(callback));
+    drainLoops(() ->
+        drainLoops(() -> {
+          drainPending = false;
+          callback.run();
+        }));
+  }
+
+  /** Records that {@link #drainConnections} will be called. Control loop only. */
+  public void markDrainPending() {
+    drainPending = true;
+  }
+
+  /** Returns true from {@link #markDrainPending} until the drain ends. Control loop only. */
+  public boolean isDrainPending() {
+    return drainPending;
   }
 
   /**

@@ -89,6 +89,7 @@ record BrokerStatusService(
     return localState
         .describeState()
         .setReady(broker.isReady())
+        .setProducerDrainPending(broker.kafkaListener().isDrainPending())
         .addAllAuditedShardIds(listAuditedShardIds())
         .addAllMetricValues(
             metricNames.stream()

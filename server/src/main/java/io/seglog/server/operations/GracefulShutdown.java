@@ -32,6 +32,7 @@ public final class GracefulShutdown {
 
   private final Broker broker;
   private final Runnable callback;
+  private final PeerDrainBarrier peerDrainBarrier;
   private int lowestReplicaCount = Integer.MAX_VALUE;
   private int pollsWithoutProgress;
   private boolean finished;
@@ -39,10 +40,12 @@ public final class GracefulShutdown {
   private GracefulShutdown(Broker broker, Runnable callback) {
     this.broker = broker;
     this.callback = callback;
+    peerDrainBarrier = new PeerDrainBarrier(broker.controlLoop());
   }
 
   /** Runs {@code callback} when the process can exit. */
   public static void stopBroker(Broker broker, Runnable callback) {
+    broker.kafkaListener().markDrainPending();
     Membership membership = broker.controlLoop().membership();
     if (membership.getLocalMember().state() == BrokerState.ACTIVE) {
       membership.setLocalState(BrokerState.STOPPING);
@@ -73,11 +76,11 @@ public final class GracefulShutdown {
       return;
     }
     LOG.info("stopping with activeReplicaCount={}", replicaCount);
-    broker
-        .controlLoop()
-        .groups()
-        .getHandover()
-        .awaitCompletion(() -> broker.kafkaListener().drainConnections(this::closeStores));
+    broker.controlLoop().groups().getHandover().awaitCompletion(this::drainProducers);
+  }
+
+  private void drainProducers() {
+    broker.kafkaListener().drainConnections(() -> peerDrainBarrier.awaitPeers(this::closeStores));
   }
 
   private void closeStores() {

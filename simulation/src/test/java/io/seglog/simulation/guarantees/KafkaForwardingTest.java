@@ -152,11 +152,36 @@ class KafkaForwardingTest {
     sendValue(0, false);
     fixture.runSeconds(1);
     sendSlowBacklog();
-    Broker instance = leader.findInstance().orElseThrow();
-    instance
-        .getEventLoop()
-        .execute(() -> GracefulShutdown.stopBroker(instance, leader.getMachine()::killProcess));
+    stopGracefully(leader);
     requireAllStoredInOrder();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"false, false", "true, false", "true, true"})
+  void storesBacklogWithoutAcknowledgementsIfAllBrokersStop(
+      boolean isForwarded, boolean isDraining) {
+    sendValue(0, false);
+    fixture.runSeconds(1);
+    SimulatedBroker receiver = isForwarded ? findUnusedBroker() : leader;
+    if (isDraining) {
+      fixture.cluster.getOperator().startAction(receiver, ManageBrokerRequest.Action.DRAIN);
+      fixture.runSeconds(5);
+    }
+    connection = topic.connectTo(receiver, "unnamed");
+    // At the end of the stream, this client would discard the batches that it has not sent yet.
+    connection.pauseReading();
+    sendSlowBacklog();
+    sendBacklog(2000);
+    stopAllBrokers(Duration.ofSeconds(50));
+    fixture.cluster.getBrokers().forEach(SimulatedBroker::startIfStopped);
+    requireAllStoredInOrder();
+  }
+
+  @Test
+  void stopsAllBrokersWithoutDelayIfNoneHasBacklog() {
+    sendValue(0, false);
+    fixture.runSeconds(1);
+    stopAllBrokers(Duration.ofSeconds(3));
   }
 
   @Test
@@ -240,6 +265,22 @@ class KafkaForwardingTest {
     fixture.waitUntil(() -> topic.storedValues.contains(sentValues.getLast()));
 
     assertAll(() -> assertThat(topic.storedValues).isEqualTo(sentValues));
+  }
+
+  private static void stopGracefully(SimulatedBroker broker) {
+    Broker instance = broker.findInstance().orElseThrow();
+    instance
+        .getEventLoop()
+        .execute(() -> GracefulShutdown.stopBroker(instance, broker.getMachine()::killProcess));
+  }
+
+  private void stopAllBrokers(Duration timeout) {
+    fixture.cluster.getBrokers().forEach(KafkaForwardingTest::stopGracefully);
+    fixture.simulator.runUntil(
+        () ->
+            fixture.cluster.getBrokers().stream()
+                .noneMatch(broker -> broker.getMachine().isProcessRunning()),
+        timeout);
   }
 
   private void sendValuesForSeconds(int seconds) {
