@@ -267,7 +267,9 @@ final class QuotaMonitor {
     resultStartNanos = startNanos;
     boolean changed = !listRefusedPrefixes(previous).equals(listRefusedPrefixes(createCheck()));
     boolean urgent = unconfirmed || changed || !previous.hasExceededQuotas();
-    broker.getEventLoop().schedule(urgent ? 0 : INTERVAL_NANOS, this::checkQuotas);
+    // The interval includes this measurement, so that a slow source does not also delay the next.
+    long remainingNanos = Math.max(0, INTERVAL_NANOS - (getNanoTime() - startNanos));
+    broker.getEventLoop().schedule(urgent ? 0 : remainingNanos, this::checkQuotas);
   }
 
   /** Returns whether an estimate needs a second measurement. */
