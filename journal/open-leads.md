@@ -10,6 +10,8 @@ The model-run checks of 0.3 and of its fixes left these. "Seen" means observed i
 - Seen: three overloaded runs lacked 1 to 3 large `acks=0` records 10 s after their burst, without a warning. Six runs that counted after 30 s had all.
 - Seen once, and not repeated: status was healthy 27 s into the hang of a disk. Later runs named the broker within 5 s, idle and under load.
 - Read: a stale copy of a group without topics can restore departed members.
+- Read: the salvage of a sealed segment by `seal-unclean` ignores a copy that an interrupted repair left on an unlisted broker. If repair lists that copy later, replicas can differ.
+- Seen in four rolling upgrades on an overloaded host, while old brokers ran: 160 to 3,772 `acks=0` records were lost, and no acknowledged one.
 - Read: idempotent sarama with its own client id looks like KafkaJS, and gets the Produce errors that are meant for that library.
 - Read: a native request that stays unread for 10 s while heartbeats flow passes `SenderCheck`. Kafka topic changes are not fenced while the shard's leader runs 0.2.
 - Read: a released native client's group deletion on a connection that is accepted late, and a sarama or KafkaJS commit that is its connection's first after the group moved away and back, are not fenced.
@@ -32,6 +34,7 @@ The model-run checks of 0.3 and of its fixes left these. "Seen" means observed i
 - Seen twice: a drain of an upgraded cluster made all eight KafkaJS groups join again.
 - Seen: librdkafka 2.0.2 members appeared to hang in `close()` after a topic's deletion. One replica behind a link of 2 Mbit/s cut a native catch-up by about 90%.
 - Read: over 8,192 requests for a dead shard could fill the window of `ControlClient`, and delay other topics.
+- Seen once on an overloaded host: a native member's `poll` threw `STALE_MEMBER_EPOCH`, probably from the commit of its start offset.
 - Read: an expired call can close the Raft connection to a broker that accepts no new ones. A decommission uses the health report without the check of new connections.
 - Seen on overloaded CPUs, and not traced: group stalls of 30 to 50 s under churn and kills; two owners for 1 to 2 s at a kill during the upgrade from 0.2; one duplicate of idempotent KafkaJS at a kill.
 - Seen once each on overloaded CPUs, and not traced: a cooperative Java group stalled for 48 s when a member left and a topic grew and was recreated smaller within 5 s; a static KIP-848 member got `UNRELEASED_INSTANCE_ID` after its librdkafka predecessor had run for 1 s.

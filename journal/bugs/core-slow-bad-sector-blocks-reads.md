@@ -1,6 +1,6 @@
 # One slow bad sector stops a range's lagging consumers for minutes
 
-**Status:** fixed.
+**Status:** partly fixed. The read that meets the sector still waits for it.
 
 **Found by:** the model-run core check.
 
@@ -10,14 +10,16 @@ although two replicas were intact. Status was healthy. With an immediate error, 
 **Cause:** `RangeReadService.readCommittedBatches` reads the local replica without the timeout of `SegmentReader`. `BadSectorMaskingFile` reads the
 sector about 18 times, and `DiskRead.salvageBatches` repeats that. Only group commits and `DiskProbe` can mark a disk as hung.
 
-**Fix:** That read has the 5 s timeout of `SegmentReader`, after which the other replicas come first for 30 s. `ReadScheduler` treats a read above
+**Fix:** `ReadScheduler` treats a read above
 `storage.hung.timeout` as hung: it does not count toward the limit of two reads during appends, and ordinary reads of the same replica are
 refused with `OVERLOADED`, as are all of them once every worker is hung.
 
 **Rejected:** Reporting the disk as hung after a slow read. A burst of cold reads on hard disks could then stop appends on all brokers at once.
 Status thus stays healthy until the read ends and marks the replica as damaged.
 
-**Cost:** One timer per uncached read. A local read above 5 s fails retryably even if no other replica can be reached.
+**Failed attempts:** A timeout of 5 s for the leader's local read (0abe8bff) let consumers finish in under 10 s, but was undone. It included the time in the queue. In one run
+with 100 ms per disk read, 16 consumers then received nothing for 50 s, probably because the disks served only abandoned reads. That run had no control.
 
-**Test:** `UnreadableReplicaTest.readsActiveSegmentFromFollowerAtSlowBadSector` and `DiskFaultTest.refusesReadsThatWouldWaitForHungRead`.
-On real processes, the native consumer finishes in 9.5 s and librdkafka in 7.3 s.
+**Cost:** None.
+
+**Test:** `DiskFaultTest.refusesReadsThatWouldWaitForHungRead` failed without the fix. `UnreadableReplicaTest.readsActiveSegmentFromFollowerAtSlowBadSector` is expected to fail.

@@ -11,4 +11,5 @@ were not. Groups without growth or with `RangeAssignor` continued.
 **Cause:** `ClassicMembership.handleHeartbeat` reports a range count only to the leader, so a member without an added range keeps its metadata for 5 minutes. As the
 leader, it counts the added ranges that others own toward quotas that it computes without them. It never sends SyncGroup, on which `recordLeader` depends.
 
-**Test:** None yet.
+**Test:** `OutdatedRangeCountTest.disconnectsNextStickyLeaderBeforeItsFirstAssignmentAfterGrowth` is expected to fail. It shows that nothing makes the
+next leader refresh its metadata, and does not run the assignor.

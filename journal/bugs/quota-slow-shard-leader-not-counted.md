@@ -13,6 +13,7 @@
 Each broker would repeat the other's estimate, so neither could fall.
 
 **Fix:** Range leaders report, by shard, the bytes that they have sealed since the sender's previous check. The estimate keeps those of the shards that did not answer.
+The interval between checks includes the measurement; without that, one run still stored 242 records.
 
 **Cost:** While this lasts, that shard's retention frees no space in the estimate, so a team can be refused retryably below its quota. `UsageTables` has a new field, which earlier releases omit.
 

@@ -17,6 +17,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.CompletionException;
 import org.jspecify.annotations.Nullable;
 
 /** Prints the records of one topic as a member of a group, for {@code seglog consume --group}. */
@@ -79,7 +80,7 @@ final class GroupReader {
             recordCommittedRanges();
           }
           if (!printBatch(records, consumer, output)) {
-            if (initialPosition.equals(StartPosition.LATEST) && wasRecreated(topic)) {
+            if (initialPosition.equals(StartPosition.LATEST) && mayBeRecreated(topic)) {
               config = config.withInitialPosition(StartPosition.EARLIEST);
             }
             break; // Another poll would count the unprinted records as processed.
@@ -146,6 +147,15 @@ final class GroupReader {
   private boolean wasRecreated(TopicInfo topic) {
     TopicInfo currentTopic = client.getAdmin().lookupTopic(topic.getName()).join();
     return !currentTopic.getTopicId().equals(topic.getTopicId());
+  }
+
+  /** Also returns true if the lookup fails: a member outlasts a deletion or a shard outage. */
+  private boolean mayBeRecreated(TopicInfo topic) {
+    try {
+      return wasRecreated(topic);
+    } catch (CompletionException e) {
+      return true;
+    }
   }
 
   /** Lets the last commit of {@code --max-records} detect a deletion of the group. */

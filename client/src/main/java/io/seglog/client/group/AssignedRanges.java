@@ -13,7 +13,6 @@ import io.seglog.client.consumer.StartPosition;
 import io.seglog.protocol.ClientMethods;
 import io.seglog.protocol.message.ErrorCode;
 import io.seglog.protocol.message.Failure;
-import io.seglog.protocol.message.TopicKey;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -62,12 +61,7 @@ final class AssignedRanges {
     loop.removeResource(consumer); // The group consumer closes it, after its own last use.
     admin = new Admin(loop);
     groupAdmin = new GroupAdmin(loop);
-    initialPositions =
-        new InitialPositions(admin, groupAdmin, config, loop.getClock().getEpochMillis());
-  }
-
-  Map<TopicKey, GroupStart> getGroupStarts() {
-    return initialPositions.getGroupStarts();
+    initialPositions = new InitialPositions(admin, groupAdmin, config);
   }
 
   Map<TopicRange, Long> getPositions() {

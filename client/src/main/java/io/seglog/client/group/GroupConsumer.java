@@ -219,13 +219,11 @@ public final class GroupConsumer implements ClientLoop.Resource {
       Map<TopicRange, Long> offsets, boolean isRetried) {
     Assignment owner = appliedAssignment;
     Map<TopicRange, Long> copy = new LinkedHashMap<>(offsets);
-    Map<TopicKey, GroupStart> starts = ranges.getGroupStarts();
     return loop.submitOperation(callback ->
         getSession()
             .commitOffsets(
                 owner,
                 copy,
-                starts,
                 isRetried ? loop.getContext().getConfig().timeout().toNanos() : 0,
                 result -> callback.accept(result.map(_ -> copy))));
   }

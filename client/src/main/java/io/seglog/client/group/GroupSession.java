@@ -108,16 +108,6 @@ public final class GroupSession {
       Map<TopicRange, Long> offsets,
       long timeoutNanos,
       Consumer<Result<GroupOffsetsResponse>> callback) {
-    commitOffsets(owner, offsets, Map.of(), timeoutNanos, callback);
-  }
-
-  /** Also stores each topic's start, unless {@code offsets} has all the ranges that it counts. */
-  void commitOffsets(
-      Assignment owner,
-      Map<TopicRange, Long> offsets,
-      Map<TopicKey, GroupStart> startsByTopicId,
-      long timeoutNanos,
-      Consumer<Result<GroupOffsetsResponse>> callback) {
     GroupCommitRequest.Builder request = GroupOffsetMessages.createCommit(config.group(), offsets);
     for (TopicOffsets.Builder topic : request.getTopicsBuilderList()) {
       topic.setTopicId(
@@ -125,10 +115,6 @@ public final class GroupSession {
               owner
                   .topicIdsByRange()
                   .get(new TopicRange(topic.getTopic(), topic.getOffsets(0).getRangeIndex()))));
-      GroupStart start = startsByTopicId.get(topic.getTopicId());
-      if (start != null && start.hasRangeOutside(topic.getOffsetsList())) {
-        topic.getOffsetsBuilderList().forEach(offset -> offset.setMetadata(start.toMetadata()));
-      }
     }
     request.getMemberBuilder().setMemberId(owner.memberId()).setSequence(++lastCommitSequence);
     long deadlineNanos = getNanoTime() + timeoutNanos;

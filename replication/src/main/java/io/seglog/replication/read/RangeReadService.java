@@ -5,7 +5,6 @@ import io.netty.buffer.Unpooled;
 import io.seglog.membership.Member;
 import io.seglog.protocol.BatchView;
 import io.seglog.protocol.ClientMethods;
-import io.seglog.protocol.Failures;
 import io.seglog.protocol.MessageType;
 import io.seglog.protocol.RangeId;
 import io.seglog.protocol.Result;
@@ -244,43 +243,16 @@ public final class RangeReadService implements RangeReader {
       ReadableRange range, long offset, int maxBytes, Consumer<Result<ByteBuf>> callback) {
     RangeId rangeId = range.getRangeId();
     Runnable anyReplicaRead = () -> readLocatedSegment(rangeId, offset, maxBytes, callback);
-    if (findLocalSegment(range, offset) == null) {
+    StoredSegment localSegment = findLocalSegment(range, offset);
+    if (localSegment == null) {
       anyReplicaRead.run();
-    } else if (segmentReader.isLocalDiskPenalized()) {
-      // Only the local replica can be read without the shard.
-      readLocatedSegment(
-          rangeId,
-          offset,
-          maxBytes,
-          result -> {
-            if (result.isFailure() && Failures.isRetryable(result.getFailure())) {
-              readLocalSegment(range, offset, maxBytes, callback);
-            } else {
-              callback.accept(result);
-            }
-          });
-    } else {
-      readLocalSegment(range, offset, maxBytes, withFallback(callback, anyReplicaRead));
+      return;
     }
-  }
-
-  private void readLocalSegment(
-      ReadableRange range, long offset, int maxBytes, Consumer<Result<ByteBuf>> callback) {
-    Runnable failRead =
-        () ->
-            callback.accept(
-                Result.ofFailure(
-                    ErrorCode.REPLICA_UNAVAILABLE,
-                    "no replica serves offset=%d of range=%s"
-                        .formatted(offset, range.getRangeId())));
-    StoredSegment segment = findLocalSegment(range, offset);
-    if (segment == null) {
-      failRead.run();
-    } else {
-      segmentReader.readLocalReplica(
-          done -> segment.readBatches(offset, getLimitOffset(range, segment), maxBytes, done),
-          withFallback(callback, failRead));
-    }
+    localSegment.readBatches(
+        offset,
+        getLimitOffset(range, localSegment),
+        maxBytes,
+        withFallback(callback, anyReplicaRead));
   }
 
   /** Asks the shard if the cached segment fails, since compaction may have replaced it. */

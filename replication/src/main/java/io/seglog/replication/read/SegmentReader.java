@@ -228,7 +228,7 @@ public final class SegmentReader {
   private void readSource(
       ReadSegmentRequest request, Member source, Consumer<Result<ByteBuf>> callback) {
     if (isLocal(source)) {
-      readLocalReplica(done -> localReader.readBatches(request, done), callback);
+      readLocalReplica(request, callback);
       return;
     }
     Endpoint endpoint =
@@ -241,14 +241,7 @@ public final class SegmentReader {
         (result, batches) -> callback.accept(result.map(_ -> batches)));
   }
 
-  /** Returns whether a read of the local disk has timed out recently. */
-  boolean isLocalDiskPenalized() {
-    return penalties.isPenalized(context.identity().getBrokerId());
-  }
-
-  /** Runs {@code localRead} with the timeout after which another replica should be tried. */
-  void readLocalReplica(
-      Consumer<Consumer<Result<ByteBuf>>> localRead, Consumer<Result<ByteBuf>> callback) {
+  private void readLocalReplica(ReadSegmentRequest request, Consumer<Result<ByteBuf>> callback) {
     var completed = new AtomicBoolean();
     Consumer<Result<ByteBuf>> firstResultCallback =
         result -> {
@@ -262,16 +255,16 @@ public final class SegmentReader {
             .eventLoop()
             .schedule(
                 READ_TIMEOUT_NANOS,
-                () -> {
-                  penalties.penalizeBroker(context.identity().getBrokerId());
-                  firstResultCallback.accept(
-                      Result.ofFailure(
-                          ErrorCode.TIMEOUT, "the local disk did not complete the read"));
-                });
-    localRead.accept(result -> {
-      timer.cancel();
-      firstResultCallback.accept(result);
-    });
+                () ->
+                    firstResultCallback.accept(
+                        Result.ofFailure(
+                            ErrorCode.TIMEOUT, "the local disk did not complete the read")));
+    localReader.readBatches(
+        request,
+        result -> {
+          timer.cancel();
+          firstResultCallback.accept(result);
+        });
   }
 
   private int computeDistance(Member member) {

@@ -2,6 +2,7 @@ package io.seglog.simulation.groups;
 
 import static io.seglog.simulation.SimulatedKafkaClient.JAVA;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assertions.assertAll;
 
 import io.seglog.simulation.SimulatedKafkaClient;
 import io.seglog.simulation.cluster.SimulatedBroker;
@@ -13,6 +14,8 @@ import org.apache.kafka.common.message.MetadataRequestData;
 import org.apache.kafka.common.message.MetadataResponseData;
 import org.apache.kafka.common.protocol.Errors;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
+import org.opentest4j.MultipleFailuresError;
 
 /** What a broker that is cut off from its peers tells the Kafka clients that still reach it. */
 class IsolatedBrokerClientsTest {
@@ -57,6 +60,29 @@ class IsolatedBrokerClientsTest {
     }
   }
 
+  @Test
+  @ExpectedToFail(withExceptions = MultipleFailuresError.class)
+  void namesBrokerOfMajorityInMinorityWithShardQuorum() {
+    List<Integer> minorityIds =
+        cluster
+            .getControlLoop()
+            .membership()
+            .getShardMap()
+            .listShards()
+            .getFirst()
+            .getVoterIdsList()
+            .subList(0, 2);
+    isolateBrokers(minorityIds);
+    cluster.simulator.runFor(Duration.ofSeconds(40));
+    SimulatedKafkaClient client =
+        cluster.connectKafkaClient(
+            cluster.brokers.findBroker(minorityIds.getFirst()).orElseThrow(), JAVA);
+
+    var response = (MetadataResponseData) client.callApi(new MetadataRequestData(), 12);
+
+    assertAll(() -> assertThat(response.controllerId()).isNotIn(minorityIds));
+  }
+
   /** Returns no response if the broker closes the connection. */
   private Optional<MetadataResponseData> requestMetadataInIsolation() {
     cluster.createTopic(TOPIC, 1);
@@ -68,13 +94,19 @@ class IsolatedBrokerClientsTest {
   }
 
   private void isolateCoordinator() {
+    isolateBrokers(List.of(coordinator.getId()));
+  }
+
+  private void isolateBrokers(List<Integer> brokerIds) {
     cluster
         .simulator
         .getNetwork()
         .partitionHosts(
-            List.of(coordinator.getMachine().getHostName()),
+            brokerIds.stream()
+                .map(id -> cluster.brokers.findBroker(id).orElseThrow().getMachine().getHostName())
+                .toList(),
             cluster.brokers.getBrokers().stream()
-                .filter(broker -> !broker.equals(coordinator))
+                .filter(broker -> !brokerIds.contains(broker.getId()))
                 .map(broker -> broker.getMachine().getHostName())
                 .toList());
   }

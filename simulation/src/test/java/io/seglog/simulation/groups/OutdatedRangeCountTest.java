@@ -21,6 +21,8 @@ import org.apache.kafka.common.utils.Utils;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
+import org.opentest4j.MultipleFailuresError;
 
 /** A classic member enters a rebalance with an earlier range count of a topic. */
 class OutdatedRangeCountTest {
@@ -37,17 +39,7 @@ class OutdatedRangeCountTest {
   /** A Java member that never owned an added range keeps its metadata for 5 minutes. */
   @Test
   void reportsAddedRangeToNextLeaderThatOmitsIt() {
-    var leader = new ClassicMember(cluster, JAVA, TOPIC);
-    leader.takeRanges(TOPIC, RANGE_COUNT);
-    cluster.<TopicInfo>awaitValue(
-        callback -> cluster.admin.alterTopic(TOPIC, RANGE_COUNT + 1, Map.of(), Set.of(), callback));
-    var successor = new ClassicMember(cluster, JAVA, TOPIC);
-    successor.client.sendRequest(successor.createJoin(), 5);
-    cluster.simulator.runFor(Duration.ofSeconds(6));
-    assertThat(leader.takeRanges(TOPIC, RANGE_COUNT + 1)).hasSize(RANGE_COUNT + 1);
-    successor.awaitJoin();
-    assertThat(leader.sendHeartbeat()).isEqualTo(Errors.NONE);
-    leader.leaveGroup();
+    ClassicMember successor = removeLeaderAfterGrowth();
     assertThat(successor.takeRanges(TOPIC, RANGE_COUNT)).hasSize(RANGE_COUNT);
     cluster.simulator.runFor(Duration.ofSeconds(6));
 
@@ -57,6 +49,19 @@ class OutdatedRangeCountTest {
     successor.client.sendRequest(new ApiVersionsRequestData(), 0);
     boolean isConnected = successor.client.awaitResponse().isPresent();
     assertAll(() -> assertThat(isConnected).as("connected after the heartbeat").isFalse());
+  }
+
+  /** With outdated metadata, Java's sticky assignors throw before the leader sends SyncGroup. */
+  @Test
+  @ExpectedToFail(withExceptions = MultipleFailuresError.class)
+  void disconnectsNextStickyLeaderBeforeItsFirstAssignmentAfterGrowth() {
+    ClassicMember successor = removeLeaderAfterGrowth();
+
+    successor.sendHeartbeat();
+
+    successor.client.sendRequest(new ApiVersionsRequestData(), 0);
+    var response = successor.client.awaitResponse();
+    assertAll(() -> assertThat(response).as("response after the heartbeat").isEmpty());
   }
 
   /** In a rebalance listener, {@code position} blocks on an absent range. */
@@ -122,6 +127,22 @@ class OutdatedRangeCountTest {
     assertThat(member.sendHeartbeat()).isEqualTo(Errors.REBALANCE_IN_PROGRESS);
     assertThat(member.takeRanges(TOPIC, RANGE_COUNT + 1)).hasSize(RANGE_COUNT + 1);
     assertThat(member.sendHeartbeat()).isEqualTo(Errors.NONE);
+  }
+
+  /** Returns the remaining member, which has never owned the added range. */
+  private ClassicMember removeLeaderAfterGrowth() {
+    var leader = new ClassicMember(cluster, JAVA, TOPIC);
+    leader.takeRanges(TOPIC, RANGE_COUNT);
+    cluster.<TopicInfo>awaitValue(
+        callback -> cluster.admin.alterTopic(TOPIC, RANGE_COUNT + 1, Map.of(), Set.of(), callback));
+    var successor = new ClassicMember(cluster, JAVA, TOPIC);
+    successor.client.sendRequest(successor.createJoin(), 5);
+    cluster.simulator.runFor(Duration.ofSeconds(6));
+    assertThat(leader.takeRanges(TOPIC, RANGE_COUNT + 1)).hasSize(RANGE_COUNT + 1);
+    successor.awaitJoin();
+    assertThat(leader.sendHeartbeat()).isEqualTo(Errors.NONE);
+    leader.leaveGroup();
+    return successor;
   }
 
   /** Returns the member's own subscription in its JoinGroup response. */
