@@ -16,7 +16,8 @@ that are not active, and the broker keeps serving until none reports it, at most
 **Cost:** Brokers whose stops overlap exit with the slowest of them, whether or not they share data. Each sends a status request to each of the others.
 Without a backlog, a simulated stop of nine brokers takes 2.75 s instead of 2.71 s.
 
-**Limit:** A broker cannot wait for one whose stop gossip has not yet reported when it exits.
+**Limit:** A broker cannot wait for one whose stop gossip has not yet reported when it exits. With the leader's stop 5 s late, two real runs lost about 29,000 records.
+`storesBacklogWithoutAcknowledgementsIfOtherBrokersStopFirst` is expected to fail.
 
 **Test:** `KafkaForwardingTest.storesBacklogWithoutAcknowledgementsIfAllBrokersStop` stored 385 to 1,114 of 4,001 records without the fix.
 The original reproduction now loses nothing, and stops in 8 to 10 s.

@@ -178,6 +178,28 @@ class KafkaForwardingTest {
   }
 
   @Test
+  @ExpectedToFail(
+      value = "a stopping broker does not wait for the backlog of an active one",
+      withExceptions = MultipleFailuresError.class)
+  void storesBacklogWithoutAcknowledgementsIfOtherBrokersStopFirst() {
+    sendValue(0, false);
+    fixture.runSeconds(1);
+    connection = topic.connectTo(leader, "unnamed");
+    connection.pauseReading();
+    sendSlowBacklog();
+    sendBacklog(2000);
+    fixture.cluster.getBrokers().stream()
+        .filter(broker -> !broker.equals(leader))
+        .forEach(KafkaForwardingTest::stopGracefully);
+    fixture.runSeconds(5);
+    stopGracefully(leader);
+    fixture.runSeconds(60);
+    fixture.cluster.getBrokers().forEach(SimulatedBroker::startIfStopped);
+
+    assertAll(this::requireAllStoredInOrder);
+  }
+
+  @Test
   void stopsAllBrokersWithoutDelayIfNoneHasBacklog() {
     sendValue(0, false);
     fixture.runSeconds(1);
