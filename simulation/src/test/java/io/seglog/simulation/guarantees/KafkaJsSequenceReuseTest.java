@@ -369,6 +369,43 @@ class KafkaJsSequenceReuseTest {
     assertAll(() -> assertThat(errors).endsWith(Errors.NONE));
   }
 
+  /** The first response is lost. The second send equals a retry, so a refusal is also correct. */
+  @Test
+  @ExpectedToFail(withExceptions = MultipleFailuresError.class)
+  void storesOrRefusesEqualSendAfterUnansweredSend() {
+    requireOffset(0, createBatch(0, "on"));
+    connectToBroker(/* isForwarded= */ false);
+    boolean isAcknowledged = produceBatch(createBatch(0, "on")).errorCode() == Errors.NONE.code();
+    List<String> values = readValues();
+    assertAll(() -> assertThat(values).hasSize(isAcknowledged ? 2 : 1));
+  }
+
+  @Test
+  @ExpectedToFail(withExceptions = MultipleFailuresError.class)
+  void storesNewSendThatEqualsDisplacedBatch() {
+    requireOffset(0, createBatch(0, "a"));
+    requireOffset(1, createBatch(0, "b"));
+    fixture.runSeconds(500);
+    connectToBroker(/* isForwarded= */ false);
+    Errors error = Errors.forCode(produceBatch(createBatch(1, "a")).errorCode());
+    assertAll(() -> assertThat(error).isEqualTo(Errors.NONE));
+  }
+
+  @Test
+  @ExpectedToFail(withExceptions = MultipleFailuresError.class)
+  void acknowledgesKafkaPythonRetryOfRemovedBatchWithOwnClientIdAtNewLeader() {
+    connection.setClientId("application");
+    timestampStep = 0;
+    requireOffset(0, createBatch(0, "a"));
+    assertThat(readValues()).containsExactly("a");
+    topic.trimReadRecords();
+    replaceLeader();
+    connectToBroker(/* isForwarded= */ false);
+    connection.setClientId("application");
+    Errors error = Errors.forCode(produceBatch(createBatch(0, "a")).errorCode());
+    assertAll(() -> assertThat(error).isEqualTo(Errors.NONE));
+  }
+
   private static ClusterFixture createFixture() {
     var fixture = new ClusterFixture(5, 1, settings -> settings);
     fixture.createTopic(ClusterFixture.TOPIC);
