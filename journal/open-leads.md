@@ -21,7 +21,6 @@ The model-run checks of 0.3 and of its fixes left these. "Seen" means observed i
 - Read: after a copy from a failing disk, recovery truncates intact frames that follow a damaged one.
 - Seen once: sarama 1.22 failed six sends with `UNKNOWN_TOPIC_OR_PARTITION` for an existing topic under faults.
 - Seen once: two KIP-848 Java members shared ranges for 0.4 s at their start.
-- Seen: the command line keeps only the last of a repeated `--config` or `--header` key.
 
 ## Possible outage
 

@@ -65,6 +65,28 @@ class ClientCommandsTest {
   }
 
   @Test
+  void keepsEveryHeaderWithRepeatedKey() {
+    runCommand("topic create headers");
+    CLUSTER
+        .runCommand("produce headers --header a=1 --header b= --header a=2=3", "v\n")
+        .requireSuccess();
+
+    assertThat(
+            runCommand(
+                "consume headers --from-beginning --until-end --print-headers --separator |"))
+        .isEqualTo("a=1,b=,a=2=3|v\n");
+    CLUSTER.runCommand("produce headers --header a", "v\n").requireFailure(2, "KEY=VALUE");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"create repeated", "alter repeated", "defaults"})
+  void refusesRepeatedConfigKey(String subcommand) {
+    CLUSTER
+        .runCommand("topic " + subcommand + " --config retention.ms=-1 --config retention.ms=1000")
+        .requireFailure(1, "INVALID_CONFIG", "retention.ms");
+  }
+
+  @Test
   void followsRangeThatIsAddedWhileItWaits() {
     runCommand("topic create growing");
     CLUSTER.runCommand("produce growing", "a\n").requireSuccess();

@@ -16,8 +16,8 @@ import io.seglog.protocol.message.TopicInfo;
 import io.seglog.protocol.record.Compression;
 import io.seglog.protocol.record.RecordHeader;
 import java.io.IOException;
+import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.Callable;
@@ -65,8 +65,9 @@ public final class ProduceCommand implements Callable<Integer> {
   @Option(
       names = "--header",
       paramLabel = "KEY=VALUE",
+      converter = KeyValue.Converter.class,
       description = "Header of every record. Repeatable.")
-  Map<String, String> headerValues = new LinkedHashMap<>();
+  List<KeyValue> headerValues = new ArrayList<>();
 
   @Option(
       names = "--range",
@@ -128,8 +129,8 @@ public final class ProduceCommand implements Callable<Integer> {
     byte[] separator = keySeparator.getBytes(UTF_8);
     byte[] nullValue = nullValueText == null ? null : nullValueText.getBytes(UTF_8);
     List<RecordHeader> headers =
-        headerValues.entrySet().stream()
-            .map(header -> new RecordHeader(header.getKey(), header.getValue().getBytes(UTF_8)))
+        headerValues.stream()
+            .map(header -> new RecordHeader(header.key(), header.value().getBytes(UTF_8)))
             .toList();
     byte[] line;
     while (firstFailedLine == null && (line = reader.readLine()) != null) {

@@ -8,11 +8,13 @@ import io.seglog.client.admin.Admin;
 import io.seglog.client.admin.TopicListing;
 import io.seglog.client.common.SeglogException;
 import io.seglog.client.common.TopicRange;
+import io.seglog.protocol.Failures;
 import io.seglog.protocol.TopicId;
 import io.seglog.protocol.message.ErrorCode;
 import io.seglog.protocol.message.TopicInfo;
 import io.seglog.protocol.message.TopicKey;
 import java.util.Comparator;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -79,8 +81,12 @@ public final class TopicCommand {
               description =
                   "Ranges, each an ordered log like a Kafka partition. Default: ${DEFAULT-VALUE}")
           int rangeCount,
-      @Option(names = "--config", paramLabel = "KEY=VALUE", description = CONFIG_DESCRIPTION)
-          @Nullable Map<String, String> configs,
+      @Option(
+              names = "--config",
+              paramLabel = "KEY=VALUE",
+              converter = KeyValue.Converter.class,
+              description = CONFIG_DESCRIPTION)
+          @Nullable List<KeyValue> configs,
       @Option(
               names = "--if-not-exists",
               description = "Succeeds without a change if the topic exists.")
@@ -90,8 +96,7 @@ public final class TopicCommand {
       printTopic(
           options,
           "Created",
-          options.callAdmin(
-              admin -> admin.createTopic(name, rangeCount, requireNonNullElse(configs, Map.of()))));
+          options.callAdmin(admin -> admin.createTopic(name, rangeCount, collectConfigs(configs))));
     } catch (CompletionException e) {
       if (!(existingAccepted
           && e.getCause() instanceof SeglogException cause
@@ -117,8 +122,12 @@ public final class TopicCommand {
               converter = Converters.Count.class,
               description = "Raises the range count to N, which changes the range of most keys.")
           int rangeCount,
-      @Option(names = "--config", paramLabel = "KEY=VALUE", description = CONFIG_DESCRIPTION)
-          @Nullable Map<String, String> configs,
+      @Option(
+              names = "--config",
+              paramLabel = "KEY=VALUE",
+              converter = KeyValue.Converter.class,
+              description = CONFIG_DESCRIPTION)
+          @Nullable List<KeyValue> configs,
       @Option(
               names = "--reset-config",
               paramLabel = "KEY",
@@ -136,7 +145,7 @@ public final class TopicCommand {
             admin.alterTopic(
                 name,
                 rangeCount,
-                requireNonNullElse(configs, Map.of()),
+                collectConfigs(configs),
                 requireNonNullElse(resetKeys, Set.of()))));
     if (rangeCount > 0) {
       terminal.printMessage(
@@ -156,8 +165,12 @@ public final class TopicCommand {
         "  seglog topic defaults --config retention.ms=86400000"
       })
   void alterDefaults(
-      @Option(names = "--config", paramLabel = "KEY=VALUE", description = CONFIG_DESCRIPTION)
-          @Nullable Map<String, String> configs,
+      @Option(
+              names = "--config",
+              paramLabel = "KEY=VALUE",
+              converter = KeyValue.Converter.class,
+              description = CONFIG_DESCRIPTION)
+          @Nullable List<KeyValue> configs,
       @Option(
               names = "--reset-config",
               paramLabel = "KEY",
@@ -169,8 +182,7 @@ public final class TopicCommand {
             configs == null && resetKeys == null
                 ? admin.getTopicDefaults()
                 : admin.alterTopicDefaults(
-                    requireNonNullElse(configs, Map.of()),
-                    requireNonNullElse(resetKeys, Set.of())));
+                    collectConfigs(configs), requireNonNullElse(resetKeys, Set.of())));
     terminal.printResult(
         options.json,
         defaults,
@@ -294,6 +306,20 @@ public final class TopicCommand {
         options.json,
         Map.of("sealed", true),
         "Range %d of %s is sealed".formatted(target.index, target.topic));
+  }
+
+  private static Map<String, String> collectConfigs(@Nullable List<KeyValue> configs) {
+    Map<String, String> valuesByKey = new LinkedHashMap<>();
+    for (KeyValue config : requireNonNullElse(configs, List.<KeyValue>of())) {
+      if (valuesByKey.put(config.key(), config.value()) != null) {
+        throw CommandException.fromFailure(
+            "",
+            Failures.create(
+                ErrorCode.INVALID_CONFIG,
+                "--config repeats key " + Failures.quoteText(config.key())));
+      }
+    }
+    return valuesByKey;
   }
 
   private void printTopic(ClientOptions options, String verb, TopicInfo topic) {
