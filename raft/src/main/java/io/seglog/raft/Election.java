@@ -238,7 +238,7 @@ final class Election {
     sendVoteRequests();
   }
 
-  private void stopCampaign() {
+  void stopCampaign() {
     phase = Phase.IDLE;
     restartTimer(RaftTimeouts.ELECTION_TICKS + getRank());
   }

@@ -5,6 +5,7 @@ import io.seglog.protocol.message.raft.RaftRecord;
 import io.seglog.protocol.message.raft.Vote;
 import java.util.ArrayDeque;
 import java.util.Deque;
+import java.util.List;
 
 /** Changes the hard state and the log, and tracks which changes are written and durable. */
 final class PersistentState {
@@ -24,6 +25,7 @@ final class PersistentState {
   private final RaftDriver driver;
   private final RaftLog log;
   private final Deque<PendingWrite> pendingWrites = new ArrayDeque<>();
+  private List<RaftRecord> fragments;
   private HardState hardState;
   private HardState durableHardState;
   private boolean hardStateChanged;
@@ -38,6 +40,7 @@ final class PersistentState {
     this.log = log;
     log.resetTo(stored.snapshot());
     stored.checkpoint().getEntriesList().forEach(log::appendEntry);
+    fragments = stored.checkpoint().getFragmentsList();
     hardState = stored.checkpoint().getHardState();
     durableHardState = hardState;
     writtenIndex = log.getLastIndex();
@@ -48,6 +51,16 @@ final class PersistentState {
 
   HardState getHardState() {
     return hardState;
+  }
+
+  /** Returns the intact entries that damage has separated from the log, until it is complete. */
+  List<RaftRecord> getFragments() {
+    return fragments;
+  }
+
+  /** Returns a record that replaces all earlier records. */
+  RaftRecord createCheckpoint() {
+    return log.toRecord().setHardState(hardState).addAllFragments(fragments).build();
   }
 
   long getDurableIndex() {
@@ -85,6 +98,7 @@ final class PersistentState {
   }
 
   void markComplete() {
+    fragments = List.of();
     setHardState(hardState.toBuilder().setComplete(true).clearDamagedLogEnd().build());
   }
 
@@ -121,7 +135,7 @@ final class PersistentState {
     writeSnapshot(snapshot);
     invalidateWritesAfter(commitIndex);
     log.resetTo(snapshot);
-    writeRecord(log.createCheckpoint(hardState));
+    writeRecord(createCheckpoint());
   }
 
   /** Writes all changes since the last call as one record. */

@@ -44,5 +44,8 @@ public interface RaftDriver {
    */
   LogPosition getKnownCommitPosition();
 
+  /** Returns the voters that a source other than the log names. They may be outdated. */
+  List<MemberId> listKnownVoters();
+
   void countEvent(RaftEvent event);
 }

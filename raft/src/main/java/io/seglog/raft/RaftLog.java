@@ -68,6 +68,18 @@ final class RaftLog {
     return getCumulativeBytes(throughIndex) - getCumulativeBytes(afterIndex);
   }
 
+  /**
+   * Returns the end of a batch after {@code afterIndex}. Only its first entry may exceed {@code
+   * maxBytes}.
+   */
+  long findBatchEndIndex(long afterIndex, long maxBytes) {
+    long endIndex = Math.min(afterIndex + 1, getLastIndex());
+    while (endIndex < getLastIndex() && getSizeBytes(afterIndex, endIndex + 1) <= maxBytes) {
+      endIndex++;
+    }
+    return endIndex;
+  }
+
   /** Returns the newest configuration, committed or not. */
   Configuration getConfiguration() {
     return configurationsByIndex.lastEntry().getValue();
@@ -133,12 +145,14 @@ final class RaftLog {
 
   /** Returns a record that replaces all earlier records. */
   RaftRecord createCheckpoint(HardState hardState) {
+    return toRecord().setHardState(hardState).build();
+  }
+
+  RaftRecord.Builder toRecord() {
     return RaftRecord.newBuilder()
-        .setHardState(hardState)
         .setBasePosition(basePosition)
         .setFirstIndex(getBaseIndex() + 1)
-        .addAllEntries(listEntries(getBaseIndex(), getLastIndex()))
-        .build();
+        .addAllEntries(listEntries(getBaseIndex(), getLastIndex()));
   }
 
   private long getCumulativeBytes(long index) {

@@ -26,6 +26,8 @@ public final class RaftNode {
   private final LocalMember local;
   private final RaftLog log;
   private final Election election;
+  private final LogFetcher fetcher;
+  private final LogFetchResponder fetchResponder;
   private @Nullable Leader leader;
   private @Nullable Follower follower;
   private boolean compacting;
@@ -43,6 +45,8 @@ public final class RaftNode {
     local = new LocalMember(id, random.nextLong(1, Long.MAX_VALUE), stored, options, driver);
     log = local.log;
     election = new Election(local, random);
+    fetcher = new LogFetcher(local);
+    fetchResponder = new LogFetchResponder(local);
   }
 
   /**
@@ -127,6 +131,10 @@ public final class RaftNode {
    */
   public void onTick(long tickNumber) {
     local.contacts.onTick(getConfiguration());
+    if (findLeaderId() != null) {
+      fetchResponder.releaseSnapshot();
+    }
+    repairLog(fetcher::onTick);
     if (leader != null) {
       leader.onTick(tickNumber % RaftTimeouts.HEARTBEAT_TICKS == 0);
       if (leader.hasLostQuorum()) {
@@ -194,6 +202,12 @@ public final class RaftNode {
       }
       return;
     }
+    if (message.hasFetchRequest()) {
+      if (findLeaderId() == null) {
+        fetchResponder.handleRequest(sender, message.getFetchRequest());
+      }
+      return;
+    }
     if (message.getTerm() > getTerm()) {
       local.storage.raiseTerm(message.getTerm());
       leader = null;
@@ -216,7 +230,9 @@ public final class RaftNode {
           election.startElection();
         }
       }
-      case BODY_NOT_SET -> {}
+      case FETCH_RESPONSE ->
+          repairLog(() -> fetcher.handleResponse(sender, message.getFetchResponse()));
+      case FETCH_REQUEST, BODY_NOT_SET -> {}
     }
   }
 
@@ -244,7 +260,7 @@ public final class RaftNode {
 
   /** Returns a record that replaces all earlier ones, once the started snapshot writes are done. */
   public RaftRecord createCheckpoint() {
-    return log.createCheckpoint(local.storage.getHardState());
+    return local.storage.createCheckpoint();
   }
 
   /** Returns the commit position if its configuration excludes {@code member}. */
@@ -275,6 +291,17 @@ public final class RaftNode {
             && log.rejoins.isSuperseded(sender, response.getIncarnation())
         ? response.toBuilder().setRecoveryState(RecoveryState.RECOVERING).build()
         : response;
+  }
+
+  /** Runs {@code step} unless there is a leader. A campaign holds only for the log at its start. */
+  private void repairLog(Runnable step) {
+    if (findLeaderId() == null) {
+      LogPosition previousEnd = log.getLastPosition();
+      step.run();
+      if (!previousEnd.equals(log.getLastPosition())) {
+        election.stopCampaign();
+      }
+    }
   }
 
   private boolean hasLiveLeader() {

@@ -1,9 +1,11 @@
 package io.seglog.raft;
 
 import com.google.protobuf.ByteString;
+import io.seglog.protocol.message.raft.AppendRejection;
 import io.seglog.protocol.message.raft.Configuration;
 import io.seglog.protocol.message.raft.LogPosition;
 import io.seglog.protocol.message.raft.Rejoin;
+import io.seglog.protocol.message.raft.SnapshotChunk;
 import io.seglog.protocol.message.raft.SnapshotHeader;
 import java.util.List;
 
@@ -45,5 +47,16 @@ public record RaftSnapshot(
 
   long getSizeBytes() {
     return chunks.stream().mapToLong(ByteString::size).sum();
+  }
+
+  /** Returns the chunk that the sender of {@code rejection} needs next. */
+  SnapshotChunk createNextChunk(AppendRejection rejection) {
+    int chunkIndex =
+        rejection.getSnapshotIndex() == getLastIndex() ? rejection.getReceivedChunkCount() : 0;
+    return SnapshotChunk.newBuilder()
+        .setHeader(toHeader())
+        .setChunkIndex(chunkIndex)
+        .setData(chunks.isEmpty() ? ByteString.EMPTY : chunks.get(chunkIndex))
+        .build();
   }
 }

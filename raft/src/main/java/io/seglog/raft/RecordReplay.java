@@ -5,6 +5,8 @@ import io.seglog.protocol.message.raft.Configuration;
 import io.seglog.protocol.message.raft.HardState;
 import io.seglog.protocol.message.raft.LogPosition;
 import io.seglog.protocol.message.raft.RaftRecord;
+import java.util.ArrayList;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** Rebuilds one member's {@link StoredState} from its records and its snapshot. */
@@ -15,9 +17,18 @@ public final class RecordReplay {
   /** Where the log would end with the skipped records, or null if there are none. */
   private @Nullable LogPosition skippedLogEnd;
 
+  /** Whether records without a summary may have moved the log's end from {@code skippedLogEnd}. */
+  private boolean logEndUnknown;
+
+  private final List<RaftRecord> fragments = new ArrayList<>();
+
+  /** The entries since the last skipped record. */
+  private @Nullable RaftLog openFragment;
+
   /** Returns the hard state of {@code record}, and its last position as the base position. */
   public static RaftRecord summarizeRecord(RaftRecord record) {
-    RaftRecord.Builder summary = record.toBuilder().clearFirstIndex().clearEntries();
+    RaftRecord.Builder summary =
+        record.toBuilder().clearFirstIndex().clearEntries().clearFragments();
     if (record.getEntriesCount() > 0) {
       summary.setBasePosition(
           LogPositions.create(
@@ -34,7 +45,8 @@ public final class RecordReplay {
    */
   public void applyRecord(RaftRecord record) {
     if (skippedLogEnd != null) {
-      skipRecord(summarizeRecord(record));
+      addToFragment(record);
+      applySummary(summarizeRecord(record));
       return;
     }
     if (record.hasHardState()) {
@@ -42,6 +54,7 @@ public final class RecordReplay {
     }
     if (record.hasBasePosition()) {
       log.resetTo(record.getBasePosition(), Configuration.getDefaultInstance());
+      replaceFragments(record);
     }
     if (record.getEntriesCount() > 0) {
       long firstIndex = record.getFirstIndex();
@@ -55,8 +68,25 @@ public final class RecordReplay {
     }
   }
 
-  /** Takes the {@link #summarizeRecord summary} of a damaged record. No later entry is kept. */
+  /**
+   * Takes the {@link #summarizeRecord summary} of a damaged record. Later entries form fragments.
+   */
   public void skipRecord(RaftRecord summary) {
+    closeFragment();
+    applySummary(summary);
+  }
+
+  /**
+   * Skips any number of records. A summary of all records so far, or {@link #markIncomplete}, must
+   * follow.
+   */
+  public void skipUnknownRecords() {
+    skipRecord(RaftRecord.getDefaultInstance());
+    logEndUnknown = true;
+  }
+
+  private void applySummary(RaftRecord summary) {
+    logEndUnknown &= !summary.hasBasePosition();
     if (summary.hasHardState()) {
       hardState = summary.getHardState();
     }
@@ -67,6 +97,7 @@ public final class RecordReplay {
   public void markIncomplete() {
     hardState = hardState.toBuilder().setComplete(false).clearDamagedLogEnd().build();
     skippedLogEnd = null;
+    replaceFragments(RaftRecord.getDefaultInstance());
   }
 
   /**
@@ -74,11 +105,20 @@ public final class RecordReplay {
    * or damaged. The checkpoint of the result must replace the records before another is written.
    */
   public StoredState finishReplay(RaftSnapshot snapshot) {
+    closeFragment();
+    StoredState state = combineWithSnapshot(snapshot);
+    fragments.removeIf(fragment -> fragment.getEntriesCount() == 0 || hardState.getComplete());
+    return new StoredState(
+        state.checkpoint().toBuilder().addAllFragments(fragments).build(), state.snapshot());
+  }
+
+  private StoredState combineWithSnapshot(RaftSnapshot snapshot) {
     boolean lacksSnapshot = snapshot.getLastIndex() < log.getBaseIndex();
     if (lacksSnapshot || skippedLogEnd != null) {
       recordDamagedLogEnd();
     }
     if (lacksSnapshot) {
+      fragments.add(log.toRecord().build());
       return StoredState.createTombstone(hardState, log.getPosition(log.getBaseIndex()));
     }
     if (log.containsPosition(snapshot.lastPosition())) {
@@ -89,6 +129,50 @@ public final class RecordReplay {
     }
     hardState = StoredState.raiseTerm(hardState, snapshot.lastPosition().getTerm());
     return new StoredState(log.createCheckpoint(hardState), snapshot);
+  }
+
+  private void addToFragment(RaftRecord record) {
+    if (record.hasBasePosition()) {
+      replaceFragments(record);
+    }
+    if (record.getEntriesCount() == 0) {
+      return;
+    }
+    long previousIndex = record.getFirstIndex() - 1;
+    if (openFragment == null
+        || previousIndex <= openFragment.getBaseIndex()
+        || previousIndex > openFragment.getLastIndex()) {
+      closeFragment();
+      openFragment = new RaftLog();
+      openFragment.resetTo(getPreviousPosition(record), Configuration.getDefaultInstance());
+    }
+    openFragment.truncateAfter(previousIndex);
+    record.getEntriesList().forEach(openFragment::appendEntry);
+  }
+
+  /** Returns a position after which any log may continue with the entries of {@code record}. */
+  private LogPosition getPreviousPosition(RaftRecord record) {
+    if (record.hasBasePosition()) {
+      return record.getBasePosition();
+    }
+    long previousIndex = record.getFirstIndex() - 1;
+    // If the previous term is unknown, only an entry of the same leader is certain to match.
+    return !logEndUnknown && getWrittenLogEnd().getIndex() == previousIndex
+        ? getWrittenLogEnd()
+        : LogPositions.create(record.getEntries(0).getTerm(), previousIndex);
+  }
+
+  private void closeFragment() {
+    if (openFragment != null) {
+      fragments.add(openFragment.toRecord().build());
+      openFragment = null;
+    }
+  }
+
+  private void replaceFragments(RaftRecord checkpoint) {
+    openFragment = null;
+    fragments.clear();
+    fragments.addAll(checkpoint.getFragmentsList());
   }
 
   private LogPosition getWrittenLogEnd() {

@@ -1,6 +1,5 @@
 package io.seglog.raft;
 
-import com.google.protobuf.ByteString;
 import io.seglog.protocol.message.raft.AppendEntriesRequest;
 import io.seglog.protocol.message.raft.AppendEntriesResponse;
 import io.seglog.protocol.message.raft.AppendRejection;
@@ -158,23 +157,11 @@ final class Replicator {
       requestSnapshot();
       return null;
     }
-    int chunkIndex =
-        rejection.getSnapshotIndex() == snapshot.getLastIndex()
-            ? rejection.getReceivedChunkCount()
-            : 0;
-    return SnapshotChunk.newBuilder()
-        .setHeader(snapshot.toHeader())
-        .setChunkIndex(chunkIndex)
-        .setData(snapshot.chunks().isEmpty() ? ByteString.EMPTY : snapshot.chunks().get(chunkIndex))
-        .build();
+    return snapshot.createNextChunk(rejection);
   }
 
   private void sendNextEntries(long readRound) {
-    long lastIndex = sentIndex + 1;
-    while (lastIndex < log.getLastIndex()
-        && log.getSizeBytes(sentIndex, lastIndex + 1) <= local.options.maxAppendBytes()) {
-      lastIndex++;
-    }
+    long lastIndex = log.findBatchEndIndex(sentIndex, local.options.maxAppendBytes());
     sendRequest(
         AppendEntriesRequest.newBuilder()
             .setPreviousPosition(log.getPosition(sentIndex))

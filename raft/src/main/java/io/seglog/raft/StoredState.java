@@ -41,7 +41,9 @@ public record StoredState(RaftRecord checkpoint, RaftSnapshot snapshot) {
 
   /** Returns whether there is an entry or a snapshot. */
   public boolean hasLog() {
-    return checkpoint.getEntriesCount() > 0 || snapshot.getLastIndex() > 0;
+    return checkpoint.getEntriesCount() > 0
+        || checkpoint.getFragmentsCount() > 0
+        || snapshot.getLastIndex() > 0;
   }
 
   private static StoredState createWithoutLog(HardState hardState) {

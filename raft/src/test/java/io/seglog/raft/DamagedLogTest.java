@@ -3,7 +3,6 @@ package io.seglog.raft;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A and B lose entries at once, but know their terms, their votes and where their logs ended. */
 class DamagedLogTest {
@@ -46,6 +45,19 @@ class DamagedLogTest {
 
   @Test
   void electsNoLeaderWithoutEntryThatDamagedVoterKnewAsCommitted() {
+    restoreAndDamageAfterCommits(group.getMember('B').disk.records().size());
+
+    group.assertNoLeaderIsElected("ABC");
+  }
+
+  @Test
+  void recoversCommitsThatOnlyDamagedVoterHas() {
+    restoreAndDamageAfterCommits(0);
+
+    group.assertConvergence("ABC");
+  }
+
+  private void restoreAndDamageAfterCommits(int damagedRecordIndex) {
     TestMember restored = group.listMembers("A").getFirst();
     TestMember damaged = group.listMembers("B").getFirst();
     var backup = restored.disk;
@@ -53,9 +65,7 @@ class DamagedLogTest {
     group.commitCommands('A', "AB", 1);
 
     restored.restartOn(backup);
-    damaged.restartOn(damaged.disk.withSkippedRecord(0));
-
-    group.assertNoLeaderIsElected("ABC");
+    damaged.restartOn(damaged.disk.withSkippedRecord(damagedRecordIndex));
   }
 
   @Test
@@ -68,11 +78,42 @@ class DamagedLogTest {
   }
 
   @Test
-  @ExpectedToFail("a replay discards the intact entries after a damaged record")
   void recoversIfIntactVoterLacksOnlyUndamagedEntries() {
     group.commitCommands('A', "AB", 1);
 
     damageFirstRecords();
+
+    group.assertConvergence("ABC");
+  }
+
+  @Test
+  void keepsEntriesAfterDamageAcrossRestarts() {
+    group.commitCommands('A', "AB", 3);
+    damageFirstRecords();
+    group.assertNoLeaderIsElected("AB");
+    group.listMembers("ABC").forEach(TestMember::restartNode);
+
+    group.assertConvergence("ABC");
+  }
+
+  @Test
+  void combinesLogsOfVotersWithDifferentDamage() {
+    group.commitCommands('A', "AB", 6);
+    for (TestMember member : group.listMembers("AB")) {
+      int recordIndex = member.disk.records().size() - (member.name == 'A' ? 2 : 4);
+      member.restartOn(member.disk.withSkippedRecord(recordIndex));
+    }
+
+    group.assertConvergence("ABC");
+  }
+
+  @Test
+  void replacesDamagedSnapshotsWithThatOfLaggingVoter() {
+    group.commitCommands('A', "ABC", 200);
+    group.commitCommands('A', "AB", 2);
+    group
+        .listMembers("AB")
+        .forEach(member -> member.restartOn(member.disk.withSnapshot(RaftSnapshot.EMPTY)));
 
     group.assertConvergence("ABC");
   }

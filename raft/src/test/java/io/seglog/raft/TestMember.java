@@ -159,6 +159,11 @@ final class TestMember implements RaftDriver {
   }
 
   @Override
+  public List<MemberId> listKnownVoters() {
+    return group.members.stream().map(member -> member.id).toList();
+  }
+
+  @Override
   public void countEvent(RaftEvent event) {
     group.eventCounts.merge(event, 1L, Long::sum);
   }

@@ -28,9 +28,11 @@ import io.seglog.runtime.Environment;
 import io.seglog.runtime.EventLoop;
 import io.seglog.runtime.loop.CoalescedTask;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -386,6 +388,16 @@ final class ShardReplica<R> implements ShardGroup<R> {
     @Override
     public LogPosition getKnownCommitPosition() {
       return ShardView.getCommitPosition(context.shardMap().findShard(shardId));
+    }
+
+    @Override
+    public List<MemberId> listKnownVoters() {
+      return Stream.ofNullable(context.shardMap().findShard(shardId))
+          .flatMap(shard -> shard.getVoterIdsList().stream())
+          .map(context.membership()::findMember)
+          .filter(Objects::nonNull)
+          .map(member -> ShardPlacement.toMemberId(member.identity()))
+          .toList();
     }
 
     @Override

@@ -8,8 +8,11 @@ import io.seglog.runtime.disk.Disk;
 import io.seglog.runtime.simulated.SimulatedDisk;
 import java.time.Duration;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** After a restart, block {@code N} of each journal holds all records of shard {@code N}. */
 class JournalDamageTest {
@@ -58,6 +61,26 @@ class JournalDamageTest {
     cluster.simulator.runFor(Duration.ofSeconds(30));
 
     assertThat(cluster.findLeader(0)).isPresent();
+  }
+
+  /** Block -1 is the file header, and block 3 the last one. */
+  @ParameterizedTest
+  @CsvSource({"-1, -1", "-1, 1", "0, 1", "1, 3", "3, 3", "-1, 3"})
+  void recoversFromDamagedBlockRangeOnTwoOfThreeVoters(int firstIndex, int lastIndex) {
+    cluster.brokers.forEach(HostingBroker::restartProcess);
+    for (HostingBroker broker : cluster.brokers.subList(0, 2)) {
+      broker.restartProcess(disk ->
+          IntStream.rangeClosed(firstIndex, lastIndex)
+              .forEach(index ->
+                  disk.flipBit("raft/journal", (1L + index) * Disk.BLOCK_SIZE_BYTES + 10)));
+    }
+
+    cluster.simulator.runFor(Duration.ofSeconds(30));
+
+    for (int shardId = 0; shardId < SHARD_COUNT; shardId++) {
+      assertThat(cluster.findLeader(shardId)).isPresent();
+      assertThat(cluster.awaitLeader(shardId).applicationsByShard.get(shardId).commands).hasSize(3);
+    }
   }
 
   private void damageBlocksAndRestart(List<Integer> blockIndexes) {

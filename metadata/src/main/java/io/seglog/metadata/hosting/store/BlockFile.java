@@ -18,6 +18,7 @@ final class BlockFile implements Closeable {
   private final long salt;
   private long endPosition;
   private long allocatedBytes;
+  private ByteString trailer = ByteString.EMPTY;
 
   /** Takes ownership of {@code file}. */
   BlockFile(DiskFile file, long salt) {
@@ -38,6 +39,11 @@ final class BlockFile implements Closeable {
 
   long getSizeBytes() {
     return endPosition;
+  }
+
+  /** Sets the block that accompanies later end markers, and is read only after damage. */
+  void setTrailer(ByteString trailer) {
+    this.trailer = trailer;
   }
 
   /** Replaces the contents durably, but not atomically. */
@@ -85,7 +91,14 @@ final class BlockFile implements Closeable {
   }
 
   private void writeEndMarker() throws IOException {
-    writeSectors(BlockFormat.encodeEndMarker(salt, endPosition), ByteString.EMPTY);
+    ByteBuffer trailerHeader =
+        BlockFormat.encodeBlockHeader(
+            salt,
+            endPosition + BlockFormat.BLOCK_HEADER_BYTES,
+            trailer.asReadOnlyByteBuffer().slice());
+    writeSectors(
+        BlockFormat.encodeEndMarker(salt, endPosition),
+        trailer.isEmpty() ? trailer : ByteString.copyFrom(trailerHeader).concat(trailer));
   }
 
   private void appendSectors(ByteBuffer header, ByteString payload) throws IOException {

@@ -9,6 +9,7 @@ import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.OptionalInt;
 import java.util.stream.IntStream;
 
 /**
@@ -17,7 +18,7 @@ import java.util.stream.IntStream;
  * <pre>
  * file:       i32 magic "SGLR" | i32 version | i64 salt | i32 checksum | block* | end marker
  * block:      i32 length | i32 payload checksum | i32 header checksum | payload
- * end marker: a block header with length -1
+ * end marker: a block header with length -1 | optional trailer block
  * </pre>
  *
  * A header checksum also covers the salt and the header's position, so neither payload bytes nor
@@ -66,13 +67,19 @@ final class BlockFormat {
     return parseRuns(path, bytes).getFirst();
   }
 
-  /** Returns the valid prefix, and each later run of consecutive valid blocks. */
+  /**
+   * Returns the valid prefix, and each later run of consecutive valid blocks. A later run includes
+   * its trailer.
+   */
   static List<Contents> parseRuns(String path, byte[] bytes) throws IOException {
     ByteBuffer file = ByteBuffer.wrap(bytes);
     if (bytes.length < FILE_HEADER_BYTES
         || !file.slice(0, FILE_HEADER_BYTES)
             .equals(encodeFileHeader(file.getInt(4), file.getLong(8)))) {
-      return List.of(new Contents(List.of(), true));
+      List<Contents> runs = new ArrayList<>(List.of(new Contents(List.of(), true)));
+      recoverChecksumMask(file)
+          .ifPresent(mask -> addRuns(bytes, mask, Disk.BLOCK_SIZE_BYTES, runs));
+      return runs;
     }
     int version = file.getInt(4);
     if (version != UNALIGNED_VERSION && version != VERSION) {
@@ -81,15 +88,23 @@ final class BlockFormat {
               .formatted(path, version, UNALIGNED_VERSION, VERSION));
     }
     int alignmentBytes = version == UNALIGNED_VERSION ? 1 : Disk.BLOCK_SIZE_BYTES;
-    long salt = file.getLong(8);
     List<Contents> runs = new ArrayList<>();
+    addRuns(bytes, getChecksumMask(encodeEndMarker(file.getLong(8), 0), 0), alignmentBytes, runs);
+    return runs;
+  }
+
+  private static void addRuns(
+      byte[] bytes, int checksumMask, int alignmentBytes, List<Contents> runs) {
+    ByteBuffer file = ByteBuffer.wrap(bytes);
     int position = alignUp(FILE_HEADER_BYTES, alignmentBytes);
     while (position >= 0) {
       List<ByteString> blocks = new ArrayList<>();
-      while (isValidBlock(file, salt, position)) {
-        int length = file.getInt(position);
-        blocks.add(UnsafeByteOperations.unsafeWrap(bytes, position + BLOCK_HEADER_BYTES, length));
-        position = alignUp(position + BLOCK_HEADER_BYTES + length, alignmentBytes);
+      while (isValidBlock(file, checksumMask, position)) {
+        blocks.add(getPayload(bytes, position));
+        position = alignUp(position + BLOCK_HEADER_BYTES + blocks.getLast().size(), alignmentBytes);
+      }
+      if (!runs.isEmpty() && hasTrailer(file, checksumMask, position)) {
+        blocks.add(getPayload(bytes, position + BLOCK_HEADER_BYTES));
       }
       // A header is written only after all earlier blocks are synced, so a later one proves damage.
       position =
@@ -97,20 +112,52 @@ final class BlockFormat {
                   position + alignmentBytes,
                   laterPosition -> laterPosition < bytes.length,
                   laterPosition -> laterPosition + alignmentBytes)
-              .filter(laterPosition -> isValidHeader(file, salt, laterPosition))
+              .filter(laterPosition -> isValidHeader(file, checksumMask, laterPosition))
               .findFirst()
               .orElse(-1);
       runs.add(new Contents(blocks, position >= 0));
     }
-    return runs;
   }
 
   static int alignUp(int position, int alignmentBytes) {
     return Math.ceilDiv(position, alignmentBytes) * alignmentBytes;
   }
 
-  private static boolean isValidBlock(ByteBuffer file, long salt, int position) {
-    if (!isValidHeader(file, salt, position)) {
+  /** A CRC is affine, so a salt changes the checksum of every header by the same XOR mask. */
+  private static int getChecksumMask(ByteBuffer file, int headerPosition) {
+    ByteBuffer unsalted =
+        encodeHeader(
+            0, headerPosition, file.getInt(headerPosition), file.getInt(headerPosition + 4));
+    return unsalted.getInt(8) ^ file.getInt(headerPosition + 8);
+  }
+
+  /** Returns the mask on which the last end marker and its trailer agree. */
+  private static OptionalInt recoverChecksumMask(ByteBuffer file) {
+    for (int sectorIndex = file.limit() / Disk.BLOCK_SIZE_BYTES - 1;
+        sectorIndex > 0;
+        sectorIndex--) {
+      int position = sectorIndex * Disk.BLOCK_SIZE_BYTES;
+      int checksumMask = getChecksumMask(file, position);
+      if (hasTrailer(file, checksumMask, position)) {
+        return OptionalInt.of(checksumMask);
+      }
+    }
+    return OptionalInt.empty();
+  }
+
+  private static boolean hasTrailer(ByteBuffer file, int checksumMask, int position) {
+    return isValidHeader(file, checksumMask, position)
+        && file.getInt(position) == END_MARKER_LENGTH
+        && isValidBlock(file, checksumMask, position + BLOCK_HEADER_BYTES);
+  }
+
+  private static ByteString getPayload(byte[] bytes, int position) {
+    return UnsafeByteOperations.unsafeWrap(
+        bytes, position + BLOCK_HEADER_BYTES, ByteBuffer.wrap(bytes).getInt(position));
+  }
+
+  private static boolean isValidBlock(ByteBuffer file, int checksumMask, int position) {
+    if (!isValidHeader(file, checksumMask, position)) {
       return false;
     }
     int length = file.getInt(position);
@@ -120,13 +167,12 @@ final class BlockFormat {
         && computeChecksum(file.slice(payloadPosition, length)) == file.getInt(position + 4);
   }
 
-  private static boolean isValidHeader(ByteBuffer file, long salt, int position) {
+  private static boolean isValidHeader(ByteBuffer file, int checksumMask, int position) {
     return position <= file.limit() - BLOCK_HEADER_BYTES
         && file.getInt(position) >= END_MARKER_LENGTH
         // Skips the checksum for each position of the preallocated zeros.
         && (file.getLong(position) != 0 || file.getInt(position + Long.BYTES) != 0)
-        && file.slice(position, BLOCK_HEADER_BYTES)
-            .equals(encodeHeader(salt, position, file.getInt(position), file.getInt(position + 4)));
+        && getChecksumMask(file, position) == checksumMask;
   }
 
   private static ByteBuffer encodeHeader(

@@ -12,14 +12,22 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.BiConsumer;
+import org.jspecify.annotations.Nullable;
 
 /**
- * Replays a journal. A shard that may have had a record in a damaged block keeps only its earlier
- * entries, and is marked as incomplete. The next block's summaries preserve its hard state.
+ * Replays a journal. A shard that may have had a record in a damaged block is marked as incomplete.
+ * The summaries in later blocks preserve its hard state and its log's end.
  */
 final class JournalReplay {
   private final Map<Integer, RecordReplay> replays;
   private final Set<Integer> incompleteShardIds = new TreeSet<>();
+
+  /**
+   * The shards with a cumulative summary after the last damage of unknown contents, or null without
+   * such damage.
+   */
+  private @Nullable Set<Integer> summarizedShardIds;
+
   private long lastSequence;
   private boolean followsDamage;
 
@@ -37,23 +45,22 @@ final class JournalReplay {
       isAttributed = false;
     }
     for (Map.Entry<Integer, RecordReplay> entry : replays.entrySet()) {
-      if (!isAttributed || replay.incompleteShardIds.contains(entry.getKey())) {
+      if (!isAttributed
+          || replay.incompleteShardIds.contains(entry.getKey())
+          || replay.lacksSummary(entry.getKey())) {
         entry.getValue().markIncomplete();
       }
     }
     return isAttributed && !runs.getFirst().damaged();
   }
 
-  /** Stops and returns false at damage whose shards are unknown. */
+  /** Returns false if no block follows the last damage. */
   private boolean applyRuns(List<BlockFormat.Contents> runs) throws InvalidProtocolBufferException {
     for (BlockFormat.Contents run : runs) {
       for (ByteString block : run.blocks()) {
         JournalBatch batch = JournalBatch.parseFrom(block);
         if (followsDamage) {
-          if (batch.getSequence() != lastSequence + 2) {
-            return false;
-          }
-          skipPreviousBatch(batch);
+          skipDamagedBatches(batch);
           followsDamage = false;
         }
         applyBatch(batch);
@@ -61,6 +68,28 @@ final class JournalReplay {
       followsDamage |= run.damaged();
     }
     return !followsDamage;
+  }
+
+  private void skipDamagedBatches(JournalBatch nextBatch) {
+    long damagedCount = nextBatch.getSequence() - lastSequence - 1;
+    if (damagedCount == 1) {
+      skipPreviousBatch(nextBatch);
+    } else if (damagedCount != 0) {
+      summarizedShardIds = new TreeSet<>();
+      replays.values().forEach(RecordReplay::skipUnknownRecords);
+    }
+  }
+
+  private boolean lacksSummary(int shardId) {
+    return summarizedShardIds != null && !summarizedShardIds.contains(shardId);
+  }
+
+  private RecordReplay createReplay(int shardId) {
+    var replay = new RecordReplay();
+    if (summarizedShardIds != null) {
+      replay.skipUnknownRecords();
+    }
+    return replay;
   }
 
   private void skipPreviousBatch(JournalBatch batch) {
@@ -71,7 +100,15 @@ final class JournalReplay {
   }
 
   private void applyBatch(JournalBatch batch) {
-    lastSequence = batch.getSequence();
+    // A trailer has no records, and the sequence of the block that would replace it.
+    if (batch.getRecordsCount() > 0) {
+      lastSequence = batch.getSequence();
+    }
+    for (JournalRecord summary : batch.getCumulativeSummariesList()) {
+      if (summarizedShardIds != null && summarizedShardIds.add(summary.getShardId())) {
+        replayRecords(List.of(summary), RecordReplay::skipRecord);
+      }
+    }
     replayRecords(batch.getRecordsList(), RecordReplay::applyRecord);
   }
 
@@ -80,8 +117,7 @@ final class JournalReplay {
     for (JournalRecord record : records) {
       if (!incompleteShardIds.contains(record.getShardId())) {
         action.accept(
-            replays.computeIfAbsent(record.getShardId(), _ -> new RecordReplay()),
-            record.getChange());
+            replays.computeIfAbsent(record.getShardId(), this::createReplay), record.getChange());
       }
     }
   }

@@ -34,8 +34,7 @@ final class RaftFiles {
   private final RandomGenerator saltSource;
   private final Consumer<String> damageListener;
   private @Nullable BlockFile journal;
-  private long lastSequence;
-  private List<JournalRecord> lastSummaries = List.of();
+  private JournalEncoder encoder = new JournalEncoder();
 
   /** {@code damageListener} gets the path of each damaged file during {@link #readStates}. */
   RaftFiles(Disk disk, RandomGenerator saltSource, Consumer<String> damageListener) {
@@ -72,19 +71,22 @@ final class RaftFiles {
   }
 
   void appendBatch(JournalBatch batch, int growthBytes) throws IOException {
-    Objects.requireNonNull(journal).appendBlock(encodeNextBlock(batch.toBuilder()), growthBytes);
+    ByteString block = encoder.encodeNextBlock(batch.toBuilder());
+    Objects.requireNonNull(journal).setTrailer(encoder.encodeTrailer());
+    journal.appendBlock(block, growthBytes);
   }
 
   void replaceJournal(SortedMap<Integer, RaftRecord> checkpointsByShard) throws IOException {
     List<ByteString> blocks = new ArrayList<>();
-    lastSequence = 0;
-    lastSummaries = List.of();
+    encoder = new JournalEncoder();
     checkpointsByShard.forEach((shardId, checkpoint) ->
-        blocks.add(encodeNextBlock(addRecord(JournalBatch.newBuilder(), shardId, checkpoint))));
+        blocks.add(
+            encoder.encodeNextBlock(addRecord(JournalBatch.newBuilder(), shardId, checkpoint))));
     if (journal != null) {
       journal.close();
     }
     journal = openTemporaryFile();
+    journal.setTrailer(encoder.encodeTrailer());
     replaceFile(JOURNAL_PATH, journal, blocks);
   }
 
@@ -108,21 +110,6 @@ final class RaftFiles {
 
   static String getSnapshotPath(int shardId) {
     return RaftStore.DIRECTORY + "/" + SNAPSHOT_PREFIX + shardId;
-  }
-
-  /** Returns the next block of the journal, which also says what the previous one held. */
-  private ByteString encodeNextBlock(JournalBatch.Builder batch) {
-    batch.setSequence(++lastSequence).addAllPreviousSummaries(lastSummaries);
-    lastSummaries.stream()
-        .map(JournalRecord::getShardId)
-        .distinct()
-        .forEach(batch::addPreviousShardIds);
-    lastSummaries = batch.getRecordsList().stream().map(RaftFiles::summarizeRecord).toList();
-    return batch.build().toByteString();
-  }
-
-  private static JournalRecord summarizeRecord(JournalRecord record) {
-    return record.toBuilder().setChange(RecordReplay.summarizeRecord(record.getChange())).build();
   }
 
   private List<BlockFormat.Contents> readJournal() throws IOException {
