@@ -1,6 +1,6 @@
 # The next leader of a sticky Java group throws from `poll` after a topic has grown
 
-**Status:** open.
+**Status:** fixed.
 
 **Found by:** the model-run group check.
 
@@ -11,5 +11,10 @@ were not. Groups without growth or with `RangeAssignor` continued.
 **Cause:** `ClassicMembership.handleHeartbeat` reports a range count only to the leader, so a member without an added range keeps its metadata for 5 minutes. As the
 leader, it counts the added ranges that others own toward quotas that it computes without them. It never sends SyncGroup, on which `recordLeader` depends.
 
-**Test:** `OutdatedRangeCountTest.disconnectsNextStickyLeaderBeforeItsFirstAssignmentAfterGrowth` is expected to fail. It shows that nothing makes the
-next leader refresh its metadata, and does not run the assignor.
+**Fix:** When a topic's range count rises, the coordinator marks each classic follower, and a handover keeps the marks. A marked Java member's connection closes after its next heartbeat, which makes it refresh its
+metadata. If it becomes a sticky leader first, the connection closes instead of its JoinGroup response. Doing that to every new leader needs no marks, but was not built: it adds polls without heartbeats to each change of leader.
+
+**Cost:** One reconnection per Java member and growth, at which an asynchronous commit may fail. One more field in `MemberSnapshot` and `ClassicHeartbeatResponse`.
+
+**Test:** `OutdatedRangeCountTest.disconnectsNextStickyLeaderBeforeItsFirstAssignmentAfterGrowth` and `disconnectsNextStickyLeaderOnceIfItJoinsWithoutHeartbeat` failed without the fix.
+In the reproduction with the Java client, 0 of 16 sticky groups threw or left a range unread.

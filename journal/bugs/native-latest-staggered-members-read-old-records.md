@@ -1,6 +1,6 @@
 # A new native `LATEST` group read ranges from their start if its members started at intervals
 
-**Status:** open.
+**Status:** fixed for groups whose members all use `LATEST` and release 0.3.
 
 **Found by:** the model-run native client check.
 
@@ -16,4 +16,13 @@ recreated topic and backdated records, and because a full shard refused the larg
 - Committing the start of every range can overwrite the progress of its owner, because released coordinators have no conditional commit.
 - Comparing the range's index with the highest committed one misses old ranges above it.
 
-**Test:** `GroupStartOffsetTest.startsUncommittedRangeAtStartOfLatestGroup` is expected to fail.
+**Fix:** The first member that polls sends the ends of all initial ranges in one conditional commit. The coordinator stores them only if the topic has no offset and all its
+subscribers use `LATEST`. Members report their initial ranges in heartbeats, and the lowest count applies. That also ends a skip: a member that started after a topic's creation, recreation or
+growth, but before the running group's first commit there, applied `LATEST` to the new ranges. `poll` now repeats a start commit after `STALE_MEMBER_EPOCH` instead of throwing it; no test covers that race.
+
+**Cost:** One offset lookup per range and member, and two more shard reads, before a new group's first record. A range without a leader delays that start for up to the client's timeout.
+It is then omitted, and a later member reads it from its start. Coordinators before 0.3 ignore the new fields, and groups with other kinds of members do not use them. Both keep the old behavior.
+
+**Test:** `GroupStartOffsetTest.startsUncommittedRangeAtStartOfLatestGroup` and `readsTopicRecreatedBetweenStartsOfLatestMembers` failed without the fix. The first one's setup was replaced: it
+used an `EARLIEST` member as the idle one, and required the partial commit that is the cause. `storesNoLatestStartForRangeOfEarliestMember` covers such a member.
+In the reproduction, 0 of 22 groups read an old record, and the eight cases that were run against e9aaafe1 skip nothing.

@@ -13,12 +13,15 @@ import io.seglog.client.consumer.StartPosition;
 import io.seglog.protocol.ClientMethods;
 import io.seglog.protocol.message.ErrorCode;
 import io.seglog.protocol.message.Failure;
+import io.seglog.protocol.message.LatestStart;
+import io.seglog.protocol.message.TopicOffsets;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
 import java.util.function.Function;
@@ -41,8 +44,6 @@ final class AssignedRanges {
   private final Function<Map<TopicRange, Long>, CompletableFuture<?>> committer;
   private final Consumer consumer;
   private final Admin admin;
-  private final GroupAdmin groupAdmin;
-  private final GroupConsumerConfig config;
   private final InitialPositions initialPositions;
 
   /** Each topic starts by itself, so an unavailable shard delays no other topic. */
@@ -54,14 +55,18 @@ final class AssignedRanges {
   AssignedRanges(
       ClientLoop loop,
       GroupConsumerConfig config,
-      Function<Map<TopicRange, Long>, CompletableFuture<?>> committer) {
+      Function<Map<TopicRange, Long>, CompletableFuture<?>> committer,
+      Function<TopicOffsets, CompletableFuture<?>> initialCommitter) {
     this.committer = committer;
-    this.config = config;
     consumer = new Consumer(loop, config.consumer());
     loop.removeResource(consumer); // The group consumer closes it, after its own last use.
     admin = new Admin(loop);
-    groupAdmin = new GroupAdmin(loop);
-    initialPositions = new InitialPositions(admin, groupAdmin, config);
+    initialPositions = new InitialPositions(admin, new GroupAdmin(loop), config, initialCommitter);
+  }
+
+  /** Thread-safe. */
+  Optional<LatestStart> getLatestStart() {
+    return initialPositions.getLatestStart();
   }
 
   Map<TopicRange, Long> getPositions() {
@@ -119,17 +124,15 @@ final class AssignedRanges {
 
   private CompletableFuture<Function<TopicRange, CompletableFuture<Start>>> fetchStartPositions(
       String topic) {
-    return groupAdmin
-        .fetchOffsets(config.group(), topic)
-        .thenCombine(
-            initialPositions.findPositions(topic),
-            (offsets, initial) ->
-                range -> {
-                  Long offset = offsets.get(range);
-                  return offset == null
-                      ? resolvePosition(range, initial.apply(range))
-                      : CompletableFuture.completedFuture(createStart(offset, StartState.VALID));
-                });
+    return initialPositions
+        .findPositions(topic)
+        .thenApply(found ->
+            range -> {
+              Long offset = found.committedOffsets().get(range);
+              return offset == null
+                  ? resolvePosition(range, found.initialPosition().apply(range))
+                  : CompletableFuture.completedFuture(createStart(offset, StartState.VALID));
+            });
   }
 
   private CompletableFuture<Start> resolvePosition(TopicRange range, StartPosition position) {
@@ -167,7 +170,8 @@ final class AssignedRanges {
         if (start.exceptionNow() instanceof SeglogException e
             && !e.isRetryable()
             && e.getCode() != ErrorCode.UNKNOWN_TOPIC
-            && e.getCode() != ErrorCode.UNKNOWN_MEMBER) {
+            && e.getCode() != ErrorCode.UNKNOWN_MEMBER
+            && e.getCode() != ErrorCode.STALE_MEMBER_EPOCH) {
           refusal = e;
         }
       } else if (start.state() == Future.State.SUCCESS) {

@@ -13,6 +13,7 @@ import io.seglog.protocol.message.GroupDescription;
 import io.seglog.protocol.message.GroupFetchRequest;
 import io.seglog.protocol.message.GroupListing;
 import io.seglog.protocol.message.GroupName;
+import io.seglog.protocol.message.GroupOffsetsResponse;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
@@ -52,9 +53,12 @@ public final class GroupAdmin {
 
   /** Returns the committed offsets in one topic, reflecting every commit acknowledged before. */
   public CompletableFuture<Map<TopicRange, Long>> fetchOffsets(String group, String topic) {
+    return fetchOffsetsResponse(group, topic).thenApply(GroupOffsetMessages::readOffsets);
+  }
+
+  CompletableFuture<GroupOffsetsResponse> fetchOffsetsResponse(String group, String topic) {
     var request = GroupFetchRequest.newBuilder().setGroup(group).addTopics(topic).build();
-    return callMethod(GroupMethods.FETCH_OFFSETS, request, GroupOffsetMessages::checkTopics)
-        .thenApply(GroupOffsetMessages::readOffsets);
+    return callMethod(GroupMethods.FETCH_OFFSETS, request, GroupOffsetMessages::checkTopics);
   }
 
   /** Sets the offsets at which a group resumes, or fails with {@code GROUP_NOT_EMPTY}. */

@@ -9,7 +9,9 @@ import io.seglog.client.consumer.ConsumerRecord;
 import io.seglog.client.group.GroupSession.Assignment;
 import io.seglog.protocol.Failures;
 import io.seglog.protocol.message.Failure;
+import io.seglog.protocol.message.GroupOffsetsResponse;
 import io.seglog.protocol.message.TopicKey;
+import io.seglog.protocol.message.TopicOffsets;
 import java.time.Duration;
 import java.util.Collections;
 import java.util.LinkedHashMap;
@@ -66,7 +68,11 @@ public final class GroupConsumer implements ClientLoop.Resource {
     this.loop = loop;
     this.config = config;
     ranges =
-        new AssignedRanges(loop, config, offsets -> submitCommit(offsets, /* isRetried= */ false));
+        new AssignedRanges(
+            loop,
+            config,
+            offsets -> submitCommit(offsets, /* isRetried= */ false),
+            this::submitInitialOffsets);
     lastPollNanos = getNanoTime();
     lastAutoCommitNanos = lastPollNanos;
     loop.addResource(this);
@@ -228,6 +234,10 @@ public final class GroupConsumer implements ClientLoop.Resource {
                 result -> callback.accept(result.map(_ -> copy))));
   }
 
+  private CompletableFuture<GroupOffsetsResponse> submitInitialOffsets(TopicOffsets offsets) {
+    return loop.submitOperation(callback -> getSession().commitInitialOffsets(offsets, callback));
+  }
+
   private void throwHeartbeatRefusal() {
     Failure refusal = heartbeatRefusal;
     if (refusal != null) {
@@ -250,6 +260,7 @@ public final class GroupConsumer implements ClientLoop.Resource {
                   heartbeatRefusal = result.getFailure();
                 }
               });
+      session.setLatestStartSupplier(ranges::getLatestStart);
     }
     return session;
   }

@@ -13,6 +13,7 @@ import io.seglog.protocol.message.GroupCommitRequest;
 import io.seglog.protocol.message.GroupHeartbeatRequest;
 import io.seglog.protocol.message.GroupHeartbeatResponse;
 import io.seglog.protocol.message.GroupOffsetsResponse;
+import io.seglog.protocol.message.LatestStart;
 import io.seglog.protocol.message.TopicAssignment;
 import io.seglog.protocol.message.TopicKey;
 import io.seglog.protocol.message.TopicOffsets;
@@ -22,11 +23,13 @@ import io.seglog.runtime.limits.ConcurrencyLimiter;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
@@ -64,6 +67,7 @@ public final class GroupSession {
   private final Set<Map.Entry<TopicRange, TopicKey>> ownedRanges = new LinkedHashSet<>();
   private Assignment assignment = Assignment.NONE;
   private Cancellable heartbeatTimer = Cancellable.NONE;
+  private Supplier<Optional<LatestStart>> latestStartSupplier = Optional::empty;
   private int epoch = GroupMethods.JOIN_EPOCH;
   private long sessionDeadlineNanos;
   private long lastCommitSequence;
@@ -116,6 +120,27 @@ public final class GroupSession {
                   .topicIdsByRange()
                   .get(new TopicRange(topic.getTopic(), topic.getOffsets(0).getRangeIndex()))));
     }
+    enqueueCommit(owner, request, timeoutNanos, callback);
+  }
+
+  /** Sends {@link TopicOffsets#getInitialOffsetsList} once, after all earlier commits. */
+  void commitInitialOffsets(TopicOffsets offsets, Consumer<Result<GroupOffsetsResponse>> callback) {
+    enqueueCommit(
+        assignment,
+        GroupCommitRequest.newBuilder().setGroup(config.group()).addTopics(offsets),
+        0,
+        callback);
+  }
+
+  void setLatestStartSupplier(Supplier<Optional<LatestStart>> latestStartSupplier) {
+    this.latestStartSupplier = latestStartSupplier;
+  }
+
+  private void enqueueCommit(
+      Assignment owner,
+      GroupCommitRequest.Builder request,
+      long timeoutNanos,
+      Consumer<Result<GroupOffsetsResponse>> callback) {
     request.getMemberBuilder().setMemberId(owner.memberId()).setSequence(++lastCommitSequence);
     long deadlineNanos = getNanoTime() + timeoutNanos;
     commitQueue.submitTask(done -> sendCommit(request, deadlineNanos, done), callback);
@@ -282,6 +307,7 @@ public final class GroupSession {
             .setEpoch(heartbeatEpoch)
             .addAllTopics(config.topics())
             .setRebalanceTimeoutMillis(Math.toIntExact(config.maxPollInterval().toMillis()));
+    latestStartSupplier.get().ifPresent(request::setLatestStart);
     var topicsById = new LinkedHashMap<TopicKey, TopicAssignment.Builder>();
     for (Map.Entry<TopicRange, TopicKey> range : ownedRanges) {
       topicsById

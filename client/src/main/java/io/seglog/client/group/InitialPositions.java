@@ -1,63 +1,129 @@
 package io.seglog.client.group;
 
+import static java.util.Objects.requireNonNull;
+
 import io.seglog.client.admin.Admin;
 import io.seglog.client.common.SeglogException;
 import io.seglog.client.common.TopicRange;
 import io.seglog.client.consumer.StartPosition;
+import io.seglog.protocol.ClientMethods;
+import io.seglog.protocol.message.CommittedOffset;
 import io.seglog.protocol.message.ErrorCode;
-import io.seglog.protocol.message.TopicInfo;
+import io.seglog.protocol.message.GroupOffsetsResponse;
+import io.seglog.protocol.message.LatestStart;
+import io.seglog.protocol.message.LatestStart.InitialRanges;
+import io.seglog.protocol.message.TopicOffsets;
+import java.util.Comparator;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.BinaryOperator;
 import java.util.function.Function;
 
 /**
  * Selects the start of a range that has no committed offset. {@code LATEST} applies only to the
  * ranges that existed when the group began to read their topic: a later range takes appends before
- * it is assigned, and starting at its end would skip them. Not thread-safe.
+ * it is assigned, and starting at its end would skip them.
+ *
+ * <p>The group's first commit in a topic has the end of every initial range, so a range without an
+ * offset was added later. Only {@link #getLatestStart} is thread-safe.
  */
 final class InitialPositions {
-  private static final CompletableFuture<TopicInfo> NO_TOPIC =
-      CompletableFuture.completedFuture(TopicInfo.getDefaultInstance());
+  /** {@code initialPosition} applies to the ranges that {@code committedOffsets} lacks. */
+  record TopicPositions(
+      Map<TopicRange, Long> committedOffsets,
+      Function<TopicRange, StartPosition> initialPosition) {}
 
   private final Admin admin;
   private final GroupAdmin groupAdmin;
   private final GroupConsumerConfig config;
+  private final Function<TopicOffsets, CompletableFuture<?>> committer;
 
-  /** Each topic as of this member's start, with the ranges to which {@code LATEST} applies. */
-  private final Map<String, CompletableFuture<TopicInfo>> initialTopics = new HashMap<>();
+  /** Each completes once {@link #initialRangesByTopic} has its topic. */
+  private final Map<String, CompletableFuture<InitialRanges>> firstFetchesByTopic = new HashMap<>();
 
-  InitialPositions(Admin admin, GroupAdmin groupAdmin, GroupConsumerConfig config) {
+  private final Map<String, InitialRanges> initialRangesByTopic = new ConcurrentHashMap<>();
+
+  InitialPositions(
+      Admin admin,
+      GroupAdmin groupAdmin,
+      GroupConsumerConfig config,
+      Function<TopicOffsets, CompletableFuture<?>> committer) {
     this.admin = admin;
     this.groupAdmin = groupAdmin;
     this.config = config;
+    this.committer = committer;
     if (startsAtLatest()) {
-      config.topics().forEach(topic -> initialTopics.put(topic, fetchInitialTopic(topic)));
+      config.topics().forEach(topic -> firstFetchesByTopic.put(topic, fetchInitialTopic(topic)));
     }
   }
 
-  /** Returns the initial position of each current range of {@code topic}. */
-  CompletableFuture<Function<TopicRange, StartPosition>> findPositions(String topic) {
+  /** Returns the positions of the current ranges of {@code topic}. */
+  CompletableFuture<TopicPositions> findPositions(String topic) {
     if (!startsAtLatest()) {
-      return CompletableFuture.completedFuture(_ -> config.initialPosition());
+      return groupAdmin
+          .fetchOffsets(config.group(), topic)
+          .thenApply(offsets -> new TopicPositions(offsets, _ -> config.initialPosition()));
     }
     return getInitialTopic(topic)
-        .thenCombine(
-            admin.lookupTopic(topic),
-            (initial, current) ->
-                range ->
-                    initial.getTopicId().equals(current.getTopicId())
-                            && range.index() < initial.getRoutesCount()
-                        ? StartPosition.LATEST
-                        : StartPosition.EARLIEST);
+        .thenCompose(_ -> findLatestPositions(topic, /* storesStart= */ true));
+  }
+
+  Optional<LatestStart> getLatestStart() {
+    return startsAtLatest()
+        ? Optional.of(LatestStart.newBuilder().putAllRangesByTopic(initialRangesByTopic).build())
+        : Optional.empty();
   }
 
   private boolean startsAtLatest() {
     return config.initialPosition().equals(StartPosition.LATEST);
   }
 
-  private CompletableFuture<TopicInfo> getInitialTopic(String topic) {
-    return initialTopics.compute(
+  /** The coordinator may ignore the initial offsets. Each owner then commits its own. */
+  private CompletableFuture<TopicPositions> findLatestPositions(String topic, boolean storesStart) {
+    InitialRanges knownRanges = requireNonNull(initialRangesByTopic.get(topic));
+    return groupAdmin
+        .fetchOffsetsResponse(config.group(), topic)
+        .thenCompose(response -> {
+          Map<TopicRange, Long> offsets = GroupOffsetMessages.readOffsets(response);
+          InitialRanges ranges = updateInitialRanges(knownRanges, response.getTopics(0));
+          if (storesStart && offsets.isEmpty() && ranges.getRangeCount() > 0) {
+            return commitEndOffsets(topic, ranges)
+                .thenCompose(_ -> findLatestPositions(topic, /* storesStart= */ false));
+          }
+          return CompletableFuture.completedFuture(
+              new TopicPositions(
+                  offsets,
+                  range ->
+                      range.index() < ranges.getRangeCount()
+                          ? StartPosition.LATEST
+                          : StartPosition.EARLIEST));
+        });
+  }
+
+  /** Omits a range whose lookup fails, because it must not block the others permanently. */
+  private CompletableFuture<?> commitEndOffsets(String topic, InitialRanges ranges) {
+    var request =
+        CompletableFuture.completedFuture(
+            TopicOffsets.newBuilder().setTopic(topic).setTopicId(ranges.getTopicId()));
+    for (int index = 0; index < ranges.getRangeCount(); index++) {
+      var offset = CommittedOffset.newBuilder().setRangeIndex(index);
+      request =
+          request.thenCombine(
+              admin
+                  .findOffset(new TopicRange(topic, index), ClientMethods.LATEST_TIMESTAMP)
+                  .thenApply(end -> List.of(offset.setOffset(end.getOffset()).build()))
+                  .exceptionally(_ -> List.of()),
+              TopicOffsets.Builder::addAllInitialOffsets);
+    }
+    return request.thenCompose(offsets -> committer.apply(offsets.build()));
+  }
+
+  private CompletableFuture<InitialRanges> getInitialTopic(String topic) {
+    return firstFetchesByTopic.compute(
         topic,
         (_, previous) ->
             previous == null || previous.isCompletedExceptionally()
@@ -65,14 +131,42 @@ final class InitialPositions {
                 : previous);
   }
 
-  /** Every start at {@code LATEST} is committed, so a range without an offset was added later. */
-  private CompletableFuture<TopicInfo> fetchInitialTopic(String topic) {
+  private CompletableFuture<InitialRanges> fetchInitialTopic(String topic) {
     return groupAdmin
-        .fetchOffsets(config.group(), topic)
-        .thenCompose(offsets -> offsets.isEmpty() ? admin.lookupTopic(topic) : NO_TOPIC)
+        .fetchOffsetsResponse(config.group(), topic)
         .exceptionallyCompose(cause ->
-            cause.getCause() instanceof SeglogException e && e.getCode() == ErrorCode.UNKNOWN_TOPIC
-                ? NO_TOPIC
-                : CompletableFuture.failedFuture(cause));
+            cause instanceof SeglogException e && e.getCode() == ErrorCode.UNKNOWN_TOPIC
+                ? CompletableFuture.completedFuture(
+                    GroupOffsetsResponse.newBuilder()
+                        .addTopics(TopicOffsets.newBuilder().setTopic(topic))
+                        .build())
+                : CompletableFuture.failedFuture(cause))
+        .thenApply(response -> {
+          TopicOffsets current = response.getTopics(0);
+          boolean hasOffsets = !GroupOffsetMessages.readOffsets(response).isEmpty();
+          return updateInitialRanges(
+              InitialRanges.newBuilder()
+                  .setTopicId(current.getTopicId())
+                  .setRangeCount(hasOffsets ? 0 : current.getRangeCount())
+                  .build(),
+              current);
+        });
+  }
+
+  /**
+   * Removes from {@code knownRanges} those of a deleted topic, and those after an earlier member's.
+   */
+  private InitialRanges updateInitialRanges(InitialRanges knownRanges, TopicOffsets current) {
+    int rangeCount =
+        knownRanges.getTopicId().equals(current.getTopicId()) ? knownRanges.getRangeCount() : 0;
+    if (current.hasInitialRangeCount()) {
+      rangeCount = Math.min(rangeCount, current.getInitialRangeCount());
+    }
+    InitialRanges ranges = knownRanges.toBuilder().setRangeCount(rangeCount).build();
+    initialRangesByTopic.merge(
+        current.getTopic(),
+        ranges,
+        BinaryOperator.minBy(Comparator.comparingInt(InitialRanges::getRangeCount)));
+    return ranges;
   }
 }

@@ -16,9 +16,7 @@ record AbsentRangeFilter(HostedGroup group) {
   void filterJoinResponse(
       JoinGroupResponseData response, Consumer<JoinGroupResponseData> callback) {
     boolean isEager = StickyAssignor.STICKY_ASSIGNOR_NAME.equals(response.protocolName());
-    boolean isCooperative =
-        CooperativeStickyAssignor.COOPERATIVE_STICKY_ASSIGNOR_NAME.equals(response.protocolName());
-    if (response.members().isEmpty() || !(isEager || isCooperative)) {
+    if (!isForStickyLeader(response)) {
       callback.accept(response);
       return;
     }
@@ -31,6 +29,13 @@ record AbsentRangeFilter(HostedGroup group) {
                     group.isDiscarded()
                         ? new JoinGroupResponseData().setErrorCode(Errors.NOT_COORDINATOR.code())
                         : removeOwnedRanges(response, isEager)));
+  }
+
+  static boolean isForStickyLeader(JoinGroupResponseData response) {
+    return !response.members().isEmpty()
+        && (StickyAssignor.STICKY_ASSIGNOR_NAME.equals(response.protocolName())
+            || CooperativeStickyAssignor.COOPERATIVE_STICKY_ASSIGNOR_NAME.equals(
+                response.protocolName()));
   }
 
   /** Records the removed ranges in {@code memberId}'s state. */

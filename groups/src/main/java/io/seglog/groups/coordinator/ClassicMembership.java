@@ -14,6 +14,7 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
@@ -83,6 +84,7 @@ public final class ClassicMembership {
 
   public void joinGroup(
       MemberClient client, JoinGroupRequestData request, Consumer<JoinGroupResponseData> callback) {
+    group.getInstanceIdValidator().checkMember(request.memberId(), request.groupInstanceId());
     long opaqueBytes =
         2L
                 * (client.clientId().length()
@@ -146,6 +148,7 @@ public final class ClassicMembership {
 
   public void syncGroup(
       MemberClient client, SyncGroupRequestData request, Consumer<SyncGroupResponseData> callback) {
+    group.getInstanceIdValidator().checkMember(request.memberId(), request.groupInstanceId());
     long assignmentBytes =
         request.assignments().stream().mapToLong(part -> part.assignment().length).sum();
     checkPayloadSize(assignmentBytes);
@@ -220,6 +223,7 @@ public final class ClassicMembership {
             .setGroupInstanceId(member.hasInstanceId() ? member.getInstanceId() : null);
     var response = ClassicHeartbeatResponse.newBuilder();
     try {
+      group.getInstanceIdValidator().checkMember(heartbeat.memberId(), heartbeat.groupInstanceId());
       response.setKafkaErrorCode(
           group.getStateMachine().applyClassicHeartbeat(HEARTBEAT_CLIENT, heartbeat).errorCode());
     } catch (ApiException e) {
@@ -234,7 +238,35 @@ public final class ClassicMembership {
         }
       }
     }
-    return response.build();
+    return response.setNeedsMetadataRefresh(takeMetadataRefresh(member.getMemberId())).build();
+  }
+
+  /**
+   * Returns true once if {@code response} would make a member run a sticky assignor although it has
+   * sent no heartbeat since a topic grew.
+   */
+  public boolean takeLeaderMetadataRefresh(JoinGroupResponseData response) {
+    return AbsentRangeFilter.isForStickyLeader(response)
+        && takeMetadataRefresh(response.memberId());
+  }
+
+  /**
+   * Any follower may become the leader. Java's sticky assignors throw if a member owns a range that
+   * the leader's metadata lacks, so no assignment would reveal its outdated range count.
+   */
+  void requestMetadataRefresh() {
+    for (String memberId : group.getStateMachine().listClassicMemberIds()) {
+      if (!group.getStateMachine().isClassicLeader(memberId)) {
+        group.getMembers().getMember(memberId).needsMetadataRefresh = true;
+      }
+    }
+  }
+
+  private boolean takeMetadataRefresh(String memberId) {
+    Optional<GroupMembers.MemberState> outdatedMember =
+        group.getMembers().findMember(memberId).filter(member -> member.needsMetadataRefresh);
+    outdatedMember.ifPresent(member -> member.needsMetadataRefresh = false);
+    return outdatedMember.isPresent();
   }
 
   /**

@@ -121,7 +121,14 @@ public record ConsumerMembership(HostedGroup group) {
     var client =
         new MemberClient(NATIVE_CLIENT_ID, request.getClientHost(), NATIVE_REQUEST_VERSION);
     try {
-      return Result.ofValue(toNativeResponse(applyHeartbeat(client, kafkaRequest)));
+      ConsumerGroupHeartbeatResponseData response = applyHeartbeat(client, kafkaRequest);
+      if (request.hasLatestStart()) {
+        group
+            .getMembers()
+            .findMember(request.getMemberId())
+            .ifPresent(member -> member.latestStart = LatestStarts.readStart(request));
+      }
+      return Result.ofValue(toNativeResponse(response));
     } catch (ApiException e) {
       return Result.ofFailure(GroupErrors.toFailure(e));
     }

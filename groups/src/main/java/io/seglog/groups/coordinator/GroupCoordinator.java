@@ -159,9 +159,16 @@ public final class GroupCoordinator {
                 return;
               }
               GroupTopics topics = hosted.get().getTopics();
+              // Precedes the read: a member that has seen later offsets reports no initial range.
+              LatestStarts starts = hosted.get().getMembers().captureLatestStarts();
               new OffsetReader(context.shards(), topics::awaitCommits)
                   .fetchOffsets(
-                      request, result -> callback.accept(result.map(topics::markRecreatedTopics)));
+                      request,
+                      result ->
+                          callback.accept(
+                              result
+                                  .map(topics::markRecreatedTopics)
+                                  .map(starts::addInitialRangeCounts)));
             }));
   }
 

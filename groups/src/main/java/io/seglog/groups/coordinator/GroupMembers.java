@@ -2,6 +2,7 @@ package io.seglog.groups.coordinator;
 
 import static java.util.Objects.requireNonNull;
 
+import io.seglog.protocol.message.LatestStart;
 import io.seglog.protocol.message.MemberSnapshot;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -12,6 +13,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.apache.kafka.common.protocol.Errors;
 import org.jspecify.annotations.Nullable;
 
@@ -45,6 +47,9 @@ final class GroupMembers {
   static final class MemberState {
     private final MemoryAccount memory;
     private Subscription subscription = Subscription.NONE;
+
+    /** When the member joined, or arrived from another coordinator. */
+    final long createdAtNanos;
 
     /** The subscribed topics that a classic member's last assignment had to omit. */
     Set<String> withheldTopics = Set.of();
@@ -94,10 +99,17 @@ final class GroupMembers {
     /** The broker on which a classic member last joined, or null if that is unknown. */
     @Nullable Integer joinBrokerId;
 
+    /** Null unless the member is a native client that starts at {@code LATEST}. */
+    @Nullable LatestStart latestStart;
+
+    /** Whether a topic has grown since a classic follower was made to refresh its metadata. */
+    boolean needsMetadataRefresh;
+
     long lastCommitSequence;
     final MemberCommitOrder commitOrder = new MemberCommitOrder();
 
-    private MemberState(MemoryAccount memory) {
+    private MemberState(MemoryAccount memory, long createdAtNanos) {
+      this.createdAtNanos = createdAtNanos;
       this.memory = memory;
     }
 
@@ -136,7 +148,7 @@ final class GroupMembers {
   /** Call this only for a member id that the state machine has accepted. */
   MemberState getMember(String memberId) {
     return membersById.computeIfAbsent(
-        memberId, _ -> new MemberState(group.getMemory().openChild(0)));
+        memberId, _ -> new MemberState(group.getMemory().openChild(0), group.getNanoTime()));
   }
 
   Optional<MemberState> findMember(String memberId) {
@@ -213,6 +225,22 @@ final class GroupMembers {
     return membersById.values().stream().anyMatch(member -> member.getKafkaTopics().contains(name));
   }
 
+  LatestStarts captureLatestStarts() {
+    return new LatestStarts(
+        membersById.values().stream()
+            .flatMap(member -> Stream.ofNullable(member.latestStart))
+            .toList());
+  }
+
+  /** Returns whether each member that may read the topic {@code name} has a {@code latestStart}. */
+  boolean hasOnlyLatestSubscribers(String name) {
+    return membersById.values().stream()
+        .filter(member -> member.latestStart == null)
+        .map(member -> member.subscription)
+        .noneMatch(subscription ->
+            subscription.topics().contains(name) || !subscription.pattern().isEmpty());
+  }
+
   List<String> listFencedMemberIds() {
     return membersById.entrySet().stream()
         .filter(entry -> entry.getValue().isFenced)
@@ -245,6 +273,7 @@ final class GroupMembers {
               .putAllAbsentIndexesByTopic(member.absentIndexesByTopic)
               .setNeedsUnmodifiedAssignment(member.needsUnmodifiedAssignment)
               .setIsFenced(member.isFenced)
+              .setNeedsMetadataRefresh(member.needsMetadataRefresh)
               .setIsUnvalidated(member.isUnvalidated)
               .setLastCommitSequence(member.lastCommitSequence)
               .setCommitAgeNanos(member.commitOrder.computeCommitAgeNanos(nowNanos));
@@ -253,6 +282,9 @@ final class GroupMembers {
       }
       if (member.joinBrokerId != null) {
         snapshot.setJoinBrokerId(member.joinBrokerId);
+      }
+      if (member.latestStart != null) {
+        snapshot.setLatestStart(member.latestStart);
       }
       snapshots.add(snapshot.build());
     });
@@ -274,6 +306,8 @@ final class GroupMembers {
     member.hasClassicAssignment = isClassic;
     member.needsUnmodifiedAssignment = snapshot.getNeedsUnmodifiedAssignment();
     member.isFenced = snapshot.getIsFenced();
+    member.needsMetadataRefresh = snapshot.getNeedsMetadataRefresh();
+    member.latestStart = snapshot.hasLatestStart() ? snapshot.getLatestStart() : null;
     member.isUnvalidated = snapshot.getIsUnvalidated();
     member.joinBrokerId = snapshot.hasJoinBrokerId() ? snapshot.getJoinBrokerId() : null;
     member.lastCommitSequence = snapshot.getLastCommitSequence();

@@ -151,6 +151,7 @@ final class GroupTable {
     } else if (waitersByName.containsKey(name)) {
       awaitGroup(name, _ -> acceptOffer(name, holder, generation, callback));
     } else if (local != null && local.isActive() && !local.isSupersededBy(generation)) {
+      local.getInstanceIdValidator().recordOffer();
       // After a pause or a partition, the shards know which of the two copies is fenced.
       local.getTopics().flushSessions(() -> callback.accept(checkHeld(name)));
     } else {

@@ -142,6 +142,10 @@ final class GroupTopics {
     return group.getMemory().exceedsGroupLimit(missingBytes);
   }
 
+  boolean wasAnySessionValidAt(long nanoTime) {
+    return topicsByName.values().stream().anyMatch(topic -> topic.wasSessionValidAt(nanoTime));
+  }
+
   boolean isAnyLoading(Collection<String> names) {
     return names.stream().anyMatch(name -> trackTopic(name).isLoading());
   }

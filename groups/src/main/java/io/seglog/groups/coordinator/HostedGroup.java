@@ -54,6 +54,7 @@ public final class HostedGroup implements GroupStateMachine.Owner {
   private final GroupTopics topics;
   private final GroupMembers members;
   private final ClassicMembership classicMembership;
+  private final InstanceIdValidator instanceIdValidator;
   private final CopySender copySender;
   private final PauseDetector pauseDetector;
   private final Cancellable tickTimer;
@@ -79,6 +80,7 @@ public final class HostedGroup implements GroupStateMachine.Owner {
     topics = new GroupTopics(context, this);
     members = new GroupMembers(this);
     classicMembership = new ClassicMembership(context.getEventLoop(), this);
+    instanceIdValidator = new InstanceIdValidator(this);
     copySender = new CopySender(context, rpc, this);
     activityCheck = new CoalescedTask(context.getEventLoop(), this::checkActivity);
     tickTimer = context.getEventLoop().scheduleRepeating(TICK_NANOS, this::maintainGroup);
@@ -126,6 +128,14 @@ public final class HostedGroup implements GroupStateMachine.Owner {
 
   int getLocalBrokerId() {
     return context.locator().membership().getLocalMember().getBrokerId();
+  }
+
+  long getNanoTime() {
+    return context.getNanoTime();
+  }
+
+  InstanceIdValidator getInstanceIdValidator() {
+    return instanceIdValidator;
   }
 
   MemoryAccount getMemory() {

@@ -44,6 +44,9 @@ record OffsetCommit(CoordinatorContext context, HostedGroup group, GroupCommitRe
   private void checkRequest() {
     if (request.hasMember()) {
       CommittingMember sender = request.getMember();
+      if (sender.hasInstanceId()) {
+        group.getInstanceIdValidator().checkMember(sender.getMemberId(), sender.getInstanceId());
+      }
       group.getStateMachine().checkMember(sender);
       GroupMembers.MemberState member = group.getMembers().getMember(sender.getMemberId());
       if (member.isUnvalidated) {
@@ -98,6 +101,10 @@ record OffsetCommit(CoordinatorContext context, HostedGroup group, GroupCommitRe
   private void startTopic(TopicOffsets offsets, Consumer<Result<Integer>> callback) {
     TrackedTopic topic = group.getTopics().trackTopic(offsets.getTopic());
     long commitNumber = topic.assignCommitNumber();
+    if (request.hasMember() && offsets.getInitialOffsetsCount() > 0) {
+      topic.awaitLookup(() -> commitInitialOffsets(topic, commitNumber, offsets, callback));
+      return;
+    }
     Runnable retry = () -> commitTopic(topic, commitNumber, offsets, callback);
     Runnable attempt =
         () ->
@@ -117,6 +124,42 @@ record OffsetCommit(CoordinatorContext context, HostedGroup group, GroupCommitRe
     } else {
       topic.awaitResolution(attempt);
     }
+  }
+
+  /** Reads the shard, because a session from another coordinator knows only its own commits. */
+  private void commitInitialOffsets(
+      TrackedTopic topic,
+      long commitNumber,
+      TopicOffsets offsets,
+      Consumer<Result<Integer>> callback) {
+    topic.checkHasOffsets(
+        Result.forwardFailure(
+            callback,
+            hasOffsets -> {
+              var selected =
+                  TopicOffsets.newBuilder()
+                      .setTopic(offsets.getTopic())
+                      .setTopicId(offsets.getTopicId())
+                      .addAllOffsets(hasOffsets ? List.of() : selectInitialOffsets(offsets));
+              commitTopic(topic, commitNumber, selected.build(), callback);
+            }));
+  }
+
+  /** Omits each range that another member would start before its end. */
+  private List<CommittedOffset> selectInitialOffsets(TopicOffsets offsets) {
+    group.removeDepartedMembers();
+    if (!group.getMembers().hasOnlyLatestSubscribers(offsets.getTopic())) {
+      return List.of();
+    }
+    int rangeCount =
+        group
+            .getMembers()
+            .captureLatestStarts()
+            .findInitialRangeCount(offsets.getTopic(), offsets.getTopicId())
+            .orElse(Integer.MAX_VALUE);
+    return offsets.getInitialOffsetsList().stream()
+        .filter(offset -> offset.getRangeIndex() < rangeCount)
+        .toList();
   }
 
   private void commitTopic(

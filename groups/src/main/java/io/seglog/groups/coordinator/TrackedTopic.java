@@ -84,8 +84,16 @@ final class TrackedTopic {
   /** The number of the last commit that the current session has received. */
   private long lastSubmittedNumber;
 
+  private long sessionOpenedAtNanos;
+
+  /** When the session's last successful request was submitted. */
+  private long sessionConfirmedAtNanos;
+
   private int failedRefreshCount;
   private int unusedTickCount;
+
+  /** The last range count under this name, also of a deleted topic, or 0. */
+  private int lastRangeCount;
 
   /** How often a classic leader may still be told that it has not assigned an added range. */
   private int growthReportCount;
@@ -301,6 +309,38 @@ final class TrackedTopic {
     }
   }
 
+  /**
+   * Reports whether the shard has an offset. False stays valid until {@code callback} returns: no
+   * commit is in flight.
+   */
+  void checkHasOffsets(Consumer<Result<Boolean>> callback) {
+    if (failure != null) {
+      callback.accept(Result.ofFailure(failure));
+      return;
+    }
+    OffsetSession session = requireNonNull(openTopic).session();
+    long submittedNumber = lastSubmittedNumber;
+    Consumer<List<CommittedOffset>> checkOffsets =
+        offsets -> {
+          boolean hasOffsets = offsets.stream().anyMatch(offset -> offset.getOffset() >= 0);
+          callback.accept(
+              hasOffsets || submittedNumber == lastSubmittedNumber
+                  ? Result.ofValue(hasOffsets)
+                  : Result.ofFailure(
+                      ErrorCode.COORDINATOR_LOADING, "the topic's first commit is in flight"));
+        };
+    awaitCommits(
+        Result.forwardFailure(
+            callback, _ -> session.fetchOffsets(Result.forwardFailure(callback, checkOffsets))));
+  }
+
+  /** Returns whether the shard has shown that the session was valid at {@code nanoTime}. */
+  boolean wasSessionValidAt(long nanoTime) {
+    return openTopic != null
+        && nanoTime - sessionOpenedAtNanos > 0
+        && sessionConfirmedAtNanos - nanoTime >= 0;
+  }
+
   /** Completes the session's writes, and discards the group if the session is fenced. */
   void flushSession(Runnable callback) {
     if (openTopic == null) {
@@ -360,6 +400,7 @@ final class TrackedTopic {
   void commitOffsets(
       OffsetSession session, List<CommittedOffset> offsets, Consumer<Result<Empty>> callback) {
     long earlierDepartureCount = departureCount;
+    long submittedAtNanos = context.getNanoTime();
     session.commitOffsets(
         offsets,
         result -> {
@@ -375,9 +416,12 @@ final class TrackedTopic {
           }
           if (result.isFailure()) {
             refreshTopic();
-          } else if (confirmedDepartureCount < earlierDepartureCount) {
-            confirmedDepartureCount = earlierDepartureCount;
-            group.requestCopyUpdate();
+          } else {
+            sessionConfirmedAtNanos = submittedAtNanos;
+            if (confirmedDepartureCount < earlierDepartureCount) {
+              confirmedDepartureCount = earlierDepartureCount;
+              group.requestCopyUpdate();
+            }
           }
           callback.accept(result);
         });
@@ -417,14 +461,12 @@ final class TrackedTopic {
             .setName(name)
             .setEmptyRanges(emptyRanges.takeSnapshot())
             .setFailedRefreshCount(failedRefreshCount)
+            .setRangeCount(lastRangeCount)
             .setGrowthReportCount(growthReportCount)
             .setRecreationReportCount(recreationReportCount)
             .setRestartTickCount(restartTickCount);
     if (openTopic != null) {
-      snapshot
-          .setSession(openTopic.session().releaseSession())
-          .setRangeCount(openTopic.topic().partitionCount())
-          .setVersion(openTopic.version());
+      snapshot.setSession(openTopic.session().releaseSession()).setVersion(openTopic.version());
     }
     if (failure != null) {
       snapshot.setFailure(failure);
@@ -443,6 +485,7 @@ final class TrackedTopic {
     failedRefreshCount = snapshot.getFailedRefreshCount();
     restartTickCount = snapshot.getRestartTickCount();
     recreationReportCount = snapshot.getRecreationReportCount();
+    lastRangeCount = snapshot.getRangeCount();
     restoreReadState(snapshot);
     if (snapshot.hasSession()) {
       TopicId topicId = TopicId.fromKey(snapshot.getSession().getWriter().getKey().getTopicId());
@@ -568,6 +611,10 @@ final class TrackedTopic {
   }
 
   private void recordSuccess(OpenTopic current) {
+    if (lastRangeCount > 0 && current.topic().partitionCount() > lastRangeCount) {
+      group.getClassicMembership().requestMetadataRefresh();
+    }
+    lastRangeCount = current.topic().partitionCount();
     if (openTopic == null || !openTopic.session().equals(current.session())) {
       closeDeletedTopic();
       adoptSession(current.session());
@@ -587,6 +634,8 @@ final class TrackedTopic {
   private void adoptSession(OffsetSession session) {
     commitOrder = context.commitOrders().takeOrder(name, session, context.getNanoTime());
     lastSubmittedNumber = 0;
+    sessionOpenedAtNanos = context.getNanoTime();
+    sessionConfirmedAtNanos = sessionOpenedAtNanos;
     if (session.hasMembers()) {
       rejoinTimer.start(context.rejoinTimeoutNanos());
     }

@@ -357,6 +357,18 @@ public final class GroupStateMachine {
         .collect(Collectors.toSet());
   }
 
+  /** Returns the member that has {@code instanceId}, in a group of either type. */
+  public Optional<String> findStaticMemberId(String instanceId) {
+    return Stream.concat(
+            describeClassicGroup().members().stream()
+                .filter(member -> instanceId.equals(member.groupInstanceId()))
+                .map(member -> member.memberId()),
+            describeConsumerGroup().members().stream()
+                .filter(member -> instanceId.equals(member.instanceId()))
+                .map(member -> member.memberId()))
+        .findFirst();
+  }
+
   /** Returns whether {@code memberId} computed the last assignment of a classic group. */
   public boolean isClassicLeader(String memberId) {
     return memberId.equals(log.findLeader(group));

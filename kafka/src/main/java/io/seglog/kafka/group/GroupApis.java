@@ -21,6 +21,7 @@ import java.util.function.Function;
 import java.util.stream.Stream;
 import org.apache.kafka.common.errors.ApiException;
 import org.apache.kafka.common.message.JoinGroupRequestData.JoinGroupRequestProtocol;
+import org.apache.kafka.common.message.JoinGroupResponseData;
 import org.apache.kafka.common.message.SyncGroupRequestData.SyncGroupRequestAssignment;
 import org.apache.kafka.common.protocol.ApiKeys;
 import org.apache.kafka.common.protocol.ApiMessage;
@@ -241,7 +242,17 @@ public record GroupApis(
                       result -> {
                         if (result.isSuccess()) {
                           runMembershipHandler(
-                              handler, result.getValue(), client, request, callback);
+                              handler,
+                              result.getValue(),
+                              client,
+                              request,
+                              response -> {
+                                if (library == ClientLibrary.JAVA) {
+                                  disconnectOutdatedLeader(
+                                      connection, result.getValue(), response.getValue());
+                                }
+                                callback.accept(response);
+                              });
                           releaseHandlerMemory(call);
                         } else if (result.hasErrorCode(ErrorCode.NOT_COORDINATOR)
                             && request instanceof LeaveGroupRequest leave
@@ -259,6 +270,15 @@ public record GroupApis(
                 }
               });
         });
+  }
+
+  /** Drops the response. The Java client then refreshes its metadata, and repeats the join. */
+  private void disconnectOutdatedLeader(
+      KafkaConnection connection, HostedGroup group, ApiMessage response) {
+    if (response instanceof JoinGroupResponseData join
+        && group.getClassicMembership().takeLeaderMetadataRefresh(join)) {
+      connectionLoop.execute(connection::close);
+    }
   }
 
   /** A join or a sync waits for the other members, while the group counts its payloads. */

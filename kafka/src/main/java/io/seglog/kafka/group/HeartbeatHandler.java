@@ -68,7 +68,9 @@ record HeartbeatHandler(
     callback.accept(Result.ofValue(new HeartbeatResponseData().setErrorCode(errorCode)));
     boolean needsDisconnect =
         switch (library) {
-          case JAVA -> hasOmittedRange;
+          case JAVA ->
+              hasOmittedRange
+                  || (result.isSuccess() && result.getValue().getNeedsMetadataRefresh());
           case OTHER -> hasOmittedTopic || (hasOmittedRange && !forwarder.hasReceivedCommit());
           case LIBRDKAFKA, SARAMA -> false;
         };

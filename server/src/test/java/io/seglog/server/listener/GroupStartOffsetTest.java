@@ -11,6 +11,7 @@ import io.seglog.client.group.GroupConsumer;
 import io.seglog.client.group.GroupConsumerConfig;
 import io.seglog.client.producer.Producer;
 import io.seglog.client.producer.ProducerRecord;
+import io.seglog.protocol.message.GroupDescription;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
@@ -19,7 +20,6 @@ import java.util.Set;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Checks what a native group commits for a range that has no committed offset. */
 class GroupStartOffsetTest extends ClientFixture {
@@ -90,26 +90,19 @@ class GroupStartOffsetTest extends ClientFixture {
   }
 
   @Test
-  @ExpectedToFail(withExceptions = AssertionError.class)
   void startsUncommittedRangeAtStartOfLatestGroup() {
     GroupConsumerConfig config = createConfig(StartPosition.LATEST);
     growTopicAndAppendToEachRange(2);
-    // The idle member keeps one range and commits nothing, like one that has not polled yet.
-    try (GroupConsumer idle =
-        client.createGroupConsumer(createConfig(StartPosition.EARLIEST).withAutoCommit(false))) {
-      while (idle.getAssignment().size() < 2) {
-        idle.poll(Duration.ofMillis(20));
-      }
-      try (GroupConsumer first = client.createGroupConsumer(config)) {
-        while (idle.getAssignment().size() > 1) {
-          idle.poll(Duration.ofMillis(20));
-        }
-        awaitStartCommit(first);
-        // A later commit must preserve the group's start.
-        first.commit(client.getGroupAdmin().fetchOffsets(topic, topic).join());
-      }
+    // The idle member gets one range, and never polls.
+    GroupConsumer previousOwner = startIdleMember(config, 1);
+    try (GroupConsumer _ = startIdleMember(config, 2);
+        GroupConsumer first = startIdleMember(config, 3)) {
+      previousOwner.close();
+      awaitStartCommit(first);
+      assertThat(first.getAssignment()).hasSize(1);
+      // A later commit must preserve the group's start.
+      first.commit(Map.of(first.getAssignment().iterator().next(), 1L));
     }
-    assertThat(client.getGroupAdmin().fetchOffsets(topic, topic).join()).hasSize(1);
     growTopicAndAppendToEachRange(3);
 
     var firstOffsetsByIndex = new HashMap<Integer, Long>();
@@ -122,6 +115,52 @@ class GroupStartOffsetTest extends ClientFixture {
       }
     }
     assertThat(firstOffsetsByIndex).isEqualTo(Map.of(0, 1L, 1, 1L, 2, 0L));
+  }
+
+  @Test
+  void storesNoLatestStartForRangeOfEarliestMember() {
+    GroupConsumerConfig config = createConfig(StartPosition.EARLIEST);
+    growTopicAndAppendToEachRange(2);
+    GroupConsumer previousOwner = startIdleMember(config, 1);
+    try (GroupConsumer earliest = startIdleMember(config, 2);
+        GroupConsumer latest = startIdleMember(createConfig(StartPosition.LATEST), 3)) {
+      previousOwner.close();
+      awaitStartCommit(latest);
+
+      assertThat(earliest.poll(POLL_TIMEOUT)).map(ConsumerRecord::offset).containsExactly(0L);
+    }
+  }
+
+  @Test
+  void readsTopicRecreatedBetweenStartsOfLatestMembers() {
+    GroupConsumerConfig config = createConfig(StartPosition.LATEST);
+    GroupConsumer first = client.createGroupConsumer(config);
+    awaitStartCommit(first);
+    client.getAdmin().deleteTopic(topic).join();
+    client.getAdmin().createTopic(topic, 1, Map.of()).join();
+    appendRecords(1);
+
+    try (GroupConsumer second = startIdleMember(config, 2)) {
+      first.close();
+
+      assertThat(second.poll(POLL_TIMEOUT)).map(ConsumerRecord::offset).containsExactly(0L);
+    }
+  }
+
+  /** Returns a member that has not polled, once the group has {@code memberCount} members. */
+  private GroupConsumer startIdleMember(GroupConsumerConfig config, int memberCount) {
+    GroupConsumer member = client.createGroupConsumer(config);
+    int joinedCount = 0;
+    while (joinedCount < memberCount) {
+      joinedCount =
+          client
+              .getGroupAdmin()
+              .describeGroup(topic)
+              .thenApply(GroupDescription::getMembersCount)
+              .exceptionally(_ -> 0)
+              .join();
+    }
+    return member;
   }
 
   /** The added range's record has a timestamp before any start of the group. */

@@ -4,11 +4,12 @@ import static io.seglog.simulation.SimulatedKafkaClient.JAVA;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assertions.assertAll;
 
+import io.seglog.protocol.message.Empty;
 import java.time.Duration;
 import org.apache.kafka.common.protocol.Errors;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
-import org.opentest4j.MultipleFailuresError;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A static member joins the next coordinator while its first one is paused. */
 class AbsentTopicFailoverTest {
@@ -25,14 +26,51 @@ class AbsentTopicFailoverTest {
 
   /** Without an offset session, no shard shows which coordinator has the outdated members. */
   @Test
-  @ExpectedToFail(withExceptions = MultipleFailuresError.class)
   void keepsStaticMemberOfAbsentTopic() {
     Errors error = sendHeartbeatAfterPause(0);
 
     assertAll(() -> assertThat(error).isNotEqualTo(Errors.FENCED_INSTANCE_ID));
   }
 
+  @Test
+  void keepsStaticMemberOfTopicThatWasRecreatedDuringPause() {
+    cluster.createTopic(TOPIC, 1);
+
+    Errors error =
+        sendHeartbeatAfterPause(
+            1,
+            () -> {
+              cluster.<Empty>awaitValue(callback -> cluster.admin.deleteTopic(TOPIC, callback));
+              cluster.createTopic(TOPIC, 1);
+            });
+
+    assertThat(error).isIn(Errors.NONE, Errors.UNKNOWN_MEMBER_ID);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void fencesReplacedInstance(boolean pausesWithTopic) {
+    if (pausesWithTopic) {
+      cluster.createTopic(TOPIC, 1);
+    }
+    var replaced = new ClassicMember(cluster, JAVA, TOPIC, "instance");
+    replaced.takeRanges(TOPIC, 1);
+    new ClassicMember(cluster, JAVA, TOPIC, "instance").restartStaticLeader(JAVA);
+    var process = cluster.getCoordinator().getMachine().getProcess();
+    process.setPaused(pausesWithTopic);
+    cluster.simulator.runFor(Duration.ofSeconds(20));
+    process.setPaused(false);
+    cluster.simulator.runFor(Duration.ofSeconds(10));
+    replaced.reconnect(JAVA);
+
+    assertThat(replaced.sendHeartbeat()).isEqualTo(Errors.FENCED_INSTANCE_ID);
+  }
+
   private Errors sendHeartbeatAfterPause(int rangeCount) {
+    return sendHeartbeatAfterPause(rangeCount, () -> {});
+  }
+
+  private Errors sendHeartbeatAfterPause(int rangeCount, Runnable topicChange) {
     var member = new ClassicMember(cluster, JAVA, TOPIC, "instance");
     member.takeRanges(TOPIC, rangeCount);
     var process = cluster.getCoordinator().getMachine().getProcess();
@@ -40,6 +78,7 @@ class AbsentTopicFailoverTest {
     cluster.simulator.runFor(Duration.ofSeconds(20));
     member.reconnect(JAVA);
     assertThat(member.sendHeartbeat()).isEqualTo(Errors.UNKNOWN_MEMBER_ID);
+    topicChange.run();
     member.memberId = "";
     member.takeRanges(TOPIC, rangeCount);
     process.setPaused(false);

@@ -34,7 +34,12 @@ final class ClassicMember {
   private int generation;
 
   ClassicMember(GroupCluster cluster, String library, byte[] subscription) {
+    this(cluster, library, subscription, "range");
+  }
+
+  ClassicMember(GroupCluster cluster, String library, byte[] subscription, String protocolName) {
     this.cluster = cluster;
+    this.protocolName = protocolName;
     this.subscription = subscription.clone();
     client = cluster.connectKafkaClient(library);
     memberId = ((JoinGroupResponseData) client.callApi(createJoin(), 5)).memberId();

@@ -21,8 +21,6 @@ import org.apache.kafka.common.utils.Utils;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
-import org.opentest4j.MultipleFailuresError;
 
 /** A classic member enters a rebalance with an earlier range count of a topic. */
 class OutdatedRangeCountTest {
@@ -53,7 +51,6 @@ class OutdatedRangeCountTest {
 
   /** With outdated metadata, Java's sticky assignors throw before the leader sends SyncGroup. */
   @Test
-  @ExpectedToFail(withExceptions = MultipleFailuresError.class)
   void disconnectsNextStickyLeaderBeforeItsFirstAssignmentAfterGrowth() {
     ClassicMember successor = removeLeaderAfterGrowth();
 
@@ -62,6 +59,17 @@ class OutdatedRangeCountTest {
     successor.client.sendRequest(new ApiVersionsRequestData(), 0);
     var response = successor.client.awaitResponse();
     assertAll(() -> assertThat(response).as("response after the heartbeat").isEmpty());
+  }
+
+  @Test
+  void disconnectsNextStickyLeaderOnceIfItJoinsWithoutHeartbeat() {
+    ClassicMember successor = removeLeaderAfterGrowth("cooperative-sticky");
+
+    successor.client.sendRequest(successor.createJoin(), 5);
+
+    assertThat(successor.client.awaitResponse()).isEmpty();
+    successor.reconnect(JAVA);
+    assertThat(successor.takeRanges(TOPIC, RANGE_COUNT + 1)).hasSize(RANGE_COUNT + 1);
   }
 
   /** In a rebalance listener, {@code position} blocks on an absent range. */
@@ -131,11 +139,17 @@ class OutdatedRangeCountTest {
 
   /** Returns the remaining member, which has never owned the added range. */
   private ClassicMember removeLeaderAfterGrowth() {
-    var leader = new ClassicMember(cluster, JAVA, TOPIC);
+    return removeLeaderAfterGrowth("range");
+  }
+
+  private ClassicMember removeLeaderAfterGrowth(String protocolName) {
+    var leader =
+        new ClassicMember(cluster, JAVA, ClassicMember.encodeSubscription(TOPIC), protocolName);
     leader.takeRanges(TOPIC, RANGE_COUNT);
     cluster.<TopicInfo>awaitValue(
         callback -> cluster.admin.alterTopic(TOPIC, RANGE_COUNT + 1, Map.of(), Set.of(), callback));
-    var successor = new ClassicMember(cluster, JAVA, TOPIC);
+    var successor =
+        new ClassicMember(cluster, JAVA, ClassicMember.encodeSubscription(TOPIC), protocolName);
     successor.client.sendRequest(successor.createJoin(), 5);
     cluster.simulator.runFor(Duration.ofSeconds(6));
     assertThat(leader.takeRanges(TOPIC, RANGE_COUNT + 1)).hasSize(RANGE_COUNT + 1);

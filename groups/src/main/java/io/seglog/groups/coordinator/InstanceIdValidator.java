@@ -1,0 +1,51 @@
+package io.seglog.groups.coordinator;
+
+import org.apache.kafka.common.protocol.Errors;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Keeps an outdated group from answering {@code FENCED_INSTANCE_ID}, which is fatal to a client.
+ * While this broker was unavailable, a static member may have received a later member id from
+ * another coordinator. Only an offset session from before that time can rule this out, and an
+ * absent or recreated topic has none.
+ */
+final class InstanceIdValidator {
+  private final HostedGroup group;
+  private long lastOfferNanos;
+
+  InstanceIdValidator(HostedGroup group) {
+    this.group = group;
+    lastOfferNanos = group.getNanoTime();
+  }
+
+  /** Records that another broker holds the group too. */
+  void recordOffer() {
+    lastOfferNanos = group.getNanoTime();
+  }
+
+  /**
+   * Discards the group and throws {@code UNKNOWN_MEMBER_ID} if {@code instanceId} belongs to a
+   * member that may be older than {@code memberId}.
+   */
+  void checkMember(String memberId, @Nullable String instanceId) {
+    if (instanceId == null
+        || memberId.isEmpty()
+        || group.getMembers().findMember(memberId).isPresent()) {
+      return;
+    }
+    long nowNanos = group.getNanoTime();
+    long exclusiveSinceNanos =
+        nowNanos - Math.min(group.getAvailableNanos(), nowNanos - lastOfferNanos);
+    boolean hasEarlierMember =
+        group
+            .getStateMachine()
+            .findStaticMemberId(instanceId)
+            .flatMap(group.getMembers()::findMember)
+            .filter(member -> exclusiveSinceNanos - member.createdAtNanos > 0)
+            .isPresent();
+    if (hasEarlierMember && !group.getTopics().wasAnySessionValidAt(exclusiveSinceNanos)) {
+      group.discardGroup();
+      throw Errors.UNKNOWN_MEMBER_ID.exception("the member may have joined another coordinator");
+    }
+  }
+}
