@@ -15,9 +15,7 @@ After the active segment, `seal-unclean` sends `SALVAGE_SEALED_SEGMENT` to a sur
 That broker checks the condition with the shard again, and needs an answer from every replica that is not lost. It builds a replacement with `Salvage`,
 covers the lost offsets with empty batches, and reports it as complete. No stored format or shard command changes.
 
-**Cost and limits:** The surviving batches are copied once. The survivor must run release 0.3. The shard keeps the segment's original size, and does not mark it as unclean.
-A copy that an interrupted repair left on an unlisted broker is no source. Repair replaces such a copy if it ends inside an empty batch (untested).
-A complete one can be listed later, and then serves records that the other replicas lack.
+**Cost and limits:** The surviving batches are copied once. The survivor must run release 0.3. This fix [ignored unlisted copies](store-salvage-ignores-unlisted-copy.md).
 
 **Test:** `crossesLostTailOfSealedSegmentAfterUncleanSeal`, `keepsBatchesAfterDamageOnSurvivingReplica`, `waitsForSurvivorUntilItIsDeclaredLost` and
 `namesRangeOfLostSegmentAndBlocksStopOfSurvivor` in `UnreadableReplicaTest`.

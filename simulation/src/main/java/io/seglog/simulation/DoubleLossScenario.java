@@ -30,6 +30,7 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.function.BooleanSupplier;
+import java.util.stream.Stream;
 
 /**
  * Two replicas of an active segment are lost, which is outside G1. The operator's unclean seals may
@@ -132,11 +133,23 @@ final class DoubleLossScenario implements Scenario {
                   .filter(replica -> !lostIds.contains(replica.getBrokerId()))
                   .toList();
           if (segment.getReplicasCount() - survivors.size() == lostIds.size()) {
+            // The salvage of a sealed segment also reads the copies that the shard does not list.
+            Stream<Integer> sourceIds =
+                segment.hasEndOffset()
+                    ? cluster.getBrokers().stream().map(SimulatedBroker::getId)
+                    : survivors.stream().map(BrokerIdentity::getBrokerId);
             long storedEndOffset =
-                survivors.stream()
-                    .mapToLong(replica -> getStoredEndOffset(replica, segmentId))
+                sourceIds
+                    .mapToLong(brokerId -> getStoredEndOffset(brokerId, segmentId))
                     .reduce(segment.getBaseOffset(), Math::max);
-            needsSeal |= recordLoss(topic, segmentId, segment, storedEndOffset);
+            recordLoss(topic, segmentId, segment, storedEndOffset);
+            needsSeal |=
+                !segment.hasEndOffset()
+                    || survivors.stream()
+                            .mapToLong(
+                                replica -> getStoredEndOffset(replica.getBrokerId(), segmentId))
+                            .reduce(segment.getBaseOffset(), Math::max)
+                        < segment.getEndOffset();
           }
         }
         if (needsSeal) {
@@ -147,8 +160,7 @@ final class DoubleLossScenario implements Scenario {
       return resolved;
     }
 
-    /** Returns whether the segment needs an unclean seal. */
-    private boolean recordLoss(
+    private void recordLoss(
         WorkloadTopic topic, SegmentId segmentId, SegmentInfo segment, long storedEndOffset) {
       RangeId rangeId = segmentId.rangeId();
       RangeHistory history = topic.getHistory().getRange(rangeId.index());
@@ -157,13 +169,9 @@ final class DoubleLossScenario implements Scenario {
           cluster.countEvent("lossy_unclean_seals");
         }
         history.recordGap(rangeId.getTopicId(), storedEndOffset);
-        return true;
-      }
-      if (storedEndOffset < segment.getEndOffset()) {
+      } else if (storedEndOffset < segment.getEndOffset()) {
         history.recordGap(rangeId.getTopicId(), storedEndOffset, segment.getEndOffset());
-        return true;
       }
-      return false;
     }
 
     /** Returns whether the range has stopped waiting for the operator. */
@@ -173,9 +181,9 @@ final class DoubleLossScenario implements Scenario {
       return result.isSuccess() || !Failures.isRetryable(result.getFailure());
     }
 
-    private long getStoredEndOffset(BrokerIdentity replica, SegmentId segmentId) {
+    private long getStoredEndOffset(int brokerId, SegmentId segmentId) {
       return cluster
-          .findBroker(replica.getBrokerId())
+          .findBroker(brokerId)
           .flatMap(broker -> broker.findStoredSegment(segmentId))
           .map(StoredSegment::getEndOffset)
           .orElse(-1L);

@@ -31,8 +31,10 @@ import io.seglog.simulation.workload.Workload;
 import io.seglog.simulation.workload.WorkloadTopic;
 import io.seglog.storage.StoredSegment;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
@@ -53,6 +55,9 @@ final class ReplicaAuditor {
   private final AdminCore admin;
   private final RpcNode rpc;
   private final Set<ReplicaId> verifiedReplicas = new HashSet<>();
+
+  /** The offsets of the records in the first replica that was read. The history checks values. */
+  private final Map<SegmentId, List<Long>> offsetsBySegment = new HashMap<>();
 
   /** Creates the auditor of one round. It reads each replica until it has succeeded once. */
   ReplicaAuditor(SimulatedCluster cluster, Workload workload) {
@@ -141,9 +146,15 @@ final class ReplicaAuditor {
     for (BrokerIdentity replica : segment.info().getReplicasList()) {
       var replicaId = new ReplicaId(segment.id(), replica.getBrokerId());
       if (!verifiedReplicas.contains(replicaId)) {
-        Result<Empty> result = readReplica(segment, findBroker(replica).orElseThrow());
+        List<Long> offsets = new ArrayList<>();
+        Result<Empty> result = readReplica(segment, findBroker(replica).orElseThrow(), offsets);
         if (result.isFailure()) {
           return Optional.of("broker " + replica.getBrokerId() + " answers " + result);
+        }
+        if (!offsets.equals(offsetsBySegment.computeIfAbsent(segment.id(), _ -> offsets))) {
+          throw new AssertionError(
+              "brokerId=%d has other records than another replica: %s"
+                  .formatted(replica.getBrokerId(), describeSegment(segment)));
         }
         verifiedReplicas.add(replicaId);
       }
@@ -151,7 +162,7 @@ final class ReplicaAuditor {
     return Optional.empty();
   }
 
-  private Result<Empty> readReplica(ListedSegment segment, Broker broker) {
+  private Result<Empty> readReplica(ListedSegment segment, Broker broker, List<Long> offsets) {
     RangeId rangeId = segment.id().rangeId();
     ReadStream stream =
         segment
@@ -178,20 +189,22 @@ final class ReplicaAuditor {
                       Unpooled.EMPTY_BUFFER,
                       READ_TIMEOUT_NANOS,
                       (response, batches) -> {
-                        recordBatches(batches, segment.topic(), stream);
+                        recordBatches(batches, segment.topic(), stream, offsets);
                         callback.accept(response);
                       }));
     }
     return result;
   }
 
-  private static void recordBatches(ByteBuf batches, WorkloadTopic topic, ReadStream stream) {
+  private static void recordBatches(
+      ByteBuf batches, WorkloadTopic topic, ReadStream stream, List<Long> offsets) {
     var batch = new BatchView();
     try (var cursor = new RecordCursor()) {
       while (batches.isReadable()) {
         batch.wrapBuffer(batches, batches.readerIndex());
         cursor.openBatch(batch);
         while (cursor.nextRecord()) {
+          offsets.add(cursor.getOffset());
           stream.recordRead(cursor.getOffset(), topic.getPayloads().verifyRecord(cursor));
         }
         stream.skipCompactedOffsets(batch.getEndOffset());

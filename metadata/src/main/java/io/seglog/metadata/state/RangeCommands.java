@@ -4,7 +4,6 @@ import static java.util.Objects.requireNonNull;
 
 import io.seglog.protocol.RangeId;
 import io.seglog.protocol.Result;
-import io.seglog.protocol.SegmentId;
 import io.seglog.protocol.message.BrokerIdentity;
 import io.seglog.protocol.message.ErrorCode;
 import io.seglog.protocol.message.OperationResult;
@@ -33,6 +32,9 @@ final class RangeCommands {
 
   /** The first version in which a seal deletes a segment that was trimmed to its end. */
   private static final int TRIMMED_SEAL_COMMAND_VERSION = 3;
+
+  /** The first command version with {@code UpdateReplica.salvaged}. */
+  private static final int SALVAGE_COMMAND_VERSION = 4;
 
   private RangeCommands() {}
 
@@ -146,11 +148,19 @@ final class RangeCommands {
     SegmentChain chain = topic.getRange(key.getRange().getIndex()).getChain();
     SegmentInfo segment = chain == null ? null : chain.findSegment(key.getEpoch());
     if (chain != null && segment != null) {
+      List<Long> lostStorageIds = update.getSalvaged().getLostStorageIdsList();
+      if (update.hasSalvaged()
+          && context.version() >= SALVAGE_COMMAND_VERSION
+          && ReplicaSet.fromSegment(segment)
+              .hasLostAllCopies(replica -> lostStorageIds.contains(replica.getStorageId()))) {
+        chain.markSalvaged(key.getEpoch(), update.getSalvaged().getSizeBytes());
+        context.reportRangeExpiry(topic, key.getRange().getIndex());
+      }
       ReplicaSet replicaSet = ReplicaSet.fromSegment(segment).applyUpdate(update);
       chain.setReplicaSet(key.getEpoch(), replicaSet);
-      SegmentId segmentId = SegmentId.fromKey(key);
-      context.storages().toggleDigests(segmentId.rangeId(), segment);
-      context.storages().toggleDigests(segmentId, context.storages().packReplicaSet(replicaSet));
+      RangeId rangeId = RangeId.fromKey(key.getRange());
+      context.storages().toggleDigests(rangeId, segment);
+      context.storages().toggleDigests(rangeId, requireNonNull(chain.findSegment(key.getEpoch())));
       context.listener().onReplicasListed(replicaSet);
     }
   }

@@ -26,7 +26,7 @@ public record SealedSegments(TopicTable topics) {
   private static final int MAX_EXAMINED_COUNT = 100_000;
 
   /** A selected segment, and what the selector returned for its replica set. */
-  public record Match<T>(SegmentId segmentId, T value) {}
+  public record Match<T>(SegmentId segmentId, boolean unclean, T value) {}
 
   /** The matches before {@code next}, which is empty after the last segment. */
   public record Page<T>(List<Match<T>> matches, Optional<SegmentCursor> next) {}
@@ -75,6 +75,7 @@ public record SealedSegments(TopicTable topics) {
             matches.add(
                 new Match<>(
                     new SegmentId(topic.getId().getRangeId(rangeIndex), chain.getEpoch(index)),
+                    chain.isUnclean(index),
                     value.get()));
           }
         }
@@ -124,7 +125,12 @@ public record SealedSegments(TopicTable topics) {
             replicaSet ->
                 Optional.of(replicaSet).filter(set -> set.findIndex(request.getStorageId()) >= 0));
     var response = ReplicaPage.newBuilder();
-    page.matches().forEach(match -> response.addSegments(match.segmentId().toKey()));
+    for (Match<ReplicaSet> match : page.matches()) {
+      if (match.unclean()) {
+        response.addUncleanIndexes(response.getSegmentsCount());
+      }
+      response.addSegments(match.segmentId().toKey());
+    }
     page.next().ifPresent(response::setNext);
     return response.build();
   }

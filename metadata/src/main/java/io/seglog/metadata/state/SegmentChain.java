@@ -155,7 +155,7 @@ final class SegmentChain {
         .setSealedAtMillis(getSealedAtMillis(index))
         .addAllReplicas(replicaSet.replicas())
         .setCompleteReplicaMask(replicaSet.completeMask())
-        .setUnclean((flagsAndReplicas & UNCLEAN_FLAG) != 0)
+        .setUnclean(isUnclean(index))
         .build();
   }
 
@@ -171,6 +171,18 @@ final class SegmentChain {
         index,
         FLAGS_AND_REPLICAS,
         (getWord(index, FLAGS_AND_REPLICAS) & UNCLEAN_FLAG) | storages.packReplicaSet(replicaSet));
+  }
+
+  /** Marks the segment with {@code epoch}, which must exist, as unclean, and changes its size. */
+  void markSalvaged(int epoch, long salvagedBytes) {
+    int index = findIndexByEpoch(epoch);
+    sizeBytes += salvagedBytes - getSizeBytes(index);
+    setWord(index, SIZE_BYTES, salvagedBytes);
+    setWord(index, FLAGS_AND_REPLICAS, getWord(index, FLAGS_AND_REPLICAS) | UNCLEAN_FLAG);
+  }
+
+  boolean isUnclean(int index) {
+    return (getWord(index, FLAGS_AND_REPLICAS) & UNCLEAN_FLAG) != 0;
   }
 
   long computeMaxSealMillis() {

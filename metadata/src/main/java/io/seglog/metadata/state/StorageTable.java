@@ -1,5 +1,6 @@
 package io.seglog.metadata.state;
 
+import io.seglog.protocol.Hashes;
 import io.seglog.protocol.RangeId;
 import io.seglog.protocol.SegmentId;
 import io.seglog.protocol.message.BrokerIdentity;
@@ -92,15 +93,18 @@ final class StorageTable {
     };
   }
 
-  /** Adds a sealed segment to the digests of its complete replicas, or removes it again. */
-  void toggleDigests(SegmentId segmentId, long packedReplicaSet) {
+  /**
+   * Adds a sealed segment to the digests of its complete replicas, or removes it again. An {@code
+   * unclean} one makes them differ from the brokers' digests, so that every audit checks its size.
+   */
+  void toggleDigests(SegmentId segmentId, long packedReplicaSet, boolean unclean) {
+    long digest = unclean ? Hashes.mixBits(segmentId.computeDigest()) : segmentId.computeDigest();
     if (digests.length <= storages.size()) {
       digests = Arrays.copyOf(digests, 2 * storages.size() + 1);
     }
     for (int index = 0; index < ReplicaSet.FULL_SIZE; index++) {
       if ((packedReplicaSet >>> (PACKED_BIT_COUNT + index) & 1) != 0) {
-        digests[(int) (packedReplicaSet >>> (index * BITS_PER_REPLICA)) & MAX_NUMBER] ^=
-            segmentId.computeDigest();
+        digests[(int) (packedReplicaSet >>> (index * BITS_PER_REPLICA)) & MAX_NUMBER] ^= digest;
       }
     }
   }
@@ -109,7 +113,8 @@ final class StorageTable {
   void toggleDigests(RangeId rangeId, SegmentInfo segment) {
     toggleDigests(
         new SegmentId(rangeId, segment.getEpoch()),
-        packReplicaSet(ReplicaSet.fromSegment(segment)));
+        packReplicaSet(ReplicaSet.fromSegment(segment)),
+        segment.getUnclean());
   }
 
   long getDigest(long storageId) {

@@ -221,7 +221,8 @@ public final class TopicTable {
     for (int index = 0; chain != null && index < chain.getSegmentCount(); index++) {
       storages.toggleDigests(
           new SegmentId(topic.getId().getRangeId(rangeIndex), chain.getEpoch(index)),
-          chain.getPackedReplicaSet(index));
+          chain.getPackedReplicaSet(index),
+          chain.isUnclean(index));
     }
   }
 

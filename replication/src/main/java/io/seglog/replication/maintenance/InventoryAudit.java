@@ -5,7 +5,6 @@ import io.seglog.protocol.SegmentId;
 import io.seglog.protocol.message.ListReplicas;
 import io.seglog.protocol.message.Operation;
 import io.seglog.protocol.message.ReplicaPage;
-import io.seglog.protocol.message.SegmentKey;
 import io.seglog.protocol.message.ShardInfo;
 import io.seglog.replication.DataLoopContext;
 import io.seglog.replication.maintenance.LoopInventory.Summary;
@@ -292,9 +291,9 @@ public final class InventoryAudit {
         summaries.forEach(summary -> unlistedIds.addAll(summary.segmentIds));
       }
       var unknownIds = new ArrayList<SegmentId>();
-      for (SegmentKey key : page.getSegmentsList()) {
-        SegmentId segmentId = SegmentId.fromKey(key);
-        if (!unlistedIds.remove(segmentId)) {
+      for (int index = 0; index < page.getSegmentsCount(); index++) {
+        SegmentId segmentId = SegmentId.fromKey(page.getSegments(index));
+        if (!unlistedIds.remove(segmentId) || page.getUncleanIndexesList().contains(index)) {
           unknownIds.add(segmentId);
         }
       }

@@ -1,6 +1,7 @@
 package io.seglog.replication.maintenance;
 
 import io.netty.buffer.ByteBuf;
+import io.seglog.metadata.state.ReplicaSet;
 import io.seglog.protocol.BatchView;
 import io.seglog.protocol.Failures;
 import io.seglog.protocol.Frames;
@@ -82,7 +83,23 @@ final class SegmentCopier {
   }
 
   static boolean isComplete(@Nullable StoredSegment replica, SegmentInfo segment) {
-    return replica != null && replica.isIntactUpTo(segment.getEndOffset());
+    return replica != null
+        && replica.isIntactUpTo(segment.getEndOffset())
+        && !isOutdated(replica, segment);
+  }
+
+  /**
+   * A replica that an unclean seal could not read may hold records where the others have empty
+   * batches. An empty batch is smaller than any other, so the size shows that.
+   */
+  private static boolean isOutdated(StoredSegment replica, SegmentInfo segment) {
+    return segment.getUnclean()
+        && replica.getEndOffset() >= segment.getEndOffset()
+        && replica.getSizeBytes() != segment.getSizeBytes();
+  }
+
+  private static boolean needsReplacement(StoredSegment replica, SegmentInfo segment) {
+    return replica.isDamaged() || isOutdated(replica, segment);
   }
 
   /** Copies what the local replica lacks, for as long as {@code isNeeded} holds. */
@@ -94,7 +111,7 @@ final class SegmentCopier {
     StoredSegment replica = store.findSegment(segmentId);
     ConcurrencyLimiter wholeCopies =
         segment.getSizeBytes() <= SMALL_SEGMENT_BYTES ? smallCopies : copies;
-    (replica == null || replica.isDamaged() ? wholeCopies : completions)
+    (replica == null || needsReplacement(replica, segment) ? wholeCopies : completions)
         .submitTask(done -> new Copy(segmentId, segment, isNeeded, done).copyNextChunk(), callback);
   }
 
@@ -132,7 +149,7 @@ final class SegmentCopier {
         activeReplicas.releaseSegment(segmentId);
       }
       StoredSegment replica = store.findSegment(segmentId);
-      replacesDamagedReplica = replica != null && replica.isDamaged();
+      replacesDamagedReplica = replica != null && needsReplacement(replica, segment);
       if (replica == null) {
         target = store.createSegment(segmentId, segment.getBaseOffset());
       } else {
@@ -149,6 +166,12 @@ final class SegmentCopier {
     void copyNextChunk() {
       if (target.isDeleted() || !isNeeded.getAsBoolean()) {
         failCopy(Failures.create(ErrorCode.REPLICA_UNAVAILABLE, "the copy is no longer needed"));
+      } else if (isOutdated(target, segment)) {
+        failCopy(
+            Failures.create(
+                ErrorCode.DATA_DAMAGED,
+                "the copy has sizeBytes=%d; the unclean segment has %d"
+                    .formatted(target.getSizeBytes(), segment.getSizeBytes())));
       } else if (target.getEndOffset() >= segment.getEndOffset()) {
         if (replacesDamagedReplica) {
           store.publishReplacement(target);
@@ -186,9 +209,19 @@ final class SegmentCopier {
       started = true;
     }
 
-    /** A damaged replica is a source too: it may hold the only good copy of its other batches. */
+    /**
+     * A damaged replica is a source too: it may hold the only good copy of its other batches. The
+     * incomplete replicas of an unclean segment may be outdated, so they are a last resort.
+     */
     private List<BrokerIdentity> listSources() {
+      ReplicaSet replicaSet = ReplicaSet.fromSegment(segment);
+      boolean needsCompleteSource =
+          segment.getUnclean()
+              && replicaSet.replicas().stream()
+                  .anyMatch(replica ->
+                      replicaSet.isComplete(replica) && !context.membership().isLost(replica));
       return segment.getReplicasList().stream()
+          .filter(replica -> !needsCompleteSource || replicaSet.isComplete(replica))
           .filter(replica ->
               replacesDamagedReplica || replica.getBrokerId() != context.identity().getBrokerId())
           .toList();

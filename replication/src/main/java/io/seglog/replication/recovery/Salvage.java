@@ -105,9 +105,14 @@ final class Salvage {
           result -> {
             if (result.isSuccess()) {
               Frames.readVerifiedBatch(result.getValue().duplicate(), batch);
-              coverLostOffsets(batch.getBaseOffset());
-              appendBatches(result.getValue().duplicate());
-              copyNextChunk();
+              if (batch.getRecordCount() == 0) {
+                // An earlier salvage may have written it without a source that is readable now.
+                readAnySource(index + 1, offset, Math.min(batch.getEndOffset(), damageEndOffset));
+              } else {
+                coverLostOffsets(batch.getBaseOffset());
+                appendBatches(result.getValue().duplicate());
+                copyNextChunk();
+              }
             } else if (result.hasErrorCode(ErrorCode.DATA_DAMAGED)) {
               // Releases before 0.3 do not say where the damage ends.
               readAnySource(
@@ -139,15 +144,20 @@ final class Salvage {
       if (sealedEndOffset == StoredSegment.NOT_SEALED) {
         store.markDamaged(target);
       }
-      appendBatches(
-          SparseBatchWriter.createEmptyBatches(target.getEndOffset(), readableOffset, leaderEpoch));
+      ByteBuf batches =
+          SparseBatchWriter.createEmptyBatches(target.getEndOffset(), readableOffset, leaderEpoch);
+      while (batches.isReadable()) {
+        Frames.readVerifiedBatch(batches, batch);
+        target.appendBatch(batch);
+      }
     }
   }
 
+  /** Stops at an empty batch, and at the uncommitted suffix of a sealed replica. */
   private void appendBatches(ByteBuf batches) {
-    while (batches.isReadable()) {
+    while (batches.isReadable() && target.getEndOffset() < maxEndOffset) {
       Frames.readVerifiedBatch(batches, batch);
-      if (batch.getBaseOffset() == target.getEndOffset()) {
+      if (batch.getBaseOffset() == target.getEndOffset() && batch.getRecordCount() > 0) {
         target.appendBatch(batch);
         leaderEpoch = batch.getLeaderEpoch();
       }

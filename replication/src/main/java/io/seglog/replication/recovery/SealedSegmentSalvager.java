@@ -1,12 +1,15 @@
 package io.seglog.replication.recovery;
 
+import io.seglog.membership.Member;
 import io.seglog.metadata.state.ReplicaSet;
+import io.seglog.protocol.Failures;
 import io.seglog.protocol.Result;
 import io.seglog.protocol.SegmentId;
 import io.seglog.protocol.message.BrokerIdentity;
 import io.seglog.protocol.message.Empty;
 import io.seglog.protocol.message.ErrorCode;
 import io.seglog.protocol.message.Operation;
+import io.seglog.protocol.message.SalvagedContents;
 import io.seglog.protocol.message.SegmentInfo;
 import io.seglog.protocol.message.UpdateReplica;
 import io.seglog.replication.peer.PeerContext;
@@ -78,21 +81,25 @@ public final class SealedSegmentSalvager {
                     Result.forwardFailure(
                         callback, sources -> copyBatches(segmentId, segment, sources, callback)));
               } else {
-                callback.accept(
-                    Result.ofFailure(
-                        ErrorCode.RANGE_UNAVAILABLE,
-                        "segmentId=%s has a complete replica that is not known to be lost"
-                            .formatted(segmentId)));
+                callback.accept(createRefusal(segmentId));
               }
             }));
   }
 
-  /** Fails unless every replica answers or is lost. */
+  /**
+   * Fails unless every broker answers or is lost. A repair lists its copy only once it is complete,
+   * so any broker may hold records that the listed replicas lack.
+   */
   private void findSources(
       SegmentId segmentId, SegmentInfo segment, Consumer<Result<List<Salvage.Source>>> callback) {
     BrokerIdentity local = context.loop().identity();
+    ReplicaSet replicaSet = ReplicaSet.fromSegment(segment);
+    Stream<BrokerIdentity> unlistedBrokers =
+        context.loop().membership().listMembers().stream()
+            .map(Member::identity)
+            .filter(broker -> replicaSet.findIndex(broker.getStorageId()) < 0);
     Stream<BrokerIdentity> otherSurvivors =
-        segment.getReplicasList().stream()
+        Stream.concat(segment.getReplicasList().stream(), unlistedBrokers)
             .filter(replica ->
                 replica.getStorageId() != local.getStorageId()
                     && !context.loop().membership().isLost(replica));
@@ -104,14 +111,19 @@ public final class SealedSegmentSalvager {
                 .fenceReplica(
                     replica.getBrokerId(),
                     segmentId,
-                    result ->
-                        done.accept(
-                            result.flatMap(reply -> createSource(segment, replica, reply)))),
+                    result -> done.accept(createSource(segment, replica, result))),
         callback);
   }
 
   private static Result<Salvage.Source> createSource(
-      SegmentInfo segment, BrokerIdentity replica, PeerRequests.FenceReply reply) {
+      SegmentInfo segment, BrokerIdentity replica, Result<PeerRequests.FenceReply> result) {
+    if (result.isFailure()) {
+      return Result.ofFailure(
+          ErrorCode.REPLICA_UNAVAILABLE,
+          "brokerId=%d may hold records of the segment, so it must answer or be declared lost: %s"
+              .formatted(replica.getBrokerId(), Failures.formatFailure(result.getFailure())));
+    }
+    PeerRequests.FenceReply reply = result.getValue();
     return reply.broker().getStorageId() == replica.getStorageId()
         ? Result.ofValue(
             new Salvage.Source(replica, Math.min(reply.endOffset(), segment.getEndOffset())))
@@ -133,19 +145,55 @@ public final class SealedSegmentSalvager {
             segmentId,
             baseOffset,
             sources,
-            Result.forwardFailure(
-                callback, salvaged -> publishReplica(segment, salvaged, callback)))
+            Result.forwardFailure(callback, salvaged -> recordLoss(segment, salvaged, callback)))
         .copySealedSegment(segment);
+  }
+
+  /**
+   * Marks the segment before its new replica is published, which maintenance could otherwise report
+   * as complete. The shard refuses the mark if another replica has become complete meanwhile.
+   */
+  private void recordLoss(
+      SegmentInfo segment, StoredSegment salvaged, Consumer<Result<Empty>> callback) {
+    LOG.warn(
+        "an unclean seal kept sizeBytes={} of {} of the sealed segment={}",
+        salvaged.getSizeBytes(),
+        segment.getSizeBytes(),
+        salvaged.getSegmentId());
+    if (salvaged.getSizeBytes() == segment.getSizeBytes()) {
+      publishReplica(segment, salvaged, callback);
+      return;
+    }
+    var contents = SalvagedContents.newBuilder().setSizeBytes(salvaged.getSizeBytes());
+    segment.getReplicasList().stream()
+        .filter(context.loop().membership()::isLost)
+        .forEach(replica -> contents.addLostStorageIds(replica.getStorageId()));
+    submitUpdate(
+        salvaged.getSegmentId(),
+        UpdateReplica.newBuilder().setComplete(false).setSalvaged(contents),
+        result -> {
+          if (result.isSuccess()
+              && ReplicaSet.fromSegment(result.getValue())
+                  .hasLostAllCopies(replica ->
+                      contents.getLostStorageIdsList().contains(replica.getStorageId()))) {
+            publishReplica(result.getValue(), salvaged, callback);
+          } else {
+            context.loop().store().deleteSegment(salvaged);
+            callback.accept(result.flatMap(_ -> createRefusal(salvaged.getSegmentId())));
+          }
+        });
+  }
+
+  private static Result<Empty> createRefusal(SegmentId segmentId) {
+    return Result.ofFailure(
+        ErrorCode.RANGE_UNAVAILABLE,
+        "segmentId=%s has a complete replica that is not known to be lost".formatted(segmentId));
   }
 
   private void publishReplica(
       SegmentInfo segment, StoredSegment salvaged, Consumer<Result<Empty>> callback) {
     SegmentId segmentId = salvaged.getSegmentId();
-    LOG.warn(
-        "an unclean seal kept sizeBytes={} of {} of the sealed segment={}",
-        salvaged.getSizeBytes(),
-        segment.getSizeBytes(),
-        segmentId);
+
     recoveries.followers.releaseSegment(segmentId);
     context.loop().store().publishReplacement(salvaged);
     // The segment may have been deleted during the copy.
@@ -157,7 +205,11 @@ public final class SealedSegmentSalvager {
   private void registerReplica(
       SegmentId segmentId, SegmentInfo segment, Consumer<Result<Empty>> callback) {
     Runnable reportCompletion =
-        () -> submitUpdate(segmentId, UpdateReplica.newBuilder().setComplete(true), callback);
+        () ->
+            submitUpdate(
+                segmentId,
+                UpdateReplica.newBuilder().setComplete(true),
+                result -> callback.accept(result.map(_ -> Empty.getDefaultInstance())));
     if (ReplicaSet.fromSegment(segment).findIndex(context.loop().identity().getStorageId()) >= 0) {
       reportCompletion.run();
       return;
@@ -175,7 +227,7 @@ public final class SealedSegmentSalvager {
   }
 
   private void submitUpdate(
-      SegmentId segmentId, UpdateReplica.Builder update, Consumer<Result<Empty>> callback) {
+      SegmentId segmentId, UpdateReplica.Builder update, Consumer<Result<SegmentInfo>> callback) {
     update.getReplicaBuilder().setSegment(segmentId.toKey()).setBroker(context.loop().identity());
     context
         .loop()
@@ -183,6 +235,6 @@ public final class SealedSegmentSalvager {
         .submitOperation(
             Operation.newBuilder().setUpdateReplica(update).build(),
             UPDATE_TIMEOUT_NANOS,
-            result -> callback.accept(result.map(_ -> Empty.getDefaultInstance())));
+            result -> callback.accept(result.map(reply -> reply.getReplicaStatus().getSegment())));
   }
 }

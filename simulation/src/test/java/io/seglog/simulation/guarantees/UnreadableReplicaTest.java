@@ -6,6 +6,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.seglog.client.common.TopicRange;
 import io.seglog.client.consumer.ConsumerConfig;
 import io.seglog.protocol.Result;
+import io.seglog.protocol.SegmentId;
+import io.seglog.protocol.TopicId;
 import io.seglog.protocol.message.ClusterHealth;
 import io.seglog.protocol.message.Empty;
 import io.seglog.protocol.message.ManageBrokerRequest;
@@ -18,8 +20,10 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.function.Predicate;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A native consumer catches up over segments whose replicas cannot all be read. */
 class UnreadableReplicaTest {
@@ -28,7 +32,6 @@ class UnreadableReplicaTest {
   private final Map<Long, Long> readIds = new TreeMap<>();
 
   @Test
-  @ExpectedToFail(withExceptions = AssertionError.class)
   void readsActiveSegmentFromFollowerAtSlowBadSector() throws IOException {
     var fixture = new ClusterFixture(3, 1, settings -> settings);
     fixture.<TopicInfo>requireSuccess(
@@ -86,6 +89,91 @@ class UnreadableReplicaTest {
   }
 
   @Test
+  void keepsRecordsOfCopyThatInterruptedRepairLeft() {
+    ClusterFixture fixture = ClusterFixture.createWithFewVotingReplicas(2);
+    interruptRepairAndLoseReplicas(fixture).startIfStopped();
+    fixture.runSeconds(30);
+
+    sealAndConsume(fixture);
+
+    assertThat(readIds.values()).containsExactly(0L, 1L, 2L, 3L, 4L);
+    requireEqualReplicas(fixture);
+    assertThat(fixture.listSegments().getFirst().getUnclean()).isFalse();
+  }
+
+  @Test
+  void waitsForStoppedBrokerThatMayHoldUnlistedCopy() {
+    ClusterFixture fixture = ClusterFixture.createWithFewVotingReplicas(2);
+    List<SimulatedBroker> replicas = sealWithLaggingReplica(fixture);
+    loseCompleteReplicas(fixture, replicas);
+    fixture.runSeconds(60);
+    List<SimulatedBroker> activeReplicas = fixture.listActiveReplicas();
+    SimulatedBroker unlisted =
+        fixture.cluster.getBrokers().stream()
+            .filter(broker -> !replicas.contains(broker) && !activeReplicas.contains(broker))
+            .findFirst()
+            .orElseThrow();
+    unlisted.getMachine().killProcess();
+
+    Result<Empty> result =
+        fixture.simulator.awaitResult(callback -> fixture.admin.sealUncleanly(RANGE, callback));
+
+    assertThat(result).matches(Result::isFailure);
+    assertThat(result.getFailure().getMessage()).contains("brokerId=" + unlisted.getId());
+
+    unlisted.startIfStopped();
+    fixture.waitUntil(unlisted::isReady);
+    sealAndConsume(fixture);
+    assertThat(readIds.values()).containsExactly(0L, 1L, 4L);
+  }
+
+  @Test
+  void marksSalvagedSegmentAsUnclean() {
+    ClusterFixture fixture = ClusterFixture.createWithFewVotingReplicas(2);
+    loseCompleteReplicas(fixture, sealWithLaggingReplica(fixture));
+
+    sealAndConsume(fixture);
+
+    assertThat(fixture.listSegments().getFirst().getUnclean()).isTrue();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void replacesReplicaFromBackupThatPrecedesSalvage(boolean isBackupComplete) throws IOException {
+    ClusterFixture fixture = ClusterFixture.createWithFewVotingReplicas(1);
+    fixture.appendRecords(1);
+    List<SimulatedBroker> replicas = sealWithLaggingReplica(fixture);
+    SimulatedBroker survivor = replicas.getLast();
+    if (isBackupComplete) {
+      survivor.startIfStopped();
+      fixture.awaitHealth();
+      fixture.runSeconds(1);
+      survivor.getMachine().killProcess();
+    }
+    SimulatedDisk.Snapshot backup = survivor.getMachine().getDisk().createSnapshot();
+    ClusterFixture.damageRecord(survivor, 0);
+    loseCompleteReplicas(fixture, replicas);
+    sealAndConsume(fixture);
+    fixture.awaitHealth();
+    assertThat(readIds).doesNotContainValue(0L);
+
+    survivor.getMachine().cutPower();
+    survivor.getMachine().getDisk().restoreSnapshot(backup);
+    survivor.startIfStopped();
+    fixture.runSeconds(60);
+
+    requireEqualReplicas(fixture);
+  }
+
+  @Test
+  void deletesTopicWhoseRangeAwaitsUncleanSeal() {
+    ClusterFixture fixture = ClusterFixture.createWithFewVotingReplicas(2);
+    loseCompleteReplicas(fixture, fixture.listActiveReplicas());
+
+    fixture.<Empty>requireSuccess(callback -> fixture.admin.deleteTopic(TOPIC, callback));
+  }
+
+  @Test
   void waitsForSurvivorUntilItIsDeclaredLost() {
     ClusterFixture fixture = ClusterFixture.createWithFewVotingReplicas(2);
     List<SimulatedBroker> replicas = sealWithLaggingReplica(fixture);
@@ -133,6 +221,54 @@ class UnreadableReplicaTest {
     survivor.getMachine().killProcess();
     fixture.waitUntil(() -> fixture.listSegments().getFirst().hasEndOffset());
     return replicas;
+  }
+
+  /** Returns the stopped broker that has the only copy, which the shard does not list. */
+  private static SimulatedBroker interruptRepairAndLoseReplicas(ClusterFixture fixture) {
+    List<SimulatedBroker> replicas = sealWithLaggingReplica(fixture);
+    SegmentId segmentId = getFirstSegmentId(fixture);
+    long endOffset = fixture.listSegments().getFirst().getEndOffset();
+    Predicate<SimulatedBroker> hasUnlistedCopy =
+        broker ->
+            !replicas.contains(broker)
+                && broker
+                    .findStoredSegment(segmentId)
+                    .filter(copy -> copy.isIntactUpTo(endOffset))
+                    .isPresent();
+    loseBrokers(fixture, List.of(replicas.getLast()));
+    fixture.simulator.runUntil(
+        () -> fixture.cluster.getBrokers().stream().anyMatch(hasUnlistedCopy),
+        Duration.ofMinutes(1));
+    SimulatedBroker holder =
+        fixture.cluster.getBrokers().stream().filter(hasUnlistedCopy).findFirst().orElseThrow();
+    // The copy becomes durable, but the request that would list it is lost.
+    fixture.simulator.getNetwork().isolateHost(holder.getMachine().getHostName());
+    loseBrokers(fixture, replicas.subList(0, 2));
+    fixture.runSeconds(1);
+    holder.getMachine().cutPower();
+    fixture.simulator.getNetwork().healPartitions();
+    fixture.waitUntil(() -> fixture.cluster.getOperator().completeActions().isEmpty());
+    assertThat(fixture.listReplicas(fixture.listSegments().getFirst())).isEmpty();
+    return holder;
+  }
+
+  private static SegmentId getFirstSegmentId(ClusterFixture fixture) {
+    TopicInfo topic =
+        fixture.requireSuccess(callback -> fixture.admin.lookupTopic(TOPIC, callback));
+    return new SegmentId(
+        TopicId.fromKey(topic.getTopicId()).getRangeId(0),
+        fixture.listSegments().getFirst().getEpoch());
+  }
+
+  private static void requireEqualReplicas(ClusterFixture fixture) {
+    fixture.awaitHealth();
+    SegmentId segmentId = getFirstSegmentId(fixture);
+    assertThat(
+            fixture.listReplicas(fixture.listSegments().getFirst()).stream()
+                .map(broker -> broker.findStoredSegment(segmentId).orElseThrow().getSizeBytes())
+                .distinct())
+        .as("distinct sizes of the replicas")
+        .hasSize(1);
   }
 
   private static void loseCompleteReplicas(ClusterFixture fixture, List<SimulatedBroker> replicas) {
