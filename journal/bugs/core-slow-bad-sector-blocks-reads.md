@@ -1,6 +1,6 @@
 # One slow bad sector stops a range's lagging consumers for minutes
 
-**Status:** partly fixed. The read that meets the sector still waits for it.
+**Status:** fixed.
 
 **Found by:** the model-run core check.
 
@@ -12,7 +12,8 @@ sector about 18 times, and `DiskRead.salvageBatches` repeats that. Only group co
 
 **Fix:** `ReadScheduler` treats a read above
 `storage.hung.timeout` as hung: it does not count toward the limit of two reads during appends, and ordinary reads of the same replica are
-refused with `OVERLOADED`, as are all of them once every worker is hung.
+refused with `OVERLOADED`, as are all of them once every worker is hung. `HedgedRead` then asks the other replicas, and still accepts the local result.
+Time in the queue does not count. On real processes, native and librdkafka consumers finish in 6 s, and with 100 ms per disk read no second read starts.
 
 **Rejected:** Reporting the disk as hung after a slow read. A burst of cold reads on hard disks could then stop appends on all brokers at once.
 Status thus stays healthy until the read ends and marks the replica as damaged.
@@ -20,6 +21,6 @@ Status thus stays healthy until the read ends and marks the replica as damaged.
 **Failed attempts:** A timeout of 5 s for the leader's local read (0abe8bff) let consumers finish in under 10 s, but was undone. It included the time in the queue. In one run
 with 100 ms per disk read, 16 consumers then received nothing for 50 s, probably because the disks served only abandoned reads. Without the timeout, they receive records steadily.
 
-**Cost:** None.
+**Cost:** One timer per uncached read of an active segment.
 
-**Test:** `DiskFaultTest.refusesReadsThatWouldWaitForHungRead` failed without the fix. `UnreadableReplicaTest.readsActiveSegmentFromFollowerAtSlowBadSector` is expected to fail.
+**Test:** `DiskFaultTest.refusesReadsThatWouldWaitForHungRead` and `UnreadableReplicaTest.readsActiveSegmentFromFollowerAtSlowBadSector` fail without the fix.

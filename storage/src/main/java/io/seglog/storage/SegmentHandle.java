@@ -154,6 +154,11 @@ final class SegmentHandle implements StoredSegment {
   }
 
   @Override
+  public boolean hasHungRead() {
+    return store.reads.hasHungRead(replica);
+  }
+
+  @Override
   public boolean isDamaged() {
     return replica.damaged;
   }

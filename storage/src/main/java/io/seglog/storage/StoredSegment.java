@@ -80,6 +80,12 @@ public interface StoredSegment {
    */
   long findScanOffset(long timestamp);
 
+  /**
+   * Returns whether a read has been on the device for longer than {@code storage.hung.timeout},
+   * without its time in the queue. Further uncached reads fail with {@code OVERLOADED} meanwhile.
+   */
+  boolean hasHungRead();
+
   /** Returns whether synced data of this replica is known to be unreadable. */
   boolean isDamaged();
 

@@ -242,17 +242,15 @@ public final class RangeReadService implements RangeReader {
   private void readCommittedBatches(
       ReadableRange range, long offset, int maxBytes, Consumer<Result<ByteBuf>> callback) {
     RangeId rangeId = range.getRangeId();
-    Runnable anyReplicaRead = () -> readLocatedSegment(rangeId, offset, maxBytes, callback);
+    Consumer<Consumer<Result<ByteBuf>>> anyReplicaRead =
+        done -> readLocatedSegment(rangeId, offset, maxBytes, done);
     StoredSegment localSegment = findLocalSegment(range, offset);
     if (localSegment == null) {
-      anyReplicaRead.run();
+      anyReplicaRead.accept(callback);
       return;
     }
-    localSegment.readBatches(
-        offset,
-        getLimitOffset(range, localSegment),
-        maxBytes,
-        withFallback(callback, anyReplicaRead));
+    new HedgedRead(context.environment().eventLoop(), localSegment, anyReplicaRead, callback)
+        .readBatches(offset, getLimitOffset(range, localSegment), maxBytes);
   }
 
   /** Asks the shard if the cached segment fails, since compaction may have replaced it. */

@@ -128,6 +128,10 @@ public final class ReadScheduler {
     }
   }
 
+  public boolean hasHungRead(Replica replica) {
+    return hungReads.containsValue(replica);
+  }
+
   /** Returns whether more than a single background reader is reading. */
   public boolean isBusy() {
     return !requests.isEmpty() || getRunningCount() > 1;
@@ -143,8 +147,7 @@ public final class ReadScheduler {
   /** Retries at one bad sector would otherwise occupy every worker. */
   private boolean isBlockedByHungRead(Request request) {
     return request.kind == Kind.ORDINARY
-        && (hungReads.size() == context.limits().readThreadCount()
-            || hungReads.containsValue(request.replica));
+        && (hungReads.size() == context.limits().readThreadCount() || hasHungRead(request.replica));
   }
 
   private void rejectRead(Request request, String message) {
