@@ -8,6 +8,7 @@ import io.seglog.protocol.message.RangeState;
 import io.seglog.protocol.message.Route;
 import io.seglog.replication.peer.Routes;
 import io.seglog.replication.peer.Ticker;
+import io.seglog.replication.producer.ProducerSnapshots;
 import io.seglog.replication.producer.ProducerTable;
 import io.seglog.storage.StoredSegment;
 import org.jspecify.annotations.Nullable;
@@ -47,6 +48,8 @@ final class FollowerReplica {
   /** Encoded, because only a recovery reads it, and the parsed form is several times larger. */
   private final byte[] encodedState;
 
+  private final int initialProducerCount;
+
   FollowerReplica(
       RangeState state, StoredSegment stored, LeaderStream stream, int slot, Ticker ticker) {
     this.stored = stored;
@@ -59,6 +62,18 @@ final class FollowerReplica {
     startOffset = state.getStartOffset();
     route = Routes.createRoute(state);
     encodedState = state.toByteArray();
+    initialProducerCount = ProducerSnapshots.estimateProducerCount(state.getProducerState());
+  }
+
+  /** Counts a producer twice if it wrote both this segment and an earlier one. */
+  int estimateProducerCount() {
+    return initialProducerCount + producers.getProducerCount();
+  }
+
+  ProducerTable computeProducerState() {
+    ProducerTable table = ProducerSnapshots.restoreTable(decodeState(), openedAtSeconds);
+    table.addBatches(producers);
+    return table;
   }
 
   /** Returns the state of the range when this segment opened. */

@@ -10,6 +10,7 @@ import io.seglog.protocol.message.AppliedSeal;
 import io.seglog.protocol.message.BrokerIdentity;
 import io.seglog.protocol.message.ProbeLeaderRequest;
 import io.seglog.protocol.message.ProbeLeaderResponse;
+import io.seglog.protocol.message.ProducerCheckpoint;
 import io.seglog.protocol.message.RangeState;
 import io.seglog.protocol.message.Route;
 import io.seglog.replication.DataLoopContext;
@@ -23,7 +24,9 @@ import io.seglog.runtime.rpc.RpcChannel;
 import io.seglog.storage.SegmentStore;
 import io.seglog.storage.StoredSegment;
 import java.util.HashMap;
+import java.util.IntSummaryStatistics;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.SequencedMap;
 import java.util.concurrent.atomic.LongAdder;
@@ -162,13 +165,32 @@ public final class FollowerReplicas {
   /** Returns the producer state at the end of a replica that this incarnation has followed. */
   public @Nullable ProducerTable computeProducerState(SegmentId segmentId) {
     FollowerReplica replica = findReplica(segmentId);
-    if (replica == null) {
+    return replica == null ? null : replica.computeProducerState();
+  }
+
+  /** Summarizes the estimated producer counts of the replicas that have batches. */
+  public IntSummaryStatistics summarizeProducerCounts() {
+    return replicasByRange.values().stream()
+        .filter(replica -> replica.stored.getSizeBytes() > 0)
+        .mapToInt(FollowerReplica::estimateProducerCount)
+        .summaryStatistics();
+  }
+
+  public List<SegmentId> listSegmentIds() {
+    return replicasByRange.values().stream().map(replica -> replica.segmentId).toList();
+  }
+
+  /** Returns null unless this incarnation follows the segment, and has a batch of it. */
+  public @Nullable ProducerCheckpoint captureCheckpoint(SegmentId segmentId) {
+    FollowerReplica replica = findReplica(segmentId);
+    if (replica == null || replica.stored.getSizeBytes() == 0) {
       return null;
     }
-    ProducerTable table =
-        ProducerSnapshots.restoreTable(replica.decodeState(), replica.openedAtSeconds);
-    table.addBatches(replica.producers);
-    return table;
+    return ProducerSnapshots.createCheckpoint(
+        segmentId,
+        replica.stored.getEndOffset(),
+        replica.computeProducerState(),
+        context.ticker().getSeconds());
   }
 
   /** Returns whether this incarnation may start to write a segment, as leader or as follower. */

@@ -186,8 +186,12 @@ final class AppendAdmission {
 
   /** Returns whether the eviction of idle producers may soon decide the admission of a new one. */
   boolean isNearProducerLimit(ProducerTable producers) {
-    return isAtLimit(2 * producerCount, maxProducerCount)
-        || producers.getProducerCount() >= ProducerTable.SOFT_PRODUCER_LIMIT;
+    return isNearProducerLimit(producerCount, producers.getProducerCount());
+  }
+
+  boolean isNearProducerLimit(long loopProducerCount, int rangeProducerCount) {
+    return isAtLimit(2 * loopProducerCount, maxProducerCount)
+        || rangeProducerCount >= ProducerTable.SOFT_PRODUCER_LIMIT;
   }
 
   /** Corrects the count of entries in all tables, which otherwise only grows. */

@@ -1,5 +1,6 @@
 package io.seglog.replication.leader;
 
+import io.seglog.protocol.SegmentId;
 import io.seglog.protocol.message.ProducerCheckpoint;
 import io.seglog.replication.ReplicationSettings;
 import io.seglog.replication.peer.Ticker;
@@ -7,12 +8,14 @@ import io.seglog.replication.recovery.ProducerCheckpoints;
 import io.seglog.runtime.loop.SlicedIteration;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.IntSummaryStatistics;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Saves the producer state of all led segments, at most once per second and after a number of
  * appended bytes. That number, and not the size of the segments, bounds what recoveries must read.
- * Near a limit on producers it also saves them periodically.
+ * Near a limit on producers it also saves them periodically, and so do the followers.
  */
 final class CheckpointScheduler {
   /** Limits checkpoints to 1% of the bytes that a broker writes as leader and follower. */
@@ -53,24 +56,40 @@ final class CheckpointScheduler {
     long committedBytes = context.counters().getCommittedBytes();
     if (!running && (committedBytes >= nextCommittedBytes || isIdleTimeDue(ranges))) {
       running = true;
+      List<SegmentId> followedIds =
+          isFollowingNearLimit() ? context.followers().listSegmentIds() : List.of();
       var captured = new ArrayList<ProducerCheckpoint>();
       SlicedIteration.visitItems(
           context.peers().getEventLoop(),
           List.copyOf(ranges).iterator(),
           range -> captureRange(range, captured),
-          () -> saveCheckpoints(captured, committedBytes));
+          () ->
+              SlicedIteration.visitItems(
+                  context.peers().getEventLoop(),
+                  followedIds.iterator(),
+                  segmentId ->
+                      addCheckpoint(context.followers().captureCheckpoint(segmentId), captured),
+                  () -> saveCheckpoints(captured, committedBytes)));
     }
   }
 
   private boolean isIdleTimeDue(Collection<LedRange> ranges) {
     return context.getSeconds() % IDLE_TIME_INTERVAL_SECONDS == 0
         && context.getSeconds() >= nextIdleTimeSeconds
-        && ranges.stream()
-            .map(LedRange::getSegment)
-            .anyMatch(segment ->
-                segment != null
-                    && segment.getStored().getSizeBytes() > 0
-                    && context.admission().isNearProducerLimit(segment.getProducers()));
+        && (isFollowingNearLimit()
+            || ranges.stream()
+                .map(LedRange::getSegment)
+                .anyMatch(segment ->
+                    segment != null
+                        && segment.getStored().getSizeBytes() > 0
+                        && context.admission().isNearProducerLimit(segment.getProducers())));
+  }
+
+  /** The leaders' counts are unknown here, so those of the followed segments stand for them. */
+  private boolean isFollowingNearLimit() {
+    IntSummaryStatistics counts = context.followers().summarizeProducerCounts();
+    return counts.getSum() > 0
+        && context.admission().isNearProducerLimit(counts.getSum(), counts.getMax());
   }
 
   private int captureRange(LedRange range, List<ProducerCheckpoint> captured) {
@@ -78,8 +97,17 @@ final class CheckpointScheduler {
     if (segment == null || segment.getStored().getSizeBytes() == 0) {
       return 1;
     }
-    captured.add(segment.captureCheckpoint());
-    return 1 + captured.getLast().getProducerState().size() / BYTES_PER_WORK_UNIT;
+    return addCheckpoint(segment.captureCheckpoint(), captured);
+  }
+
+  /** Returns the work units that the capture took. */
+  private static int addCheckpoint(
+      @Nullable ProducerCheckpoint checkpoint, List<ProducerCheckpoint> captured) {
+    if (checkpoint == null) {
+      return 1;
+    }
+    captured.add(checkpoint);
+    return 1 + checkpoint.getProducerState().size() / BYTES_PER_WORK_UNIT;
   }
 
   private void saveCheckpoints(List<ProducerCheckpoint> captured, long committedBytes) {

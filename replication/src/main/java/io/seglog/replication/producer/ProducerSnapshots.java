@@ -4,6 +4,8 @@ import com.google.protobuf.ByteString;
 import com.google.protobuf.CodedInputStream;
 import com.google.protobuf.CodedOutputStream;
 import com.google.protobuf.WireFormat;
+import io.seglog.protocol.SegmentId;
+import io.seglog.protocol.message.ProducerCheckpoint;
 import io.seglog.protocol.message.ProducerEntry;
 import io.seglog.protocol.message.ProducerSnapshot;
 import io.seglog.protocol.message.RangeState;
@@ -50,10 +52,19 @@ public final class ProducerSnapshots {
         }
       }
     } catch (IOException e) {
-      throw new AssertionError(
-          "producer snapshot with sizeBytes=" + snapshot.size() + " is malformed", e);
+      throw createMalformedError(snapshot, e);
     }
     return table;
+  }
+
+  /** {@code table} is the producer state at {@code endOffset}. */
+  public static ProducerCheckpoint createCheckpoint(
+      SegmentId segmentId, long endOffset, ProducerTable table, int nowSeconds) {
+    return ProducerCheckpoint.newBuilder()
+        .setSegment(segmentId.toKey())
+        .setEndOffset(endOffset)
+        .setProducerState(encodeSnapshot(table, nowSeconds))
+        .build();
   }
 
   public static ByteString encodeSnapshot(ProducerTable table, int nowSeconds) {
@@ -70,6 +81,20 @@ public final class ProducerSnapshots {
       throw new AssertionError("an entry exceeds MAX_ENTRY_BYTES=" + MAX_ENTRY_BYTES, e);
     }
     return ByteString.copyFrom(bytes, 0, output.getTotalBytesWritten());
+  }
+
+  /** Returns the number of producers in {@code snapshot}, or one more, without decoding them. */
+  public static int estimateProducerCount(ByteString snapshot) {
+    try {
+      return countFields(snapshot.newCodedInput());
+    } catch (IOException e) {
+      throw createMalformedError(snapshot, e);
+    }
+  }
+
+  private static AssertionError createMalformedError(ByteString snapshot, IOException cause) {
+    return new AssertionError(
+        "producer snapshot with sizeBytes=" + snapshot.size() + " is malformed", cause);
   }
 
   private static int countFields(CodedInputStream input) throws IOException {

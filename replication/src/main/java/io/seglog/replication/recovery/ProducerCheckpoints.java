@@ -24,7 +24,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * The file in which a data loop saves the producer state of the segments that it leads, so that a
+ * The file in which a data loop saves the producer state of the segments that it writes, so that a
  * recovery scans only later batches. Replicas are prefixes of one sequence, so a checkpoint of any
  * age is valid for each replica that reaches its offset. A missing one costs only time.
  */
@@ -51,7 +51,7 @@ public final class ProducerCheckpoints {
     worker = host.createWorker(name);
     writtenBytes =
         context.registerCounter(
-            "replication_checkpoint_bytes", "Bytes of producer state that leaders saved to disk.");
+            "replication_checkpoint_bytes", "Bytes of producer state saved to disk.");
     loadFile();
     context
         .loop()
@@ -114,7 +114,7 @@ public final class ProducerCheckpoints {
                         : ProducerCheckpoint.getDefaultInstance()));
   }
 
-  private ProducerCheckpoint getLoadedCheckpoint(SegmentId segmentId) {
+  ProducerCheckpoint getLoadedCheckpoint(SegmentId segmentId) {
     return loadedCheckpoints.getOrDefault(segmentId, ProducerCheckpoint.getDefaultInstance());
   }
 

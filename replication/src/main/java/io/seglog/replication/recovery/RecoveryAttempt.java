@@ -242,6 +242,7 @@ final class RecoveryAttempt {
     }
     Seal.Builder seal = describeEnd(stored);
     ProducerTable followedState = recoveries.followers.computeProducerState(segmentId);
+    ProducerCheckpoint local = recoveries.getCheckpoints().getLoadedCheckpoint(segmentId);
     if (followedState != null) {
       syncLocalReplica(seal, followedState);
     } else if (quorum.listHolderIndexes().contains(0)) {
@@ -250,9 +251,13 @@ final class RecoveryAttempt {
           .fetchCheckpoint(
               segmentId,
               replicas.getFirst().getBrokerId(),
-              checkpoint -> scanReplica(stored, seal, checkpoint));
+              checkpoint ->
+                  scanReplica(
+                      stored,
+                      seal,
+                      local.getEndOffset() > checkpoint.getEndOffset() ? local : checkpoint));
     } else {
-      scanReplica(stored, seal, ProducerCheckpoint.getDefaultInstance());
+      scanReplica(stored, seal, local);
     }
   }
 

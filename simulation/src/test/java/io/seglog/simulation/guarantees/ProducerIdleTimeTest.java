@@ -12,8 +12,6 @@ import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
-import org.opentest4j.MultipleFailuresError;
 
 /** A leader at its limit of producers admits a new one once another has been idle for 600 s. */
 class ProducerIdleTimeTest {
@@ -49,9 +47,7 @@ class ProducerIdleTimeTest {
     requireAdmissionAfterRemainingIdleTime();
   }
 
-  /** Only the leader has a checkpoint. */
   @Test
-  @ExpectedToFail(withExceptions = MultipleFailuresError.class)
   void admitsProducerAfterIdleTimeThatSpansLossOfLeaderDisk() {
     fixture.runSeconds(350);
     List<SimulatedBroker> replicas = fixture.listActiveReplicas();
