@@ -1,6 +1,6 @@
 # K23: a store stays failed after another program took its space
 
-**Status:** not a bug of real brokers for a failed write. Open for a failed fsync, and on the simulated disk.
+**Status:** not a bug of real brokers for a failed write. Fixed for the fsync of a file. Open for the fsync of a directory, and on the simulated disk.
 
 **Found by:** the project's own documents, by reading.
 
@@ -10,13 +10,15 @@
 Three real brokers on a tmpfs that another program filled for 7 s retried their log writes, and took appends again without a restart. A lack of descriptors for 10 s
 ended the same way, so `DiskProbe` does not take it for a lasting failure either.
 
-**Fix:** The storage format's page was out of date. A file system that reports `ENOSPC` only at an fsync still stops the store, because a repeated fsync can succeed without writing.
+**Fix:** A repeated fsync can succeed without writing, so `RewritingFile` keeps a copy of each unsynced change, and repeats them all first. With `ENOSPC` injected for 8 s into the fsyncs
+of three real brokers' Raft journals, the shards stopped for good without the fix, and resumed with it. The store's catalog and indexes were rewritten in the same way.
+A directory's changes cannot be repeated: a rename has consumed its source, and renaming back and forth is not crash-safe.
 
-A frame of a pack file is no longer repeated (`FAIL_IF_FULL`). The blocked pass kept its partial file, whose space the log needed, while the simulated disk aborted the pass.
+A frame or the index of a pack file is no longer repeated (`FAIL_IF_FULL`). The blocked pass kept its partial file, whose space the log needed, while the simulated disk aborted the pass.
 This was found by reading, and not run on a full file system.
 
 **Failed attempts:** None. A retry inside the store would pass `ForeignDiskUseTest`, but contradicts `DiskFaultTest.keepsDurableBatchesWhenAnotherProgramFillsDisk`.
 
-**Cost:** None.
+**Cost:** A heap copy of each write that is not synced by itself, which excludes log and pack files, and an fsync per 8 MiB of a larger file.
 
-**Test:** `ExhaustionRetrierTest` covers the retry. `ForeignDiskUseTest` shows a store that the error reaches, and is expected to fail.
+**Test:** `ExhaustionRetrierTest` and `RewritingFileTest` cover the retry, and `PackAbortTest` the aborted pass. `ForeignDiskUseTest` shows a store that the error reaches, and is expected to fail.

@@ -32,6 +32,7 @@ import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
 import java.util.function.Consumer;
+import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 
 /** A store with small files on a simulated machine, and a record of the batches given to it. */
@@ -50,6 +51,10 @@ final class StoreFixture {
           .withValue(StorageSettings.RESERVED_BYTES, RESERVED_BYTES)
           .withValue(StorageSettings.READ_THREADS, 2);
   SegmentStore store;
+
+  /** Lets a test observe the disk calls of the stores that open later. */
+  UnaryOperator<Disk> diskWrapper = UnaryOperator.identity();
+
   private final Map<SegmentId, NavigableMap<Long, byte[]>> appendedBatches = new HashMap<>();
 
   StoreFixture(long seed) {
@@ -88,7 +93,13 @@ final class StoreFixture {
   void startOpening(Consumer<Result<SegmentStore>> callback) {
     SimulatedProcess process = machine.startProcess();
     SegmentStores.openStore(
-        process, process.createEnvironment("data"), disk, settings, 0, 1, callback);
+        process,
+        process.createEnvironment("data"),
+        diskWrapper.apply(disk),
+        settings,
+        0,
+        1,
+        callback);
   }
 
   StoreFixture openStore() {

@@ -13,8 +13,9 @@ import org.slf4j.LoggerFactory;
  * hung disk, from which they recover by themselves, instead of an I/O error, which stops a log
  * until a restart.
  *
- * <p>A write may be repeated, because it supplies its bytes again. An fsync must not be: after a
- * failure Linux marks the pages as clean, so the next call succeeds without writing them.
+ * <p>A write may be repeated, because it supplies its bytes again. An fsync alone must not be:
+ * after a failure Linux marks the pages as clean, so the next call succeeds without writing them.
+ * See {@link RewritingFile}.
  */
 record ExhaustionRetrier(BooleanSupplier isDiskOpen) {
   static final ExhaustionRetrier DISABLED = new ExhaustionRetrier(() -> false);

@@ -19,6 +19,7 @@ import java.nio.file.NoSuchFileException;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.ConcurrentSkipListSet;
+import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -73,11 +74,11 @@ public final class IndexFiles {
    * Replaces the index builder of a complete file with an index file, unless that was done. Does
    * not sync the directory.
    */
-  public void finishIndex(DataFile file) throws IOException {
+  public void finishIndex(DataFile file, Disk.OpenOption... options) throws IOException {
     synchronized (file) {
       IndexBuilder builder = file.indexBuilder;
       if (builder != null) {
-        writePartialIndex(file, builder, file.sizeBytes);
+        writePartialIndex(file, builder, file.sizeBytes, options);
         publishIndex(file.name.number());
         file.releaseIndexBuilder();
       }
@@ -166,14 +167,17 @@ public final class IndexFiles {
     }
   }
 
-  private void writePartialIndex(DataFile dataFile, IndexBuilder builder, int dataBytes)
+  private void writePartialIndex(
+      DataFile dataFile, IndexBuilder builder, int dataBytes, Disk.OpenOption... options)
       throws IOException {
+    Disk.OpenOption[] allOptions =
+        Stream.concat(Stream.of(options), Stream.of(Disk.OpenOption.CREATE))
+            .toArray(Disk.OpenOption[]::new);
     long number = dataFile.name.number();
     List<Extent> extents = builder.listExtents(_ -> true);
     int sizeBytes = IndexFile.computeSizeBytes(extents);
     try (var buffer = new AlignedBuffer(allocator);
-        DiskFile file =
-            directory.openFile(number, FileType.PARTIAL_INDEX, Disk.OpenOption.CREATE)) {
+        DiskFile file = directory.openFile(number, FileType.PARTIAL_INDEX, allOptions)) {
       ByteBuffer contents = buffer.reserveBytes(sizeBytes).limit(sizeBytes);
       IndexFile.encodeIndex(number, dataBytes, builder, extents, contents);
       file.write(contents, 0);

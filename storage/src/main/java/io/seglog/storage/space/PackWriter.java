@@ -170,7 +170,7 @@ final class PackWriter {
       file.sync();
     }
     packFile.usage = DataFile.Usage.fromExtents(packFile.getIndexBuilder().listExtents(_ -> true));
-    inventory.files.indexes.finishIndex(packFile);
+    inventory.files.indexes.finishIndex(packFile, OpenOption.FAIL_IF_FULL);
     return true;
   }
 
